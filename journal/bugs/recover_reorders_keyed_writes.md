@@ -6,10 +6,25 @@
 
 **Cause.** Without the epochs' records, the order is taken from the value in the partition's newest version. If that partition lagged too, or the value was a lost write's, the regions' numbers decided. An insert was also put before an earlier update in its own region.
 
-**Fix.** A write counts as a key's last if the newest version shows it, or if it follows all that differ, by its region's log or by the epochs that both read. Otherwise the command names the table. **The order is not restored there**: a key can still have the earlier value. Nothing that survives records the order if the partition lags. Where only the newest value is a lost write's, older versions might tell, and they are not searched.
+**Fix.** A write counts as a key's last if the newest version shows it, or if it follows all that differ, by its region's log or by the epochs that both read. Otherwise the command names the table. This first attempt did not restore the order there, as nothing that survived recorded it if the partition lagged. Where only the newest value is a lost write's, older versions might tell, and they are not searched.
 
 Making the table stuck was weighed. It would also keep parts of lost writes, which can be told apart, so the plan has a list of its own.
 
 **Cost.** A table can be named though the guess was right.
 
 **Tests.** `an_order_that_nothing_tells_is_known_as_a_guess` and `an_undated_insert_follows_an_earlier_update_in_its_region` (`recovery/sifting.rs`), seen to fail with the fix turned off. Only the finder's script, which is not in CI, has seen the command print the name.
+
+## The second attempt restores the order
+
+A write to a keyed table returns only once its epoch has committed. So each now asks for the current epoch first, and logs that number. One that is sent
+after another has returned has a higher number, and `recover` sorts by it. The epoch that the gateway happens to know would have cost nothing, but another gateway may know a later one.
+
+**What is left.** Writes that overlap in time may be put in either order, though a reader may have seen the other. So may a write whose gateway got no answer within a second, and one of an earlier release.
+Nothing that survives tells whether two writes overlapped, so the table is still named.
+
+**Cost.** One more round trip to the meta group's leader for each keyed write, and up to a second while there is none. Every write's entry has one more number.
+
+**A trap.** A tail's stored size counted `size_of` a write. The new field would have made a flush subtract more than an older checkpoint had added, so that figure is now a constant.
+
+**Tests.** `undated_inserts_are_ordered_by_the_epochs_that_they_follow_and_by_their_logs` (sifting), and
+`a_keys_last_write_wins_though_only_the_lost_nodes_had_its_epoch` (healing).

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Attempt, Code, Epoch, Error, Position, RegionId, RelationId, Timestamp, WriteAt,
+    Attempt, Code, Epoch, Error, GroupId, Position, RegionId, RelationId, Timestamp, WriteAt,
 };
 use tidemark_catalog::{Catalog, Change};
 
@@ -23,8 +23,8 @@ pub enum Recover {
     Halt { id: u64, topology: Arc<Topology>, settings: (Epoch, Settings) },
     /// The first plan stands.
     Choose(u64, Arc<RecoveryPlan>),
-    /// Says where each region has logged its rewind.
-    Resume(u64, Vec<Position>),
+    /// Says where each region has logged its rewind, and what the operator is to be told.
+    Resume(u64, Vec<Position>, Arc<Recovery>),
 }
 
 /// The running recovery, or else the last.
@@ -35,6 +35,31 @@ pub struct Recovering {
     pub plan: Option<Arc<RecoveryPlan>>,
     /// The time of day that the last one's survivors agreed on.
     pub resumed_at: Timestamp,
+    /// The report of the last one that has finished.
+    pub last: Option<Arc<Recovery>>,
+}
+
+/// What a recovery did.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Recovery {
+    /// When it was planned, as most survivors had the time of day.
+    pub at: Timestamp,
+    /// The groups that now go on from one replica.
+    pub groups: BTreeSet<GroupId>,
+    /// The newest epoch that all survivors have whole, unless there was nothing to recover from.
+    pub kept_epoch: Option<Epoch>,
+    /// How many later writes were taken back for resting on what is lost, and their tables.
+    pub revoked: (usize, Vec<String>),
+    /// Whether the survivors were seen to lack something, so that the views are being rebuilt.
+    pub rebuilds_views: bool,
+    /// The views that thereby lose what expired rows gave them.
+    pub forgetful_views: Vec<String>,
+    /// The tables that could not return to that epoch, and may have part of a write.
+    pub inconsistent_tables: Vec<String>,
+    /// The tables in which a key may have the value of an earlier write than its last.
+    pub unordered_tables: Vec<String>,
+    /// The tables and views that keep a later definition or drop, perhaps without the rows of its transaction.
+    pub redefined_tables: Vec<String>,
 }
 
 /// How the cluster goes on from what has survived.
@@ -97,10 +122,10 @@ impl MetaState {
             Recover::Choose(id, plan) if is_running(id) => {
                 self.recovering.plan.get_or_insert(plan);
             }
-            Recover::Resume(id, rewound_at) if is_running(id) => {
+            Recover::Resume(id, rewound_at, report) if is_running(id) => {
                 if let Some(plan) = self.recovering.plan.take() {
                     (self.recovering.is_halted, self.recovering.resumed_at) = (false, plan.now);
-                    self.epochs.rewound_at = rewound_at;
+                    (self.epochs.rewound_at, self.recovering.last) = (rewound_at, Some(report));
                     self.resume(&plan);
                 }
             }
@@ -199,7 +224,8 @@ mod tests {
             ..RecoveryPlan::default()
         };
         let second = Recover::Choose(1, Arc::default());
-        for step in [Recover::Choose(1, plan.into()), second, Recover::Resume(1, Vec::new())] {
+        let resume = Recover::Resume(1, Vec::new(), Arc::default());
+        for step in [Recover::Choose(1, plan.into()), second, resume] {
             state.apply(Command::Recover(step)).unwrap();
         }
         state.apply(halt).unwrap();

@@ -22,10 +22,10 @@ use futures::TryFutureExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Code, Decision, Epoch, GroupId, Position, RegionId, RelationId, Result, WriteAt, env,
+    Code, Decision, GroupId, Position, RegionId, RelationId, Result, WriteAt, env,
 };
 use tidemark_cluster::{Need, requests};
-use tidemark_meta::{Command, EpochRecord, Recover as Step, Recovering, RecoveryPlan};
+use tidemark_meta::{Command, EpochRecord, Recover as Step, Recovering, Recovery, RecoveryPlan};
 use tidemark_net::Net;
 use tidemark_replication::{Extent, Refusal, Revival};
 use tidemark_storage::{Rewind, halt_entry, rewind_entry};
@@ -46,25 +46,12 @@ const MAX_SEQUEL_BYTES: usize = 40 << 20;
 /// The latest terms in which epochs have pinned each region, each with its last end.
 type Terms = BTreeMap<RegionId, Vec<(u64, Position)>>;
 
-/// What a recovery did.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Recovery {
-    /// The groups that now go on from one replica.
-    pub groups: BTreeSet<GroupId>,
-    /// The newest epoch that all survivors have whole, unless there was nothing to recover from.
-    pub kept_epoch: Option<Epoch>,
-    /// How many later writes were taken back for resting on what is lost, and their tables.
-    pub revoked: (usize, Vec<String>),
-    /// Whether the survivors were seen to lack something, so that the views are being rebuilt.
-    pub rebuilds_views: bool,
-    /// The views that thereby lose what expired rows gave them.
-    pub forgetful_views: Vec<String>,
-    /// The tables that could not return to that epoch, and may have part of a write.
-    pub inconsistent_tables: Vec<String>,
-    /// The tables in which a key may have the value of an earlier write than its last.
-    pub unordered_tables: Vec<String>,
-    /// The tables and views that keep a later definition or drop, perhaps without the rows of its transaction.
-    pub redefined_tables: Vec<String>,
+/// The outcome of one run.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Recoveries {
+    /// The last one before it, whose caller may never have got its reply.
+    pub earlier: Option<Arc<Recovery>>,
+    pub own: Recovery,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,14 +73,14 @@ struct FetchSequel(GroupId, Extent);
 
 requests! {
     FetchSequel => Vec<Bytes>, 537, Bulk;
-    Recover => Recovery, 502, Control;
+    Recover => Recoveries, 502, Control;
     GoOnAlone => (), 504, Bulk;
     Append => Position, 530, Control;
     FetchRecovering => (Recovering, Terms), 531, Bulk;
 }
 
 /// Has the node at `address` revive every group that has no leader. Saved writes may be lost.
-pub async fn recover(address: &str, secret: &[u8]) -> Result<Recovery> {
+pub async fn recover(address: &str, secret: &[u8]) -> Result<Recoveries> {
     Net::client(secret).call_address(address, Recover).await
 }
 
@@ -137,12 +124,12 @@ impl Node {
         });
     }
 
-    async fn recover(self: Arc<Self>) -> Result<Recovery> {
-        let (mut recovery, mut tries) = (Recovery::default(), 1);
+    async fn recover(self: Arc<Self>) -> Result<Recoveries> {
+        let (mut recoveries, mut tries) = (Recoveries::default(), 1);
         loop {
             let survey = self.survey_all().await?;
-            match self.try_to_recover(survey, &mut recovery).await {
-                Ok(()) => return Ok(recovery),
+            match self.try_to_recover(survey, &mut recoveries).await {
+                Ok(()) => return Ok(recoveries),
                 Err(error) if tries == MAX_TRIES => return Err(error),
                 Err(error) => tracing::warn!(%error, "a recovery begins again"),
             }
@@ -151,7 +138,13 @@ impl Node {
         }
     }
 
-    async fn try_to_recover(&self, survey: Survey, recovery: &mut Recovery) -> Result<()> {
+    async fn try_to_recover(&self, survey: Survey, recoveries: &mut Recoveries) -> Result<()> {
+        let Recoveries { earlier, own: recovery } = recoveries;
+        // An earlier try of this run may have finished without knowing it.
+        let own_time = recovery.kept_epoch.map(|_| recovery.at);
+        let mut note_earlier = |last: Option<Arc<Recovery>>| {
+            *earlier = last.filter(|it| Some(it.at) != own_time).or(earlier.take());
+        };
         let cluster = self.cluster()?;
         let halt = Step::Halt {
             id: env::random(),
@@ -163,13 +156,17 @@ impl Node {
             let entries = [self.sequel(&survey, GroupId::Meta).await?, halt].concat();
             let revival = Revival { entries, floor: Position(0) };
             self.revive(&survey, [(GroupId::Meta, revival)], recovery).await?;
-        } else if !self.recovering(&survey).await?.0.is_halted {
+        } else if let (Recovering { is_halted: false, last, .. }, _) =
+            self.recovering(&survey).await?
+        {
+            note_earlier(last);
             if survey.stranded().next().is_none() {
                 return Ok(());
             }
             self.log_in_each(&survey, [(GroupId::Meta, halt)].into()).await?;
         }
-        let (Recovering { id, plan, .. }, terms) = self.recovering(&survey).await?;
+        let (Recovering { id, plan, last, .. }, terms) = self.recovering(&survey).await?;
+        note_earlier(last);
         // Until then this node may count itself as cut off.
         _ = timeout(PATIENCE, cluster.next_report()).await;
 
@@ -195,7 +192,9 @@ impl Node {
         self.describe(&plan, recovery).await?;
         let rewind = |region| (GroupId::Region(region), vec![rewind(&plan, id, region)]);
         let rewound_at = self.log_in_each(&survey, regions().map(rewind).collect()).await?;
-        cluster.command(&Command::Recover(Step::Resume(id, rewound_at))).await?;
+        tracing::warn!(?recovery, "the cluster goes on after a recovery");
+        let resume = Step::Resume(id, rewound_at, recovery.clone().into());
+        cluster.command(&Command::Recover(resume)).await?;
         // The next epoch has what the regions have left. `status` says why, if it is late.
         let need = Need { epoch: plan.epoch.next(), ..Need::default() };
         _ = cluster.await_epoch(need, Some(PATIENCE)).await;
@@ -258,7 +257,7 @@ impl Node {
             let left = tables.difference(&plan.dropped).filter_map(|id| plan.catalog.get(*id).ok());
             left.map(|table| table.name.clone()).collect()
         };
-        recovery.kept_epoch = Some(plan.kept.epoch);
+        (recovery.at, recovery.kept_epoch) = (plan.now, Some(plan.kept.epoch));
         recovery.revoked = (plan.revoked.len(), names(&plan.revoked_in));
         recovery.inconsistent_tables = names(&plan.stuck);
         recovery.unordered_tables = names(&plan.unordered);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_base::{
-    CatalogVersion, Code, Error, GroupId, RegionId, Result, Timestamp, WriteAt, env,
+    CatalogVersion, Code, Epoch, Error, GroupId, RegionId, Result, Timestamp, WriteAt, env,
 };
 use tidemark_catalog::{Catalog, Transaction, TransactionId};
 use tidemark_cluster::{Need, Subject, Trace, Unanswered};
@@ -17,7 +17,7 @@ use tidemark_storage::{
     Bindings, Header, NAME_SLACK, Outcome, Token, Write, find_name_entry, lower_retention_entry,
     producer_of, raise_retention_entry, rechecked_entry,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Node;
 use crate::paces::{Periods, Surroundings};
@@ -26,6 +26,8 @@ use crate::reads::EPOCH_PATIENCE;
 /// How often, and how long, a write asks again while a racing one of its name awaits its verdict.
 const UNDECIDED_PAUSE: Duration = Duration::from_millis(50);
 const UNDECIDED_PATIENCE: Duration = Duration::from_secs(60);
+/// How long a write to a keyed table waits to learn the current epoch.
+const ORDER_PATIENCE: Duration = Duration::from_secs(1);
 /// A write that takes this long is listed in `system.slow_writes`. Some wait for an epoch, too.
 const SLOW_FROM: Duration = Duration::from_millis(250);
 const SLOW_WITH_EPOCH_FROM: Duration = Duration::from_secs(2);
@@ -198,6 +200,7 @@ impl Node {
         let (cluster, bindings) = (self.cluster()?, std::mem::take(&mut write.bindings));
         let terms = Terms { bindings: &bindings, transaction: write.transaction() };
         let producer = name.as_deref().map_or(connection_producer, producer_of).to_owned();
+        let follows = if write.touches_keyed() { self.epoch_to_follow().await? } else { Epoch(0) };
         let open = self.tokens.open(region);
         let header = Header {
             name,
@@ -205,6 +208,7 @@ impl Node {
             tables: bindings.keys().copied().collect(),
             token: open.token,
             oldest_open: open.oldest,
+            follows,
             logged_at: self.log_time()?,
             name_retention,
         };
@@ -241,6 +245,13 @@ impl Node {
             }
             None => Err(in_doubt(Code::EPOCH_TOO_OLD.error("its epoch is no longer listed"))),
         }
+    }
+
+    /// An epoch that has all keyed writes that have returned. While the meta group is slow to say,
+    /// it has only those that this node has heard of.
+    async fn epoch_to_follow(&self) -> Result<Epoch> {
+        _ = timeout(ORDER_PATIENCE, Box::pin(self.cluster()?.current())).await;
+        Ok(self.known_epoch().map_or(Epoch(0), |(epoch, _)| epoch))
     }
 
     /// What saving a write of this name would return, if it would be a repeat.

@@ -98,6 +98,7 @@ fn round(catalog: &Catalog, batches: &[RecordBatch], times: &mut Times) -> Resul
         let (token, name_retention) = (Token { source: 1, sequence }, Duration::from_secs(3600));
         Ok(builder.finish().entries(&Header {
             oldest_open: 0,
+            follows: Default::default(),
             tables: Default::default(),
             catalog: Default::default(),
             name,

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    CatalogVersion, Decision, Error, Position, RelationId, Result, Timestamp, codec,
+    CatalogVersion, Decision, Epoch, Error, Position, RelationId, Result, Timestamp, codec,
 };
 
 use crate::intents::Intent;
@@ -66,6 +66,10 @@ pub struct Header {
     /// Its gateway will send the region no token again whose sequence is below this.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub oldest_open: u64,
+    /// For a write to a keyed table, the newest epoch that had committed before it. A recovery that
+    /// has lost the epochs' records orders such writes by it.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub follows: Epoch,
 }
 
 /// Marks a gateway's own retries of one write. `source` is random for each process.

@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    CatalogVersion, Code, Cut, Decision, Error, Position, RelationId, Result, codec,
+    CatalogVersion, Code, Cut, Decision, Epoch, Error, Position, RelationId, Result, codec,
 };
 use tidemark_catalog::{Op, TransactionId};
 
@@ -49,6 +49,9 @@ pub struct SavedWrite {
     /// A hash of a named write's producer. One producer's writes tend to hold the same keys.
     pub producer: Option<u32>,
     pub parts: Vec<Part>,
+    /// As in its [`Header`].
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub follows: Epoch,
 }
 
 impl SavedWrite {
@@ -60,6 +63,9 @@ impl SavedWrite {
         })
     }
 }
+
+/// About what a [`SavedWrite`] takes without its parts. Stored sizes rest on this number.
+const WRITE_BYTES: usize = 48;
 
 /// How much some writes hold.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -73,7 +79,7 @@ impl Size {
         let memory = |part: &Part| part.encoded_bytes() + size_of::<Part>();
         Self {
             rows: parts.iter().map(|part| part.rows as usize).sum(),
-            memory_bytes: size_of::<SavedWrite>() + parts.iter().map(memory).sum::<usize>(),
+            memory_bytes: WRITE_BYTES + parts.iter().map(memory).sum::<usize>(),
         }
     }
 
@@ -272,7 +278,13 @@ impl Tail {
         self.dedup.save_token(header.token, position);
         parts.shrink_to_fit();
         self.size.add(Size::of(&parts));
-        self.writes.push_back(SavedWrite { position, guarded, producer, parts });
+        self.writes.push_back(SavedWrite {
+            position,
+            guarded,
+            producer,
+            parts,
+            follows: header.follows,
+        });
         Outcome::Saved(position)
     }
 
@@ -360,6 +372,7 @@ impl Tail {
             position: self.applied,
             guarded: false,
             producer: None,
+            follows: Epoch(0),
             parts,
         });
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail};
 use bytesize::ByteSize;
 use serde::Serialize;
-use tidemark_base::{Code, SLOTS};
-use tidemark_node::{Founding, Recovery, Status};
+use tidemark_base::{Code, SLOTS, Timestamp};
+use tidemark_node::{Founding, Recoveries, Recovery, Status};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::credentials::{SecretArgs, read_secret};
@@ -192,7 +192,26 @@ pub struct RecoverArgs {
 
 pub async fn recover(args: RecoverArgs) -> anyhow::Result<()> {
     let (addresses, secret) = args.target.resolve()?;
+    let asked =
+        first_answer(&addresses, RECOVERY_PATIENCE, |node| tidemark_node::recover(node, &secret));
+    let Recoveries { earlier, own } = asked.await.context("no node could recover the cluster")?;
+    if let Some(earlier) = &earlier {
+        let age_s = Timestamp::now().since(earlier.at).as_secs();
+        say(format_args!("an earlier run has recovered the cluster {age_s} s ago:"));
+        print_recovery(earlier);
+        say("\nthis run:");
+    }
+    match (own.groups.len(), own.kept_epoch, earlier) {
+        (0, None, None) => say("every group has a leader; no replica was given up"),
+        (0, None, Some(_)) => say("every group has a leader, so there was nothing left to do"),
+        _ => print_recovery(&own),
+    }
+    Ok(())
+}
+
+fn print_recovery(recovery: &Recovery) {
     let Recovery {
+        at: _,
         groups,
         kept_epoch,
         revoked: (revoked, revoked_in),
@@ -201,22 +220,17 @@ pub async fn recover(args: RecoverArgs) -> anyhow::Result<()> {
         inconsistent_tables,
         unordered_tables,
         redefined_tables,
-    } = first_answer(&addresses, RECOVERY_PATIENCE, |node| tidemark_node::recover(node, &secret))
-        .await
-        .context("no node could recover the cluster")?;
-    match (groups.len(), kept_epoch) {
-        (0, None) => say("every group has a leader; no replica was given up"),
-        (0, Some(_)) => say("an earlier recovery had not finished, and now has"),
-        (count, _) => {
-            say(format_args!("{count} groups now go on from their fullest surviving replica"))
-        }
+    } = recovery;
+    match groups.len() {
+        0 => say("a recovery that had been cut short is finished"),
+        count => say(format_args!("{count} groups now go on from their fullest surviving replica")),
     }
     if let Some(epoch) = kept_epoch {
         say(format_args!(
             "the tables go on from epoch {epoch}, with the later writes that survived whole"
         ));
     }
-    if revoked > 0 {
+    if *revoked > 0 {
         say(format_args!(
             "{revoked} later writes lost a part, or rest on one that did, and are taken back with \
              their names; they were to: {}",
@@ -244,11 +258,10 @@ pub async fn recover(args: RecoverArgs) -> anyhow::Result<()> {
             redefined_tables.join(", ")
         ));
     }
-    if rebuilds_views {
+    if *rebuilds_views {
         say("the survivors lack some of the last epochs; the views are being rebuilt");
     }
     if !forgetful_views.is_empty() {
         say(format_args!("these lose what expired rows gave them: {}", forgetful_views.join(", ")));
     }
-    Ok(())
 }

@@ -321,6 +321,8 @@ async fn uneven_survivors_keep_no_part_of_a_write_and_a_resent_one_counts_once()
     .await;
 
     assert!(said.contains("are gone: doomed, payroll\n"), "{said}");
+    let again = recover(&cluster);
+    assert!(again.contains(&said), "whoever has missed the report gets it again: {again}");
     await_answer(&cluster, "SHOW replace_after", "2h").await;
     let both = "SELECT balance, count(*) FROM accounts GROUP BY 1
         UNION ALL SELECT kw, count(*) FROM readings GROUP BY 1 ORDER BY 2";
@@ -444,4 +446,34 @@ async fn writes_that_survive_whole_stay_in_order_unless_they_rest_on_a_lost_one(
     write(&healthy[0], 20, resting).await;
     assert_eq!(all("accounts").await, ["1 7", "3 11", "4 2", "5 2"]);
     await_answer(&cluster, "SELECT * FROM total", "1121").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_keys_last_write_wins_though_only_the_lost_nodes_had_its_epoch() {
+    let mut cluster =
+        Cluster::start(&["--nodes", "7", "--regions", "7", "--partitions", "7"]).await;
+    let healthy = producers(&cluster, |ids| ids.iter().all(|id| *id > 2)).await;
+    let clients = [cluster.connect(4).await, cluster.connect(5).await];
+    for sql in [
+        "ALTER SYSTEM SET replace_after = '1h'",
+        "ALTER SYSTEM SET epoch_history = '1h'",
+        "CREATE TABLE latest (id int PRIMARY KEY, v int)",
+        "FLUSH",
+    ] {
+        clients[0].batch_execute(sql).await.unwrap();
+    }
+    cluster.kill(&[0]).await;
+    // The later write is in the region with the lower number, and through another node.
+    for (v, client) in clients.iter().enumerate() {
+        let rows = format!("SELECT n, {v} FROM generate_series(1, 100) n");
+        let sql = format!("SET write_id = '{}:1'; INSERT INTO latest {rows}", healthy[1 - v]);
+        client.batch_execute(&sql).await.unwrap();
+    }
+    clients[0].batch_execute("FLUSH").await.unwrap();
+    cluster.kill(&[1, 2]).await;
+    cluster.restart(0);
+    eventually("a login", async || harness::connect(&cluster.nodes[0].sql).await.ok()).await;
+    let said = recover(&cluster);
+    let values = rows(&clients[0], "SELECT v, count(*) FROM latest GROUP BY v").await.unwrap();
+    assert_eq!(values, ["1 100"], "{said}");
 }

@@ -137,7 +137,7 @@ impl Later {
     fn add(&mut self, region: RegionId, listed: Listed, catalog: &Catalog) -> Result<bool> {
         let Listed { write: saved, tables, read_at: newest_read, is_settled } = listed;
         let at = WriteAt { region, position: saved.position };
-        let mut write = Write { tables, read_at: newest_read, ..Write::new(at) };
+        let mut write = Write { tables, follows: newest_read.max(saved.follows), ..Write::new(at) };
         if let Some(note) = note_of(&saved)? {
             write.claims = note.claims.values().flat_map(|rows| rows.keys()).copied().collect();
             write.intents = note.intents;

@@ -24,8 +24,8 @@ pub(super) struct Write {
     pub is_undated: bool,
     /// It is guarded, and its verdict or one of its intents is lost.
     pub is_broken: bool,
-    /// The newest epoch that it read.
-    pub read_at: Epoch,
+    /// The newest epoch that it read, or that had committed when it was sent. Its own is later.
+    pub follows: Epoch,
     pub tables: BTreeSet<RelationId>,
     pub intents: Vec<WriteAt>,
     /// The writes whose rows it deletes from streams.
@@ -36,9 +36,9 @@ pub(super) struct Write {
 
 impl Write {
     pub fn new(at: WriteAt) -> Self {
-        let (epoch, is_undated, is_broken, read_at) = Default::default();
+        let (epoch, is_undated, is_broken, follows) = Default::default();
         let (tables, intents, claims, truncates, rows) = Default::default();
-        Self { at, epoch, is_undated, is_broken, read_at, tables, intents, claims, truncates, rows }
+        Self { at, epoch, is_undated, is_broken, follows, tables, intents, claims, truncates, rows }
     }
 }
 
@@ -111,12 +111,8 @@ impl<'a> Sifted<'a> {
         stuck: &BTreeSet<RelationId>,
         sightings: &Sightings,
     ) -> Self {
-        // Of two accepted writes of one row, the later has read the epoch of the earlier.
-        let order = |it: &&Write| (it.epoch, it.is_undated.then_some(it.read_at), it.at);
-        let (mut writes, mut sifted) = (Vec::from_iter(writes), Self::default());
-        writes.sort_by_key(order);
-        let mut fallen = BTreeSet::new();
-        for write in writes {
+        let (mut sifted, mut fallen) = (Self::default(), BTreeSet::new());
+        for write in in_order(writes) {
             let is_sound = |row: &Row| {
                 let Some(read_at) = row.doubted.filter(|_| !stuck.contains(&row.key.0)) else {
                     return true;
@@ -177,6 +173,22 @@ impl<'a> Sifted<'a> {
     }
 }
 
+/// Where the records are lost, writes are ordered by the epochs that they follow. One that has read
+/// another's row, or was sent after that one returned, follows the other's own epoch.
+fn in_order(writes: &[Write]) -> impl Iterator<Item = &Write> {
+    let mut logged = Vec::from_iter(writes);
+    logged.sort_by_key(|write| write.at);
+    let mut ordered = BTreeMap::new();
+    for of_region in logged.chunk_by(|a, b| a.at.region == b.at.region) {
+        let mut follows = Epoch(0);
+        for &write in of_region {
+            follows = follows.max(write.follows);
+            ordered.insert((write.epoch, write.is_undated.then_some(follows), write.at), write);
+        }
+    }
+    ordered.into_values()
+}
+
 /// The sightings that sifting needs.
 pub(super) fn questions(writes: &[Write], newest: Epoch) -> BTreeSet<(&Key, Epoch)> {
     let (mut questions, mut undated) = (BTreeSet::new(), BTreeSet::new());
@@ -206,7 +218,7 @@ mod tests {
         let (doubted, rest) = (read_at.map(Epoch), Some(vec![region]));
         Write {
             epoch: Epoch(epoch),
-            read_at: doubted.unwrap_or_default(),
+            follows: doubted.unwrap_or_default(),
             tables: [TABLE].into(),
             rows: vec![Row { key: (TABLE, vec![key]), rest, read_at: doubted, doubted }],
             ..Write::new(WriteAt { region: RegionId(region.into()), position: Position(1) })
@@ -303,6 +315,20 @@ mod tests {
         let mut writes = [write(1, 20, 1, Some(12)), write(2, 20, 1, None)];
         writes[1].at = WriteAt { position: Position(2), ..writes[0].at };
         assert_eq!(sure_value(writes, Sighting::Unknown), Some(2));
+    }
+
+    #[test]
+    fn undated_inserts_are_ordered_by_the_epochs_that_they_follow_and_by_their_logs() {
+        let insert = |region, follows| Write {
+            is_undated: true,
+            follows: Epoch(follows),
+            ..write(region, 20, 1, None)
+        };
+        let seen = [(1, 20, Sighting::Unknown)];
+        let mut writes = [insert(1, 13), insert(2, 15), insert(3, 11)];
+        assert_eq!(sift(&writes, &[], &seen).1, [(1, 2)]);
+        writes[2].at = WriteAt { position: Position(2), ..writes[1].at };
+        assert_eq!(sift(&writes, &[], &seen).1, [(1, 3)]);
     }
 
     #[test]

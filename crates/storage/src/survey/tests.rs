@@ -40,10 +40,19 @@ fn aged(count: i64, times: impl Fn(i64) -> Bounds) -> Aged {
     row.resize(10, Arc::new(Int32Array::from(vec![0])) as arrow::array::ArrayRef);
     let mut write = WriteBuilder::new();
     write.push(&table, Op::Insert, &RecordBatch::try_new(table.schema(), row).unwrap()).unwrap();
-    let (name, logged_at, name_retention, tables, version, oldest_open) = Default::default();
+    let (name, logged_at, name_retention, tables, version, oldest_open, follows) =
+        Default::default();
     let token = Token { source: 1, sequence: 1 };
-    let header =
-        Header { name, token, logged_at, name_retention, tables, catalog: version, oldest_open };
+    let header = Header {
+        name,
+        token,
+        logged_at,
+        name_retention,
+        tables,
+        catalog: version,
+        oldest_open,
+        follows,
+    };
     let entries =
         write.finish().entries(&header).into_iter().chain(std::iter::repeat(<_>::default()));
     (1..=count as u64).zip(entries).for_each(|(at, entry)| _ = region.apply(Position(at), entry));

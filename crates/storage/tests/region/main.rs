@@ -97,6 +97,7 @@ fn entries(write: &Write, name: Option<&str>, sequence: u64) -> Vec<Bytes> {
         tables: Default::default(),
         catalog: Default::default(),
         oldest_open: 0,
+        follows: Default::default(),
     })
 }
 

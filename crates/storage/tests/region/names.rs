@@ -20,6 +20,7 @@ fn header(name: Option<&str>, sequence: u64, oldest_open: u64, seconds: i64) -> 
         tables: Default::default(),
         catalog: Default::default(),
         oldest_open,
+        follows: Default::default(),
     }
 }
 
