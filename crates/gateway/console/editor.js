@@ -69,7 +69,9 @@ function settled({ results, error }) {
     const isInBlock = BEGIN.test(since.findLast((it) => BEGIN.test(it) || it === "ROLLBACK") ?? "");
     if (at < open || result.tag === "ROLLBACK") return result;
     if (isInBlock || WRITE.test(result.tag)) return { ...result, tag: `${result.tag}: ${fate}` };
-    const isInDoubt = DEFINITION.test(result.tag) || since.some((tag) => BEGIN.test(tag));
+    const isTableAs = result.tag.startsWith("SELECT") && !result.columns.length;
+    const isInDoubt =
+      isTableAs || DEFINITION.test(result.tag) || since.some((tag) => BEGIN.test(tag));
     return isInDoubt ? { ...result, tag: `${result.tag}: may have been rolled back` } : result;
   });
 }

@@ -10,8 +10,9 @@ use tokio::sync::Mutex;
 /// One cluster under load is enough for a small machine.
 static TURN: Mutex<()> = Mutex::const_new(());
 
+/// Without deferral no client rests, so each fault meets the work of all.
 async fn survive(seed: u64, restores: usize, faults: &[Fault]) {
-    check(&load(seed, restores), None, faults).await;
+    check(&Load { steady_rate: 0, ..load(seed, restores) }, None, faults).await;
 }
 
 fn load(seed: u64, restores: usize) -> Load {
@@ -47,6 +48,12 @@ async fn disks_that_forget() {
 #[tokio::test(flavor = "multi_thread")]
 async fn nodes_that_come_and_go() {
     survive(3, 0, &[Terminate, Drain, Replace, DownThenRestart]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deferral_beside_all_other_clients() {
+    check(&load(5, 0), None, &[KillCoordinator, Pause, KillAll, DamageFiles, Older, Terminate])
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

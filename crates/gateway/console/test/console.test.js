@@ -253,6 +253,9 @@ test("definitions before an error are reported neither as made nor as undone", a
   await run(page, "CREATE TABLE kept (n int); SELECT * FROM kept; SELECT 1 / 0");
   await page.getByText("CREATE TABLE: may have been rolled back").waitFor();
   assert.equal(await page.getByText("not saved").count(), 0);
+  await run(page, "CREATE TABLE kept AS SELECT 1 AS n; SELECT 1 / 0");
+  await page.getByText("SELECT 1: may have been rolled back").waitFor();
+  assert.equal((await post(page, "CREATE TABLE kept (n int)")).error, null);
   await run(page, "BEGIN; INSERT INTO kept VALUES (1); SAVEPOINT a; ROLLBACK TO a; SELECT 1 / 0");
   await page.getByText("INSERT 0 1: rolled back").waitFor();
 });
