@@ -10,6 +10,8 @@ The generated statements ran on three nodes, where every node has all of a small
 **Fix.** The first argument is always a key (`query/src/plan/two_phase.rs`). The generated statements also run on five nodes now.
 There, 19,000 more found no difference. Nor did 4,800 on a build whose limits for broadcasts and small results were zero.
 
+**Failed attempt.** At first a constant stayed in the call's own order, so `string_agg(DISTINCT 'x', ',')` failed in stages. An independent test found that.
+
 **Cost.** None.
 
 **Test.** Two statements of `query_orders.slt`, which gave `1 0` and `0A000`.

@@ -14,7 +14,7 @@ number through a projection. It moved a sort below a merge with a limit, and for
 each been patched by hiding some columns. The generated statements always order by every column, and never met these.
 
 **Fix.** One rule (`query/src/plan/rules/forgetting.rs`): every sort, window and aggregate reads through an operator that reports no order,
-constant or unique column, and that no sort is moved past. The patches for constant and equal keys are gone.
+constant or unique column, and that no sort is moved past. The patches for constant and equal keys, offsets and unions are gone.
 Hiding each key in a copy was the other choice. It doubles the keys' memory, and stops no sort from moving.
 
 **Cost.** Rows that are already in order are sorted again, as by an `ORDER BY` above a window of the same order. An aggregate

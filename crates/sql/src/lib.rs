@@ -31,8 +31,8 @@ pub use functions::{
     ordered_set, percentile_cont, ranking, recomputed, repeats, running_text,
 };
 pub use lower::{
-    Arguments, compile, converted, evaluate_constant, failing, fenced, folded, has_varying_list,
-    only_row, physical_expr, weight, with_late_constants, with_varying_lists,
+    Arguments, compile, converted, drop_repeated_keys, evaluate_constant, failing, fenced, folded,
+    has_varying_list, only_row, physical_expr, weight, with_late_constants, with_varying_lists,
 };
 pub use memory::{drawing_on, limit_expressions};
 pub use number::NumericSum;

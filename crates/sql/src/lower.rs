@@ -168,6 +168,13 @@ pub(crate) fn check_one_row(counts: &ArrayRef) -> Result<()> {
     if has_more { Err(crate::too_many_rows()) } else { Ok(()) }
 }
 
+/// A repeated key orders nothing. DataFusion drops it from an aggregate's order but not from its
+/// arguments, and then sorts each later key in the direction of another.
+pub fn drop_repeated_keys(call: &mut datafusion::logical_expr::expr::AggregateFunction) {
+    let mut seen = std::collections::HashSet::new();
+    call.params.order_by.retain(|key| seen.insert(key.expr.clone()));
+}
+
 /// A column's value, in whose place DataFusion never puts the column's definition: it moves no
 /// filter past a volatile call, and merges no projections if that would compute something twice.
 pub fn fenced(column: Expr, returns: ColumnType) -> Expr {

@@ -75,9 +75,12 @@ impl Converter {
         let mut families: Vec<(Family, Vec<(Id, AggregateFunction)>)> = Vec::new();
         let mut results = Vec::new();
         for (id, call) in self.types.name(calls)? {
-            let Expr::AggregateFunction(call) = call else {
+            let Expr::AggregateFunction(mut call) = call else {
                 return Err(Error::internal(format!("{call} is not an aggregate function")));
             };
+            if !self.is_format_1 {
+                tidemark_sql::drop_repeated_keys(&mut call);
+            }
             // This is the one whole-group function whose value for no rows is not NULL.
             results.push(match plain_name(&call) {
                 "regr_count" => {

@@ -421,12 +421,16 @@ impl Converter {
         schema.fields().iter().map(|field| self.types.add(field.data_type().clone())).collect()
     }
 
+    /// How many rows a limit skips, and how many it then keeps.
+    fn page(&self, node: &df::Limit) -> Result<(usize, Option<usize>)> {
+        match (node.get_skip_type(), node.get_fetch_type()) {
+            (Ok(SkipType::Literal(skip)), Ok(FetchType::Literal(limit))) => Ok((skip, limit)),
+            _ => Err(self.refuse("a LIMIT, OFFSET or series whose length is not a constant")),
+        }
+    }
+
     fn limit(&mut self, node: &df::Limit) -> Result<Query> {
-        let (Ok(SkipType::Literal(skip)), Ok(FetchType::Literal(limit))) =
-            (node.get_skip_type(), node.get_fetch_type())
-        else {
-            return Err(self.refuse("a LIMIT, OFFSET or series whose length is not a constant"));
-        };
+        let (skip, limit) = self.page(node)?;
         if skip == 0 && limit.is_none() {
             return self.query(&node.input);
         }
@@ -445,6 +449,13 @@ impl Converter {
             }
             LogicalPlan::Distinct(Distinct::On(node)) => {
                 return self.first_of_each(node, Some((skip, limit)));
+            }
+            // A page of a page is one page, in the inner one's order.
+            LogicalPlan::Limit(node) if !self.is_format_1 && ends_in_order(plan) => {
+                let (skipped, most) = self.page(node)?;
+                let left = most.map(|most| most.saturating_sub(skip));
+                let limit = left.into_iter().chain(limit).min();
+                return self.top(&node.input, skipped.saturating_add(skip), limit);
             }
             LogicalPlan::Sort(sort) => (&*sort.input, &sort.expr[..]),
             unordered => (unordered, &[][..]),
@@ -530,4 +541,12 @@ pub fn has_subquery(expr: &Expr) -> bool {
 /// Refuses what cannot be kept, by name.
 pub fn refuse(construct: impl std::fmt::Display) -> Error {
     Error::unsupported(format!("{construct} in a materialized view"))
+}
+
+fn ends_in_order(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Sort(_) | LogicalPlan::Distinct(Distinct::On(_)) => true,
+        LogicalPlan::Limit(_) | LogicalPlan::Projection(_) => ends_in_order(plan.inputs()[0]),
+        _ => false,
+    }
 }

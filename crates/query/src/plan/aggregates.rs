@@ -21,7 +21,11 @@ pub(crate) fn prepare(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
             _ => return Ok(Transformed::no(node)),
         };
         let families = by_order(calls);
-        if families.len() == 1 && (keys.len() < 2 || !input.exists(|it| Ok(makes_key(it)))?) {
+        // An aggregate keeps at least one key, but a DISTINCT may be dropped whole.
+        let safe_keys = usize::from(matches!(node, LogicalPlan::Aggregate(_)));
+        if families.len() == 1
+            && (keys.len() <= safe_keys || !input.exists(|it| Ok(makes_key(it)))?)
+        {
             return Ok(Transformed::no(node));
         }
         let mut names = || {

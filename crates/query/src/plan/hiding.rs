@@ -10,11 +10,12 @@ use datafusion::error::{DataFusionError, Result};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, JoinType, LogicalPlan, Projection, SkipType, Sort, Window,
+    Aggregate, Expr, ExprSchemable, JoinType, Limit, LogicalPlan, Projection, Sort, Window,
 };
 use tidemark_catalog::ColumnType;
 use tidemark_sql::{
-    has_varying_list, is_measured, mark_if_cut, measured, opaque, short_circuit, with_varying_lists,
+    drop_repeated_keys, has_varying_list, is_measured, mark_if_cut, measured, opaque,
+    short_circuit, with_varying_lists,
 };
 
 /// More rows than any query has, with room to add an offset.
@@ -31,7 +32,7 @@ pub(crate) fn limit_offsets(plan: LogicalPlan) -> Result<LogicalPlan> {
         _ => plan.map_children(|input| {
             input.transform_up(|node| match node {
                 LogicalPlan::Limit(limit) if limit.fetch.is_none() => {
-                    LogicalPlan::Limit(limit).map_children(keep_sort)
+                    offset_at_sort(limit).map(Transformed::yes)
                 }
                 node => Ok(Transformed::no(node)),
             })
@@ -40,15 +41,20 @@ pub(crate) fn limit_offsets(plan: LogicalPlan) -> Result<LogicalPlan> {
     Ok(limited?.data)
 }
 
-fn keep_sort(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    match plan {
-        LogicalPlan::Sort(sort) => Ok(Transformed::yes(LogicalPlan::Sort(Sort {
-            fetch: sort.fetch.or(Some(ALL_ROWS)),
-            ..sort
-        }))),
-        LogicalPlan::Projection(_) => plan.map_children(keep_sort),
-        _ => Ok(Transformed::no(plan)),
-    }
+/// Threads that shared a projection's work would mix the rows up, so they are skipped below it.
+fn offset_at_sort(limit: Limit) -> Result<LogicalPlan> {
+    let input = match Arc::unwrap_or_clone(limit.input) {
+        LogicalPlan::Projection(it) => {
+            let rest = offset_at_sort(Limit { input: it.input, ..limit })?;
+            return Projection::try_new_with_schema(it.expr, Arc::new(rest), it.schema)
+                .map(LogicalPlan::Projection);
+        }
+        LogicalPlan::Sort(sort) => {
+            LogicalPlan::Sort(Sort { fetch: sort.fetch.or(Some(ALL_ROWS)), ..sort })
+        }
+        other => other,
+    };
+    Ok(LogicalPlan::Limit(Limit { input: Arc::new(input), ..limit }))
 }
 
 /// Has no list of IN taken for constant that is not.
@@ -90,32 +96,19 @@ pub(crate) fn short_circuits(plan: LogicalPlan) -> Result<LogicalPlan> {
     Ok(guarded?.data)
 }
 
-/// `is_sorted_later` says whether an operator above the plan may sort its rows.
-pub(crate) fn hide_columns(plan: LogicalPlan, is_sorted_later: bool) -> Result<LogicalPlan> {
-    let sorts = is_sorted_later
-        || matches!(plan, LogicalPlan::Sort(_) | LogicalPlan::Window(_))
-        || matches!(&plan, LogicalPlan::Aggregate(it) if it.aggr_expr.iter().any(is_ordered));
-    let plan = plan.map_children(|input| hide_columns(input, sorts).map(Transformed::yes))?.data;
-    let hidden = match &plan {
-        // It takes a constant column for constant even after an outer join has padded it with
-        // NULLs, and then skips sorting by it.
-        LogicalPlan::Join(join) => match (join.join_type, join.left.schema().fields().len()) {
+/// It takes a constant column for constant even after an outer join has padded it with NULLs.
+pub(crate) fn hide_padded_columns(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let hidden = plan.transform_up(|node| {
+        let LogicalPlan::Join(join) = &node else { return Ok(Transformed::no(node)) };
+        let padded = match (join.join_type, join.left.schema().fields().len()) {
             (JoinType::Left, left_columns) => left_columns..usize::MAX,
             (JoinType::Right, left_columns) => 0..left_columns,
             (JoinType::Full, _) => 0..usize::MAX,
-            _ => return Ok(plan),
-        },
-        // It moves a later sort below an OFFSET, which then skips other rows.
-        LogicalPlan::Limit(limit)
-            if is_sorted_later && !matches!(limit.get_skip_type()?, SkipType::Literal(0)) =>
-        {
-            0..usize::MAX
-        }
-        // It moves a later sort into each branch, and then cannot tell that they agree on the order.
-        LogicalPlan::Union(_) if is_sorted_later => 0..usize::MAX,
-        _ => return Ok(plan),
-    };
-    hide(plan, hidden)
+            _ => return Ok(Transformed::no(node)),
+        };
+        hide(node, padded).map(Transformed::yes)
+    });
+    Ok(hidden?.data)
 }
 
 /// Has windows and ordered aggregates with a computed key sort by columns of their own. DataFusion
@@ -126,7 +119,9 @@ pub(crate) fn hide_sort_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
             LogicalPlan::Window(it) if it.window_expr.iter().any(has_computed_key) => {
                 (&it.input, &it.window_expr)
             }
-            LogicalPlan::Aggregate(it) if it.aggr_expr.iter().any(has_computed_key) => {
+            LogicalPlan::Aggregate(it)
+                if it.aggr_expr.iter().any(|it| has_computed_key(it) || repeats_key(it)) =>
+            {
                 (&it.input, &it.aggr_expr)
             }
             _ => return Ok(Transformed::no(node)),
@@ -148,6 +143,9 @@ pub(crate) fn hide_sort_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
         let calls = calls.iter().zip(results).map(|(call, (table, field))| {
             let mut call = call.clone().unalias_nested().data;
             sort_keys(&mut call).into_iter().try_for_each(&mut hide)?;
+            if let Expr::AggregateFunction(call) = &mut call {
+                drop_repeated_keys(call);
+            }
             Ok(call.alias_qualified(table.cloned(), field.name()))
         });
         let calls = calls.collect::<Result<_>>()?;
@@ -186,6 +184,12 @@ fn sort_keys(call: &mut Expr) -> Vec<&mut Expr> {
 fn has_computed_key(call: &Expr) -> bool {
     let mut call = call.clone().unalias_nested().data;
     sort_keys(&mut call).iter().any(|key| key.try_as_col().is_none())
+}
+
+fn repeats_key(call: &Expr) -> bool {
+    let mut call = call.clone().unalias_nested().data;
+    let keys = sort_keys(&mut call);
+    (1..keys.len()).any(|at| keys[..at].contains(&keys[at]))
 }
 
 /// A name like this one that no column has. A table's columns may have any.
@@ -232,13 +236,6 @@ pub(crate) fn measure_ranges(plan: LogicalPlan) -> Result<LogicalPlan> {
         })
     });
     Ok(measured?.data)
-}
-
-fn is_ordered(call: &Expr) -> bool {
-    let has_order = |part: &Expr| {
-        Ok(matches!(part, Expr::AggregateFunction(it) if !it.params.order_by.is_empty()))
-    };
-    call.exists(has_order).unwrap_or(true)
 }
 
 fn hide(plan: LogicalPlan, hidden: Range<usize>) -> Result<LogicalPlan> {

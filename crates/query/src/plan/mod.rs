@@ -114,7 +114,7 @@ fn plan_parts(context: &Arc<Context>, bound: LogicalPlan) -> BoxFuture<'_, Resul
             false => ordered.data,
         };
         let plan = hiding::limit_offsets(plan).map_err(error)?;
-        cut(context, hiding::hide_columns(plan, false).map_err(error)?).await
+        cut(context, hiding::hide_padded_columns(plan).map_err(error)?).await
     }
     .boxed()
 }

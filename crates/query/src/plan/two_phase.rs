@@ -189,11 +189,10 @@ impl Phases {
     fn over_distinct(&mut self, mut call: AggregateFunction) -> Expr {
         let AggregateFunctionParams { args, filter, order_by, .. } = &mut call.params;
         let sort_keys = order_by.iter_mut().map(|key| &mut key.expr);
-        let inputs = args.iter_mut().chain(filter.as_deref_mut()).chain(sort_keys);
         // Even a constant value is a key, since a phase without keys makes a row out of none.
-        for (_, input) in
-            inputs.enumerate().filter(|(at, it)| *at == 0 || it.as_literal().is_none())
-        {
+        let is_value = |(at, arg): &(usize, &mut Expr)| *at == 0 || arg.as_literal().is_none();
+        let values = args.iter_mut().enumerate().filter(is_value).map(|(_, arg)| arg);
+        for input in values.chain(filter.as_deref_mut()).chain(sort_keys) {
             *input = named(&mut self.keys, "key", input.clone());
         }
         named(&mut self.second, "whole", Expr::AggregateFunction(call))

@@ -12,6 +12,7 @@ use datafusion::logical_expr::{
 };
 use tidemark_base::Result;
 
+use super::grouping::collect;
 use super::listed::keep_listed_order;
 use super::{filter, projection};
 use crate::error;
@@ -60,9 +61,10 @@ fn with_keys(plan: &LogicalPlan, is_limited: bool) -> Result<Option<(LogicalPlan
 }
 
 /// Gives the input's order to each aggregate, or else each window function, whose result depends on
-/// an order, and that has none.
+/// an order, and that has none. `taken` has its keys if they are already out of the input.
 pub(super) fn inherit_order(
     input: &mut LogicalPlan,
+    taken: &[SortExpr],
     exprs: &mut [Expr],
     is_grouped: bool,
     for_view: bool,
@@ -89,10 +91,10 @@ pub(super) fn inherit_order(
     if !exprs.iter().any(|expr| expr.exists(|part| Ok(wants_order(part))).unwrap_or(true)) {
         return Ok(());
     }
-    if !for_view {
+    if !for_view && taken.is_empty() {
         keep_listed_order(input)?;
     }
-    let keys = take_order(input)?;
+    let keys = if taken.is_empty() { take_order(input)? } else { taken.to_vec() };
     for expr in exprs {
         let ordered = std::mem::take(expr).transform_up(|mut part| {
             match (wants_order(&part), &mut part) {
@@ -105,6 +107,16 @@ pub(super) fn inherit_order(
         *expr = ordered.map_err(error)?.data;
     }
     Ok(())
+}
+
+/// Whether no window sorts the rows by keys of its own. Absent if there is no window.
+pub(super) fn only_keyless_windows(exprs: &[Expr]) -> Option<bool> {
+    let is_keyless = |call: &Expr| {
+        matches!(call, Expr::WindowFunction(it)
+            if it.params.partition_by.is_empty() && it.params.order_by.is_empty())
+    };
+    let calls = collect(exprs, |expr| matches!(expr, Expr::WindowFunction(_)));
+    (!calls.is_empty()).then(|| calls.iter().all(is_keyless))
 }
 
 pub(super) fn is_ordered(aggregate: &str) -> bool {

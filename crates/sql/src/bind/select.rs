@@ -15,7 +15,7 @@ use super::declared::declares_scale;
 use super::draws::draw_alike;
 use super::expr::column_name;
 use super::grouping::{Grouping, collect, columns_of};
-use super::ordering::{inherit_order, take_order};
+use super::ordering::{inherit_order, only_keyless_windows, take_order};
 use super::scope::{Place, Scope, ScopeColumn, ambiguous};
 use super::subquery::has_subquery;
 use super::window::{check_window_names, has_aggregate_key, sort_key};
@@ -140,18 +140,19 @@ impl Binder<'_> {
         {
             grouping = Some(Grouping::global());
         }
-        let has_windows =
-            !collect(&exprs, |expr| matches!(expr, Expr::WindowFunction(_))).is_empty();
-        // Only a filter or a join would lose the order of a subquery's rows.
+        // A filter, a join or a window would lose the order of a subquery's rows.
         let is_shuffled =
             select.selection.is_some() || !self.for_view && exprs.iter().any(has_subquery);
-        let inherited = match keeps_order && is_shuffled && grouping.is_none() && !has_windows {
-            true => take_order(&mut plan)?,
-            false => Vec::new(),
+        let needs_keys = match distinct_on {
+            Some(_) => !self.format_1,
+            None => keeps_order && only_keyless_windows(&exprs).unwrap_or(is_shuffled),
         };
+        let inherited =
+            if needs_keys && grouping.is_none() { take_order(&mut plan)? } else { Vec::new() };
+        let own_columns = exprs.len();
         exprs.extend(inherited.iter().map(|key| key.expr.clone()));
         if !self.format_1 {
-            inherit_order(&mut plan, &mut exprs, grouping.is_some(), self.for_view)?;
+            inherit_order(&mut plan, &inherited, &mut exprs, grouping.is_some(), self.for_view)?;
         }
         if let Some(mut grouping) = grouping {
             grouping.lifted = std::mem::take(&mut self.lifted);
@@ -170,15 +171,16 @@ impl Binder<'_> {
         }
         plan = self.plan_windows(plan, &mut exprs)?;
         plan = self.project_items(plan, &items, exprs)?;
-        let mut keys = sort_keys(&plan, &order, order_by);
-        let hidden = plan.schema().columns().into_iter().skip(items.len());
-        keys.extend(inherited.iter().zip(hidden).map(|(key, column)| key.with_expr(column.into())));
+        let keys = sort_keys(&plan, &order, order_by);
+        let hidden = plan.schema().columns().into_iter().skip(own_columns);
+        let inherited = inherited.iter().zip(hidden).map(|(key, it)| key.with_expr(it.into()));
         plan = match distinct_on {
             Some(on) => {
                 let columns = columns_of(&plan);
                 let on = on.iter().map(|&index| self.ordered(columns[index].clone())).collect();
                 let keys = keys.into_iter().map(|key| self.by_value(key, &plan)).collect();
-                first_of_each(plan, on, keys)?
+                let for_ties = inherited.map(|key| self.by_value(key, &plan)).collect();
+                first_of_each(plan, on, keys, for_ties)?
             }
             None if is_distinct && plan.schema().fields().len() > items.len() => {
                 let message =
@@ -186,7 +188,7 @@ impl Binder<'_> {
                 return Err(INVALID_COLUMN_REFERENCE.error(message));
             }
             None if is_distinct => self.distinct(plan).map(|plan| self.sorted(plan, keys))?,
-            None => self.sorted(plan, keys),
+            None => self.sorted(plan, keys.into_iter().chain(inherited).collect()),
         };
         Ok(Rows { plan, outputs: items.iter().map(Item::output).collect() })
     }
@@ -378,6 +380,7 @@ fn first_of_each(
     plan: LogicalPlan,
     on: Vec<Expr>,
     mut order: Vec<SortExpr>,
+    for_ties: Vec<SortExpr>,
 ) -> Result<LogicalPlan> {
     let columns = plan.schema().iter().map(Expr::from).collect();
     let leading = order.iter().take_while(|key| on.contains(&key.expr));
@@ -393,6 +396,7 @@ fn first_of_each(
             order.push(key.clone().sort(true, false));
         }
     }
+    order.extend(for_ties);
     let first = DistinctOn::try_new(keys, columns, Some(order), Arc::new(plan)).map_err(error)?;
     Ok(LogicalPlan::Distinct(Distinct::On(first)))
 }
