@@ -14,7 +14,7 @@ use tidemark_net::{Lane, Liveness, Request, Service};
 use tidemark_replication::Refusal;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use crate::{Cluster, Trace, requests};
+use crate::{Cluster, REMOVED, Trace, requests};
 
 /// How long a client's request looks for a leader: several elections' worth.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(15);
@@ -94,6 +94,10 @@ impl Cluster {
     where
         F: Future<Output = Result<Result<T, Refusal>>>,
     {
+        // The meta group turns such a node away, but a plain insert does not ask it.
+        if matches!(group, GroupId::Region(_)) && self.is_removed() {
+            return Err(Unanswered { cause: Code::NOT_READY.error(REMOVED), in_doubt: false });
+        }
         let (deadline, is_stubborn) = (Instant::now() + search.patience, search.is_stubborn);
         let is_hopeless = || !is_stubborn && self.is_cut_off_from(group);
         let (mut pause, mut tried, mut in_doubt) = (FIRST_PAUSE, Vec::new(), false);

@@ -134,6 +134,8 @@ async fn a_removed_node_honours_a_revoke_and_turns_clients_away() {
     run(&cluster, 1, "CREATE ROLE app LOGIN PASSWORD 'a-password'; GRANT INSERT ON t TO app").await;
     let url = cluster.nodes[0].url_for("app", "a-password");
     let (app, insert) = (connect(&url).await.unwrap(), "INSERT INTO t VALUES (2)");
+    let administrator = cluster.connect(0).await;
+    administrator.batch_execute(insert).await.unwrap();
     run(&cluster, 1, "ALTER SYSTEM REMOVE NODE 1").await;
     let client = cluster.connect(1).await;
     eventually("the node is removed", async || {
@@ -148,8 +150,10 @@ async fn a_removed_node_honours_a_revoke_and_turns_clients_away() {
     let is_unready = async || (cluster.nodes[0].get("/readyz").await == Some(503)).then_some(());
     eventually("the node is not ready", is_unready).await;
     assert_eq!(cluster.status().await["node_id"], 2);
+    let refusal = administrator.batch_execute(insert).await.unwrap_err();
+    assert_eq!(refusal.code().unwrap().code(), "57P03");
 
-    drop((app, client));
+    drop((app, client, administrator));
     cluster.stop(Signal::SIGINT);
     cluster.reopen().await;
     assert!(cluster.output().contains("node 1 has been removed"));
