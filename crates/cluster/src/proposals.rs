@@ -13,7 +13,7 @@ use tidemark_base::{
     Budget, Code, GroupId, NodeId, Position, RegionId, Reservation, Result, WriteAt, codec, env,
 };
 use tidemark_meta::{Command, Reply};
-use tidemark_replication::{Applied, Pace, Refusal, Timing};
+use tidemark_replication::{Applied, Health, Pace, Refusal, Timing};
 use tokio::time::Instant;
 
 use crate::routing::{PATIENCE, Search, Unanswered};
@@ -188,8 +188,20 @@ impl Cluster {
         }
     }
 
+    /// Fails if a group's only replica is here and could not be opened, as no wait would help.
+    fn check_opened(&self, group: GroupId) -> Result<()> {
+        match self.host.status(group).filter(|status| status.health == Health::Unopened) {
+            Some(status) if self.topology().replicas(group) == [self.id()] => {
+                let why = status.waiting.unwrap_or_else(|| "it is damaged".into());
+                Err(Code::CORRUPTED.error(format!("group {group} cannot be read: {why}")))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Waits a little for the local replica of a group to reach a committed position.
     pub async fn reach(&self, group: GroupId, position: Position, within: Duration) -> Result<()> {
+        self.check_opened(group)?;
         match tokio::time::timeout(within, self.host.wait_applied(group, position)).await {
             Ok(Ok(())) => Ok(()),
             _ => Err(Code::RETRY.error(format!("node {} is behind in {group}", self.id()))),
@@ -235,6 +247,7 @@ impl Cluster {
     }
 
     async fn read_index(&self, region: RegionId) -> Result<Position> {
+        self.check_opened(GroupId::Region(region))?;
         let try_on = |node| async move {
             let answers = self.net.call(node, ReadIndexes(vec![region])).await?;
             Ok(answers.into_iter().next().unwrap_or(Err(Refusal::Unknown)))

@@ -8,9 +8,9 @@ mod views;
 #[path = "crashes/writes.rs"]
 mod writes;
 
-use harness::Cluster;
 use harness::ledger::Ledger;
 use harness::load::Load;
+use harness::{Cluster, eventually, rows};
 
 async fn crash_and_restart(cluster: &mut Cluster, load: &mut Load, index: usize) {
     cluster.kill(&[index]).await;
@@ -75,4 +75,40 @@ async fn kills_during_corrections_and_moves_lose_and_double_nothing() {
         ledger.advance(&cluster, "after a restart").await;
     }
     ledger.finish(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reads_of_an_only_copy_that_is_too_damaged_to_open_say_so() {
+    let mut cluster =
+        Cluster::start(&["--nodes", "1", "--regions", "1", "--partitions", "1"]).await;
+    let fill = "CREATE TABLE s AS SELECT 1 AS n; CREATE TABLE k (n int PRIMARY KEY);
+        INSERT INTO k VALUES (1)";
+    cluster.connect(0).await.batch_execute(fill).await.unwrap();
+    // A start saves what it replays.
+    cluster.kill(&[0]).await;
+    cluster.restart(0);
+    let manifests = eventually("the region and the partition have checkpoints", async || {
+        let within = |dir: &std::path::Path| dir.read_dir().into_iter().flatten().flatten();
+        let mut paths = vec![cluster.nodes[0].dir.clone()];
+        let mut manifests = Vec::new();
+        while let Some(path) = paths.pop() {
+            paths.extend(within(&path).map(|entry| entry.path()));
+            let is_meta = path.iter().any(|part| part == "meta");
+            manifests.extend((path.ends_with("manifest") && !is_meta).then_some(path));
+        }
+        (manifests.len() == 2).then_some(manifests)
+    })
+    .await;
+    cluster.kill(&[0]).await;
+    manifests.iter().for_each(|path| std::fs::write(path, "not what was written").unwrap());
+    cluster.restart(0);
+    let client = eventually("the node takes queries", async || {
+        let client = harness::connect(&cluster.nodes[0].sql).await.ok()?;
+        rows(&client, "SELECT 1").await.is_ok().then_some(client)
+    })
+    .await;
+    for sql in ["SELECT * FROM s", "SELECT * FROM k", "SELECT * FROM k WHERE n = 1", "FLUSH"] {
+        let error = rows(&client, sql).await.unwrap_err();
+        assert_eq!(error.code().map(|code| code.code()), Some("XX001"), "{sql}: {error:?}");
+    }
 }
