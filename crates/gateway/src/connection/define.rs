@@ -94,7 +94,7 @@ impl Connection {
         }
         self.awaits_outcome = false;
         if self.unless_skipped(definition, outcome)?.is_some() {
-            self.transaction.has_defined = true;
+            self.transaction.note_defined(definition);
         } else if !self.await_existing(definition).await? {
             return Box::pin(self.carry_out(definition)).await;
         }

@@ -94,6 +94,12 @@ impl Draft {
         self.relations.contains_key(&relation)
     }
 
+    /// The other relations of the same name that the steps create, alter, empty or drop.
+    pub fn namesakes(&self, relation: &Relation) -> impl Iterator<Item = RelationId> {
+        let named = self.relations.values().filter(|it| it.name == relation.name);
+        named.map(|it| it.id).filter(|id| *id != relation.id)
+    }
+
     /// The relation that a step creates, if any.
     pub fn created_by(&self, step: usize) -> Option<RelationId> {
         match &**self.changes.get(step)? {

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use tidemark_base::{Code, RelationId, Result};
+use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::{Catalog, Kind, Relation};
 use tidemark_node::Snapshot;
 use tidemark_query::{Action, Prepared as Plan};
@@ -13,6 +13,8 @@ use tidemark_sql::sqlparser::ast::{self, Expr, visit_expressions, visit_relation
 use super::Connection;
 use super::draft::is_provisional;
 use crate::statement::{Statement, quote};
+
+const DEFINING_PAST_EPOCH: &str = "an earlier read at REPEATABLE READ and then defining it";
 
 fn refusal<T>(what: &str, how: &str) -> Result<T> {
     Err(Code::NOT_SUPPORTED.error(format!(
@@ -30,7 +32,8 @@ impl Connection {
         catalog: Arc<Catalog>,
     ) -> Result<Vec<Arc<Relation>>> {
         let (unsaved, draft) = (self.transaction.unsaved.as_ref(), &self.transaction.draft);
-        if plan.lists_catalog && draft.tentative() < draft.steps().len() {
+        let unseen: Vec<_> = self.transaction.defined_after(&catalog).cloned().collect();
+        if plan.lists_catalog && (draft.tentative() < draft.steps().len() || !unseen.is_empty()) {
             return refusal("this list of tables", "a definition");
         }
         if let Statement::CopyTo { subscription: Some((view, _)), .. } = statement
@@ -42,7 +45,7 @@ impl Connection {
         if let Action::Update(table) | Action::Delete(table) = &plan.action {
             reached.push(table.id);
         }
-        if reached.is_empty() || unsaved.is_none() && draft.is_empty() {
+        if reached.is_empty() || unsaved.is_none() && draft.is_empty() && unseen.is_empty() {
             return Ok(Vec::new());
         }
         let (catalog, newest) = (draft.over(catalog), self.shared.node.known_catalog());
@@ -51,6 +54,9 @@ impl Connection {
             let name = format!("\"{}\"", relation.name);
             if draft.seals(relation.id) {
                 return refusal(&name, "creating, altering or truncating it");
+            }
+            if unseen.contains(&relation.name) {
+                return refusal(&name, DEFINING_PAST_EPOCH);
             }
             if let Some(unsaved) = unsaved.filter(|unsaved| unsaved.has_rows_of(relation.id))
                 && !(unsaved.lists_keys_of(relation.id) && is_by_key(statement, plan))
@@ -66,15 +72,38 @@ impl Connection {
                 }
                 truncated.push(relation.clone());
             }
-            // A write goes to what has the name now, which need not be what had it at a held epoch.
-            if let Some(unsaved) = unsaved.filter(|_| newest.was_dropped(relation.id))
-                && let Ok(successor) = newest.find(&relation.name)
-                && newest.with_sources([successor.id]).iter().any(|id| unsaved.changes(*id))
+            // A change goes to what has the name then, which need not be what has it at this epoch.
+            let is_written = |id| unsaved.is_some_and(|unsaved| unsaved.changes(id));
+            let is_gone = newest.was_dropped(relation.id);
+            let successor = newest.find(&relation.name).ok().filter(|_| is_gone);
+            let under_successor = newest.with_sources(successor.map(|it| it.id));
+            if draft.namesakes(relation).any(|id| is_gone || is_written(id))
+                || under_successor.into_iter().any(|id| is_written(id) || draft.seals(id))
             {
-                return refusal(&name, "writing it");
+                return refusal(&name, "changing it");
             }
         }
         Ok(truncated)
+    }
+
+    /// Explains why a statement could not be bound, if that may be because the catalog of the held
+    /// epoch lacks a definition of its own transaction.
+    pub(super) fn blame_held_epoch<T>(
+        &self,
+        error: Error,
+        statement: &Statement,
+        catalog: &Catalog,
+    ) -> Result<T> {
+        let Some(query) = statement.query() else { return Err(error) };
+        let unseen = visit_relations(query, |name| {
+            let name = name.0.last().and_then(|part| part.as_ident()).map(identifier);
+            let mut unseen = self.transaction.defined_after(catalog);
+            match unseen.find(|it| Some(*it) == name.as_ref()) {
+                Some(name) => ControlFlow::Break(format!("\"{name}\"")),
+                None => ControlFlow::Continue(()),
+            }
+        });
+        unseen.break_value().map_or(Err(error), |name| refusal(&name, DEFINING_PAST_EPOCH))
     }
 
     /// Fails if a read would find rows that its transaction's `TRUNCATE` is to remove.

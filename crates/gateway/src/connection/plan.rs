@@ -172,7 +172,7 @@ impl Connection {
         if !statement.is_write()
             && let Some(snapshot) = self.fixed_snapshot().await?
         {
-            return self.bind(statement, shape, &snapshot.catalog).await.map(Some);
+            return self.bind_at(statement, shape, &snapshot.catalog).await.map(Some);
         }
         let bound = self.bind_or_refresh(statement, shape, &self.shared.node.known_catalog()).await;
         // What an INSERT reads may have been dropped or widened since.
@@ -196,6 +196,7 @@ impl Connection {
         catalog: &Arc<Catalog>,
     ) -> Result<Bound> {
         let bound = self.bind(statement, shape, catalog).await;
+        let bound = bound.or_else(|error| self.blame_held_epoch(error, statement, catalog));
         let name = inserted_table(statement).filter(|_| self.settings.read_epoch.is_some());
         let (Err(error), Some(name)) = (&bound, name) else { return bound };
         let Ok(table) = self.shared.node.catalog().await?.find(&name).cloned() else {

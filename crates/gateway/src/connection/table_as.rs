@@ -70,7 +70,8 @@ impl Connection {
         let name = self.settings.write_id.take();
         self.commit().await?;
         self.settings.write_id = name;
-        (self.transaction.has_defined, self.transaction.is_committed) = (true, false);
+        self.transaction.note_defined(definition);
+        self.transaction.is_committed = false;
         Ok(())
     }
 

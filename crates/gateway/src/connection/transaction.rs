@@ -3,9 +3,9 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::Relation;
+use tidemark_base::{CatalogVersion, Code, Error, Result};
 use tidemark_catalog::access::Privilege;
+use tidemark_catalog::{Catalog, Relation};
 use tidemark_node::Snapshot;
 
 use super::cursor::Cursor;
@@ -35,6 +35,8 @@ pub struct Transaction {
     pub has_begun: bool,
     /// The epoch that REPEATABLE READ holds, from its first read on.
     pub held: Option<Arc<Snapshot>>,
+    /// The relations that it has defined for good since, each with a version of the catalog that lacks that.
+    defined_since: HashMap<String, CatalogVersion>,
     /// Whether it has tried to write. If so, it uses up `write_id` however it ends.
     pub is_writing: bool,
     pub unsaved: Option<Unsaved>,
@@ -72,6 +74,7 @@ impl Transaction {
             read_only: settings.read_only,
             has_begun: false,
             held: None,
+            defined_since: HashMap::new(),
             is_writing: false,
             unsaved: None,
             used_privileges: Vec::new(),
@@ -95,6 +98,22 @@ impl Transaction {
     /// Whether all its reads are at one epoch. For one that only reads, that is serializable.
     pub fn holds_epoch(&self) -> bool {
         matches!(self.isolation, "repeatable read" | "serializable")
+    }
+
+    /// Notes a definition that has taken effect before the commit.
+    pub fn note_defined(&mut self, definition: &Definition) {
+        self.has_defined = true;
+        let name = match definition {
+            Definition::CreateTable { table, .. } => &table.name,
+            Definition::CreateView { name, .. } | Definition::AddColumn { table: name, .. } => name,
+            _ => return,
+        };
+        self.defined_since.extend(self.held.iter().map(|it| (name.clone(), it.catalog.version)));
+    }
+
+    /// The names of the relations that it has defined, but too late for this catalog.
+    pub fn defined_after(&self, catalog: &Catalog) -> impl Iterator<Item = &String> {
+        self.defined_since.iter().filter(|it| catalog.version <= *it.1).map(|it| it.0)
     }
 
     pub fn set_modes(&mut self, modes: Modes) -> Result<()> {

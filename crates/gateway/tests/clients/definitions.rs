@@ -164,3 +164,86 @@ async fn a_text_has_the_rights_that_it_gives_and_takes_and_a_failure_undoes_them
     }
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_held_epoch_hides_none_of_its_texts_definitions() {
+    let setup = "CREATE TABLE t (n int); INSERT INTO t VALUES (1); CREATE TABLE other (n int);
+        CREATE MATERIALIZED VIEW v AS SELECT sum(n) AS n FROM t;
+        CREATE MATERIALIZED VIEW reader AS SELECT n + 1 AS n FROM v";
+    let (server, client) = Server::with(setup).await;
+    ask(&client, "FLUSH").await;
+    ask(&client, "SET default_transaction_isolation = 'repeatable read'").await;
+    let replace = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT sum(100 * n) AS n FROM t";
+    // Its view must exist to be suspended, and so must all that the text has defined before.
+    let force = "CREATE MATERIALIZED VIEW w# AS SELECT count(*) FROM other;
+        ALTER MATERIALIZED VIEW w# SUSPEND";
+    for (round, (sql, outcome)) in [
+        (format!("{replace}; INSERT INTO other SELECT * FROM v"), "0A000"),
+        (format!("{replace}; SELECT * FROM reader"), "0A000"),
+        (format!("{replace}; SELECT * FROM t"), "1"),
+        ("ALTER TABLE t ADD a int; SELECT * FROM t".into(), "1|NULL"),
+        (format!("ALTER TABLE t ADD b int; {force}; SELECT * FROM t"), "0A000"),
+        (format!("ALTER TABLE t ADD c int; {force}; SELECT c FROM t"), "0A000"),
+        (format!("CREATE TABLE u AS SELECT 1 AS n; {force}; SELECT * FROM u"), "0A000"),
+        (format!("{replace}; SELECT missing FROM t"), "42703"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let sql = format!("SELECT 1 FROM other; {}", sql.replace('#', &round.to_string()));
+        assert_eq!(ask(&client, &sql).await, outcome, "{sql}");
+    }
+    assert_eq!(ask(&client, "SELECT n, (SELECT count(*) FROM other) FROM v").await, "100|0");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_held_epoch_gives_no_rows_under_a_name_that_its_block_has_changed() {
+    let (server, client) = Server::with("CREATE TABLE other (n int)").await;
+    let other = server.connect("").await.unwrap();
+    let table = "CREATE TABLE t (n int); INSERT INTO t VALUES (1)";
+    let view = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT sum(n) FROM";
+    let again = format!("DROP TABLE t CASCADE; {table}");
+    for (change, own, outcome) in [
+        (&*again, "TRUNCATE t; SELECT * FROM t", "0A000"),
+        (&again, "DROP TABLE t; SELECT * FROM t", "0A000"),
+        (&again, "ALTER TABLE t ADD m int; SELECT * FROM t", "0A000"),
+        (&again, "TRUNCATE other; SELECT * FROM t", "1"),
+        ("DROP TABLE t CASCADE", "CREATE TABLE t (n int); SELECT * FROM t", "0A000"),
+        (&format!("{view} t WHERE n > 0"), "DROP MATERIALIZED VIEW v; SELECT * FROM v", "0A000"),
+        (&format!("{view} other"), "TRUNCATE other; SELECT * FROM v", "0A000"),
+    ] {
+        for sql in ["DROP TABLE IF EXISTS t CASCADE", table, &format!("{view} t"), "FLUSH"] {
+            assert_eq!(ask(&other, sql).await, "", "{sql}");
+        }
+        let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t";
+        assert_eq!(ask(&client, begin).await, "1");
+        assert_eq!(ask(&other, change).await, "", "{change}");
+        assert_eq!(ask(&client, own).await, outcome, "{own}");
+        ask(&client, "ROLLBACK").await;
+    }
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_text_whose_table_another_creates_first_neither_misses_its_rows_nor_gains_a_right() {
+    let setup = "CREATE USER cat PASSWORD 'own'; GRANT CREATE ON SCHEMA public TO cat";
+    let (server, owner) = Server::with(setup).await;
+    let cat = server.connect_as("cat", "password=own").await.unwrap();
+    for (end, outcome) in [
+        ("COMMIT", "42501"),
+        ("CREATE TABLE own (n int); COMMIT", "42501"),
+        ("SELECT * FROM k", "0A000"),
+    ] {
+        let create = "CREATE TABLE IF NOT EXISTS k (id int PRIMARY KEY, n int)";
+        assert_eq!(ask(&cat, &format!("{create}; INSERT INTO k VALUES (1, 2); BEGIN")).await, "");
+        let first =
+            format!("{create}; INSERT INTO k VALUES (1, 1); GRANT SELECT, INSERT ON k TO cat");
+        assert_eq!(ask(&owner, &first).await, "");
+        assert_eq!(ask(&cat, end).await, outcome, "{end}");
+        ask(&cat, "ROLLBACK").await;
+        assert_eq!(ask(&owner, "FLUSH; SELECT n FROM k").await, "1");
+        ask(&owner, "DROP TABLE k").await;
+    }
+    server.stop().await;
+}
