@@ -7,7 +7,7 @@
 **Cause.** An epoch's owners and readers must all reach each other and their groups' leaders. The coordinator looked for such a choice by trial and
 error, and there may be none.
 
-**Fix.** A node that cannot reach a peer asks up to three others to pass a connection on. It then sends everything for that peer through
+**Fix.** A node that cannot reach a peer asks up to three others ([later more](bridged_halves_stall.md)) to pass a connection on. It then sends everything for that peer through
 the one that could, and tries the direct way every 2 s. No layer above `net` knows of it. In two runs of that partition, views were at most 3.2 s old at the cut, and under 1 s after it.
 
 **Rejected.** Choosing owners from a table of who reaches whom. Leaders would have to move to match, and queries would still fail.

@@ -1,7 +1,7 @@
 //! Reaching a peer through a third node, while the way between the two is cut.
 //!
 //! An epoch needs all its nodes to reach each other, and a partial partition may leave no such
-//! choice of them. So when a dial fails or a peer falls silent, a few others are asked to pass a
+//! choice of them. So when a dial fails or a peer falls silent, others are asked to pass a
 //! connection on. If one can, and the peer still cannot be dialed, new links go through that one until
 //! it can. Such a node only copies frames, so pings and silence are still judged from end to end.
 //! It always dials directly, so a detour has two hops.
@@ -26,9 +26,11 @@ use crate::router::Router;
 use crate::transport::Stream;
 use crate::{Lane, Liveness};
 
-/// A search takes this long, and asks this many nodes.
 const SEARCH_TIME: Duration = Duration::from_secs(1);
-const NODES_PER_SEARCH: usize = 3;
+/// All nodes may search for the same peer at once. They share this many dials, so in a small cluster
+/// each asks all the others.
+const DIALS_OF_ALL_SEARCHES: usize = 400;
+const MIN_NODES_PER_SEARCH: usize = 3;
 /// When a whole zone is gone, the searches for its nodes must not keep the others busy.
 const MAX_SEARCHES: usize = 4;
 /// A peer that takes a direct dial within this time needs no detour.
@@ -87,8 +89,10 @@ async fn tend(router: &Router, peer: NodeId) {
         tracing::warn!(%peer, %through, "a node cannot be reached, and is reached through another");
         router.detours.known.send_modify(|known| _ = known.insert(peer, through));
         let until_needless = async {
+            let found_at = Instant::now();
+            let is_used = || found_at.elapsed() < UNUSED_FOR || router.has_heard(peer, UNUSED_FOR);
             sleep(TRY_DIRECT_EVERY).await;
-            while router.has_heard(peer, UNUSED_FOR) && !is_in_reach(router, peer).await {
+            while is_used() && !is_in_reach(router, peer).await {
                 sleep(TRY_DIRECT_EVERY).await;
             }
         };
@@ -106,14 +110,12 @@ async fn tend(router: &Router, peer: NodeId) {
 
 async fn search(router: &Router, peer: NodeId) -> Option<NodeId> {
     let _turn = router.detours.searches.acquire().await;
-    let (ends_at, mut others) = (Instant::now() + SEARCH_TIME, router.presumed_peers());
-    others.retain(|node| *node != peer && !router.detours.known.borrow().contains_key(node));
-    others.sort_by_cached_key(|_| env::random());
+    let ends_at = Instant::now() + SEARCH_TIME;
     let ask = |through| async move {
         let dialed = timeout(SEARCH_TIME, dial(router, through, peer, Lane::Control)).await;
         matches!(dialed, Ok(Ok(_))).then_some(through)
     };
-    let asked = FuturesUnordered::from_iter(others.into_iter().take(NODES_PER_SEARCH).map(ask));
+    let asked = FuturesUnordered::from_iter(nodes_to_ask(router, peer).into_iter().map(ask));
     let found = asked.filter_map(ready).next().await;
     // The peer may just have come back, for everybody.
     if found.is_some() && !is_in_reach(router, peer).await {
@@ -121,6 +123,18 @@ async fn search(router: &Router, peer: NodeId) -> Option<NodeId> {
     }
     sleep_until(ends_at).await;
     None
+}
+
+/// Some at random, and one that already carries a detour, since one cut often parts many nodes.
+fn nodes_to_ask(router: &Router, peer: NodeId) -> Vec<NodeId> {
+    let (known, mut others) = (router.detours.known.borrow().clone(), router.presumed_peers());
+    others.retain(|node| *node != peer && !known.contains_key(node));
+    others.sort_by_cached_key(|_| env::random());
+    if let Some(carrier) = others.iter().position(|node| known.values().any(|it| it == node)) {
+        others.swap(0, carrier);
+    }
+    others.truncate((DIALS_OF_ALL_SEARCHES / router.node_count()).max(MIN_NODES_PER_SEARCH));
+    others
 }
 
 async fn is_in_reach(router: &Router, peer: NodeId) -> bool {

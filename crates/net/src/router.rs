@@ -156,6 +156,11 @@ impl Router {
         address.ok_or_else(|| Code::CONNECTION_FAILURE.error("a node does not dial itself"))
     }
 
+    /// How many nodes this one knows of, and at least one.
+    pub fn node_count(&self) -> usize {
+        self.routes.read().peers.len().max(1)
+    }
+
     /// The other nodes that nothing speaks against.
     pub fn presumed_peers(&self) -> Vec<NodeId> {
         let Routes { identity, peers, liveness, .. } = &*self.routes.read();

@@ -320,3 +320,48 @@ async fn a_peer_that_is_cut_off_is_reached_through_any_node_that_can() {
     }
     assert_eq!(one.liveness(TWO), Liveness::Silent);
 }
+
+/// Two halves that are cut off from each other, and one more node that reaches all.
+fn bridged_halves(network: &Network, half: usize) -> Vec<Net> {
+    let nodes = Vec::from_iter((1..=2 * half + 1).map(|id| network.node(NodeId(id as _))));
+    nodes.iter().for_each(|node| node.serve(answer));
+    for near in &nodes[..half] {
+        nodes[half..2 * half].iter().for_each(|far| network.cut(near.address(), far.address()));
+    }
+    nodes
+}
+
+async fn time_to_reach(from: &Net, to: usize) -> Duration {
+    let start = Instant::now();
+    while from.call(NodeId(to as _), hello()).await.is_err() {
+        assert!(start.elapsed() < Duration::from_secs(600));
+    }
+    start.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_one_bridge_among_fifteen_nodes_is_found_by_all() {
+    let nodes = bridged_halves(&Network::new(0), 7);
+    let pairs = (1..=7).flat_map(|near| (8..=14).flat_map(move |far| [(near, far), (far, near)]));
+    let waits = pairs.map(|(from, to)| time_to_reach(&nodes[from - 1], to));
+    let longest = futures::future::join_all(waits).await.into_iter().max().unwrap();
+    assert!(longest < Duration::from_secs(4), "{longest:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_carries_one_detour_is_asked_first_for_the_next() {
+    let nodes = bridged_halves(&Network::new(0), 30);
+    time_to_reach(&nodes[0], 31).await;
+    for far in 32..=40 {
+        let wait = time_to_reach(&nodes[0], far).await;
+        assert!(wait < Duration::from_secs(4), "{wait:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_detour_is_kept_though_it_is_not_used_at_once() {
+    let nodes = bridged_halves(&Network::new(0), 1);
+    nodes[0].call(TWO, hello()).await.unwrap_err();
+    sleep(Duration::from_secs(30)).await;
+    nodes[0].call(TWO, hello()).await.unwrap();
+}
