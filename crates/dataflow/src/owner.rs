@@ -111,8 +111,8 @@ impl Owner {
                 run.tally.lose(task, fault);
             }
             run.ledger = Ledger::load(&run.step.plan, &run.overlay)?;
-            Clocks::announce(&run.step, &run.overlay, &run.ledger, &mut run.outbox)?;
-            Times::announce(&run.ledger, &mut run.outbox);
+            let failing = Clocks::announce(&run.step, &run.overlay, &run.ledger, &mut run.outbox)?;
+            Times::announce(&run.ledger, &failing, &mut run.outbox);
             work_off_backlogs(&run.step, &run.overlay, &mut run.ledger, &mut run.outbox)?;
             run.inbox.receive_own(&mut run.outbox, run.partition)?;
         } else {

@@ -42,15 +42,16 @@ pub(crate) struct Clocks {
 
 impl Clocks {
     /// Tells all partitions which clocks must stand still for this one's backlogs and errors.
+    /// Returns the operators whose readers have an error here.
     pub fn announce(
         step: &Step,
         overlay: &Overlay,
         ledger: &Ledger,
         outbox: &mut Outbox,
-    ) -> Result<()> {
+    ) -> Result<BTreeSet<TaskId>> {
         let plan = &step.plan;
         if plan.expiring_under.is_empty() {
-            return Ok(());
+            return Ok(BTreeSet::new());
         }
         let delayed = ledger.headers.keys().flat_map(|&id| &plan.gates[id].delays);
         let (delayed, failed) = (delayed.copied().collect(), failed_tasks(step, overlay)?);
@@ -79,12 +80,12 @@ impl Clocks {
                 stopped.extend(expiring.iter().filter(|it| !plan.expiries.contains_key(it)));
             }
         }
-        for (key, tasks) in [(STOPPED, stopped), (FAILING, failing), (LAGGING, lagging)] {
+        for (key, tasks) in [(STOPPED, &stopped), (FAILING, &failing), (LAGGING, &lagging)] {
             for task in tasks {
-                outbox.broadcast(Port::Delayed.into(), key, &stored::to_vec(&task));
+                outbox.broadcast(Port::Delayed.into(), key, &stored::to_vec(task));
             }
         }
-        Ok(())
+        Ok(failing)
     }
 
     pub fn set(

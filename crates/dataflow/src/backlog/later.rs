@@ -51,6 +51,11 @@ impl Later {
         self.size.rows == 0
     }
 
+    /// No entry arrived before this, if there are any.
+    pub fn first_arrival(&self) -> Option<Timestamp> {
+        (!self.is_empty()).then_some(self.first_arrival)
+    }
+
     /// Whether it may have rows that had arrived by then.
     pub fn has_any_of(&self, time: Timestamp) -> bool {
         !self.is_empty() && self.first_arrival <= time

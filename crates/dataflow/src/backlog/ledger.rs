@@ -106,9 +106,11 @@ impl Header {
         !self.timing.later.is_empty()
     }
 
-    /// How far its task's time may go in the next epoch.
-    pub(super) fn latest_time(&self) -> Timestamp {
-        self.timing.busy_at.or(self.timing.later.deadline).unwrap_or(Timestamp(i64::MAX))
+    /// How far its task's time may go in the next epoch: as a rule, and if a view after it fails.
+    pub(super) fn latest_times(&self) -> [Timestamp; 2] {
+        let Timing { busy_at, later, .. } = &self.timing;
+        [later.deadline, later.first_arrival()]
+            .map(|next| busy_at.or(next).unwrap_or(Timestamp(i64::MAX)))
     }
 
     pub fn enqueue(&mut self, overlay: &Overlay, gate: &Gate, queued: &Queued) -> Result<()> {

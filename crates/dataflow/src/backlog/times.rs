@@ -4,6 +4,8 @@
 //! queue is empty in all partitions, and newer input waits [apart](super::later). It next moves to
 //! the first [deadline](super::horizons) of that input, and all that had arrived by then is queued.
 //! The operator that ends a retention goes by its own time, so it drops just what came too late.
+//! While a reader fails, that operator drops nothing, and any change may be the one that heals it.
+//! So the time then moves only to the next arrival.
 //!
 //! Invariants: all partitions agree on each time, no time goes back, and none is after an input's.
 //!
@@ -19,6 +21,9 @@ use crate::Step;
 use crate::mail::{Inbox, Outbox, Port};
 use crate::task::{READERS, TaskId, Work};
 
+const BACKLOG: &[u8] = &[];
+const FAILING: &[u8] = &[1];
+
 /// The lists are by task, and empty while no gate has a backlog.
 #[derive(Default)]
 pub(crate) struct Times {
@@ -31,21 +36,31 @@ pub(crate) struct Times {
 }
 
 impl Times {
-    /// Tells all partitions how far this one's backlogs let their tasks' times go.
-    pub fn announce(ledger: &Ledger, outbox: &mut Outbox) {
+    /// Tells all partitions how far this one's backlogs let their tasks' times go, and which
+    /// operators that end a retention have a reader that is `failing` here.
+    pub fn announce(ledger: &Ledger, failing: &BTreeSet<TaskId>, outbox: &mut Outbox) {
         for (gate, header) in &ledger.headers {
-            let news = (gate, header.latest_time(), header.timing.is_merged);
-            outbox.broadcast(Port::Times.into(), &[], &stored::to_vec(&news));
+            let news = (gate, header.latest_times(), header.timing.is_merged);
+            outbox.broadcast(Port::Times.into(), BACKLOG, &stored::to_vec(&news));
+        }
+        for operator in failing {
+            outbox.broadcast(Port::Times.into(), FAILING, &stored::to_vec(operator));
         }
     }
 
     pub fn set(step: &Step, inbox: &mut Inbox) -> Result<Self> {
         let (plan, letters) = (&step.plan, inbox.take(Port::Times.into()));
-        let all = vec![step.now; if letters.is_empty() { 0 } else { plan.tasks.len() }];
+        let (backlogs, failing): (Vec<_>, Vec<_>) =
+            letters.open()?.into_iter().partition(|(kind, _)| *kind == BACKLOG);
+        let failing = failing.into_iter().map(|(_, operator)| stored::from_slice(operator));
+        let failing: BTreeSet<TaskId> = failing.collect::<Result<_>>()?;
+        let all = vec![step.now; if backlogs.is_empty() { 0 } else { plan.tasks.len() }];
         let (mut own, mut given, mut merged) = (all.clone(), all, BTreeSet::new());
-        for (_, news) in letters.open()? {
-            let (id, time, is_merged): (GateId, Timestamp, bool) = stored::from_slice(news)?;
+        for (_, news) in backlogs {
+            let (id, times, is_merged): (GateId, [Timestamp; 2], bool) = stored::from_slice(news)?;
             let gate = &plan.gates[id];
+            let fails = failing.iter().any(|it| plan.expiries[it].contains(&gate.task));
+            let time = times[usize::from(fails)];
             merged.extend(is_merged.then_some(id));
             if gate.unit.is_none() && plan.tasks[gate.task].stage != READERS {
                 own[gate.task] = time.min(own[gate.task]);

@@ -213,6 +213,28 @@ fn a_view_that_fails_as_it_catches_up_takes_a_correction_that_came_late() {
     assert_eq!(world.show("bill"), "25");
 }
 
+#[test]
+fn a_view_that_fails_and_heals_as_it_catches_up_drops_what_came_late_after_that() {
+    let query = "SELECT t.bucket, k, 100 * n / team AS cost FROM s JOIN t USING (k)";
+    for seed in crate::seeds(4) {
+        let mut world = seeded_world_with(seed, &[("v", Some(3), query)]);
+        world.create_view("bill", "SELECT sum(cost) FROM v");
+        put(&mut world, 1, 1, 0);
+        world.insert("s", (1..=2).map(|k| vec![time(START.0), k.into(), 1.into()]).collect());
+        pass(&mut world, 1);
+        world.engine.alter(Change::Pause(world.engine.id("v")));
+        world.engine.limits = little_room(0);
+        // The row fails the view in time, and is corrected after it has expired.
+        for (k, team, minutes) in [(1, 0, 5), (1, 4, 2), (2, 1, 1)] {
+            put(&mut world, k, team, 0);
+            pass(&mut world, minutes);
+        }
+        world.engine.limits = Limits::default();
+        world.engine.catch_up();
+        assert_eq!(world.show("bill"), "25", "seed {seed}");
+    }
+}
+
 /// `v` is suspended before a row of `minutes` gets this total, and a late row follows.
 fn with_lagging_reader(total: i32) -> World {
     let sums = "SELECT bucket, sum(team) AS total FROM t GROUP BY 1";
