@@ -216,15 +216,16 @@ impl States {
         })
     }
 
-    /// Makes the empty group `to` a copy of `from`.
+    /// Makes the group `to` a copy of `from`.
     #[inline]
     pub fn copy(&mut self, from: usize, to: usize) {
         let (words, sums) = (self.words_each, self.sums_each);
         self.words.copy_within(from * words..(from + 1) * words, to * words);
         self.sums.copy_within(from * sums..(from + 1) * sums, to * sums);
-        if let Some(rare) = self.rare.get(&from) {
-            self.rare.insert(to, rare.clone());
-        }
+        match self.rare.get(&from) {
+            Some(rare) => self.rare.insert(to, rare.clone()),
+            None => self.rare.remove(&to),
+        };
     }
 
     #[inline]

@@ -140,3 +140,24 @@ fn a_reader_that_is_being_filled_does_not_thaw_its_sources_expired_rows() {
     finish_fill(&mut world);
     assert_eq!(world.show("bills"), "2");
 }
+
+#[test]
+fn a_bad_row_that_comes_late_fails_no_view() {
+    let rollup = "SELECT date_trunc('minute', ts) AS bucket, team, sum(100 / n) AS total
+                  FROM s JOIN t USING (k) GROUP BY 1, 2";
+    let keyed = "SELECT bucket, max(team) AS most, sum(100 / team) AS total FROM t GROUP BY 1";
+    for query in [rollup, keyed] {
+        let mut world = world_with(&[("v", Some(3), query)]);
+        put(&mut world, 1, 1, 99);
+        world.insert("s", vec![vec![time(START.0 * 2), 1.into(), 5.into()]]);
+        pass(&mut world, 9);
+        let before = world.show("v");
+        put(&mut world, 2, 0, 0);
+        world.insert("s", vec![vec![time(START.0), 1.into(), 0.into()]]);
+        pass(&mut world, 1);
+        assert_eq!(world.show("v"), before, "{query}");
+        remove(&mut world, 2);
+        pass(&mut world, 1);
+        assert_eq!(world.show("v"), before, "{query}");
+    }
+}
