@@ -246,7 +246,8 @@ fn horizon(state: &MetaState, roster: &Roster) -> Option<Horizon> {
     let history = state.settings.get(Setting::EpochHistory);
     let oldest = |period| state.epochs.current_within(period);
     let held = roster.oldest_held(&state.topology, oldest(history))?;
-    let epoch = held.max(oldest(history.max(LONGEST_HOLD)));
+    let kept = state.kept().filter(|(node, _)| roster.keeps_for(*node)).map(|(_, epoch)| epoch);
+    let epoch = kept.fold(held, Epoch::min).max(oldest(history.max(LONGEST_HOLD)));
     let (pinned_at, staged) = state.epochs.staged_in(epoch)?;
     let versions = staged.iter().map(|staged| staged.version).collect();
     Some(Horizon { epoch, pinned_at, versions })

@@ -13,6 +13,7 @@ mod founding;
 mod healer;
 mod heartbeat;
 mod joining;
+mod keeping;
 mod leader;
 mod lookup;
 mod offset;
@@ -38,6 +39,7 @@ pub use clocks::median_time;
 pub use draining::LIMPING_RESTS_FOR;
 pub use founding::{Found, MAX_PARTITIONS};
 pub use heartbeat::{Horizon, Known, News};
+pub use keeping::Kept;
 pub use leader::{LONGEST_HOLD, Leader, Urgency};
 pub use lookup::{Committed, Need, REMOVED};
 pub use replicas::Tenant;
@@ -99,6 +101,7 @@ pub struct Cluster {
     hints: Mutex<BTreeMap<GroupId, NodeId>>,
     taken_bytes: Mutex<BTreeMap<GroupId, u64>>,
     lookups: lookup::Lookups,
+    keeping: keeping::Keeping,
     uploads: proposals::Uploads,
     slow: slow::SlowLog,
     witness: Mutex<clocks::Witness>,
@@ -145,6 +148,7 @@ impl Cluster {
             hints: Mutex::default(),
             taken_bytes: Mutex::default(),
             lookups: lookup::Lookups::default(),
+            keeping: keeping::Keeping::default(),
             uploads: proposals::Uploads::new(config.uploads),
             slow: slow::SlowLog::default(),
             witness: Mutex::default(),
@@ -174,6 +178,7 @@ impl Cluster {
         tokio::spawn(cluster.clone().keep_reporting());
         tokio::spawn(cluster.clone().keep_following());
         tokio::spawn(cluster.clone().keep_healing());
+        tokio::spawn(cluster.clone().keep_renewing());
         tokio::spawn(cluster.clone().keep_in_zone(config.zone));
         tokio::spawn(cluster.replicas.clone().keep_saving_meta());
         if let Some(founded) = admission.founding {

@@ -11,6 +11,7 @@ use tidemark_meta::{NodeRecord, Topology};
 use tidemark_replication::Member;
 use tokio::time::Instant;
 
+use crate::LONGEST_HOLD;
 use crate::clocks::{Clocks, Reading, TOLERANCE, after};
 use crate::heartbeat::{Horizon, Led, Report};
 
@@ -22,6 +23,7 @@ const MEDIAN_SILENCES: u32 = 4;
 const LONGEST_PATIENCE: Duration = Duration::from_secs(6);
 /// A node's holds on old epochs count for this long after its last report. It is less than the
 /// default history, so that a node which dies holding only its current epoch keeps nothing extra.
+/// Transactions' epochs are [kept](crate::keeping) for longer.
 const HOLDS_LAST: Duration = Duration::from_secs(45);
 /// A region's heat is its traffic over about this long, so that bursts move nothing.
 const HEAT_FADES_OVER: Duration = Duration::from_secs(60);
@@ -233,6 +235,14 @@ impl Roster {
         let is_known = self.since.elapsed() >= HOLDS_LAST
             || topology.nodes.keys().all(|node| self.reports.contains_key(node));
         is_known.then(|| held.fold(at_most, Epoch::min))
+    }
+
+    /// Whether the epoch that a node has [logged](crate::keeping) counts. One that reports knows
+    /// better. One that is silent may be dead, and must not fill the others' disks.
+    pub fn keeps_for(&self, node: NodeId) -> bool {
+        self.is_down(node)
+            && self.silence(node) < LONGEST_HOLD
+            && !self.recent(LONGEST_PATIENCE).any(|(_, report)| report.is_short_of_space)
     }
 
     fn state(&self, node: NodeId, record: &NodeRecord) -> NodeState {
@@ -543,6 +553,22 @@ mod tests {
                 roster.wall_clock(&listed(3), NodeId(1), Timing { is_alone, ..timing(HOUR) });
             assert_eq!(time, Timestamp(expected));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_nodes_transactions_count_for_ten_minutes_and_only_while_disks_have_room() {
+        let mut roster = Roster::new(1, BTreeSet::new());
+        roster.hear(NodeId(2), Report::default());
+        let mut keeps_after = async |seconds, is_short_of_space| {
+            tokio::time::advance(Duration::from_secs(seconds)).await;
+            roster.hear(NodeId(1), Report { is_short_of_space, ..Report::default() });
+            roster.keeps_for(NodeId(2))
+        };
+        assert!(!keeps_after(0, false).await);
+        assert!(keeps_after(60, false).await);
+        assert!(!keeps_after(0, true).await);
+        assert!(keeps_after(539, false).await);
+        assert!(!keeps_after(1, false).await);
     }
 
     #[tokio::test(start_paused = true)]

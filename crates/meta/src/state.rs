@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{CatalogVersion, Code, Error, GroupId, NodeId, RelationId, Result, Timestamp};
+use tidemark_base::{
+    CatalogVersion, Code, Epoch, Error, GroupId, NodeId, RelationId, Result, Timestamp,
+};
 use tidemark_catalog::{Catalog, Change, TransactionStep, Versions};
 
 use crate::epochs::LISTED_FOR;
@@ -57,6 +59,8 @@ pub enum Command {
     Recover(Recover),
     /// A node has been started with another zone.
     Rezone(NodeId, String),
+    /// The oldest epoch that a node's open transactions read, if it has any.
+    Keep(NodeId, Option<Epoch>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -88,6 +92,9 @@ pub struct MetaState {
     pieces: Pieces,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub recovering: Recovering,
+    /// Each node's last [`Command::Keep`], and the cluster's clock then.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    kept: BTreeMap<NodeId, (Epoch, Duration)>,
     /// The format that the entry at hand was written in.
     #[serde(skip)]
     pub(crate) entry_format: Option<u8>,
@@ -107,6 +114,7 @@ impl Default for MetaState {
             transactions: Transactions::default(),
             pieces: Pieces::default(),
             recovering: Recovering::default(),
+            kept: BTreeMap::new(),
             entry_format: None,
         }
     }
@@ -135,6 +143,12 @@ impl MetaState {
     /// About the memory that the earlier catalogs of the listed epochs take.
     pub fn outdated_catalog_bytes(&self) -> usize {
         self.catalogs.outdated_bytes()
+    }
+
+    /// The listed nodes that may have open transactions, each with the oldest epoch that those read.
+    pub fn kept(&self) -> impl Iterator<Item = (NodeId, Epoch)> {
+        let kept = self.kept.iter().map(|(node, (epoch, _))| (*node, *epoch));
+        kept.filter(|(node, _)| self.topology.nodes.contains_key(node))
     }
 
     pub fn apply(&mut self, command: Command) -> Result<Reply> {
@@ -173,6 +187,10 @@ impl MetaState {
             Command::Rezone(node, zone) => {
                 self.reshape().nodes.entry(node).and_modify(|node| node.zone = zone);
             }
+            Command::Keep(node, Some(epoch)) => {
+                self.kept.insert(node, (epoch, self.epochs.current().clock));
+            }
+            Command::Keep(node, None) => _ = self.kept.remove(&node),
             Command::Remove(node) => self.reshape().start_leaving(node)?,
             Command::Place { version, groups, forget } if version == self.topology.version => {
                 let topology = self.reshape();
@@ -323,6 +341,8 @@ impl MetaState {
         self.stats.retain(|id, _| !catalog.was_dropped(*id));
         self.epochs.retain_tables(|id| !catalog.was_dropped(id));
         self.epochs.trim(LISTED_FOR.max(self.settings.get(Setting::EpochHistory)));
+        let now = self.epochs.current().clock;
+        self.kept.retain(|_, (_, at)| now.saturating_sub(*at) < LISTED_FOR);
         self.catalogs.forget_before(self.epochs.oldest_catalog());
         Ok(())
     }

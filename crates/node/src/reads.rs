@@ -9,7 +9,7 @@ use tidemark_base::{
     RelationId, Result, Timestamp, WriteAt,
 };
 use tidemark_catalog::{Catalog, Relation};
-use tidemark_cluster::{Committed, Need, News};
+use tidemark_cluster::{Committed, Kept, Need, News};
 use tidemark_dataflow::Plan;
 use tidemark_meta::EpochRecord;
 use tidemark_meta::Topology;
@@ -32,19 +32,20 @@ pub struct Snapshot {
     /// Whether its streams show the rows that holds keep, though no view fails.
     pub shows_held_rows: bool,
     committed: Arc<Committed>,
+    _kept: Option<Arc<Kept>>,
 }
 
 impl Snapshot {
     pub(crate) fn of(committed: Arc<Committed>) -> Arc<Self> {
         let (epoch, pinned_at) = (committed.record.epoch, committed.record.pinned_at);
         let catalog = committed.catalog.clone();
-        Arc::new(Self { epoch, pinned_at, catalog, shows_held_rows: false, committed })
+        Arc::new(Self { epoch, pinned_at, catalog, shows_held_rows: false, committed, _kept: None })
     }
 
     /// The same epoch as a `TRUNCATE` reads it, with every row that a later one could show.
     pub fn with_held_rows(&self) -> Arc<Self> {
         let (catalog, committed) = (self.catalog.clone(), self.committed.clone());
-        Arc::new(Self { catalog, shows_held_rows: true, committed, ..*self })
+        Arc::new(Self { catalog, shows_held_rows: true, committed, _kept: None, ..*self })
     }
 
     pub fn view_error(&self, view: RelationId) -> Option<&Error> {
@@ -151,6 +152,13 @@ impl Node {
         }
         let need = Need { catalog: snapshot.catalog.version.next(), ..Need::default() };
         self.cluster()?.await_epoch(need, EPOCH_PATIENCE).await.map(Snapshot::of)
+    }
+
+    /// The same for a transaction: it stays readable even while this node is frozen or cut off.
+    pub async fn keep(&self, snapshot: &Snapshot) -> Result<Arc<Snapshot>> {
+        let (catalog, committed) = (snapshot.catalog.clone(), snapshot.committed.clone());
+        let _kept = Some(self.cluster()?.keep(snapshot.epoch).await);
+        Ok(Arc::new(Snapshot { catalog, committed, _kept, ..*snapshot }))
     }
 
     /// An epoch of the history.

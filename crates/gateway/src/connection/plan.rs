@@ -426,8 +426,8 @@ impl Connection {
             let relations = plan.reads.iter().map(|relation| relation.id);
             snapshot = self.shared.node.snapshot_with(snapshot, relations).await?;
         }
-        if self.transaction.holds_epoch() {
-            self.transaction.held.get_or_insert_with(|| snapshot.clone());
+        if self.transaction.holds_epoch() && self.transaction.held.is_none() {
+            self.transaction.held = Some(self.shared.node.keep(&snapshot).await?);
         }
         Ok(if is_truncation { snapshot.with_held_rows() } else { snapshot })
     }

@@ -228,3 +228,26 @@ async fn a_block_that_deletes_a_streams_rows_empties_its_other_tables_at_the_sam
         assert_eq!(ask(&client, "SELECT * FROM with_history").await, "2");
     }
 }
+
+/// The frozen node is the coordinator, so its successor has never heard it report.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_transaction_keeps_its_epoch_while_its_node_is_frozen_for_a_minute() {
+    // Among three, it would read its own replicas, which have let nothing go.
+    let cluster = Cluster::start(&["--nodes", "5", "--partitions", "5"]).await;
+    let frozen = cluster.coordinator().await;
+    let (reader, writer) = (cluster.connect(frozen).await, cluster.connect((frozen + 1) % 5).await);
+    let upsert = |n| format!("INSERT INTO k SELECT i, {n} FROM generate_series(1, 100) i");
+    writer.batch_execute("ALTER SYSTEM SET epoch_history = '1s'").await.unwrap();
+    writer.batch_execute("CREATE TABLE k (i int PRIMARY KEY, n int)").await.unwrap();
+    writer.batch_execute(&upsert(1)).await.unwrap();
+    reader.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM k").await.unwrap();
+    cluster.nodes[frozen].signal(Signal::SIGSTOP);
+    for n in 2..=55 {
+        eventually("the rows change", async || writer.batch_execute(&upsert(n)).await.ok()).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    cluster.nodes[frozen].signal(Signal::SIGCONT);
+    cluster.await_ready().await;
+    assert_eq!(ask(&writer, "SELECT sum(n) FROM k").await, "5500");
+    assert_eq!(ask(&reader, "SELECT sum(n) FROM k").await, "100");
+}

@@ -1,0 +1,19 @@
+# A transaction lost its epoch after 45 s of silence
+
+**Found by** a review of [the fix for shorter pauses](held_epoch_lost_after_pause.md), run by a model.
+
+**How it showed.** A `REPEATABLE READ` transaction got `72000` well within its ten minutes, if its node had been frozen or cut off for over 45 s.
+
+**Cause.** Holds were known only from a node's reports, which count for 45 s and reach only one coordinator.
+
+**Fix.** Before a transaction's first read, its node logs that epoch in the meta group, unless it has just logged an earlier one. It renews or
+withdraws the entry every 10 s. While the node is silent, the entry keeps history for the ten minutes. If it cannot be logged in 3 s, the read goes on without it.
+The node may be dead, so no such entry counts while another node is short of disk space. In memory, history spills as it does for any open read.
+
+**Rejected.** Counting every silent node's reports for ten minutes. Each death would keep that much of all view state, and a new coordinator has no report of the last one.
+
+**Cost.** The first such transaction of a node waits for one entry. A node that dies with one open, or within 10 s of one, keeps ten minutes of history, unless it
+returns or is removed. The meta group's state has a new field.
+
+**Test.** `a_transaction_keeps_its_epoch_while_its_node_is_frozen_for_a_minute` in `crashes`, and
+`a_silent_nodes_transactions_count_for_ten_minutes_and_only_while_disks_have_room` in `cluster`.
