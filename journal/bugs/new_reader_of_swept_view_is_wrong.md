@@ -1,0 +1,10 @@
+# A new view over one from which format 2 lost rows is wrong
+
+**Found by** an independent test of the fixes to upgrades, run by a model.
+
+**How it shows.** A view with a retention had lost fresh rows under 8ad98c4, and is listed as outdated, since a reader with history keeps it from being renewed. A view that is then created
+over it counted 1,965 of 2,000 rows for good, and was not listed. It needs the old release to make the damage, so it has no script.
+
+**Cause.** The fill lacks the lost rows, and their deletions later reach the new reader. `check_has_all_rows` (`catalog/src/upgrading.rs`) guards renewals, but not `CREATE`.
+
+**Not tried yet.** The new view could be listed as outdated too, or be refused.
