@@ -15,3 +15,6 @@ and could fail on one that PostgreSQL never computes.
 **Cost.** Views of the first three shapes are filled again at an upgrade.
 
 **Test.** The last part of `query_orders.slt`, as queries and as views. The finder's scripts showed each on the earlier build.
+
+**What the fix broke.** A further independent test found two faults, both mended. The sort stood above the list beside a window, so `60 / n` failed on a row beyond the
+`LIMIT`; it is now below. And a set operation [compared the new keys](set_operation_compares_hidden_columns.md).

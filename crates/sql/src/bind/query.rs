@@ -168,17 +168,13 @@ impl Binder<'_> {
         if !self.for_view && !needs_keys && (self.outer.is_empty() || is_limited) {
             keep_listed_order(&mut plan)?;
         }
-        let mut plan = self.limit(plan, query)?;
-        if plan.schema().fields().len() > outputs.len() {
-            let visible = plan.schema().columns().into_iter().take(outputs.len());
-            plan = projection(plan, visible.map(Expr::Column).collect())?;
-        }
-        Ok(Rows { plan, outputs })
+        without_hidden_keys(Rows { plan: self.limit(plan, query)?, outputs })
     }
 
     fn body(&mut self, body: &SetExpr) -> Result<Rows> {
         match body {
-            SetExpr::Select(select) => self.select(select, None),
+            SetExpr::Select(select) if self.format_1 => self.select(select, None),
+            SetExpr::Select(select) => self.select(select, None).and_then(without_hidden_keys),
             SetExpr::Query(query) => self.query(query),
             SetExpr::Values(values) => self.values(values),
             SetExpr::SetOperation { left, op, set_quantifier, right } => {
@@ -471,4 +467,13 @@ fn is_volatile(plan: &LogicalPlan) -> bool {
         Ok(TreeNodeRecursion::Continue)
     });
     is_volatile
+}
+
+/// Drops the columns that a query is only ordered by, or that only its DISTINCT ON reads.
+fn without_hidden_keys(Rows { mut plan, outputs }: Rows) -> Result<Rows> {
+    if plan.schema().fields().len() > outputs.len() {
+        let visible = plan.schema().columns().into_iter().take(outputs.len());
+        plan = projection(plan, visible.map(Expr::Column).collect())?;
+    }
+    Ok(Rows { plan, outputs })
 }

@@ -147,7 +147,7 @@ impl Binder<'_> {
             Some(_) => !self.format_1,
             None => keeps_order && only_keyless_windows(&exprs).unwrap_or(is_shuffled),
         };
-        let inherited =
+        let mut inherited =
             if needs_keys && grouping.is_none() { take_order(&mut plan)? } else { Vec::new() };
         let own_columns = exprs.len();
         exprs.extend(inherited.iter().map(|key| key.expr.clone()));
@@ -169,7 +169,16 @@ impl Binder<'_> {
         if let Some(condition) = exprs.pop_if(|_| select.having.is_some()) {
             plan = filter(plan, condition)?;
         }
+        let sorts_below_list = distinct_on.is_none()
+            && only_keyless_windows(&exprs).is_some()
+            && !exprs.iter().any(has_subquery);
         plan = self.plan_windows(plan, &mut exprs)?;
+        // So that the list is not computed for rows beyond a LIMIT.
+        if sorts_below_list && !inherited.is_empty() {
+            let keys = inherited.drain(..).zip(exprs.split_off(own_columns));
+            let expr = keys.map(|(key, expr)| key.with_expr(expr)).collect();
+            plan = LogicalPlan::Sort(Sort { expr, input: Arc::new(plan), fetch: None });
+        }
         plan = self.project_items(plan, &items, exprs)?;
         let keys = sort_keys(&plan, &order, order_by);
         let hidden = plan.schema().columns().into_iter().skip(own_columns);
