@@ -184,7 +184,7 @@ impl Converter {
         for (id, whole) in calls {
             let output = self.types.get(id).clone();
             let result = self.types.add(output.clone());
-            windows.push((result, Expr::AggregateFunction(whole)));
+            windows.push((result, self.spare_rejected_rows(Expr::AggregateFunction(whole))?));
             above.push((id, call(Function::Max, col(result), Vec::new(), &output)));
         }
         let window = Op::Window { partition: keys.to_vec(), calls: windows };

@@ -397,7 +397,7 @@ impl Converter {
             };
             let partition = std::mem::take(&mut call.params.partition_by);
             let spec = (partition, call.params.order_by.clone());
-            let call = Expr::WindowFunction(call);
+            let call = self.spare_rejected_rows(Expr::WindowFunction(call))?;
             let id = self.types.add_for(&call)?;
             outputs.push(col(id));
             windows.push((spec, (id, call)));

@@ -190,6 +190,21 @@ impl Converter {
         !uses_only(expr, own) && !uses_now(expr) && may_fail(expr, &self.types)
     }
 
+    /// Keeps what a view's window computes from a row from failing, if the call's FILTER rejects it.
+    pub fn spare_rejected_rows(&self, mut call: Expr) -> Result<Expr> {
+        if let (Some((filter, arguments)), _) = operands(&mut call)
+            && !self.is_format_1
+            && !self.is_query
+        {
+            for value in arguments {
+                if value.any_column_refs() && may_fail(value, &self.types) {
+                    *value = self.only_if(filter, value.clone())?;
+                }
+            }
+        }
+        Ok(call)
+    }
+
     fn only_if(&self, guard: &Expr, value: Expr) -> Result<Expr> {
         let null = self.types.null(&value)?;
         Ok(case(vec![(guard.clone(), value)], null))

@@ -9,7 +9,7 @@ use datafusion::functions_aggregate::bit_and_or_xor::{bit_and_udaf, bit_or_udaf}
 use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::functions_aggregate::{all_default_aggregate_functions, count, grouping};
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
-use datafusion::logical_expr::{AggregateUDF, Expr, Operator, SortExpr, cast, lit};
+use datafusion::logical_expr::{AggregateUDF, Expr, Operator, SortExpr, cast, lit, when};
 use datafusion::sql::sqlparser::ast;
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType::{self, *};
@@ -168,7 +168,12 @@ impl Binder<'_> {
         for arg in args.iter_mut().filter(|_| name != "grouping") {
             self.name_draw(&mut arg.expr, drawn_for);
         }
-        let order_by = self.sort_keys(call.order_by, inside)?;
+        let mut order_by = self.sort_keys(call.order_by, inside)?;
+        for key in order_by.iter_mut().filter(|key| !self.for_view && may_fail(&key.expr)) {
+            if let Some(filter) = filter.as_deref() {
+                key.expr = when(filter.clone(), key.expr.clone()).end().map_err(crate::error)?;
+            }
+        }
         let is_ordered = matches!(name, "string_agg" | "array_to_string" | FIRST_OF_LIST);
         let order_by = match args.first() {
             _ if !is_ordered => Vec::new(),

@@ -9,8 +9,8 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, NullEquality, ScalarValue};
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
-    Expr, Join, JoinConstraint, JoinType, Limit, LogicalPlan, Sort, Union, Values, Window,
-    WindowFrame, lit,
+    Distinct, Expr, Join, JoinConstraint, JoinType, Limit, LogicalPlan, Sort, Union, Values,
+    Window, WindowFrame, lit,
 };
 use datafusion::sql::sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 use tidemark_base::{Code, Error, Result};
@@ -167,6 +167,13 @@ impl Binder<'_> {
         let needs_keys = query.fetch.as_ref().is_some_and(|it| it.with_ties);
         if !self.for_view && !needs_keys && (self.outer.is_empty() || is_limited) {
             keep_listed_order(&mut plan)?;
+        }
+        if let LogicalPlan::Distinct(Distinct::On(first)) = &plan
+            && needs_keys
+            && !order_by.is_empty()
+        {
+            let expr = first.sort_expr.iter().flatten().take(order_by.len()).cloned().collect();
+            plan = LogicalPlan::Sort(Sort { expr, input: Arc::new(plan), fetch: None });
         }
         without_hidden_keys(Rows { plan: self.limit(plan, query)?, outputs })
     }
