@@ -24,3 +24,5 @@ the log that overlaps the first, and sends a checkpoint.
 **Cost.** One more number in a heartbeat.
 
 **Test.** `two_old_disks_stop_when_they_meet_what_they_have_lost` in `replication`. The simulator would see a false alarm as a group that does not recover.
+
+[A script](../../scripts/bugs/open/two_old_copies_go_unnoticed.py) shows what is left.

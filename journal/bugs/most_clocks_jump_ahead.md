@@ -13,3 +13,5 @@
 **Cost.** If the jump was right, as after a pause of all virtual machines, `now()` lags for an hour or until most nodes are restarted. Clocks that are wrong for longer, or when most nodes start, still expire rows: nothing inside the cluster tells that from real time.
 
 **Test.** `a_jump_ahead_is_doubted_for_an_hour_and_a_return_from_behind_is_not` and `a_jump_of_all_clocks_is_not_followed_if_rows_would_expire` (cluster).
+
+Scripts show [the loss that is left](../../scripts/bugs/open/clocks_ahead_at_start_expire_rows.py) and [the lag](../../scripts/bugs/open/true_jump_leaves_now_behind.py).

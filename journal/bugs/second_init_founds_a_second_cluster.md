@@ -20,3 +20,5 @@ was founded anew on purpose would be stopped by a forgotten old node. Three node
 **Cost.** `init` takes up to 3 s longer. A node of an old cluster that still runs and lists the address now keeps it from being founded anew.
 
 **Test.** `init_on_an_emptied_only_seed_founds_no_second_cluster` in `crashes`.
+
+[A script](../../scripts/bugs/open/init_on_unreached_seed_founds_a_cluster.py) shows what is left.

@@ -13,3 +13,5 @@ every row with a retention was gone.
 are replaced or removed. That expires nothing early.
 
 **Test.** `time_goes_on_from_a_recovery_though_most_nodes_are_silent`, whose last step now has two clocks that are ahead. It failed with the rule.
+
+That test also shows the lag. Runs on three, four and five real nodes did not, perhaps since a meta group of one member awaits no other clock.
