@@ -130,11 +130,20 @@ impl Draft {
         }
     }
 
-    /// The catalog as the block sees it.
+    /// The relations of this catalog whose names the draft gives to new ones.
+    pub fn rivals<'a>(&'a self, catalog: &'a Catalog) -> impl Iterator<Item = &'a Arc<Relation>> {
+        let new = self.relations.range(RelationId(FIRST_PROVISIONAL_ID)..).map(|it| it.1);
+        let names: BTreeSet<_> = new.filter(|it| !it.dropped).map(|it| &it.name).collect();
+        catalog.live().filter(move |it| names.contains(&it.name) && !self.touches(it.id))
+    }
+
+    /// The catalog as the block sees it. Its new relations hide their [rivals](Self::rivals).
     pub fn over(&self, mut catalog: Arc<Catalog>) -> Arc<Catalog> {
         if let Some([_, access]) = &self.access {
             let catalog = Arc::make_mut(&mut catalog);
-            catalog.relations.extend(self.relations.clone());
+            let hide = |it: &Arc<Relation>| Relation { dropped: true, ..Relation::clone(it) };
+            let hidden: Vec<_> = self.rivals(catalog).map(|it| (it.id, hide(it).into())).collect();
+            catalog.relations.extend(hidden.into_iter().chain(self.relations.clone()));
             catalog.access = access.clone();
         }
         catalog

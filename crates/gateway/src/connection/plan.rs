@@ -291,6 +291,7 @@ impl Connection {
         prepared: &Prepared,
         mut parameters: Vec<ScalarValue>,
     ) -> Result<Running> {
+        let given = (self.transaction.draft.tentative() > 0).then(|| parameters.clone());
         let memory = self.reserve_for_lists(&parameters).await?;
         let mut bound = prepared.bound.lock().clone().ok_or_else(has_no_plan)?;
         let (mut planned, lists) = (bound.plan.parameters.clone(), lists::spread(&mut parameters)?);
@@ -337,6 +338,12 @@ impl Connection {
             }
         }
         let plan = bound.plan;
+        if let Some(given) = given
+            && self.redraft_for(&plan, &catalog).await?
+        {
+            drop((memory, snapshot));
+            return Box::pin(self.start(prepared, given)).await;
+        }
         let truncated = self.check_needs_no_own_rows(&prepared.statement, &plan, catalog);
         self.authorize_plan(prepared, &plan).await?;
         let at = snapshot.as_ref().filter(|_| !prepared.is_truncation);

@@ -5,6 +5,7 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{ColumnType, Op};
 
 use super::draft::{Draft, is_provisional};
+use super::tentative::created_first;
 use super::transaction::Transaction;
 use super::{Connection, Prepared, Reply};
 use crate::statement::{self, Definition, TableAs, quote};
@@ -41,13 +42,14 @@ impl Connection {
         };
         let was_own = own(&self.transaction.draft).is_some();
         self.define(&Definition::CreateTable { table, if_not_exists }, false).await?;
-        let Some(id) = own(&self.transaction.draft).filter(|_| !was_own) else {
+        if was_own || own(&self.transaction.draft).is_none() {
             return Ok(Reply::Done("CREATE TABLE AS"));
-        };
+        }
         let reply = self.fill(&name, &query, &command.query).await?;
         let Transaction { draft, unsaved, .. } = &mut self.transaction;
-        let Some(unsaved) = unsaved.as_mut().filter(|it| it.bindings.contains_key(&id)) else {
-            return Err(Code::RETRY.error(format!("another connection has created \"{name}\"")));
+        let filled = own(draft).zip(unsaved.as_mut());
+        let Some((id, unsaved)) = filled.filter(|(id, it)| it.bindings.contains_key(id)) else {
+            return Err(created_first(&name));
         };
         draft.filled.insert(id, unsaved.batches_of(id)?);
         Ok(reply)

@@ -7,8 +7,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_base::{Code, Result};
+use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Catalog, overtaken};
+use tidemark_query::Prepared as Plan;
 
 use super::draft::{Step, is_provisional};
 use super::transaction::Transaction;
@@ -26,8 +27,7 @@ impl Connection {
         is_tentative: bool,
     ) -> Result<()> {
         for _ in 0..MAX_REDRAFTS {
-            let Transaction { draft, savepoints, is_redrafting, .. } = &self.transaction;
-            let can_redraft = draft.tentative() > 0 && savepoints.is_empty() && !is_redrafting;
+            let can_redraft = self.can_redraft();
             match self.draft_as(definition, is_tentative).await {
                 Err(error) if error.code == Code::RETRY && can_redraft => {
                     Box::pin(self.redraft(0)).await?
@@ -36,6 +36,31 @@ impl Connection {
             }
         }
         self.draft_as(definition, is_tentative).await
+    }
+
+    fn can_redraft(&self) -> bool {
+        let Transaction { draft, savepoints, is_redrafting, .. } = &self.transaction;
+        draft.tentative() > 0 && savepoints.is_empty() && !is_redrafting
+    }
+
+    /// Drafts the definitions again if a plan reads under a name that both they and another
+    /// connection have created, as it would miss the work of one of them. Says whether it has.
+    pub(super) async fn redraft_for(&mut self, plan: &Plan, at: &Arc<Catalog>) -> Result<bool> {
+        let (draft, newest) = (&self.transaction.draft, self.shared.node.known_catalog());
+        if draft.tentative() == 0 || plan.reads.is_empty() {
+            return Ok(false);
+        }
+        let own = draft.over(at.clone());
+        let reached = own.with_sources(plan.reads.iter().map(|read| read.id));
+        let is_read = |name: &String| {
+            reached.iter().any(|id| own.relations[id].name == *name && !draft.seals(*id))
+        };
+        let rival = draft.rivals(at).find(|it| !newest.was_dropped(it.id) && is_read(&it.name));
+        let Some(name) = rival.map(|it| it.name.clone()) else { return Ok(false) };
+        if !self.can_redraft() {
+            return Err(created_first(&name));
+        }
+        Box::pin(self.redraft(0)).await.map(|()| true)
     }
 
     /// Whether a definition can be tentative. Only the replacement of a view that exists cannot.
@@ -119,6 +144,9 @@ impl Connection {
             (std::mem::take(&mut self.transaction.draft), self.transaction.unsaved.take());
         // Another connection may have created the view that one of them was to create or replace.
         let replacement = old.steps().iter().rposition(|it| is_instant(&it.definition, &current));
+        if replacement.is_some() && self.transaction.is_explicit {
+            return Err(overtaken(Code::RETRY.error("a block cannot replace its view")));
+        }
         let carried_out = carried_out.max(replacement.map_or(0, |index| index + 1));
         for (index, step) in old.steps().iter().enumerate() {
             self.settings.zone = step.zone;
@@ -179,6 +207,10 @@ impl Connection {
         }
         unsaved.redirect(&successors, |table| transaction.draft.touches(table))
     }
+}
+
+pub(super) fn created_first(name: &str) -> Error {
+    Code::RETRY.error(format!("another connection has created \"{name}\""))
 }
 
 /// Whether a definition takes effect by itself, and so cannot be part of a commit.

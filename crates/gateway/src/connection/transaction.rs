@@ -45,6 +45,8 @@ pub struct Transaction {
     pub draft: Draft,
     /// Whether its definitions wait for the commit.
     pub is_drafting: bool,
+    /// Whether it has had a BEGIN. It stays so while the block commits.
+    pub is_explicit: bool,
     /// Whether its draft is being made again.
     pub is_redrafting: bool,
     pub savepoints: Vec<Savepoint>,
@@ -80,6 +82,7 @@ impl Transaction {
             used_privileges: Vec::new(),
             draft: Draft::default(),
             is_drafting: false,
+            is_explicit: false,
             is_redrafting: false,
             savepoints: Vec::new(),
             savepoints_made: 0,
@@ -210,7 +213,7 @@ impl Connection {
             self.notices
                 .push(Code::ACTIVE_TRANSACTION.error("there is already a transaction in progress"));
         }
-        self.transaction.block = Block::Open;
+        (self.transaction.block, self.transaction.is_explicit) = (Block::Open, true);
         self.draft_definitions();
         self.transaction.set_modes(modes)
     }

@@ -179,7 +179,10 @@ impl Connection {
     }
 
     pub(super) async fn explain_view(&self, name: &str) -> Result<Output> {
-        let view = self.shared.node.catalog().await?.find_even_pending(name)?.clone();
+        let view = self.catalog().await?.find_even_pending(name)?.clone();
+        if is_provisional(view.id) {
+            return Err(Error::unsupported("explaining a view in the block that creates it"));
+        }
         self.authorize(|rights| rights.check(&view, Privilege::Select)).await?;
         let (text, column) = (self.shared.node.explain_view(name).await?, plan_column());
         let lines = Arc::new(StringArray::from(text.lines().collect::<Vec<_>>()));

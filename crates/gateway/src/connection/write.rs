@@ -130,7 +130,7 @@ impl Connection {
         parameters: Vec<ScalarValue>,
         is_last: bool,
     ) -> Result<Reply> {
-        let mut draft = self.transaction.draft.clone();
+        let draft = self.transaction.draft.clone();
         let follows_others = self.transaction.has_begun || draft.tentative() < draft.steps().len();
         if !is_last || self.block() != Block::None || follows_others {
             return self.gather(prepared, parameters, true).await;
@@ -171,9 +171,10 @@ impl Connection {
             tokio::time::sleep(pause.mul_f64(env::random() as f64 / u64::MAX as f64)).await;
             pause = MAX_CONFLICT_PAUSE.min(pause * 2);
             if !draft.is_empty() {
-                (self.transaction.draft, self.transaction.is_drafting) = (draft, false);
+                // Always the first draft: a later one may have left a TRUNCATE among the rows.
+                (self.transaction.draft, self.transaction.is_drafting) = (draft.clone(), false);
                 Box::pin(self.redraft(0)).await?;
-                (draft, is_redrafted) = (self.transaction.draft.clone(), true);
+                is_redrafted = true;
             }
         }
     }
@@ -197,6 +198,8 @@ impl Connection {
                 return Ok(Reply::Wrote(tag_of(&prepared.plan()?.action), 0));
             }
         };
+        // Drafting again, as a start may, drops a write that has no table yet.
+        self.transaction.unsaved = Some(self.take_unsaved());
         let today = match &plan.action {
             Action::Insert(table) if snapshot.is_some() && self.settings.read_epoch.is_some() => {
                 Some(Box::pin(self.table_today(table, &prepared.statement)).await?)

@@ -6,6 +6,7 @@ mod flight;
 mod http;
 mod limits;
 mod messages;
+mod overtaken;
 mod rights;
 mod sessions;
 mod subscribe;

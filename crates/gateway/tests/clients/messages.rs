@@ -199,3 +199,31 @@ async fn a_write_that_a_pipeline_skips_uses_up_its_name() {
     assert_eq!(ask(&client, "FLUSH; SELECT count(*), sum(a) FROM t").await, "6|6");
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_update_that_is_run_again_keeps_the_truncate_of_its_pipeline() {
+    let (server, other) = Server::with("CREATE TABLE hot (id int PRIMARY KEY, n int)").await;
+    let (write, mut rivals) = ("INSERT INTO hot VALUES (1, 0)", tokio::task::JoinSet::new());
+    ask(&other, write).await;
+    for _ in 0..3 {
+        let rival = server.connect("").await.unwrap();
+        rivals.spawn(async move { while ask(&rival, write).await.is_empty() {} });
+    }
+    let mut raw = Raw::connect(&server).await;
+    for round in 0..4 {
+        let create = format!("CREATE TABLE IF NOT EXISTS t{round} (id int PRIMARY KEY)");
+        let truncate = bind(&format!("TRUNCATE t{round}"));
+        let begun = [bind(&create), execute(0), truncate, execute(0), message(b'H', b"")];
+        raw.0.write_all(&begun.concat()).await.unwrap();
+        let mut replies = Vec::new();
+        while !replies.ends_with(b"TRUNCATE TABLE\0") {
+            replies.push(raw.0.read_u8().await.unwrap());
+        }
+        assert_eq!(ask(&other, &format!("{create}; INSERT INTO t{round} VALUES (1)")).await, "");
+        let replies = raw.send(&[bind("UPDATE hot SET n = n + 1"), execute(0), sync()]).await;
+        assert!(replies.ends_with("C(UPDATE 1) Z(I)"), "{replies}");
+        assert_eq!(ask(&other, &format!("SELECT count(*) FROM t{round}")).await, "0");
+    }
+    rivals.shutdown().await;
+    server.stop().await;
+}
