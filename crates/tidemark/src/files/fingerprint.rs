@@ -216,6 +216,16 @@ impl Fingerprint {
     /// Whether an earlier load was of this very file. Other flags or columns give it other rows.
     pub fn has_bytes_of(&self, earlier: &Record) -> bool {
         earlier.sample.ends_with(&self.of_bytes)
+            || earlier.words_of_copies().any(|word| word == self.hash_of_bytes())
+    }
+
+    fn hash_of_bytes(&self) -> &str {
+        self.of_bytes.trim_start_matches('=')
+    }
+
+    /// What the record of a load with the same rows keeps of this file.
+    pub fn words_as_copy(&self) -> impl Iterator<Item = &str> {
+        self.text.word.as_deref().into_iter().chain([self.hash_of_bytes()])
     }
 
     /// Absent if the usual one has every row.

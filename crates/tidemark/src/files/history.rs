@@ -60,7 +60,7 @@ pub fn of_stream(print: &Fingerprint, new: &Record, all: Vec<Record>) -> Decisio
     if let Some(own) = same.max_by_key(|it| (it.digest == new.digest, saved(it))) {
         return match print.rereads(own) {
             true => (None, Start::Reread(saved(own))),
-            false => (None, Start::Known(own.digest.clone(), saved(own))),
+            false => (as_copy_of(print, own), Start::Known(own.digest.clone(), saved(own))),
         };
     }
     // Nothing says whether all of that load's rows were deleted, or just those that were loaded again.
@@ -116,7 +116,10 @@ pub fn of_stream(print: &Fingerprint, new: &Record, all: Vec<Record>) -> Decisio
         // The new load takes over whatever the old one has left.
         let changed = unfinished.map(|it| it.clone().continued_by(new)).into_iter().collect();
         let rows_saved = saved(base);
-        return (Some(Opening { rows_saved, changed, dropped }), Start::Grown(rows_saved));
+        return (
+            Some(Opening { rows_saved, is_copy: false, changed, dropped }),
+            Start::Grown(rows_saved),
+        );
     }
     let of_path = || earlier().filter(|it| it.file == new.file && saved(it) > 0);
     if let Some(rows) = of_path().map(saved).max()
@@ -126,6 +129,14 @@ pub fn of_stream(print: &Fingerprint, new: &Record, all: Vec<Record>) -> Decisio
     }
     let start = if of_path().next().is_some() { Start::Changed } else { Start::New };
     (Some(Opening { dropped, ..Opening::default() }), start)
+}
+
+/// Notes a file that spells a load's rows otherwise, so that it is known when it gives other rows.
+fn as_copy_of(print: &Fingerprint, load: &Record) -> Option<Opening> {
+    (!print.has_bytes_of(load)).then(|| {
+        let noted = print.words_as_copy().fold(load.clone(), Record::with_word_of_copy);
+        Opening { is_copy: true, changed: vec![noted], ..Opening::default() }
+    })
 }
 
 fn is_related(print: &Fingerprint, new: &Record, earlier: &Record) -> bool {

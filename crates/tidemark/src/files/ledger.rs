@@ -39,6 +39,8 @@ const SUCCESSOR: char = '>';
 const RETIRED: &str = "!";
 /// Says that the table was empty at that time.
 const DELETED: &str = "!!";
+/// Before each word about another file that was found to have the same rows.
+const COPY: char = '&';
 
 impl Record {
     fn successor(&self) -> Option<&str> {
@@ -51,6 +53,14 @@ impl Record {
 
     pub fn continued_by(self, longer: &Self) -> Self {
         Self { sample: format!("{SUCCESSOR}{} {}", longer.digest, self.sample), ..self }
+    }
+
+    pub fn words_of_copies(&self) -> impl Iterator<Item = &str> {
+        self.sample.split(' ').filter_map(|word| word.strip_prefix(COPY))
+    }
+
+    pub fn with_word_of_copy(self, word: &str) -> Self {
+        Self { sample: format!("{COPY}{word} {}", self.sample), ..self }
     }
 
     pub fn is_retired(&self) -> bool {
@@ -71,6 +81,8 @@ impl Record {
 #[derive(Default)]
 pub struct Opening {
     pub rows_saved: i64,
+    /// The load goes by another's record, and gets none.
+    pub is_copy: bool,
     /// Other records, as they are from now on.
     pub changed: Vec<Record>,
     /// The digests of loads that have saved nothing, and now must not.
@@ -196,10 +208,10 @@ impl Ledger<'_> {
             if self.client.execute(DELETE, &[&self.table.id, &""]).await? == 0 {
                 return Ok(None);
             }
-            let Some(Opening { rows_saved, mut changed, dropped }) = opening else {
+            let Some(Opening { rows_saved, is_copy, mut changed, dropped }) = opening else {
                 return Ok(Some(outcome));
             };
-            changed.push(Record { rows_saved, ..new.clone() });
+            changed.extend((!is_copy).then(|| Record { rows_saved, ..new.clone() }));
             // The DELETE also guards against a command that is saving rows of those loads.
             for digest in changed.iter().map(|it| &it.digest).chain(&dropped) {
                 self.client.execute(DELETE, &[&self.table.id, digest]).await?;

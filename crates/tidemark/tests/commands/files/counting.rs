@@ -53,12 +53,15 @@ async fn a_grown_file_that_is_read_in_another_way_is_not_added_again() {
         ("a", "a.csv", "a.csv", "\n", false),
         ("b", "b.csv", "renamed.csv.gz", "", false),
         ("c", "c.csv.gz", "c.csv.gz", "\n", false),
+        ("f", "f.csv", "f.csv", "\n\n", false),
+        ("g", "g.csv", "g.csv", "\r\n\r\n\r\n", false),
         ("d", "d.csv", "d.csv", "\n", true),
         ("e", "e.csv", "e.csv", "", true),
     ];
     for (table, first, later, end, is_old) in cases {
         let load = |name: &str, rows: i32, flag: &str| {
-            let lines: String = (0..rows).map(|n| format!("\n{n},5,230")).collect();
+            let eol = if end.contains('\r') { "\r\n" } else { "\n" };
+            let lines: String = (0..rows).map(|n| format!("{eol}{n},5,230")).collect();
             let text = format!("n,kw,volts{lines}{end}");
             desk.write(name, if name.ends_with(".gz") { gzip(&text) } else { text.into_bytes() });
             desk.run(&["load", table, name, "--skip-extra-columns", flag])
@@ -86,6 +89,30 @@ async fn a_grown_file_that_is_read_in_another_way_is_not_added_again() {
         desk.run(&["load", "unused", "short.csv"]).unwrap();
     }
     assert_eq!(desk.rows("SELECT n FROM unused ORDER BY n").await, ["1", "10", "11"]);
+}
+
+#[tokio::test]
+async fn a_file_that_was_skipped_as_a_copy_is_not_added_when_it_is_read_in_another_way() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    let load = |name: &str, rows: i32, end: &str| {
+        let lines: String = (0..rows).map(|n| format!("{n},5{end}")).collect();
+        desk.write(name, format!("n,kw{end}{lines}"));
+        desk.run(&["load", "t", name, "--skip-extra-columns"])
+    };
+    load("first.csv", 100, "\r\n").unwrap();
+    load("copy.csv", 100, "\n").unwrap();
+    desk.rows("ALTER TABLE t ADD COLUMN kw int").await;
+    for (name, rows, end) in
+        [("copy.csv", 100, "\n"), ("copy.csv", 110, "\n"), ("first.csv", 110, "\r\n")]
+    {
+        let said = load(name, rows, end).unwrap_err();
+        assert!(said.contains("100 of its rows") && said.contains("other flags"), "{said}");
+    }
+    assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["100"]);
+    desk.rows("DELETE FROM t").await;
+    desk.run(&["load", "t", "copy.csv", "--again"]).unwrap();
+    load("copy.csv", 120, "\n").unwrap();
+    assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["120"]);
 }
 
 #[tokio::test]
