@@ -7,4 +7,9 @@ over it counted 1,965 of 2,000 rows for good, and was not listed. It needs the o
 
 **Cause.** The fill lacks the lost rows, and their deletions later reach the new reader. `check_has_all_rows` (`catalog/src/upgrading.rs`) guards renewals, but not `CREATE`.
 
-**Not tried yet.** The new view could be listed as outdated too, or be refused.
+**Fix, in part.** A view that this release fills from such a source, directly or through other new views, is listed as outdated (`check_was_filled_whole`).
+`a_view_that_is_filled_from_one_that_may_lack_rows_is_listed` shows it. Refusing the view was rejected, since most such sources are sound.
+
+**Cost.** New views over a sound source of that shape are listed too, until the source is replaced together with its readers.
+
+**Left.** Where rows were lost, the new view is still wrong until then. Nothing stored says which rows those were.

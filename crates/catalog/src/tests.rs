@@ -536,6 +536,23 @@ fn no_reader_is_rewired_from_a_view_that_may_lack_its_rows_or_filled_from_it() {
 }
 
 #[test]
+fn a_view_that_is_filled_from_one_that_may_lack_rows_is_listed() {
+    for was_swept in [false, true] {
+        let (mut script, history) = upgraded(Standing::Doubted);
+        let a = script.id("a");
+        script.0.relations.entry(a).and_modify(|it| Arc::make_mut(it).was_swept_by_key = was_swept);
+        for (name, source) in [("direct", "a"), ("indirect", "direct"), ("sound", "c")] {
+            script.create(name, &[source], Refill::Dear);
+        }
+        let is_listed = |name| {
+            let notice = script.0.outdated(script.0.find(name).unwrap(), &history);
+            notice.is_some_and(|it| it.contains("a may lack rows"))
+        };
+        assert_eq!(["direct", "indirect", "sound"].map(is_listed), [was_swept, was_swept, false]);
+    }
+}
+
+#[test]
 fn a_view_whose_renewal_fails_is_listed_and_keeps_no_other_from_being_renewed() {
     let (mut script, history) = upgraded(Standing::Doubted);
     let other = Relation { standing: Standing::Doubted, ..script.view("d", &["u"]) };

@@ -130,10 +130,30 @@ impl Catalog {
         self.sources_of(views).into_iter().try_for_each(|source| self.check_has_all_rows(source))
     }
 
+    /// The same for what this release has filled a view from, also through other views that it filled.
+    /// Such a source is only replaced together with its readers, so the doubt lasts as long as it does.
+    fn check_was_filled_whole(&self, view: RelationId) -> Result<(), String> {
+        let (mut seen, mut open) = (BTreeSet::new(), vec![view]);
+        while let Some(reader) = open.pop() {
+            if !self.has_old_state(reader) && seen.insert(reader) {
+                let sources =
+                    self.relations.get(&reader).map(|it| it.sources()).unwrap_or_default();
+                for source in sources.into_iter().filter(|it| self.relations.contains_key(it)) {
+                    self.check_has_all_rows(source)?;
+                    open.push(source);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Why a view may differ from its query, if an upgrade has left it so.
     pub fn outdated(&self, view: &Relation, expired: &Expired) -> Option<String> {
         // One without state is filled by this release's rules when it is resumed.
         self.home(view.id)?;
+        if let Err(why) = self.check_was_filled_whole(view.id) {
+            return Some(format!("its fill may have missed rows, since {why}"));
+        }
         let own = [view.id].into();
         if !self.is_doubted(view) || !self.losses(&own, &BTreeSet::new(), expired).is_empty() {
             return view.standing.notice();
