@@ -11,5 +11,9 @@
 **Cause.** Only running nodes remember the last epochs. Once they have restarted, the newest known epoch is the survivor's, and `node/src/recovery/later.rs` looks at no write
 past its ends. `storage/src/tail/rewind.rs` then keeps the plain ones for the first new epoch, which applies them by region, and takes back the guarded ones.
 
+**Failed attempt.** A step asked each halted region for its writes past that epoch, only to count them and name their tables. It reported a table
+"whose definition is gone" in `uneven_survivors_keep_no_half_of_a_move`, probably since it took the guest ids of moved rows for unknown tables. It was not kept.
+To take back a plain write with its name, a region would have to remember that name, as it does only for guarded ones.
+
 **Not tried yet.** The sifting should reach to each halted region's end. There it can order keyed writes by the epoch that each has logged, take back whole those that
 name an unknown table or column, and count and name what it takes back.
