@@ -12,8 +12,8 @@ use tokio_postgres::Client;
 
 use crate::backups::succeeds;
 use crate::harness::load::files;
-use crate::harness::{Process, connect, eventually, metric_in, request, rows, tidemark};
-use crate::sampler::run;
+use crate::harness::{Cluster, Process, connect, eventually, metric_in, request, rows, tidemark};
+use crate::sampler::{Contents, check_roles, run};
 
 /// A node's id belongs to its address, so these never change. They are on loopback, but not on the
 /// address that other programs use.
@@ -23,6 +23,7 @@ const SQL_PORT: u16 = 15433;
 const HTTP_PORT: u16 = 18433;
 const SECRET: &str = "the secret of a test's cluster";
 const PASSWORD: &str = "test";
+const USUAL_FLAGS: &[&str] = &["--memory=512MiB"];
 const EXPIRY_TIME: Duration = Duration::from_secs(20);
 
 /// Three nodes at the fixed addresses.
@@ -39,9 +40,13 @@ fn with_secret(command: &str) -> Command {
 }
 
 pub fn node(dir: &Path, host: &str, join: &str) -> Command {
+    node_with(dir, host, join, USUAL_FLAGS)
+}
+
+fn node_with(dir: &Path, host: &str, join: &str, flags: &[&str]) -> Command {
     let mut node = with_secret("node");
     node.env("TIDEMARK_PASSWORD", PASSWORD);
-    node.arg("--dir").arg(dir).args(["--memory", "512MiB", "--join", join]);
+    node.arg("--dir").arg(dir).args(["--join", join]).args(flags);
     for (flag, port) in
         [("listen", PEER_PORT), ("sql", SQL_PORT), ("http", HTTP_PORT), ("flight", 0)]
     {
@@ -55,13 +60,16 @@ pub fn url(login: &str, host: &str) -> String {
     format!("postgresql://{login}@{host}:{SQL_PORT}/tidemark")
 }
 
-fn spawn(dir: &Path) -> Vec<Process> {
+fn spawn_one(dir: &Path, host: &str, flags: &[&str]) -> Process {
     let join = HOSTS.map(|host| format!("{host}:{PEER_PORT}")).join(",");
-    let start = |host| {
-        let log = dir.join(format!("{host}.log"));
-        Process::spawn(&mut node(&dir.join(host), host, &join), &log)
-    };
-    HOSTS.map(start).into()
+    Process::spawn(
+        &mut node_with(&dir.join(host), host, &join, flags),
+        &dir.join(format!("{host}.log")),
+    )
+}
+
+fn spawn(dir: &Path) -> Vec<Process> {
+    HOSTS.map(|host| spawn_one(dir, host, USUAL_FLAGS)).into()
 }
 
 impl Nodes {
@@ -89,6 +97,34 @@ impl Nodes {
 
     pub fn back_up(&self, dir: &Path) {
         succeeds(self.command("backup", &[dir.join("backup").to_str().unwrap()]));
+    }
+
+    pub fn restore(&self, dir: &Path) {
+        succeeds(self.command("restore", &[dir.join("backup").to_str().unwrap()]));
+    }
+
+    /// Kills one node, and starts it again with other flags.
+    pub fn restart_one(&mut self, dir: &Path, node: usize, flags: &[&str]) {
+        _ = self.processes[node].stop(Signal::SIGKILL);
+        self.processes[node] = spawn_one(dir, HOSTS[node], flags);
+    }
+
+    /// Loses all nodes but the first for good, goes on without them, and starts new ones.
+    pub async fn recover(&mut self, dir: &Path) {
+        self.await_health().await;
+        for (mut lost, host) in self.processes.drain(1..).zip(&HOSTS[1..]) {
+            _ = lost.stop(Signal::SIGKILL);
+            fs::remove_dir_all(dir.join(host)).unwrap();
+        }
+        succeeds(self.command("recover", &["--accept-data-loss"]));
+        self.processes.extend(HOSTS[1..].iter().map(|host| spawn_one(dir, host, USUAL_FLAGS)));
+        self.connect(HOSTS[0]).await;
+        self.await_health().await;
+    }
+
+    async fn await_health(&self) {
+        let is_healthy = async || self.command("status", &[]).status.success().then_some(());
+        eventually("the cluster is healthy", is_healthy).await;
     }
 
     pub async fn has_deferred_rows() -> bool {
@@ -123,6 +159,12 @@ pub fn section(file: &'static str, number: usize) -> impl Iterator<Item = &'stat
     file.split("\n\n-- ").nth(number).unwrap().split("\n\n").skip(1)
 }
 
+/// The query of a view that some statements create.
+pub fn query_in(mut statements: impl Iterator<Item = &'static str>, view: &str) -> &'static str {
+    let start = format!("CREATE MATERIALIZED VIEW {view} ");
+    statements.find(|sql| sql.starts_with(&start)).unwrap().split_once(" AS ").unwrap().1
+}
+
 fn path_of(archive: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/keeping").join(archive)
 }
@@ -143,6 +185,15 @@ pub fn unpack<T: DeserializeOwned>(archive: &str) -> (TempDir, T) {
     tar::Archive::new(zstd::Decoder::new(archive).unwrap()).unpack(&dir).unwrap();
     let answers = fs::read(dir.path().join("answers.json")).unwrap();
     (dir, serde_json::from_slice(&answers).unwrap())
+}
+
+/// A new cluster that has the backup of an archive with the sampler, and that archive's answers.
+pub async fn restored(archive: &str) -> (Cluster, Contents) {
+    let (dir, answers) = unpack(archive);
+    let cluster = Cluster::start(&["--nodes", "1", "--partitions", "2"]).await;
+    succeeds(cluster.command(&["restore", dir.path().join("backup").to_str().unwrap()]));
+    check_roles(|user, password| cluster.nodes[0].url_for(user, password)).await;
+    (cluster, answers)
 }
 
 /// Whether a node has a checkpoint of every group, with segments and view state on disk.

@@ -14,9 +14,9 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::archive::{
     HOSTS, Nodes, PEER_PORT, assert_undamaged, await_checkpoints, await_upgrade, node, pack,
-    unpack, url,
+    restored, unpack, url,
 };
-use crate::backups::{fails_with, succeeds};
+use crate::backups::fails_with;
 use crate::harness::load::files;
 use crate::harness::{Cluster, Process, eventually, rows, tidemark};
 use crate::sampler::{self, Contents, run};
@@ -71,13 +71,10 @@ async fn a_cluster_of_format_1_opens_whole_and_goes_on() {
 
 #[tokio::test]
 async fn a_backup_of_format_1_is_restored_whole_and_goes_on() {
-    let (dir, answers) = unpack::<Contents>(ARCHIVE);
-    let cluster = Cluster::start(&["--nodes", "1", "--partitions", "2"]).await;
-    succeeds(cluster.command(&["restore", dir.path().join("backup").to_str().unwrap()]));
+    let (cluster, answers) = restored(ARCHIVE).await;
     let client = cluster.connect(0).await;
     await_upgrade(&client, |_| false).await;
     sampler::assert_same(&sampler::contents(&client).await, &answers);
-    sampler::check_roles(|user, password| cluster.nodes[0].url_for(user, password)).await;
     sampler::check_life(&client, ROUNDS).await;
 }
 

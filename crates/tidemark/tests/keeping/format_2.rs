@@ -5,19 +5,20 @@
 //! The backup was taken, and the nodes were killed, while `flow` was being written.
 
 use std::fs;
+use std::path::Path;
 
 use tempfile::TempDir;
 use tokio_postgres::Client;
 
 use crate::archive::{
-    HOSTS, Nodes, assert_undamaged, await_checkpoints, await_upgrade, pack, section, unpack, url,
+    HOSTS, Nodes, assert_undamaged, await_checkpoints, await_upgrade, pack, query_in, restored,
+    section, unpack, url,
 };
-use crate::backups::succeeds;
-use crate::harness::{Cluster, eventually, rows};
+use crate::harness::{eventually, rows};
 use crate::sampler::{self, Contents, answer, run};
 
-const ARCHIVE: &str = "format-2.tar.zst";
-const ROUNDS: i64 = 2;
+pub const ARCHIVE: &str = "format-2.tar.zst";
+pub const ROUNDS: i64 = 2;
 /// These had wrong rows, and lose nothing when they are filled again.
 const RENEWED: [&str; 7] =
     ["listed", "of_listed", "over_reals", "descending", "histogram", "rolling", "online"];
@@ -30,11 +31,10 @@ fn statements(number: usize) -> impl Iterator<Item = &'static str> {
 }
 
 fn query_of(view: &str) -> &'static str {
-    let start = format!("CREATE MATERIALIZED VIEW {view} ");
-    statements(1).find(|sql| sql.starts_with(&start)).unwrap().split_once(" AS ").unwrap().1
+    query_in(statements(1), view)
 }
 
-async fn contents(client: &Client) -> Contents {
+pub async fn contents(client: &Client) -> Contents {
     let mut contents = sampler::contents(client).await;
     contents.retain(|name, _| !name.starts_with("flow"));
     contents
@@ -60,7 +60,7 @@ async fn lose_rows_of_online(client: &Client) {
 #[ignore = "it replaces the archive, and needs the release whose format that has"]
 async fn write_the_archive_of_format_2() {
     let dir = TempDir::new().unwrap();
-    let mut nodes = Nodes::found(dir.path()).await;
+    let nodes = Nodes::found(dir.path()).await;
     let client = nodes.connect(HOSTS[0]).await;
     sampler::create(&client).await;
     sampler::write(&client, 0).await;
@@ -69,8 +69,14 @@ async fn write_the_archive_of_format_2() {
     await_checkpoints(dir.path()).await;
     run(&client, statements(2)).await;
     sampler::write(&client, ROUNDS - 1).await;
+    kill_under_load(nodes, client, dir.path()).await;
+    pack(dir.path(), ARCHIVE);
+}
+
+/// Records the answers. Then takes the backup and kills the nodes, while rows of `flow` are deferred.
+pub async fn kill_under_load(mut nodes: Nodes, client: Client, dir: &Path) {
     let answers = serde_json::to_vec_pretty(&contents(&client).await).unwrap();
-    fs::write(dir.path().join("answers.json"), answers).unwrap();
+    fs::write(dir.join("answers.json"), answers).unwrap();
 
     let write =
         "INSERT INTO flow SELECT '2200-01-01', n % 1000, n % 7 FROM generate_series(1, 2000) n";
@@ -80,10 +86,9 @@ async fn write_the_archive_of_format_2() {
         }
     });
     eventually("rows wait", async || Nodes::has_deferred_rows().await.then_some(())).await;
-    nodes.back_up(dir.path());
+    nodes.back_up(dir);
     assert!(Nodes::has_deferred_rows().await);
     nodes.kill();
-    pack(dir.path(), ARCHIVE);
 }
 
 async fn check_against_queries(client: &Client, views: &[&str]) {
@@ -103,14 +108,24 @@ async fn check_against_queries(client: &Client, views: &[&str]) {
     assert_eq!(answer(client, totals).await, ["t 7"]);
 }
 
-async fn check_life(client: &Client, mut recorded: Contents) {
+/// Waits for the upgrade, and repeats a write that must change nothing.
+pub async fn settle(client: &Client) {
     assert_eq!(await_upgrade(client, |view| view == OUTDATED).await, [OUTDATED]);
     run(client, NAMED_WRITE).await;
+}
+
+async fn check_life(client: &Client, mut recorded: Contents) {
+    settle(client).await;
     let mut found = contents(client).await;
     for view in RENEWED {
         assert_ne!(found.remove(view), recorded.remove(view), "{view} is as wrong as it was");
     }
     sampler::assert_same(&found, &recorded);
+    go_on(client).await;
+}
+
+/// Checks the views, writes more, and checks them again.
+pub async fn go_on(client: &Client) {
     check_against_queries(client, &RENEWED).await;
     assert_eq!(answer(client, "SELECT * FROM ratio").await, ["ERROR 22012"]);
 
@@ -137,9 +152,6 @@ async fn a_cluster_of_format_2_is_upgraded_through_a_kill_and_goes_on() {
 
 #[tokio::test]
 async fn a_backup_of_format_2_is_restored_and_goes_on() {
-    let (dir, answers) = unpack(ARCHIVE);
-    let cluster = Cluster::start(&["--nodes", "1", "--partitions", "2"]).await;
-    succeeds(cluster.command(&["restore", dir.path().join("backup").to_str().unwrap()]));
+    let (cluster, answers) = restored(ARCHIVE).await;
     check_life(&cluster.connect(0).await, answers).await;
-    sampler::check_roles(|user, password| cluster.nodes[0].url_for(user, password)).await;
 }

@@ -5,6 +5,7 @@ mod backups;
 mod buckets;
 mod format;
 mod format_2;
+mod format_3;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod large;

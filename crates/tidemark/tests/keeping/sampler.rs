@@ -60,6 +60,12 @@ pub async fn create(client: &Client) {
     run(client, history).await;
 }
 
+pub async fn remove(client: &Client) {
+    let tables = statements().filter_map(|sql| sql.strip_prefix("CREATE TABLE ")?.split_once(" ("));
+    run(client, tables.map(|(name, _)| format!("DROP TABLE {name} CASCADE"))).await;
+    run(client, ["DROP ROLE ann, staff"]).await;
+}
+
 /// Adds 100 events, and corrects some of this round's and the last, among them views' winners.
 pub async fn write(client: &Client, round: i64) {
     let (first, last) = (round * 100, round * 100 + 99);
