@@ -13,8 +13,7 @@ But they are not dropped while the view fails. So the correction and the late ro
 **Cost.** For as long as it fails, such a view needs an epoch for each epoch in which its backlog got a change. After a long suspension its error
 is served that much later.
 
-**What is left, from reading.** The step in which the view begins to fail can hold late changes that came after the bad row. They are dropped,
-as the retention says, though an unbroken view would have been failing and taken them.
+The step in which the view begins to fail had [the opposite fault](failing_backlog_drops_late_change.md).
 
 **Test.** `a_view_that_fails_and_heals_as_it_catches_up_drops_what_came_late_after_that` in `views`. A first version changed a price that had no time,
 and passed without the fix: such changes are always steps of their own.

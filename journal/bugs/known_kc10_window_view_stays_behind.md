@@ -6,7 +6,19 @@
 
 **Cause.** Each reading changes every row, which takes many epochs, and a view is read only in an epoch that it has wholly taken in.
 
-**Designs.** None was built. Holding writes back until the view has caught up would stall all other views. Serving the last epoch that it finished would give old rows.
+**Failed attempt.** A window that had been behind for 5 s took its next pass in one epoch. It could make two thirds of what the node's memory for views' changes holds, for up to 3 s.
+A waiting read would then find an epoch in which the view is whole. The script's load ran on three nodes of a debug build, on a busy machine, once each, beside a client that wrote and read another view:
+
+| build | `--memory` | the read | the other view's slowest write and read |
+|---|---|---|---|
+| Without it | 8 GiB | `40001` after 60 s | 1.1 s |
+| With it | 8 GiB | Answered after 5.4 s | 3.0 s |
+| With it | 1 GiB, as in the script | `40001` after 60 s | 1.6 s |
+
+It was taken out again. An epoch holds all its changes in memory, so it only moves the size at which the view stays behind. And it delays every other view, also where it gains nothing.
+No limit on one epoch can mend this: a partition may be of any size, and each epoch's row changes all of it.
+
+**Designs not built.** Holding writes back until the view has caught up would stall all other views. Serving the last epoch that it finished would give old rows.
 Storing the rows and their total apart, and joining them in the read, would mend this shape. The planner does that only for shares of a period, whose rows
 are in one partition. It would not mend a running sum whose first rows keep changing.
 

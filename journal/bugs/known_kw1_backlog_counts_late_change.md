@@ -24,17 +24,8 @@ stopped that of the first one before it. The comparison with an unbroken view fo
 **Designs not built.** Holding all input at the cohort's sources is exact for every shape, but stops the cohort's other views, and corrections.
 Letting fresh rows overtake late ones breaks unique keys.
 
-[A rollup's facts](backlog_counts_late_fact.md) were mended later.
-
-**Still open.** These are taken at once, at the older time. So they can be counted though late, and none is lost. The designs were not built.
-
-| change | design | why not |
-|---|---|---|
-| A stream's rows behind a reader's gate | Readers send late rows to the log. | Readers do not know the gate's time, and its slices run before the owners agree on that. So a row waits at least an epoch, and a trickle of late rows would keep the view behind for good. |
-| Those behind a slow aggregate | The same. | Every accumulator of the group would have to wait, and so would the views that share it. |
-| What `now()` does | Run the filter at its task's time. | That time jumps, which would lose changes that came in time. Without buckets it would have to stop at every past epoch, whose times are not kept. |
-
-`scripts/bugs/open/backlog_counts_late_sliding.py` shows the last.
+[A rollup's facts](backlog_counts_late_fact.md), [what `now()` does](backlog_counts_late_sliding.md) and [rows after a huge write](late_row_overtakes_huge_write.md) were
+mended later. The last of those pages has what is still open.
 
 **Cost.** Input that waits is written twice, and thrice for a rollup's dimension. A price that changes a thousand times is joined up to a thousand times. Views
 without a reader of a retention pay one letter for each backlog and partition. None of it was measured.

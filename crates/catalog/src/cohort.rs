@@ -112,6 +112,9 @@ pub struct ViewReport {
     /// Absent in a cohort that is being filled.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub backlog: Option<crate::Backlog>,
+    /// A backlog may have let it count a change that came after its row had expired.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub may_count_late: bool,
 }
 
 impl ViewReport {

@@ -56,6 +56,17 @@ pub trait Operator: Debug + Send + Sync {
         false
     }
 
+    /// If so, how many of the next values of `now()` after `then` surely give it none. `rows` is its
+    /// first arrangement.
+    fn idle_ticks(
+        &self,
+        _rows: &Arrangement,
+        _then: Timestamp,
+        _ticks: &[Timestamp],
+    ) -> Result<usize> {
+        Ok(0)
+    }
+
     /// How its inputs are stored, if it is a join from whose state a view can be read.
     fn sides(&self) -> Option<Sides> {
         None

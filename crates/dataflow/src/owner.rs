@@ -17,7 +17,7 @@ use tidemark_catalog::{SUSPENDED, ViewReport};
 use tidemark_state::{Changes, StateRead};
 
 use crate::arrangement::Overlay;
-use crate::backlog::{Clocks, Ledger, Times};
+use crate::backlog::{Clocks, Doubts, Ledger, Times};
 use crate::correct::{Corrections, Effects};
 use crate::deferral::{Deferring, Resident};
 use crate::intake::take_in;
@@ -139,9 +139,13 @@ impl Owner {
         run.sweep()?;
         let plan = &run.step.plan;
         run.ledger.save(plan, &run.overlay, &run.times, run.step.now);
-        let gates = run.ledger.headers.keys().map(|&id| &plan.gates[id]);
-        let queues = gates.filter(|it| plan.tasks[it.task].stage == READERS).map(|it| it.queue);
-        let queues = queues
+        let gates = run.ledger.headers.iter().map(|(&id, header)| (&plan.gates[id], header));
+        let gates = gates.filter(|(gate, _)| plan.tasks[gate.task].stage == READERS);
+        let holding =
+            gates.clone().filter(|it| it.0.lateness.is_some() && !it.1.has_only_late_rows());
+        let queues = gates
+            .map(|(gate, _)| gate.queue)
+            .chain(holding.map(|(gate, _)| gate.late_queue()))
             .chain(run.ledger.unknown.iter().chain(&run.overlay.owed.active).copied())
             .collect();
         let (views, errors) = run.tally.reports(&run.step, &mut run.overlay, &run.ledger)?;
@@ -217,6 +221,7 @@ impl Run {
         self.inbox.void(|at| self.rejected.contains(at));
         store_queued(&self.step, &self.overlay, &mut self.ledger, &mut self.inbox)?;
         self.times = Times::set(&self.step, &mut self.inbox)?;
+        self.ledger.doubts = Doubts::load(&self.step, &self.overlay, &self.ledger, &self.times)?;
         let backlogs = (&mut self.ledger, &self.times);
         self.clocks = Clocks::set(&self.step, &self.overlay, backlogs, &mut self.inbox)?;
         let plan = Arc::clone(&self.step.plan);

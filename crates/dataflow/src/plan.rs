@@ -138,6 +138,8 @@ impl Plan {
         plan.index_gates(catalog);
         plan.index_expiring();
         plan.horizons = horizons(&plan);
+        let lateness = Vec::from_iter(plan.gates.iter().map(|gate| plan.lateness_at(gate)));
+        plan.gates.iter_mut().zip(lateness).for_each(|(gate, own)| gate.lateness = own);
         plan.streams =
             plan.routes.keys().map(|id| (*id, Arc::clone(&catalog.relations[id]))).collect();
         plan.index_deferrals();
@@ -251,7 +253,12 @@ impl Plan {
 
     /// Every queue in which rows may wait.
     pub fn queues(&self) -> BTreeSet<ArrangementId> {
-        self.gates.iter().map(|gate| gate.queue).collect()
+        self.gates.iter().flat_map(|gate| [gate.queue, gate.late_queue()]).collect()
+    }
+
+    /// Whether a task's cohort is being filled.
+    pub(crate) fn is_filling(&self, task: TaskId) -> bool {
+        self.tasks[task].cohort.is_some_and(|cohort| self.fills.contains_key(&cohort))
     }
 
     /// Whether a stream's corrections cannot be taken until a view is resumed or dropped, given the
@@ -274,7 +281,7 @@ impl Plan {
         self.sites.get_or_init(find).as_ref().map_err(Clone::clone)
     }
 
-    fn upstream(&self, task: TaskId) -> Vec<TaskId> {
+    pub(crate) fn upstream(&self, task: TaskId) -> Vec<TaskId> {
         let (mut found, mut pending) = (BTreeSet::new(), vec![task]);
         while let Some(task) = pending.pop() {
             if found.insert(task) {

@@ -2,7 +2,7 @@
 //! epochs, so the rows that a task has no time for go to the owners' [queues](crate::backlog). Each
 //! owner takes slices of those through the rest of a reader's work, in its first stage.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -13,7 +13,7 @@ use tidemark_catalog::Op;
 use tidemark_sql::batch::columns_bytes;
 
 use crate::arrangement::Overlay;
-use crate::backlog::{GateId, Header, Ledger, Mode, Queued};
+use crate::backlog::{GateId, Header, Ledger, Mode, Queued, Times};
 use crate::deferral::post_retractions;
 use crate::lane::{Bill, Desk, Lane, checked};
 use crate::mail::{Address, Inbox, Outbox, Port};
@@ -32,13 +32,15 @@ pub struct Reader {
     sequence: i64,
     /// The last write that was pushed, and the size of its rows so far.
     write: Option<(WriteAt, usize)>,
+    /// The streams that it has got writes for.
+    written: BTreeSet<RelationId>,
 }
 
 impl Reader {
     pub fn new(step: Arc<Step>) -> Self {
         let (outbox, history) = (Outbox::new(step.partitions), BTreeMap::new());
-        let (bill, live) = Default::default();
-        Self { step, outbox, bill, live, history, sequence: 0, write: None }
+        let (bill, live, written) = Default::default();
+        Self { step, outbox, bill, live, history, sequence: 0, write: None, written }
     }
 
     /// Takes one part of a write. Rows of a table that the plan does not know are ignored.
@@ -58,6 +60,7 @@ impl Reader {
             keyed.post((at, op), &mut self.sequence, &rows, Address::new(id, 0), &mut self.outbox);
             return Ok(());
         }
+        self.written.insert(table);
         let desk = &mut Desk { step: &self.step, outbox: &mut self.outbox, bill: &mut self.bill };
         if !guarded {
             let earlier = self.write.filter(|write| write.0 == at).map_or(0, |write| write.1);
@@ -85,6 +88,7 @@ impl Reader {
         rows: &RecordBatch,
         shares: &BTreeMap<CohortId, RecordBatch>,
     ) -> Result<()> {
+        self.written.insert(stream);
         let desk = &mut Desk { step: &self.step, outbox: &mut self.outbox, bill: &mut self.bill };
         post_retractions(desk.step, (at, stream), &Batch::inserting(rows), desk.outbox);
         desk.outbox.set_guard(Some(at));
@@ -117,6 +121,7 @@ impl Reader {
         self.history.into_values().for_each(|lane| drop(lane.finish(desk)));
         self.bill.post(&mut self.outbox);
         post_fatal(&self.step, &mut self.outbox);
+        Times::announce_writes(&self.step, &self.written, &mut self.outbox);
         Ok(self.outbox.take_all())
     }
 }
@@ -137,8 +142,11 @@ pub(crate) fn work_off_backlogs(
 ) -> Result<()> {
     let plan = &step.plan;
     for (&id, header) in &mut ledger.headers {
-        let gate = &plan.gates[id];
-        if plan.tasks[gate.task].stage != READERS || step.mode(gate) != Mode::Running {
+        let (gate, is_late) = (&plan.gates[id], header.has_only_late_rows());
+        if plan.tasks[gate.task].stage != READERS
+            || step.mode(gate) != Mode::Running
+            || is_late && step.holds_late_rows(gate)
+        {
             continue;
         }
         let meter = Meter::for_slice(&step.allowance, ledger.active);
@@ -146,7 +154,7 @@ pub(crate) fn work_off_backlogs(
         if !step.allowance.admits_excess(slice.excess_bytes) {
             continue;
         }
-        let mut lane = Lane::of_slice(step, id, meter.can_stop());
+        let mut lane = Lane::of_slice(step, id, meter.can_stop(), is_late);
         let mut bill = Bill::with(gate.task, meter);
         let desk = &mut Desk { step, outbox, bill: &mut bill };
         let route = plan.routes.values().find(|route| route.binary_search(&gate.task).is_ok());
@@ -174,13 +182,18 @@ pub(crate) fn store_queued(
     ledger: &mut Ledger,
     inbox: &mut Inbox,
 ) -> Result<()> {
-    let mut by_gate = BTreeMap::<GateId, Queued>::new();
-    for (key, mut value) in inbox.take(Port::Queued.into()).open()? {
-        let (gate, weight) = (codec::take_varint(&mut value)?, codec::take_varint(&mut value)?);
-        by_gate.entry(gate as GateId).or_default().push(key, value, weight);
+    let mut by_queue = BTreeMap::<(GateId, bool), Queued>::new();
+    for (port, is_late) in [(Port::Queued, false), (Port::Late, true)] {
+        for (key, mut value) in inbox.take(port.into()).open()? {
+            let (gate, weight) = (codec::take_varint(&mut value)?, codec::take_varint(&mut value)?);
+            by_queue.entry((gate as GateId, is_late)).or_default().push(key, value, weight);
+        }
     }
-    by_gate.into_iter().try_for_each(|(id, queued)| {
+    by_queue.into_iter().try_for_each(|((id, is_late), queued)| {
         let header = ledger.headers.entry(id).or_insert(Header::overrun(step.now, queued.len()));
-        header.enqueue(overlay, &step.plan.gates[id], &queued)
+        match is_late {
+            true => header.enqueue_late(overlay, &step.plan.gates[id], &queued),
+            false => header.enqueue(overlay, &step.plan.gates[id], &queued),
+        }
     })
 }

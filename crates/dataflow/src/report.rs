@@ -148,6 +148,7 @@ impl Tally {
                 is_damaged: self.lost.iter().any(|task| tasks.binary_search(task).is_ok()),
                 is_busy: !is_served && backlog.is_some(),
                 backlog: backlog.filter(|_| is_served),
+                may_count_late: is_served && ledger.doubts.concern(tasks),
             });
         }
         for (&cohort, Unplanned { error, views, tasks }) in &plan.unplanned {

@@ -20,7 +20,9 @@ use crate::arrangement::{Chunk, Overlay};
 use crate::bucket::Bucket;
 use crate::read::Store;
 use crate::task::TaskId;
-use crate::{Context, Edits, Entries, Expiry, Graph, Output, Vertex, VertexId, codec, position_of};
+use crate::{
+    Batch, Context, Edits, Entries, Expiry, Graph, Output, Vertex, VertexId, codec, position_of,
+};
 
 /// The arrangement of a vertex that holds the cursors of its others.
 const CURSORS: u64 = Context::ARRANGEMENTS as u64 - 1;
@@ -48,6 +50,17 @@ impl Lifetime {
     /// For times of this type.
     pub(crate) fn expiry(self, times: &DataType, now: Timestamp) -> Expiry {
         Expiry::new(self.column, *times == DataType::Date32, self.retention, now)
+    }
+
+    /// Those of some rows that have expired by the second time, and had not by the first.
+    pub(crate) fn expired_between(
+        self,
+        rows: &Batch,
+        [from, to]: [Timestamp; 2],
+    ) -> Result<Vec<u32>> {
+        let times = &rows.columns[self.column];
+        let expired = |clock| self.expiry(times.data_type(), clock).expired(times);
+        Ok((&expired(to)? & &!&expired(from)?).set_indices_u32().collect())
     }
 
     pub(crate) fn micros(self) -> i64 {

@@ -159,6 +159,7 @@ impl Tasks<'_> {
                 _ => {}
             }
         }
+        passage.look_ahead()?;
         let is_behind = passage.is_partial();
         let Passage { header, errors, fault, .. } = passage;
         errors.into_iter().for_each(|(it, weight)| *output.errors.entry(it).or_default() += weight);
@@ -350,6 +351,10 @@ impl Turn<'_, '_> {
                 };
                 if let Some(Flow::Rows(changes)) = flow(0) {
                     Parked::add((step, context.overlay), self.id, changes, context.expiry_clock)?;
+                    if let Some(lifetime) = operator.lifetime() {
+                        let doubts = &mut self.tasks.shared.lock().ledger.doubts;
+                        doubts.watch((self.id, lifetime), changes, self.tasks.times.of(self.id))?;
+                    }
                 }
                 operator.run(context, input_types.iter().enumerate().map(rows).collect())?
             }

@@ -599,6 +599,21 @@ fn every_other_epoch_repeats_the_time_while_a_backlog_is_taken_in_order() {
     }
 }
 
+#[test]
+fn a_view_is_doubted_while_any_partition_says_that_it_may_count_a_late_change() {
+    let mut script = Script::new(10);
+    let id = script.state.catalog().find("old").unwrap().id;
+    let cohort = script.state.catalog().home(id).unwrap();
+    for said in [[true, false], [false, false]] {
+        let mut commit = script.begin();
+        let report =
+            |may_count_late| ViewReport { id, cohort, may_count_late, ..Default::default() };
+        commit.owners[0].views = said.map(report).into();
+        script.commit(commit).unwrap();
+        assert_eq!(script.state.stats[&id].may_count_late, said[0]);
+    }
+}
+
 /// Commits an epoch, and checks that it shows no row that a view which is filling goes without.
 fn commit_beside_fill(script: &mut Script, commit: Commit) {
     let catalog = script.state.catalog();

@@ -3,6 +3,9 @@
 //! The readers of a view with a retention get a change only while its row has not expired. So a
 //! change that arrives at one time may be taken at any later one, up to its *deadline*: the last
 //! moment before a row that it may change expires.
+//!
+//! A change may also make a view fail, after which no row expires. So where the view's times are
+//! buckets, no change waits beyond the next one's expiry, whatever rows it changes.
 
 use std::collections::BTreeMap;
 
@@ -26,6 +29,8 @@ pub(crate) struct Horizon {
     grid: Option<Bucket>,
     /// Unless a row may change rows of any time.
     lineage: Option<Lineage>,
+    /// The rows reach the view only through another one's retention.
+    is_indirect: bool,
 }
 
 /// The view's time is this column's, put through these buckets from the last to the first.
@@ -48,6 +53,21 @@ impl Lineage {
 }
 
 impl Horizon {
+    /// One of these for which a row is late just if it is late for any, and then reaches no reader.
+    pub fn common(all: &[&Self]) -> Option<Self> {
+        let first = *all.iter().find(|it| !it.is_indirect)?;
+        let own = first.lineage.as_ref()?;
+        let agrees = |other: &&Self| match &other.lineage {
+            Some(Lineage { column, buckets }) if other.is_indirect => {
+                let widths = buckets.iter().map(|it| it.width_micros);
+                *column == own.column
+                    && widths.fold(first.retention_us, i64::saturating_add) <= other.retention_us
+            }
+            lineage => *lineage == first.lineage && other.retention_us == first.retention_us,
+        };
+        all.iter().all(agrees).then(|| first.clone())
+    }
+
     /// For each change, whether it may reach a row that had expired when it arrived.
     pub fn may_be_late(&self, rows: &Batch, arrival: Timestamp) -> Result<Vec<bool>> {
         let Some(lineage) = &self.lineage else { return Ok(vec![true; rows.len()]) };
@@ -62,19 +82,19 @@ impl Horizon {
         (rows, is_there): (&Batch, impl Fn(usize) -> bool),
         arrival: Timestamp,
     ) -> Result<Timestamp> {
-        let oldest_kept = arrival.0.saturating_sub(self.retention_us);
-        let lineage = self.lineage.as_ref().filter(|it| is_there(it.column));
-        let first_to_expire = match (lineage, self.grid) {
-            (Some(lineage), _) => {
-                let times = lineage.times_in_view(rows)?.into_iter().flatten();
-                times.filter(|&time| time >= oldest_kept).min().unwrap_or(i64::MAX)
-            }
-            (None, Some(grid)) => {
-                grid.start(oldest_kept.saturating_sub(1)).saturating_add(grid.width_micros)
-            }
-            (None, None) => oldest_kept,
-        };
-        Ok(arrival.max(Timestamp(first_to_expire.saturating_add(self.retention_us))))
+        let lineage = self.lineage.as_ref().filter(|it| is_there(it.column) && self.grid.is_none());
+        let Some(lineage) = lineage else { return Ok(self.deadline_of_any(arrival)) };
+        let times = lineage.times_in_view(rows)?.into_iter().flatten();
+        let ends = times.map(|time| Timestamp(time.saturating_add(self.retention_us)));
+        Ok(ends.filter(|&end| end >= arrival).min().unwrap_or(Timestamp(i64::MAX)))
+    }
+
+    /// The same for a change that may reach any row.
+    pub fn deadline_of_any(&self, arrival: Timestamp) -> Timestamp {
+        let Some(grid) = self.grid else { return arrival };
+        let last_expired = arrival.0.saturating_sub(self.retention_us).saturating_sub(1);
+        let first_to_expire = grid.start(last_expired).saturating_add(grid.width_micros);
+        arrival.max(Timestamp(first_to_expire.saturating_add(self.retention_us)))
     }
 
     /// The same for the input from which these columns are made.
@@ -108,7 +128,8 @@ pub(crate) fn horizons(plan: &Plan) -> BTreeMap<ArrangementId, Vec<Horizon>> {
                 && plan.expiries.keys().any(|&task| plan.tasks[task].state == state)
             {
                 let lineage = Some(Lineage { column: lifetime.column, buckets: Vec::new() });
-                let own = Horizon { retention_us: lifetime.micros(), grid: None, lineage };
+                let retention_us = lifetime.micros();
+                let own = Horizon { retention_us, grid: None, lineage, is_indirect: false };
                 let grid = grid_of(plan, (graph, inputs[0], own.clone()));
                 pending.push((graph, inputs[0], Horizon { grid, ..own }));
             }
@@ -166,7 +187,8 @@ fn inputs_of<'a>(plan: &'a Plan, (graph, id, horizon): &Place<'a>) -> Vec<Place<
             ]
         }
         Vertex::Operator { inputs, operator } => {
-            let own = |at| horizon.moved(|column| operator.carries(at, column));
+            let is_indirect = horizon.is_indirect || operator.lifetime().is_some();
+            let own = |at| Horizon { is_indirect, ..horizon.moved(|it| operator.carries(at, it)) };
             inputs.iter().enumerate().map(|(at, &input)| (graph, input, own(at))).collect()
         }
         Vertex::Top(top) => vec![(graph, top.input, horizon.moved(|_| None))],

@@ -38,11 +38,11 @@ pub(super) fn sum_of(gate: &Gate) -> ArrangementId {
     ArrangementId(gate.queue.0 + 3)
 }
 
-fn key_of(arrival: Timestamp, number: u64) -> Vec<u8> {
+pub(super) fn key_of(arrival: Timestamp, number: u64) -> Vec<u8> {
     [(arrival.0 ^ i64::MIN).to_be_bytes(), number.to_be_bytes()].concat()
 }
 
-fn arrival_in(key: &[u8]) -> Result<Timestamp> {
+pub(super) fn arrival_in(key: &[u8]) -> Result<Timestamp> {
     Ok(Timestamp(i64::from_be_bytes(*key.first_chunk().ok_or_else(codec::malformed)?) ^ i64::MIN))
 }
 

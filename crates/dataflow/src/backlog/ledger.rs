@@ -11,7 +11,8 @@ use tidemark_state::{KeyRange, Next};
 
 use super::later::Later;
 use super::queue::{Extent, Queued, Slice};
-use super::{Gate, GateId, Mode, Name, Times};
+use super::ticks::Ticks;
+use super::{Doubts, Gate, GateId, Mode, Name, Times};
 use crate::arrangement::Overlay;
 use crate::meter::Meter;
 use crate::plan::{cohort_of, errors_of};
@@ -52,6 +53,10 @@ pub(super) struct Timing {
     pub later: Later,
     /// A row could not be computed. All input now joins the queue, so that its retraction meets it.
     pub is_merged: bool,
+    /// If its task follows the clock, and has yet to reach the epoch's.
+    pub ticks: Option<Ticks>,
+    /// Of the queue of [late rows](super::late).
+    late: Extent,
 }
 
 /// A slice that an operator has paused in. Its rows are in the arrangement after the queue.
@@ -89,50 +94,72 @@ impl Header {
     /// The rows that wait, and their size.
     pub fn size(&self) -> (u64, u64) {
         let started = self.started.as_ref().map_or_else(Extent::default, |it| it.rows);
-        let all = [self.waiting, started, self.timing.later.size];
+        let all = [self.waiting, started, self.timing.later.size, self.timing.late];
         (all.iter().map(|it| it.rows).sum(), all.iter().map(|it| it.bytes).sum())
     }
 
     /// Whether its task has work left of the input that had arrived by `due`.
     pub fn is_busy(&self, gate: &Gate, due: Timestamp, now: Timestamp) -> bool {
+        let ticks = self.timing.ticks.as_ref();
         self.waiting.rows > 0
             || self.started.is_some()
             || self.timing.later.has_any_of(due)
-            || gate.follows_clock && self.ran_at != Some(now)
+            || ticks.is_some_and(|it| it.next_change <= due)
+            || gate.follows_clock && self.ran_at != Some(ticks.map_or(now, |it| it.reached))
     }
 
     /// Whether some input waits for its task's time to move.
     pub fn has_later(&self) -> bool {
-        !self.timing.later.is_empty()
+        !self.timing.later.is_empty() || self.timing.ticks.is_some()
+    }
+
+    /// Whether its next slice is of late rows.
+    pub fn has_only_late_rows(&self) -> bool {
+        self.waiting.rows == 0 && self.timing.late.rows > 0
     }
 
     /// How far its task's time may go in the next epoch: as a rule, and if a view after it fails.
     pub(super) fn latest_times(&self) -> [Timestamp; 2] {
-        let Timing { busy_at, later, .. } = &self.timing;
-        [later.deadline, later.first_arrival()]
-            .map(|next| busy_at.or(next).unwrap_or(Timestamp(i64::MAX)))
+        let (Timing { busy_at, later, ticks, .. }, never) = (&self.timing, Timestamp(i64::MAX));
+        let ticks = ticks.as_ref().map_or([never; 2], |it| [it.deadline, it.next_change]);
+        [(later.deadline, ticks[0]), (later.first_arrival(), ticks[1])]
+            .map(|(row, tick)| busy_at.unwrap_or(row.unwrap_or(never).min(tick)))
     }
 
     pub fn enqueue(&mut self, overlay: &Overlay, gate: &Gate, queued: &Queued) -> Result<()> {
         self.waiting.add(&mut overlay.arrangement(gate.queue), queued)
     }
 
+    pub fn enqueue_late(&mut self, overlay: &Overlay, gate: &Gate, queued: &Queued) -> Result<()> {
+        self.timing.late.add(&mut overlay.arrangement(gate.late_queue()), queued)
+    }
+
+    /// The queue that the next slice is from, after its size.
+    fn next_queue(&mut self, gate: &Gate) -> (&mut Extent, ArrangementId) {
+        match self.has_only_late_rows() {
+            true => (&mut self.timing.late, gate.late_queue()),
+            false => (&mut self.waiting, gate.queue),
+        }
+    }
+
     /// The next slice. The meter may stop it unless it is one group.
-    pub fn slice(&self, overlay: &Overlay, gate: &Gate, meter: &Meter) -> Result<Slice> {
+    pub fn slice(&mut self, overlay: &Overlay, gate: &Gate, meter: &Meter) -> Result<Slice> {
+        let (&mut waiting, queue) = self.next_queue(gate);
         let growth = if gate.layouts[0].is_chunked { CHUNK_GROWTH } else { 1 };
         let is_packed = gate.layouts[0].packed.is_some();
-        let all_bytes = if is_packed { usize::MAX } else { self.waiting.memory_bytes() * growth };
+        let all_bytes = if is_packed { usize::MAX } else { waiting.memory_bytes() * growth };
         let bytes = meter.room_for_slice(all_bytes) / growth;
-        let queue = overlay.arrangement(gate.queue);
-        let slice = self.waiting.read(&queue, &self.cursor, (self.slice_rows, bytes), meter)?;
+        let queue = overlay.arrangement(queue);
+        let slice = waiting.read(&queue, &self.cursor, (self.slice_rows, bytes), meter)?;
         meter.allow_stop(slice.groups > 1);
-        meter.expect_more(slice.queued.len() as u64 != self.waiting.rows);
+        meter.expect_more(slice.queued.len() as u64 != waiting.rows);
         Ok(slice)
     }
 
     /// Takes a slice off the queue, and sizes the next by the [load](Meter::load) of this one.
     pub fn advance(&mut self, overlay: &Overlay, gate: &Gate, slice: &Slice, load: f64) {
-        self.waiting.remove(&mut overlay.arrangement(gate.queue), &slice.queued);
+        let (waiting, queue) = self.next_queue(gate);
+        waiting.remove(&mut overlay.arrangement(queue), &slice.queued);
         self.cursor.clone_from(&slice.next);
         let factor = (TARGET_LOAD / load).clamp(1.0 / SHRINK as f64, MAX_GROWTH);
         let rows = ((slice.queued.len() as f64 * factor) as u64).max(1);
@@ -166,6 +193,7 @@ pub(crate) struct Ledger {
     pub unknown: Vec<ArrangementId>,
     /// Why the views behind some gates are to be suspended.
     pub faults: Vec<(GateId, Error)>,
+    pub doubts: Doubts,
 }
 
 impl Ledger {
@@ -195,11 +223,12 @@ impl Ledger {
             |(queue, header): (_, &Header)| Some((plan.gates.find(queue)?, header.clone()));
         let headers: BTreeMap<_, _> = stored.iter().filter_map(planned).collect();
         let active = headers.keys().filter(|&&id| plan.gates[id].mode == Mode::Running).count();
-        Ok(Self { stored, headers, active: active as u32, revived, unknown, faults: Vec::new() })
+        Ok(Self { stored, headers, active: active as u32, revived, unknown, ..Self::default() })
     }
 
     /// Stores the headers that have changed, and forgets those of the gates that have caught up.
     pub fn save(&mut self, plan: &Plan, overlay: &Overlay, times: &Times, now: Timestamp) {
+        self.doubts.save(plan, overlay);
         self.headers.retain(|&id, header| {
             let gate = &plan.gates[id];
             let is_busy = header.is_busy(gate, times.due(id, gate), now);

@@ -16,7 +16,7 @@ use crate::{Batch, Edits, Step};
 
 const KEY: &[u8] = b"parked";
 
-/// The only state of the operator that ends a retention. All partitions have the same `since`.
+/// It is stored by the operator that ends a retention. All partitions have the same `since`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Parked {
     /// The clocks of other cohorts, and of its own, when the reader fell behind.
@@ -57,10 +57,8 @@ impl Parked {
         let Work::Operator { operator, .. } = &step.plan.tasks[task].work else { return Ok(()) };
         let Some((lifetime, gate)) = operator.lifetime().zip(gate) else { return Ok(()) };
         let Some(mut parked) = Self::load(overlay, state)? else { return Ok(()) };
-        let (gate, times) = (&step.plan.gates[gate], &changes.columns[lifetime.column]);
-        let expired = |clock| lifetime.expiry(times.data_type(), clock).expired(times);
-        let late = &expired(clock)? & &!&expired(parked.since[1])?;
-        let (late, mut queued) = (Vec::from_iter(late.set_indices_u32()), Queued::default());
+        let (gate, mut queued) = (&step.plan.gates[gate], Queued::default());
+        let late = lifetime.expired_between(changes, [parked.since[1], clock])?;
         if !late.is_empty() {
             gate.layouts[0].encode(0, &changes.take(&late), &mut queued);
             parked.rows.add((overlay, gate), [clock, Timestamp(i64::MAX)], &queued)?;

@@ -9,6 +9,7 @@ use tidemark_catalog::SUSPENDED;
 use super::later::sum_of;
 use super::ledger::Started;
 use super::queue::{Extent, Slice};
+use super::ticks::Ticks;
 use super::{Gate, GateId, Header, Mode, Queued, Times};
 use crate::arrangement::Overlay;
 use crate::meter::Meter;
@@ -51,6 +52,8 @@ pub(crate) struct Passage<'a> {
     /// Why the task's views are to be suspended.
     pub fault: Option<Error>,
     given: Option<Given>,
+    /// The task's `now()` lags, and has moved in this epoch.
+    has_ticked: bool,
 }
 
 impl<'a> Passage<'a> {
@@ -60,8 +63,9 @@ impl<'a> Passage<'a> {
         id: GateId,
         header: Option<Header>,
     ) -> Self {
-        let (gate, (errors, fault, given)) = (&step.plan.gates[id], Default::default());
-        Self { step, overlay, gate, times, due: times.due(id, gate), header, errors, fault, given }
+        let (gate, (errors, fault, given, has_ticked)) = (&step.plan.gates[id], Default::default());
+        let due = times.due(id, gate);
+        Self { step, overlay, gate, times, due, header, errors, fault, given, has_ticked }
     }
 
     /// Whether the task has given only a part of what its input so far makes.
@@ -87,6 +91,7 @@ impl<'a> Passage<'a> {
         };
         let whole = flows.clone();
         self.set_aside(&mut flows, terms)?;
+        self.set_clock(terms)?;
         let must_wait = gate.is_strict && follows_backlog;
         if self.header.is_none() && step.mode(gate) != Mode::Paused && !must_wait {
             flows.iter().flatten().for_each(|flow| flow.earn(&terms.meter));
@@ -152,6 +157,36 @@ impl<'a> Passage<'a> {
             later.add((overlay, gate), [arrival, deadline.unwrap_or(arrival)], &queued)?;
         }
         Ok(())
+    }
+
+    /// Has a task that follows the clock run at the `now()` that its time has reached.
+    fn set_clock(&mut self, terms: &mut Terms) -> Result<()> {
+        let Self { step, overlay, gate, due, .. } = *self;
+        // No row expires in a fill.
+        if gate.follows_clock
+            && due.max(step.previous_now) < step.now
+            && !step.plan.is_filling(gate.task)
+        {
+            let new = || Header::new(step.now, terms.previous_now);
+            let ticks = &mut self.header.get_or_insert_with(new).timing.ticks;
+            ticks.get_or_insert(Ticks::after(step.previous_now));
+        }
+        let Some(header) = &mut self.header else { return Ok(()) };
+        if let Some(ticks) = &mut header.timing.ticks {
+            self.has_ticked = ticks.advance((&step.plan, overlay, gate), [step.now, due])?;
+            terms.now = ticks.reached;
+        }
+        header.timing.ticks.take_if(|it| it.reached >= step.now);
+        Ok(())
+    }
+
+    /// Finds how far the task's `now()` may move next. While its time stands still that is spared.
+    pub fn look_ahead(&mut self) -> Result<()> {
+        let is_ready = self.has_ticked && !self.is_partial();
+        match self.header.as_mut().and_then(|it| it.timing.ticks.as_mut()) {
+            Some(ticks) if is_ready => ticks.look_ahead((&self.step.plan, self.overlay, self.gate)),
+            _ => Ok(()),
+        }
     }
 
     /// Takes note of how the task's run on what was admitted has ended.

@@ -9,12 +9,14 @@
 //!
 //! Invariants: all partitions agree on each time, no time goes back, and none is after an input's.
 //!
-//! Input cannot wait apart at a reader's gate or a [unit](super::Unit)'s. There it is taken at once,
-//! at the task's older time, so a late change may be counted, but none that came in time is lost.
+//! Input cannot wait in order at a reader's gate, at a [unit](super::Unit)'s, or without a gate. There
+//! it is taken *early*, at the task's older time, so no change that came in time is lost. Unless
+//! [late rows](super::late) are kept apart one may be counted, which is [noticed](super::Doubts).
 
 use std::collections::BTreeSet;
 
-use tidemark_base::{Result, Timestamp, codec as stored};
+use itertools::Itertools;
+use tidemark_base::{RelationId, Result, Timestamp, codec as stored};
 
 use super::{Gate, GateId, Ledger};
 use crate::Step;
@@ -23,6 +25,7 @@ use crate::task::{READERS, TaskId, Work};
 
 const BACKLOG: &[u8] = &[];
 const FAILING: &[u8] = &[1];
+const WRITTEN: &[u8] = &[2];
 
 /// The lists are by task, and empty while no gate has a backlog.
 #[derive(Default)]
@@ -33,6 +36,8 @@ pub(crate) struct Times {
     given: Vec<Timestamp>,
     /// The gates that keep no input apart.
     merged: BTreeSet<GateId>,
+    /// The tasks that may take late input early in this epoch.
+    early: BTreeSet<TaskId>,
 }
 
 impl Times {
@@ -48,14 +53,31 @@ impl Times {
         }
     }
 
+    /// Tells all partitions which backlogs may be passed by late rows that a reader got for `streams`.
+    pub fn announce_writes(step: &Step, streams: &BTreeSet<RelationId>, outbox: &mut Outbox) {
+        for &id in &step.backlogs {
+            let gate = &step.plan.gates[id];
+            let mut routes = streams.iter().filter_map(|it| step.plan.routes.get(it));
+            if gate.is_timed
+                && !step.holds_late_rows(gate)
+                && routes.any(|route| route.binary_search(&gate.task).is_ok())
+            {
+                outbox.broadcast(Port::Times.into(), WRITTEN, &stored::to_vec(&id));
+            }
+        }
+    }
+
     pub fn set(step: &Step, inbox: &mut Inbox) -> Result<Self> {
         let (plan, letters) = (&step.plan, inbox.take(Port::Times.into()));
-        let (backlogs, failing): (Vec<_>, Vec<_>) =
+        let (backlogs, others): (Vec<_>, Vec<_>) =
             letters.open()?.into_iter().partition(|(kind, _)| *kind == BACKLOG);
-        let failing = failing.into_iter().map(|(_, operator)| stored::from_slice(operator));
-        let failing: BTreeSet<TaskId> = failing.collect::<Result<_>>()?;
+        let named = |kind: &[u8]| -> Result<BTreeSet<usize>> {
+            others.iter().filter(|it| it.0 == kind).map(|it| stored::from_slice(it.1)).collect()
+        };
+        let (failing, written, mut early) = (named(FAILING)?, named(WRITTEN)?, BTreeSet::new());
         let all = vec![step.now; if backlogs.is_empty() { 0 } else { plan.tasks.len() }];
         let (mut own, mut given, mut merged) = (all.clone(), all, BTreeSet::new());
+        let mut at_readers = BTreeSet::new();
         for (_, news) in backlogs {
             let (id, times, is_merged): (GateId, [Timestamp; 2], bool) = stored::from_slice(news)?;
             let gate = &plan.gates[id];
@@ -66,6 +88,11 @@ impl Times {
                 own[gate.task] = time.min(own[gate.task]);
                 continue;
             }
+            if time < step.now && (written.contains(&id) || plan.tasks[gate.task].stage != READERS)
+            {
+                early.extend(&gate.delays);
+            }
+            at_readers.extend((plan.tasks[gate.task].stage == READERS).then_some((id, time)));
             // An aggregate gets its rows through a combine, whose own units may queue them again.
             let combine_of = |&task: &TaskId| {
                 let is_merge = matches!(plan.tasks[task].work, Work::Merge(_));
@@ -76,14 +103,32 @@ impl Times {
                 given[task] = time.min(given[task]);
             }
         }
+        // One gate's slices may pass an older backlog further on, as new rows do.
+        for (&(first, time), &(second, older)) in at_readers.iter().tuple_combinations() {
+            let gates = [first, second].map(|id| &plan.gates[id]);
+            if older < time.min(step.now)
+                && gates.iter().all(|gate| gate.is_timed)
+                && gates.iter().any(|gate| gate.lateness.is_none())
+                && gates[0].task != gates[1].task
+                && plan.upstream(gates[1].task).contains(&gates[0].task)
+            {
+                early.extend(&gates[1].delays);
+            }
+        }
         for (id, task) in plan.tasks.iter().enumerate().take(own.len()) {
             // A dimension's changes meet the facts that the next task takes, and those that wait for it.
             let probe = matches!(task.work, Work::Reprobe(_)).then_some(id + 1);
             let facts = probe.into_iter().flat_map(|probe| [probe, plan.tasks[probe].inputs[0]]);
             let inputs = task.inputs.iter().copied().chain(facts).map(|input| own[input]);
             own[id] = inputs.fold(own[id].min(given[id]), Ord::min);
+            let inputs = || task.inputs.iter().map(|&input| own[input]);
+            let taken_at = match plan.gates.before(id).filter(|_| task.stage != READERS) {
+                Some(gate) => merged.contains(&gate).then_some(own[id]),
+                None => inputs().min(),
+            };
+            early.extend(taken_at.filter(|&time| inputs().any(|it| it > time)).map(|_| id));
         }
-        Ok(Self { now: step.now, own, given, merged })
+        Ok(Self { now: step.now, own, given, merged, early })
     }
 
     pub fn of(&self, task: TaskId) -> Timestamp {
@@ -93,6 +138,10 @@ impl Times {
     /// When an unbroken view got what a task now gets from one of its inputs.
     pub fn arrival(&self, task: TaskId, input: TaskId) -> Timestamp {
         self.of(input).min(self.given.get(task).copied().unwrap_or(self.now))
+    }
+
+    pub fn is_early(&self, task: TaskId) -> bool {
+        self.early.contains(&task)
     }
 
     pub fn is_merged(&self, gate: GateId) -> bool {

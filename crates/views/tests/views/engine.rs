@@ -35,8 +35,12 @@ pub struct Engine {
     pub read_whole: BTreeSet<ArrangementId>,
     /// Whether some epochs have next to no room or time, and views are suspended now and then.
     pub is_strained: bool,
+    /// The rows in each part of a write, unless the engine is strained.
+    pub part_rows: usize,
     /// The views that the last epoch left with a backlog, and its rows.
     pub backlogs: BTreeMap<RelationId, u64>,
+    /// The views of which it has said that they may have counted a late change.
+    pub doubted: BTreeSet<RelationId>,
     queues: BTreeSet<ArrangementId>,
     /// Whether parcels are shuffled.
     pub is_unruly: bool,
@@ -113,7 +117,9 @@ impl Engine {
             fatal: BTreeSet::new(),
             read_whole: BTreeSet::new(),
             is_strained: false,
+            part_rows: 8192,
             backlogs: BTreeMap::new(),
+            doubted: BTreeSet::new(),
             queues: BTreeSet::new(),
             is_unruly: true,
             errors: BTreeMap::new(),
@@ -272,6 +278,7 @@ impl Engine {
         assert!(parcels.is_empty(), "the last stage sends nothing");
         self.errors.clear();
         self.backlogs.clear();
+        self.doubted.clear();
         self.is_importing = false;
         let mut slowest = Duration::ZERO;
         for partition in 0..self.partitions.len() {
@@ -329,7 +336,7 @@ impl Engine {
             let region = index * readers.len() / writes.len();
             let position = Position(self.epoch.0 << 32 | index as u64);
             let at = WriteAt { region: RegionId(region as u32), position };
-            let part_rows = if self.is_strained { 8 } else { 8192 };
+            let part_rows = if self.is_strained { 8 } else { self.part_rows };
             for start in (0..rows.num_rows()).step_by(part_rows) {
                 let part = rows.slice(start, part_rows.min(rows.num_rows() - start));
                 readers[region].push(at, *op != Op::Insert, *table, *op, &part).unwrap();
@@ -407,6 +414,7 @@ impl Engine {
             let count = self.counts.entry((report.cohort, report.id)).or_default();
             *count += report.row_delta;
             self.is_importing |= report.is_importing || report.is_busy;
+            self.doubted.extend(report.may_count_late.then_some(report.id));
             if let Some(backlog) = report.backlog {
                 *self.backlogs.entry(report.id).or_default() += backlog.rows;
             }

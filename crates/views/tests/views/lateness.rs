@@ -11,12 +11,12 @@ use crate::life::{seeded_world_with, world_with};
 use crate::world::{START, World};
 
 const MINUTE: Duration = Duration::from_secs(60);
-const COSTS: &str = "SELECT ts AS bucket, k, n * team AS cost FROM s JOIN t USING (k)";
+pub const COSTS: &str = "SELECT ts AS bucket, k, n * team AS cost FROM s JOIN t USING (k)";
 const ROLLUP: &str = "SELECT date_trunc('minute', ts) AS bucket, team AS k, sum(n) AS cost,
                       max(n) AS most FROM s JOIN t USING (k) GROUP BY 1, 2";
 
 /// In each, the stream's rows or their groups pass a gate at the owners.
-const SHAPES: [&str; 9] = [
+pub const SHAPES: [&str; 9] = [
     COSTS,
     ROLLUP,
     "SELECT bucket, n AS k, sum(n) AS cost, min(ts) AS first FROM s JOIN t USING (k)
@@ -31,13 +31,13 @@ const SHAPES: [&str; 9] = [
     "SELECT ts AS bucket, k, n AS cost FROM s WHERE k IN (SELECT team FROM t)",
 ];
 
-fn little_room(free_bytes: usize) -> Limits {
+pub fn little_room(free_bytes: usize) -> Limits {
     let usual = Limits { bytes: 0, pausing_bytes: 0, ..Limits::default() };
     Limits { free_bytes, free_bytes_per_row: 0, free_growth: 0, ..usual }
 }
 
 /// `v` has a reader, and so has `hours`, which reads `v` and has a retention of its own.
-fn with_readers(seed: u64, query: &str) -> World {
+pub fn with_readers(seed: u64, query: &str) -> World {
     let hours = "SELECT date_bin('2 minutes', bucket, '2000-01-01') AS bucket, k, sum(cost) AS cost
                  FROM v GROUP BY 1, 2";
     let mut world = seeded_world_with(seed, &[("v", Some(3), query), ("hours", Some(4), hours)]);
@@ -52,7 +52,7 @@ fn with_readers(seed: u64, query: &str) -> World {
 
 /// Gives two worlds the same writes, of which some are late, and lets only one fall behind.
 /// Returns in how many epochs it was.
-fn compare_with_unbroken(seed: u64, query: &str, oldest_row_s: i64) -> usize {
+pub fn compare_with_unbroken(seed: u64, query: &str, oldest_row_s: i64) -> usize {
     let (mut worlds, mut behind) = ([(); 2].map(|()| with_readers(seed, query)), 0);
     let mut random = fastrand::Rng::with_seed(seed);
     for epoch in 1..=60 {
@@ -77,6 +77,7 @@ fn compare_with_unbroken(seed: u64, query: &str, oldest_row_s: i64) -> usize {
         behind += usize::from(worlds[1].engine.backlogs.contains_key(&worlds[1].engine.id("v")));
         if epoch % 20 == 0 {
             worlds[1].engine.catch_up();
+            assert_eq!(worlds[1].engine.doubted, [].into(), "seed {seed}: {query}");
             for view in ["v", "bills", "hours", "days"] {
                 let [unbroken, got] = worlds.each_ref().map(|world| world.show(view));
                 assert_eq!(got, unbroken, "{view} of seed {seed} in round {epoch}: {query}");
@@ -227,6 +228,29 @@ fn a_view_that_fails_and_heals_as_it_catches_up_drops_what_came_late_after_that(
         // The row fails the view in time, and is corrected after it has expired.
         for (k, team, minutes) in [(1, 0, 5), (1, 4, 2), (2, 1, 1)] {
             put(&mut world, k, team, 0);
+            pass(&mut world, minutes);
+        }
+        world.engine.limits = Limits::default();
+        world.engine.catch_up();
+        assert_eq!(world.show("bill"), "25", "seed {seed}");
+    }
+}
+
+#[test]
+fn a_bucket_that_expires_after_a_waiting_row_has_failed_its_view_takes_late_changes() {
+    let query = "SELECT date_trunc('minute', t.bucket) AS bucket, k, 100 * n / team AS cost
+                 FROM s JOIN t USING (k)";
+    for seed in crate::seeds(4) {
+        let mut world = seeded_world_with(seed, &[("v", Some(3), query)]);
+        world.create_view("bill", "SELECT sum(cost) FROM v WHERE k = 1");
+        put(&mut world, 1, 1, 0);
+        world.insert("s", (1..=3).map(|k| vec![time(START.0), k.into(), 1.into()]).collect());
+        pass(&mut world, 1);
+        world.engine.alter(Change::Pause(world.engine.id("v")));
+        world.engine.limits = little_room(0);
+        // The first starts the backlog, the second fails the view, the third is late, the last heals it.
+        for (k, team, at, minutes) in [(3, 1, 99, 1), (2, 0, 99, 4), (1, 4, 0, 1), (2, 1, 99, 1)] {
+            put(&mut world, k, team, at);
             pass(&mut world, minutes);
         }
         world.engine.limits = Limits::default();

@@ -1,0 +1,149 @@
+//! Late rows that come after a backlog which keeps no order: they are dropped, or else noticed.
+
+use std::time::Duration;
+
+use tidemark_catalog::Change;
+use tidemark_dataflow::Limits;
+
+use crate::engine::Engine;
+use crate::expiry::pass;
+use crate::halvard::time;
+use crate::lateness::{SHAPES, little_room, with_readers};
+use crate::life::seeded_world_with;
+use crate::world::{START, World};
+
+const ROWS: &str = "SELECT ts AS bucket, k, n AS cost FROM s";
+const SUMS: &str =
+    "SELECT date_trunc('minute', ts) AS bucket, k, sum(n) AS cost FROM s GROUP BY 1, 2";
+const SLOW_ROWS: &str = "SELECT ts AS bucket, k, length(repeat('x', n)) AS cost FROM s";
+const SLOW_SUMS: &str = "SELECT date_trunc('minute', ts) AS bucket, k,
+                         sum(length(repeat('x', n))) AS cost FROM s GROUP BY 1, 2";
+
+fn with_bill(seed: u64, query: &str) -> World {
+    let mut world = seeded_world_with(seed, &[("v", Some(3), query)]);
+    world.create_view("bill", "SELECT sum(cost) AS total FROM v");
+    world.create_view("twice", "SELECT 2 * total FROM bill");
+    pass(&mut world, 1);
+    world
+}
+
+/// Writes so many rows of a minute, which each cost `n`.
+fn write(world: &mut World, rows: i32, minute: i64, n: i32) {
+    let row = |k: i32| vec![time(START.0 + minute * 60_000_000), k.into(), n.into()];
+    world.insert("s", (0..rows).map(row).collect());
+}
+
+#[test]
+fn a_late_row_that_follows_a_huge_write_is_not_counted() {
+    for (query, seed) in itertools::iproduct!([ROWS, SUMS], crate::seeds(2)) {
+        let mut world = with_bill(seed, query);
+        world.engine.limits = Limits { spool_bytes: 0, write_bytes: 0, ..little_room(0) };
+        write(&mut world, 40_000, 0, 1);
+        pass(&mut world, 1);
+        assert_eq!(world.show("bill"), "40001", "it is not behind: {query}");
+        world.engine.limits = Limits::default();
+        write(&mut world, 1, 0, 100);
+        write(&mut world, 1, 9, 7);
+        world.engine.commit(Duration::from_secs(300));
+        world.engine.catch_up();
+        assert_eq!(world.show("bill"), "40007", "seed {seed}: {query}");
+        assert_eq!(world.engine.doubted, [].into());
+    }
+}
+
+#[test]
+fn late_rows_in_every_epoch_keep_no_view_behind() {
+    let mut world = with_bill(0, ROWS);
+    world.engine.limits.spool_bytes = 0;
+    write(&mut world, 1000, 0, 1);
+    pass(&mut world, 1);
+    world.engine.limits = Limits::default();
+    for minute in -1..3 {
+        write(&mut world, 10, minute, 100);
+        pass(&mut world, 1);
+    }
+    assert_eq!(world.show("bill"), "1000");
+}
+
+/// The views that are doubted once a slow one has been suspended for so long, and then got these rows.
+fn doubted_after(query: &str, minutes: u32, rows: i32) -> Vec<String> {
+    let mut world = with_bill(0, query);
+    world.engine.alter(Change::Pause(world.engine.id("v")));
+    world.engine.limits =
+        Limits { cpu: Duration::ZERO, cpu_per_row: Duration::ZERO, ..little_room(0) };
+    write(&mut world, 100, 0, 1);
+    pass(&mut world, minutes);
+    assert!(world.engine.backlogs.contains_key(&world.engine.id("v")));
+    world.engine.limits = Limits::default();
+    (rows > 0).then(|| write(&mut world, rows, 0, 1));
+    pass(&mut world, 1);
+    world.engine.catch_up();
+    pass(&mut world, 10);
+    world.engine.doubted.iter().map(|id| world.engine.catalog.relations[id].name.clone()).collect()
+}
+
+#[test]
+fn readers_that_may_have_counted_a_late_row_behind_a_slow_expression_are_named() {
+    for query in [SLOW_ROWS, SLOW_SUMS] {
+        assert_eq!(doubted_after(query, 5, 1), ["bill", "twice"], "{query}");
+        assert_eq!(doubted_after(query, 5, 0), [""; 0], "nothing came late: {query}");
+        assert_eq!(doubted_after(query, 1, 1), [""; 0], "nothing had expired: {query}");
+    }
+}
+
+/// Gives two worlds the same writes, of which some are late, and strains one before each epoch. Each
+/// view must end up the same in both, or be named. Returns whether any was named.
+fn is_named_after(seed: u64, query: &str, strain: fn(&mut Engine, usize)) -> bool {
+    let mut worlds = [(); 2].map(|()| with_readers(seed, query));
+    let mut random = fastrand::Rng::with_seed(seed);
+    for _ in 0..16 {
+        let (now, elapsed) = (worlds[0].engine.now.0, Duration::from_secs(random.u64(..60)));
+        let mut row = || {
+            let at = time(now - random.i64(0..300) * 1_000_000);
+            [at, random.i32(0..6).into(), random.i32(0..6).into()]
+        };
+        let (readings, [at, k, team]) = (Vec::from_iter((0..30).map(|_| row().to_vec())), row());
+        strain(&mut worlds[1].engine, random.usize(..2000));
+        for world in &mut worlds {
+            world.insert("s", readings.clone());
+            world.insert("t", vec![vec![k.clone(), team.clone(), at.clone()]]);
+            world.engine.commit(elapsed);
+        }
+    }
+    worlds[1].engine.catch_up();
+    let Engine { catalog, doubted, .. } = &worlds[1].engine;
+    for view in catalog.live().filter(|it| it.is_view() && !doubted.contains(&it.id)) {
+        let [unbroken, got] = worlds.each_ref().map(|world| world.show(&view.name));
+        assert_eq!(got, unbroken, "{} of seed {seed}: {query}", view.name);
+    }
+    !doubted.is_empty()
+}
+
+#[test]
+fn readers_count_what_they_would_have_without_huge_writes() {
+    let strain = |engine: &mut Engine, bytes| {
+        // A row can be late for it, and in time for the view that it reads.
+        engine.catalog.find("hours").is_ok().then(|| engine.drop("hours"));
+        engine.part_rows = 8;
+        engine.limits = Limits { spool_bytes: bytes, write_bytes: bytes / 8, ..little_room(bytes) };
+    };
+    let queries = SHAPES[..2].iter().chain([&SHAPES[3], &ROWS, &SUMS]);
+    for (query, seed) in itertools::iproduct!(queries, crate::seeds(4)) {
+        assert!(!is_named_after(seed, query, strain), "seed {seed}: {query}");
+    }
+}
+
+#[test]
+fn under_every_strain_a_reader_is_as_if_unbroken_or_is_named() {
+    let union = format!("{ROWS} WHERE n < 3 UNION ALL {SLOW_ROWS} WHERE k < 4");
+    let lookup = "SELECT x.bucket, k, cost * team AS cost FROM t JOIN
+         (SELECT k, max(ts) AS bucket, sum(n) AS cost FROM s GROUP BY k) x USING (k)";
+    let sliding = format!("{ROWS} WHERE ts + n * interval '1 minute' > now()");
+    let more = [ROWS, SUMS, SLOW_ROWS, SLOW_SUMS, &union, lookup, &sliding];
+    let strains: [fn(&mut Engine, usize); 2] =
+        [|engine, _| engine.is_strained = true, |engine, dice| engine.is_strained = dice % 4 == 0];
+    let runs = itertools::iproduct!(SHAPES.into_iter().chain(more), crate::seeds(1), strains);
+    let unnamed =
+        runs.filter(|&(query, seed, strain)| !is_named_after(seed, query, strain)).count();
+    assert!(unnamed > 10, "in only {unnamed} runs were all views compared");
+}
