@@ -10,7 +10,7 @@
 changes nothing. `init` refuses a mixture of folders. If all have lost just their identities, it gives them their old cluster's id, since
 a single node has no seed to ask and came back that way before.
 
-A folder of format 1 or 2 is named at its first start. One that has also lost its `identity` by then still cannot be told from a foreign one.
+A folder of format 1 or 2 is named at its first start. One that has also lost its `identity` by then [is refused](old_foreign_folder_replaces_replicas.md).
 
 **Cost.** One more key in the log.
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{ClusterId, Code, GroupId, Result};
+use tidemark_base::{ClusterId, Code, GroupId, Result, codec};
 use tidemark_meta::Topology;
 use tidemark_net::Net;
 use tidemark_replication::{Log, Pedigree};
@@ -49,6 +49,19 @@ pub(crate) fn check_cluster(log: &dyn Log, cluster: ClusterId) -> Result<()> {
              {cluster}; start it on an empty folder, or correct its --join"
         ))),
     }
+}
+
+/// For a folder without an identity. Logs from before format 3 name no cluster, and another
+/// cluster's replicas could win elections here, and replace the sound ones on every node.
+pub(crate) fn check_traceable(log: &dyn Log) -> Result<()> {
+    let is_old = |record: &[u8]| codec::version_of(record).is_ok_and(|version| version < 3);
+    if log.cluster().is_none() && log.stored().iter().any(|it| is_old(&it.record)) {
+        return Err(Code::WRONG_STATE.error(
+            "this folder is from an earlier release and has lost its identity, so it may be another \
+             cluster's; put that file back, or start the node on an empty folder",
+        ));
+    }
+    Ok(())
 }
 
 /// A log is named once the identity is saved, so a founding that was cut short leaves no name.

@@ -17,6 +17,7 @@ use tidemark_net::Net;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use crate::folder::check_traceable;
 use crate::founding::Lobby;
 use crate::{Cluster, Config, Known, requests};
 
@@ -104,7 +105,7 @@ pub(crate) async fn admission(config: &Config, me: NodeRecord) -> Result<Admissi
     tokio::select! {
         biased;
         Some(admission) = enlisted.recv() => Ok(admission),
-        admission = asking => Ok(admission),
+        admission = asking => check_traceable(&*config.log).map(|()| admission),
     }
 }
 

@@ -95,6 +95,24 @@ async fn a_folder_without_its_identity_serves_only_its_own_cluster() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_folder_of_format_2_without_its_identity_joins_no_cluster() {
+    let mut cluster = Cluster::start(&[]).await;
+    run(&cluster, 0, CREATE).await;
+    let archive = zstd::Decoder::new(&include_bytes!("../keeping/format-2.tar.zst")[..]).unwrap();
+    tar::Archive::new(archive).unpack(cluster.dir.path().join("old")).unwrap();
+    let foreign = cluster.dir.path().join("old/127.84.77.3");
+    fs::remove_file(foreign.join("identity")).unwrap();
+    cluster.await_ready().await;
+    cluster.kill(&[2]).await;
+    start_on(&mut cluster, 2, Some(&foreign));
+    await_log(&cluster, 2, "it may be another cluster's").await;
+    cluster.await_exit(2).await;
+    assert!(!cluster.nodes[2].dir.join("identity").exists());
+    start_on(&mut cluster, 2, None);
+    assert_eq!(run(&cluster, 2, READ).await, ["1"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_copy_from_a_cluster_of_one_catches_up_with_the_cluster_that_has_grown() {
     let mut cluster = Cluster::start(&[]).await;
     cluster.kill(&ALL).await;
