@@ -10,8 +10,10 @@
 
 **Not taken.** Setting only if the old value still holds. A delayed cut could still follow the other's raise, and only clocks would tell their order.
 
-**What is left.** That last step is not repeated, so a race is not made up for if its gateway dies just then, or a region has no majority.
+**Second fix.** That last step could fail in silence, if a region had no majority. The statement now gets `40003`, as it does if its gateway dies,
+and setting the value again makes up for the race. The step also takes a fresh time, so that the other's delayed cut is void.
 
-**Cost.** Every change, and a restore, writes an entry in each region. Older names last for the new retention from then on.
+**Cost.** Every change, and a restore, writes an entry in each region. Lowering it while a region is down takes effect, but gets that error. Older names last for the new retention from then on.
 
-**Test.** `a_saved_name_follows_whichever_of_two_racing_retentions_stays`.
+**Test.** `a_saved_name_follows_whichever_of_two_racing_retentions_stays`, and
+`a_retention_is_not_acknowledged_until_every_region_keeps_its_names_for_it`.

@@ -156,12 +156,18 @@ impl Node {
             // A region that misses this only keeps its names for longer.
             _ = self.tell_regions(lower_retention_entry(kept, now)).await;
         }
-        // Another change may have come between any two of these steps. Whichever ends last makes
-        // up for both.
-        if let Ok(current) = self.setting(Setting::WriteIdRetention).await {
-            _ = self.tell_regions(raise_retention_entry(current + NAME_SLACK, now)).await;
-        }
-        Ok(())
+        // Another change may have come between any two of these steps, and may never end. This
+        // makes up for its cut, and by its later time also voids one that is still on its way.
+        let confirmed = async {
+            let kept = self.setting(Setting::WriteIdRetention).await? + NAME_SLACK;
+            self.tell_regions(raise_retention_entry(kept, self.log_time()?)).await
+        };
+        confirmed.await.map_err(|cause| {
+            Code::OUTCOME_UNKNOWN.error(format!(
+                "write_id_retention is set, but not every region has confirmed it for the names \
+                 that it has; set it again: {cause}"
+            ))
+        })
     }
 
     /// Saves a write without a name.

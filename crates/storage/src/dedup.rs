@@ -191,14 +191,16 @@ impl Dedup {
         self.stay.map_or(self.now_us(), |stay| stay.from_us)
     }
 
-    /// Keeps every name for at least this long from now.
+    /// Keeps every name for at least this long from when it was saved. A stay that does so already
+    /// is not prolonged, or no name would expire while the same retention keeps being set.
     pub fn raise_retention(&mut self, retention: Duration, logged_at: Timestamp) {
         self.advance(logged_at);
         let (from_us, until_us) = (self.now_us(), self.now_us() + micros(retention));
         let stay =
             self.stay.get_or_insert(Stay { from_us, until_us, retention, raised_at: logged_at });
-        stay.until_us = stay.until_us.max(until_us);
-        stay.retention = stay.retention.max(retention);
+        if retention > stay.retention {
+            (stay.until_us, stay.retention) = (stay.until_us.max(until_us), retention);
+        }
         stay.raised_at = stay.raised_at.max(logged_at);
     }
 

@@ -3,6 +3,8 @@
 #[path = "crashes/folders.rs"]
 mod folders;
 mod harness;
+#[path = "crashes/names.rs"]
+mod names;
 #[path = "crashes/views.rs"]
 mod views;
 #[path = "crashes/writes.rs"]

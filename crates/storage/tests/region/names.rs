@@ -181,3 +181,17 @@ fn a_lowered_retention_ends_what_a_raise_has_added() {
     assert!((1..=120).all(|minute| !replica.takes("p:1", minute * 60)));
     assert!(replica.takes("p:1", 121 * 60));
 }
+
+#[test]
+fn names_expire_though_the_same_retention_keeps_being_set() {
+    let mut replica = Replica::small();
+    let mut saved_in = Vec::new();
+    for minute in 1..=400 {
+        if minute % 20 == 0 {
+            replica.apply(raise_retention_entry(HOUR, Timestamp(minute * 60_000_000)));
+        }
+        saved_in.extend(replica.takes("p:1", minute * 60).then_some(minute));
+    }
+    assert!(saved_in.len() >= 3, "{saved_in:?}");
+    assert!(saved_in.windows(2).all(|it| it[1] - it[0] > 60), "{saved_in:?}");
+}
