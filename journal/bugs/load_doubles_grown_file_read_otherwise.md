@@ -12,6 +12,7 @@ Another `--null`, `--date-order` or `--encoding` did it too.
 The text is hashed after the rows are read. Before, a growing file could have had only its header, with which every later file begins.
 
 **Not covered.** Parquet, which is rewritten to grow, and a compressed or renamed file whose only load is of format 2.
+[A later fix](load_doubles_rewritten_file_read_otherwise.md) has all but the compressed one.
 
 **Cost.** A load of text into a stream reads the file once more, and unpacks it if it is compressed. A sample has one more word.
 

@@ -10,10 +10,14 @@ use super::ledger::Record;
 
 /// Before the word of a sample that has the length and the hash of the load's text.
 const TEXT: char = '#';
+/// How a file of format 2 may have ended, whatever follows that line now.
+const ENDINGS: [&str; 6] = ["\n", "\r\n", "\r", "\n\n", "\r\n\r\n", "\r\r\n"];
+/// Those are tried on so many lines beyond its number of rows, for its header and titles.
+const OTHER_LINES: i64 = 32;
 
 #[derive(Default)]
 pub struct Beginnings {
-    /// The word for the text, without the blank lines at its end. Parquet has none.
+    /// The word for the text. Parquet has none.
     pub word: Option<String>,
     /// The lengths at which it has been compared.
     lengths: BTreeSet<u64>,
@@ -22,42 +26,57 @@ pub struct Beginnings {
 }
 
 impl Beginnings {
-    /// Reads the text of `file`. A load from before format 3 has recorded no length, so if the
-    /// path has had no other, its hash is sought at the end of every line.
-    pub fn of(mut text: impl BufRead, file: &str, earlier: &[Record]) -> io::Result<Self> {
-        let of_path = || earlier.iter().filter(|it| it.file == file);
-        let tries_lines = of_path().next().is_some() && of_path().all(|it| text_of(it).is_none());
+    /// A text counts as its lines that are not empty, each behind a line feed, however they end in
+    /// the file. A load of format 2 has recorded only the hash of its bytes, which is sought at the
+    /// end of every line.
+    pub fn of(mut text: impl BufRead, earlier: &[Record]) -> io::Result<Self> {
         let lengths: BTreeSet<_> = earlier.iter().flat_map(texts_of).map(|it| it.0).collect();
+        let unmeasured = earlier.iter().filter(|it| hash_of_file(it).is_some());
+        let old_rows: BTreeSet<_> = unmeasured.map(|it| it.rows_in_file).collect();
         let sought: HashSet<_> = earlier.iter().flat_map(hashes_of).collect();
-        let (mut hash, mut at, mut follows_break) = (Xxh3::new(), 0, false);
-        let (mut found, mut last_line_end) = (HashMap::new(), None);
+        let mut found = HashMap::new();
+        let mut note = |hash: &Xxh3, ends_line: bool| {
+            if let Some(hash) = sought.get(&hash.digest128()) {
+                *found.entry(*hash).or_default() |= ends_line;
+            }
+        };
+        let (mut of_lines, mut of_bytes) = (Xxh3::new(), (!old_rows.is_empty()).then(Xxh3::new));
+        let (mut at, mut lines, mut is_in_line) = (0, 0, false);
         loop {
             let piece = text.fill_buf()?;
-            let ends_line = follows_break || piece.first().is_none_or(is_break);
-            if (lengths.contains(&at) || tries_lines && ends_line)
-                && sought.contains(&hash.digest128())
-            {
-                found.insert(hash.digest128(), ends_line);
+            let run = piece.iter().position(is_left_out).unwrap_or(piece.len());
+            if let Some(of_bytes) = of_bytes.as_ref().filter(|_| run == 0 || !is_in_line) {
+                note(of_bytes, true);
+            }
+            if is_in_line && piece.first() != Some(&0) {
+                is_in_line = run > 0;
+                if lengths.contains(&at) {
+                    note(&of_lines, !is_in_line);
+                }
+                if let Some(of_bytes) = of_bytes.as_ref().filter(|_| !is_in_line)
+                    && old_rows.range(lines - OTHER_LINES..=lines).next().is_some()
+                {
+                    for ending in ENDINGS {
+                        let mut ended = of_bytes.clone();
+                        ended.update(ending.as_bytes());
+                        note(&ended, true);
+                    }
+                }
             }
             if piece.is_empty() {
-                let (length, hash) = last_line_end.unwrap_or((at, hash.digest128()));
-                let word = Some(format!("{TEXT}{length}:{hash:032x}"));
+                let word = Some(format!("{TEXT}{at}:{:032x}", of_lines.digest128()));
                 return Ok(Self { word, lengths, found });
             }
-            let to_length = lengths.range(at + 1..).next().map(|next| (next - at) as usize);
-            let to_break = tries_lines.then(|| piece.iter().position(is_break)).flatten();
-            let step = to_length.into_iter().chain(to_break).fold(piece.len(), usize::min).max(1);
-            let filled = piece[..step].iter().rposition(|it| !is_break(it)).map_or(0, |it| it + 1);
-            last_line_end = last_line_end.filter(|_| filled == 0);
-            let end = (filled..step).find(|it| last_line_end.is_none() && piece[*it] != 0);
-            let (line, rest) = piece[..step].split_at(end.map_or(step, |it| it + 1));
-            hash.update(line);
-            if end.is_some() {
-                last_line_end = Some((at + line.len() as u64, hash.digest128()));
+            if run > 0 && !is_in_line {
+                of_lines.update(b"\n");
+                (at, lines, is_in_line) = (at + 1, lines + 1, true);
             }
-            hash.update(rest);
-            (at, follows_break) = (at + step as u64, is_break(&piece[step - 1]));
-            text.consume(step);
+            let to_length = lengths.range(at + 1..).next().map(|next| (next - at) as usize);
+            let run = to_length.map_or(run, |length| run.min(length));
+            of_lines.update(&piece[..run]);
+            at += run as u64;
+            of_bytes.iter_mut().for_each(|hash| hash.update(&piece[..run.max(1)]));
+            text.consume(run.max(1));
         }
     }
 
@@ -74,7 +93,7 @@ impl Beginnings {
 }
 
 /// In UTF-16 a line's end has a zero too.
-fn is_break(byte: &u8) -> bool {
+fn is_left_out(byte: &u8) -> bool {
     matches!(byte, b'\n' | b'\r' | 0)
 }
 
@@ -92,8 +111,12 @@ fn parse(word: &str) -> Option<(u64, u128)> {
     Some((length.parse().ok()?, u128::from_str_radix(hash, 16).ok()?))
 }
 
-/// The hashes of those texts. If a load has none, that of its file is the same unless it was compressed.
 fn hashes_of(record: &Record) -> impl Iterator<Item = u128> {
-    let of_file = || u128::from_str_radix(record.sample.rsplit_once('=')?.1, 16).ok();
-    texts_of(record).map(|it| it.1).chain(text_of(record).is_none().then(of_file).flatten())
+    texts_of(record).map(|it| it.1).chain(hash_of_file(record))
+}
+
+/// What stands for the text of a load that has recorded none. It is of no use if that was compressed.
+fn hash_of_file(record: &Record) -> Option<u128> {
+    let (_, hash) = record.sample.rsplit_once('=').filter(|_| text_of(record).is_none())?;
+    u128::from_str_radix(hash, 16).ok()
 }

@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::beginnings::Beginnings;
 use super::ledger::Record;
+use super::narrower::Narrower;
 use super::overlap::{BEYOND_CHANCE, Overlap};
 use super::values::Export;
 
@@ -62,10 +63,13 @@ pub struct Fingerprint {
     /// The hash of the file itself, as a word of a sample that is no row's.
     of_bytes: String,
     pub text: Beginnings,
+    pub narrower: Narrower,
     /// The same for the rows' values. That one has none.
     of_values: Option<Box<Self>>,
     /// The same as each format of `export` spells them, if some earlier load has recorded no values.
     respelled: Vec<Self>,
+    /// The same as release 0.1.0 read them, if that has made a load.
+    as_first_read: Option<Box<Self>>,
 }
 
 /// The rows that have one hash.
@@ -95,7 +99,10 @@ impl Fingerprint {
             earlier.iter().filter(|it| by_values(it).is_none()).cloned().collect();
         let exports = Export::ALL.iter().filter(|_| !spelled.is_empty());
         let respelled = exports.map(|_| Self::against(&spelled, None)).collect();
-        Self { of_bytes: self.of_bytes, of_values, respelled, ..Self::against(earlier, last) }
+        let has_first = !spelled.iter().all(Self::is_comparable);
+        let as_first_read = has_first.then(|| Box::new(Self::against(&spelled, None)));
+        let of_bytes = self.of_bytes;
+        Self { of_bytes, of_values, respelled, as_first_read, ..Self::against(earlier, last) }
     }
 
     fn against(earlier: &[Record], last: Option<Record>) -> Self {
@@ -109,6 +116,7 @@ impl Fingerprint {
     /// Takes a line of COPY's text, and the same with one spelling for each value.
     pub fn add(&mut self, line: &[u8], values: &[u8]) {
         self.add_line(line);
+        self.narrower.add(line);
         if let Some(of_values) = &mut self.of_values {
             of_values.add_line(values);
         }
@@ -123,12 +131,15 @@ impl Fingerprint {
         self.respelled[export].add_line(line);
     }
 
-    /// Its last NULLs do not count, as a table can gain columns.
-    fn add_line(&mut self, line: &[u8]) {
-        let mut row = line.strip_suffix(b"\n").unwrap_or(line);
-        while let Some(shorter) = row.strip_suffix(b"\t\\N") {
-            row = shorter;
+    /// Takes a line as release 0.1.0 would have read it.
+    pub fn add_as_first_read(&mut self, line: impl FnOnce() -> Vec<u8>) {
+        if let Some(own) = &mut self.as_first_read {
+            own.add_line(&line());
         }
+    }
+
+    fn add_line(&mut self, line: &[u8]) {
+        let row = without_last_nulls(line.strip_suffix(b"\n").unwrap_or(line));
         self.rows += 1;
         self.digest.update(row);
         self.digest.update(b"\n");
@@ -161,6 +172,7 @@ impl Fingerprint {
             let ends = of_values.ends.iter().flatten().map(|hash| format!("{END}{hash:x}"));
             words.extend(of_values.words().chain(ends).map(|word| format!("{VALUES_WORD}{word}")));
         }
+        words.push(self.narrower.word());
         words.iter().chain(&self.text.word).chain([&self.of_bytes]).join(" ")
     }
 
@@ -181,7 +193,10 @@ impl Fingerprint {
         let Some(of_values) = &self.of_values else { return false };
         match by_values(earlier) {
             Some(earlier) => test(of_values, &earlier),
-            None => self.respelled.iter().any(|own| test(own, earlier)),
+            None => {
+                let first = self.as_first_read.as_deref().filter(|_| !Self::is_comparable(earlier));
+                self.respelled.iter().chain(first).any(|own| test(own, earlier))
+            }
         }
     }
 
@@ -355,6 +370,14 @@ impl Fingerprint {
         let own = || self.sample.get(&hash).map(|it| it.first_row);
         self.sampled.get(&hash).copied().flatten().or_else(own)
     }
+}
+
+/// A row's last NULLs do not count, as a table can gain columns.
+pub fn without_last_nulls(mut row: &[u8]) -> &[u8] {
+    while let Some(shorter) = row.strip_suffix(b"\t\\N") {
+        row = shorter;
+    }
+    row
 }
 
 /// A load as the fingerprint of its values sees it.

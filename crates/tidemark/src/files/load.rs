@@ -20,6 +20,7 @@ use super::beginnings::Beginnings;
 use super::fingerprint::Fingerprint;
 use super::history::{self, Start};
 use super::ledger::{self, Ledger, Record};
+use super::narrower::Narrower;
 use super::progress::Progress;
 use super::session::{Server, Session};
 use super::source::{self, Chunk, Findings, Format, Options, Pass};
@@ -79,11 +80,12 @@ impl Load<'_> {
         ensure!(self.path.metadata()?.is_file(), "this is not a regular file");
         let (mut earlier, last) = self.earlier_loads(&file)?;
         let mut print = Fingerprint::of(self.path, &earlier, last)?;
+        print.narrower = Narrower::new(self.table.columns.len(), &file, &earlier);
         let (chunks, replaced) = self.check(&mut print)?;
         if print.rows == 0 {
             return Ok("no rows".into());
         }
-        print.text = self.beginnings(&file, &earlier)?;
+        print.text = self.beginnings(&earlier)?;
         let (digest, sample, rows_in_file) = (print.digest(), print.sample(), print.rows);
         let mut new = Record { digest, file, rows_saved: 0, rows_in_file, sample };
         let table = &self.table.name;
@@ -120,8 +122,9 @@ impl Load<'_> {
                     let last;
                     (earlier, last) = self.earlier_loads(&new.file)?;
                     print = print.anew(&earlier, last);
+                    print.narrower = Narrower::new(self.table.columns.len(), &new.file, &earlier);
                     self.read_checked(&chunks, async |chunk| self.add_rows(&chunk, &mut print))?;
-                    print.text = self.beginnings(&new.file, &earlier)?;
+                    print.text = self.beginnings(&earlier)?;
                     continue;
                 }
                 Start::Incomparable(saved) => bail!(
@@ -205,11 +208,11 @@ impl Load<'_> {
     }
 
     /// It is read after the rows, so that the text of a growing file has them all.
-    fn beginnings(&self, file: &str, earlier: &[Record]) -> anyhow::Result<Beginnings> {
+    fn beginnings(&self, earlier: &[Record]) -> anyhow::Result<Beginnings> {
         if self.table.is_keyed || self.options.format_of(self.path) == Format::Parquet {
             return Ok(Beginnings::default());
         }
-        Ok(Beginnings::of(source::unpacked(self.path, File::open(self.path)?), file, earlier)?)
+        Ok(Beginnings::of(source::unpacked(self.path, File::open(self.path)?), earlier)?)
     }
 
     fn read(
@@ -230,7 +233,14 @@ impl Load<'_> {
                 print.add_respelled(index, line)
             })?;
         }
-        values::for_each_row(chunk, table, zone, None, |line, values| print.add(line, values))
+        let is_csv = self.options.format_of(self.path) == Format::Csv;
+        values::for_each_row(chunk, table, zone, None, |line, values| {
+            print.add(line, values);
+            print.add_as_first_read(|| match is_csv {
+                true => values::without_empty_texts(line, table),
+                false => line.into(),
+            });
+        })
     }
 
     /// Returns the length and the hash of each chunk, and how many rows later ones replace.

@@ -112,6 +112,14 @@ fn in_days(array: ArrayRef) -> ArrayRef {
     }))
 }
 
+/// A line of CSV as release 0.1.0 read it, which took `""` for NULL.
+pub fn without_empty_texts(line: &[u8], table: &Table) -> Vec<u8> {
+    let cells = cells(line).zip(&table.columns);
+    let cells =
+        cells.map(|(cell, of)| if cell.is_empty() && !of.is_required { br"\N" } else { cell });
+    cells.collect::<Vec<_>>().join(&b'\t')
+}
+
 fn cells(row: &[u8]) -> impl Iterator<Item = &[u8]> {
     row.strip_suffix(b"\n").unwrap_or(row).split(|byte| *byte == b'\t')
 }

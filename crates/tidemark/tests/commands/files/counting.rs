@@ -284,14 +284,97 @@ async fn a_file_that_was_cut_and_loaded_again_can_grow() {
 #[tokio::test]
 async fn a_file_that_the_first_release_may_have_read_otherwise_is_not_added_again() {
     let desk = Desk::start("CREATE TABLE t (remark text, n int)").await;
-    // That release read `""` as NULL, and its samples had only rows.
+    // That release's samples had only rows.
     desk.write("t.csv", "remark,n\n,1\n");
     desk.run(&["load", "t", "t.csv"]).unwrap();
     desk.rows("UPDATE tidemark_loads SET sample = split_part(sample, ' ', 1)").await;
     assert!(desk.run(&["load", "t", "t.csv"]).unwrap().contains("are in t already"));
     desk.write("t.csv", "remark,n\n\"\",1\n");
-    assert!(desk.run(&["load", "t", "t.csv"]).unwrap_err().contains("release 0.1.0 loaded 1 rows"));
+    let said = desk.run(&["load", "t", "t.csv", "--null=1"]).unwrap_err();
+    assert!(said.contains("release 0.1.0 loaded 1 rows"), "{said}");
     assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["1"]);
+}
+
+#[tokio::test]
+async fn a_file_whose_empty_texts_the_first_release_took_for_null_is_known() {
+    let desk = Desk::start("CREATE TABLE t (remark text, n int, note text)").await;
+    let load = |name: &str, empty: &str, more: &str| {
+        desk.write(name, format!("remark,n,note\na,1,b\n{empty},2,c\nd,3,{empty}\n{more}"));
+        desk.run(&["load", "t", name])
+    };
+    let forget = |marks| {
+        format!(
+            "UPDATE tidemark_loads SET sample = regexp_replace(sample, ' [{marks}][^ ]*', '', 'g')"
+        )
+    };
+    load("t.csv", "", "").unwrap();
+    // Format 2 told the two apart.
+    desk.rows(&forget("~%#|*")).await;
+    assert!(load("t.csv", "\"\"", "").unwrap_err().contains("edited"));
+    desk.rows(&forget("=")).await;
+    for name in ["t.csv", "copy.csv"] {
+        assert!(load(name, "\"\"", "").unwrap().contains("are in t already"));
+    }
+    assert!(load("t.csv", "\"\"", "\"\",4,e\n").unwrap().contains("1 rows loaded"));
+    assert!(load("t.csv", "\"\"", "\"\",4,e\nf,5,g\n").unwrap().contains("1 rows loaded"));
+    assert_eq!(desk.rows("SELECT count(*), sum(n), count(remark) FROM t").await, ["5 15 4"]);
+}
+
+#[tokio::test]
+async fn a_grown_file_is_known_however_its_lines_end_now() {
+    let desk = Desk::start("CREATE TABLE t (n int, kw int)").await;
+    let forget = "UPDATE tidemark_loads SET sample = regexp_replace(sample, '#[0-9a-f:]+ ', '')";
+    let cases = [
+        ("n,kw\n1,5\n2,5\n", "n,kw\n1,5\n2,5\r\n3,5\r\n", false),
+        ("n,kw\r\n1,5\r\n", "n,kw\n1,5\n2,5\n", false),
+        ("n,kw\n1,5\n2,5\n", "n,kw\n1,5\n2,5\r\n3,5\r\n", true),
+        ("n,kw\r\n1,5\r\n2,5\r\n\r\n", "n,kw\r\n1,5\r\n2,5\r\n3,5\r\n", true),
+    ];
+    for (first, grown, is_old) in cases {
+        desk.rows("TRUNCATE t").await;
+        desk.write("t.csv", first);
+        desk.run(&["load", "t", "t.csv"]).unwrap();
+        if is_old {
+            desk.rows(forget).await;
+        }
+        for name in ["t.csv", "renamed.csv"] {
+            desk.write(name, grown);
+            let said = desk.run(&["load", "t", name, "--null=5"]).unwrap_err();
+            assert!(said.contains("other flags"), "{said}");
+        }
+        assert_eq!(desk.rows("SELECT count(*) FROM t WHERE n = 1").await, ["1"]);
+    }
+    desk.rows("TRUNCATE t").await;
+    for text in ["\u{feff}n,kw\n1,5\n", "\u{feff}n,kw\n1,50\n"] {
+        desk.write("t.csv", Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes)));
+        desk.run(&["load", "t", "t.csv"]).unwrap();
+    }
+    assert_eq!(desk.rows("SELECT sum(kw) FROM t").await, ["55"]);
+}
+
+#[tokio::test]
+async fn a_rewritten_file_is_known_after_its_table_has_gained_a_column() {
+    let desk = Desk::start("").await;
+    let forget = "UPDATE tidemark_loads SET sample = regexp_replace(sample, ' [|][0-9]+', '')";
+    let cases = [("a", "b.parquet", false), ("b", "a.csv", false), ("c", "a.parquet", true)];
+    for (table, later, is_old) in cases {
+        let load = |name: &str, more: &str, range: &str| {
+            let columns = format!("n, nullif(n % 3, 0) AS kw{more}");
+            let query = format!("SELECT {columns} FROM generate_series({range}) AS n ORDER BY n");
+            desk.run(&["export", &query, name]).unwrap();
+            desk.run(&["load", table, name])
+        };
+        desk.rows(&format!("CREATE TABLE {table} (n int, kw int)")).await;
+        load("a.parquet", "", "1, 100").unwrap();
+        if is_old {
+            desk.rows(forget).await;
+        }
+        desk.rows(&format!("ALTER TABLE {table} ADD COLUMN volts int")).await;
+        let said = load(later, ", 230 AS volts", "1, 110").unwrap_err();
+        assert!(said.contains("100 of its rows") && said.contains("or columns"), "{said}");
+        load(later, ", 230 AS volts", "101, 210").unwrap();
+        assert_eq!(desk.rows(&format!("SELECT count(*) FROM {table}")).await, ["210"]);
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,71 @@
+//! Which earlier loads a file begins with, but for the columns that their table has gained since.
+//! A file that is written anew in order to grow, as Parquet is, has no bytes to show that.
+
+use std::collections::{BTreeMap, HashSet};
+use std::ops::Range;
+
+use xxhash_rust::xxh3::Xxh3;
+
+use super::fingerprint::without_last_nulls;
+use super::ledger::Record;
+
+/// Before the word of a sample that says how many columns the table had.
+const WIDTH: char = '|';
+/// A load from before format 3 does not say. If it is of the same path, so many widths are tried.
+const GUESSES: usize = 8;
+
+#[derive(Default)]
+pub struct Narrower {
+    columns: usize,
+    rows: i64,
+    /// By width, the digest of the rows so far, and the lengths of the loads that are still longer.
+    cuts: BTreeMap<usize, (Xxh3, HashSet<i64>)>,
+    /// The loads' widths and digests.
+    sought: HashSet<(usize, String)>,
+    found: HashSet<String>,
+}
+
+impl Narrower {
+    pub fn new(columns: usize, file: &str, earlier: &[Record]) -> Self {
+        let mut own = Self { columns, ..Self::default() };
+        for load in earlier {
+            for width in widths_of(load, file, columns).filter(|it| (1..columns).contains(it)) {
+                own.cuts.entry(width).or_default().1.insert(load.rows_in_file);
+                own.sought.insert((width, load.digest.clone()));
+            }
+        }
+        own
+    }
+
+    /// Takes a line of COPY's text.
+    pub fn add(&mut self, line: &[u8]) {
+        self.rows += 1;
+        self.cuts.retain(|width, (digest, lengths)| {
+            let cells = line.split_inclusive(|byte| *byte == b'\t').take(*width);
+            let end = cells.map(<[u8]>::len).sum::<usize>() - 1;
+            digest.update(without_last_nulls(&line[..end]));
+            digest.update(b"\n");
+            if lengths.remove(&self.rows) {
+                let load = self.sought.take(&(*width, format!("{:032x}", digest.digest128())));
+                self.found.extend(load.map(|(_, digest)| digest));
+            }
+            !lengths.is_empty()
+        });
+    }
+
+    pub fn has(&self, earlier: &Record) -> bool {
+        self.found.contains(&earlier.digest)
+    }
+
+    pub fn word(&self) -> String {
+        format!("{WIDTH}{}", self.columns)
+    }
+}
+
+fn widths_of(load: &Record, file: &str, columns: usize) -> Range<usize> {
+    match load.sample.split(' ').find_map(|word| word.strip_prefix(WIDTH)?.parse::<u16>().ok()) {
+        Some(width) => width.into()..usize::from(width) + 1,
+        None if load.file == file => columns.saturating_sub(GUESSES)..columns,
+        None => 0..0,
+    }
+}
