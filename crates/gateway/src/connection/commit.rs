@@ -4,14 +4,16 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::access::Privilege;
 use tidemark_catalog::{Catalog, Definitions, overtaken};
 use tidemark_node::OpenTransaction;
 use tidemark_sql::refusal;
 
-use super::draft::Draft;
+use super::draft::{Draft, Step};
 use super::tentative::MAX_REDRAFTS;
+use super::transaction::Transaction;
 use super::{Connection, offload};
 use crate::lease;
 use crate::statement::Definition;
@@ -22,6 +24,9 @@ struct Ready {
     before: Arc<Catalog>,
     after: Arc<Catalog>,
 }
+
+/// A definition that came before its text's `write_id`, with its rows if it is a CREATE TABLE AS.
+type Unnamed = (Arc<Step>, Option<Vec<RecordBatch>>);
 
 impl Connection {
     /// Saves the transaction's rows, and makes its definitions.
@@ -37,8 +42,10 @@ impl Connection {
         let mut redrafts = if self.transaction.draft.tentative() > 0 { MAX_REDRAFTS } else { 0 };
         let (draft, ready) = loop {
             if self.transaction.repeat.is_some() || self.transaction.draft.is_empty() {
+                let unnamed = self.unnamed_steps()?;
                 self.transaction.draft = Draft::default();
-                return self.save().await;
+                self.save().await?;
+                return self.commit_unnamed(unnamed).await;
             }
             // Whatever its statements have named was there for them.
             let is_gone = |error: &Error| error.code == Code::UNDEFINED_TABLE;
@@ -65,6 +72,7 @@ impl Connection {
             return Ok(());
         };
 
+        let unnamed = self.unnamed_steps()?;
         let (mut unsaved, first_id) = (self.take_unsaved(), open.first_id);
         let (catalog, role) = (after.clone(), self.user.role);
         let place = move || {
@@ -76,10 +84,12 @@ impl Connection {
         self.transaction.unsaved = Some(offload(place).await?);
         let has_changed = self.save_with(Some(open.id)).await?;
         self.transaction.draft = Draft::default();
-        if !has_changed {
-            return Ok(());
-        }
         drop(turns);
+        if !has_changed {
+            drop(open);
+            return self.commit_unnamed(unnamed).await;
+        }
+        drop(unnamed);
         self.transaction.is_committed = true;
         let (node, views) = (self.shared.node.clone(), open.finish(&before, &after).await?);
         match draft.steps().iter().any(|step| matches!(step.definition, Definition::Access(_))) {
@@ -93,6 +103,41 @@ impl Connection {
         let catalog = node.known_catalog();
         let mut unfilled = ids.iter().filter(|id| catalog.home(**id).is_none());
         unfilled.find_map(|id| catalog.suspended.get(id)).cloned().map_or(Ok(()), Err)
+    }
+
+    /// The steps that the transaction's name does not cover, if it has one.
+    fn unnamed_steps(&mut self) -> Result<Vec<Unnamed>> {
+        let Transaction { draft, unsaved, .. } = &mut self.transaction;
+        let count = if self.settings.write_id.is_some() { draft.unnamed } else { 0 };
+        let mut steps = Vec::new();
+        for (index, step) in draft.steps()[..count].iter().enumerate() {
+            let rows = match draft.filled_by(index).zip(unsaved.as_mut()) {
+                Some(((id, count), unsaved)) => Some(unsaved.rows_of(id)?.take(count).collect()),
+                None => None,
+            };
+            steps.push((step.clone(), rows));
+        }
+        Ok(steps)
+    }
+
+    /// Commits those after the rest has turned out to be a repeat, which stays the last write.
+    async fn commit_unnamed(&mut self, steps: Vec<Unnamed>) -> Result<()> {
+        if steps.is_empty() {
+            return Ok(());
+        }
+        let before = (self.take_notices(), self.settings.zone, self.last_write);
+        let name = self.settings.write_id.take();
+        for (step, rows) in steps {
+            self.settings.zone = step.zone;
+            match rows {
+                Some(rows) => self.draft_table_as(&step.definition, rows).await?,
+                None => self.draft_after_others(&step.definition, true).await?,
+            }
+        }
+        Box::pin(self.commit()).await?;
+        (self.notices, self.settings.zone, self.last_write) = before;
+        self.settings.write_id = name;
+        Ok(())
     }
 
     /// Checks the draft again, and has the meta group expect its write. That is needless if it is one

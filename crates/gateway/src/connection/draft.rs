@@ -42,6 +42,8 @@ pub struct Draft {
     pub emptied: BTreeMap<String, bool>,
     /// The tables of its CREATE TABLE AS, each with how many batches of rows that gave.
     pub filled: BTreeMap<RelationId, usize>,
+    /// How many of the first steps are tentative, and came before the transaction's `write_id`.
+    pub unnamed: usize,
     /// The roles and grants as the steps found them, and as they leave them.
     access: Option<[Arc<access::Access>; 2]>,
     version: u64,
@@ -106,6 +108,11 @@ impl Draft {
             Change::Create(relation) => Some(relation.id),
             _ => None,
         }
+    }
+
+    /// The entry in [`Self::filled`] of a step that is a CREATE TABLE AS.
+    pub fn filled_by(&self, step: usize) -> Option<(RelationId, usize)> {
+        self.created_by(step).and_then(|id| Some((id, *self.filled.get(&id)?)))
     }
 
     pub fn seals(&self, relation: RelationId) -> bool {
@@ -218,7 +225,7 @@ impl Draft {
     pub fn repeated(&self, catalog: &Arc<Catalog>, first_id: Option<RelationId>) -> Result<Self> {
         let mut steps = self.steps.iter().cloned();
         let (emptied, filled) = (self.emptied.clone(), self.filled.clone());
-        let empty = Self { first_id, emptied, filled, ..Self::default() };
+        let empty = Self { first_id, emptied, filled, unnamed: self.unnamed, ..Self::default() };
         let again = steps.try_fold(empty, |draft, step| draft.with(step, catalog.clone()));
         let again = again.map_err(overtaken)?;
         if !self.relations.keys().map(|id| again.id_of(*id)).eq(again.relations.keys().copied()) {
@@ -288,7 +295,10 @@ impl Connection {
         }
         let outcome = offload(move || draft.refreshed(&catalog)?.with(Arc::new(step), catalog));
         let outcome = outcome.await;
-        if let Some(draft) = self.unless_skipped(definition, outcome)? {
+        if let Some(mut draft) = self.unless_skipped(definition, outcome)? {
+            if is_tentative && self.settings.write_id.is_none() {
+                draft.unnamed = draft.steps.len();
+            }
             self.transaction.draft = draft;
             self.transaction.is_drafting |= !is_tentative;
         } else if !self.await_existing(definition).await? {

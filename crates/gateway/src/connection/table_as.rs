@@ -1,8 +1,12 @@
 //! CREATE TABLE AS: a CREATE TABLE and an INSERT, which are committed together.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use arrow::array::RecordBatch;
-use tidemark_base::{Code, Error, Result};
+use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::{ColumnType, Op};
+use tidemark_query::Prepared as Plan;
 
 use super::draft::{Draft, is_provisional};
 use super::tentative::created_first;
@@ -55,19 +59,62 @@ impl Connection {
         Ok(reply)
     }
 
-    /// Commits by itself a CREATE TABLE AS that had been waiting with these rows.
-    pub(super) async fn commit_table_as(
+    /// The tables of tentative CREATE TABLE AS that a plan can read from the transaction's own rows.
+    /// With IF NOT EXISTS another connection's table may yet take the place of those, and only an
+    /// epoch says which of them a retention hides.
+    pub(super) fn readable_by(&self, plan: &Plan) -> BTreeSet<RelationId> {
+        let draft = &self.transaction.draft;
+        if draft.filled.is_empty() || plan.reads.is_empty() || plan.needs_places() {
+            return BTreeSet::new();
+        }
+        let is_certain = |step: &usize| {
+            matches!(&draft.steps()[*step].definition,
+                Definition::CreateTable { table, if_not_exists: false } if table.retention.is_none())
+        };
+        let filled = (0..draft.tentative()).filter(is_certain).filter_map(|it| draft.filled_by(it));
+        filled.map(|(id, _)| id).filter(|id| !draft.seals(*id)).collect()
+    }
+
+    /// A plan that has been given those rows.
+    pub(super) async fn with_own_rows(&mut self, plan: &Arc<Plan>) -> Result<Arc<Plan>> {
+        let (readable, mut given) = (self.readable_by(plan), plan.clone());
+        for table in plan.reads.iter().filter(|it| readable.contains(&it.id)) {
+            self.make_room().await;
+            let Some(unsaved) = &mut self.transaction.unsaved else { break };
+            given = given.with_rows(table.id, unsaved.rows_of(table.id)?.collect())?;
+        }
+        Ok(given)
+    }
+
+    /// Drafts again a CREATE TABLE AS that had been waiting with these rows.
+    pub(super) async fn draft_table_as(
         &mut self,
         definition: &Definition,
         rows: Vec<RecordBatch>,
     ) -> Result<()> {
+        let step = self.transaction.draft.steps().len();
         self.draft_as(definition, true).await?;
-        let Some(table) = self.transaction.draft.tables().next().cloned() else { return Ok(()) };
+        let draft = &self.transaction.draft;
+        let table = draft.tables().find(|it| Some(it.id) == draft.created_by(step)).cloned();
+        let Some(table) = table else { return Ok(()) };
         let (mut unsaved, target) = (self.take_unsaved(), self.target(&table, Op::Insert));
         unsaved.bind(&table, false);
         rows.into_iter().try_for_each(|rows| unsaved.push(target.clone(), rows))?;
         self.transaction.draft.filled.insert(table.id, unsaved.batches_of(table.id)?);
         self.transaction.unsaved = Some(unsaved);
+        Ok(())
+    }
+
+    /// Commits such a one by itself.
+    pub(super) async fn commit_table_as(
+        &mut self,
+        definition: &Definition,
+        rows: Vec<RecordBatch>,
+    ) -> Result<()> {
+        self.draft_table_as(definition, rows).await?;
+        if self.transaction.draft.is_empty() {
+            return Ok(());
+        }
         // What follows in the same text is not committed with it.
         let name = self.settings.write_id.take();
         self.commit().await?;

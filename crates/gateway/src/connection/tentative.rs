@@ -101,7 +101,11 @@ impl Connection {
         let catalog = draft.over(self.shared.node.known_catalog());
         let named = names.into_iter().filter_map(|name| Some(catalog.find(name).ok()?.id));
         let reached = catalog.with_sources(named);
-        filled.any(|id| reached.contains(id) && unsaved.has_rows_of(*id))
+        let is_feed =
+            matches!(*prepared.statement, Statement::CopyTo { subscription: Some(_), .. });
+        let readable =
+            plan.filter(|_| !is_feed).map(|it| self.readable_by(&it)).unwrap_or_default();
+        filled.any(|id| reached.contains(id) && unsaved.has_rows_of(*id) && !readable.contains(id))
     }
 
     async fn needs_draft(&self, statement: &Statement) -> Result<bool> {
@@ -150,7 +154,7 @@ impl Connection {
         let carried_out = carried_out.max(replacement.map_or(0, |index| index + 1));
         for (index, step) in old.steps().iter().enumerate() {
             self.settings.zone = step.zone;
-            let filled = old.created_by(index).and_then(|id| Some((id, *old.filled.get(&id)?)));
+            let filled = old.filled_by(index);
             let mut take_rows = || match filled.zip(unsaved.as_mut()) {
                 Some(((id, count), unsaved)) => unsaved.take_batches(id, count),
                 None => Ok(Vec::new()),
@@ -158,6 +162,9 @@ impl Connection {
             if index >= carried_out {
                 let next = self.transaction.draft.steps().len();
                 self.draft_as(&step.definition, step.is_tentative).await?;
+                if index < old.unnamed {
+                    self.transaction.draft.unnamed = self.transaction.draft.steps().len();
+                }
                 match (filled, self.transaction.draft.created_by(next)) {
                     (Some((_, count)), Some(id)) => {
                         _ = self.transaction.draft.filled.insert(id, count)

@@ -251,10 +251,16 @@ impl Unsaved {
         Ok(())
     }
 
-    /// How many batches of rows it has for a drafted table.
-    pub fn batches_of(&mut self, table: RelationId) -> Result<usize> {
+    /// The rows that it has for a drafted table.
+    pub fn rows_of(&mut self, table: RelationId) -> Result<impl Iterator<Item = RecordBatch>> {
         self.end_run()?;
-        Ok(self.drafted.iter().filter(|(target, _)| target.table.id == table).count())
+        let own = self.drafted.iter().filter(move |(target, _)| target.table.id == table);
+        Ok(own.map(|(_, rows)| rows.clone()))
+    }
+
+    /// How many batches those are.
+    pub fn batches_of(&mut self, table: RelationId) -> Result<usize> {
+        Ok(self.rows_of(table)?.count())
     }
 
     /// Takes so many of those out, from the first on. [`Self::redirect`] must follow.

@@ -468,9 +468,7 @@ fn scanned(context: &Arc<Context>, scan: TableScan) -> Result<Part> {
             };
             provider_as_source(Arc::new(Leaf::of(schema, estimated_rows, open)))
         }
-        Source::New(_) => {
-            provider_as_source(Arc::new(Leaf::of(schema, 0, || stream::empty().boxed())))
-        }
+        Source::New(_, rows) => provider_as_source(Arc::new(rows.leaf(schema))),
         Source::Listed(rows) => {
             let open = move || stream::iter([Ok(rows.clone())]).boxed();
             provider_as_source(Arc::new(Leaf::of(schema, estimated_rows, open)))
