@@ -3,7 +3,7 @@
 **Found by** an independent test of the fixes to upgrades, run by a model.
 
 **How it shows.** A view with a retention had lost fresh rows under 8ad98c4, and is listed as outdated, since a reader with history keeps it from being renewed. A view that is then created
-over it counted 1,965 of 2,000 rows for good, and was not listed. It needs the old release to make the damage, so it has no script.
+over it counted 1,965 of 2,000 rows for good, and was not listed.
 
 **Cause.** The fill lacks the lost rows, and their deletions later reach the new reader. `check_has_all_rows` (`catalog/src/upgrading.rs`) guards renewals, but not `CREATE`.
 
@@ -12,4 +12,6 @@ over it counted 1,965 of 2,000 rows for good, and was not listed. It needs the o
 
 **Cost.** New views over a sound source of that shape are listed too, until the source is replaced together with its readers.
 
-**Left.** Where rows were lost, the new view is still wrong until then. Nothing stored says which rows those were.
+**Left.** Where rows were lost, the new view is still wrong until then. Nothing stored says which rows those were, nor
+[which of them each reader has](upgrade_doubles_rows_in_reader.md). `scripts/bugs/open/new_reader_of_swept_view_is_wrong.py` shows it on a backup
+that 8ad98c4 wrote: the new view counts 469 of 500 rows, and -31 once all are deleted.
