@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{NodeId, env};
-use tidemark_meta::{Command, MetaState, Setting, Topology, placement};
+use tidemark_meta::{Command, MetaState, Recover, Setting, Topology, placement};
 
 use crate::Cluster;
 use crate::roster::Roster;
@@ -38,6 +38,12 @@ impl Cluster {
     }
 
     async fn next_change(&self) -> Option<Command> {
+        let returned = |state: &MetaState, roster: &mut Roster| {
+            state.recovering.given_up.iter().copied().find(|node| roster.is_heard(*node))
+        };
+        if let Some(node) = self.as_leader(returned).ok()? {
+            return Some(Command::Recover(Recover::Returned(node)));
+        }
         let look = |state: &MetaState, roster: &mut Roster| {
             let (topology, patience) = (&state.topology, state.settings.get(Setting::ReplaceAfter));
             (topology.clone(), roster.health(topology, patience), have_left(topology, roster))

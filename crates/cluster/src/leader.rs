@@ -167,6 +167,7 @@ impl Cluster {
                 is_alone,
                 last_pinned: state.epochs.current().pinned_at,
                 recovered_at: state.recovering.resumed_at,
+                given_up: &state.recovering.given_up,
                 can_expire: state.catalog().defined().any(|it| it.retention.is_some()),
             };
             roster.wall_clock(&state.topology, self.id(), timing)

@@ -92,13 +92,15 @@ pub struct Outlook {
 
 /// What the time of day depends on, besides the nodes' reports.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Timing {
+pub(crate) struct Timing<'a> {
     pub own: Reading,
     /// A recovery has left this node as the meta group's only member.
     pub is_alone: bool,
     pub last_pinned: Timestamp,
     /// The time that the survivors of the last recovery agreed on.
     pub recovered_at: Timestamp,
+    /// The nodes that it went on without, and that have not been heard since.
+    pub given_up: &'a [NodeId],
     /// A jump ahead would delete rows, so none is followed while it is in doubt.
     pub can_expire: bool,
 }
@@ -177,6 +179,10 @@ impl Roster {
         recent.map(|(node, (_, report))| (*node, report))
     }
 
+    pub fn is_heard(&self, node: NodeId) -> bool {
+        self.reports.get(&node).is_some_and(|(at, _)| at.elapsed() < DOWN_AFTER)
+    }
+
     pub fn is_down(&self, node: NodeId) -> bool {
         self.silence(node) >= self.down_after || self.absent.contains(&node)
     }
@@ -204,9 +210,9 @@ impl Roster {
     /// catches up with what all those clocks show.
     ///
     /// A silent node has no say once the cluster has gone on without it: when it is being removed, has
-    /// no replica left, or this node `is_alone`.
+    /// no replica left, has been `given_up`, or this node `is_alone`.
     pub fn wall_clock(&mut self, topology: &Topology, me: NodeId, timing: Timing) -> Timestamp {
-        let Timing { own, is_alone, last_pinned, recovered_at, can_expire } = timing;
+        let Timing { own, is_alone, last_pinned, recovered_at, given_up, can_expire } = timing;
         let run_on = |time: Timestamp, since: Instant| after(time, since.elapsed());
         // A clock that was before the last epoch has not jumped, but been set right.
         let judge = |reading: Reading| match reading.without_jump() {
@@ -219,7 +225,9 @@ impl Roster {
             let report = self.reports.get(node).filter(|(at, _)| at.elapsed() < DOWN_AFTER);
             let clock = report.map(|(at, report)| run_on(judge(report.wall_clock), *at));
             let clock = if *node == me { Some(own) } else { clock };
-            let is_awaited = || !is_alone && !record.leaving && placed.contains(node);
+            let is_awaited = || {
+                !is_alone && !record.leaving && !given_up.contains(node) && placed.contains(node)
+            };
             (clock.is_some() || is_awaited()).then_some(clock)
         };
         let clocks = Clocks::new(topology.nodes.iter().filter_map(clock));
@@ -485,7 +493,7 @@ mod tests {
         Reading { time: Timestamp(time), jump: Duration::ZERO }
     }
 
-    fn timing(own: i64) -> Timing {
+    fn timing(own: i64) -> Timing<'static> {
         Timing { own: reading(own), last_pinned: Timestamp(HOUR / 2), ..Timing::default() }
     }
 
@@ -511,6 +519,20 @@ mod tests {
         assert_eq!(roster.wall_clock(&topology, NodeId(1), timing), Timestamp(HOUR));
         tokio::time::advance(Duration::from_secs(3600)).await;
         assert_eq!(time_of(roster, &topology, 9 * HOUR, &[9 * HOUR]), 2 * HOUR);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nodes_that_a_recovery_gave_up_do_not_hold_time_back_after_a_restart() {
+        let (given_up, topology) = ([3, 4, 5].map(NodeId), listed(5));
+        let agreed = |own, other: Option<i64>| {
+            let mut roster = Roster::new(1, BTreeSet::new());
+            if let Some(wall_clock) = other.map(reading) {
+                roster.hear(NodeId(2), Report { wall_clock, ..Report::default() });
+            }
+            roster.wall_clock(&topology, NodeId(1), Timing { given_up: &given_up, ..timing(own) }).0
+        };
+        assert_eq!([agreed(HOUR, Some(HOUR)), agreed(9 * HOUR, Some(HOUR))], [HOUR; 2]);
+        assert_eq!(agreed(9 * HOUR, None), HOUR / 2);
     }
 
     #[tokio::test(start_paused = true)]

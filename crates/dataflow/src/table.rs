@@ -11,17 +11,22 @@
 mod graves;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use tidemark_base::{Epoch, Error, Position, RegionId, Result, WriteAt};
+use serde::{Deserialize, Serialize};
+use tidemark_base::{
+    Code, Epoch, Error, Position, RegionId, RelationId, Result, WriteAt, stable_hash,
+};
 use tidemark_catalog::{Kind, Op, Relation};
-use tidemark_state::{KeyRange, Next};
+use tidemark_state::{KeyRange, Next, StateRead};
 
 use self::graves::Graves;
+use crate::arrangement::Overlay;
 use crate::codec::{self, put_varint, take_varint};
 use crate::limits::ROW_OVERHEAD_BYTES;
 use crate::mail::{Address, Letters, Outbox};
-use crate::{Arrangement, Batch, ByteRows, Edits, Entries, RowLayout};
+use crate::{Arrangement, Batch, ByteRows, Edits, Entries, RowLayout, rows_of_table};
 
 /// What a row does, as its letter has it.
 const REPLACE: i64 = 0;
@@ -86,6 +91,36 @@ pub fn split(value: &[u8]) -> Result<(&[u8], Epoch)> {
 /// The stored value of a row.
 pub fn join(rest: &[u8], epoch: Epoch) -> Vec<u8> {
     [rest, &epoch.0.to_le_bytes()].concat()
+}
+
+/// What a version of a partition has of a key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KeyState {
+    /// An epoch that the version has taken in, and after which the key has not changed.
+    pub since: Epoch,
+    /// Of its row's rest, if it has a row.
+    pub hash: Option<u64>,
+}
+
+/// The states of some ascending keys. A version of the history may no longer date the absent ones.
+pub fn key_states(
+    version: Arc<dyn StateRead>,
+    table: RelationId,
+    keys: &[&[u8]],
+) -> Result<Vec<Option<KeyState>>> {
+    let overlay = Overlay::new(version);
+    let rows = overlay.arrangement(rows_of_table(table));
+    let graves = match Graves::near(&rows, keys) {
+        Err(error) if error.code == Code::EPOCH_TOO_OLD => None,
+        graves => Some(graves?),
+    };
+    let absent = |key| graves.as_ref().map(|it| KeyState { since: it.deleted_at(key), hash: None });
+    let mut states = Vec::from_iter(keys.iter().map(|key| Ok(absent(key))));
+    rows.get_many(keys, |index, value| {
+        let state = |(rest, since)| Some(KeyState { since, hash: Some(stable_hash(rest)) });
+        states[index] = split(value).map(state);
+    })?;
+    states.into_iter().collect()
 }
 
 /// The key and the rest of each of some rows of a keyed table, as they are stored.
@@ -244,15 +279,12 @@ impl Table {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use arrow::array::{AsArray, StringArray};
     use arrow::datatypes::DataType;
     use tidemark_base::{ArrangementId, PartitionId};
     use tidemark_state::{Changes, MemoryState};
 
     use super::*;
-    use crate::arrangement::Overlay;
     use crate::mail::Inbox;
 
     /// Takes in parts, each with its write's position. Gives the rejected positions, and the keys

@@ -29,7 +29,7 @@ pub use epochs::{
 pub use expiring::expired;
 pub use fills::{Fed, Progress};
 pub use machine::MetaMachine;
-pub use recovering::{Recover, Recovering, Recovery, RecoveryPlan};
+pub use recovering::{Erased, Recover, Recovering, Recovery, RecoveryPlan};
 pub use restoring::Restore;
 pub use settings::{Setting, Settings};
 pub use state::{Command, MetaState, Reply};

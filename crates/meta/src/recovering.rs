@@ -5,10 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Attempt, Code, Epoch, Error, GroupId, Position, RegionId, RelationId, Timestamp, WriteAt,
+    Attempt, Code, Epoch, Error, GroupId, NodeId, Position, RegionId, RelationId, Timestamp,
+    WriteAt,
 };
 use tidemark_catalog::{Catalog, Change};
 
@@ -25,6 +27,8 @@ pub enum Recover {
     Choose(u64, Arc<RecoveryPlan>),
     /// Says where each region has logged its rewind, and what the operator is to be told.
     Resume(u64, Vec<Position>, Arc<Recovery>),
+    /// A node that was given up has been heard again.
+    Returned(NodeId),
 }
 
 /// The running recovery, or else the last.
@@ -37,6 +41,8 @@ pub struct Recovering {
     pub resumed_at: Timestamp,
     /// The report of the last one that has finished.
     pub last: Option<Arc<Recovery>>,
+    /// The nodes that it went on without, and that have not been heard since.
+    pub given_up: Vec<NodeId>,
 }
 
 /// What a recovery did.
@@ -60,7 +66,14 @@ pub struct Recovery {
     pub unordered_tables: Vec<String>,
     /// The tables and views that keep a later definition or drop, perhaps without the rows of its transaction.
     pub redefined_tables: Vec<String>,
+    /// How many tables have rows in the regions, but no definition left.
+    pub lost_tables: usize,
+    /// The tables that have lost their last columns.
+    pub narrowed_tables: Vec<String>,
 }
+
+/// The tables of a write's rows, and its name as its region has saved it.
+pub type Erased = (BTreeSet<RelationId>, Option<(String, Arc<[RelationId]>, Duration)>);
 
 /// How the cluster goes on from what has survived.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -80,9 +93,11 @@ pub struct RecoveryPlan {
     pub enacted: BTreeMap<WriteAt, Epoch>,
     /// The intents that stay in effect though they were enacted after `kept`.
     pub spared: BTreeSet<WriteAt>,
-    /// The surviving writes up to `newest` that are taken back, and their tables.
+    /// The surviving writes that are taken back, and their tables.
     pub revoked: BTreeSet<WriteAt>,
     pub revoked_in: BTreeSet<RelationId>,
+    /// Those of them that are not guarded.
+    pub erased: BTreeMap<WriteAt, Erased>,
     /// The tables that cannot return to `kept`, and stay as each survivor has them.
     pub stuck: BTreeSet<RelationId>,
     /// The other tables in which nothing tells which write of some key was the last.
@@ -91,11 +106,15 @@ pub struct RecoveryPlan {
     pub redefined: BTreeSet<String>,
     /// The tables that some region knows to be dropped.
     pub dropped: BTreeSet<RelationId>,
+    /// The tables of which some region has rows, and the catalog no definition.
+    pub lost: BTreeSet<RelationId>,
     /// How many columns the catalog has of each table of which some region has more.
     pub widths: BTreeMap<RelationId, usize>,
     pub rebuilds_views: bool,
     /// The time of day, as most survivors have it.
     pub now: Timestamp,
+    /// The nodes that have not answered.
+    pub given_up: Vec<NodeId>,
 }
 
 pub(crate) fn halted() -> Error {
@@ -126,9 +145,11 @@ impl MetaState {
                 if let Some(plan) = self.recovering.plan.take() {
                     (self.recovering.is_halted, self.recovering.resumed_at) = (false, plan.now);
                     (self.epochs.rewound_at, self.recovering.last) = (rewound_at, Some(report));
+                    self.recovering.given_up.clone_from(&plan.given_up);
                     self.resume(&plan);
                 }
             }
+            Recover::Returned(node) => self.recovering.given_up.retain(|it| *it != node),
             Recover::Choose(..) | Recover::Resume(..) => {}
         }
     }
@@ -163,7 +184,7 @@ impl MetaState {
         }
         let old = self.catalog().clone();
         let mut next = old.recovered();
-        for &table in &plan.dropped {
+        for &table in plan.dropped.union(&plan.lost) {
             next = next.altered(Change::Drop { ids: vec![table], cascade: true }).unwrap_or(next);
         }
         if plan.rebuilds_views {
@@ -178,8 +199,6 @@ impl MetaState {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tidemark_catalog::{Kind, Relation};
 
     use super::*;
@@ -219,6 +238,7 @@ mod tests {
             ends: kept.ends.clone(),
             staged: kept.staged.clone(),
             dropped: [doomed].into(),
+            given_up: [2, 3].map(NodeId).into(),
             newest: kept.clone(),
             kept,
             ..RecoveryPlan::default()
@@ -233,5 +253,7 @@ mod tests {
         assert_eq!((state.epochs.current().epoch.era(), state.catalog().version.era()), (1, 1));
         assert!(state.catalog().was_dropped(doomed) && state.catalog().was_dropped(unknown));
         assert!(create(&mut state, "notes") > unknown);
+        state.apply(Command::Recover(Recover::Returned(NodeId(2)))).unwrap();
+        assert_eq!(state.recovering.given_up, [NodeId(3)]);
     }
 }

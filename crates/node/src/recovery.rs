@@ -262,6 +262,8 @@ impl Node {
         recovery.inconsistent_tables = names(&plan.stuck);
         recovery.unordered_tables = names(&plan.unordered);
         recovery.redefined_tables = plan.redefined.iter().cloned().collect();
+        recovery.lost_tables = plan.lost.len();
+        recovery.narrowed_tables = names(&plan.widths.keys().copied().collect());
         recovery.rebuilds_views = plan.rebuilds_views;
         if plan.rebuilds_views {
             let stats = self.cluster()?.relation_stats().await?;
@@ -301,11 +303,13 @@ fn rewind(plan: &RecoveryPlan, recovery: u64, region: RegionId) -> Bytes {
     let positions =
         |all: &BTreeSet<WriteAt>| all.range(own.clone()).map(|at| at.position).collect();
     let enacted = plan.enacted.range(own.clone()).map(|(at, epoch)| (at.position, *epoch));
+    let erased = plan.erased.range(own.clone());
+    let erased = erased.map(|(at, (tables, name))| (at.position, tables.clone(), name.clone()));
     rewind_entry(Rewind {
         recovery,
         region,
         epoch: plan.kept.epoch,
-        end: plan.newest.ends[region.index()],
+        end: plan.ends[region.index()],
         rejected: positions(&plan.rejected),
         decision: Decision { enacted: enacted.collect(), pinned_at: plan.newest.pinned_at },
         revoked: positions(&plan.revoked),
@@ -313,6 +317,8 @@ fn rewind(plan: &RecoveryPlan, recovery: u64, region: RegionId) -> Bytes {
         stuck: plan.stuck.clone(),
         widths: plan.widths.clone(),
         resumes_at: plan.epoch,
+        erased: erased.collect(),
+        dropped: plan.dropped.union(&plan.lost).copied().collect(),
     })
 }
 

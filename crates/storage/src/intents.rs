@@ -98,6 +98,16 @@ impl Intents {
         self.logged.values().any(|logged| logged.fate.is_overdue(pinned_at))
     }
 
+    /// Where the intents to delete that are open or enacted were logged, and the open ones' deadlines.
+    pub fn deletions(&self) -> BTreeMap<Position, Option<Timestamp>> {
+        let open = self.logged.iter().filter_map(|(position, logged)| match logged.fate {
+            Fate::Open { deadline } if logged.rows.is_some() => Some((*position, Some(deadline))),
+            _ => None,
+        });
+        let enacted = self.tombstones.values().flat_map(|own| own.values().flatten());
+        enacted.filter(|it| it.epoch > Epoch(0)).map(|it| (it.intent, None)).chain(open).collect()
+    }
+
     pub fn decide(&mut self, decision: &Decision) {
         self.logged
             .iter_mut()

@@ -21,7 +21,7 @@ use tidemark_base::{
 use tidemark_catalog::{Op, TransactionId};
 
 use self::rewind::Undo;
-pub use self::rewind::{Rewind, Salvage};
+pub use self::rewind::{Rewind, Salvage, SavedName};
 use crate::dedup::{Dedup, NamesThrough};
 use crate::entry::{Entry, Header, Outcome, Token};
 use crate::intents::Intents;
@@ -202,12 +202,7 @@ impl Tail {
             }
             Ok((Entry::Rewind(rewind), _)) => self.rewind(rewind),
             Ok((Entry::Settle { through, rejected }, _)) => self.settle(through, &rejected),
-            Ok((Entry::DropTables(tables), _)) => {
-                self.oldest_catalogs.retain(|table, _| !tables.contains(table));
-                self.intents.final_epochs.retain(|table, _| !tables.contains(table));
-                self.undo.forget_tables(&tables);
-                self.dropped.extend(tables);
-            }
+            Ok((Entry::DropTables(tables), _)) => self.drop_tables(tables),
             Ok((Entry::Intend(intent), _)) => self.intents.open(position, intent),
             Ok((Entry::Decide(decision), _)) => self.decide(&decision),
             Ok((Entry::Outdate { tables, before }, _)) => self.outdate(tables, before),
@@ -273,6 +268,7 @@ impl Tail {
             self.unsettled_tables.extend(name.is_some().then_some((position, header.tables)));
             self.unsettled.insert(position, name);
         } else if let Some((name, retention)) = name {
+            self.undo.note_name(position, (name.clone(), header.tables.clone(), retention));
             self.dedup.save_name(position, name, header.tables, retention);
         }
         self.dedup.save_token(header.token, position);
@@ -304,9 +300,11 @@ impl Tail {
     ) -> Option<Outcome> {
         let is_left =
             |own: &Tables| own.is_empty() || own.iter().any(|table| !self.dropped.contains(table));
-        if let Some(own) = self.dedup.find_name(name, filed).into_iter().filter(is_left).min() {
-            let is_alike = own.is_empty() || tables.iter().all(|table| own.contains(table));
-            return Some(if is_alike {
+        let is_alike =
+            |own: &Tables| own.is_empty() || tables.iter().all(|table| own.contains(table));
+        let saved = self.dedup.find_name(name, filed).into_iter().filter(is_left);
+        if let Some(own) = saved.min_by_key(|own| (!is_alike(own), own.clone())) {
+            return Some(if is_alike(&own) {
                 Outcome::Duplicate
             } else {
                 Outcome::DuplicateFor(own.to_vec())
@@ -317,6 +315,13 @@ impl Tail {
             .flatten()
             .any(|(held, _)| held == name)
             .then_some(Outcome::Undecided)
+    }
+
+    fn drop_tables(&mut self, tables: Vec<RelationId>) {
+        self.oldest_catalogs.retain(|table, _| !tables.contains(table));
+        self.intents.final_epochs.retain(|table, _| !tables.contains(table));
+        self.undo.forget_tables(&tables);
+        self.dropped.extend(tables);
     }
 
     fn outdate(&mut self, tables: Vec<RelationId>, before: CatalogVersion) {
@@ -465,7 +470,9 @@ impl Tail {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.size.memory_bytes + self.run.as_ref().map_or(0, |run| run.bytes)
+        self.size.memory_bytes
+            + self.undo.names_bytes
+            + self.run.as_ref().map_or(0, |run| run.bytes)
     }
 
     /// Removes the writes that segments now hold, and returns them so that they are freed unlocked.
@@ -474,6 +481,7 @@ impl Tail {
         self.settles.retain(|(at, _)| *at > end);
         let forgotten: Vec<_> = self.writes.drain(..self.count_through(end)).collect();
         forgotten.iter().for_each(|write| self.size.subtract(Size::of(&write.parts)));
+        self.undo.note_flushed(&forgotten, end);
         forgotten
     }
 }

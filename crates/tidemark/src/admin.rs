@@ -220,6 +220,8 @@ fn print_recovery(recovery: &Recovery) {
         inconsistent_tables,
         unordered_tables,
         redefined_tables,
+        lost_tables,
+        narrowed_tables,
     } = recovery;
     match groups.len() {
         0 => say("a recovery that had been cut short is finished"),
@@ -231,10 +233,23 @@ fn print_recovery(recovery: &Recovery) {
         ));
     }
     if *revoked > 0 {
+        let whose = if revoked_in.is_empty() { "" } else { "; they were to: " };
         say(format_args!(
             "{revoked} later writes lost a part, or rest on one that did, and are taken back with \
-             their names; they were to: {}",
+             their names{whose}{}",
             revoked_in.join(", ")
+        ));
+    }
+    if *lost_tables > 0 {
+        say(format_args!(
+            "{lost_tables} tables that were created later are gone with their rows, since no \
+             survivor has their definitions"
+        ));
+    }
+    if !narrowed_tables.is_empty() {
+        say(format_args!(
+            "these have lost columns that were added later: {}",
+            narrowed_tables.join(", ")
         ));
     }
     if !inconsistent_tables.is_empty() {

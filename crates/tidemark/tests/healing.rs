@@ -255,13 +255,9 @@ async fn a_survivor_recovers_while_the_lost_nodes_are_silent() {
     cluster.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGKILL));
 }
 
-/// Four nodes. The first misses what is done `meanwhile`, and the next two are then lost. So the
-/// groups of those three go back, the meta group among them, and the others do not.
-async fn recover_unevenly(
-    before: &[&str],
-    meanwhile: impl AsyncFnOnce(&Cluster),
-) -> (Cluster, String) {
-    let mut cluster = Cluster::start(&["--nodes", "4"]).await;
+/// Starts a cluster, runs some statements, and kills the first node, which has them all.
+async fn leave_first_behind(arguments: &[&str], before: &[&str]) -> Cluster {
+    let mut cluster = Cluster::start(arguments).await;
     // Nothing of these commits without the first node, in the groups that it alone will have.
     cluster.kill(&[1]).await;
     let client = cluster.connect(3).await;
@@ -274,6 +270,16 @@ async fn recover_unevenly(
     cluster.await_ready().await;
     client.batch_execute("FLUSH").await.unwrap();
     cluster.kill(&[0]).await;
+    cluster
+}
+
+/// Four nodes. The first misses what is done `meanwhile`, and the next two are then lost. So the
+/// groups of those three go back, the meta group among them, and the others do not.
+async fn recover_unevenly(
+    before: &[&str],
+    meanwhile: impl AsyncFnOnce(&Cluster),
+) -> (Cluster, String) {
+    let mut cluster = leave_first_behind(&["--nodes", "4"], before).await;
     meanwhile(&cluster).await;
     cluster.kill(&[1, 2]).await;
     cluster.restart(0);
@@ -285,6 +291,16 @@ async fn recover_unevenly(
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn uneven_survivors_keep_no_part_of_a_write_and_a_resent_one_counts_once() {
+    raise_and_lose(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn uneven_survivors_keep_no_part_of_the_updates_before_a_drop_and_a_create() {
+    raise_and_lose(true).await;
+}
+
+/// Twelve transactions each update all rows of a stream and a keyed table. None can stand.
+async fn raise_and_lose(raises_first: bool) {
     let before = [
         "CREATE TABLE accounts (id int PRIMARY KEY, balance int)",
         "CREATE TABLE readings (kw int)",
@@ -293,11 +309,12 @@ async fn uneven_survivors_keep_no_part_of_a_write_and_a_resent_one_counts_once()
         "INSERT INTO accounts SELECT n, 0 FROM generate_series(1, 1000) n",
         "INSERT INTO readings SELECT 0 FROM generate_series(1, 40)",
     ];
-    let raise = async |cluster: &Cluster| {
+    let mut tills = Vec::from_iter((0..12).map(|till| format!("till-{till}")));
+    let raise = async |cluster: &Cluster, tills: &[String]| {
         let client = cluster.connect(3).await;
-        for till in 0..12 {
+        for till in tills {
             let sql = format!(
-                "SET write_id = 'till-{till}:1'; BEGIN; UPDATE accounts SET balance = balance + 1;
+                "SET write_id = '{till}:1'; BEGIN; UPDATE accounts SET balance = balance + 1;
                 UPDATE readings SET kw = kw + 1; COMMIT"
             );
             client.batch_execute(&sql).await.unwrap();
@@ -305,6 +322,11 @@ async fn uneven_survivors_keep_no_part_of_a_write_and_a_resent_one_counts_once()
     };
     let (cluster, said) = recover_unevenly(&before, async |cluster| {
         let client = cluster.connect(3).await;
+        if raises_first {
+            // Nothing is lost before the first, so in another region it might rightly stand.
+            tills[0] = producers(cluster, |ids| !ids.contains(&4)).await.remove(0);
+            raise(cluster, &tills).await;
+        }
         for sql in [
             "ALTER SYSTEM SET replace_after = '2h'",
             "DROP TABLE doomed",
@@ -312,7 +334,9 @@ async fn uneven_survivors_keep_no_part_of_a_write_and_a_resent_one_counts_once()
         ] {
             client.batch_execute(sql).await.unwrap();
         }
-        raise(cluster).await;
+        if !raises_first {
+            raise(cluster, &tills).await;
+        }
         for clerk in 0..12 {
             let sql = format!("SET write_id = 'clerk-{clerk}:1'; INSERT INTO payroll VALUES (1)");
             client.batch_execute(&sql).await.unwrap();
@@ -333,8 +357,8 @@ async fn uneven_survivors_keep_no_part_of_a_write_and_a_resent_one_counts_once()
         let refusal = client.batch_execute("INSERT INTO doomed VALUES (1)").await.unwrap_err();
         assert_eq!(refusal.code().unwrap().code(), "42P01");
     }
-    raise(&cluster).await;
-    raise(&cluster).await;
+    raise(&cluster, &tills).await;
+    raise(&cluster, &tills).await;
     let client = cluster.connect(0).await;
     client.batch_execute("CREATE TABLE notes (x int)").await.unwrap();
     assert_eq!(rows(&client, "SELECT count(*) FROM notes").await.unwrap(), ["0"]);
@@ -373,7 +397,7 @@ async fn uneven_survivors_keep_no_half_of_a_move() {
 /// A producer for each region whose nodes' ids pass a test.
 async fn producers(cluster: &Cluster, is_wanted: impl Fn(&[u32]) -> bool) -> Vec<String> {
     let listed = "SELECT replicas FROM system.regions ORDER BY region_id";
-    let listed = rows(&cluster.connect(0).await, listed).await.unwrap();
+    let listed = rows(&cluster.connect(3).await, listed).await.unwrap();
     let producer = |(region, replicas): (u32, &String)| {
         let ids = replicas.split(|c: char| !c.is_ascii_digit()).filter_map(|id| id.parse().ok());
         let is_home = |name: &String| RegionId::home_of(name, listed.len() as u32).0 == region;
@@ -476,4 +500,86 @@ async fn a_keys_last_write_wins_though_only_the_lost_nodes_had_its_epoch() {
     let said = recover(&cluster);
     let values = rows(&clients[0], "SELECT v, count(*) FROM latest GROUP BY v").await.unwrap();
     assert_eq!(values, ["1 100"], "{said}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_an_outage_the_writes_beyond_every_known_epoch_stay_in_order_or_go_whole() {
+    let before = [
+        "CREATE TABLE accounts (id int PRIMARY KEY, v int)",
+        "CREATE TABLE readings (kw int)",
+        "CREATE TABLE bills (id int)",
+        "CREATE TABLE meters (id int)",
+        "CREATE MATERIALIZED VIEW total AS SELECT sum(kw) FROM readings",
+    ];
+    // The meta group is on nodes 1 to 3, and the partition on 4 to 6.
+    let arguments = ["--nodes", "7", "--regions", "7", "--partitions", "1"];
+    let mut cluster = leave_first_behind(&arguments, &before).await;
+    let doomed = &producers(&cluster, |ids| ids.iter().all(|id| *id <= 3)).await[0];
+    let healthy = producers(&cluster, |ids| ids.iter().all(|id| *id > 2)).await;
+    let (low, high) = (&healthy[0], &healthy[1]);
+    let whole = [
+        (high, "INSERT INTO accounts VALUES (1, 1), (3, 1), (4, 1)"),
+        (low, "INSERT INTO accounts VALUES (1, 2), (4, 2)"),
+        (low, "UPDATE accounts SET v = v + 10 WHERE id = 1"),
+        (high, "DELETE FROM accounts WHERE id = 3"),
+        (high, "INSERT INTO readings VALUES (1)"),
+        (high, "UPDATE readings SET kw = 2 WHERE kw = 1"),
+        (low, "UPDATE readings SET kw = 3 WHERE kw = 2"),
+        (low, "INSERT INTO meters (id) VALUES (1)"),
+        (low, "INSERT INTO bills VALUES (1)"),
+    ];
+    let lost = [(doomed, "INSERT INTO accounts VALUES (2, 1); INSERT INTO readings VALUES (100)")];
+    let broken = [
+        (low, "UPDATE accounts SET v = v + 10 WHERE id = 2"),
+        (high, "UPDATE readings SET kw = 200 WHERE kw = 100"),
+        (high, "INSERT INTO bills VALUES (2); INSERT INTO lines VALUES (2)"),
+        (low, "UPDATE bills SET id = 3 WHERE id = 2"),
+        (low, "INSERT INTO lines VALUES (4)"),
+        (high, "INSERT INTO meters VALUES (2, 7)"),
+        (low, "CREATE TABLE IF NOT EXISTS notes (id int); INSERT INTO bills VALUES (5)"),
+    ];
+    let send = async |cluster: &Cluster| {
+        let client = cluster.connect(4).await;
+        client.batch_execute("CREATE TABLE lines (id int)").await.unwrap();
+        client.batch_execute("ALTER TABLE meters ADD COLUMN kw int").await.unwrap();
+        let writes = || (1..).zip(whole.iter().chain(&lost).chain(&broken));
+        // A repeat returns only once its region has logged the verdict on the first.
+        for (number, (producer, sql)) in writes().chain(writes()) {
+            let sql = format!("SET write_id = '{producer}:{number}'; BEGIN; {sql}; COMMIT");
+            client.batch_execute(&sql).await.unwrap_or_else(|error| panic!("{sql}: {error:?}"));
+        }
+    };
+    let contents = async |cluster: &Cluster| {
+        let (client, mut all) = (cluster.connect(4).await, Vec::new());
+        client.batch_execute("FLUSH").await.unwrap();
+        for table in ["accounts", "readings", "bills", "meters"] {
+            let sql = format!("SELECT * FROM {table} ORDER BY 1");
+            all.push(rows(&client, &sql).await.unwrap().join(", "));
+        }
+        all
+    };
+    send(&cluster).await;
+    let sent = contents(&cluster).await;
+    cluster.kill(&[1, 2, 3, 4, 5, 6]).await;
+    let survivors = [0, 3, 4, 5, 6];
+    survivors.iter().for_each(|index| cluster.restart(*index));
+    for index in survivors {
+        eventually("a login", async || harness::connect(&cluster.nodes[index].sql).await.ok())
+            .await;
+    }
+
+    let said = recover(&cluster);
+    assert_eq!(contents(&cluster).await, ["1 12, 4 2", "3", "1", "1"], "{said}");
+    await_answer(&cluster, "SELECT * FROM total", "3").await;
+    let told = [
+        "7 later writes",
+        "to: accounts, readings, bills, meters\n",
+        "1 tables",
+        "later: meters\n",
+    ];
+    assert!(told.iter().all(|it| said.contains(it)), "{said}");
+    assert!(!said.contains("inconsistent") && !said.contains("the order"), "{said}");
+    send(&cluster).await;
+    assert_eq!(contents(&cluster).await, sent);
+    await_answer(&cluster, "SELECT (SELECT sum(id) FROM lines), * FROM total", "6 203").await;
 }

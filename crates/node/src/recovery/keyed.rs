@@ -4,26 +4,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{
-    Attempt, Code, Epoch, GroupId, PartitionId, RelationId, Result, env, stable_hash,
-};
+use tidemark_base::{Attempt, Code, GroupId, PartitionId, RelationId, Result, env};
 use tidemark_cluster::requests;
-use tidemark_dataflow::{rows_of_table, split_keyed_row};
+use tidemark_dataflow::{KeyState, key_states, rows_of_table};
 use tidemark_meta::Staged;
 use tidemark_state::{Changes, MemoryState, Overrides, StateRead, Store, difference};
 
-use super::sifting::Sighting;
+use super::sifting::Trail;
 use crate::Node;
 
-/// Asks what some keys were at an epoch, which is that of the `last` version or lies after the
-/// `first`. Fails with `72000` if the replica no longer has those.
+/// Asks what became of some keys from the `first` version to the `last`. Fails with `72000` if the
+/// replica no longer has the first.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Look {
     pub partition: PartitionId,
     pub table: RelationId,
     /// Ascending.
     pub keys: Vec<Vec<u8>>,
-    pub epoch: Epoch,
     pub first: Attempt,
     pub last: Attempt,
 }
@@ -44,31 +41,61 @@ pub(super) struct TakeBack {
 
 requests! {
     TakeBack => Staged, 534, Control;
-    Look => Vec<Sighting>, 536, Bulk;
+    Look => Vec<Trail>, 536, Bulk;
 }
 
+/// A key's index, and its states at the two ends of some versions.
+type Change = (usize, Option<KeyState>, Option<KeyState>);
+
 impl Look {
-    fn answer(&self, store: &Store) -> Result<Vec<Sighting>> {
+    fn answer(&self, store: &Store) -> Result<Vec<Trail>> {
         store.at(self.first)?;
-        let mut seen = vec![Sighting::Absent; self.keys.len()];
-        let mut open = Vec::from_iter(0..seen.len());
-        for version in store.versions_in(self.first..=self.last).into_iter().rev() {
-            let (keys, mut rows) = (open.iter().map(|it| &self.keys[*it][..]), Vec::new());
-            let mut found = |index: usize, value: &[u8]| {
-                let row = split_keyed_row(value);
-                rows.push(row.map(|(rest, epoch)| (open[index], epoch, stable_hash(rest))));
-            };
-            let keys = Vec::from_iter(keys);
-            store.at(version)?.get_many(rows_of_table(self.table), &keys, &mut found)?;
-            for row in rows {
-                let (index, written_at, hash) = row?;
-                if written_at <= self.epoch {
-                    seen[index] = Sighting::Row { written_at, hash };
-                }
-            }
-            open.retain(|index| seen[*index] == Sighting::Absent);
+        let versions = store.versions_in(self.first..=self.last);
+        let mut trails = vec![Trail::new(); self.keys.len()];
+        let Some((&oldest, &newest)) = versions.first().zip(versions.last()) else {
+            return Ok(trails);
+        };
+        let all = 0..self.keys.len();
+        let [from, to] = [oldest, newest].map(|it| self.states(store, it, all.clone()));
+        let changes = Vec::from_iter(all.zip(from?).zip(to?).map(|((at, a), b)| (at, a, b)));
+        for &(index, from, _) in &changes {
+            // No one asks what a key was before the first.
+            trails[index].extend(from.or((oldest == self.first).then(KeyState::default)));
         }
-        Ok(seen)
+        self.bisect(store, &versions, changes, &mut trails)?;
+        Ok(trails)
+    }
+
+    /// Adds the states that keys came to after the first of some versions. No state comes twice, so
+    /// a key that has the same at both ends has had no other.
+    fn bisect(
+        &self,
+        store: &Store,
+        versions: &[Attempt],
+        mut changes: Vec<Change>,
+        trails: &mut [Trail],
+    ) -> Result<()> {
+        changes.retain(|(_, from, to)| from != to || from.is_none());
+        if versions.len() <= 2 || changes.is_empty() {
+            changes.into_iter().for_each(|(index, _, to)| trails[index].extend(to));
+            return Ok(());
+        }
+        let middle = versions.len() / 2;
+        let between = self.states(store, versions[middle], changes.iter().map(|it| it.0))?;
+        let halve = |((index, from, to), between)| ((index, from, between), (index, between, to));
+        let (earlier, later) = changes.into_iter().zip(between).map(halve).unzip();
+        self.bisect(store, &versions[..=middle], earlier, trails)?;
+        self.bisect(store, &versions[middle..], later, trails)
+    }
+
+    fn states(
+        &self,
+        store: &Store,
+        version: Attempt,
+        indexes: impl Iterator<Item = usize>,
+    ) -> Result<Vec<Option<KeyState>>> {
+        let keys = Vec::from_iter(indexes.map(|index| &self.keys[index][..]));
+        key_states(store.at(version)?, self.table, &keys)
     }
 }
 

@@ -1,4 +1,6 @@
 //! Gathering what is left of the epochs after the common one: their records, and their writes.
+//!
+//! Writes *beyond* the newest record count as one more epoch, in which their order is not known.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -6,13 +8,13 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Epoch, GroupId, Position, RegionId, RelationId, Reservation, Result, WriteAt, env,
+    Epoch, GroupId, Position, RegionId, RelationId, Reservation, Result, Timestamp, WriteAt, env,
 };
 use tidemark_catalog::{Catalog, Op};
 use tidemark_cluster::requests;
 use tidemark_dataflow::encode_keyed_rows;
-use tidemark_meta::{EpochRecord, Staged};
-use tidemark_storage::{Part, SavedWrite};
+use tidemark_meta::{EpochRecord, Erased, Staged};
+use tidemark_storage::{Part, Salvage, SavedName, SavedWrite};
 
 use super::plan::PAGE_EPOCHS;
 use super::sifting::{Row, Write};
@@ -27,6 +29,10 @@ const MAX_ROWS_BYTES: usize = 48 << 20;
 /// What sifting holds for a row, besides its values, and how many times it holds those.
 const ROW_OVERHEAD_BYTES: usize = 64;
 const COPIES: usize = 3;
+/// The plan lists each erased write, and all may go to one region, in one entry.
+const MAX_ERASED_BYTES: usize = 2 << 20;
+const ERASED_OVERHEAD_BYTES: usize = 16;
+const ERASED_BYTES_PER_TABLE: usize = 8;
 
 /// For a halted region's leader: the writes in `(after, through]` that need sifting.
 #[derive(Serialize, Deserialize)]
@@ -34,7 +40,25 @@ struct ListWrites {
     region: RegionId,
     after: Position,
     through: Position,
-    keyed: BTreeSet<RelationId>,
+    tables: Tables,
+}
+
+/// The tables for which a write needs sifting though it is not guarded.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Tables {
+    pub keyed: BTreeSet<RelationId>,
+    /// These two are as in the plan.
+    pub lost: BTreeSet<RelationId>,
+    pub widths: BTreeMap<RelationId, usize>,
+}
+
+impl Tables {
+    fn lack_room_for(&self, write: &SavedWrite) -> bool {
+        let is_cut = |part: &Part| {
+            self.widths.get(&part.table).is_some_and(|width| part.has_values_after(*width))
+        };
+        write.parts.iter().any(|part| self.lost.contains(&part.table) || is_cut(part))
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,6 +76,11 @@ struct Listed {
     tables: BTreeSet<RelationId>,
     read_at: Epoch,
     is_settled: bool,
+    has_definitions: bool,
+    /// It has rows of a lost table, or values of a lost column.
+    is_unfit: bool,
+    /// Present only if it is unfit and not guarded.
+    name: Option<SavedName>,
 }
 
 requests! {
@@ -68,6 +97,13 @@ pub(super) struct Later {
     /// The verdicts that regions may lack.
     pub rejected: BTreeSet<WriteAt>,
     pub enacted: BTreeMap<WriteAt, Epoch>,
+    /// The unfit writes that are not guarded.
+    pub erased: BTreeMap<WriteAt, Erased>,
+    erased_bytes: usize,
+    /// The writes whose regions lack their verdicts.
+    unsettled: BTreeSet<WriteAt>,
+    /// Those of the writes' intents.
+    deadlines: BTreeMap<WriteAt, Timestamp>,
     memory: Reservation,
 }
 
@@ -77,20 +113,30 @@ pub(super) struct Span<'a> {
     /// The last that the meta group lists.
     pub current: Epoch,
     pub newest: &'a EpochRecord,
-    /// By region, as in its `Salvage`.
-    pub whole_through: Vec<Option<Position>>,
+    /// Whether the survivors show that epochs have committed after the newest.
+    pub has_lost_commits: bool,
+    /// What each region's leader says.
+    pub regions: Vec<&'a Salvage>,
 }
 
 impl Span<'_> {
-    pub fn is_lost(&self, at: &WriteAt) -> bool {
-        self.whole_through[at.region.index()].is_some_and(|end| at.position > end)
+    fn is_lost(&self, at: &WriteAt) -> bool {
+        self.regions[at.region.index()].whole_through.is_some_and(|end| at.position > end)
+    }
+
+    /// Beyond the records, a survivor may have another entry there, which it logged as a deposed leader.
+    fn lacks_intent(&self, at: &WriteAt, deadline: Timestamp) -> bool {
+        let Salvage { whole_through, intents, .. } = self.regions[at.region.index()];
+        let is_there = |own: &Option<Timestamp>| own.is_none_or(|own| own == deadline);
+        self.is_lost(at)
+            || whole_through.is_some()
+                && at.position > self.newest.cut(at.region).reach()
+                && !intents.get(&at.position).is_some_and(is_there)
     }
 
     fn has_lost_entries_of(&self, record: &EpochRecord) -> bool {
-        let is_cut = |(region, end): (u32, &Option<Position>)| {
-            end.is_some_and(|end| record.cut(RegionId(region)).reach() > end)
-        };
-        (0..).zip(&self.whole_through).any(is_cut)
+        let reach = |region| WriteAt { region, position: record.cut(region).reach() };
+        (0..self.regions.len() as u32).any(|region| self.is_lost(&reach(RegionId(region))))
     }
 }
 
@@ -106,43 +152,82 @@ impl ListWrites {
     fn page(&self, region: &tidemark_storage::Region) -> Page {
         let flushed = region.flushed_guarded(self.after, self.through);
         let (mut page, mut bytes) = (Page { writes: Vec::new(), flushed, end: self.through }, 0);
-        let is_keyed = |part: &Part| self.keyed.contains(&part.table);
-        let is_wanted = |write: &SavedWrite| write.guarded || write.parts.iter().any(is_keyed);
+        let is_keyed = |part: &Part| self.tables.keyed.contains(&part.table);
+        let is_wanted = |write: &SavedWrite| {
+            write.guarded || write.parts.iter().any(is_keyed) || self.tables.lack_room_for(write)
+        };
         for (mut write, is_settled) in region.writes_between(self.after, self.through, is_wanted) {
             if bytes > PAGE_BYTES {
                 page.end = Position(write.position.0 - 1);
                 break;
             }
             if write.parts.iter().any(|part| part.op == Op::State) {
-                page.flushed.extend(&self.keyed);
+                page.flushed.extend(&self.tables.keyed);
                 continue;
             }
-            let tables = write.tables();
+            let (tables, has_definitions) = (write.tables(), write.transaction().is_some());
             // A move is not seen, so it is undone in any case.
-            if tables.is_empty() {
+            if tables.is_empty() && !has_definitions {
                 continue;
             }
             let read_at = write.parts.iter().filter_map(read_at).max().unwrap_or_default();
+            let is_unfit = self.tables.lack_room_for(&write);
+            let name = is_unfit.then(|| region.name_at(write.position)).flatten();
+            bytes += name.as_ref().map_or(0, |name| name.0.len());
             write.parts.retain(|part| is_keyed(part) || part.op == Op::Note);
             bytes +=
                 size_of::<Listed>() + write.parts.iter().map(Part::encoded_bytes).sum::<usize>();
-            page.writes.push(Listed { write, tables, read_at, is_settled });
+            page.writes.push(Listed {
+                write,
+                tables,
+                read_at,
+                is_settled,
+                has_definitions,
+                is_unfit,
+                name,
+            });
         }
         page
     }
 }
 
 impl Later {
-    /// Adds a write, which has no epoch yet, and returns whether its region has its verdict.
-    fn add(&mut self, region: RegionId, listed: Listed, catalog: &Catalog) -> Result<bool> {
-        let Listed { write: saved, tables, read_at: newest_read, is_settled } = listed;
-        let at = WriteAt { region, position: saved.position };
+    /// Lists a write as erased, unless there are too many. Its tables are then stuck.
+    fn erase(&mut self, write: &Write, name: Option<SavedName>) -> bool {
+        self.erased_bytes += ERASED_OVERHEAD_BYTES
+            + ERASED_BYTES_PER_TABLE * write.tables.len()
+            + name.as_ref().map_or(0, |name| name.0.len());
+        let fits = self.erased_bytes <= MAX_ERASED_BYTES;
+        match fits {
+            true => drop(self.erased.insert(write.at, (write.tables.clone(), name))),
+            false => self.stuck.extend(&write.tables),
+        }
+        fits
+    }
+
+    /// Adds a write, which has no epoch yet.
+    fn add(
+        &mut self,
+        at: WriteAt,
+        listed: Listed,
+        is_beyond: bool,
+        catalog: &Catalog,
+    ) -> Result<()> {
+        let Listed { write: saved, tables, read_at: newest_read, is_settled, is_unfit, .. } =
+            listed;
         let mut write = Write { tables, follows: newest_read.max(saved.follows), ..Write::new(at) };
+        self.unsettled.extend((!is_settled).then_some(at));
+        write.is_broken = saved.guarded && (is_unfit || is_beyond && listed.has_definitions);
+        write.is_void = match saved.guarded {
+            true => is_beyond && (!is_settled || write.tables.is_empty()),
+            false => is_unfit && self.erase(&write, listed.name),
+        };
         if let Some(note) = note_of(&saved)? {
             write.claims = note.claims.values().flat_map(|rows| rows.keys()).copied().collect();
             write.intents = note.intents;
+            self.deadlines.insert(at, note.deadline);
         }
-        for part in saved.parts.iter().filter(|part| part.op != Op::Note) {
+        for part in saved.parts.iter().filter(|part| part.op != Op::Note && !write.is_void) {
             let bytes = part.plain_bytes() + part.rows as usize * ROW_OVERHEAD_BYTES;
             if self.memory.bytes() / COPIES + bytes > MAX_ROWS_BYTES
                 || self.memory.try_grow(bytes * COPIES).is_err()
@@ -164,7 +249,7 @@ impl Later {
         // A truncation takes its rows whatever they are.
         write.rows.retain(|row| row.rest.is_some() || !write.truncates.contains(&row.key.0));
         self.writes.push(write);
-        Ok(is_settled)
+        Ok(())
     }
 
     /// Takes in the next surviving record. Returns whether it may have taken in a lost write.
@@ -178,7 +263,8 @@ impl Later {
         }
         // A record lists a verdict until it has pinned the entry that logs it.
         let may_lack = |at: &WriteAt| {
-            record.epoch == span.newest.epoch || span.whole_through[at.region.index()].is_some()
+            record.epoch == span.newest.epoch
+                || span.regions[at.region.index()].whole_through.is_some()
         };
         self.rejected.extend(record.rejected.iter().filter(|at| may_lack(at)));
         self.enacted.extend(record.enacted.iter().filter(|(at, _)| may_lack(at)));
@@ -186,16 +272,21 @@ impl Later {
     }
 
     /// `last_whole` is the last epoch that is known to have taken in no lost write.
-    fn mark(&mut self, span: &Span, unsettled: &BTreeSet<WriteAt>, last_whole: Epoch) {
+    fn mark(&mut self, span: &Span, last_whole: Epoch) {
         self.writes.retain(|write| !self.rejected.contains(&write.at));
         for write in &mut self.writes {
             let (at, newest) = (write.at, span.newest);
             let may_be_judged =
                 span.is_lost(&WriteAt { position: newest.ends[at.region.index()], ..at });
-            write.is_broken = write.intents.iter().any(|intent| span.is_lost(intent))
-                || unsettled.contains(&at)
-                    && (span.is_lost(&at) || write.is_undated && may_be_judged);
-            if write.is_undated {
+            let is_unsettled = self.unsettled.contains(&at);
+            if !newest.covers(at) {
+                (write.epoch, write.is_undated) = (newest.epoch.next(), true);
+                self.rejected.extend(is_unsettled.then_some(at));
+            }
+            let is_lost = |intent: &mut WriteAt| span.lacks_intent(intent, self.deadlines[&at]);
+            write.is_broken |= write.intents.extract_if(.., is_lost).count() > 0
+                || is_unsettled && (span.is_lost(&at) || write.is_undated && may_be_judged);
+            if write.is_undated && !write.is_broken {
                 // Nothing tells which of the other writes came before it.
                 self.stuck.extend(&write.truncates);
             }
@@ -218,37 +309,46 @@ impl Node {
         &self,
         survey: &Survey,
         span: &Span<'_>,
-        (catalog, keyed): (&Arc<Catalog>, &BTreeSet<RelationId>),
+        (catalog, tables): (&Arc<Catalog>, &Tables),
     ) -> Result<Later> {
-        let (mut later, mut unsettled) = (
-            Later {
-                writes: Vec::new(),
-                stuck: BTreeSet::new(),
-                versions: BTreeMap::new(),
-                rejected: BTreeSet::new(),
-                enacted: BTreeMap::new(),
-                memory: self.budgets.queries.charge(0),
-            },
-            BTreeSet::new(),
-        );
-        let ranges = span.common.ends.iter().copied().zip(span.newest.ends.iter().copied());
-        let list = |(region, range)| self.list_writes(survey, RegionId(region), range, keyed);
+        let mut later = Later {
+            writes: Vec::new(),
+            stuck: BTreeSet::new(),
+            versions: BTreeMap::new(),
+            rejected: BTreeSet::new(),
+            enacted: BTreeMap::new(),
+            erased: BTreeMap::new(),
+            erased_bytes: 0,
+            unsettled: BTreeSet::new(),
+            deadlines: BTreeMap::new(),
+            memory: self.budgets.queries.charge(0),
+        };
+        let ranges = span.common.ends.iter().copied().zip(span.regions.iter().map(|it| it.applied));
+        let list = |(region, range)| self.list_writes(survey, RegionId(region), range, tables);
         let lists = Vec::from_iter((0..).zip(ranges).map(list));
         let mut lists = stream::iter(lists).buffer_unordered(REGIONS_AT_ONCE);
         while let Some((region, pages)) = lists.try_next().await? {
-            let catalog = catalog.clone();
+            let (catalog, end) = (catalog.clone(), span.newest.ends[region.index()]);
+            let has_lost_commits = span.has_lost_commits;
             let add = move || -> Result<_> {
                 for page in pages {
                     later.stuck.extend(page.flushed);
                     for listed in page.writes {
-                        let at = WriteAt { region, position: listed.write.position };
-                        let is_settled = later.add(region, listed, &catalog)?;
-                        unsettled.extend((!is_settled).then_some(at));
+                        let SavedWrite { position, guarded, .. } = listed.write;
+                        // Any other is left to the next epoch.
+                        if position <= end || guarded || has_lost_commits {
+                            later.add(
+                                WriteAt { region, position },
+                                listed,
+                                position > end,
+                                &catalog,
+                            )?;
+                        }
                     }
                 }
-                Ok((later, unsettled))
+                Ok(later)
             };
-            (later, unsettled) = env::blocking(add).await?;
+            later = env::blocking(add).await?;
         }
 
         later.note(span, span.common);
@@ -262,7 +362,7 @@ impl Node {
                 first = record.epoch.next();
             }
         }
-        later.mark(span, &unsettled, last_whole);
+        later.mark(span, last_whole);
         Ok(later)
     }
 
@@ -271,11 +371,11 @@ impl Node {
         survey: &Survey,
         region: RegionId,
         (mut after, through): (Position, Position),
-        keyed: &BTreeSet<RelationId>,
+        tables: &Tables,
     ) -> Result<(RegionId, Vec<Page>)> {
         let (leader, mut pages) = (survey.best(GroupId::Region(region)).node, Vec::new());
         while after < through {
-            let request = ListWrites { region, after, through, keyed: keyed.clone() };
+            let request = ListWrites { region, after, through, tables: tables.clone() };
             let page = self.net.call(leader, request).await?;
             after = page.end;
             pages.push(page);

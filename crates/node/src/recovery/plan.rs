@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Attempt, Code, Epoch, GroupId, PartitionId, Position, RegionId, RelationId, Result, env,
+    Attempt, Code, Epoch, GroupId, NodeId, PartitionId, Position, RegionId, RelationId, Result, env,
 };
 use tidemark_catalog::{Catalog, Kind, Relation};
 use tidemark_cluster::{median_time, requests};
@@ -23,8 +23,8 @@ use tidemark_state::Tip;
 use tidemark_storage::Salvage;
 
 use super::keyed::{Look, TakeBack};
-use super::later::{Later, Span};
-use super::sifting::{Sifted, Sighting, Sightings, questions};
+use super::later::{Later, Span, Tables};
+use super::sifting::{Edit, Key, Sifted, Sighting, Sightings, Trails, questions};
 use super::survey::{Known, Survey};
 use crate::Node;
 use crate::replicas::{Machine, Replica};
@@ -94,19 +94,27 @@ impl Survivors {
         }
     }
 
-    /// Where each region's next pin can start, at the earliest, after an epoch.
-    fn ends_after(&self, record: &EpochRecord) -> Vec<Position> {
-        let end = |(own, end): (&Vec<Salvage>, &Position)| {
-            own.iter().map(|it| it.flushed).fold(*end, Position::max)
-        };
-        self.regions.iter().zip(&record.ends).map(end).collect()
-    }
-
     /// Whether some group shows that a later epoch has committed.
     fn are_past(&self, record: &EpochRecord) -> bool {
         let is_past = |(own, staged): (&Partition, &Staged)| own.tip.committed > staged.version;
-        self.ends_after(record) != record.ends
+        let has_seen_more = |(own, end): (&Vec<Salvage>, &Position)| {
+            own[0].accepted > *end
+                || own[0].follows > record.epoch
+                || own.iter().any(|it| it.flushed > *end)
+        };
+        self.regions.iter().zip(&record.ends).any(has_seen_more)
             || self.partitions.iter().zip(&record.staged).any(is_past)
+    }
+
+    fn replicas(&self) -> impl Iterator<Item = &Salvage> + Clone {
+        self.regions.iter().flatten()
+    }
+
+    /// Whether a table was created after a catalog, and not dropped again.
+    fn is_lost(&self, catalog: &Catalog, id: RelationId) -> bool {
+        catalog.get(id).is_err()
+            && !catalog.was_dropped(id)
+            && !self.replicas().any(|it| it.dropped.contains(&id))
     }
 
     fn stuck_after(&self, record: &EpochRecord) -> BTreeSet<RelationId> {
@@ -127,6 +135,17 @@ fn redefined(earlier: &Catalog, catalog: &Catalog) -> BTreeSet<String> {
         BTreeSet::from_iter(catalog.live().map(shape))
     };
     (&shapes(earlier) ^ &shapes(catalog)).into_iter().map(|(_, name, ..)| name).collect()
+}
+
+/// Keys by their partition and table, ascending.
+type Asked = BTreeMap<(PartitionId, RelationId), BTreeSet<Vec<u8>>>;
+
+fn by_partition<'a>(keys: impl Iterator<Item = &'a Key>, partitions: u32) -> Asked {
+    let mut asked = Asked::new();
+    for (table, key) in keys {
+        asked.entry((partition_of(key, partitions), *table)).or_default().insert(key.clone());
+    }
+    asked
 }
 
 fn examine(replica: &Replica) -> Option<Finding> {
@@ -231,31 +250,54 @@ impl Node {
         let is_keyed = |table: &&Arc<Relation>| matches!(table.kind, Kind::Keyed { .. });
         let keyed: BTreeSet<_> = tables(&catalog).filter(is_keyed).map(|it| it.id).collect();
 
-        // A lost column's values can be left out of the tail, but not out of segments.
-        let replicas = || survivors.regions.iter().flatten();
+        // A write that needs a lost column or table can be found in the tail, but not in segments.
+        let replicas = || survivors.replicas();
         let narrower = |(id, width): (&RelationId, &usize)| {
             Some((*id, catalog.get(*id).ok()?.columns.len())).filter(|(_, own)| own < width)
         };
         let widths = replicas().flat_map(|it| &it.widths).filter_map(narrower).collect();
-        stuck.extend(
-            replicas().flat_map(|it| &it.flushed_widths).filter_map(narrower).map(|it| it.0),
-        );
+        let mut lost = BTreeSet::new();
+        for replica in replicas() {
+            let Salvage { settled_widths, flushed_widths, final_writes, companions, .. } = replica;
+            lost.extend(settled_widths.keys().chain(flushed_widths.keys()));
+            lost.extend(final_writes.keys().chain(companions.values()));
+        }
+        lost.retain(|id| survivors.is_lost(&catalog, *id));
+        for replica in replicas() {
+            stuck.extend(replica.flushed_widths.iter().filter_map(narrower).map(|it| it.0));
+            stuck.extend(replica.companions.iter().filter(|it| lost.contains(it.1)).map(|it| it.0));
+        }
+        let has_lost_commits = survivors.are_past(&newest)
+            || !lost.is_empty()
+            || replicas().flat_map(|it| &it.settled_widths).any(|it| narrower(it).is_some());
 
-        let whole_through = survivors.regions.iter().map(|own| own[0].whole_through).collect();
-        let span = Span { common: &kept, current: current.epoch, newest: &newest, whole_through };
-        let later = self.later(survey, &span, (&catalog, &keyed)).await?;
+        let regions = survivors.regions.iter().map(|own| &own[0]).collect();
+        let span = Span {
+            common: &kept,
+            current: current.epoch,
+            newest: &newest,
+            has_lost_commits,
+            regions,
+        };
+        let sought = Tables { keyed: keyed.clone(), lost, widths };
+        let later = self.later(survey, &span, (&catalog, &sought)).await?;
         stuck.extend(&later.stuck);
         let returning = &keyed - &stuck;
-        let sightings = match self.look(survey, &survivors, &later, (&span, &returning)).await {
-            Err(error) if error.code == Code::EPOCH_TOO_OLD => {
-                stuck.extend(&keyed);
-                Sightings::new()
-            }
-            sightings => sightings?,
-        };
+        let (sightings, trails) =
+            match self.look(survey, &survivors, &later, (&span, &returning)).await {
+                Err(error) if error.code == Code::EPOCH_TOO_OLD => {
+                    stuck.extend(&keyed);
+                    Default::default()
+                }
+                seen => seen?,
+            };
 
-        // A truncation stays, so its rows must not be pinned again, and neither are those among them.
-        let mut ends = survivors.ends_after(&newest);
+        // What has been sifted must not be pinned again.
+        let mut ends = match has_lost_commits {
+            true => span.regions.iter().map(|it| it.applied).collect(),
+            false => newest.ends.clone(),
+        };
+        // A truncation stays, so neither must its rows, nor those among them.
         for truncation in tables(&catalog).filter_map(|table| table.truncated.as_ref()) {
             for (end, cut) in ends.iter_mut().zip(&truncation.ends).filter(|it| *it.0 < *it.1) {
                 *end = *cut;
@@ -264,7 +306,6 @@ impl Node {
         }
 
         // A pending version is given up only if it is known not to have committed.
-        let has_lost_commits = survivors.are_past(&newest);
         let has_failed = |attempt| match attempt > newest.attempt {
             true => !has_lost_commits,
             false => (since..=current.attempt).contains(&attempt),
@@ -293,13 +334,22 @@ impl Node {
         };
         let mut requests =
             Vec::from_iter((0..).zip(staged.iter().zip(&kept.staged)).map(take_back));
+        let edits = Vec::from_iter(sifted.last_edits(newest.epoch, &sightings, &trails));
+        // No record tells whether a stuck table has these, so its rows must.
+        let is_unrecorded = |(key, edit, _): &&(&Key, Edit, bool)| {
+            !returning.contains(&key.0) && edit.write.epoch > newest.epoch
+        };
+        let unrecorded = by_partition(edits.iter().filter(is_unrecorded).map(|it| it.0), count);
+        let stored = self.trails(survey, unrecorded, &staged, None).await?;
         let mut unordered = BTreeSet::new();
-        for ((table, key), edit, is_sure) in sifted.last_edits(newest.epoch, &sightings) {
+        for (whole @ (table, key), edit, is_sure) in edits {
             unordered.extend(returning.get(table).filter(|_| !is_sure).copied());
             let (index, epoch) = (partition_of(key, count).index(), edit.write.epoch);
-            if returning.contains(table)
-                || !survivors.partitions[index].has(later.versions[&epoch][index].version)
-            {
+            let is_stored = || match later.versions.get(&epoch) {
+                Some(staged) => survivors.partitions[index].has(staged[index].version),
+                None => stored[whole].iter().any(|state| state.since > edit.write.follows),
+            };
+            if returning.contains(table) || !is_stored() {
                 let value = edit.rest.map(|rest| join_keyed_row(rest, epoch));
                 requests[index].rows.entry(*table).or_default().insert(key.clone(), value);
             }
@@ -314,7 +364,7 @@ impl Node {
         }
         let intents =
             sifted.standing.iter().flat_map(|it| it.intents.iter().map(|at| (*at, it.epoch)));
-        let spared = BTreeMap::from_iter(intents.filter(|(at, _)| !span.is_lost(at)));
+        let spared = BTreeMap::from_iter(intents);
         let enacted =
             spared.iter().chain(&later.enacted).map(|(at, epoch)| (*at, *epoch)).collect();
 
@@ -331,6 +381,7 @@ impl Node {
         let mut redefined = redefined(&earlier, &catalog);
         redefined
             .extend(dropped.clone().filter_map(|id| Some(catalog.get(*id).ok()?.name.clone())));
+        let is_silent = |node: &NodeId| !survey.nodes.contains_key(node);
         Ok(RecoveryPlan {
             epoch: replicas().map(|it| it.resumed_at).fold(newest.epoch, Epoch::max).next_era(),
             attempt: attempt.next(),
@@ -343,6 +394,10 @@ impl Node {
             spared: spared.into_keys().collect(),
             revoked: sifted.fallen.iter().map(|write| write.at).collect(),
             revoked_in: sifted.fallen.iter().flat_map(|write| &write.tables).copied().collect(),
+            erased: later.erased.clone(),
+            given_up: cluster.topology().nodes.keys().copied().filter(is_silent).collect(),
+            lost: sought.lost,
+            widths: sought.widths,
             kept,
             newest,
             catalog,
@@ -350,7 +405,6 @@ impl Node {
             staged,
             stuck,
             unordered,
-            widths,
         })
     }
 
@@ -362,32 +416,40 @@ impl Node {
         Survivors { partitions, .. }: &Survivors,
         later: &Later,
         (span, returning): (&Span<'_>, &BTreeSet<RelationId>),
-    ) -> Result<Sightings> {
-        let mut asked = BTreeMap::<_, Vec<Vec<u8>>>::new();
+    ) -> Result<(Sightings, Trails)> {
+        let mut questions = questions(&later.writes, span.newest.epoch);
+        questions.retain(|((table, _), _)| returning.contains(table));
         let count = partitions.len().min(span.common.staged.len()) as u32;
-        for partition in (0..count).map(PartitionId) {
-            asked.extend(returning.first().map(|id| ((partition, *id, span.common.epoch), vec![])));
+        let mut asked = by_partition(questions.iter().map(|(key, _)| *key), count);
+        for (partition, table) in (0..count).zip(returning.first().into_iter().cycle()) {
+            asked.entry((PartitionId(partition), *table)).or_default();
         }
-        for ((table, key), epoch) in questions(&later.writes, span.newest.epoch) {
-            if returning.contains(table) {
-                asked
-                    .entry((partition_of(key, count), *table, epoch))
-                    .or_default()
-                    .push(key.clone());
-            }
-        }
-        let look = |((partition, table, epoch), keys): ((PartitionId, _, Epoch), Vec<Vec<u8>>)| async move {
-            let version = |(_, staged): (_, &Vec<Staged>)| staged[partition.index()].version;
-            let first = later.versions.range(..=epoch).next_back().map(version);
-            let last = later.versions.range(epoch..).next().map(version);
-            let seen = match first.zip(last).filter(|it| partitions[partition.index()].has(it.1)) {
-                Some((first, last)) => {
-                    let look = Look { partition, table, keys: keys.clone(), epoch, first, last };
-                    self.net.call(survey.best(GroupId::State(partition)).node, look).await?
-                }
-                None => vec![Sighting::Unknown; keys.len()],
-            };
-            Result::<_>::Ok(keys.into_iter().map(move |key| ((table, key), epoch)).zip(seen))
+        // An earlier try of this recovery may have staged a version of the next era.
+        let last = Attempt(span.newest.attempt.next_era().0 - 1);
+        let trails = self.trails(survey, asked, &span.common.staged, Some(last)).await?;
+        let sight = |(key, epoch): (&Key, Epoch)| {
+            let index = partition_of(&key.1, count).index();
+            let covering = later.versions.range(epoch..).next();
+            let is_reached = covering.is_some_and(|it| partitions[index].has(it.1[index].version));
+            ((key.clone(), epoch), Sighting::of(&trails[key], epoch, is_reached))
+        };
+        Ok((questions.into_iter().map(sight).collect(), trails))
+    }
+
+    /// Some keys' states in the `first` version of each partition, and in those up to the `last`.
+    async fn trails(
+        &self,
+        survey: &Survey,
+        asked: Asked,
+        first: &[Staged],
+        last: Option<Attempt>,
+    ) -> Result<Trails> {
+        let look = |((partition, table), keys): ((PartitionId, _), BTreeSet<Vec<u8>>)| async move {
+            let (keys, first) = (Vec::from_iter(keys), first[partition.index()].version);
+            let last = last.unwrap_or(first);
+            let look = Look { partition, table, keys: keys.clone(), first, last };
+            let trails = self.net.call(survey.best(GroupId::State(partition)).node, look).await?;
+            Result::<_>::Ok(keys.into_iter().map(move |key| (table, key)).zip(trails))
         };
         let looks = stream::iter(Vec::from_iter(asked.into_iter().map(look)));
         let answers: Vec<_> = looks.buffer_unordered(LOOKS_AT_ONCE).try_collect().await?;

@@ -2,6 +2,7 @@
 //!
 //! A write that survives in its region's log, and that its epoch accepted, stands unless
 //! - one of its intents is lost, so that only some of its rows could be deleted;
+//! - a table, a column or a definition of its own transaction is lost;
 //! - it changed a row that a lost write, or one that does not stand, had written;
 //! - or one of those, or its verdict, can no longer be told.
 //!
@@ -9,21 +10,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
 use tidemark_base::{Epoch, RelationId, WriteAt, stable_hash};
+use tidemark_dataflow::KeyState;
 
 /// A keyed table, and a primary key as it is stored.
 pub(super) type Key = (RelationId, Vec<u8>);
 
-/// A surviving write that is guarded, or has rows of a keyed table.
+/// A surviving write that is guarded, has rows of a keyed table, or has lost a definition.
 pub(super) struct Write {
     pub at: WriteAt,
-    /// The first surviving record that covers it.
+    /// The first surviving record that covers it, or else the epoch after the newest.
     pub epoch: Epoch,
     /// The records before that one are lost, so it may be of one of their epochs.
     pub is_undated: bool,
-    /// It is guarded, and its verdict or one of its intents is lost.
+    /// It is guarded, and its verdict, one of its intents or a definition is lost.
     pub is_broken: bool,
+    /// It goes even from stuck tables.
+    pub is_void: bool,
     /// The newest epoch that it read, or that had committed when it was sent. Its own is later.
     pub follows: Epoch,
     pub tables: BTreeSet<RelationId>,
@@ -36,9 +39,21 @@ pub(super) struct Write {
 
 impl Write {
     pub fn new(at: WriteAt) -> Self {
-        let (epoch, is_undated, is_broken, follows) = Default::default();
+        let (epoch, is_undated, is_broken, is_void, follows) = Default::default();
         let (tables, intents, claims, truncates, rows) = Default::default();
-        Self { at, epoch, is_undated, is_broken, follows, tables, intents, claims, truncates, rows }
+        Self {
+            at,
+            epoch,
+            is_undated,
+            is_broken,
+            is_void,
+            follows,
+            tables,
+            intents,
+            claims,
+            truncates,
+            rows,
+        }
     }
 }
 
@@ -53,7 +68,7 @@ pub(super) struct Row {
 }
 
 /// A row as a partition has stored it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Sighting {
     /// The partition has lost that version.
     Unknown,
@@ -63,6 +78,22 @@ pub(super) enum Sighting {
         hash: u64,
     },
 }
+
+impl Sighting {
+    /// What a trail shows at an epoch, if it goes past that or is known to reach it.
+    pub fn of(trail: &[KeyState], epoch: Epoch, is_reached: bool) -> Self {
+        let count = trail.partition_point(|state| state.since <= epoch);
+        match trail[..count].last().filter(|_| is_reached || count < trail.len()) {
+            Some(&KeyState { since, hash: Some(hash) }) => Self::Row { written_at: since, hash },
+            Some(_) => Self::Absent,
+            None => Self::Unknown,
+        }
+    }
+}
+
+/// A key's states from the common epoch on, as far as its partition has come.
+pub(super) type Trail = Vec<KeyState>;
+pub(super) type Trails = BTreeMap<Key, Trail>;
 
 /// What each key was at some epochs.
 pub(super) type Sightings = BTreeMap<(Key, Epoch), Sighting>;
@@ -81,6 +112,10 @@ impl Edit<'_> {
         let (own, at) = (self.write.at, other.write.at);
         own.region == at.region && own.position >= at.position
             || other.read_at.is_some() && self.read_at > other.read_at
+    }
+
+    fn may_have_left(&self, state: &KeyState) -> bool {
+        self.write.follows < state.since && self.rest.map(stable_hash) == state.hash
     }
 
     fn explains(&self, sighting: Sighting) -> bool {
@@ -104,7 +139,8 @@ pub(super) struct Sifted<'a> {
 }
 
 impl<'a> Sifted<'a> {
-    /// A `stuck` table keeps its part of a write in any case, so a write to those alone never falls.
+    /// A `stuck` table keeps its part of a write in any case, so a write to those alone
+    /// falls only if it is void.
     pub fn of(
         writes: &'a [Write],
         common: Epoch,
@@ -125,7 +161,8 @@ impl<'a> Sifted<'a> {
                 }
             };
             let is_whole = !write.is_broken && write.claims.is_disjoint(&fallen);
-            if (is_whole || write.tables.is_subset(stuck)) && write.rows.iter().all(is_sound) {
+            let may_stand = !write.is_void && (is_whole || write.tables.is_subset(stuck));
+            if may_stand && write.rows.iter().all(is_sound) {
                 sifted.take(write);
             } else {
                 fallen.insert(write.at);
@@ -152,25 +189,45 @@ impl<'a> Sifted<'a> {
     }
 
     /// Each key's last edit, and whether it is sure to be that. Where the records are lost, it is the
-    /// one that the `newest` epoch shows, or else one that is known to follow all that differ.
+    /// one that the `newest` epoch shows, or else one that is known to follow all that differ, or else
+    /// the last that the key's trail shows.
     pub fn last_edits(
         &self,
         newest: Epoch,
         sightings: &Sightings,
+        trails: &Trails,
     ) -> impl Iterator<Item = (&'a Key, Edit<'a>, bool)> {
         self.edits.iter().map(move |(&key, edits)| {
             let last = &edits[edits.len() - 1];
-            let dated = edits.iter().rposition(|it| !it.write.is_undated);
+            let is_earlier = |it: &Edit| !it.write.is_undated || it.write.epoch < last.write.epoch;
+            let dated = edits.iter().rposition(is_earlier);
             let undated = &edits[dated.map_or(0, |index| index + 1)..];
-            let shown = sightings.get(&(key.clone(), newest));
+            let shown =
+                sightings.get(&(key.clone(), newest)).filter(|_| last.write.epoch <= newest);
             let shown = shown.and_then(|shown| undated.iter().rfind(|it| it.explains(*shown)));
             let is_last =
                 |edit: &&Edit| undated.iter().all(|it| it.rest == edit.rest || edit.follows(it));
             let last_logged = undated.iter().max_by_key(|it| it.write.at);
             let sure = shown.or_else(|| last_logged.into_iter().chain([last]).find(is_last));
-            (key, *sure.unwrap_or(last), sure.is_some())
+            let traced = || last_in_trail(undated, trails.get(key)?);
+            let (edit, is_sure) =
+                sure.map(|it| (it, true)).or_else(traced).unwrap_or((last, false));
+            (key, *edit, is_sure)
         })
     }
+}
+
+/// The last of some edits that a trail shows, unless another is known to be later. It is sure to be
+/// the last of all if the trail has the others too.
+fn last_in_trail<'a, 'b>(edits: &'b [Edit<'a>], trail: &Trail) -> Option<(&'b Edit<'a>, bool)> {
+    let author = |state| edits.iter().rfind(|it| it.may_have_left(state));
+    let (since, last) = trail.iter().rev().find_map(|it| Some((it.since, author(it)?)))?;
+    let mut others = edits.iter().filter(|it| it.rest != last.rest && !last.follows(it));
+    let is_overtaken = others.clone().any(|it| it.write.follows >= since || it.follows(last));
+    let latest = BTreeMap::from_iter(trail.iter().map(|state| (state.hash, state)));
+    let is_shown =
+        |it: &Edit| latest.get(&it.rest.map(stable_hash)).is_some_and(|own| it.may_have_left(own));
+    (!is_overtaken).then(|| (last, others.all(is_shown)))
 }
 
 /// Where the records are lost, writes are ordered by the epochs that they follow. One that has read
@@ -239,7 +296,8 @@ mod tests {
         let seen = Sightings::from_iter(seen);
         assert!(questions(writes, NEWEST).into_iter().eq(seen.keys().map(|it| (&it.0, it.1))));
         let sifted = Sifted::of(writes, COMMON, &stuck.iter().copied().collect(), &seen);
-        let values = sifted.last_edits(NEWEST, &seen);
+        let trails = Trails::new();
+        let values = sifted.last_edits(NEWEST, &seen, &trails);
         let values = values.map(|(key, edit, _)| (key.1[0], edit.rest.unwrap()[0]));
         (sifted.fallen.iter().map(|it| it.at.region.0).collect(), values.collect())
     }
@@ -292,7 +350,7 @@ mod tests {
         });
         let seen = Sightings::from([(((TABLE, vec![1]), NEWEST), newest)]);
         let sifted = Sifted::of(&writes, COMMON, &BTreeSet::new(), &seen);
-        let (_, edit, is_sure) = sifted.last_edits(NEWEST, &seen).next().unwrap();
+        let (_, edit, is_sure) = sifted.last_edits(NEWEST, &seen, &Trails::new()).next().unwrap();
         is_sure.then_some(edit.rest.unwrap()[0])
     }
 
@@ -308,6 +366,46 @@ mod tests {
         let mut alike = pair(None, None);
         alike[1].rows[0].rest = Some(vec![1]);
         assert_eq!(sure_value(alike, Sighting::Unknown), Some(1));
+    }
+
+    fn trail(states: &[(u64, u8)]) -> Trail {
+        let state = |&(since, value): &(u64, u8)| KeyState {
+            since: Epoch(since),
+            hash: (value > 0).then(|| stable_hash(&[value])),
+        };
+        states.iter().map(state).collect()
+    }
+
+    #[test]
+    fn a_trail_shows_only_the_epochs_that_it_reaches() {
+        let trail = trail(&[(3, 1), (12, 0), (15, 2)]);
+        let at = |epoch, is_reached| Sighting::of(&trail, Epoch(epoch), is_reached);
+        assert_eq!([at(11, false), at(14, false)], [row(3, 1), Sighting::Absent]);
+        assert_eq!([at(15, false), at(15, true)], [Sighting::Unknown, row(15, 2)]);
+        assert_eq!(at(2, true), Sighting::Unknown);
+    }
+
+    #[test]
+    fn writes_that_overlapped_are_ordered_by_their_keys_trail() {
+        for epoch in [NEWEST, NEWEST.next()] {
+            let insert = |region, follows| Write {
+                is_undated: true,
+                follows: Epoch(follows),
+                ..write(region, epoch.0, 1, None)
+            };
+            let (writes, seen) = ([insert(1, 11), insert(2, 12)], Sightings::new());
+            let sifted = Sifted::of(&writes, COMMON, &BTreeSet::new(), &seen);
+            let last = |states| {
+                let trails = Trails::from([((TABLE, vec![1]), trail(states))]);
+                let (_, edit, is_sure) = sifted.last_edits(NEWEST, &seen, &trails).next().unwrap();
+                (edit.rest.unwrap()[0], is_sure)
+            };
+            // The newest value is a lost write's.
+            assert_eq!(last(&[(13, 2), (14, 1), (15, 7)][..]), (1, true));
+            assert_eq!(last(&[(13, 1)]), (1, false));
+            // The partition has missed the second.
+            assert_eq!(last(&[(12, 1)]), (2, false));
+        }
     }
 
     #[test]

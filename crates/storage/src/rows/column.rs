@@ -199,6 +199,12 @@ impl<'a> Encoded<'a> {
         self.head.data_type
     }
 
+    /// Whether some row is not NULL.
+    pub fn has_values(&self) -> bool {
+        let is_valid = |row| arrow::util::bit_util::get_bit(self.validity, row);
+        (0..self.rows).any(|row| !self.head.has_nulls || is_valid(row))
+    }
+
     pub fn fixed(&self) -> Option<Fixed> {
         if let Form::Scaled(fixed) = self.head.form { Some(fixed) } else { None }
     }

@@ -166,6 +166,11 @@ impl Part {
         self.width as usize
     }
 
+    /// Whether the columns after the first `width` have anything but NULL.
+    pub fn has_values_after(&self, width: usize) -> bool {
+        !(width..self.width()).all(|index| self.column(index).is_ok_and(|it| !it.has_values()))
+    }
+
     /// Leaves out the columns after the first `width`.
     pub(crate) fn narrow(&mut self, width: usize) {
         if width < self.width() {

@@ -1,14 +1,14 @@
 //! Taking back what the epochs after a loss of data did, as `recover` tells every region to.
 //!
 //! A region is first *halted*: it takes writes, but no verdict, and neither flushes nor is read. It
-//! is then *rewound*. The guarded writes that do not stand go with their names, their intents and all
-//! later moves are undone, and the writes that no known epoch has pinned stay, to be pinned again.
+//! is then *rewound*. The writes that do not stand go with their names, their intents and all later
+//! moves are undone, and the writes after the new end stay, to be pinned again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Decision, Epoch, Position, RegionId, RelationId};
+use tidemark_base::{Decision, Epoch, Position, RegionId, RelationId, Timestamp};
 use tidemark_catalog::Op;
 
 use super::{SavedWrite, Size, Tail};
@@ -21,6 +21,12 @@ use crate::rows::Part;
 const REVOCABLE_US: u64 = 600_000_000;
 /// and while it and the later ones take no more than this.
 const REVOCABLE_BYTES: usize = 256 << 10;
+
+/// About what remembering a write takes, beside its name and its tables.
+const FIXED_BYTES: usize = 128;
+
+/// A write's name, the tables that it was saved for, and how long it is kept.
+pub type SavedName = (String, Tables, Duration);
 
 /// Takes back what cannot stay after a loss of data.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -43,6 +49,11 @@ pub struct Rewind {
     pub widths: BTreeMap<RelationId, usize>,
     /// The first epoch afterwards.
     pub resumes_at: Epoch,
+    /// The writes up to `end` that go though they are not guarded. Their tables and names are listed,
+    /// since a replica that has flushed one no longer knows those.
+    pub erased: Vec<(Position, BTreeSet<RelationId>, Option<SavedName>)>,
+    /// The tables that are gone.
+    pub dropped: Vec<RelationId>,
 }
 
 /// What `recover` needs to know of a replica.
@@ -52,10 +63,21 @@ pub struct Salvage {
     /// If its log was cut short: how far it has what epochs may have pinned.
     pub whole_through: Option<Position>,
     pub flushed: Position,
+    pub applied: Position,
+    /// The last guarded write that an epoch has accepted.
+    pub accepted: Position,
+    /// The newest epoch that a write in the tail follows.
+    pub follows: Epoch,
+    /// If its log was cut short: the intents that it has, each with its deadline while it is open.
+    pub intents: BTreeMap<Position, Option<Timestamp>>,
     pub dropped: BTreeSet<RelationId>,
     /// The most columns that each table has in the tail, and in the segments.
     pub widths: BTreeMap<RelationId, usize>,
     pub flushed_widths: BTreeMap<RelationId, usize>,
+    /// The same for the tail without the writes that await a verdict, whose definitions may too.
+    pub settled_widths: BTreeMap<RelationId, usize>,
+    /// For each table, the newest that has shared a flushed write with it.
+    pub companions: BTreeMap<RelationId, RelationId>,
     /// The first epoch after the last recovery.
     pub resumed_at: Epoch,
     /// Each table's last write that can neither be taken back nor be pinned again.
@@ -84,6 +106,10 @@ pub(super) struct Undo {
     accepted: VecDeque<Accepted>,
     accepted_bytes: usize,
     final_writes: BTreeMap<RelationId, Position>,
+    /// Those of the tail's writes that are not guarded, in order.
+    names: VecDeque<(Position, SavedName)>,
+    pub names_bytes: usize,
+    companions: BTreeMap<RelationId, RelationId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,12 +117,11 @@ struct Accepted {
     position: Position,
     at_us: u64,
     tables: Vec<RelationId>,
-    name: Option<(String, Tables, Duration)>,
+    name: Option<SavedName>,
 }
 
 impl Accepted {
     fn bytes(&self) -> usize {
-        const FIXED_BYTES: usize = 128;
         FIXED_BYTES + 4 * self.tables.len() + self.name.as_ref().map_or(0, |name| name.0.len())
     }
 }
@@ -128,14 +153,38 @@ impl Undo {
 
     pub fn forget_tables(&mut self, tables: &[RelationId]) {
         self.final_writes.retain(|table, _| !tables.contains(table));
+        self.companions.retain(|table, _| !tables.contains(table));
     }
+
+    pub fn note_name(&mut self, position: Position, name: SavedName) {
+        self.names_bytes += FIXED_BYTES + name.0.len();
+        self.names.push_back((position, name));
+    }
+
+    /// Notes that the `writes` up to `end` have left the tail.
+    pub fn note_flushed(&mut self, writes: &[SavedWrite], end: Position) {
+        while let Some((_, (name, ..))) = self.names.pop_front_if(|(at, _)| *at <= end) {
+            self.names_bytes -= FIXED_BYTES + name.len();
+        }
+        self.names.shrink_to_fit();
+        for mut tables in writes.iter().filter(|it| it.parts.len() > 1).map(SavedWrite::tables) {
+            let Some(newest) = tables.pop_last() else { continue };
+            for table in tables {
+                let known = self.companions.entry(table).or_insert(newest);
+                *known = newest.max(*known);
+            }
+        }
+    }
+}
+
+fn has_rows(part: &Part) -> bool {
+    !matches!(part.op, Op::Note | Op::Commit(_) | Op::State)
 }
 
 impl SavedWrite {
     /// The tables whose rows it changes.
     pub fn tables(&self) -> BTreeSet<RelationId> {
-        let has_rows = |part: &&Part| !matches!(part.op, Op::Note | Op::Commit(_) | Op::State);
-        self.parts.iter().filter(has_rows).map(|part| part.table).collect()
+        self.parts.iter().filter(|part| has_rows(part)).map(|part| part.table).collect()
     }
 }
 
@@ -146,11 +195,7 @@ impl Tail {
     }
 
     /// Remembers a guarded write that has just been accepted.
-    pub(super) fn note_accepted(
-        &mut self,
-        position: Position,
-        name: Option<(String, Tables, Duration)>,
-    ) {
+    pub(super) fn note_accepted(&mut self, position: Position, name: Option<SavedName>) {
         let tables = self.writes[self.count_through(position) - 1].tables();
         if tables.is_empty() && name.is_none() {
             return;
@@ -170,6 +215,7 @@ impl Tail {
     pub(super) fn rewind(&mut self, rewind: Rewind) {
         let Rewind { recovery, region, epoch, end, resumes_at, .. } = rewind;
         let Rewind { mut rejected, decision, stuck, widths, spared, revoked, .. } = rewind;
+        let Rewind { erased, dropped, .. } = rewind;
         if !self.undo.is_halted || recovery != self.undo.recovery {
             return;
         }
@@ -195,10 +241,17 @@ impl Tail {
             // Some replicas have flushed it.
             go.into_iter().for_each(|table| self.intents.bury_write(table, region, write.position));
         }
-        for write in self.writes.iter_mut().filter(|write| write.position > end) {
+        for (position, tables, name) in erased {
+            if let Some((name, tables, retention)) = name {
+                self.dedup.revoke_name(name, tables, retention);
+            }
+            tables.into_iter().for_each(|table| self.intents.bury_write(table, region, position));
+        }
+        self.drop_tables(dropped);
+        for write in &mut self.writes {
             self.size.subtract(Size::of(&write.parts));
             // No epoch may judge it again, for it may rest on a lost one.
-            if std::mem::take(&mut write.guarded) {
+            if write.position > end && std::mem::take(&mut write.guarded) {
                 write.parts.retain(|part| part.op.adds_rows() && stuck.contains(&part.table));
             }
             for part in &mut write.parts {
@@ -245,6 +298,13 @@ impl Region {
         writes.map(|it| (it.clone(), !tail.unsettled.contains_key(&it.position))).collect()
     }
 
+    /// The name of a write that is neither guarded nor flushed.
+    pub fn name_at(&self, position: Position) -> Option<SavedName> {
+        let names = &self.contents.lock().tail.undo.names;
+        let index = names.binary_search_by_key(&position, |(at, _)| *at).ok()?;
+        Some(names[index].1.clone())
+    }
+
     /// The tables of the guarded writes in `(after, through]` that are flushed.
     pub fn flushed_guarded(&self, after: Position, through: Position) -> BTreeSet<RelationId> {
         let Tail { undo, flushed, .. } = &self.contents.lock().tail;
@@ -257,12 +317,21 @@ impl Region {
     pub fn salvage(&self) -> Salvage {
         let _disk = self.disk.lock();
         let contents = self.contents.lock();
-        let Tail { undo, flushed, dropped, intents, writes, .. } = &contents.tail;
+        let Tail { undo, applied, flushed, dropped, intents, writes, unsettled, .. } =
+            &contents.tail;
         let (parts, segments) = (writes.iter().flat_map(|it| &it.parts), contents.segments.iter());
+        let settled = writes.iter().filter(|it| !unsettled.contains_key(&it.position));
+        let settled = settled.flat_map(|it| &it.parts).filter(|part| has_rows(part));
         Salvage {
             is_halted: undo.is_halted,
             whole_through: undo.whole_through,
             flushed: *flushed,
+            applied: *applied,
+            accepted: undo.accepted.back().map(|it| it.position).unwrap_or_default(),
+            follows: writes.iter().map(|it| it.follows).max().unwrap_or_default(),
+            intents: undo.whole_through.map(|_| intents.deletions()).unwrap_or_default(),
+            settled_widths: widest(settled.map(|part| (part.table, part.width()))),
+            companions: undo.companions.clone(),
             dropped: dropped | &contents.segments.purged,
             widths: widest(parts.map(|part| (part.table, part.width()))),
             flushed_widths: widest(segments.map(|it| (it.info.table, it.info.columns.len()))),

@@ -100,6 +100,28 @@ fn only_the_revoked_writes_go_and_spared_deletions_stay() {
 }
 
 #[test]
+fn an_erased_write_goes_with_its_name_though_a_replica_has_flushed_it() {
+    for is_flushed in [false, true] {
+        let mut replica = Replica::new();
+        let (events, owners) = (replica.table().id, catalog().find("owners").unwrap().id);
+        replica.save(numbered(0..1), Some("p:1"));
+        replica.save(with_keyed_row(numbered(1..2)), Some("p:2"));
+        let end = replica.applied();
+        let erased = vec![(end, [events, owners].into(), replica.region.name_at(end))];
+        if is_flushed {
+            replica.flush();
+            assert_eq!(replica.region.name_at(end), None);
+            assert_eq!(replica.region.salvage().companions, [(events, owners)].into());
+        }
+        replica.apply(halt_entry(RECOVERY, None));
+        let rewind = Rewind { recovery: RECOVERY, region: REGION, ..Rewind::default() };
+        replica.apply(rewind_entry(Rewind { end, erased, ..rewind }));
+        assert_eq!(replica.ids(), [0]);
+        assert_eq!(["p:1", "p:2"].map(|name| replica.has_name(name)), [true, false]);
+    }
+}
+
+#[test]
 fn a_halted_region_takes_no_verdict_and_a_late_halt_changes_nothing() {
     let mut replica = Replica::new();
     replica.save(guarded(numbered(0..1)), None);
