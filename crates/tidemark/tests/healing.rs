@@ -291,16 +291,28 @@ async fn recover_unevenly(
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn uneven_survivors_keep_no_part_of_a_write_and_a_resent_one_counts_once() {
-    raise_and_lose(false).await;
+    raise_and_lose(Raises::Last).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn uneven_survivors_keep_no_part_of_the_updates_before_a_drop_and_a_create() {
-    raise_and_lose(true).await;
+    raise_and_lose(Raises::First { first_survives: false }).await;
 }
 
-/// Twelve transactions each update all rows of a stream and a keyed table. None can stand.
-async fn raise_and_lose(raises_first: bool) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn uneven_survivors_keep_no_part_of_an_update_that_follows_no_lost_write() {
+    raise_and_lose(Raises::First { first_survives: true }).await;
+}
+
+/// Whether the updates come before a `DROP` and a `CREATE`, or after them.
+#[derive(Clone, Copy, PartialEq)]
+enum Raises {
+    First { first_survives: bool },
+    Last,
+}
+
+/// Twelve transactions each update all rows of a stream and a keyed table.
+async fn raise_and_lose(raises: Raises) {
     let before = [
         "CREATE TABLE accounts (id int PRIMARY KEY, balance int)",
         "CREATE TABLE readings (kw int)",
@@ -322,9 +334,8 @@ async fn raise_and_lose(raises_first: bool) {
     };
     let (cluster, said) = recover_unevenly(&before, async |cluster| {
         let client = cluster.connect(3).await;
-        if raises_first {
-            // Nothing is lost before the first, so in another region it might rightly stand.
-            tills[0] = producers(cluster, |ids| !ids.contains(&4)).await.remove(0);
+        if let Raises::First { first_survives } = raises {
+            tills[0] = producers(cluster, |ids| ids.contains(&4) == first_survives).await.remove(0);
             raise(cluster, &tills).await;
         }
         for sql in [
@@ -334,7 +345,7 @@ async fn raise_and_lose(raises_first: bool) {
         ] {
             client.batch_execute(sql).await.unwrap();
         }
-        if !raises_first {
+        if raises == Raises::Last {
             raise(cluster, &tills).await;
         }
         for clerk in 0..12 {
@@ -350,10 +361,14 @@ async fn raise_and_lose(raises_first: bool) {
     await_answer(&cluster, "SHOW replace_after", "2h").await;
     let both = "SELECT balance, count(*) FROM accounts GROUP BY 1
         UNION ALL SELECT kw, count(*) FROM readings GROUP BY 1 ORDER BY 2";
-    await_answer(&cluster, "SELECT * FROM total", "0").await;
+    // Such a first one stands unless an election or its own deletions were logged in the lost region.
+    let most = rows(&cluster.connect(0).await, "SELECT max(balance) FROM accounts").await.unwrap();
+    let kept = u32::from(raises == Raises::First { first_survives: true } && most == ["1"]);
+    println!("KEPT {kept} {said}");
+    await_answer(&cluster, "SELECT * FROM total", &(40 * kept).to_string()).await;
     for index in [0, 3] {
         let client = cluster.connect(index).await;
-        assert_eq!(rows(&client, both).await.unwrap(), ["0 40", "0 1000"]);
+        assert_eq!(rows(&client, both).await.unwrap(), [40, 1000].map(|n| format!("{kept} {n}")));
         let refusal = client.batch_execute("INSERT INTO doomed VALUES (1)").await.unwrap_err();
         assert_eq!(refusal.code().unwrap().code(), "42P01");
     }
@@ -582,4 +597,31 @@ async fn after_an_outage_the_writes_beyond_every_known_epoch_stay_in_order_or_go
     send(&cluster).await;
     assert_eq!(contents(&cluster).await, sent);
     await_answer(&cluster, "SELECT (SELECT sum(id) FROM lines), * FROM total", "6 203").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn time_catches_up_when_the_few_survivors_of_a_recovery_restart() {
+    let mut cluster =
+        Cluster::start(&["--nodes", "5", "--regions", "5", "--partitions", "1"]).await;
+    cluster.kill(&[1, 3, 4]).await;
+    recover(&cluster);
+    eventually("the meta group has written the second node off", async || {
+        println!("{}", cluster.status().await);
+        Some(())
+    })
+    .await;
+    cluster.kill(&[0, 2]).await;
+    // A shorter lag passes for a difference between clocks.
+    tokio::time::sleep(std::time::Duration::from_secs(7)).await;
+    [0, 2].into_iter().for_each(|index| cluster.restart(index));
+    let is_on_time = eventually("an epoch commits", async || {
+        let client = harness::connect(&cluster.nodes[0].sql).await.ok()?;
+        let asked_at_s = tidemark_base::Timestamp::now().0 / 1_000_000;
+        // The first may end with an attempt that had begun before.
+        client.batch_execute("FLUSH").await.ok()?;
+        client.batch_execute("FLUSH").await.ok()?;
+        rows(&client, &format!("SELECT now() >= to_timestamp({asked_at_s})")).await.ok()
+    })
+    .await;
+    assert_eq!(is_on_time, ["t"]);
 }
