@@ -22,6 +22,8 @@ use crate::writes::in_doubt;
 
 /// How long a change waits before it asks again whether another's transaction has ended.
 const BUSY_PAUSE: Duration = Duration::from_millis(50);
+/// A changed setting is awaited in the news for this long. Another change may have replaced it.
+const NEWS_PATIENCE: Duration = Duration::from_secs(2);
 const MAX_BINDINGS: u32 = 8;
 
 #[derive(Clone, Debug, Default)]
@@ -319,9 +321,14 @@ impl Node {
         setting.check(value)?;
         let set = async { self.cluster()?.command(&Command::Set(setting, value)).await.map(drop) };
         match setting {
-            Setting::WriteIdRetention => self.change_name_retention(value, set).await,
-            _ => set.await,
+            Setting::WriteIdRetention => self.change_name_retention(value, set).await?,
+            _ => set.await?,
         }
+        // A recovery takes the settings from the nodes' news, as it takes definitions from their catalogs.
+        let mut known = self.cluster()?.known();
+        let heard = known.wait_for(|known| known.news.settings.get(setting) == value);
+        _ = tokio::time::timeout(NEWS_PATIENCE, heard).await;
+        Ok(())
     }
 
     pub async fn setting(&self, setting: Setting) -> Result<Duration> {

@@ -466,6 +466,7 @@ impl Tail {
         let mut size = self.size;
         let later = self.writes.range(self.count_through(end)..);
         later.for_each(|write| size.subtract(Size::of(&write.parts)));
+        size.memory_bytes += self.undo.names_bytes_through(end);
         size
     }
 

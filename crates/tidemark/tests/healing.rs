@@ -364,7 +364,6 @@ async fn raise_and_lose(raises: Raises) {
     // Such a first one stands unless an election or its own deletions were logged in the lost region.
     let most = rows(&cluster.connect(0).await, "SELECT max(balance) FROM accounts").await.unwrap();
     let kept = u32::from(raises == Raises::First { first_survives: true } && most == ["1"]);
-    println!("KEPT {kept} {said}");
     await_answer(&cluster, "SELECT * FROM total", &(40 * kept).to_string()).await;
     for index in [0, 3] {
         let client = cluster.connect(index).await;
@@ -605,15 +604,16 @@ async fn time_catches_up_when_the_few_survivors_of_a_recovery_restart() {
         Cluster::start(&["--nodes", "5", "--regions", "5", "--partitions", "1"]).await;
     cluster.kill(&[1, 3, 4]).await;
     recover(&cluster);
-    eventually("the meta group has written the second node off", async || {
-        println!("{}", cluster.status().await);
-        Some(())
-    })
-    .await;
     cluster.kill(&[0, 2]).await;
     // A shorter lag passes for a difference between clocks.
     tokio::time::sleep(std::time::Duration::from_secs(7)).await;
     [0, 2].into_iter().for_each(|index| cluster.restart(index));
+    for index in [0, 2] {
+        eventually("a login", async || harness::connect(&cluster.nodes[index].sql).await.ok())
+            .await;
+    }
+    // It does nothing, unless the second node had yet to be written off.
+    recover(&cluster);
     let is_on_time = eventually("an epoch commits", async || {
         let client = harness::connect(&cluster.nodes[0].sql).await.ok()?;
         let asked_at_s = tidemark_base::Timestamp::now().0 / 1_000_000;

@@ -126,6 +126,10 @@ impl Accepted {
     }
 }
 
+fn bytes_of((name, ..): &SavedName) -> usize {
+    FIXED_BYTES + name.len()
+}
+
 impl Undo {
     pub fn halt(&mut self, recovery: u64, whole_through: Option<Position>) {
         if self.is_halted || recovery != self.recovery {
@@ -157,14 +161,19 @@ impl Undo {
     }
 
     pub fn note_name(&mut self, position: Position, name: SavedName) {
-        self.names_bytes += FIXED_BYTES + name.0.len();
+        self.names_bytes += bytes_of(&name);
         self.names.push_back((position, name));
+    }
+
+    pub fn names_bytes_through(&self, end: Position) -> usize {
+        let later = self.names.iter().rev().take_while(|(at, _)| *at > end);
+        self.names_bytes - later.map(|(_, name)| bytes_of(name)).sum::<usize>()
     }
 
     /// Notes that the `writes` up to `end` have left the tail.
     pub fn note_flushed(&mut self, writes: &[SavedWrite], end: Position) {
-        while let Some((_, (name, ..))) = self.names.pop_front_if(|(at, _)| *at <= end) {
-            self.names_bytes -= FIXED_BYTES + name.len();
+        while let Some((_, name)) = self.names.pop_front_if(|(at, _)| *at <= end) {
+            self.names_bytes -= bytes_of(&name);
         }
         self.names.shrink_to_fit();
         for mut tables in writes.iter().filter(|it| it.parts.len() > 1).map(SavedWrite::tables) {
