@@ -28,3 +28,13 @@ Nothing that survives tells whether two writes overlapped, so the table is still
 
 **Tests.** `undated_inserts_are_ordered_by_the_epochs_that_they_follow_and_by_their_logs` (sifting), and
 `a_keys_last_write_wins_though_only_the_lost_nodes_had_its_epoch` (healing).
+
+## The third attempt reads the order from the partition's history
+
+Sifting now gets each state that a key has had since the common epoch. A row carries its epoch and a deletion leaves a grave, so no state comes twice, and
+a bisection of the versions finds them all. The last surviving write that they show wins, whether or not it overlapped with others or the meta group answered. The table is not named if they show all that differ.
+
+**What is left.** The partition may have lost those versions too. Two overlapping writes then leave the same bytes on the survivors in either order. To tell them apart, each region
+would have to log every epoch's pin before that commits, which is one more round of replication in each epoch.
+
+**Tests.** `writes_that_overlapped_are_ordered_by_their_keys_trail` and `a_trail_shows_only_the_epochs_that_it_reaches` (sifting). Neither was run without the fix, whose functions they call.

@@ -9,9 +9,6 @@ every row with a retention was gone.
 
 **Fix.** That rule is gone. To time the silence instead would only have moved the loss to a longer cut.
 
-**Cost.** The lag is back: if the few survivors of a recovery are all restarted, `now()` stays behind by that outage until the lost nodes
-are replaced or removed. That expires nothing early.
+**Cost.** The lag came back, and needed [another fix](time_lags_after_survivors_restart.md).
 
 **Test.** `time_goes_on_from_a_recovery_though_most_nodes_are_silent`, whose last step now has two clocks that are ahead. It failed with the rule.
-
-That test also shows the lag. Runs on three, four and five real nodes did not, perhaps since a meta group of one member awaits no other clock.
