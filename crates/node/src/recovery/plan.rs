@@ -38,7 +38,7 @@ struct Examine;
 
 #[derive(Serialize, Deserialize)]
 enum Finding {
-    Region(RegionId, Salvage),
+    Region(RegionId, Box<Salvage>),
     State(PartitionId, Tip, Position),
 }
 
@@ -152,7 +152,7 @@ fn examine(replica: &Replica) -> Option<Finding> {
     // Upkeep that began before the halt is over once this is free.
     let _is_open = replica.life.is_open.lock();
     match &replica.machine {
-        Machine::Region(id, region) => Some(Finding::Region(*id, region.salvage())),
+        Machine::Region(id, region) => Some(Finding::Region(*id, region.salvage().into())),
         Machine::State(..) => None,
     }
 }
@@ -182,7 +182,7 @@ impl Node {
         for (node, findings) in try_join_all(Vec::from_iter(survey.nodes.keys().map(ask))).await? {
             for finding in findings {
                 match finding {
-                    Finding::Region(id, salvage) => drop(regions.insert((id, node), salvage)),
+                    Finding::Region(id, salvage) => drop(regions.insert((id, node), *salvage)),
                     Finding::State(id, tip, at) => drop(partitions.insert((id, node), (tip, at))),
                 }
             }
