@@ -31,5 +31,6 @@ has the first.
 
 **Cost.** A query of a new view in its own text computes the view once more, before its fill. A migration's `UPDATE` takes the few more epochs
 of a commit with definitions. The rows of several `CREATE TABLE AS` in one text share the limit of one write, and only the gateway scans them.
+So a chain of three tables of 300,000 rows, each made from the last, gets `53200` at `1GiB` unless its statements are sent apart.
 
 **Test.** `definitions_needed.slt`, and the tests of rights and of racing jobs in the gateway's `definitions.rs`.

@@ -9,3 +9,9 @@
 **Not fixed.** Making the table first would bring back [the definition that outlives a failure](needed_definition_outlives_failure.md). Setting
 each id aside at its `CREATE` would let the catalog hold ids for idle blocks, and a table that [another connection creates first](known_kw2_block_commits_in_part.md)
 would change its oid all the same. [The script](../../scripts/bugs/open/new_table_has_provisional_oid.py) is an expected failure.
+
+**Failed attempt.** A query of `pg_catalog` had the meta group use up one id for each of the draft's tables, and a new stored field of the
+table gave it its oid from that. The script then held, and so did a plain block. But the oid still changed after a rollback to a savepoint, or
+when another connection created the table first, and now looked like a real one. Views were not covered. Savepoints and views could be mended,
+and the rival only by refusing `IF NOT EXISTS`. It was not kept: it changes every stored catalog, and `load` knows tables by their oids, so a
+slip there would skip or double files.
