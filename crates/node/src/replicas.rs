@@ -131,6 +131,15 @@ impl Replicas {
         }
     }
 
+    /// The same for a read that may have outlasted its replica, whose files went with it.
+    pub fn watch_life<T>(&self, group: GroupId, life: &Arc<Life>, outcome: Result<T>) -> Result<T> {
+        let gone = |_| Code::EPOCH_TOO_OLD.error(format!("that replica of {group} has gone"));
+        match self.get(group).filter(|replica| Arc::ptr_eq(&replica.life, life)) {
+            Some(replica) => replica.watch_for_damage(outcome),
+            None => outcome.map_err(gone),
+        }
+    }
+
     pub fn region(&self, id: RegionId) -> Result<Arc<Region>> {
         match self.machine(GroupId::Region(id)) {
             Some(Machine::Region(_, region)) => Ok(region),
@@ -360,6 +369,23 @@ mod tests {
             replicas.note_restored(group);
             assert!(!restart(&replicas).is_damaged(group));
         }
+    }
+
+    #[test]
+    fn a_replica_is_not_blamed_for_the_files_of_an_earlier_one() {
+        let (dir, group) = (tempfile::tempdir().unwrap(), GROUPS[0]);
+        let replicas = replicas_in(dir.path());
+        let open = || replicas.open(group).map(|_| replicas.get(group).unwrap().life).unwrap();
+        let fail = |life| {
+            let missing = Err::<(), _>(Code::CORRUPTED.error("no such file"));
+            let error = replicas.watch_life(group, life, missing).unwrap_err();
+            (error.code, replicas.is_damaged(group))
+        };
+        let earlier = open();
+        replicas.destroy(group);
+        let later = open();
+        assert_eq!(fail(&earlier), (Code::EPOCH_TOO_OLD, false));
+        assert_eq!(fail(&later), (Code::CORRUPTED, true));
     }
 
     #[test]

@@ -79,7 +79,7 @@ impl Node {
         };
         let stopped = || Err(Error::internal("a backup's reader stopped"));
         let file = dump.files.recv().await.unwrap_or_else(stopped);
-        let file = self.replicas.watch_for_damage(share.group(), file)?;
+        let file = self.replicas.watch_life(share.group(), &held.lives[&share.group()], file)?;
         if file.is_some() {
             held.dumps.lock().insert(share, Dump { next: number + 1, ..dump });
         }

@@ -26,6 +26,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::dumping::{Dump, tiers_of};
 use super::{Begun, Outline, Release, Share};
 use crate::corrections::Bequest;
+use crate::replicas::Life;
 use crate::{Node, Snapshot};
 
 /// A node lets go of a backup that it has not heard of for this long.
@@ -62,6 +63,8 @@ pub(super) struct Held {
     pub pinned_at: Timestamp,
     pub partitions: u32,
     pub sources: BTreeMap<Share, Source>,
+    /// The replicas whose files those name.
+    pub lives: BTreeMap<GroupId, Arc<Life>>,
     /// The shares that are being read, between two calls.
     pub dumps: Mutex<BTreeMap<Share, Dump>>,
 }
@@ -187,7 +190,8 @@ impl Node {
         }
         let (shares, pinned_at) = (sources.keys().copied().collect(), snapshot.pinned_at);
         let (partitions, dumps) = (snapshot.partitions(), Mutex::default());
-        let held = Held { catalog, plan, pinned_at, partitions, sources, dumps };
+        let lives = own.into_iter().map(|(group, replica)| (group, replica.life)).collect();
+        let held = Held { catalog, plan, pinned_at, partitions, sources, lives, dumps };
         self.holds.0.lock().insert(backup, (Arc::new(held), Instant::now() + LEASE));
         tokio::spawn(async move { self.holds.expire(backup).await });
         Ok(Holding { groups, shares })

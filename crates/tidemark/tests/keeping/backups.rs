@@ -14,7 +14,7 @@ use tempfile::TempDir;
 use tokio_postgres::Client;
 
 use crate::harness::ledger::Ledger;
-use crate::harness::load::files;
+use crate::harness::load::{files, segments};
 use crate::harness::{Cluster, eventually, rows, tidemark};
 use crate::sampler::{self, run};
 
@@ -376,6 +376,30 @@ async fn a_backup_begins_again_once_every_replica_has_restarted() {
     let target = Cluster::start(&["--nodes", "1"]).await;
     succeeds(target.command(&["restore", text(place.path())]));
     sampler::assert_same(&sampler::contents(&target.connect(0).await).await, &expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_begins_again_once_every_replica_has_moved() {
+    let source = Cluster::start(&["--nodes", "6", "--regions", "1", "--partitions", "1"]).await;
+    let (client, place) = (source.connect(0).await, TempDir::new().unwrap());
+    let fill = "INSERT INTO t SELECT 2 FROM generate_series(1, 3000000)";
+    run(&client, ["CREATE TABLE t (n int)", fill, "FLUSH"]).await;
+    let holders = || Vec::from_iter((0..6).filter(|n| !segments(&source.nodes[*n].dir).is_empty()));
+    let old = eventually("each replica has a segment", async || {
+        Some(holders()).filter(|holders| holders.len() == 3)
+    });
+    let old = old.await;
+    let backup = Paused::start(&source, place.path()).await;
+    let client = source.connect((0..6).find(|n| !old.contains(n)).unwrap()).await;
+    for node in old.iter().map(|n| source.nodes[*n].id) {
+        client.batch_execute(&format!("ALTER SYSTEM REMOVE NODE {node}")).await.unwrap();
+    }
+    let have_moved = async || holders().iter().all(|n| !old.contains(n)).then_some(());
+    eventually("the replicas have moved", have_moved).await;
+    backup.finish().await;
+    let target = Cluster::start(&["--nodes", "1"]).await;
+    succeeds(target.command(&["restore", text(place.path())]));
+    assert_eq!(rows(&target.connect(0).await, "SELECT sum(n) FROM t").await.unwrap(), ["6000000"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
