@@ -31,6 +31,8 @@ const STOPPED: &[u8] = &[];
 const FAILING: &[u8] = &[1];
 /// An operator after which a reader has a backlog.
 const LAGGING: &[u8] = &[2];
+/// An operator whose view has an error itself, and has passed that on as the loss of a row.
+const FED_ERROR: &[u8] = &[3];
 
 #[derive(Default)]
 pub(crate) struct Clocks {
@@ -80,7 +82,11 @@ impl Clocks {
                 stopped.extend(expiring.iter().filter(|it| !plan.expiries.contains_key(it)));
             }
         }
-        for (key, tasks) in [(STOPPED, &stopped), (FAILING, &failing), (LAGGING, &lagging)] {
+        let fed =
+            failing.iter().copied().filter(|it| has_any(&plan.expiries[it], &failed)).collect();
+        let all =
+            [(STOPPED, &stopped), (FAILING, &failing), (LAGGING, &lagging), (FED_ERROR, &fed)];
+        for (key, tasks) in all {
             for task in tasks {
                 outbox.broadcast(Port::Delayed.into(), key, &stored::to_vec(task));
             }
@@ -100,6 +106,7 @@ impl Clocks {
             own.map(|(_, task)| stored::from_slice(task)).collect()
         };
         let (stopped, failing, lagging) = (named(STOPPED)?, named(FAILING)?, named(LAGGING)?);
+        let fed_error = named(FED_ERROR)?;
         let (revived, mut clocks) = (ledger.revived.clone(), Self::default());
         // A cohort that was filled, or had no graph, has stood still for longer than the others.
         let last_clock = |cohort: CohortId| {
@@ -124,7 +131,8 @@ impl Clocks {
             let next = |kept: Option<[Timestamp; 2]>| {
                 last = rewound.or(kept).unwrap_or(last);
                 let was_behind = rewound.or(kept).is_some() || time < step.now;
-                if is_stopped || fails && was_behind {
+                // A reader that lags never reports an error of its source that heals meanwhile.
+                if is_stopped || fails && was_behind || lags && fed_error.contains(operator) {
                     return Some(last);
                 }
                 let own = time.min(step.expiry_clock(state));

@@ -161,3 +161,24 @@ fn a_bad_row_that_comes_late_fails_no_view() {
         assert_eq!(world.show("v"), before, "{query}");
     }
 }
+
+#[test]
+fn a_suspended_reader_keeps_a_bucket_that_failed_its_source_and_was_mended_after_it_expired() {
+    for suspended in ["archive", "minutes"] {
+        let query = "SELECT bucket, 100 / min(team) AS amps FROM t GROUP BY 1";
+        let mut world = world_with(&[("minutes", Some(3), query)]);
+        world.create_view("archive", "SELECT amps FROM minutes");
+        put(&mut world, 1, 1, 0);
+        pass(&mut world, 1);
+        world.engine.alter(Change::Pause(world.engine.id(suspended)));
+        put(&mut world, 2, 0, 0);
+        pass(&mut world, 6);
+        remove(&mut world, 2);
+        pass(&mut world, 2);
+        // The source has healed, so this comes too late.
+        put(&mut world, 3, 50, 1);
+        pass(&mut world, 1);
+        world.engine.catch_up();
+        assert_eq!(world.show("archive"), "100", "{suspended} was suspended");
+    }
+}
