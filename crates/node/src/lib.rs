@@ -18,6 +18,7 @@ mod history;
 mod memory;
 mod paces;
 mod plans;
+mod readable;
 mod reading;
 mod reads;
 mod recovery;

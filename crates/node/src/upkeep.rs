@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tidemark_base::machine::StateMachine;
-use tidemark_base::{Attempt, Code, GroupId, Position, Result, Timestamp};
+use tidemark_base::{Attempt, Code, Epoch, GroupId, Position, Result, Timestamp};
 use tidemark_cluster::Cluster;
 use tidemark_meta::EpochRecord;
 use tidemark_replication::Reserve;
@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::compute::Dataflow;
 use crate::corrections::Expirer;
+use crate::readable::ReadableStreams;
 use crate::replicas::{Machine, Replica, Replicas};
 use crate::shipping;
 
@@ -53,6 +54,12 @@ pub(crate) async fn run(
         let known = updates.borrow_and_update().clone();
         let Some((current, _)) = known.current else { continue };
         settle(&cluster, &replicas, &current.record);
+        for_regions.readable.lock().note(current.record.epoch, &current.catalog);
+        let oldest = match cluster.host().is_short_of_space() {
+            true => current.record.epoch,
+            false => known.news.horizon.as_ref().map_or(Epoch(0), |horizon| horizon.epoch),
+        };
+        for_regions.readable.lock().forget_before(oldest);
         // A commit is what makes work due, and work that begins at once is over before the next epoch.
         let is_after_commit = last_epoch.replace(current.record.epoch) < Some(current.record.epoch);
         if maintained.elapsed() < if is_after_commit { period / 2 } else { period } {
@@ -86,6 +93,7 @@ struct Crew {
     expirer: Arc<Expirer>,
     /// Workers share the lock, so that none takes the room that one has been lent.
     reserve: Arc<RwLock<Reserve>>,
+    readable: Mutex<ReadableStreams>,
     max_workers: usize,
     work: Mutex<Work>,
 }
@@ -107,7 +115,8 @@ impl Crew {
         reserve: Arc<RwLock<Reserve>>,
         max_workers: usize,
     ) -> Arc<Self> {
-        Arc::new(Self { cluster, expirer, reserve, max_workers, work: Mutex::default() })
+        let (readable, work) = Default::default();
+        Arc::new(Self { cluster, expirer, reserve, readable, max_workers, work })
     }
 
     fn visit(self: &Arc<Self>, replicas: Vec<(GroupId, Replica)>) {
@@ -128,6 +137,7 @@ impl Crew {
             MutexGuard::unlocked(&mut work, move || {
                 let maintained = match maintain(self, &replica, replicas) {
                     Err(error) if error.code == Code::DISK_FULL => {
+                        self.readable.lock().forget_before(Epoch(u64::MAX));
                         self.free_room(&replica).and(Err(error))
                     }
                     maintained => maintained,
@@ -160,7 +170,7 @@ pub(crate) fn num_cores() -> usize {
 }
 
 fn maintain(
-    Crew { cluster, expirer, reserve, .. }: &Crew,
+    Crew { cluster, expirer, reserve, readable, .. }: &Crew,
     replica: &Replica,
     replicas: usize,
 ) -> Result<()> {
@@ -169,6 +179,11 @@ fn maintain(
     let known = cluster.known().borrow().clone();
     let Some((current, _)) = &known.current else { return Ok(()) };
     let horizon = known.news.horizon.as_ref();
+    if let Machine::Region(_, region) = &replica.machine {
+        // A `DROP` must make room even while no epoch can commit.
+        let has_room = !cluster.host().is_short_of_space();
+        region.keep_readable(if has_room { readable.lock().all() } else { Arc::default() });
+    }
     match &replica.machine {
         _ if !*is_open => Ok(()),
         Machine::Region(_, region) if region.is_out_of_step(current.record.epoch) => {

@@ -25,6 +25,7 @@ use crate::guests::{self, guests_of};
 use crate::policy::Schedule;
 use crate::scan::Piece;
 use crate::tail::{Range, Tail};
+use crate::upkeep::Streams;
 
 /// New segments stay in the page cache if the replica was scanned within this long.
 const SCANS_COUNT_FOR: Duration = Duration::from_secs(600);
@@ -39,6 +40,8 @@ pub struct Region {
     pub(crate) contents: Mutex<Contents>,
     durable: AtomicU64,
     scanned_at: Mutex<Option<Instant>>,
+    /// The streams whose rows stay even if they have been dropped.
+    pub(crate) readable: Mutex<Streams>,
 }
 
 pub(crate) struct Disk {
@@ -104,6 +107,7 @@ impl Region {
             contents,
             durable,
             scanned_at: Mutex::default(),
+            readable: Mutex::default(),
         })
     }
 
@@ -154,8 +158,9 @@ impl Region {
         let mut pieces = Vec::new();
         for (id, parts, deleted) in tables {
             if segments.purged.contains(&id) {
-                let message = format!("relation \"{}\" was dropped", table.name);
-                return Err(Code::UNDEFINED_TABLE.error(message));
+                let message =
+                    format!("relation \"{}\" was dropped, and its rows are gone", table.name);
+                return Err(Code::EPOCH_TOO_OLD.error(message));
             }
             let of_guests = (id != table.id).then(|| guests::filter(table, filter));
             let flushed = segments.on_shelves(id, |shelf| match &of_guests {

@@ -98,7 +98,11 @@ impl Region {
             let (stream, more) = host_of(*table).map_or((*table, 0), |id| (id, IDENTITY_COLUMNS));
             catalog.get(stream).is_ok_and(|stream| stream.columns.len() + more >= columns.len())
         };
-        if !flush.segments.iter().all(|segment| is_known(&segment.info)) {
+        let readable = self.readable.lock().clone();
+        let is_needed = |id: &RelationId| readable.contains_key(&host_of(*id).unwrap_or(*id));
+        if !flush.segments.iter().all(|segment| is_known(&segment.info))
+            || flush.purged.iter().any(is_needed)
+        {
             return Err(refusal(&"it does not know one of the tables as the leader does"));
         }
         self.install(&mut disk, &flush);

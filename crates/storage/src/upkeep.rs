@@ -33,9 +33,13 @@ pub struct Oldest {
     pub pinned_at: Timestamp,
 }
 
+pub(crate) type Streams = Arc<BTreeMap<RelationId, Arc<Relation>>>;
+
 /// What is known of a table. The catalog may be older or newer than the region.
 enum Fate {
     Live(Arc<Relation>),
+    /// Dropped, but a readable epoch may have it. It may have gained columns that this one lacks.
+    Readable(Arc<Relation>),
     Dropped,
     /// Created after this catalog.
     Unknown,
@@ -44,6 +48,7 @@ enum Fate {
 struct Tables<'a> {
     catalog: &'a Catalog,
     dropped: BTreeSet<RelationId>,
+    readable: Streams,
 }
 
 impl Tables<'_> {
@@ -51,28 +56,37 @@ impl Tables<'_> {
         if let Some(stream) = guests::host_of(id) {
             return match self.fate(stream) {
                 Fate::Live(stream) => Fate::Live(Arc::new(guests::table(&stream))),
+                Fate::Readable(stream) => Fate::Readable(Arc::new(guests::table(&stream))),
                 other => other,
             };
         }
-        match self.catalog.get(id) {
-            _ if self.dropped.contains(&id) => Fate::Dropped,
-            Ok(table) => Fate::Live(Arc::clone(table)),
-            Err(_) if self.catalog.was_dropped(id) => Fate::Dropped,
-            Err(_) => Fate::Unknown,
+        if self.dropped.contains(&id) || self.catalog.was_dropped(id) {
+            return self.readable.get(&id).cloned().map_or(Fate::Dropped, Fate::Readable);
         }
+        self.catalog.get(id).cloned().map_or(Fate::Unknown, Fate::Live)
     }
 
     /// Whether the catalog has a part's table and all its columns, so that a flush loses none.
     fn know(&self, part: &Part) -> bool {
         match self.fate(part.table) {
             Fate::Live(table) => part.width() <= table.columns.len(),
-            Fate::Dropped => true,
+            Fate::Readable(_) | Fate::Dropped => true,
             Fate::Unknown => false,
         }
+    }
+
+    /// Whether a part is of a dropped stream, and has columns that will never be known here.
+    fn is_too_wide(&self, part: &Part) -> bool {
+        matches!(self.fate(part.table), Fate::Readable(it) if part.width() > it.columns.len())
     }
 }
 
 impl Region {
+    /// Says which streams a readable epoch may have. Their rows stay even if they have been dropped.
+    pub fn keep_readable(&self, streams: Streams) {
+        *self.readable.lock() = streams;
+    }
+
     /// Flushes, checkpoints, merges and purges whatever is due. Blocks, but costs an idle region
     /// no I/O. After an error nothing is lost, and the next call tries again. Returns the flush, if any.
     ///
@@ -171,7 +185,8 @@ impl Region {
     }
 
     fn tables<'a>(&self, catalog: &'a Catalog) -> Tables<'a> {
-        Tables { catalog, dropped: self.contents.lock().tail.dropped.clone() }
+        let readable = self.readable.lock().clone();
+        Tables { catalog, dropped: self.contents.lock().tail.dropped.clone(), readable }
     }
 
     pub(crate) fn workspace(&self, rows: usize, plain_bytes: usize) -> Workspace {
@@ -221,9 +236,12 @@ impl Region {
 
         let mut flush =
             Flush { start, end, segments: Vec::new(), files: Vec::new(), purged: BTreeSet::new() };
+        let parts = writes.iter().flat_map(|write| &write.parts);
+        flush.purged.extend(parts.filter(|part| tables.is_too_wide(part)).map(|part| part.table));
         for (id, sources) in self.cut(&writes) {
             match tables.fate(id) {
-                Fate::Live(table) if table.is_stream() => {
+                _ if flush.purged.contains(&id) => {}
+                Fate::Live(table) | Fate::Readable(table) if table.is_stream() => {
                     for source in sources {
                         let _workspace = self.workspace(source.rows(), source.plain_bytes());
                         let (segment, file) = self.write_segment(&table, &source)?;
@@ -337,7 +355,7 @@ impl Region {
                     && segment.info.last <= table.start_in(self.id)
             }
             Fate::Dropped => true,
-            Fate::Unknown => false,
+            Fate::Readable(_) | Fate::Unknown => false,
         };
         let before = self.segments();
         let is_dropped = |id: &RelationId| matches!(tables.fate(*id), Fate::Dropped);

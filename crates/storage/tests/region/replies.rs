@@ -102,7 +102,25 @@ fn a_dropped_table_refuses_writes_and_its_files_go_with_the_last_scan() {
     assert!(replica.files("parquet").is_empty());
     replica.restart();
     let scan = replica.region.scan(&table, &Cut::through(Position(1)));
-    assert_eq!(scan.unwrap_err().code, Code::UNDEFINED_TABLE);
+    assert_eq!(scan.unwrap_err().code, Code::EPOCH_TOO_OLD);
+}
+
+#[test]
+fn a_dropped_stream_keeps_its_segments_and_its_tail_while_it_is_readable() {
+    let mut replica = Replica::new();
+    let table = replica.table();
+    replica.region.keep_readable(Arc::new([(table.id, table.clone())].into()));
+    replica.save(numbered(0..2), None);
+    replica.flush();
+    replica.save(numbered(2..3), None);
+    replica.apply(drop_tables_entry(&[table.id]));
+    replica.flush();
+    replica.region.maintain(Position(3), &replica.catalog, pinned(Timestamp(0))).unwrap();
+    assert_eq!(replica.ids(), [0, 1, 2]);
+
+    replica.region.keep_readable(Arc::default());
+    replica.region.maintain(Position(3), &replica.catalog, pinned(Timestamp(0))).unwrap();
+    assert!(replica.files("parquet").is_empty());
 }
 
 #[test]

@@ -7,6 +7,7 @@ use futures::SinkExt;
 use nix::sys::signal::Signal;
 use tokio_postgres::Client;
 
+use crate::harness::load::segments;
 use crate::harness::{Cluster, eventually, rows};
 
 /// The rows, or the error's code.
@@ -250,4 +251,27 @@ async fn a_transaction_keeps_its_epoch_while_its_node_is_frozen_for_a_minute() {
     cluster.await_ready().await;
     assert_eq!(ask(&writer, "SELECT sum(n) FROM k").await, "5500");
     assert_eq!(ask(&reader, "SELECT sum(n) FROM k").await, "100");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dropped_stream_keeps_its_rows_until_no_readable_epoch_has_it() {
+    let cluster = Cluster::start(&[]).await;
+    let (reader, writer) = (cluster.connect(0).await, cluster.connect(1).await);
+    // So many rows are flushed at once.
+    let load = "CREATE TABLE t (n int);
+        INSERT INTO t SELECT g % 2 FROM generate_series(1, 2200000) g";
+    writer.batch_execute("ALTER SYSTEM SET epoch_history = '1s'").await.unwrap();
+    writer.batch_execute(load).await.unwrap();
+    let with_segments = || cluster.nodes.iter().filter(|it| !segments(&it.dir).is_empty()).count();
+    eventually("the rows are in segments", async || (with_segments() == 3).then_some(())).await;
+
+    let count = "SELECT count(*), sum(n) FROM t";
+    reader.batch_execute(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {count}")).await.unwrap();
+    writer.batch_execute("DROP TABLE t; CREATE TABLE t (n int)").await.unwrap();
+    for _ in 0..5 {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert_eq!(rows(&reader, count).await.unwrap(), ["2200000 1100000"]);
+    }
+    reader.batch_execute("COMMIT").await.unwrap();
+    eventually("the segments are deleted", async || (with_segments() == 0).then_some(())).await;
 }
