@@ -233,7 +233,9 @@ impl Plan {
                 _ => {}
             }
         }
-        let timed = self.expiries.values().flatten().copied().collect();
+        // No row expires in a fill, and one that took its input epoch by epoch might never end.
+        let timed = self.expiries.values().flatten().copied();
+        let timed = timed.filter(|&task| !self.is_filling(task)).collect();
         self.gates.index(&self.tasks, &self.routes, &wanted, &timed);
     }
 

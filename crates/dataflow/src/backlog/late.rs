@@ -29,9 +29,9 @@ impl Plan {
             Work::Spool => &task.inputs,
             _ => return None,
         };
-        // In a fill, and while a reader fails, the end of the retention is not the epoch's.
+        // While a reader fails, the end of the retention is not the epoch's.
         let is_held = self.held.iter().any(|it| self.expiries[it].contains(&gate.task));
-        if is_held || self.is_filling(gate.task) || !gate.is_timed {
+        if is_held || !gate.is_timed {
             return None;
         }
         let horizons = feeders.iter().filter_map(|&it| self.horizons.get(&self.tasks[it].state));

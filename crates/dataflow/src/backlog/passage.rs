@@ -162,11 +162,7 @@ impl<'a> Passage<'a> {
     /// Has a task that follows the clock run at the `now()` that its time has reached.
     fn set_clock(&mut self, terms: &mut Terms) -> Result<()> {
         let Self { step, overlay, gate, due, .. } = *self;
-        // No row expires in a fill.
-        if gate.follows_clock
-            && due.max(step.previous_now) < step.now
-            && !step.plan.is_filling(gate.task)
-        {
+        if gate.follows_clock && due.max(step.previous_now) < step.now {
             let new = || Header::new(step.now, terms.previous_now);
             let ticks = &mut self.header.get_or_insert_with(new).timing.ticks;
             ticks.get_or_insert(Ticks::after(step.previous_now));

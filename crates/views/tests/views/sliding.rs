@@ -8,7 +8,7 @@ use tidemark_dataflow::Limits;
 use crate::expiry::{pass, put};
 use crate::halvard::time;
 use crate::lateness::{COSTS, compare_with_unbroken, little_room};
-use crate::life::world_with;
+use crate::life::{start_creating, world_with};
 use crate::world::{START, World};
 
 #[test]
@@ -65,4 +65,26 @@ fn a_reader_loses_a_row_that_slid_out_in_time_and_keeps_one_that_expired_first()
     assert_eq!(world.show("bill"), "1004");
     assert!(epochs < 12, "epochs in which no row slid were taken one by one: {epochs}");
     assert!(world.engine.stored_entries() < 50, "their times were kept");
+}
+
+#[test]
+fn a_fill_that_has_fallen_behind_ends_though_every_epoch_brings_a_price() {
+    let mut world = world_with(&[("v", Some(60), COSTS)]);
+    world.create_view("bill", "SELECT sum(cost) FROM v");
+    put(&mut world, 1, 1, 0);
+    world.insert("s", (0..100).map(|n| vec![time(START.0), 1.into(), n.into()]).collect());
+    world.engine.commit(Duration::from_secs(1));
+    let engine = &mut world.engine;
+    let query = format!("{COSTS} WHERE n > 0");
+    let mut view = engine.planner.define(&engine.catalog, "v", &query, engine.zone).unwrap();
+    (view.time_column, view.retention) = (Some(0), Some(Duration::from_secs(3600)));
+    engine.alter(Change::Redefine { view, same_as: None, forgets_expired: false });
+    start_creating(&mut world, &[]);
+    for price in 2..=100 {
+        world.engine.limits = if price < 10 { little_room(0) } else { Limits::default() };
+        put(&mut world, 1, price, 0);
+        world.engine.commit(Duration::from_secs(1));
+    }
+    assert!(!world.engine.catalog.is_filling());
+    assert_eq!(world.show("bill"), "495000");
 }
