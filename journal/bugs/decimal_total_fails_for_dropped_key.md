@@ -10,7 +10,7 @@
 
 **Wrong guess.** Intervals were suspected too. Their parts are added up as integers, and put together only above the join.
 
-**What is left.** A total of numerics without a scale that passes 4,096 digits.
+**Mended later.** [Numerics without a scale, and correlated subqueries](long_total_fails_for_dropped_key.md).
 
 **Cost.** Such views keep a second aggregate and parse text, which was not measured. Their graphs change, so an upgrade fills them again, or lists them as outdated if they have history.
 

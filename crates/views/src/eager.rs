@@ -225,12 +225,16 @@ impl<'a> Lower<'a> {
         let mut argument;
         if is_below || is_count {
             whole.filter = take(&mut filter, |term| self.can_compute(term));
-            if is_unrounded && may_not_fit(&whole, self.types) {
+            let is_text = is_unrounded && may_not_fit(&whole, self.types);
+            if is_text {
                 whole.output = DataType::Utf8;
             }
             let counts_padding =
                 self.is_padded && whole.argument.is_none() && whole.filter.is_empty();
             argument = self.deferring_call(whole)?;
+            if is_text && output == DataType::Binary {
+                argument = cast(argument, DataType::Binary);
+            }
             if counts_padding {
                 argument = or_else(argument, lit(1i64));
             }
@@ -329,12 +333,15 @@ fn split_with(
 
 /// Whether a call's total can be more exact, or greater, than its type holds.
 fn may_not_fit(call: &Call, types: &Types) -> bool {
+    let adds_up = matches!(call.function, Function::Sum | Function::Avg);
+    adds_up && matches!(call.output, DataType::Float64 | DataType::Binary)
+        || adds_wide_decimals(call, types)
+}
+
+pub fn adds_wide_decimals(call: &Call, types: &Types) -> bool {
     let is_wide = |it: &Expr| matches!(types.of(it), Ok(DataType::Decimal128(WIDE_DIGITS.., _)));
-    match (call.function, &call.output) {
-        (Function::Sum | Function::Avg, DataType::Float64) => true,
-        (Function::Sum, DataType::Decimal128(..)) => call.argument.as_ref().is_some_and(is_wide),
-        _ => false,
-    }
+    matches!((call.function, &call.output), (Function::Sum, DataType::Decimal128(..)))
+        && call.argument.as_ref().is_some_and(is_wide)
 }
 
 /// Whether an upper aggregate can be left out. Its calls are sums and extremes, so a group of one

@@ -16,6 +16,7 @@ use tidemark_dataflow::Function;
 
 use crate::calls::{call, count};
 use crate::convert::{Converter, Query, Scope};
+use crate::eager::adds_wide_decimals;
 use crate::expr::{
     Bindings, as_column, case, col, comparison, may_fail, never_fails, or_else, same, substitute,
     substitute_all, term_after, uses_any, uses_now, uses_only,
@@ -262,7 +263,9 @@ impl Converter {
         let is_filter = matches!(tree.op, Op::Filter(_));
         let may_fail =
             tree.op.exprs().into_iter().any(|expr| self.may_fail_unasked(expr, is_filter));
-        if may_fail && domain.is_exceeded.take() {
+        let may_overflow = matches!(&tree.op, Op::Aggregate { calls, .. }
+            if !self.is_format_1 && calls.iter().any(|it| adds_wide_decimals(&it.1, &self.types)));
+        if (may_fail || may_overflow) && domain.is_exceeded.take() {
             let (values, asked) = self.values_of(domain)?;
             let on = bound.values().cloned().zip(asked.into_values()).map(|(a, b)| same(a, b));
             let on: Vec<_> = on.collect();

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BinaryBuilder, Int64Array, PrimitiveBuilder, StringArray};
+use arrow::array::{
+    ArrayRef, BinaryArray, BinaryBuilder, Int64Array, PrimitiveBuilder, StringArray,
+};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::*;
@@ -51,7 +53,7 @@ pub(crate) fn kinds(
         }
         (Sum, Int8 | Int16 | Int32 | Int64, Int64 | Decimal128(_, 0)) => sums(&[Value]),
         (Sum, Decimal128(_, from), Decimal128(_, to)) if from == to => sums(&[Value]),
-        (Sum, Binary, Binary) | (Sum, Float64 | Utf8, Float64 | Utf8) => sums(&[Value]),
+        (Sum, Binary, Binary | Utf8) | (Sum, Float64 | Utf8, Float64 | Utf8) => sums(&[Value]),
         (Sum, Decimal128(..), Utf8) | (Sum, Utf8, Decimal128(..)) => sums(&[Value]),
         (Sum, Interval(IntervalUnit::MonthDayNano), _) if argument == output => {
             sums(&[Months, Days, Nanos])
@@ -165,6 +167,11 @@ impl Finisher {
             }
             (Function::Min | Function::Max, _) => self.extremes(states, groups)?,
             (_, DataType::Binary) => return Ok(self.numerics(states, groups)),
+            (_, DataType::Utf8) if self.argument_type == DataType::Binary => {
+                let bytes = |&g: &u32| states.numerics(g as usize, self.slots[2])?.subtotal();
+                let bytes: BinaryArray = groups.iter().map(bytes).collect();
+                cast(&bytes, &self.output).map_err(Error::internal)?
+            }
             (_, DataType::Utf8) => {
                 let text =
                     |&g: &u32| (count(g) != 0).then(|| sum(g as usize, 0).unrounded(count(g)));

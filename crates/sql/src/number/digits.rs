@@ -68,6 +68,12 @@ impl Digits<'_> {
         if self.point > MAX_PLACES || self.scale > MAX_PLACES {
             return Err(overflow());
         }
+        self.encode_past_limit(out);
+        Ok(())
+    }
+
+    /// The bytes have room for 900 more places before the point, which no sum can use up.
+    pub(super) fn encode_past_limit(&self, out: &mut Vec<u8>) {
         if self.digits.is_empty() {
             out.extend([ZERO, END]);
         } else {
@@ -83,7 +89,6 @@ impl Digits<'_> {
         if let padding @ 1.. = self.scale - self.min_scale() {
             out.extend(itoa::Buffer::new().format(padding).bytes());
         }
-        Ok(())
     }
 
     pub fn to_bytes(&self) -> Result<Vec<u8>> {

@@ -231,7 +231,18 @@ impl NumericSum {
 
     /// The sum as a column holds it, or NULL if it has no values.
     pub fn total(&self) -> Result<Option<Vec<u8>>> {
+        self.digits().map(|total| total.to_bytes()).transpose()
+    }
+
+    /// The same for a term of another sum, which may have more digits than a value.
+    pub fn subtotal(&self) -> Option<Vec<u8>> {
+        let mut bytes = Vec::new();
+        self.digits()?.encode_past_limit(&mut bytes);
+        Some(bytes)
+    }
+
+    fn digits(&self) -> Option<Digits<'static>> {
         let parts = self.0.iter().map(|(&scale, it)| Number::new(it.units.clone(), scale.into()));
-        parts.reduce(|a, b| a.plus(&b)).map(|total| total.digits().to_bytes()).transpose()
+        parts.reduce(|a, b| a.plus(&b)).map(|total| total.digits())
     }
 }

@@ -104,6 +104,7 @@ fn a_total_of_wide_decimals_or_intervals_overflows_only_while_its_group_is_joine
     let months = |months| ScalarValue::new_interval_mdn(months, 0, 0);
     for (name, [small, large], total, code) in [
         ("numeric(38, 0)", [-3, 9 * 10i128.pow(37)].map(decimal), "1 -6", "22003"),
+        ("numeric", ["-3.0", "9e4095"].map(ScalarValue::from), "1 -6.0", "22003"),
         ("interval", [2, i32::MAX].map(months), "1 4 mons", "22008"),
     ] {
         for query in [
@@ -121,5 +122,23 @@ fn a_total_of_wide_decimals_or_intervals_overflows_only_while_its_group_is_joine
             world.insert("d", vec![vec![9.into()]]);
             assert_eq!(after_epoch(&mut world), code, "{query}");
         }
+    }
+}
+
+#[test]
+fn a_subquerys_total_of_wide_decimals_overflows_only_while_a_row_asks_for_it() {
+    let row = |k: i32, z| vec![k.into(), ScalarValue::Decimal128(Some(z), 38, 0)];
+    for query in [
+        "SELECT k, (SELECT sum(z) FROM g WHERE g.k = d.k)::text FROM d",
+        "SELECT k, s::text FROM d, LATERAL (SELECT sum(z) AS s FROM g WHERE g.k = d.k) t",
+    ] {
+        let mut world = world();
+        world.create_table(schema::tables("CREATE TABLE g (k int, z numeric(38, 0))").remove(0));
+        world.insert("g", vec![row(1, -3); 2]);
+        world.insert("g", vec![row(9, 9 * 10i128.pow(37)); 2]);
+        world.create_view("v", query);
+        assert_eq!(after_epoch(&mut world), "1 -6", "{query}");
+        world.insert("d", vec![vec![9.into()]]);
+        assert_eq!(after_epoch(&mut world), "22003", "{query}");
     }
 }
