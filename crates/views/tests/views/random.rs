@@ -44,6 +44,40 @@ fn epoch(world: &mut World, tables: &[Table]) {
     world.commit_and_check(Duration::from_secs([0, 10, 10, 20, 30, 70, 300][random.usize(..7)]));
 }
 
+/// Says whether the next view was simple enough to be created.
+fn create_view(world: &mut World, generator: &mut Generator, seed: u64, view: usize) -> bool {
+    let (name, query) = (format!("v{view}"), generator.view(view));
+    world.engine.zone = Zone::parse(&generator.zone()).unwrap();
+    world.engine.shares_cohort = world.random.u8(..10) > 0;
+    match world.engine.create_view(&name, &query) {
+        Err(error) if error.code == Code::TOO_COMPLEX => return false,
+        outcome => outcome.unwrap_or_else(|error| panic!("seed {seed}, {query}: {error}")),
+    }
+    generator.created(&name, &query);
+    true
+}
+
+/// The tables get their first rows one after another, and views read those that have had no row.
+#[test]
+fn generated_views_of_empty_tables_and_views_match_their_queries() {
+    for seed in crate::seeds(2) {
+        let mut world = World::new(seed);
+        let mut generator = Generator::new(world.random.fork(), world.has_postgres());
+        let mut tables = generator.tables.clone();
+        tables.iter().for_each(|table| world.create_table(relation(table)));
+        world.random.shuffle(&mut tables);
+        for filled in 0..=tables.len() {
+            for view in 0..VIEWS_PER_EPOCH {
+                create_view(&mut world, &mut generator, seed, filled * VIEWS_PER_EPOCH + view);
+            }
+            (0..2).for_each(|_| epoch(&mut world, &tables[..filled]));
+            generator.views.retain(|name| world.always_empty().contains(&name.as_str()));
+        }
+        (0..3).for_each(|_| epoch(&mut world, &tables));
+        assert!(world.most_rows.values().any(|&rows| rows > 1), "seed {seed} filled no view");
+    }
+}
+
 #[test]
 fn generated_views_match_their_queries() {
     let (mut created, mut empty) = (0, 0);
@@ -52,15 +86,10 @@ fn generated_views_match_their_queries() {
         let mut generator = Generator::new(world.random.fork(), world.has_postgres());
         generator.tables.iter().for_each(|table| world.create_table(relation(table)));
         for view in 0..VIEWS {
-            let (name, query) = (format!("v{view}"), generator.view(view));
-            world.engine.zone = Zone::parse(&generator.zone()).unwrap();
-            world.engine.shares_cohort = world.random.u8(..10) > 0;
-            match world.engine.create_view(&name, &query) {
-                Err(error) if error.code == Code::TOO_COMPLEX => continue,
-                outcome => outcome.unwrap_or_else(|error| panic!("seed {seed}, {query}: {error}")),
+            if !create_view(&mut world, &mut generator, seed, view) {
+                continue;
             }
             created += 1;
-            generator.created(&name, &query);
             if view % VIEWS_PER_EPOCH == VIEWS_PER_EPOCH - 1 && view < VIEWS * 3 / 4 {
                 epoch(&mut world, &generator.tables);
                 generator.views.retain(|name| !world.always_empty().contains(&name.as_str()));
