@@ -9,7 +9,7 @@
 `VALUES` that has subqueries itself.
 
 **Fix.** One rule in `bind/listed.rs` takes its place. Rows that come from no table, and pass a union or a subquery, are numbered and sorted.
-In the subquery of an expression that is done only for a limit, an aggregate or a window that would notice. Views are bound as before.
+In the subquery of an expression that is done only for a limit, an aggregate or a window that would notice. Views [followed later](view_ignores_listed_order.md).
 
 **Not chosen.** Keeping the order of a union of tables' rows. That would sort them all, and SQL promises it nowhere.
 

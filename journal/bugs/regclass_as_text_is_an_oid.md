@@ -8,7 +8,7 @@
 
 **Fix.** It also gets it where it is cast to text, or is an operand of `||`, `concat`, `concat_ws` or `format`.
 
-**Not covered.** One that has passed through a subquery's column or a `CASE` is still a number.
+**Not covered.** One that has passed through a subquery's column or a `CASE` was [mended later](regclass_through_subquery_is_an_oid.md).
 
 **Cost.** None.
 

@@ -21,7 +21,7 @@ mod view;
 mod wide;
 
 pub use bind::{
-    Action, Bound, Table, Tables, as_subquery, bind, outer_references, undefined_table,
+    Action, Bound, Table, Tables, as_subquery, bind, column_name, outer_references, undefined_table,
 };
 pub use datafusion::sql::sqlparser;
 pub use error::{error, external, refusal, too_many_rows};

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use pgwire::api::Type;
 use tidemark_base::{Error, Result};
-use tidemark_catalog::{ColumnType, Kind, Relation};
+use tidemark_catalog::{Kind, Relation};
 use tidemark_sql::sqlparser::ast::*;
 use tidemark_sql::{column_type, identifier, keywords, parse_expr, parse_table, undefined_table};
 
@@ -68,49 +68,17 @@ impl Expander<'_> {
         })
     }
 
-    /// Has a result show a `regclass` or `regtype` by its name, though it is an OID until then.
-    pub(super) fn show_names(&mut self, query: &mut Query) -> Result<()> {
-        let SetExpr::Select(select) = &mut *query.body else { return Ok(()) };
-        for item in &mut select.projection {
-            super::keep_name(item);
-            if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item {
-                self.show_name(expr)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Does the same for the operands that an expression takes as text.
-    pub(super) fn show_names_in_text(&mut self, expr: &mut Expr) -> Result<()> {
-        let joins_texts = call_of(expr)
-            .is_some_and(|(name, _)| matches!(name.as_str(), "concat" | "concat_ws" | "format"));
-        match expr {
-            Expr::Cast { expr, data_type, .. } if is_text(data_type) => self.show_name(expr),
-            Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
-                self.show_name(left).and_then(|()| self.show_name(right))
-            }
-            Expr::Function(Function { args: FunctionArguments::List(list), .. }) if joins_texts => {
-                list.args.iter_mut().try_for_each(|argument| match argument {
-                    FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => self.show_name(expr),
-                    _ => Ok(()),
-                })
-            }
-            _ => Ok(()),
-        }
-    }
-
-    fn show_name(&mut self, expr: &mut Expr) -> Result<()> {
+    /// `regclass` or `regtype`, if an expression makes one of a name.
+    pub(super) fn oid_type(&self, expr: &Expr) -> Option<&'static str> {
         let function = match bare(expr) {
             Expr::Cast { expr, data_type, .. } => self.cast(expr, data_type),
             other => call_of(other).map(|(name, _)| format!("{name}($1)")),
         };
-        let of = match function.as_deref() {
-            Some("to_regclass($1)" | RELATION_OID) => "regclass",
-            Some("to_regtype($1)") => "regtype",
-            _ => return Ok(()),
-        };
-        *expr = self.fill(Template::new(format!("($1 + 0)::{of}"), [&*expr]))?;
-        Ok(())
+        match function?.as_str() {
+            "to_regclass($1)" | RELATION_OID => Some("regclass"),
+            "to_regtype($1)" => Some("regtype"),
+            _ => None,
+        }
     }
 
     /// A name that is cast to `regclass` or `regtype` gives its OID, and an OID its name.
@@ -243,14 +211,11 @@ impl Expander<'_> {
             plain.into_iter().chain([quote(&name)]).map(move |name| (name, oid))
         });
         let key = "CASE WHEN strpos($1, '\"') = 0 THEN lower($1) ELSE $1 END";
-        let key = format!("replace(replace({key}, 'public.', ''), 'pg_catalog.', '')");
+        let key = ["public", "pg_catalog", "\"public\"", "\"pg_catalog\""]
+            .iter()
+            .fold(key.to_owned(), |key, schema| format!("replace({key}, '{schema}.', '')"));
         look_up(&key, all.map(|(name, oid)| (literal(&name), oid)), "int")
     }
-}
-
-fn is_text(of: &DataType) -> bool {
-    matches!(column_type(of), Ok(ColumnType::Text | ColumnType::Varchar { .. }))
-        || of.to_string().to_lowercase().rsplit('.').next() == Some("name")
 }
 
 /// The OID of one of our types, by any of its names.

@@ -7,11 +7,13 @@
 //! |---|---|
 //! | `tables` | the rows of the catalog's tables |
 //! | `functions` | its functions and casts |
+//! | `names` | where a `regclass` or `regtype` shows its name |
 //! | `roles` | roles, owners and grants |
 //! | `arrays` | its arrays, which the engine does not have |
 
 mod arrays;
 mod functions;
+mod names;
 mod roles;
 mod tables;
 
@@ -71,8 +73,6 @@ pub fn expand(
     }
     expander.skip_if_empty(query)?;
     // Before any template is filled, as those that make a text of an OID want its digits.
-    let shown = visit_expressions_mut(query, |expr| flow(expander.show_names_in_text(expr)));
-    shown.break_value().map_or(Ok(()), Err)?;
     expander.show_names(query)?;
     let array_columns = expander.show_arrays(query)?;
     match VisitMut::visit(query, &mut expander) {

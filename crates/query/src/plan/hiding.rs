@@ -187,9 +187,12 @@ fn has_computed_key(call: &Expr) -> bool {
 }
 
 fn repeats_key(call: &Expr) -> bool {
-    let mut call = call.clone().unalias_nested().data;
-    let keys = sort_keys(&mut call);
-    (1..keys.len()).any(|at| keys[..at].contains(&keys[at]))
+    let Expr::AggregateFunction(mut call) = call.clone().unalias_nested().data else {
+        return false;
+    };
+    let keys = call.params.order_by.len();
+    drop_repeated_keys(&mut call);
+    call.params.order_by.len() < keys
 }
 
 /// A name like this one that no column has. A table's columns may have any.

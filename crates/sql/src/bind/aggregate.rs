@@ -19,6 +19,7 @@ use super::coerce::picked;
 use super::draws::{FOR_GROUPS, FOR_WINDOWS};
 use super::expr::{choose, may_fail};
 use super::scope::Place;
+use super::subquery::has_subquery;
 use super::sums::is_of_sums;
 use super::window::Over;
 use super::{Binder, Typed, refuse};
@@ -159,9 +160,13 @@ impl Binder<'_> {
         if let Some(filter) = &mut filter {
             self.name_draw(filter, drawn_for);
         }
-        // DataFusion evaluates arguments also for the rows that FILTER rejects.
+        let is_ordered = matches!(name, "string_agg" | "array_to_string" | FIRST_OF_LIST);
+        // DataFusion evaluates arguments also for the rows that FILTER rejects. Under DISTINCT the
+        // key must equal the argument, and two copies of a subquery would not.
+        let guard =
+            filter.as_deref().filter(|it| !(is_ordered && call.distinct && has_subquery(it)));
         for arg in args.iter_mut().filter(|arg| !self.for_view && may_fail(&arg.expr)) {
-            if let Some(filter) = filter.as_deref() {
+            if let Some(filter) = guard {
                 *arg = choose(vec![filter.clone()], vec![arg.expr.clone()], arg.type_or_text());
             }
         }
@@ -170,11 +175,10 @@ impl Binder<'_> {
         }
         let mut order_by = self.sort_keys(call.order_by, inside)?;
         for key in order_by.iter_mut().filter(|key| !self.for_view && may_fail(&key.expr)) {
-            if let Some(filter) = filter.as_deref() {
+            if let Some(filter) = guard {
                 key.expr = when(filter.clone(), key.expr.clone()).end().map_err(crate::error)?;
             }
         }
-        let is_ordered = matches!(name, "string_agg" | "array_to_string" | FIRST_OF_LIST);
         let order_by = match args.first() {
             _ if !is_ordered => Vec::new(),
             // PostgreSQL sorts to find the distinct values, and people rely on that.

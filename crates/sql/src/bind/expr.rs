@@ -23,12 +23,14 @@ const SCHEMAS: [&str; 4] = ["public", "system", "pg_catalog", "information_schem
 
 impl Binder<'_> {
     pub(super) fn expr(&mut self, sql: &Sql, at: Place) -> Result<Typed> {
+        let first_part = self.written.next_place();
         let mut bound = self.nested(|binder| binder.expr_here(sql, at))?;
         if self.for_view && !self.format_1 {
             bound.expr = crate::view::mark_operands(bound.expr)?;
         }
         if !self.format_1 {
             bound.expr = self.tell_times_apart(bound.expr)?;
+            self.written.note(&bound.expr, first_part);
         }
         Ok(bound)
     }
@@ -354,7 +356,7 @@ pub(super) fn may_fail(expr: &Expr) -> bool {
 }
 
 /// The name that PostgreSQL gives to a result column without an alias.
-pub(super) fn column_name(sql: &Sql) -> String {
+pub fn column_name(sql: &Sql) -> String {
     own_name(sql).unwrap_or_else(|| fallback_name(sql).into())
 }
 

@@ -83,8 +83,7 @@ impl Binder<'_> {
         let Some((first, rest)) = list.split_first() else {
             return Ok((one_row(), Scope::default()));
         };
-        let none = &Scope::default();
-        let mut source = self.joined(first, none)?;
+        let mut source = self.joined(first, &Scope::default())?;
         for next in rest {
             let factors = next.joins.iter().map(|join| &join.relation).chain([&next.relation]);
             if !{ factors }.any(|factor| self.is_lateral(factor)) {
@@ -104,14 +103,18 @@ impl Binder<'_> {
                 !next.joins.iter().all(commutes),
                 "LATERAL beside a right, full or natural join",
             )])?;
+            // Its conditions see only its own tables.
+            let earlier =
+                if self.is_lax { Scope::default() } else { std::mem::take(&mut source.1) };
             source = self.join_factor(
                 source,
                 &next.relation,
                 JoinType::Inner,
                 &ast::JoinConstraint::None,
-                none,
+                &earlier,
             )?;
-            source = self.join_all(source, &next.joins, none)?;
+            source = self.join_all(source, &next.joins, &earlier)?;
+            source.1 = earlier.beside(source.1)?;
         }
         Ok(source)
     }

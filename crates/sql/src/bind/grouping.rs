@@ -86,7 +86,7 @@ impl Binder<'_> {
                     let index = known.unwrap_or_else(|| grouping.index_of(key));
                     // PostgreSQL keeps `x + 2` and `x + (1 + 1)` apart. Here they are one by now.
                     if has_sets
-                        && keyed_item(sql, items, scope)?.is_none()
+                        && self.keyed_item(sql, items, scope)?.is_none()
                         && *spellings.entry(index).or_insert_with(|| spelling(sql)) != spelling(sql)
                     {
                         return Err(Error::unsupported("a key of grouping sets in two spellings"));
@@ -109,16 +109,17 @@ impl Binder<'_> {
         items: &mut [Item],
         scope: &Scope,
     ) -> Result<()> {
-        let mut used = BTreeSet::new();
+        let (mut named, mut spelled) = (BTreeSet::new(), BTreeSet::new());
         for key in keys {
-            match keyed_item(key, items, scope)? {
-                Some(index) => used.extend([index]),
+            match self.keyed_item(key, items, scope)? {
+                Some(index) => named.extend([index]),
                 None => {
                     let value = self.expr(key, scope.at("GROUP BY"))?;
-                    used.extend(items.iter().position(|item| item.value == value));
+                    spelled.extend(items.iter().position(|item| item.value == value));
                 }
             }
         }
+        let used = &named | &spelled;
         for &index in used.iter().rev() {
             if used.range(..index).any(|&earlier| items[earlier].value == items[index].value) {
                 let value = &mut items[index].value;
@@ -129,11 +130,28 @@ impl Binder<'_> {
                 *value = own;
             }
         }
+        // A constant that is a key is none of the others that have its value.
+        for &index in named.difference(&spelled) {
+            let value = &mut items[index].value;
+            if value.constant().is_some_and(|it| !it.is_null()) {
+                let own = value.expr.clone().alias(format!("key{index}"));
+                *value = Typed::new(own, value.type_or_text());
+            }
+        }
         Ok(())
     }
 
+    /// The item that a key names. A bare name is an input column if there is one.
+    fn keyed_item(&self, key: &Sql, items: &[Item], scope: &Scope) -> Result<Option<usize>> {
+        match key {
+            Sql::Nested(inner) if !self.is_lax => self.keyed_item(inner, items, scope),
+            Sql::Identifier(name) if scope.find(None, &identifier(name))?.is_some() => Ok(None),
+            _ => referenced_item(key, items, "GROUP BY"),
+        }
+    }
+
     fn group_key(&mut self, sql: &Sql, items: &[Item], scope: &Scope) -> Result<Typed> {
-        let Some(item) = keyed_item(sql, items, scope)?.map(|index| &items[index]) else {
+        let Some(item) = self.keyed_item(sql, items, scope)?.map(|index| &items[index]) else {
             return self.expr(sql, scope.at("GROUP BY"));
         };
         let calls =
@@ -195,9 +213,7 @@ impl Binder<'_> {
             || !input.schema().has_column(column)
         {
             true => Ok(()),
-            false if self.in_row_tests.contains(column) => {
-                Err(Error::unsupported("IN for a row with an expression that the query groups by"))
-            }
+            false if self.in_row_tests.contains(column) => Err(key_in_row_test()),
             false => Err(ungrouped(column, scope)),
         };
         // A subquery that repeats a key is that key, unless computing it again gives the same.
@@ -208,7 +224,30 @@ impl Binder<'_> {
                 return Ok(plan);
             }
         }
-        substitute(exprs, &columns, |known, part| self.are_alike(known, part), grouped)?;
+        let is_same = |known: &Expr, part: &Expr| self.are_alike(known, part);
+        if plain {
+            return substitute(exprs, &columns, is_same, grouped).map(|()| plan);
+        }
+        // A key stands only for what was written as it, if the rest can do without.
+        for expr in exprs {
+            let mut written = Vec::new();
+            for (index, (known, column)) in columns.iter().enumerate() {
+                let is_tested =
+                    || known.column_refs().into_iter().any(|it| self.in_row_tests.contains(it));
+                match grouping.keys.get(index).and_then(|_| self.written.is_within(known, expr)) {
+                    Some(false) if !has_subquery(known) => {}
+                    Some(true) if has_subquery(expr) && !has_subquery(known) && is_tested() => {
+                        return Err(key_in_row_test());
+                    }
+                    _ => written.push((known.clone(), column.clone())),
+                }
+            }
+            let mut own = [expr.clone()];
+            match substitute(&mut own, &written, is_same, grouped) {
+                Ok(()) => [*expr] = own,
+                Err(_) => substitute(std::slice::from_mut(expr), &columns, is_same, grouped)?,
+            }
+        }
         Ok(plan)
     }
 
@@ -283,14 +322,6 @@ pub(super) fn columns_of(plan: &LogicalPlan) -> Vec<Typed> {
             data_type: ColumnType::holding(field.data_type()),
         })
         .collect()
-}
-
-/// The item that a key names. A bare name is an input column if there is one.
-fn keyed_item(key: &Sql, items: &[Item], scope: &Scope) -> Result<Option<usize>> {
-    match key {
-        Sql::Identifier(name) if scope.find(None, &identifier(name))?.is_some() => Ok(None),
-        _ => referenced_item(key, items, "GROUP BY"),
-    }
 }
 
 /// The sets that one element of a GROUP BY stands for.
@@ -375,7 +406,9 @@ fn plan_set(
 /// The value of `grouping(args)`: a bit for each argument, set if the set lacks it.
 fn absent_keys(args: &[Expr], grouping: &Grouping, set: &[usize]) -> Result<i32> {
     args.iter().try_fold(0, |bits, arg| {
-        let index = grouping.keys.iter().position(|key| key.expr == *arg).ok_or_else(|| {
+        let index = grouping.keys.iter().position(|key| key.expr == *arg);
+        let named = || grouping.keys.iter().position(|key| key.expr.clone().unalias() == *arg);
+        let index = index.or_else(named).ok_or_else(|| {
             Code::GROUPING_ERROR.error("arguments to GROUPING must be grouping expressions")
         })?;
         Ok(bits << 1 | i32::from(!set.contains(&index)))
@@ -428,6 +461,10 @@ pub(super) fn substitute(
         *expr = replaced.map_err(error)?.data;
     }
     Ok(())
+}
+
+fn key_in_row_test() -> Error {
+    Error::unsupported("IN for a row with an expression that the query groups by")
 }
 
 fn ungrouped(column: &Column, scope: &Scope) -> Error {

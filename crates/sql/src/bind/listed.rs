@@ -1,56 +1,89 @@
-//! Rows that a statement lists one by one, in VALUES or as SELECTs without tables under UNION ALL.
+//! Rows that a statement lists one by one, in VALUES or as SELECTs without tables under UNION ALL, and
+//! those of a series.
 //!
-//! PostgreSQL keeps their order. A union or the join of a subquery would lose it, so there the rows
-//! are numbered and sorted.
+//! PostgreSQL keeps their order. A union, the join of a subquery or a view would lose it, so there
+//! the rows are numbered and sorted.
 
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
-use datafusion::common::{Column, DFSchema};
+use datafusion::common::tree_node::TreeNode;
+use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr::{Expr, LogicalPlan, Sort, Values, lit};
 use tidemark_base::Result;
 
 use super::query::union_all;
-use super::subquery::has_subquery;
-use super::{filter, projection};
+use super::series::MAX_VIEW_SERIES;
+use super::subquery::{first_column, has_subquery, outer_references};
+use super::{Binder, filter, projection};
 use crate::error;
 
 /// Ends the name of a column of such numbers.
 const NUMBER: &str = "$row";
 
-/// Sorts such rows by their number, which is one more column. Any other plan stays as it is.
-pub(super) fn keep_listed_order(plan: &mut LogicalPlan) -> Result<()> {
-    let Some(first) = plan.schema().fields().first() else { return Ok(()) };
-    let Some(size) = listed_size(plan).filter(|_| is_mixed(plan)) else { return Ok(()) };
-    // The size tells it from the numbers of its parts.
-    let mut numbers = Numbers { name: format!("{}${size}{NUMBER}", first.name()), last: 0 };
-    let input = Arc::new(numbers.add_to(plan)?);
-    let expr = vec![numbers.column().sort(true, false)];
-    *plan = LogicalPlan::Sort(Sort { expr, input, fetch: None });
-    Ok(())
+impl Binder<'_> {
+    /// Sorts such rows by their number, which may be one more column. Any other plan stays as it is.
+    pub(super) fn keep_listed_order(&self, plan: &mut LogicalPlan) -> Result<()> {
+        // A view has no order, and neither has a subquery that becomes a join.
+        let is_unordered = self.for_view || !self.outer.is_empty();
+        // A series may be too long to sort, but a correlated subquery reads all of it anyway.
+        let is_correlated = !self.outer.is_empty() && !outer_references(plan).is_empty();
+        let longest_series = if is_correlated { i64::MAX } else { MAX_VIEW_SERIES };
+        let is_listed = !self.format_1 && is_listed(plan, Some(longest_series));
+        if is_listed && is_mixed(plan, is_unordered) {
+            *plan = in_order(plan)?;
+        }
+        Ok(())
+    }
 }
 
-/// How many operators a plan has, if its rows are listed.
 #[recursive::recursive]
-fn listed_size(plan: &LogicalPlan) -> Option<usize> {
+fn in_order(plan: &LogicalPlan) -> Result<LogicalPlan> {
+    // So that a list is not computed for rows beyond a LIMIT.
+    if let LogicalPlan::Projection(list) = plan
+        && !list.expr.iter().any(has_subquery)
+    {
+        return projection(in_order(&list.input)?, list.expr.clone());
+    }
+    let first = plan.schema().columns().first().map(Column::flat_name).unwrap_or_default();
+    let mut numbers = Numbers { name: format!("{first}{NUMBER}"), last: 0 };
+    // Its parts may have numbers already.
+    let has_column =
+        |name: &str| plan.exists(|part| Ok(part.schema().has_column_with_unqualified_name(name)));
+    while has_column(&numbers.name).map_err(error)? {
+        numbers.name += NUMBER;
+    }
+    let input = Arc::new(numbers.add_to(plan)?);
+    let expr = vec![numbers.column().sort(true, false)];
+    Ok(LogicalPlan::Sort(Sort { expr, input, fetch: None }))
+}
+
+/// A series counts only if it is the one source of the rows.
+#[recursive::recursive]
+fn is_listed(plan: &LogicalPlan, longest_series: Option<i64>) -> bool {
     let is_number = |key: &Expr| key.try_as_col().is_some_and(|it| it.name.ends_with(NUMBER));
     match plan {
         LogicalPlan::Values(_) | LogicalPlan::EmptyRelation(_) => {}
-        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::Union(_) => {}
+        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => {}
         LogicalPlan::Sort(sort) if sort.expr.iter().all(|key| is_number(&key.expr)) => {}
-        _ => return None,
+        LogicalPlan::Union(all) => return all.inputs.iter().all(|input| is_listed(input, None)),
+        LogicalPlan::Limit(series) if matches!(*series.input, LogicalPlan::TableScan(_)) => {
+            let length = series.fetch.as_ref().and_then(|length| length.as_literal());
+            return matches!(length, Some(ScalarValue::Int64(it @ Some(_))) if *it <= longest_series);
+        }
+        _ => return false,
     }
-    Some(plan.inputs().into_iter().map(listed_size).sum::<Option<usize>>()? + 1)
+    plan.inputs().into_iter().all(|input| is_listed(input, longest_series))
 }
 
-fn is_mixed(mut plan: &LogicalPlan) -> bool {
-    let mut is_joined = false;
+fn is_mixed(mut plan: &LogicalPlan, mut is_unordered: bool) -> bool {
     while let [input] = plan.inputs()[..] {
-        is_joined |= plan.expressions().iter().any(has_subquery);
+        is_unordered |= plan.expressions().iter().any(has_subquery);
         plan = input;
     }
     match plan {
-        LogicalPlan::Values(rows) => is_joined && rows.values.len() > 1,
+        LogicalPlan::Values(rows) => is_unordered && rows.values.len() > 1,
+        LogicalPlan::TableScan(_) => is_unordered,
         other => matches!(other, LogicalPlan::Union(_)),
     }
 }
@@ -89,6 +122,10 @@ impl Numbers {
             LogicalPlan::Projection(node) => {
                 let exprs = node.expr.iter().cloned().chain([self.column()]).collect();
                 projection(self.add_to(&node.input)?, exprs)
+            }
+            LogicalPlan::Limit(_) => {
+                let ordinal = first_column(plan);
+                projection(plan.clone(), vec![ordinal.clone(), ordinal.alias(&self.name)])
             }
             one_row => projection(one_row.clone(), vec![self.next().alias(&self.name)]),
         }

@@ -37,6 +37,7 @@ mod subquery;
 mod sums;
 mod ties;
 mod window;
+mod written;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::rc::Rc;
@@ -50,6 +51,7 @@ use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::{Column, ColumnType, Kind, Relation};
 
 use self::coerce::Typed;
+pub use self::expr::column_name;
 use self::subquery::Enclosing;
 pub use self::subquery::{as_subquery, outer_references};
 use crate::parse::too_deep;
@@ -223,6 +225,8 @@ struct Binder<'a> {
     scans: BTreeMap<String, Vec<PlanColumn>>,
     /// The name of each scan's table, by its qualifier.
     scanned: BTreeMap<String, Vec<String>>,
+    /// Of the SELECT at hand.
+    written: written::Written,
     last_name: usize,
     depth: usize,
     relations: usize,
@@ -298,6 +302,7 @@ impl<'a> Binder<'a> {
             named_queries: Vec::new(),
             scans: BTreeMap::new(),
             scanned: BTreeMap::new(),
+            written: Default::default(),
             last_name: 0,
             depth: 0,
             relations: 0,

@@ -13,8 +13,7 @@ use datafusion::logical_expr::{
 use tidemark_base::Result;
 
 use super::grouping::collect;
-use super::listed::keep_listed_order;
-use super::{filter, projection};
+use super::{Binder, filter, projection};
 use crate::error;
 
 /// Takes the order out of a plan: its rows, now with the keys' columns, and those keys.
@@ -63,11 +62,11 @@ fn with_keys(plan: &LogicalPlan, is_limited: bool) -> Result<Option<(LogicalPlan
 /// Gives the input's order to each aggregate, or else each window function, whose result depends on
 /// an order, and that has none. `taken` has its keys if they are already out of the input.
 pub(super) fn inherit_order(
+    binder: &Binder,
     input: &mut LogicalPlan,
     taken: &[SortExpr],
     exprs: &mut [Expr],
     is_grouped: bool,
-    for_view: bool,
 ) -> Result<()> {
     let wants_order = |part: &Expr| match part {
         Expr::AggregateFunction(call) => {
@@ -91,8 +90,8 @@ pub(super) fn inherit_order(
     if !exprs.iter().any(|expr| expr.exists(|part| Ok(wants_order(part))).unwrap_or(true)) {
         return Ok(());
     }
-    if !for_view && taken.is_empty() {
-        keep_listed_order(input)?;
+    if taken.is_empty() {
+        binder.keep_listed_order(input)?;
     }
     let keys = if taken.is_empty() { take_order(input)? } else { taken.to_vec() };
     for expr in exprs {

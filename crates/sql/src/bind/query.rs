@@ -9,8 +9,8 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, NullEquality, ScalarValue};
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
-    Distinct, Expr, Join, JoinConstraint, JoinType, Limit, LogicalPlan, Sort, Union, Values,
-    Window, WindowFrame, lit,
+    Expr, Join, JoinConstraint, JoinType, Limit, LogicalPlan, Sort, Union, Values, Window,
+    WindowFrame, lit,
 };
 use datafusion::sql::sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 use tidemark_base::{Code, Error, Result};
@@ -21,7 +21,6 @@ use super::declared::declares_scale;
 use super::expr::choose;
 use super::from::one_row;
 use super::grouping::{collect, columns_of};
-use super::listed::keep_listed_order;
 use super::scope::Scope;
 use super::ties::{break_ties, has_open_ties, keep_all_columns, mentions};
 use super::{Binder, Output, Rows, Typed, excerpt, filter, outer_references, projection, refuse};
@@ -155,33 +154,28 @@ impl Binder<'_> {
             }
             Some(other) => return Err(Error::unsupported(excerpt(other))),
         };
+        let with_ties = query.fetch.as_ref().is_some_and(|it| it.with_ties);
         let Rows { mut plan, outputs } = match &*query.body {
-            SetExpr::Select(select) => self.select(select, Some(order_by))?,
+            SetExpr::Select(select) => self.select(select, Some(order_by), with_ties)?,
             body => {
                 let rows = self.body(body)?;
                 self.order(rows, order_by)?
             }
         };
-        // The subquery of an expression shows its order only through a limit.
+        // A view, or the subquery of an expression, shows its order only through a limit.
         let is_limited = query.limit_clause.is_some() || query.fetch.is_some();
-        let needs_keys = query.fetch.as_ref().is_some_and(|it| it.with_ties);
-        if !self.for_view && !needs_keys && (self.outer.is_empty() || is_limited) {
-            keep_listed_order(&mut plan)?;
-        }
-        if let LogicalPlan::Distinct(Distinct::On(first)) = &plan
-            && needs_keys
-            && !order_by.is_empty()
-        {
-            let expr = first.sort_expr.iter().flatten().take(order_by.len()).cloned().collect();
-            plan = LogicalPlan::Sort(Sort { expr, input: Arc::new(plan), fetch: None });
+        if !with_ties && (is_limited || !self.for_view && self.outer.is_empty()) {
+            self.keep_listed_order(&mut plan)?;
         }
         without_hidden_keys(Rows { plan: self.limit(plan, query)?, outputs })
     }
 
     fn body(&mut self, body: &SetExpr) -> Result<Rows> {
         match body {
-            SetExpr::Select(select) if self.format_1 => self.select(select, None),
-            SetExpr::Select(select) => self.select(select, None).and_then(without_hidden_keys),
+            SetExpr::Select(select) if self.format_1 => self.select(select, None, false),
+            SetExpr::Select(select) => {
+                self.select(select, None, false).and_then(without_hidden_keys)
+            }
             SetExpr::Query(query) => self.query(query),
             SetExpr::Values(values) => self.values(values),
             SetExpr::SetOperation { left, op, set_quantifier, right } => {
@@ -334,7 +328,7 @@ impl Binder<'_> {
         let mut all = union_all(rows.into_iter().map(select).collect::<Result<_>>()?)?;
         let columns: Vec<_> = all.schema().iter().map(Expr::from).collect();
         if !self.for_view && self.outer.is_empty() {
-            keep_listed_order(&mut all)?;
+            self.keep_listed_order(&mut all)?;
         }
         if matches!(all, LogicalPlan::Sort(_)) { projection(all, columns) } else { Ok(all) }
     }

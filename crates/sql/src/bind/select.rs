@@ -19,6 +19,7 @@ use super::ordering::{inherit_order, only_keyless_windows, take_order};
 use super::scope::{Place, Scope, ScopeColumn, ambiguous};
 use super::subquery::has_subquery;
 use super::window::{check_window_names, has_aggregate_key, sort_key};
+use super::written::Written;
 use super::{Binder, Output, Rows, Typed, excerpt, filter, name_parts, refuse};
 use crate::{error, identifier};
 
@@ -64,6 +65,7 @@ impl Binder<'_> {
         &mut self,
         select: &ast::Select,
         order_by: Option<&[ast::OrderByExpr]>,
+        with_ties: bool,
     ) -> Result<Rows> {
         check_clauses(select)?;
         if !self.format_1 {
@@ -71,7 +73,9 @@ impl Binder<'_> {
         }
         let of_others = std::mem::take(&mut self.lifted);
         let others_aggregate = std::mem::take(&mut self.has_aggregates);
-        let rows = self.select_here(select, order_by);
+        let written = std::mem::replace(&mut self.written, Written::under(&select.group_by));
+        let rows = self.select_here(select, order_by, with_ties);
+        self.written = written;
         (self.lifted, self.has_aggregates) = (of_others, others_aggregate);
         rows
     }
@@ -80,6 +84,7 @@ impl Binder<'_> {
         &mut self,
         select: &ast::Select,
         order_by: Option<&[ast::OrderByExpr]>,
+        with_ties: bool,
     ) -> Result<Rows> {
         let keeps_order =
             !self.format_1 && order_by.is_some_and(<[_]>::is_empty) && select.distinct.is_none();
@@ -143,16 +148,21 @@ impl Binder<'_> {
         // A filter, a join or a window would lose the order of a subquery's rows.
         let is_shuffled =
             select.selection.is_some() || !self.for_view && exprs.iter().any(has_subquery);
+        let keyless_windows = only_keyless_windows(&exprs);
         let needs_keys = match distinct_on {
+            _ if grouping.is_some() => false,
             Some(_) => !self.format_1,
-            None => keeps_order && only_keyless_windows(&exprs).unwrap_or(is_shuffled),
+            None => keeps_order && keyless_windows.unwrap_or(is_shuffled),
         };
-        let mut inherited =
-            if needs_keys && grouping.is_none() { take_order(&mut plan)? } else { Vec::new() };
+        // Above these, listed rows can no longer be numbered.
+        if needs_keys && (distinct_on.is_some() || keyless_windows.is_some()) {
+            self.keep_listed_order(&mut plan)?;
+        }
+        let mut inherited = if needs_keys { take_order(&mut plan)? } else { Vec::new() };
         let own_columns = exprs.len();
         exprs.extend(inherited.iter().map(|key| key.expr.clone()));
         if !self.format_1 {
-            inherit_order(&mut plan, &inherited, &mut exprs, grouping.is_some(), self.for_view)?;
+            inherit_order(self, &mut plan, &inherited, &mut exprs, grouping.is_some())?;
         }
         if let Some(mut grouping) = grouping {
             grouping.lifted = std::mem::take(&mut self.lifted);
@@ -169,9 +179,7 @@ impl Binder<'_> {
         if let Some(condition) = exprs.pop_if(|_| select.having.is_some()) {
             plan = filter(plan, condition)?;
         }
-        let sorts_below_list = distinct_on.is_none()
-            && only_keyless_windows(&exprs).is_some()
-            && !exprs.iter().any(has_subquery);
+        let sorts_below_list = distinct_on.is_none() && !exprs.iter().any(has_subquery);
         plan = self.plan_windows(plan, &mut exprs)?;
         // So that the list is not computed for rows beyond a LIMIT.
         if sorts_below_list && !inherited.is_empty() {
@@ -187,9 +195,15 @@ impl Binder<'_> {
             Some(on) => {
                 let columns = columns_of(&plan);
                 let on = on.iter().map(|&index| self.ordered(columns[index].clone())).collect();
-                let keys = keys.into_iter().map(|key| self.by_value(key, &plan)).collect();
+                let keys: Vec<_> = keys.into_iter().map(|key| self.by_value(key, &plan)).collect();
                 let for_ties = inherited.map(|key| self.by_value(key, &plan)).collect();
-                first_of_each(plan, on, keys, for_ties)?
+                let first = first_of_each(plan, on, keys.clone(), for_ties)?;
+                match with_ties && !keys.is_empty() {
+                    true => {
+                        LogicalPlan::Sort(Sort { expr: keys, input: first.into(), fetch: None })
+                    }
+                    false => first,
+                }
             }
             None if is_distinct && plan.schema().fields().len() > items.len() => {
                 let message =

@@ -18,7 +18,7 @@ use crate::types::{is_exact, is_time};
 use crate::value::MICROS_PER_DAY;
 use crate::{Zone, identifier};
 
-const MAX_VIEW_SERIES: i64 = 20_000;
+pub(super) const MAX_VIEW_SERIES: i64 = 20_000;
 
 /// A time as another one, and a constant number of microseconds after that.
 fn anchored(time: &Expr) -> (&Expr, i64) {

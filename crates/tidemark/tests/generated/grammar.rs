@@ -46,7 +46,7 @@ pub struct Grammar {
     /// The WITH queries in sight, and their columns.
     named: Vec<(String, Vec<Type>)>,
     /// How many more subqueries and joins the statement may have.
-    budget: u8,
+    pub budget: u8,
 }
 
 fn type_of(column: &str) -> Option<Type> {

@@ -8,6 +8,7 @@ mod generator;
 mod grammar;
 mod groups;
 mod joins;
+mod orders;
 mod parameters;
 mod rollups;
 mod statements;

@@ -22,6 +22,8 @@ use super::{cell, judge, run};
 use crate::harness::Cluster;
 
 const STATEMENTS_PER_SEED: usize = 100;
+/// These follow the others, and rely on the order of a subquery.
+const ORDERED_PER_SEED: usize = 12;
 const SEEDS_AT_ONCE: usize = 8;
 const ZONES: [&str; 4] = ["UTC", "Europe/Berlin", "America/New_York", "Asia/Kathmandu"];
 /// With one of these, either of two equal values may stand for both.
@@ -239,7 +241,8 @@ impl Pair {
         Statement { sql, parameters, is_exact, is_ordered: false }
     }
 
-    async fn query(&mut self, marked: &str, width: usize, is_ordered: bool) {
+    /// One query in `views_one_in` becomes a view too, if it can.
+    async fn query(&mut self, marked: &str, width: usize, is_ordered: bool, views_one_in: u8) {
         let mut statement = Statement { is_ordered, ..self.statement(marked) };
         statement.is_exact &= !is_ordered;
         let theirs = answer(&self.postgres, &statement).await;
@@ -249,7 +252,9 @@ impl Pair {
         }
         let ours = answer(&self.ours, &statement).await;
         let can_keep = !is_ordered && statement.parameters.is_empty();
-        if !self.judge(&statement.describe(), ours, &theirs) || !can_keep || self.random.u8(..8) > 0
+        if !self.judge(&statement.describe(), ours, &theirs)
+            || !can_keep
+            || self.random.u8(..views_one_in) > 0
         {
             return;
         }
@@ -337,13 +342,17 @@ async fn run_seed(cluster: &Cluster, seed: u64) -> Findings {
             3 if !is_extreme => {
                 let query =
                     generator.view(number % 2).replace("now()", "timestamptz '2024-03-31 01:00Z'");
-                pair.query(&query, 6, false).await;
+                pair.query(&query, 6, false, 8).await;
             }
             _ => {
                 let (query, width, is_ordered) = grammar.query();
-                pair.query(&query, width, is_ordered).await;
+                pair.query(&query, width, is_ordered, 8).await;
             }
         }
+    }
+    for _ in 0..ORDERED_PER_SEED {
+        let (query, is_ordered) = grammar.relying_on_order(&tables);
+        pair.query(&query, 3, is_ordered, 1).await;
     }
     run(&pair.ours, &format!("DROP TABLE {}", tables.iter().map(|it| &it.name).join(", "))).await;
     pair.findings

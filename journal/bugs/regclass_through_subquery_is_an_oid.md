@@ -1,0 +1,17 @@
+# A regclass that passed a subquery or a CASE gave its OID
+
+**Found by.** The model that mended [its cast to text](regclass_as_text_is_an_oid.md).
+
+**How it showed.** `SELECT r FROM (SELECT 't'::regclass AS r) z` gave `16392`. So did `CASE`, `coalesce`, `WITH`, `VALUES` and `UNION`.
+
+**Cause.** The engine has no such type, and the name was shown only where the cast itself stood.
+
+**Fix.** `pg_catalog/names.rs` follows the type through the statement's syntax. A `*` that it cannot spell out, as after `USING`, gets `0A000`.
+
+**Not chosen.** A column type of its own, which stored data would have had to know.
+
+**What is left.** A result that is ordered by such a column is ordered by its name. It stays a number where a correlated subquery names it without its table.
+
+**Cost.** That refusal.
+
+**Test.** "It stays one through subqueries" in `dialect.slt`.
