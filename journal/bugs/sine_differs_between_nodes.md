@@ -13,7 +13,7 @@ and 131 exponentials once its use of fused multiplication was turned off, as on 
 updates of the system, and would not notice all nodes changing.
 
 **Cost.** Of 8,000 arguments, 3 to 14 now differ in the last digit from the GNU library's `sin`, `cos`, `exp` and `ln`, and 1,317 from its `log10`. Speed was not measured.
-`cbrt` is still the library's. It did not depend on the processor, but may on the library.
+`cbrt` [followed later](cube_root_differs_between_nodes.md).
 
 **Test.** The end of `numbers.slt`, whose values were worked out to 60 digits. `generated_doubles_match_postgres` had demanded the library's digits.
 `generated_sines_and_logarithms_are_the_nearest_doubles` takes over these functions. It is exact where PostgreSQL has a numeric form, and lets the

@@ -65,6 +65,7 @@ impl Math {
     /// The C library's form and the one that gives the nearest double, if they can differ.
     fn forms(self) -> Option<[Form; 2]> {
         Some(match self {
+            Self::Cbrt => [cube_root, pxfm::f_cbrt],
             Self::Exp => [f64::exp, pxfm::f_exp],
             Self::Ln => [f64::ln, pxfm::f_log],
             Self::Log10 => [f64::log10, pxfm::f_log10],
@@ -110,8 +111,7 @@ pub(super) fn unary(function: Math, is_nearest: bool, array: &ArrayRef) -> Resul
         Math::Round(Rounding::Down) => total(array, f64::floor),
         Math::Round(Rounding::Up) => total(array, f64::ceil),
         Math::Sign => total(array, |x| f64::from(i8::from(x > 0.0) - i8::from(x < 0.0))),
-        Math::Cbrt => total(array, cube_root),
-        Math::Atan => total(array, form),
+        Math::Cbrt | Math::Atan => total(array, form),
         Math::Radians => partial(&|x| float_result(x.to_radians(), false, x != 0.0)),
         Math::Degrees => partial(&|x| Ok(x / 1f64.to_radians())),
         Math::Sqrt => partial(&|x| check_root(x < 0.0).map(|()| x.sqrt())),
@@ -122,8 +122,8 @@ pub(super) fn unary(function: Math, is_nearest: bool, array: &ArrayRef) -> Resul
     }
 }
 
-/// The C library's, as in PostgreSQL. Rust links a `cbrt` of its own, whose last digit can differ,
-/// so this calls the library's by its other name.
+/// The C library's, for graphs of format 2. Rust links a `cbrt` of its own, whose last digit can
+/// differ, so this calls the library's by its other name.
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 #[allow(unsafe_code)]
 fn cube_root(x: f64) -> f64 {

@@ -364,7 +364,7 @@ async fn generated_doubles_match_postgres() {
     let cluster = Cluster::start(&["--nodes", "1"]).await;
     let (ours, postgres) = (cluster.connect(0).await, judge().await);
     let calls = [
-        "cbrt(n * n * n), ||/ -x, sqrt(x), degrees(x), radians(x)",
+        "sqrt(x), degrees(x), radians(x)",
         "(2 ^ (n - 500))::text, (1e15::float8 + n / 4.0)::text, (n * 1e20::float8)::text",
         "(3e7 + n * 5002)::real::text, (1e6 + n / 8.0)::real::text, (x / 1e9)::real::text",
         "to_char(x, '990.99'), to_char('NaN' * x, '990.99'), to_char('inf' * x, '999999990.99')",
@@ -399,6 +399,10 @@ async fn generated_sines_and_logarithms_are_the_nearest_doubles() {
     };
     for call in ["exp(x)", "ln(x)", "log(x)", "power(x, x / 4)"] {
         let exact = bits(&postgres, call, "numeric(70,60)").await;
+        assert_eq!(bits(&ours, call, "float8").await, exact, "{call}");
+    }
+    for (call, exact) in [("cbrt(n * n * n)", "n"), ("||/ -x", "-exp(ln(x) / 3)")] {
+        let exact = bits(&postgres, exact, "numeric(70,60)").await;
         assert_eq!(bits(&ours, call, "float8").await, exact, "{call}");
     }
     let circular =
