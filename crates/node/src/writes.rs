@@ -17,7 +17,7 @@ use tidemark_storage::{
     Bindings, Header, NAME_SLACK, Outcome, Token, Write, find_name_entry, lower_retention_entry,
     producer_of, raise_retention_entry, rechecked_entry,
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::Node;
 use crate::paces::{Periods, Surroundings};
@@ -26,8 +26,6 @@ use crate::reads::EPOCH_PATIENCE;
 /// How often, and how long, a write asks again while a racing one of its name awaits its verdict.
 const UNDECIDED_PAUSE: Duration = Duration::from_millis(50);
 const UNDECIDED_PATIENCE: Duration = Duration::from_secs(60);
-/// How long a write to a keyed table waits to learn the current epoch.
-const ORDER_PATIENCE: Duration = Duration::from_secs(1);
 /// A write that takes this long is listed in `system.slow_writes`. Some wait for an epoch, too.
 const SLOW_FROM: Duration = Duration::from_millis(250);
 const SLOW_WITH_EPOCH_FROM: Duration = Duration::from_secs(2);
@@ -253,11 +251,14 @@ impl Node {
         }
     }
 
-    /// An epoch that has all keyed writes that have returned. While the meta group is slow to say,
-    /// it has only those that this node has heard of.
+    /// An epoch that has all keyed writes that have returned. Without the meta group the write could
+    /// not be confirmed in any case, so it is refused before it is logged.
     async fn epoch_to_follow(&self) -> Result<Epoch> {
-        _ = timeout(ORDER_PATIENCE, Box::pin(self.cluster()?.current())).await;
-        Ok(self.known_epoch().map_or(Epoch(0), |(epoch, _)| epoch))
+        let current = Box::pin(self.cluster()?.current()).await;
+        current.map(|it| it.record.epoch).map_err(|error| match error.code {
+            Code::EPOCH_TOO_OLD => Code::RETRY.error(error.message),
+            _ => error,
+        })
     }
 
     /// What saving a write of this name would return, if it would be a repeat.

@@ -625,3 +625,21 @@ async fn time_catches_up_when_the_few_survivors_of_a_recovery_restart() {
     .await;
     assert_eq!(is_on_time, ["t"]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_keyed_write_is_not_logged_without_the_epoch_that_it_follows() {
+    let cluster = Cluster::start(&["--nodes", "5", "--regions", "5", "--partitions", "1"]).await;
+    let producer = &producers(&cluster, |ids| ids.iter().all(|id| *id > 2)).await[0];
+    let client = cluster.connect(4).await;
+    let create = "CREATE TABLE latest (id int PRIMARY KEY)";
+    for sql in [create, "INSERT INTO latest VALUES (0)", &format!("SET write_id = '{producer}:1'")]
+    {
+        client.batch_execute(sql).await.unwrap();
+    }
+    cluster.nodes[..2].iter().for_each(|node| node.signal(Signal::SIGSTOP));
+    let refusal = client.batch_execute("INSERT INTO latest VALUES (1)").await.unwrap_err();
+    cluster.nodes[..2].iter().for_each(|node| node.signal(Signal::SIGCONT));
+    assert!(["40001", "57P03"].contains(&refusal.code().unwrap().code()), "{refusal:?}");
+    eventually("an epoch commits", async || client.batch_execute("FLUSH").await.ok()).await;
+    await_answer(&cluster, "SELECT count(*) FROM latest", "1").await;
+}
