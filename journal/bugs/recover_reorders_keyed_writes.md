@@ -34,6 +34,9 @@ Nothing that survives tells whether two writes overlapped, so the table is still
 Sifting now gets each state that a key has had since the common epoch. A row carries its epoch and a deletion leaves a grave, so no state comes twice, and
 a bisection of the versions finds them all. The last surviving write that they show wins, whether or not it overlapped with others or the meta group answered. The table is not named if they show all that differ.
 
+A keyed write also no longer goes on after a second without the meta group's answer. It waits for that, or is refused before it is logged. It could not have been confirmed in any case.
+`a_keyed_write_is_not_logged_without_the_epoch_that_it_follows` (healing) was seen to fail without this.
+
 **What is left.** The partition may have lost those versions too. Two overlapping writes then leave the same bytes on the survivors in either order. To tell them apart, each region
 would have to log every epoch's pin before that commits, which is one more round of replication in each epoch.
 
