@@ -11,8 +11,9 @@ their values: a series from 11 down to 8 was joined as `10,11,8,9`. In queries t
 **Fix.** `bind/listed.rs` also numbers them in views and in subqueries, wherever something would notice their order. A series counts as listed if it has
 a constant length of up to 20,000, or of any size in a correlated subquery.
 
-**Failed attempts.** Generated statements found two faults in the first form. The column of numbers was named by its plan's size, which could repeat.
+**Failed attempts.** Generated statements found three faults in the first form. The column of numbers was named by its plan's size, which could repeat.
 And a series counted only where it was correlated itself, so it lost its order under a lookup or an `OFFSET`.
+Rows that had passed a limit or a window could no longer be numbered for a lookup above it, so they now are before.
 
 **Not chosen.** Numbering every list in a view. That would change the graphs of views that only join one.
 

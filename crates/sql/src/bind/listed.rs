@@ -23,9 +23,10 @@ const NUMBER: &str = "$row";
 
 impl Binder<'_> {
     /// Sorts such rows by their number, which may be one more column. Any other plan stays as it is.
-    pub(super) fn keep_listed_order(&self, plan: &mut LogicalPlan) -> Result<()> {
+    /// With `is_needed`, that is done though nothing has mixed them yet.
+    pub(super) fn keep_listed_order(&self, plan: &mut LogicalPlan, is_needed: bool) -> Result<()> {
         // A view has no order, and neither has a subquery that becomes a join.
-        let is_unordered = self.for_view || !self.outer.is_empty();
+        let is_unordered = self.for_view || !self.outer.is_empty() || is_needed;
         // A series may be too long to sort, but a correlated subquery reads all of it anyway.
         let is_correlated = !self.outer.is_empty() && !outer_references(plan).is_empty();
         let longest_series = if is_correlated { i64::MAX } else { MAX_VIEW_SERIES };

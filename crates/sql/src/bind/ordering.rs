@@ -13,6 +13,7 @@ use datafusion::logical_expr::{
 use tidemark_base::Result;
 
 use super::grouping::collect;
+use super::subquery::has_subquery;
 use super::{Binder, filter, projection};
 use crate::error;
 
@@ -91,7 +92,7 @@ pub(super) fn inherit_order(
         return Ok(());
     }
     if taken.is_empty() {
-        binder.keep_listed_order(input)?;
+        binder.keep_listed_order(input, exprs.iter().any(has_subquery))?;
     }
     let keys = if taken.is_empty() { take_order(input)? } else { taken.to_vec() };
     for expr in exprs {

@@ -165,7 +165,7 @@ impl Binder<'_> {
         // A view, or the subquery of an expression, shows its order only through a limit.
         let is_limited = query.limit_clause.is_some() || query.fetch.is_some();
         if !with_ties && (is_limited || !self.for_view && self.outer.is_empty()) {
-            self.keep_listed_order(&mut plan)?;
+            self.keep_listed_order(&mut plan, is_limited)?;
         }
         without_hidden_keys(Rows { plan: self.limit(plan, query)?, outputs })
     }
@@ -328,7 +328,7 @@ impl Binder<'_> {
         let mut all = union_all(rows.into_iter().map(select).collect::<Result<_>>()?)?;
         let columns: Vec<_> = all.schema().iter().map(Expr::from).collect();
         if !self.for_view && self.outer.is_empty() {
-            self.keep_listed_order(&mut all)?;
+            self.keep_listed_order(&mut all, false)?;
         }
         if matches!(all, LogicalPlan::Sort(_)) { projection(all, columns) } else { Ok(all) }
     }

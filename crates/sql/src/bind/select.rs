@@ -156,7 +156,7 @@ impl Binder<'_> {
         };
         // Above these, listed rows can no longer be numbered.
         if needs_keys && (distinct_on.is_some() || keyless_windows.is_some()) {
-            self.keep_listed_order(&mut plan)?;
+            self.keep_listed_order(&mut plan, exprs.iter().any(has_subquery))?;
         }
         let mut inherited = if needs_keys { take_order(&mut plan)? } else { Vec::new() };
         let own_columns = exprs.len();
