@@ -83,6 +83,8 @@ pub struct Call {
     receipt: Arc<Receipt>,
     /// The connection's last write before this call.
     earlier_write: Option<Saved>,
+    /// Its header `write_id`, until a write has had it.
+    name: Option<String>,
 }
 
 impl Session {
@@ -174,7 +176,8 @@ impl Call {
         async move {
             let mut call = call.await?;
             call.open_block().map_err(|error| call.fail(error))?;
-            let named = name.and_then(|name| name.map_or(Ok(()), |name| call.name_write(&name)));
+            call.name = name.map_err(|error| call.fail(error))?;
+            let named = call.name.clone().map_or(Ok(()), |name| call.name_write(&name));
             named.map_err(|error| call.fail(error))?;
             Ok(call)
         }
@@ -208,6 +211,7 @@ impl Call {
                 interrupt,
                 _working,
                 has_ended: false,
+                name: None,
                 receipt,
             })
         }
@@ -222,6 +226,13 @@ impl Call {
             return Ok(());
         }
         self.connection().set("write_id", Some(name), true)
+    }
+
+    /// The header names a text's first write, even if a COMMIT, ROLLBACK or RESET comes before that.
+    fn keep_name(&mut self, next: &Statement) -> Result<()> {
+        let name = if next.is_write() { self.name.take() } else { self.name.clone() };
+        let is_lost = self.connection().settings().write_id.is_none();
+        name.filter(|it| is_lost && !it.is_empty()).map_or(Ok(()), |it| self.name_write(&it))
     }
 
     pub fn transaction(&self) -> &Transaction {
@@ -362,6 +373,7 @@ impl Call {
             let step = async {
                 outcome.count().await?;
                 self.open_block()?;
+                self.keep_name(&statement)?;
                 let prepared =
                     self.interrupt.guard(self.session.connection.prepare(statement, &[])).await?;
                 self.run(&prepared, Vec::new(), statements.len() == 0).await

@@ -538,18 +538,40 @@ async fn a_text_parameter_with_a_nul_is_refused() {
     server.stop().await;
 }
 
+fn under_names(query: String, names: &[&str]) -> tonic::Request<FlightDescriptor> {
+    let command = arrow_flight::sql::CommandStatementQuery { query, transaction_id: None };
+    let mut request =
+        tonic::Request::new(FlightDescriptor::new_cmd(command.as_any().encode_to_vec()));
+    for name in names {
+        request.metadata_mut().append("write_id", name.parse().unwrap());
+    }
+    request
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_header_names_the_write_whatever_comes_before_it() {
+    let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
+    let mut client = connect(&server).await;
+    let starts =
+        ["COMMIT", "ROLLBACK", "RESET ALL", "CREATE TABLE IF NOT EXISTS u (n int); COMMIT"];
+    for (n, start) in starts.into_iter().enumerate() {
+        for _ in 0..2 {
+            let text = format!("{start}; INSERT INTO t VALUES ({n})");
+            let request = under_names(text, &[&format!("p:{n}")]);
+            client.inner_mut().get_flight_info(request).await.unwrap();
+        }
+    }
+    let all = "FLUSH; SELECT string_agg(id::text, ',' ORDER BY id) FROM t";
+    assert_eq!(ask(&sql, all).await, "0,1,2,3");
+    server.stop().await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_call_with_two_names_is_refused() {
     let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
     let mut client = connect(&server).await;
     for (names, is_refused) in [(["p:1", "p:1"], false), (["p:1", "p:2"], true)] {
-        let query = "INSERT INTO t VALUES (1)".into();
-        let command = arrow_flight::sql::CommandStatementQuery { query, transaction_id: None };
-        let mut request =
-            tonic::Request::new(FlightDescriptor::new_cmd(command.as_any().encode_to_vec()));
-        for name in names {
-            request.metadata_mut().append("write_id", name.parse().unwrap());
-        }
+        let request = under_names("INSERT INTO t VALUES (1)".into(), &names);
         let error = client.inner_mut().get_flight_info(request).await.err();
         assert_eq!(error.map(|it| it.message().starts_with("22023")), is_refused.then_some(true));
     }
