@@ -134,6 +134,15 @@ public final class Checks {
     ResultSetMetaData columns = byKey.getMetaData();
     expect("numeric 2", columns.getColumnTypeName(3) + " " + columns.getScale(3));
 
+    PreparedStatement scaled = db.prepareStatement("SELECT price * ?, price FROM t WHERE id = 2");
+    for (String factor : List.of("0.075", "50", "0.000000000000001")) {
+      scaled.setBigDecimal(1, new BigDecimal(factor));
+      ResultSet row = scaled.executeQuery();
+      row.next();
+      expect(new BigDecimal(factor).multiply(new BigDecimal("0.02")).toString(), row.getObject(1));
+      expect("2", row.getMetaData().getScale(2));
+    }
+
     PreparedStatement listed = db.prepareStatement("SELECT word FROM t WHERE id = ANY(?)");
     listed.setObject(1, new int[] {1, 3});
     expect("[new, new]", rows(listed.executeQuery(), "word"));

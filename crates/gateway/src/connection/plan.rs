@@ -164,6 +164,31 @@ impl Connection {
         })
     }
 
+    /// A statement's columns for any values of its parameters. A numeric's digits are left open if
+    /// they depend on those.
+    pub async fn columns_for_any_values(&self, prepared: &Prepared) -> Option<Vec<Column>> {
+        let has_digits = |of| matches!(of, ColumnType::Numeric { .. });
+        let mut columns = prepared.columns.clone()?;
+        if !prepared.parameters.iter().copied().any(has_digits)
+            || !columns.iter().any(|column| has_digits(column.data_type))
+        {
+            return Some(columns);
+        }
+        let open = |of| if has_digits(of) { ColumnType::AnyNumeric } else { of };
+        let shape = Shape {
+            hints: prepared.parameters.iter().map(|&of| Some(open(of))).collect(),
+            lists: prepared.list_parameters.iter().map(|&index| (index, 1)).collect(),
+        };
+        let bound = self.bind_first(&prepared.statement, &shape).await.ok().flatten();
+        for (index, column) in columns.iter_mut().enumerate() {
+            let other = bound.as_ref().and_then(|bound| bound.plan.columns.get(index));
+            if other.is_none_or(|other| other.data_type != column.data_type) {
+                column.data_type = open(column.data_type);
+            }
+        }
+        Some(columns)
+    }
+
     async fn bind_first(&self, statement: &Arc<Statement>, shape: &Shape) -> Result<Option<Bound>> {
         self.check_not_failed(statement)?;
         if statement.query().is_none() {

@@ -7,6 +7,7 @@ use datafusion::common::ScalarValue;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{BindComplete, CloseComplete, ParseComplete};
 use tidemark_base::{Code, Error, Result};
+use tidemark_catalog::Column;
 use tidemark_query::Kept;
 
 use super::arrays::{array_of, element_of, read_list};
@@ -21,10 +22,11 @@ use crate::value::{Format, excerpt};
 /// The most open portals on one connection.
 const MAX_PORTALS: usize = 100;
 
-/// A prepared statement, and the types of its parameters as the client knows them.
+/// A prepared statement, and the types of its parameters and columns as the client knows them.
 pub struct Named {
     prepared: Prepared,
     parameter_oids: Vec<u32>,
+    columns: Option<Vec<Column>>,
     _memory: Option<Kept>,
 }
 
@@ -99,10 +101,12 @@ impl Client {
             _ => types::describe(data_type).0,
         };
         let parameter_oids = prepared.parameters.iter().enumerate().map(oid).collect();
+        let columns = async { Ok(self.connection.columns_for_any_values(&prepared).await) };
+        let columns = wait(&mut self.wire, &self.interrupt, Box::pin(columns)).await?;
         // The next statement takes the place of one without a name.
         let keep = || self.connection.keep_statement(Some(&prepared), name.len() + sql_bytes);
         let _memory = (!name.is_empty()).then(keep).transpose()?;
-        Ok(Named { prepared, parameter_oids, _memory })
+        Ok(Named { prepared, parameter_oids, columns, _memory })
     }
 
     pub(super) fn bind(&mut self, mut body: Body) -> Result<()> {
@@ -186,7 +190,7 @@ impl Client {
             }
             _ => return Err(violation("invalid DESCRIBE message subtype")),
         };
-        match &statement.prepared.columns {
+        match &statement.columns {
             Some(columns) => self.wire.send(types::row_description(
                 columns,
                 &statement.prepared.array_columns,
