@@ -35,4 +35,4 @@ that it inherited, so a view that a restore or a `TRUNCATE` has just filled is n
 
 `format-2.tar.zst` was written by the release itself, which was made to lose rows of a view with a retention. Its test
 demands that the spoiled and changed views differ from what was recorded and equal their queries, that all else is as
-recorded, and that exactly one view is listed as outdated.
+recorded, and that no view stays outdated.

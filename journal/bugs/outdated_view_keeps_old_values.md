@@ -20,13 +20,42 @@ Together they mend the usual chain of readings, minutes and days, if the minutes
 **Tests.** `a_doubted_or_changed_view_is_renewed_under_a_reader_that_keeps_its_history` (catalog), and
 `a_changed_view_is_renewed_if_all_that_expired_rows_gave_it_has_expired_too` (views).
 
-**Still open:** a view that shows its own history. `scripts/bugs/open/outdated_view_keeps_old_values.py` shows it. These designs were worked out on paper, and none was built:
+**Fixed for counts and sums,** averages and variances included, where a view of format 2 takes them straight over one stream and has no retention.
+Its successor is an *heir*. That one's fill also runs a copy of the old aggregate over the same rows. Once all are read, the old groups less the copy are
+exactly the history, whatever arrives later, so each owner adds that to the heir in slices, under a cursor. The old view is served until then, and is never written to,
+so a fill that fails loses nothing. Expired rows keep the old values, since nothing else is left of them.
+
+| what could spoil it | the rule |
+|---|---|
+| Rows wait for the old view or the copy | No slice is taken. The fill fails if that view is suspended. |
+| A held row goes into the history, and is corrected later | No such fill starts while its stream is held. |
+| Another view shares the heir's groups | No other view in its cohort names the stream. |
+| A total gets another's history | Two calls are paired only if they are equal, or have the same place in equal expressions, and agree in function, types and columns. |
+| The old state lacks rows that the table has | A count below zero fails the fill. |
+| A later `CREATE OR REPLACE` takes the heir to have no history | Its cohort is noted as having an expired row. |
+
+**Cost.** Each such view reads its stream by itself, five seconds after the last, and `UPDATE` and `DELETE` wait during each fill. It then has a cohort of its own for good, and
+so shares no work with the other views of its stream. A relation, a planner's report, a fill and a slice have a new field.
+
+**Tests.** `heirs.rs` (views), with deferred rows, backlogs and readers, and `aging_listed` in the archive of format 2. Five such views, of up to 200,000 groups, were also upgraded
+from 8ad98c4 on three nodes under load, once with four kills as their fills began. They matched a model then, after a `DELETE`, and after a restore.
+The first run differed, and the model was wrong: it gave the new values to rows that had arrived expired between the upgrade and the fill.
+
+**Still open:** any other view that shows its own history. `scripts/bugs/open/outdated_view_keeps_old_values.py` shows it for a maximum.
+
+| such a view | why it has no heir |
+|---|---|
+| Has an extreme or a top | Those do not subtract, and their remains belong to the old cohort. |
+| Has a join, a window, a distinct count or rows of its own, reads a view, or has both a filter and a key that can fail | Its history is in other operators, or is reached through them. That was not built. |
+| Has a retention | It drops late changes by the clock, so its groups are not the sum of its rows. |
+| Is of 0.1.0, or takes other types | Some casts no longer give what they gave its state, and accumulators must keep their types. |
+
+These other designs were worked out on paper:
 
 | design | why not |
 |---|---|
 | Change the kernels in place | Each earlier row would be retracted with another value than it was added with. No column could change its type. |
 | Choose the kernel by a row's position | A restore does not keep positions, and neither backlogs nor deferred rows have them. |
 | Choose it by a row's time | Rows of the far future put the change off for good, and late rows get the old values. |
-| Fill the new graph, and add the old groups less their unexpired rows | Extremes do not subtract, and their remains belong to the old cohort. Keys and accumulators must keep their types, which rules out the changed averages and quotients of 0.1.0. |
 | Change only the last expressions | Stored errors, subscribers and readers all rest on the old ones. It mends no filter or argument. |
 | Keep the old view for old buckets, under a union | It computes and stores everything twice for good, and mends no total. |

@@ -72,6 +72,9 @@ pub struct Filling {
     /// Those rows are removed when the cohort takes over. Of a keyed table in here it gets nothing
     /// until then, and in that epoch all the rows that are left.
     pub truncates: BTreeMap<RelationId, Vec<Position>>,
+    /// The member that takes over the history of the view that it replaces, and that view.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub heir: Option<[RelationId; 2]>,
 }
 
 /// The part of a fill that one epoch does.
@@ -80,6 +83,9 @@ pub struct Slice {
     pub cohort: CohortId,
     /// About how many rows of history each reader takes.
     pub rows: u64,
+    /// Whether earlier epochs have given the cohort all of its streams' rows.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub has_read_all: bool,
 }
 
 /// What an epoch did to one view in one partition.

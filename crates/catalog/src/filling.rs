@@ -109,7 +109,7 @@ impl Catalog {
             views = &views - &self.latecomers(&views);
         }
         let truncates = self.truncating.iter().map(|stream| (*stream, ends.to_vec())).collect();
-        let filling = Filling { since, truncates };
+        let filling = Filling { since, truncates, heir: self.heir_among(&views, expired) };
         if views.is_empty() {
             self.remove_truncated_rows(filling, since);
             return None;
@@ -118,6 +118,7 @@ impl Catalog {
             let members: BTreeSet<_> = self.members(newest).collect();
             let joined = &members | &views;
             if cost(&self.sources_of(&joined)) == Refill::Cheap
+                && filling.heir.is_none()
                 && !self.reads_expiring_view(&joined)
                 && self.can_regroup(&members, expired)
                 && self.rewirings(views.iter().copied()).is_empty()

@@ -239,7 +239,10 @@ impl Catalog {
             let outcome = match self.truncating.contains(&id) {
                 true => self.check_truncation(&self.truncating, expired),
                 false if views.contains(&id) => {
-                    self.check_replacement(&self.replaced_by(id), expired)
+                    let (mut replaced, heir) =
+                        (self.replaced_by(id), self.heir_among(views, expired));
+                    replaced.retain(|view| heir.is_none_or(|[_, old]| old != *view));
+                    self.check_replacement(&replaced, expired)
                 }
                 false => Ok(()),
             };

@@ -7,6 +7,7 @@ mod cohort;
 mod filling;
 mod history;
 mod holding;
+mod inheriting;
 mod merging;
 mod quarantine;
 mod recovering;
@@ -128,6 +129,9 @@ pub struct Relation {
     /// Its state is of a kind from which formats 1 and 2 could delete a fresh row, unknown to its readers.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub was_swept_by_key: bool,
+    /// Of a changed view: its history is in counts and sums that its successor can take over.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub adds_up: bool,
 }
 
 /// What a stream's last `TRUNCATE` removed.
@@ -238,6 +242,7 @@ impl Relation {
             reviewed_in: tidemark_base::codec::FORMAT_VERSION,
             expires_with: BTreeSet::new(),
             was_swept_by_key: false,
+            adds_up: false,
         }
     }
 

@@ -261,7 +261,7 @@ impl Catalog {
         self.transactions.committed = Some(write);
         let unread = transaction.truncates().filter(|stream| self.truncating.insert(*stream));
         let truncates = unread.map(|stream| (stream, ends.to_vec())).collect();
-        self.remove_truncated_rows(Filling { since: now, truncates }, now);
+        self.remove_truncated_rows(Filling { since: now, truncates, heir: None }, now);
     }
 
     /// The cohorts that must take over for a transaction's truncations, or `None` if one of its

@@ -2,7 +2,8 @@
 //!
 //! Such a view goes on under its stored graph, and so computes what it always did. It is reviewed
 //! once for each format. If this release would compute it otherwise, it is replaced by its own query
-//! as soon as that loses no history, and until then `system.views` names it.
+//! as soon as that loses no history, or an [heir](crate::inheriting) can take that over. Until then
+//! `system.views` names it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -48,19 +49,24 @@ pub struct PlanReport {
     /// The views that [were swept by key](Relation::was_swept_by_key).
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub swept_by_key: BTreeSet<RelationId>,
+    /// The views that [add up](Relation::adds_up).
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
+    pub adding_up: BTreeSet<RelationId>,
 }
 
 /// The attempts to renew one view.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Renewal {
     /// That of the last.
-    statement: RelationId,
+    pub statement: RelationId,
     failures: u32,
     last_error: Option<Error>,
 }
 
 /// What it takes to renew one view.
 struct Candidate {
+    /// It has failed before, or its successor is an heir.
+    goes_alone: bool,
     failures: u32,
     renewed: BTreeSet<RelationId>,
     rewired: BTreeSet<RelationId>,
@@ -103,6 +109,7 @@ impl Catalog {
                 (view.standing, view.reviewed_in) = (standing.clone(), report.reviewed_in);
                 view.expires_with = report.expires_with.get(id).cloned().unwrap_or_default();
                 view.was_swept_by_key = report.swept_by_key.contains(id);
+                view.adds_up = report.adding_up.contains(id);
             }
         }
     }
@@ -182,14 +189,14 @@ impl Catalog {
             return BTreeSet::new();
         }
         let mut candidates = self.candidates(expired);
-        if candidates.iter().all(|it| it.failures > 0) {
+        if candidates.iter().all(|it| it.goes_alone) {
             candidates.retain(|it| it.failures < MAX_FAILED_RENEWALS);
             // A reader goes first, or it would be charged with each failure of its source.
             let next = candidates.into_iter().min_by_key(|it| (it.failures, it.renewed.len()));
             return next.map(|it| it.renewed).unwrap_or_default();
         }
         let (mut renewed, mut rewired) = (BTreeSet::new(), BTreeSet::new());
-        for next in candidates.into_iter().filter(|it| it.failures == 0) {
+        for next in candidates.into_iter().filter(|it| !it.goes_alone) {
             // No cohort may read a view that it feeds, so one of two such renewals waits.
             if next.renewed.is_disjoint(&rewired) && next.rewired.is_disjoint(&renewed) {
                 renewed.extend(next.renewed);
@@ -200,7 +207,7 @@ impl Catalog {
     }
 
     fn candidates(&self, expired: &Expired) -> Vec<Candidate> {
-        let can_renew = |views: &BTreeSet<RelationId>| {
+        let can_fill = |views: &BTreeSet<RelationId>| {
             let runs = |id: &RelationId| {
                 self.home(*id).is_some()
                     && !self.suspended.contains_key(id)
@@ -210,8 +217,9 @@ impl Catalog {
             views.iter().all(runs)
                 && !sources.iter().any(|source| self.suspended.contains_key(source))
                 && self.check_sources_have_all_rows(views).is_ok()
-                && self.losses(views, &BTreeSet::new(), expired).is_empty()
         };
+        let lose_nothing =
+            |views: &BTreeSet<_>| self.losses(views, &BTreeSet::new(), expired).is_empty();
         let has_other_values = |view: &Relation| {
             let Standing::Changed(types) = &view.standing else { return false };
             // Some casts of layout 1 no longer give the rows that its readers were given.
@@ -226,21 +234,29 @@ impl Catalog {
         };
         let with_all_readers = |view: &Arc<Relation>| {
             let renewed = self.with_dependents([view.id].into());
-            can_renew(&renewed).then(|| (view.id, renewed, BTreeSet::new()))
+            (can_fill(&renewed) && lose_nothing(&renewed))
+                .then(|| (view.id, renewed, BTreeSet::new()))
         };
         let under_readers = |view: &Arc<Relation>| {
             let affected = self.with_dependents([view.id].into());
             let rewired = self.readers_to_rewire(view, view, &affected, expired).ok()?;
             let renewed = &affected - &rewired;
-            let is_possible = renewed.iter().all(keeps_types) && can_renew(&renewed);
+            let readers = &renewed - &[view.id].into();
+            let keeps_history = lose_nothing(&renewed)
+                || lose_nothing(&readers) && self.can_bequeath(view.id, &readers, expired);
+            let is_possible =
+                renewed.iter().all(keeps_types) && can_fill(&renewed) && keeps_history;
             is_possible.then_some((view.id, renewed, rewired))
         };
         let changed = self.live().filter(|it| matches!(it.standing, Standing::Changed(_)));
         let alike = self.live().filter(|it| self.is_doubted(it) || has_other_values(it));
         let all = changed.filter_map(with_all_readers).chain(alike.filter_map(under_readers));
-        let failures = |view| self.renewals.get(&view).map_or(0, |it| it.failures);
-        all.map(|(view, renewed, rewired)| Candidate { failures: failures(view), renewed, rewired })
-            .collect()
+        let candidate = |(view, renewed, rewired)| {
+            let failures = self.renewals.get(&view).map_or(0, |it| it.failures);
+            let goes_alone = failures > 0 || !lose_nothing(&renewed);
+            Candidate { goes_alone, failures, renewed, rewired }
+        };
+        all.map(candidate).collect()
     }
 
     /// [Renews](Self::renew) views that nobody has asked for, and keeps count if that fails.
@@ -269,7 +285,7 @@ impl Catalog {
             {
                 next.columns.iter_mut().zip(types).for_each(|(it, new)| it.data_type = new);
             }
-            (next.expires_with, next.was_swept_by_key) = Default::default();
+            (next.expires_with, next.was_swept_by_key, next.adds_up) = Default::default();
             successors.push((id, next));
         }
         self.add_replacements(successors);

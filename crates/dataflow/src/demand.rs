@@ -33,6 +33,9 @@ impl Demand {
         let mut demand = Self::default();
         for (view, Output { vertex, filter, columns, .. }) in views {
             demand.add(*vertex, columns_of(filter.iter().chain(columns)), Consumer::View(view));
+            if let Some(copy) = graph.copy_for(view) {
+                demand.add(copy, 0..graph.rows(copy).types.len(), Consumer::View(view));
+            }
         }
         for id in (0..is_live.len()).rev().filter(|&id| is_live[id]).map(VertexId) {
             match graph.vertex(id) {

@@ -176,6 +176,21 @@ impl Output {
     }
 }
 
+/// What a filling cohort needs for one of its views to take over the history of the one that it replaces.
+/// Both are read from aggregates over a stream, whose keys are stored and spread alike.
+#[derive(Clone, Debug)]
+pub struct Bequest {
+    pub new: RelationId,
+    pub old: RelationId,
+    /// Their aggregates.
+    pub heir: VertexId,
+    pub from: (CohortId, VertexId),
+    /// An aggregate with the old one's keys, and those of its calls that are in `calls`, in that order.
+    pub copy: VertexId,
+    /// For each call of the new aggregate, the old one's that it goes on from. None is an extreme.
+    pub calls: BTreeMap<usize, usize>,
+}
+
 /// What is known of a vertex's rows.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Rows {
@@ -194,12 +209,17 @@ pub struct Graph {
     /// the graph comes to be in.
     pub(crate) maps: BTreeMap<VertexId, Mapper>,
     pub(crate) endings: BTreeMap<RelationId, Mapper>,
+    pub(crate) bequest: Option<Bequest>,
 }
 
 impl Graph {
     pub fn new(cohort: CohortId) -> Self {
         let (vertices, outputs, maps, endings) = Default::default();
-        Self { cohort, vertices, outputs, maps, endings }
+        Self { cohort, vertices, outputs, maps, endings, bequest: None }
+    }
+
+    pub fn with_bequest(self, bequest: Bequest) -> Self {
+        Self { bequest: Some(bequest), ..self }
     }
 
     /// Checks a vertex and adds it. Refuses, with `0A000`, what cannot be kept.
@@ -228,6 +248,11 @@ impl Graph {
         self.endings.insert(view, Mapper::new(types, &output.filter, &output.columns)?);
         self.outputs.insert(view, output);
         Ok(())
+    }
+
+    /// The [copy](Bequest::copy) that a view needs, if it is an heir.
+    pub(crate) fn copy_for(&self, view: RelationId) -> Option<VertexId> {
+        self.bequest.as_ref().filter(|it| it.new == view).map(|it| it.copy)
     }
 
     pub fn vertex(&self, id: VertexId) -> &Vertex {

@@ -31,6 +31,25 @@ const FIRST_MEASURED_ENTRIES: usize = 16;
 const CURSOR: &[u8] = b"cursor";
 const DONE: &[u8] = b"done";
 
+/// The first key that has not been read, unless all have been.
+pub(crate) fn cursor_of(arrangement: &Arrangement) -> Result<Option<Vec<u8>>> {
+    let mut cursor = Some(Vec::new());
+    arrangement.get_many(&[CURSOR, DONE], |at, key| cursor = (at == 0).then(|| key.to_vec()))?;
+    Ok(cursor)
+}
+
+pub(crate) fn move_cursor(arrangement: &mut Arrangement, next: Option<Vec<u8>>) {
+    let mut edits = Edits::default();
+    match next {
+        Some(next) => edits.put(CURSOR, &next),
+        None => {
+            edits.delete(CURSOR);
+            edits.put(DONE, &[]);
+        }
+    }
+    arrangement.write(edits);
+}
+
 /// The changes that take the reader of one view to its successor, in this partition.
 ///
 /// Both are read as the last epoch left them, when neither had a backlog. All that the successor
@@ -160,23 +179,13 @@ impl Import {
         changes: Option<&Flow>,
         entries: u64,
     ) -> Result<Batch> {
-        let (mut cursor, mut batches) = (Some(Vec::new()), Vec::new());
-        context.arrangement(0).get_many(&[CURSOR, DONE], |index, key| {
-            cursor = (index == 0).then(|| key.to_vec());
-        })?;
+        let (cursor, mut batches) = (cursor_of(&context.arrangement(0))?, Vec::new());
         if let Some(changes) = changes {
             batches.push(self.changes_before(changes, cursor.as_deref())?);
         }
         if let Some(start) = cursor.filter(|_| entries > 0) {
-            let mut edits = Edits::default();
-            match self.read(context, start, entries.min(MAX_SLICE_ENTRIES), &mut batches)? {
-                Some(next) => edits.put(CURSOR, &next),
-                None => {
-                    edits.delete(CURSOR);
-                    edits.put(DONE, &[]);
-                }
-            }
-            context.arrangement(0).write(edits);
+            let next = self.read(context, start, entries.min(MAX_SLICE_ENTRIES), &mut batches)?;
+            move_cursor(&mut context.arrangement(0), next);
         }
         Ok(Batch::concat(&self.stored.mapper.types(), batches))
     }

@@ -139,6 +139,7 @@ impl<'a> Lowering<'a> {
         let views: Vec<_> = views.map(|(id, output)| (&catalog.relations[id], output)).collect();
         let mut is_live = vec![false; graph.vertices.len()];
         views.iter().for_each(|(_, output)| is_live[output.last_vertex().0] = true);
+        views.iter().filter_map(|it| graph.copy_for(it.0.id)).for_each(|it| is_live[it.0] = true);
         for id in (0..is_live.len()).rev() {
             if is_live[id] {
                 inputs_of(graph, VertexId(id)).iter().for_each(|input| is_live[input.0] = true);

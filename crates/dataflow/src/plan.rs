@@ -9,6 +9,7 @@ use tidemark_base::{ArrangementId, Code, CohortId, Epoch, Error, RelationId, Res
 use tidemark_catalog::{Catalog, Kind, Relation, Slice};
 use tidemark_state::{KeyRange, StateRead, Visit};
 
+use crate::aggregate::Heritage;
 use crate::backlog::{Gate, GateId, Gates, Horizon, Mode, Unplanned, horizons};
 use crate::correct::Site;
 use crate::deferral::{Deferral, Deferred, Source};
@@ -73,6 +74,8 @@ pub struct Plan {
     pub(crate) withheld: BTreeMap<ArrangementId, RelationId>,
     /// The views that are being filled to replace one under its readers, each with that one.
     pub(crate) replacing: BTreeMap<RelationId, RelationId>,
+    /// By the task that gathers an heir's partial results.
+    pub(crate) heritages: BTreeMap<TaskId, Heritage>,
     /// When each cohort that is being filled began.
     fills: BTreeMap<CohortId, Timestamp>,
     /// For each stored vertex whose rows expire, by its first arrangement.
@@ -134,6 +137,7 @@ impl Plan {
         Lowering::run(&mut plan, catalog, cohorts)?;
         unplanned.iter().for_each(|(&cohort, error)| plan.add_unplanned(catalog, cohort, error));
         narrow_merges(&mut plan.tasks);
+        plan.heritages = cohorts.iter().filter_map(|graph| Heritage::of(graph, &plan)).collect();
         plan.index();
         plan.index_gates(catalog);
         plan.index_expiring();
@@ -288,6 +292,7 @@ impl Plan {
         while let Some(task) = pending.pop() {
             if found.insert(task) {
                 pending.extend(&self.tasks[task].inputs);
+                pending.extend(self.heritages.get(&task).map(|it| it.copy));
             }
         }
         found.into_iter().collect()

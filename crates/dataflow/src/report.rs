@@ -94,6 +94,11 @@ impl Tally {
                 importing.push(task.cohort);
             }
         }
+        for (&task, heritage) in &plan.heritages {
+            if !Import::is_done(&overlay.arrangement(heritage.cursor))? {
+                importing.push(plan.tasks[task].cohort);
+            }
+        }
         // Several tasks may work on one vertex. A keyed table's state is its own.
         let mut counted = Set::with_capacity_and_hasher(plan.tasks.len(), Default::default());
         let size = |task: &Task| match task.cohort.is_some() && counted.insert(task.state) {

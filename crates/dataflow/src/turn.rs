@@ -396,6 +396,14 @@ impl Turn<'_, '_> {
         let flow = |input: usize| self.flows.get(input).and_then(Option::as_deref);
         let groups: Groups = match (work, flow(0)) {
             (Work::Gather { family, layout }, _) => {
+                let &Tasks { step, overlay, partition, .. } = self.tasks;
+                if let Some(heritage) = step.plan.heritages.get(&self.id) {
+                    let from = Address::new(inputs[0], Audience::All.port(*family));
+                    heritage.take_slice((step, overlay), |key, value| {
+                        self.outbox.post(from, partition, key, |it| it.extend_from_slice(value))
+                    })?;
+                    self.tasks.shared.lock().inbox.receive_own(self.outbox, partition)?;
+                }
                 let letters =
                     |audience: Audience| self.tasks.letters(inputs[0], audience.port(*family));
                 return Ok(

@@ -85,6 +85,14 @@ impl MetaState {
         }
     }
 
+    /// Notes that a filled cohort has history, if it has an heir. How old that is does not matter.
+    pub(crate) fn bequeath_oldest(&mut self, cohort: CohortId) {
+        let heir = self.catalog().heir_in(cohort).map(|[new, _]| new);
+        for stream in self.catalog().sources_of(&heir.into_iter().collect()) {
+            self.stats.entry(stream).or_default().oldest_in.insert(cohort, Timestamp(i64::MIN));
+        }
+    }
+
     /// Whether the readers of the views that a filled cohort replaces can be rewired now. If they
     /// never can, the statement is given up.
     pub(crate) fn prepare_rewiring(&mut self, cohort: CohortId, fill: &Fill) -> bool {

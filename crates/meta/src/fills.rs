@@ -155,7 +155,11 @@ impl Pace {
             && self.backlogs.is_multiple_of(YIELDED_EPOCHS + 1);
         let turns = fills.iter().filter(|(_, fill)| is_due && !fill.is_busy);
         let next = turns.min_by_key(|(id, fill)| (Some(**id) == skip, left(fill.progress)));
-        next.map(|(&cohort, fill)| Slice { cohort, rows: fill.slice_rows })
+        next.map(|(&cohort, fill)| Slice {
+            cohort,
+            rows: fill.slice_rows,
+            has_read_all: fill.has_read_all(),
+        })
     }
 
     /// A fill has finished, and the next one's first slice need not wait for a pause.

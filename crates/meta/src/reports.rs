@@ -71,7 +71,10 @@ mod tests {
         ];
         let owners = views.map(|views| OwnerReport { views, ..OwnerReport::default() });
         let (mut folded, mut sliced) = (owners.clone(), owners.clone());
-        OwnerReport::fold_views(&mut sliced, Some(Slice { cohort: CohortId(0), rows: 1 }));
+        OwnerReport::fold_views(
+            &mut sliced,
+            Some(Slice { cohort: CohortId(0), rows: 1, has_read_all: false }),
+        );
         assert_eq!(sliced, owners);
         OwnerReport::fold_views(&mut folded, None);
         let figures =

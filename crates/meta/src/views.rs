@@ -417,6 +417,7 @@ impl MetaState {
         for (stream, rows) in fill.truncated_rows {
             self.stats.entry(stream).and_modify(|it| it.intake.rows -= rows.min(it.intake.rows));
         }
+        self.bequeath_oldest(cohort);
         self.views.pace.end_run();
         let now = self.epochs.current().pinned_at;
         self.amend(|catalog, _| catalog.finish_fill(cohort, now));

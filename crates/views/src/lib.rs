@@ -19,6 +19,7 @@ mod eager;
 mod explain;
 mod expr;
 mod guards;
+mod heirs;
 mod normal;
 mod now;
 mod only_row;
@@ -116,6 +117,7 @@ impl Planner {
         if !catalog.is_restoring() && catalog.unreviewed().next().is_some() {
             report.standings = review::review(catalog);
             report.expires_with = review::expires_with(catalog, &report.standings);
+            report.adding_up = review::adding_up(catalog, &report.standings);
             let mut cache = self.cache.lock();
             let graphs = &cache.planned(catalog)?.cohorts;
             // Without a graph it is not known, and so is assumed.
@@ -240,13 +242,21 @@ impl Cache {
         // A graph that was read after a rewiring names views that earlier epochs do not have.
         let is_alike = |planned: &&Planned| {
             planned.catalog.cohorts.get(&id).is_some_and(|known| known.rewired == cohort.rewired)
+                && planned.catalog.heir_in(id) == catalog.heir_in(id)
         };
         let mut known = self.plans.iter().filter(is_alike).filter_map(|it| it.cohorts.get(&id));
         if let Some(known) = known.find(|it| cohort.graph.as_ref().is_none_or(|own| *own == it.1)) {
             return Ok(known.clone());
         }
         let (draft, stored) = self.draft(catalog, cohort)?;
-        Ok((Arc::new(draft.finish(id)?), stored))
+        let graph = match catalog.heir_in(id) {
+            Some(heir) => {
+                let (draft, bequest) = heirs::with_copy(catalog, draft, heir)?;
+                draft.finish(id)?.with_bequest(bequest)
+            }
+            None => draft.finish(id)?,
+        };
+        Ok((Arc::new(graph), stored))
     }
 
     /// A cohort's graph, as it is read from its stored form, and that form.

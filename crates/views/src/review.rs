@@ -17,7 +17,7 @@ use tidemark_dataflow::{Call, Function};
 use crate::cohort::Copies;
 use crate::draft::{Draft, Node};
 use crate::normal::{bind, normal_form};
-use crate::{Rules, cohort, expr, stored};
+use crate::{Rules, cohort, expr, heirs, stored};
 
 pub fn review(catalog: &Catalog) -> BTreeMap<RelationId, Standing> {
     let mut changed = views_that_may_share_wrongly(catalog);
@@ -54,9 +54,32 @@ pub fn expires_with(
         let graph = cohort::plan(&[(view, &normal)], Copies::Kept)?.finish(CohortId::default())?;
         Ok(graph.expires_with(view))
     };
-    let changed = standings.iter().filter(|(_, it)| matches!(it, Standing::Changed(_)));
-    let views = changed.map(|(id, _)| &catalog.relations[id]).filter(|it| it.retention.is_some());
+    let views = changed(catalog, standings).filter(|it| it.retention.is_some());
     views.map(|view| (view.id, env::contain(|| streams(view)).unwrap_or_default())).collect()
+}
+
+/// The changed views whose history an [heir](heirs) could take over. One with a retention drops late
+/// changes by the clock, so its groups are not the sum of the rows that it was given.
+pub fn adding_up(
+    catalog: &Catalog,
+    standings: &BTreeMap<RelationId, Standing>,
+) -> BTreeSet<RelationId> {
+    let adds_up = |view: &Relation| {
+        let normal = normal_form(catalog, view, Rules::Current)?;
+        let graph = stored::encode(&cohort::plan(&[(view, &normal)], Copies::Spared)?)?;
+        let draft = stored::decode(&graph, catalog, &Cohort::default(), Rules::Current)?;
+        Ok(heirs::can_inherit(catalog, &draft, view.id))
+    };
+    let views = changed(catalog, standings).filter(|it| it.retention.is_none());
+    views.filter(|view| env::contain(|| adds_up(view)) == Ok(true)).map(|it| it.id).collect()
+}
+
+fn changed<'a>(
+    catalog: &'a Catalog,
+    standings: &'a BTreeMap<RelationId, Standing>,
+) -> impl Iterator<Item = &'a Arc<Relation>> {
+    let changed = standings.iter().filter(|(_, it)| matches!(it, Standing::Changed(_)));
+    changed.map(|(id, _)| &catalog.relations[id])
 }
 
 fn standing(

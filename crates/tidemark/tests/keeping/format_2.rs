@@ -22,8 +22,8 @@ pub const ROUNDS: i64 = 2;
 /// These had wrong rows, and lose nothing when they are filled again.
 const RENEWED: [&str; 7] =
     ["listed", "of_listed", "over_reals", "descending", "histogram", "rolling", "online"];
-/// It would have other values now, but keeps its history.
-const OUTDATED: &str = "aging_listed";
+/// It has other values now, but not for the row that has expired.
+const HEIR: &str = "aging_listed";
 const NAMED_WRITE: [&str; 2] = ["SET write_id = 'loader:1'", "INSERT INTO spare VALUES (10)"];
 
 fn statements(number: usize) -> impl Iterator<Item = &'static str> {
@@ -110,14 +110,14 @@ async fn check_against_queries(client: &Client, views: &[&str]) {
 
 /// Waits for the upgrade, and repeats a write that must change nothing.
 pub async fn settle(client: &Client) {
-    assert_eq!(await_upgrade(client, |view| view == OUTDATED).await, [OUTDATED]);
+    await_upgrade(client, |_| false).await;
     run(client, NAMED_WRITE).await;
 }
 
 async fn check_life(client: &Client, mut recorded: Contents) {
     settle(client).await;
     let mut found = contents(client).await;
-    for view in RENEWED {
+    for view in RENEWED.into_iter().chain([HEIR]) {
         assert_ne!(found.remove(view), recorded.remove(view), "{view} is as wrong as it was");
     }
     sampler::assert_same(&found, &recorded);
@@ -133,6 +133,16 @@ pub async fn go_on(client: &Client) {
     check_against_queries(client, &[&RENEWED[..], &["backlogged"]].concat()).await;
     let with_history = "SELECT * FROM ratio, aging_total, billed, spare_total";
     assert_eq!(rows(client, with_history).await.unwrap(), ["102 3 1003 1000 1073 2"]);
+    for (write, count) in [
+        ("FLUSH", "1"),
+        ("INSERT INTO aging VALUES ('2200-01-01', 229.9, 0)", "2"),
+        ("DELETE FROM aging", "0"),
+    ] {
+        run(client, [write]).await;
+        assert_eq!(answer(client, &format!("SELECT * FROM {HEIR}")).await, [count], "{write}");
+    }
+    let forgetting = format!("CREATE OR REPLACE MATERIALIZED VIEW {HEIR} AS SELECT n FROM aging");
+    assert_eq!(answer(client, &forgetting).await, ["ERROR 55000"]);
     sampler::check_life(client, ROUNDS).await;
 }
 

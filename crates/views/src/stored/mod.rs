@@ -195,6 +195,12 @@ pub fn are_alike(drafts: [&Draft; 2], view: RelationId) -> Result<bool> {
     Ok(writer.outline(drafts[0], view)? == writer.outline(drafts[1], view)?)
 }
 
+pub fn are_same(a: &[Expr], b: &[Expr]) -> bool {
+    let mut writer = Writer::default();
+    let [a, b] = [a, b].map(|it| writer.exprs(it).map(|it| codec::to_vec(&it)));
+    a.is_ok() && a == b
+}
+
 pub fn decode(sealed: &[u8], catalog: &Catalog, cohort: &Cohort, rules: Rules) -> Result<Draft> {
     let StoredGraph { constants, vertices, outputs } = codec::decode(sealed)?;
     let (reader, mut draft) = (Reader::new(&constants, rules)?, Draft::default());

@@ -190,10 +190,12 @@ impl Engine {
         }
         // Slices grow, or they might chase a growing source for any number of epochs.
         self.slices += 1;
-        self.random
-            .choice([0, 1, 3, 12])
-            .filter(|rows| *rows > 0)
-            .map(|rows| Slice { cohort, rows: rows << (self.slices / 5).min(16) })
+        let has_read_all = self.unread.is_empty();
+        self.random.choice([0, 1, 3, 12]).filter(|rows| *rows > 0).map(|rows| Slice {
+            cohort,
+            rows: rows << (self.slices / 5).min(16),
+            has_read_all,
+        })
     }
 
     /// Suspends and resumes some views, and chooses the next epoch's limits.
@@ -261,7 +263,7 @@ impl Engine {
         let step = Step::new(plan, previous, self.epoch, self.now, then, partitions, duties);
         self.costs = Costs::default();
         let mut parcels = self.read(&step);
-        if let Some(Slice { cohort, rows }) = slice {
+        if let Some(Slice { cohort, rows, .. }) = slice {
             let (mut reader, kept) =
                 (Reader::new(Arc::clone(&step)), self.unread.len().saturating_sub(rows as usize));
             for (stream, rows) in self.unread.drain(kept..) {

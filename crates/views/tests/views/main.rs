@@ -14,6 +14,7 @@ mod engine;
 mod expiry;
 mod generator;
 mod halvard;
+mod heirs;
 mod lateness;
 mod layout;
 mod life;
