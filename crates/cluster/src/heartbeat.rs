@@ -213,7 +213,7 @@ impl Cluster {
             async move {
                 let answers = self.greet(&record.address).await.is_ok();
                 let state = if answers { NodeState::CatchingUp } else { NodeState::Down };
-                NodeOverview { id, record, state, memory_bytes: 0 }
+                NodeOverview { id, record, state, memory_bytes: 0, is_short_of_space: false }
             }
         };
         let nodes = join_all(topology.nodes.iter().map(probe).collect::<Vec<_>>()).await;

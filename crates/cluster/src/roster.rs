@@ -63,6 +63,7 @@ pub struct NodeOverview {
     pub record: NodeRecord,
     pub state: NodeState,
     pub memory_bytes: u64,
+    pub is_short_of_space: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -318,6 +319,7 @@ impl Roster {
             record: record.clone(),
             state: self.state(id, record),
             memory_bytes: self.reports.get(&id).map_or(0, |(_, report)| report.memory_bytes),
+            is_short_of_space: self.reports.get(&id).is_some_and(|it| it.1.is_short_of_space),
         };
         topology.nodes.iter().map(overview).collect()
     }

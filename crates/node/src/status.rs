@@ -141,6 +141,8 @@ fn problems(overview: &Overview, topology: &Topology, record: &EpochRecord) -> V
     let nodes = overview.nodes.iter().filter(unwell);
     let nodes =
         nodes.map(|node| format!("node {} is {}", node.id, node.state.name().replace('_', " ")));
+    let full = overview.nodes.iter().filter(|node| node.is_short_of_space);
+    let full = full.map(|node| format!("node {} has no disk space for new rows", node.id));
     let (led, leaderless): (Vec<_>, Vec<_>) =
         overview.groups.iter().partition(|g| g.leader.is_some());
     let wanted = topology.wanted_replicas();
@@ -156,7 +158,7 @@ fn problems(overview: &Overview, topology: &Topology, record: &EpochRecord) -> V
         (record.failed_views(), "views in error"),
     ];
     let counts = counts.into_iter().filter(|(count, _)| *count > 0);
-    nodes.chain(counts.map(|(count, what)| format!("{what}: {count}"))).collect()
+    nodes.chain(full).chain(counts.map(|(count, what)| format!("{what}: {count}"))).collect()
 }
 
 fn catalog_problems(catalog: &Catalog) -> impl Iterator<Item = String> {

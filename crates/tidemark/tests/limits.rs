@@ -474,7 +474,13 @@ async fn a_full_disk_refuses_writes_and_recovers() {
 
     disks.iter().for_each(Disk::fill);
     assert_eq!(noise.write_until_refused().await, "53100");
+    let names_full = async |count: usize| {
+        let problems = cluster.status().await["problems"].to_string();
+        (problems.matches("has no disk space").count() == count).then_some(())
+    };
+    eventually("status names the full disks", async || names_full(3).await).await;
     disks.iter().for_each(Disk::free);
+    eventually("status names no full disk", async || names_full(0).await).await;
     noise.write(2, &["40001", "40003", "53100"]).await;
     noise.check(&cluster).await;
 
