@@ -85,7 +85,15 @@ fn table_of(relation: &Arc<Relation>, catalog: &Catalog) -> Result<Table> {
     Ok(match (stored.get(relation.id), &relation.kind) {
         (Ok(own), _) if own.columns == relation.columns => of(own),
         (Ok(own), _) => Table { stored_columns: Some(own.columns.clone()), ..of(own) },
-        (Err(_), Kind::View { query, .. }) => {
+        (Err(_), Kind::View { query, sources }) => {
+            // Its query is bound by name, and must find what gave the view its columns.
+            for (name, id) in sources {
+                let width = relation.source_widths.get(id).copied().unwrap_or(0);
+                if !catalog.find(name).is_ok_and(|it| it.id == *id && it.columns.len() >= width) {
+                    let message = format!("\"{name}\" was changed during the transaction");
+                    return Err(Code::RETRY.error(message));
+                }
+            }
             Table { query: Some(unexpired(relation, query)), ..of(relation) }
         }
         (Err(_), _) => {

@@ -31,8 +31,8 @@ pub fn is_provisional(relation: RelationId) -> bool {
 #[derive(Clone, Default)]
 pub struct Draft {
     steps: Vec<Arc<Step>>,
-    /// One for each step.
-    changes: Vec<Arc<Change>>,
+    /// One for each step, unless that was [skipped](Self::with_skipped).
+    changes: Vec<Option<Arc<Change>>>,
     first_id: Option<RelationId>,
     /// The relations that the steps create, alter, empty or drop, as they leave them.
     relations: BTreeMap<RelationId, Arc<Relation>>,
@@ -104,7 +104,7 @@ impl Draft {
 
     /// The relation that a step creates, if any.
     pub fn created_by(&self, step: usize) -> Option<RelationId> {
-        match &**self.changes.get(step)? {
+        match self.changes.get(step)?.as_deref()? {
             Change::Create(relation) => Some(relation.id),
             _ => None,
         }
@@ -205,7 +205,7 @@ impl Draft {
             self.relations.insert(relation.id, Arc::new(relation.clone()));
             self.sealed.extend((!step.is_tentative).then_some(relation.id));
         }
-        self.changes.push(Arc::new(change.clone()));
+        self.changes.push(Some(Arc::new(change.clone())));
         let altered = catalog.altered_keeping_id(change, &Expired::default())?;
         for old in catalog.defined() {
             let new = match altered.relations.get(&old.id).filter(|new| !new.dropped) {
@@ -220,13 +220,24 @@ impl Draft {
         Ok(Self { access: Some([found, altered.access]), version: env::random().max(1), ..self })
     }
 
+    /// The draft with a step that its own new table makes needless. Another connection's table may
+    /// yet take that one's place, and need it.
+    fn with_skipped(mut self, step: Arc<Step>) -> Self {
+        self.steps.push(step);
+        self.changes.push(None);
+        self
+    }
+
     /// The same steps over a newer catalog, if they still do what the block saw them do. With
     /// `first_id`, the relations that they create get their real ids.
     pub fn repeated(&self, catalog: &Arc<Catalog>, first_id: Option<RelationId>) -> Result<Self> {
-        let mut steps = self.steps.iter().cloned();
+        let mut steps = self.steps.iter().cloned().zip(&self.changes);
         let (emptied, filled) = (self.emptied.clone(), self.filled.clone());
         let empty = Self { first_id, emptied, filled, unnamed: self.unnamed, ..Self::default() };
-        let again = steps.try_fold(empty, |draft, step| draft.with(step, catalog.clone()));
+        let again = steps.try_fold(empty, |draft, (step, change)| match change {
+            Some(_) => draft.with(step, catalog.clone()),
+            None => Ok(draft.with_skipped(step)),
+        });
         let again = again.map_err(overtaken)?;
         if !self.relations.keys().map(|id| again.id_of(*id)).eq(again.relations.keys().copied()) {
             return Err(overtaken(Code::RETRY.error("other views depend on a relation")));
@@ -240,13 +251,13 @@ impl Draft {
 
     /// How many relations the steps create.
     pub fn creates(&self) -> u32 {
-        self.changes.iter().filter(|change| matches!(***change, Change::Create(_))).count() as u32
+        self.changes.iter().flatten().filter(|it| matches!(***it, Change::Create(_))).count() as u32
     }
 
     /// What the catalog is asked to do.
     pub fn definitions(&self) -> Definitions {
         Definitions {
-            changes: self.changes.iter().map(|change| Change::clone(change)).collect(),
+            changes: self.changes.iter().flatten().map(|change| Change::clone(change)).collect(),
             widths: self.tables().map(|table| (table.id, table.columns.len())).collect(),
             ..Definitions::default()
         }
@@ -293,9 +304,12 @@ impl Connection {
             // Its name may be another's by now.
             return Box::pin(self.draft_as(definition, is_tentative)).await;
         }
-        let outcome = offload(move || draft.refreshed(&catalog)?.with(Arc::new(step), catalog));
-        let outcome = outcome.await;
-        if let Some(mut draft) = self.unless_skipped(definition, outcome)? {
+        let step = Arc::new(step);
+        let of_new_table = targets.iter().any(|id| is_provisional(*id)).then(|| step.clone());
+        let outcome = offload(move || draft.refreshed(&catalog)?.with(step, catalog)).await;
+        let drafted = self.unless_skipped(definition, outcome)?;
+        let skipped = || Some(self.transaction.draft.clone().with_skipped(of_new_table?));
+        if let Some(mut draft) = drafted.or_else(skipped) {
             if is_tentative && self.settings.write_id.is_none() {
                 draft.unnamed = draft.steps.len();
             }

@@ -97,10 +97,19 @@ impl Connection {
         catalog: &Catalog,
     ) -> Result<T> {
         let Some(query) = statement.query() else { return Err(error) };
+        let own = self.transaction.draft.over(Arc::default());
         let unseen = visit_relations(query, |name| {
             let name = name.0.last().and_then(|part| part.as_ident()).map(identifier);
+            let drafted =
+                own.with_sources(name.as_ref().and_then(|it| Some(own.find(it).ok()?.id)));
+            let is_source = |name: &String| {
+                let mut kinds = drafted.iter().map(|id| &own.relations[id].kind);
+                kinds.any(
+                    |it| matches!(it, Kind::View { sources, .. } if sources.contains_key(name)),
+                )
+            };
             let mut unseen = self.transaction.defined_after(catalog);
-            match unseen.find(|it| Some(*it) == name.as_ref()) {
+            match unseen.find(|it| Some(*it) == name.as_ref() || is_source(it)) {
                 Some(name) => ControlFlow::Break(format!("\"{name}\"")),
                 None => ControlFlow::Continue(()),
             }

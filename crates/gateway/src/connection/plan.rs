@@ -18,6 +18,7 @@ use tidemark_sql::identifier;
 use tidemark_sql::sqlparser::ast;
 use tokio::time::timeout;
 
+use super::draft::is_provisional;
 use super::plain::binds_quickly;
 use super::{Connection, MEMORY_PATIENCE, Output, Settings, lists, offload, show};
 use crate::pg_catalog::{self, Description};
@@ -201,8 +202,11 @@ impl Connection {
         }
         let bound = self.bind_or_refresh(statement, shape, &self.shared.node.known_catalog()).await;
         // What an INSERT reads may have been dropped or widened since.
+        let is_new = |name: String| {
+            self.transaction.draft.tables().any(|it| it.name == name && is_provisional(it.id))
+        };
         if bound.is_err()
-            && self.settings.read_epoch.is_some()
+            && (self.settings.read_epoch.is_some() || inserted_table(statement).is_some_and(is_new))
             && let Some(snapshot) = self.fixed_snapshot().await?
             && let Ok(old) = Box::pin(self.bind_at(statement, shape, &snapshot.catalog)).await
             && old.plan.needs_snapshot

@@ -16,7 +16,7 @@ use tidemark_node::Deletions;
 use tidemark_sql::batch::size_bytes;
 use tidemark_storage::{Bindings, Write, WriteBuilder, WriteMark};
 
-use super::draft::real_id;
+use super::draft::{is_provisional, real_id};
 use super::parking::{Bulk, Parked};
 use crate::Shared;
 
@@ -284,8 +284,10 @@ impl Unsaved {
         is_drafted: impl Fn(RelationId) -> bool,
     ) -> Result<()> {
         self.end_run()?;
-        let (drafted, rehearsal) =
+        let (mut drafted, rehearsal) =
             (std::mem::take(&mut self.drafted), std::mem::take(&mut self.rehearsal));
+        // What a new table's successor has already is the TRUNCATE that came before all its rows.
+        drafted.sort_by_key(|(target, _)| is_provisional(target.table.id));
         let bytes: usize = drafted.iter().map(|(_, rows)| size_bytes(rows)).sum();
         self.memory.resize(self.memory.bytes().saturating_sub(bytes + rehearsal.memory_bytes()));
         drop(rehearsal);

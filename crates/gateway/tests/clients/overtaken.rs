@@ -58,3 +58,73 @@ async fn a_block_does_not_replace_a_view_that_another_has_created_meanwhile() {
     assert_eq!(ask(&client, explained).await, "0A000");
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_overtaken_truncate_spares_the_rows_that_follow_it() {
+    let (server, client) = Server::with("").await;
+    let other = server.connect("").await.unwrap();
+    let add = "ALTER TABLE t ADD COLUMN note text";
+    for steps in [format!("{add}; TRUNCATE t"), format!("TRUNCATE t; {add}")] {
+        let text = format!("{CREATE}; {steps}; INSERT INTO t VALUES (1, 1), (3, 3); BEGIN");
+        assert_eq!(ask(&client, &text).await, "");
+        let rival = format!("{CREATE}; INSERT INTO t VALUES (1, 100), (2, 200)");
+        assert_eq!(ask(&other, &rival).await, "");
+        assert_eq!(ask(&client, "COMMIT").await, "", "{steps}");
+        assert_eq!(ask(&other, ROWS).await, "1|1;3|3", "{steps}");
+        assert_eq!(ask(&other, "DROP TABLE t").await, "");
+    }
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_column_that_the_texts_own_table_had_is_added_to_its_rival() {
+    let (server, client) = Server::with("").await;
+    let other = server.connect("").await.unwrap();
+    let text = format!(
+        "{CREATE}; ALTER TABLE t ADD COLUMN IF NOT EXISTS n int; ALTER TABLE t ADD COLUMN m int;
+         CREATE TABLE u (n int); INSERT INTO u VALUES (5); BEGIN"
+    );
+    for rival in ["FLUSH", CREATE, "CREATE TABLE t (id int PRIMARY KEY)"] {
+        assert_eq!(ask(&client, &text).await, "");
+        assert_eq!(ask(&other, rival).await, "");
+        assert_eq!(ask(&client, "COMMIT").await, "", "{rival}");
+        assert_eq!(ask(&other, "INSERT INTO t (id, n, m) VALUES (1, 2, 3)").await, "", "{rival}");
+        assert_eq!(ask(&other, "SELECT * FROM t, u").await, "1|2|3|5", "{rival}");
+        assert_eq!(ask(&other, "DROP TABLE t, u").await, "");
+    }
+    server.stop().await;
+}
+
+const PAIR: &str = "CREATE TABLE t (low int, high int); INSERT INTO t VALUES (10, 99);
+    CREATE MATERIALIZED VIEW v AS SELECT low, high FROM t";
+const SWAP: &str = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT high, low FROM t";
+const WIDEN: &str = "ALTER TABLE t ADD COLUMN more int";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_view_is_read_only_over_the_sources_that_it_was_defined_with() {
+    let (server, client) = Server::with(PAIR).await;
+    let other = server.connect("").await.unwrap();
+    let create = "CREATE MATERIALIZED VIEW w AS SELECT * FROM v";
+    assert_eq!(ask(&client, &format!("{create}; BEGIN; SELECT low FROM w")).await, "10");
+    assert_eq!(ask(&other, SWAP).await, "");
+    assert_eq!(ask(&client, "SELECT low FROM w").await, "40001");
+    assert_eq!(ask(&client, "ROLLBACK").await, "");
+
+    // Its own replacement is too late for its epoch each time, so it must not be told to try again.
+    assert_eq!(ask(&client, "SET default_transaction_isolation = 'repeatable read'").await, "");
+    let back = SWAP.replace("high, low", "low, high");
+    let text = format!("SELECT 1 FROM t WHERE low < 0; {back}; {create}; SELECT low FROM w");
+    assert_eq!(ask(&client, &text).await, "0A000");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_is_created_with_the_columns_of_the_held_epoch() {
+    let (server, client) = Server::with(PAIR).await;
+    let other = server.connect("").await.unwrap();
+    assert_eq!(ask(&client, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t").await, "10|99");
+    assert_eq!(ask(&other, WIDEN).await, "");
+    assert_eq!(ask(&client, "CREATE TABLE w AS SELECT * FROM t; COMMIT").await, "");
+    assert_eq!(ask(&client, "TABLE w").await, "10|99");
+    server.stop().await;
+}
