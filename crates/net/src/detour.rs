@@ -44,13 +44,15 @@ pub struct Detours {
     known: watch::Sender<BTreeMap<NodeId, NodeId>>,
     /// The peers that a task is seeing to.
     tended: Mutex<BTreeSet<NodeId>>,
+    /// The peers in doubt that are being dialed for another node.
+    tried: Mutex<BTreeSet<NodeId>>,
     searches: Semaphore,
 }
 
 impl Default for Detours {
     fn default() -> Self {
-        let (known, tended) = Default::default();
-        Self { known, tended, searches: Semaphore::new(MAX_SEARCHES) }
+        let (known, tended, tried) = Default::default();
+        Self { known, tended, tried, searches: Semaphore::new(MAX_SEARCHES) }
     }
 }
 
@@ -126,15 +128,21 @@ async fn search(router: &Router, peer: NodeId) -> Option<NodeId> {
 }
 
 /// Some at random, and one that already carries a detour, since one cut often parts many nodes.
+/// A doubt stays until two nodes next speak, so those in doubt fill the room that is left, or one place.
 fn nodes_to_ask(router: &Router, peer: NodeId) -> Vec<NodeId> {
-    let (known, mut others) = (router.detours.known.borrow().clone(), router.presumed_peers());
-    others.retain(|node| *node != peer && !known.contains_key(node));
-    others.sort_by_cached_key(|_| env::random());
+    let known = router.detours.known.borrow().clone();
+    let (mut others, mut doubted) = router.peers_by_liveness();
+    for nodes in [&mut others, &mut doubted] {
+        nodes.retain(|node| *node != peer && !known.contains_key(node));
+        nodes.sort_by_cached_key(|_| env::random());
+    }
     if let Some(carrier) = others.iter().position(|node| known.values().any(|it| it == node)) {
         others.swap(0, carrier);
     }
-    others.truncate((DIALS_OF_ALL_SEARCHES / router.node_count()).max(MIN_NODES_PER_SEARCH));
-    others
+    let room = (DIALS_OF_ALL_SEARCHES / router.node_count()).max(MIN_NODES_PER_SEARCH);
+    others.truncate(room);
+    doubted.truncate((room - others.len()).max(1));
+    [others, doubted].concat()
 }
 
 async fn is_in_reach(router: &Router, peer: NodeId) -> bool {
@@ -158,14 +166,27 @@ pub async fn dial(router: &Router, through: NodeId, peer: NodeId, lane: Lane) ->
     Ok(stream)
 }
 
+/// A node that is slow for everybody must not be dialed by everybody yet again, so one that is in
+/// doubt is dialed for one asker at a time.
+async fn dial_onward(router: &Router, hello: Hello) -> Option<Stream> {
+    let (peer, tried) = (hello.onward?, &router.detours.tried);
+    let dial =
+        async { timeout(SEARCH_TIME, dial_directly(router, hello.passed_on())).await.ok()?.ok() };
+    let liveness = router.liveness(peer);
+    if liveness.get() == Liveness::Presumed {
+        return dial.await;
+    }
+    tried.lock().insert(peer).then_some(())?;
+    let far = dial.await.inspect(|_| liveness.set(Liveness::Presumed));
+    tried.lock().remove(&peer);
+    far
+}
+
 /// Does the third node's part, until either end closes.
 pub async fn pass_on(router: Arc<Router>, near: Stream, hello: Hello) {
     let work = async {
-        // A node that is slow for everybody must not be dialed by everybody yet again.
-        hello.onward.filter(|peer| router.liveness(*peer).get() == Liveness::Presumed)?;
         let mut near = near.move_here().ok()?;
-        let far = timeout(SEARCH_TIME, dial_directly(&router, hello.passed_on())).await;
-        let mut far = far.ok()?.ok()?;
+        let mut far = dial_onward(&router, hello).await?;
         handshake::send(&mut near, &()).await.ok()?;
         let ((mut near_in, mut near_out), (mut far_in, mut far_out)) =
             (near.halves(), far.halves());

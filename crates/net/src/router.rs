@@ -161,14 +161,11 @@ impl Router {
         self.routes.read().peers.len().max(1)
     }
 
-    /// The other nodes that nothing speaks against.
-    pub fn presumed_peers(&self) -> Vec<NodeId> {
+    /// The other nodes that nothing speaks against, and those that are in doubt.
+    pub fn peers_by_liveness(&self) -> (Vec<NodeId>, Vec<NodeId>) {
         let Routes { identity, peers, liveness, .. } = &*self.routes.read();
-        let is_presumed = |node: &NodeId| {
-            identity.is_some_and(|(_, own)| own != *node)
-                && liveness.get(node).is_none_or(|it| it.get() == Liveness::Presumed)
-        };
-        peers.keys().copied().filter(is_presumed).collect()
+        let others = peers.keys().filter(|node| identity.is_some_and(|(_, own)| own != **node));
+        others.partition(|node| liveness.get(node).is_none_or(|it| it.get() == Liveness::Presumed))
     }
 
     pub fn learn_peer(&self, cluster: ClusterId, node: NodeId, address: &str) {

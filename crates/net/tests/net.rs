@@ -365,3 +365,18 @@ async fn a_detour_is_kept_though_it_is_not_used_at_once() {
     sleep(Duration::from_secs(30)).await;
     nodes[0].call(TWO, hello()).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_was_once_found_gone_can_be_the_bridge() {
+    let network = Network::new(0);
+    let nodes = bridged_halves(&network, 4);
+    let (bridge, others) = nodes.split_last().unwrap();
+    for (id, node) in (1..).zip(others) {
+        node.suspect(NodeId(9));
+        bridge.suspect(NodeId(id));
+    }
+    assert_eq!([nodes[0].liveness(NodeId(9)), bridge.liveness(ONE)], [Liveness::Suspected; 2]);
+    let waits = nodes[..4].iter().map(|near| time_to_reach(near, 5));
+    let longest = futures::future::join_all(waits).await.into_iter().max().unwrap();
+    assert!(longest < Duration::from_secs(6), "{longest:?}");
+}
