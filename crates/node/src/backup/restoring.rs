@@ -130,8 +130,18 @@ impl Node {
         let partitions = before.partitions();
         let decide = move || Ok((outline.carries_state(partitions, may_forget)?, outline));
         let (carries_state, outline) = compute_off_thread(decide).await?;
-        if carries_state && before.catalog.origin.is_none() {
-            self.add_partitions(before.partitions()..outline.partitions).await?;
+        if before.catalog.origin.is_none() {
+            // An earlier restore may have been cut off after it had placed its groups.
+            let (cluster, needed) =
+                (self.cluster()?, if carries_state { outline.partitions } else { 0 });
+            let topology = cluster.topology();
+            let is_placed =
+                |id: &u32| topology.placement.contains_key(&GroupId::State(PartitionId(*id)));
+            let placed = partitions + (partitions..).take_while(is_placed).count() as u32;
+            if needed > partitions {
+                cluster.command(&Command::Restore(Restore::Place(needed))).await?;
+            }
+            self.add_partitions(partitions..placed.max(needed)).await?;
         }
         let catalog = self.take_restore_step(outline.into_step(carries_state)).await?;
         let topology = self.cluster()?.topology();
@@ -143,7 +153,7 @@ impl Node {
         })
     }
 
-    /// Founds the groups of further partitions. Nothing is logged in them before the restore has
+    /// Founds the placed groups of further partitions. Nothing is logged in them before the restore has
     /// begun, so this can be repeated until then. If a node fails, so does this, but its groups are
     /// given a leader, and heal like any others.
     async fn add_partitions(&self, partitions: Range<u32>) -> Result<()> {
@@ -151,7 +161,6 @@ impl Node {
             return Ok(());
         }
         let cluster = self.cluster()?;
-        cluster.command(&Command::Restore(Restore::Place(partitions.end))).await?;
         let groups = partitions.map(|id| GroupId::State(PartitionId(id)));
         let mut known = cluster.known();
         let is_placed =
@@ -331,6 +340,51 @@ mod tests {
 
     use super::*;
 
+    fn outline(catalog: Catalog) -> Outline {
+        let (settings, view_rows, oldest, oldest_in) = Default::default();
+        let (id, epoch, pinned_at) = (BackupId::default(), Epoch(1), Timestamp(0));
+        let partitions = 4;
+        Outline {
+            id,
+            epoch,
+            pinned_at,
+            partitions,
+            settings,
+            view_rows,
+            oldest,
+            oldest_in,
+            catalog,
+            has_remains: true,
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_restore_founds_the_groups_that_an_interrupted_one_has_placed() {
+        let (dir, secret) = (tempfile::TempDir::new().unwrap(), b"a secret for tests".to_vec());
+        let config = crate::Config {
+            dir: dir.path().into(),
+            listen: "127.0.0.1:0".into(),
+            advertise: None,
+            join: Vec::new(),
+            zone: String::new(),
+            memory_bytes: 1 << 30,
+            secret: secret.clone(),
+        };
+        let node = Node::start(config, tokio::runtime::Handle::current()).await.unwrap();
+        let founding =
+            crate::Founding { partitions: Some(2), is_private: true, ..Default::default() };
+        crate::found(node.net().address(), &secret, founding).await.unwrap();
+        node.joined().await;
+        let cluster = node.cluster().unwrap();
+        cluster.command(&Command::Restore(Restore::Place(4))).await.unwrap();
+
+        let asked = BeginRestore { outline: outline(Catalog::default()), may_forget: true };
+        node.clone().begin_restore(asked).await.unwrap();
+        let has_replica = |id| cluster.host().status(GroupId::State(PartitionId(id))).is_some();
+        assert_eq!([2, 3].map(has_replica), [true; 2]);
+        node.shutdown().await;
+    }
+
     #[test]
     fn the_state_of_a_view_that_is_now_refused_is_carried_into_any_cluster() {
         let create = |catalog: &Catalog, new| catalog.with(Change::Create(new), |_| true).unwrap();
@@ -345,22 +399,7 @@ mod tests {
             *query = sound.replace("[a-z]", pattern);
             let mut catalog = create(&tables, view);
             catalog.cohorts.values_mut().for_each(|cohort| cohort.layout = 1);
-            let (settings, view_rows, oldest, oldest_in) = Default::default();
-            let (id, epoch, pinned_at) = (BackupId::default(), Epoch(1), Timestamp(0));
-            let partitions = 4;
-            let outline = Outline {
-                id,
-                epoch,
-                pinned_at,
-                partitions,
-                settings,
-                view_rows,
-                oldest,
-                oldest_in,
-                catalog,
-                has_remains: true,
-            };
-            assert_eq!(outline.carries_state(8, false), Ok(is_carried));
+            assert_eq!(outline(catalog).carries_state(8, false), Ok(is_carried));
         }
     }
 }
