@@ -103,7 +103,7 @@ fn standing(
         || (layout == Some(1) || view.standing == Standing::Unreviewed)
             && alone(Rules::Format1).and_then(|it| stored::encode(&it)).ok()
                 != Some(stored::encode(&today)?)
-        || layout == Some(1) && has_changed_cast(catalog, view);
+        || layout == Some(1) && (has_changed_cast(catalog, view) || may_list_a_case(catalog, view));
     Ok(if is_changed {
         Standing::Changed(types)
     } else if !has_types(&types) {
@@ -165,6 +165,18 @@ fn has_changed_cast(catalog: &Catalog, view: &Relation) -> bool {
         }
     });
     is_found
+}
+
+/// Format 1 took a `CASE` among the items of an IN for a constant, under the same graph. Planning
+/// can put one there in place of a subquery's column.
+fn may_list_a_case(catalog: &Catalog, view: &Relation) -> bool {
+    let (mut lists_a_column, mut has_case) = (false, false);
+    visit_format_1(catalog, view, |part, _| match part {
+        Expr::InList(test) => lists_a_column |= test.list.iter().any(Expr::any_column_refs),
+        Expr::Case(_) => has_case = true,
+        _ => {}
+    });
+    lists_a_column && has_case
 }
 
 /// Layout 1 takes a `timestamp` and a `timestamptz` constant of the same number for equal. These

@@ -129,17 +129,30 @@ fn standings(layout: u32, queries: &[&str]) -> Vec<Standing> {
     Planner::default().report(&catalog).unwrap().unwrap().standings.into_values().collect()
 }
 
+fn are_changed(layout: u32, queries: &[&str]) -> Vec<bool> {
+    standings(layout, queries).iter().map(|it| matches!(it, Standing::Changed(_))).collect()
+}
+
 #[test]
 fn a_view_of_format_1_with_a_changed_cast_is_changed() {
     let casts = ["note::interval", "note::timestamptz", "price::real", "ts::date", "n::real"];
     let queries = casts.map(|cast| format!("SELECT {cast} AS y FROM s"));
     let queries = queries.each_ref().map(String::as_str);
-    let are_changed = |layout| {
-        let standings = standings(layout, &queries).into_iter();
-        standings.map(|it| matches!(it, Standing::Changed(_))).collect_vec()
-    };
-    assert_eq!(are_changed(1), [true, true, true, false, false]);
-    assert_eq!(are_changed(2), [false; 5]);
+    assert_eq!(are_changed(1, &queries), [true, true, true, false, false]);
+    assert_eq!(are_changed(2, &queries), [false; 5]);
+}
+
+#[test]
+fn a_view_of_format_1_with_a_case_in_a_list_is_changed() {
+    let queries = [
+        "SELECT n IN (7, nullif(n, 0)) AS y FROM s",
+        "SELECT n FROM s WHERE n IN (7, CASE WHEN n > 3 THEN 0 ELSE n END)",
+        "SELECT n IN (7, m) AS y FROM (SELECT n, nullif(n, 0) AS m FROM s) AS named",
+        "SELECT nullif(n, 0) IN (7, 8) AS y FROM s",
+        "SELECT n IN (7, length(note)) AS y FROM s",
+    ];
+    assert_eq!(are_changed(1, &queries), [true, true, true, false, false]);
+    assert_eq!(are_changed(2, &queries), [false; 5]);
 }
 
 #[test]
