@@ -372,6 +372,7 @@ impl Call {
         while let Some(statement) = statements.next() {
             let step = async {
                 outcome.count().await?;
+                self.interrupt.arm(self.session.connection.settings().statement_timeout);
                 self.open_block()?;
                 self.keep_name(&statement)?;
                 let prepared =

@@ -84,13 +84,18 @@ pub fn declared(oid: u32) -> Result<Option<ColumnType>> {
 }
 
 /// Reads a value that its client sends as the type `oid`. That type itself is unsigned and has four
-/// bytes, and is held as a bigint.
+/// bytes, and is held as a bigint. A `bpchar` loses its padding, as in PostgreSQL's cast to text.
 pub fn read_value(
-    bytes: Option<&[u8]>,
+    mut bytes: Option<&[u8]>,
     format: Format,
     (oid, of): (u32, ColumnType),
     zone: Zone,
 ) -> Result<ScalarValue> {
+    while oid == Type::BPCHAR.oid()
+        && let Some([rest @ .., b' ']) = bytes
+    {
+        bytes = Some(rest);
+    }
     if oid != Type::OID.oid() {
         return read_parameter(bytes, format, of, zone);
     }

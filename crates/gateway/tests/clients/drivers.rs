@@ -215,6 +215,25 @@ async fn http_reports_health_and_counts() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_timeout_applies_to_the_rest_of_a_flight_text() {
+    let (server, _client) = Server::with(&numbers(2000)).await;
+    let mut client = flight::connect(&server).await;
+    let text = format!("SET statement_timeout = '50ms'; {ENDLESS}; SELECT 1");
+    let answer = tokio::time::timeout(Duration::from_secs(60), flight::run(&mut client, &text));
+    assert!(answer.await.unwrap().contains("57014"));
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_padded_parameter_becomes_a_text_without_its_padding() {
+    let (server, client) = Server::with("").await;
+    let values = [(&" a  " as _, Type::BPCHAR), (&"b " as _, Type::VARCHAR)];
+    let rows = client.query_typed("SELECT $1 || '|' || $2", &values).await.unwrap();
+    assert_eq!(rows[0].get::<_, &str>(0), " a|b ");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_oid_parameter_is_unsigned() {
     let (server, client) = Server::with("").await;
     let (one, list) = (4_000_000_000u32, vec![4_000_000_000u32]);

@@ -1,0 +1,13 @@
+# A `bpchar` parameter kept its padding
+
+**Found by** an independent test of clients, run by a model.
+
+**How it showed.** `'a  '`, sent as `bpchar`, was stored with its blanks and did not equal the text `a`. PostgreSQL drops them when it casts the value to text.
+
+**Cause.** The type was taken as another name for `text`.
+
+**Fix.** The blanks at the end are dropped when the value is read.
+
+**Cost.** There is no padded type, so `SELECT $1` gives the value without them, where PostgreSQL keeps them.
+
+**Test.** `a_padded_parameter_becomes_a_text_without_its_padding`.
