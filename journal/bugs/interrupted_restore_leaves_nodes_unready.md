@@ -8,6 +8,8 @@
 
 **Fix.** Every restore begins by founding all placed groups of further partitions that have no leader.
 
+**Failed.** Looking for them in the node's own topology missed a placement that it had not heard of yet. The meta leader is asked instead.
+
 **What is left.** Until a restore is run again, the nodes stay unready. Founding the groups in the background was not tried: it would race with a restore that has one founder go on alone.
 
 **Cost.** None.

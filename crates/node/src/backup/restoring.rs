@@ -132,16 +132,17 @@ impl Node {
         let (carries_state, outline) = compute_off_thread(decide).await?;
         if before.catalog.origin.is_none() {
             // An earlier restore may have been cut off after it had placed its groups.
-            let (cluster, needed) =
-                (self.cluster()?, if carries_state { outline.partitions } else { 0 });
-            let topology = cluster.topology();
-            let is_placed =
-                |id: &u32| topology.placement.contains_key(&GroupId::State(PartitionId(*id)));
-            let placed = partitions + (partitions..).take_while(is_placed).count() as u32;
+            let cluster = self.cluster()?;
+            let needed = if carries_state { outline.partitions } else { 0 };
+            let groups = cluster.overview().await?.groups;
+            let end = groups.iter().fold(needed, |end, it| match it.group {
+                GroupId::State(PartitionId(id)) => end.max(id + 1),
+                _ => end,
+            });
             if needed > partitions {
                 cluster.command(&Command::Restore(Restore::Place(needed))).await?;
             }
-            self.add_partitions(partitions..placed.max(needed)).await?;
+            self.add_partitions(partitions..end).await?;
         }
         let catalog = self.take_restore_step(outline.into_step(carries_state)).await?;
         let topology = self.cluster()?.topology();
