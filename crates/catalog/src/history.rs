@@ -19,6 +19,8 @@ const TO_TRUNCATE_ANYWAY: &str =
 pub struct Expired {
     /// Each cohort with each of its sources of which it has a row that has expired by now.
     pub sources: BTreeSet<(CohortId, RelationId)>,
+    /// Those of them where the source is a view, and some such row came from a table that it no longer reads.
+    pub of_former_tables: BTreeSet<(CohortId, RelationId)>,
     /// The views whose rows are too many to pass to their readers in one epoch.
     pub large_views: BTreeSet<RelationId>,
     /// The step was logged in format 1 or 2, and must be decided as it was then.
@@ -56,7 +58,8 @@ impl Catalog {
             for source in self.relations[&view].sources() {
                 if expired.sources.contains(&(home, source))
                     && !self.relations[&view].expires_with.contains(&source)
-                    && !self.rests_on(source, truncated, expired)
+                    && (!self.rests_on(source, truncated, expired)
+                        || expired.of_former_tables.contains(&(home, source)))
                 {
                     losses.push(Loss { view, source });
                 }
@@ -236,7 +239,15 @@ impl Catalog {
     ) -> bool {
         let mut has_failed = false;
         for id in self.keeps_history.clone() {
+            // What only a truncation with `forget_expired` would lose is no reason to fail another.
+            let loses_nothing = || {
+                let own = self.refilled_by(&(&self.truncating & &self.keeps_history), expired);
+                self.losses(&own, &self.truncating, expired).is_empty()
+            };
             let outcome = match self.truncating.contains(&id) {
+                true if !expired.is_before_format_3 && loses_nothing() => {
+                    self.check_fillable(&self.refilled_by(&self.truncating, expired))
+                }
                 true => self.check_truncation(&self.truncating, expired),
                 false if views.contains(&id) => {
                     let (mut replaced, heir) =
@@ -268,6 +279,11 @@ impl Catalog {
         }
         self.forget_unused();
         has_failed
+    }
+
+    /// Whether a statement that is under way must fail rather than lose history.
+    pub fn must_keep_history(&self, statement: RelationId) -> bool {
+        self.keeps_history.contains(&statement)
     }
 
     /// The views whose places a statement's views are to take.

@@ -15,6 +15,10 @@ use crate::{Commit, MetaState, RelationStats};
 const MAX_REWIRED_ROWS: i64 = 2_000_000;
 const MAX_REWIRED_BYTES: u64 = 256 << 20;
 
+/// The least time that is noted for a view once a cohort has expired rows of it from a table that it no
+/// longer reads. No reader is given a row that old, and no later note takes its place.
+const OF_FORMER_TABLE: Timestamp = Timestamp(i64::MIN);
+
 fn is_large(rows: i64, state_bytes: u64) -> bool {
     rows > MAX_REWIRED_ROWS || state_bytes > MAX_REWIRED_BYTES
 }
@@ -40,6 +44,10 @@ pub fn expired(
             };
             if oldest.is_some_and(|oldest| now.since(oldest) >= retention) {
                 expired.sources.insert((id, source.id));
+            }
+            let noted = stats.get(&source.id).and_then(|it| it.oldest_in.get(&id));
+            if source.is_view() && noted == Some(&OF_FORMER_TABLE) {
+                expired.of_former_tables.insert((id, source.id));
             }
         }
     }
@@ -120,14 +128,35 @@ impl MetaState {
         }) {
             return false;
         }
-        for [_, old, new] in rewirings {
+        for &[_, old, new] in &rewirings {
             let oldest = self.stats.get(&old).map(|it| it.oldest_in.clone()).unwrap_or_default();
             let known = &mut self.stats.entry(new).or_default().oldest_in;
             for (cohort, time) in oldest {
                 known.entry(cohort).and_modify(|it| *it = time.min(*it)).or_insert(time);
             }
         }
+        if !rewirings.is_empty() && !self.replays_before(3) {
+            self.note_former_tables(cohort);
+        }
         true
+    }
+
+    /// Marks the history that has come through views which read other tables once a cohort takes over.
+    fn note_former_tables(&mut self, cohort: CohortId) {
+        let (before, now) = (self.catalog().clone(), self.epochs.current().pinned_at);
+        let mut after = before.successor();
+        after.finish_fill(cohort, now);
+        let tables = |catalog: &Catalog, view| {
+            let mut all = catalog.with_sources([view]);
+            all.retain(|id| !catalog.relations[id].is_view());
+            all
+        };
+        for (reader, old) in self.expired(now).sources {
+            let new = before.replacement_of(old).filter(|_| after.was_dropped(old)).unwrap_or(old);
+            if after.get(new).is_ok() && !tables(&before, old).is_subset(&tables(&after, new)) {
+                self.stats.entry(new).or_default().oldest_in.insert(reader, OF_FORMER_TABLE);
+            }
+        }
     }
 
     /// Starts and ends retention holds, after a commit whose epoch began at these positions.

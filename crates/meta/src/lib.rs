@@ -3,6 +3,7 @@
 //! Everything here is a pure function of the group's log. The rule that decides whether an epoch
 //! commits is in [`Epochs::commit`], so no coordinator, however stale, can get around it.
 
+mod arising;
 mod epochs;
 mod expiring;
 mod fills;

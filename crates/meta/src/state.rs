@@ -254,7 +254,8 @@ impl MetaState {
         }
         let (yields, is_access) =
             (change == Change::StopMerges, matches!(change, Change::Access(..)));
-        let new = old.altered_given(change, &self.expired(self.epochs.current().pinned_at))?;
+        let expired = self.expired_for(&change);
+        let new = old.altered_given(change, &expired)?;
         if is_access && new.access == old.access && !self.replays_before(3) {
             return Ok(Reply::Altered(old.version));
         }

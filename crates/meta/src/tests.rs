@@ -1,5 +1,7 @@
 //! The life of views, as the meta group decides it.
 
+mod history;
+
 use std::time::Duration;
 
 use tidemark_base::{Code, Pin, Position, RegionId, RelationId, Result, Timestamp, WriteAt};

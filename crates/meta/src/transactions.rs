@@ -167,6 +167,9 @@ impl MetaState {
         for (&id, transaction) in open {
             let is_filling = !transaction.is_ready && transaction.truncates().next().is_some();
             let cohorts = catalog.cohorts_to_commit(transaction);
+            // The fill of its other tables would be held for ever.
+            let has_failed = transaction.truncates().any(|it| catalog.failure(it).is_some())
+                && !self.replays_before(3);
             let own = &mut self.transactions;
             let deadline = || now + transaction.patience;
             if is_filling && cohorts.is_some_and(|cohorts| cohorts.is_subset(&own.filled)) {
@@ -175,6 +178,7 @@ impl MetaState {
                     _ = next.transactions.open.entry(id).and_modify(|it| it.is_ready = true)
                 });
             } else if !(is_filling
+                && !has_failed
                 && transaction.truncates().any(|it| catalog.truncating.contains(&it)))
                 && (is_filling || *own.deadlines.entry(id).or_insert_with(deadline) < now)
             {

@@ -31,6 +31,8 @@ const CHEAP_CPU: Duration = Duration::from_secs(2);
 const MERGE_AFTER: Duration = Duration::from_secs(5);
 /// That time doubles, up to this, whenever a merge gives way to a correction.
 const LONGEST_MERGE_PAUSE: Duration = Duration::from_secs(3600);
+/// Until then one epoch in this many looks for views to renew, which may be wrong and so cannot wait.
+const EPOCHS_PER_RENEWAL: u64 = 8;
 /// A view's count of slow epochs starts again once it has had none for this long. Quick epochs
 /// between slow ones prove nothing, since they may have had no rows.
 const SLOW_EPOCHS_FORGIVEN_AFTER: Duration = Duration::from_secs(60);
@@ -190,7 +192,10 @@ impl MetaState {
     /// Has the views that this release computes otherwise replaced, where that loses nothing.
     fn start_renewal(&mut self, now: Timestamp) {
         let (clock, catalog) = (self.epochs.current().clock, self.catalog());
-        if clock < self.views.next_merge_at || self.views.unmergeable == catalog.version {
+        let is_due = clock >= self.views.next_merge_at
+            || !self.replays_before(3)
+                && self.epochs.current().epoch.0.is_multiple_of(EPOCHS_PER_RENEWAL);
+        if !is_due || self.views.unmergeable == catalog.version {
             return;
         }
         let views = catalog.renewable(&self.expired(now));
@@ -352,6 +357,7 @@ impl MetaState {
             }
         }
         self.note_oldest(commit, catalog, self.views.slice.map(|slice| slice.cohort));
+        self.stop_overtaken_fills();
         let importing = reports().filter(|it| it.is_importing).map(|it| it.cohort).collect();
         self.advance_fill(commit, &importing);
         // These were suspended before the epoch, and may have been resumed since.

@@ -1,0 +1,178 @@
+//! The history that a view `recent`, which keeps an hour, gives its reader `total`.
+
+use tidemark_base::CohortId;
+use tidemark_catalog::{Backlog, Standing};
+
+use super::*;
+
+impl Script {
+    fn with_reader() -> Self {
+        let mut script = Self::new(1_000_000);
+        script.alter(Change::Create(stream("other")));
+        for (view, source) in [("recent", "t"), ("total", "recent")] {
+            script.alter(Change::Create(script.view(view, source)));
+            script.settle();
+        }
+        script
+    }
+
+    fn id(&self, name: &str) -> RelationId {
+        self.state.catalog().find(name).unwrap().id
+    }
+
+    fn home(&self, name: &str) -> CohortId {
+        self.state.catalog().home(self.id(name)).unwrap()
+    }
+
+    fn view(&self, name: &str, source: &str) -> Relation {
+        let sources = [(source.into(), self.id(source))].into();
+        let view = Relation::new(name, vec![], Kind::View { query: String::new(), sources });
+        let retention = (name == "recent").then_some(Duration::from_micros(HOUR_US as u64));
+        Relation { time_column: retention.map(|_| 0), retention, ..view }
+    }
+
+    fn try_alter(&mut self, change: Change) -> Result<(), Code> {
+        self.requests += 1;
+        let reply = self.state.apply(Command::Alter { request: self.requests, change });
+        reply.map(drop).map_err(|error| error.code)
+    }
+
+    fn replace_recent(&mut self, source: &str, forgets_expired: bool) -> Result<(), Code> {
+        let view = self.view("recent", source);
+        self.try_alter(Change::Redefine { view, same_as: None, forgets_expired })
+    }
+
+    /// Commits an epoch in which a cohort's reader gets a row that has expired by its end.
+    fn expire_in(&mut self, cohort: CohortId, id: RelationId) {
+        let mut commit = self.begin();
+        let oldest = vec![(self.state.catalog().relations[&id].sources()[0], Timestamp(0))];
+        commit.owners[0].views = vec![ViewReport { id, cohort, oldest, ..Default::default() }];
+        self.commit(commit).unwrap();
+    }
+
+    /// Runs epochs until a cohort is being filled.
+    fn await_fill(&mut self) -> CohortId {
+        let filling = |_| {
+            self.epoch();
+            self.state.catalog().fillings().next().map(|(id, _)| id)
+        };
+        (0..20).find_map(filling).unwrap()
+    }
+}
+
+fn stream(name: &str) -> Relation {
+    Relation::new(name, vec![], Kind::Stream { shard_by: None })
+}
+
+#[test]
+fn a_truncation_takes_no_history_that_a_former_source_gave() {
+    for (source, outcome) in [("t", Ok(())), ("other", Err(Code::WRONG_STATE))] {
+        let mut script = Script::with_reader();
+        script.expire_in(script.home("total"), script.id("total"));
+        for _ in 0..2 {
+            script.replace_recent(source, false).unwrap();
+            script.settle();
+        }
+        let tables = vec![script.id(source)];
+        assert_eq!(script.try_alter(Change::truncation(tables.clone(), false)), outcome);
+        assert_eq!(script.try_alter(Change::truncation(tables, true)), Ok(()));
+    }
+}
+
+#[test]
+fn a_merge_is_given_up_if_a_reader_gets_history_meanwhile() {
+    for expires in [false, true] {
+        let mut script = Script::with_reader();
+        let (home, merge) = (script.home("total"), script.await_fill());
+        if expires {
+            script.expire_in(home, script.id("total"));
+        }
+        script.settle();
+        assert_eq!(script.home("total"), if expires { home } else { merge });
+    }
+}
+
+#[test]
+fn a_replacement_is_tried_again_if_a_reader_or_its_copy_gets_history_meanwhile() {
+    for is_served in [true, false] {
+        let mut script = Script::with_reader();
+        let (home, total) = (script.home("total"), script.id("total"));
+        script.replace_recent("t", false).unwrap();
+        let pending = |name| script.state.catalog().find_pending(name).unwrap().id;
+        let (statement, copy, fill) = (pending("recent"), pending("total"), script.await_fill());
+        let (cohort, reader) = if is_served { (home, total) } else { (fill, copy) };
+        script.expire_in(cohort, reader);
+        script.settle();
+        assert_eq!(script.home("total"), home);
+        assert_eq!(script.state.catalog().failure(statement).unwrap().code, Code::RETRY);
+
+        let old = script.id("recent");
+        script.replace_recent("t", false).unwrap();
+        script.settle();
+        assert_ne!(script.id("recent"), old);
+        assert_eq!(script.home("total") == home, is_served);
+    }
+}
+
+#[test]
+fn a_replacement_discards_no_backlog_that_may_hold_a_readers_history() {
+    for is_suspended in [true, false] {
+        let mut script = Script::with_reader();
+        let (id, cohort, old) = (script.id("total"), script.home("total"), script.id("recent"));
+        if is_suspended {
+            script.alter(Change::Pause(old));
+        }
+        let mut commit = script.begin();
+        let backlog = Some(Backlog { rows: 1, bytes: 1, since: script.now, is_in_order: false });
+        commit.owners[0].views = vec![ViewReport { id, cohort, backlog, ..Default::default() }];
+        script.commit(commit).unwrap();
+        if is_suspended {
+            assert_eq!(script.replace_recent("t", false), Err(Code::WRONG_STATE));
+        }
+        script.replace_recent("t", is_suspended).unwrap();
+        script.settle();
+        assert_ne!(script.id("recent"), old);
+        assert_eq!(script.home("total") == cohort, !is_suspended);
+    }
+}
+
+#[test]
+fn a_renewal_does_not_wait_for_a_pause_between_definitions() {
+    let mut script = Script::new(10);
+    let standing = Standing::Changed(vec![]);
+    script.alter(Change::Create(Relation { standing, ..script.view("changed", "t") }));
+    for n in 0..40 {
+        script.alter(Change::Create(stream(&format!("staging_{n}"))));
+        script.epoch();
+    }
+    assert_eq!(script.state.catalog().find("changed").unwrap().standing, Standing::Current);
+}
+
+#[test]
+fn a_block_of_two_truncations_is_ready_if_the_lossy_one_forgets_and_is_else_aborted() {
+    for forgets in [true, false] {
+        let mut script = Script::new(10);
+        ["a", "staging"]
+            .into_iter()
+            .for_each(|name| _ = script.alter(Change::Create(stream(name))));
+        let sources = ["a", "t"].map(|name| (name.into(), script.id(name))).into();
+        let kind = Kind::View { query: String::new(), sources };
+        script.alter(Change::Create(Relation::new("both", vec![], kind)));
+        script.alter(Change::Create(script.view("staged", "staging")));
+        script.settle();
+        let mut commit = script.begin();
+        write(&mut commit, 1, script.now);
+        script.commit(commit).unwrap();
+        let (creates, patience) = (0, Duration::from_secs(60));
+        script.alter(Change::Transaction(TransactionStep::Begin { creates, patience }));
+        let block = *script.state.catalog().transactions.open.keys().next().unwrap();
+        let changes = [("a", forgets), ("staging", !forgets)]
+            .map(|(name, forgets)| Change::truncation(vec![script.id(name)], forgets));
+        let definitions = Definitions { changes: changes.into(), ..Definitions::default() };
+        script.alter(Change::Transaction(TransactionStep::Prepare(block, definitions)));
+        script.now.0 += 2 * HOUR_US;
+        (0..10).for_each(|_| _ = script.epoch());
+        let open = script.state.catalog().transactions.open.get(&block);
+        assert_eq!(open.map(|it| it.is_ready), forgets.then_some(true));
+    }
+}
