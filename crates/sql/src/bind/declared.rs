@@ -7,8 +7,9 @@ use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
 use datafusion::sql::sqlparser::ast::Expr as Sql;
 use tidemark_catalog::ColumnType;
 
-use super::{Binder, Rows};
+use super::{Binder, Rows, Typed};
 use crate::column_type;
+use crate::types::is_integer;
 
 /// Whether an expression declares a scale. A column's name leaves that to the column.
 pub(super) fn declares_scale(mut sql: &Sql) -> Option<bool> {
@@ -33,6 +34,14 @@ impl Binder<'_> {
             has_scale(rows.outputs[index].data_type) && !self.is_declared(&rows.plan, index)
         };
         (0..rows.outputs.len()).filter(is_inferred).collect()
+    }
+
+    /// Whether a column of a plan is an integer, or a numeric with a declared scale.
+    pub(super) fn has_fixed_scale(&self, plan: &LogicalPlan, column: &Typed) -> bool {
+        let index = column.expr.try_as_col().and_then(|it| plan.schema().maybe_index_of_column(it));
+        let data_type = column.type_or_text();
+        is_integer(data_type)
+            || has_scale(data_type) && index.is_some_and(|index| self.is_declared(plan, index))
     }
 
     /// Notes whether a column of a projection, of a scan or of VALUES has a declared scale.

@@ -334,7 +334,7 @@ impl Binder<'_> {
                 // The parser gives `USING (a) AS u` as `USING (u.a)`.
                 let mut names = names.iter().map(name_parts).collect::<Result<Vec<_>>>()?;
                 let columns: Vec<_> = names.iter_mut().filter_map(Vec::pop).collect();
-                let (scope, condition) = self.using(left.1, right.1, kind, &columns)?;
+                let (scope, condition) = self.using((&left.0, left.1), right.1, kind, &columns)?;
                 match names.pop().and_then(|mut parts| parts.pop()) {
                     Some(alias) => (scope.with_first_as(columns.len(), alias)?, condition),
                     None => (scope, condition),
@@ -346,7 +346,7 @@ impl Binder<'_> {
                     .iter()
                     .filter(|column| theirs.iter().any(|other| other.name == column.name));
                 let names: Vec<_> = shared.map(|column| column.name.clone()).collect();
-                self.using(left.1, right.1, kind, &names)?
+                self.using((&left.0, left.1), right.1, kind, &names)?
             }
         };
         let (left, right, nulls) =
@@ -359,7 +359,7 @@ impl Binder<'_> {
     /// The scope and condition of a join on the columns of these names, which become one each.
     fn using(
         &mut self,
-        mut left: Scope,
+        (left_plan, mut left): (&LogicalPlan, Scope),
         mut right: Scope,
         kind: JoinType,
         names: &[String],
@@ -372,8 +372,14 @@ impl Binder<'_> {
             let value = match kind {
                 JoinType::Full => self.scalar("coalesce", pair)?,
                 _ => {
+                    // An inner join shows the side that needs no cast, with its scale.
+                    let shows_right = kind == JoinType::Right
+                        || kind == JoinType::Inner
+                            && !self.is_lax
+                            && pair[1].data_type == Some(ColumnType::AnyNumeric)
+                            && self.has_fixed_scale(left_plan, &pair[0]);
                     let (mut exprs, data_type) = self.unify(pair, "JOIN/USING")?;
-                    Typed::new(exprs.remove(usize::from(kind == JoinType::Right)), data_type)
+                    Typed::new(exprs.remove(usize::from(shows_right)), data_type)
                 }
             };
             merged.push(ScopeColumn {

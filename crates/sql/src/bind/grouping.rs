@@ -242,13 +242,45 @@ impl Binder<'_> {
                     _ => written.push((known.clone(), column.clone())),
                 }
             }
-            let mut own = [expr.clone()];
-            match substitute(&mut own, &written, is_same, grouped) {
-                Ok(()) => [*expr] = own,
+            match self.substitute_written(expr.clone(), &written, &grouping.keys, &grouped) {
+                Ok(own) => *expr = own,
                 Err(_) => substitute(std::slice::from_mut(expr), &columns, is_same, grouped)?,
             }
         }
         Ok(plan)
+    }
+
+    /// Like [`substitute`], but a part does without the keys that only the binder put in it, if it can.
+    fn substitute_written(
+        &self,
+        expr: Expr,
+        columns: &[(Expr, Column)],
+        keys: &[Typed],
+        check: &impl Fn(&Column) -> Result<()>,
+    ) -> Result<Expr> {
+        let is_same = |known: &Expr, part: &Expr| self.are_alike(known, part);
+        let parts_done = expr.transform_down(|part| {
+            if columns.iter().any(|(known, _)| is_same(known, &part)) {
+                return Ok(Transformed::new(part, false, TreeNodeRecursion::Jump));
+            }
+            let is_made = |(known, _): &(Expr, Column)| {
+                known.try_as_col().is_none()
+                    && keys.iter().any(|key| key.expr == *known)
+                    && !has_subquery(known)
+                    && part.exists(|it| Ok(it == known)).unwrap_or(false)
+                    && self.written.is_never_within(known, &part)
+            };
+            if !columns.iter().any(is_made) {
+                return Ok(Transformed::no(part));
+            }
+            let rest: Vec<_> = columns.iter().filter(|it| !is_made(it)).cloned().collect();
+            Ok(match self.substitute_written(part.clone(), &rest, keys, check) {
+                Ok(done) => Transformed::new(done, true, TreeNodeRecursion::Jump),
+                Err(_) => Transformed::no(part),
+            })
+        });
+        let mut expr = parts_done.map_err(error)?.data;
+        substitute(std::slice::from_mut(&mut expr), columns, is_same, check).map(|()| expr)
     }
 
     /// One of each set of equal rows.
@@ -263,12 +295,15 @@ impl Binder<'_> {
     }
 
     /// A table's primary key determines its other columns, so grouping by it groups by them too.
+    /// It must be in every set.
     fn add_dependent_keys(&self, grouping: &mut Grouping, exprs: &[Expr], scope: &Scope) {
-        if grouping.sets.len() > 1 {
+        if self.format_1 && grouping.has_several_sets() {
             return;
         }
-        let is_key =
-            |column: &Column| grouping.keys.iter().any(|key| key.expr.try_as_col() == Some(column));
+        let is_key = |column: &Column| {
+            let is_it = |&index: &usize| grouping.keys[index].expr.try_as_col() == Some(column);
+            grouping.sets.iter().all(|set| set.iter().any(is_it))
+        };
         let mut dependent = Vec::new();
         let mut used =
             collect(exprs, |expr| matches!(expr, Expr::Column(_) | Expr::AggregateFunction(_)));
@@ -287,11 +322,27 @@ impl Binder<'_> {
                 dependent.extend(scope.columns.iter().find(|column| column.value.expr == found));
             }
         }
+        let own_keys = grouping.keys.len();
         for column in dependent {
-            let index = grouping.index_of(column.value.clone());
-            grouping.sets[0].push(index);
+            grouping.index_of(column.value.clone());
+        }
+        for set in &mut grouping.sets {
+            set.extend(own_keys..grouping.keys.len());
         }
     }
+}
+
+/// Whether a GROUP BY has anything but the names of its input's columns.
+pub(super) fn has_computed_key(clause: &ast::GroupByExpr, scope: &Scope) -> bool {
+    let ast::GroupByExpr::Expressions(elements, _) = clause else { return false };
+    let mut keys = elements.iter().flat_map(grouping_sets).flatten().flatten();
+    !keys.all(|key| match key {
+        Sql::Identifier(name) => {
+            let found = scope.find(None, &identifier(name));
+            matches!(found, Ok(Some(column)) if column.value.expr.try_as_col().is_some())
+        }
+        key => matches!(key, Sql::CompoundIdentifier(_)),
+    })
 }
 
 /// An expression's text without what cannot matter: case, quotes, parentheses and tables' names.

@@ -205,6 +205,8 @@ struct Binder<'a> {
     is_deducing: bool,
     /// Whether the SELECT at hand calls an aggregate, even one whose value nothing needs.
     has_aggregates: bool,
+    /// Whether the SELECT at hand may group by something else than columns.
+    has_computed_key: bool,
     /// For some numeric columns, by their definitions, whether their scales are declared.
     declared: HashMap<Expr, bool>,
     zone: Zone,
@@ -290,6 +292,7 @@ impl<'a> Binder<'a> {
             is_lax: false,
             is_deducing: false,
             has_aggregates: false,
+            has_computed_key: false,
             declared: HashMap::new(),
             zone: zone.without_name(),
             zone_with_name: zone,

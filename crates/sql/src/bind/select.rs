@@ -14,7 +14,7 @@ use tidemark_catalog::ColumnType;
 use super::declared::declares_scale;
 use super::draws::draw_alike;
 use super::expr::column_name;
-use super::grouping::{Grouping, collect, columns_of};
+use super::grouping::{Grouping, collect, columns_of, has_computed_key};
 use super::ordering::{inherit_order, only_keyless_windows, take_order};
 use super::scope::{Place, Scope, ScopeColumn, ambiguous};
 use super::subquery::has_subquery;
@@ -74,8 +74,9 @@ impl Binder<'_> {
         let of_others = std::mem::take(&mut self.lifted);
         let others_aggregate = std::mem::take(&mut self.has_aggregates);
         let written = std::mem::replace(&mut self.written, Written::under(&select.group_by));
+        let has_computed_key = std::mem::take(&mut self.has_computed_key);
         let rows = self.select_here(select, order_by, with_ties);
-        self.written = written;
+        (self.written, self.has_computed_key) = (written, has_computed_key);
         (self.lifted, self.has_aggregates) = (of_others, others_aggregate);
         rows
     }
@@ -99,6 +100,7 @@ impl Binder<'_> {
             Some((source, list)) => (source, Cow::Owned(list)),
             None => (self.from(&select.from)?, Cow::Borrowed(&select.projection)),
         };
+        self.has_computed_key = has_computed_key(&select.group_by, &scope);
         let at = Place { allows_aggregates, windows, ..scope.at("SELECT") };
         // Parameters get their types in PostgreSQL's order: the list, WHERE, HAVING, ORDER BY, the rest.
         // A view has none, and the names in its graph follow from the order of binding.

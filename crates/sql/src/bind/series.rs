@@ -162,11 +162,8 @@ impl Binder<'_> {
         let of_time = step.data_type == Some(Interval)
             || args.iter().any(|arg| arg.data_type.is_some_and(is_time));
         let (bounds, step) = if of_time {
-            let time = if args.iter().any(|arg| arg.data_type == Some(Timestamp)) {
-                Timestamp
-            } else {
-                TimestampTz
-            };
+            let has = |time| args.iter().any(|arg| arg.data_type == Some(time));
+            let time = if has(Timestamp) && !has(TimestampTz) { Timestamp } else { TimestampTz };
             let Some(mut exprs) = self.arguments(args, &[time, time, Interval])? else {
                 return Ok(None);
             };

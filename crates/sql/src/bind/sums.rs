@@ -9,6 +9,7 @@ use tidemark_catalog::ColumnType::*;
 
 use super::aggregate::{Clauses, distinct_key};
 use super::coerce::null_of;
+use super::grouping::collect;
 use super::scalar::interval_parts;
 use super::{Binder, Typed, format_1, refuse};
 use crate::functions::{Arithmetic, Function, Kernel, Rounding, exact_aggregate};
@@ -171,7 +172,13 @@ impl Binder<'_> {
                 AnyNumeric,
             ));
         }
-        let Some(parts) = self.cases_by_scale(&value)? else {
+        // A window reads the query's keys, which are found later, and only if they are whole.
+        let is_aggregate = |expr: &Expr| matches!(expr, Expr::AggregateFunction(_));
+        let may_be_key = clauses.over.is_some()
+            && self.has_computed_key
+            && collect(std::slice::from_ref(&value.expr), is_aggregate).is_empty();
+        let parts = if may_be_key { None } else { self.cases_by_scale(&value)? };
+        let Some(parts) = parts else {
             return self.sum_of_each_value(value.expr, clauses);
         };
         let sums = parts.iter().map(|part| self.numeric_sum(part, clauses));
