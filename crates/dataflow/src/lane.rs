@@ -101,8 +101,6 @@ struct Entry {
     has_stopped: bool,
     /// Whether a row with long values has had its turn.
     has_copied: bool,
-    /// They are from its queue of late rows, which holds no time still.
-    is_late: bool,
 }
 
 /// How a spool's rows have been spread. One thread takes all that a partition gets, so a hot key
@@ -175,11 +173,11 @@ impl Lane {
     }
 
     /// For a slice of a gate's backlog.
-    pub fn of_slice(step: &Step, gate: GateId, can_stop: bool, is_late: bool) -> Self {
+    pub fn of_slice(step: &Step, gate: GateId, can_stop: bool) -> Self {
         let only = step.plan.tasks[step.plan.gates[gate].task].cohort;
         Self {
             only,
-            entry: Some(Entry { gate, can_stop, has_stopped: false, has_copied: false, is_late }),
+            entry: Some(Entry { gate, can_stop, has_stopped: false, has_copied: false }),
             ..Self::default()
         }
     }
@@ -255,11 +253,8 @@ impl Lane {
                         if is_overgrown || self.must_queue(step, gate) {
                             self.queue(step, gate, rows, desk.outbox);
                             fewer.insert(task.cohort, Batch::empty(&rows.types()));
-                        } else {
-                            let timely = self.hold_late(step, gate, rows, desk.outbox);
-                            let rows = timely.as_ref().unwrap_or(rows);
-                            let rest = self.hold_long(work, gate, rows, desk.outbox).or(timely);
-                            fewer.extend(rest.map(|rest| (task.cohort, rest)));
+                        } else if let Some(rest) = self.hold_long(work, gate, rows, desk.outbox) {
+                            fewer.insert(task.cohort, rest);
                         }
                     }
                     is_from_stream.then(|| match fewer.get(&task.cohort) {
@@ -271,10 +266,11 @@ impl Lane {
                     Some(Cow::Owned(Batch::concat(&task.types, inputs.cloned().collect())))
                 }
                 Work::Spool => {
-                    let (gate, input) = (plan.gates.of(id).start, inputs.next());
-                    let sent = input.filter(|it| self.may_send(work, rows, it, desk.outbox));
-                    let timely = sent.and_then(|it| self.hold_late(step, gate, it, desk.outbox));
-                    timely.or_else(|| sent.cloned()).map(Cow::Owned)
+                    let input = inputs.next();
+                    input
+                        .filter(|it| self.may_send(work, rows, it, desk.outbox))
+                        .cloned()
+                        .map(Cow::Owned)
                 }
                 Work::Map(mapper) => inputs
                     .next()
@@ -373,40 +369,7 @@ impl Lane {
     fn queue(&mut self, step: &Step, gate: GateId, rows: &Batch, outbox: &mut Outbox) {
         self.entry.iter_mut().for_each(|entry| entry.has_stopped |= entry.gate == gate);
         self.count_sent(step, step.plan.gates[gate].task, rows);
-        match self.queue_late(step, gate, rows, outbox) {
-            Some(rest) if rest.is_empty() => {}
-            rest => post_queued(step, (gate, Port::Queued), rest.as_ref().unwrap_or(rows), outbox),
-        }
-    }
-
-    /// Keeps late rows from passing a gate whose time stands still. If it does, it returns the others.
-    fn hold_late(
-        &self,
-        step: &Step,
-        gate: GateId,
-        rows: &Batch,
-        outbox: &mut Outbox,
-    ) -> Option<Batch> {
-        let must_hold = step.holds_late_rows(&step.plan.gates[gate]);
-        must_hold.then(|| self.queue_late(step, gate, rows, outbox))?
-    }
-
-    /// Queues the late rows, if the gate keeps those apart. If there are any, it returns the others.
-    fn queue_late(
-        &self,
-        step: &Step,
-        gate: GateId,
-        rows: &Batch,
-        outbox: &mut Outbox,
-    ) -> Option<Batch> {
-        // The rows of any other slice may have expired only while they waited.
-        let can_tell = !self.deletes && self.entry.is_none_or(|entry| entry.is_late);
-        let horizon = step.plan.gates[gate].lateness.as_ref().filter(|_| can_tell)?;
-        let is_late = horizon.may_be_late(rows, step.now).ok().filter(|it| it.contains(&true))?;
-        let (late, others): (Vec<_>, Vec<_>) =
-            (0..rows.len() as u32).partition(|&row| is_late[row as usize]);
-        post_queued(step, (gate, Port::Late), &rows.take(&late), outbox);
-        Some(rows.take(&others))
+        post_queued(step, gate, rows, outbox);
     }
 
     /// Readies a task's meter for more rows, and says whether it may stop them.
@@ -506,11 +469,11 @@ impl Lane {
 }
 
 /// Sends rows to a gate's queues. A row and its retraction go to the same one.
-fn post_queued(step: &Step, (gate, port): (GateId, Port), rows: &Batch, outbox: &mut Outbox) {
+fn post_queued(step: &Step, gate: GateId, rows: &Batch, outbox: &mut Outbox) {
     let mut queued = Queued::default();
     step.plan.gates[gate].layouts[0].encode(0, rows, &mut queued);
     for (key, long_row, weight) in queued.iter() {
-        outbox.post(port.into(), codec::partition_of(key, step.partitions), key, |value| {
+        outbox.post(Port::Queued.into(), codec::partition_of(key, step.partitions), key, |value| {
             [gate as i64, weight].into_iter().for_each(|it| codec::put_varint(value, it));
             value.extend_from_slice(long_row);
         });

@@ -59,8 +59,6 @@ pub(crate) enum Port {
     Postponed,
     /// How far some partition's backlog lets its task's time go.
     Times,
-    /// Rows that a reader leaves to a queue of late rows.
-    Late,
 }
 
 impl From<Port> for Address {

@@ -139,13 +139,9 @@ impl Owner {
         run.sweep()?;
         let plan = &run.step.plan;
         run.ledger.save(plan, &run.overlay, &run.times, run.step.now);
-        let gates = run.ledger.headers.iter().map(|(&id, header)| (&plan.gates[id], header));
-        let gates = gates.filter(|(gate, _)| plan.tasks[gate.task].stage == READERS);
-        let holding =
-            gates.clone().filter(|it| it.0.lateness.is_some() && !it.1.has_only_late_rows());
-        let queues = gates
-            .map(|(gate, _)| gate.queue)
-            .chain(holding.map(|(gate, _)| gate.late_queue()))
+        let gates = run.ledger.headers.keys().map(|&id| &plan.gates[id]);
+        let queues = gates.filter(|it| plan.tasks[it.task].stage == READERS).map(|it| it.queue);
+        let queues = queues
             .chain(run.ledger.unknown.iter().chain(&run.overlay.owed.active).copied())
             .collect();
         let (views, errors) = run.tally.reports(&run.step, &mut run.overlay, &run.ledger)?;

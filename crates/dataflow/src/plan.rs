@@ -142,8 +142,6 @@ impl Plan {
         plan.index_gates(catalog);
         plan.index_expiring();
         plan.horizons = horizons(&plan);
-        let lateness = Vec::from_iter(plan.gates.iter().map(|gate| plan.lateness_at(gate)));
-        plan.gates.iter_mut().zip(lateness).for_each(|(gate, own)| gate.lateness = own);
         plan.streams =
             plan.routes.keys().map(|id| (*id, Arc::clone(&catalog.relations[id]))).collect();
         plan.index_deferrals();
@@ -259,7 +257,7 @@ impl Plan {
 
     /// Every queue in which rows may wait.
     pub fn queues(&self) -> BTreeSet<ArrangementId> {
-        self.gates.iter().flat_map(|gate| [gate.queue, gate.late_queue()]).collect()
+        self.gates.iter().map(|gate| gate.queue).collect()
     }
 
     /// Whether a task's cohort is being filled.

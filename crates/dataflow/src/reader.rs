@@ -142,11 +142,8 @@ pub(crate) fn work_off_backlogs(
 ) -> Result<()> {
     let plan = &step.plan;
     for (&id, header) in &mut ledger.headers {
-        let (gate, is_late) = (&plan.gates[id], header.has_only_late_rows());
-        if plan.tasks[gate.task].stage != READERS
-            || step.mode(gate) != Mode::Running
-            || is_late && step.holds_late_rows(gate)
-        {
+        let gate = &plan.gates[id];
+        if plan.tasks[gate.task].stage != READERS || step.mode(gate) != Mode::Running {
             continue;
         }
         let meter = Meter::for_slice(&step.allowance, ledger.active);
@@ -154,7 +151,7 @@ pub(crate) fn work_off_backlogs(
         if !step.allowance.admits_excess(slice.excess_bytes) {
             continue;
         }
-        let mut lane = Lane::of_slice(step, id, meter.can_stop(), is_late);
+        let mut lane = Lane::of_slice(step, id, meter.can_stop());
         let mut bill = Bill::with(gate.task, meter);
         let desk = &mut Desk { step, outbox, bill: &mut bill };
         let route = plan.routes.values().find(|route| route.binary_search(&gate.task).is_ok());
@@ -182,18 +179,13 @@ pub(crate) fn store_queued(
     ledger: &mut Ledger,
     inbox: &mut Inbox,
 ) -> Result<()> {
-    let mut by_queue = BTreeMap::<(GateId, bool), Queued>::new();
-    for (port, is_late) in [(Port::Queued, false), (Port::Late, true)] {
-        for (key, mut value) in inbox.take(port.into()).open()? {
-            let (gate, weight) = (codec::take_varint(&mut value)?, codec::take_varint(&mut value)?);
-            by_queue.entry((gate as GateId, is_late)).or_default().push(key, value, weight);
-        }
+    let mut by_gate = BTreeMap::<GateId, Queued>::new();
+    for (key, mut value) in inbox.take(Port::Queued.into()).open()? {
+        let (gate, weight) = (codec::take_varint(&mut value)?, codec::take_varint(&mut value)?);
+        by_gate.entry(gate as GateId).or_default().push(key, value, weight);
     }
-    by_queue.into_iter().try_for_each(|((id, is_late), queued)| {
+    by_gate.into_iter().try_for_each(|(id, queued)| {
         let header = ledger.headers.entry(id).or_insert(Header::overrun(step.now, queued.len()));
-        match is_late {
-            true => header.enqueue_late(overlay, &step.plan.gates[id], &queued),
-            false => header.enqueue(overlay, &step.plan.gates[id], &queued),
-        }
+        header.enqueue(overlay, &step.plan.gates[id], &queued)
     })
 }

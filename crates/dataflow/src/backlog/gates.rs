@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tidemark_base::{ArrangementId, CohortId, RelationId};
 
-use super::{Horizon, Layout, Unit};
+use super::{Layout, Unit};
 use crate::plan::errors_of;
 use crate::task::{READERS, Sender, Task, TaskId, Work};
 use crate::{Context, VertexId};
@@ -74,8 +74,6 @@ pub(crate) struct Gate {
     pub feeders: Vec<ArrangementId>,
     /// Its task's changes pass the end of a view's retention, so it matters when they arrived.
     pub is_timed: bool,
-    /// What tells its [late rows](super::late), if it keeps those apart.
-    pub lateness: Option<Horizon>,
     /// Other tasks make up for the rows that wait here.
     pub is_looked_into: bool,
     /// The part of the task that it holds up, unless that is all of it.
@@ -99,7 +97,6 @@ impl Gate {
             layouts,
             feeders: vec![name.queue(cohort)],
             is_timed: false,
-            lateness: None,
             is_looked_into: false,
             unit: None,
             delays: vec![task],
@@ -135,10 +132,6 @@ impl Gates {
 
     pub fn iter(&self) -> impl Iterator<Item = &Gate> {
         self.all.iter()
-    }
-
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Gate> {
-        self.all.iter_mut()
     }
 
     pub fn find(&self, queue: &ArrangementId) -> Option<GateId> {

@@ -29,8 +29,6 @@ pub(crate) struct Horizon {
     grid: Option<Bucket>,
     /// Unless a row may change rows of any time.
     lineage: Option<Lineage>,
-    /// The rows reach the view only through another one's retention.
-    is_indirect: bool,
 }
 
 /// The view's time is this column's, put through these buckets from the last to the first.
@@ -53,21 +51,6 @@ impl Lineage {
 }
 
 impl Horizon {
-    /// One of these for which a row is late just if it is late for any, and then reaches no reader.
-    pub fn common(all: &[&Self]) -> Option<Self> {
-        let first = *all.iter().find(|it| !it.is_indirect)?;
-        let own = first.lineage.as_ref()?;
-        let agrees = |other: &&Self| match &other.lineage {
-            Some(Lineage { column, buckets }) if other.is_indirect => {
-                let widths = buckets.iter().map(|it| it.width_micros);
-                *column == own.column
-                    && widths.fold(first.retention_us, i64::saturating_add) <= other.retention_us
-            }
-            lineage => *lineage == first.lineage && other.retention_us == first.retention_us,
-        };
-        all.iter().all(agrees).then(|| first.clone())
-    }
-
     /// For each change, whether it may reach a row that had expired when it arrived.
     pub fn may_be_late(&self, rows: &Batch, arrival: Timestamp) -> Result<Vec<bool>> {
         let Some(lineage) = &self.lineage else { return Ok(vec![true; rows.len()]) };
@@ -128,8 +111,7 @@ pub(crate) fn horizons(plan: &Plan) -> BTreeMap<ArrangementId, Vec<Horizon>> {
                 && plan.expiries.keys().any(|&task| plan.tasks[task].state == state)
             {
                 let lineage = Some(Lineage { column: lifetime.column, buckets: Vec::new() });
-                let retention_us = lifetime.micros();
-                let own = Horizon { retention_us, grid: None, lineage, is_indirect: false };
+                let own = Horizon { retention_us: lifetime.micros(), grid: None, lineage };
                 let grid = grid_of(plan, (graph, inputs[0], own.clone()));
                 pending.push((graph, inputs[0], Horizon { grid, ..own }));
             }
@@ -187,8 +169,7 @@ fn inputs_of<'a>(plan: &'a Plan, (graph, id, horizon): &Place<'a>) -> Vec<Place<
             ]
         }
         Vertex::Operator { inputs, operator } => {
-            let is_indirect = horizon.is_indirect || operator.lifetime().is_some();
-            let own = |at| Horizon { is_indirect, ..horizon.moved(|it| operator.carries(at, it)) };
+            let own = |at| horizon.moved(|column| operator.carries(at, column));
             inputs.iter().enumerate().map(|(at, &input)| (graph, input, own(at))).collect()
         }
         Vertex::Top(top) => vec![(graph, top.input, horizon.moved(|_| None))],

@@ -55,8 +55,6 @@ pub(super) struct Timing {
     pub is_merged: bool,
     /// If its task follows the clock, and has yet to reach the epoch's.
     pub ticks: Option<Ticks>,
-    /// Of the queue of [late rows](super::late).
-    late: Extent,
 }
 
 /// A slice that an operator has paused in. Its rows are in the arrangement after the queue.
@@ -94,7 +92,7 @@ impl Header {
     /// The rows that wait, and their size.
     pub fn size(&self) -> (u64, u64) {
         let started = self.started.as_ref().map_or_else(Extent::default, |it| it.rows);
-        let all = [self.waiting, started, self.timing.later.size, self.timing.late];
+        let all = [self.waiting, started, self.timing.later.size];
         (all.iter().map(|it| it.rows).sum(), all.iter().map(|it| it.bytes).sum())
     }
 
@@ -113,11 +111,6 @@ impl Header {
         !self.timing.later.is_empty() || self.timing.ticks.is_some()
     }
 
-    /// Whether its next slice is of late rows.
-    pub fn has_only_late_rows(&self) -> bool {
-        self.waiting.rows == 0 && self.timing.late.rows > 0
-    }
-
     /// How far its task's time may go in the next epoch: as a rule, and if a view after it fails.
     pub(super) fn latest_times(&self) -> [Timestamp; 2] {
         let (Timing { busy_at, later, ticks, .. }, never) = (&self.timing, Timestamp(i64::MAX));
@@ -130,36 +123,22 @@ impl Header {
         self.waiting.add(&mut overlay.arrangement(gate.queue), queued)
     }
 
-    pub fn enqueue_late(&mut self, overlay: &Overlay, gate: &Gate, queued: &Queued) -> Result<()> {
-        self.timing.late.add(&mut overlay.arrangement(gate.late_queue()), queued)
-    }
-
-    /// The queue that the next slice is from, after its size.
-    fn next_queue(&mut self, gate: &Gate) -> (&mut Extent, ArrangementId) {
-        match self.has_only_late_rows() {
-            true => (&mut self.timing.late, gate.late_queue()),
-            false => (&mut self.waiting, gate.queue),
-        }
-    }
-
     /// The next slice. The meter may stop it unless it is one group.
-    pub fn slice(&mut self, overlay: &Overlay, gate: &Gate, meter: &Meter) -> Result<Slice> {
-        let (&mut waiting, queue) = self.next_queue(gate);
+    pub fn slice(&self, overlay: &Overlay, gate: &Gate, meter: &Meter) -> Result<Slice> {
         let growth = if gate.layouts[0].is_chunked { CHUNK_GROWTH } else { 1 };
         let is_packed = gate.layouts[0].packed.is_some();
-        let all_bytes = if is_packed { usize::MAX } else { waiting.memory_bytes() * growth };
+        let all_bytes = if is_packed { usize::MAX } else { self.waiting.memory_bytes() * growth };
         let bytes = meter.room_for_slice(all_bytes) / growth;
-        let queue = overlay.arrangement(queue);
-        let slice = waiting.read(&queue, &self.cursor, (self.slice_rows, bytes), meter)?;
+        let queue = overlay.arrangement(gate.queue);
+        let slice = self.waiting.read(&queue, &self.cursor, (self.slice_rows, bytes), meter)?;
         meter.allow_stop(slice.groups > 1);
-        meter.expect_more(slice.queued.len() as u64 != waiting.rows);
+        meter.expect_more(slice.queued.len() as u64 != self.waiting.rows);
         Ok(slice)
     }
 
     /// Takes a slice off the queue, and sizes the next by the [load](Meter::load) of this one.
     pub fn advance(&mut self, overlay: &Overlay, gate: &Gate, slice: &Slice, load: f64) {
-        let (waiting, queue) = self.next_queue(gate);
-        waiting.remove(&mut overlay.arrangement(queue), &slice.queued);
+        self.waiting.remove(&mut overlay.arrangement(gate.queue), &slice.queued);
         self.cursor.clone_from(&slice.next);
         let factor = (TARGET_LOAD / load).clamp(1.0 / SHRINK as f64, MAX_GROWTH);
         let rows = ((slice.queued.len() as f64 * factor) as u64).max(1);

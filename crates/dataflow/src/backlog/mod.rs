@@ -33,7 +33,6 @@ mod doubts;
 mod facts;
 mod gates;
 mod horizons;
-mod late;
 mod later;
 mod ledger;
 mod packed;

@@ -10,8 +10,8 @@
 //! Invariants: all partitions agree on each time, no time goes back, and none is after an input's.
 //!
 //! Input cannot wait in order at a reader's gate, at a [unit](super::Unit)'s, or without a gate. There
-//! it is taken *early*, at the task's older time, so no change that came in time is lost. Unless
-//! [late rows](super::late) are kept apart one may be counted, which is [noticed](super::Doubts).
+//! it is taken *early*, at the task's older time, so no change that came in time is lost. But a
+//! late one may be counted, which is [noticed](super::Doubts).
 
 use std::collections::BTreeSet;
 
@@ -58,10 +58,7 @@ impl Times {
         for &id in &step.backlogs {
             let gate = &step.plan.gates[id];
             let mut routes = streams.iter().filter_map(|it| step.plan.routes.get(it));
-            if gate.is_timed
-                && !step.holds_late_rows(gate)
-                && routes.any(|route| route.binary_search(&gate.task).is_ok())
-            {
+            if gate.is_timed && routes.any(|route| route.binary_search(&gate.task).is_ok()) {
                 outbox.broadcast(Port::Times.into(), WRITTEN, &stored::to_vec(&id));
             }
         }
@@ -108,7 +105,6 @@ impl Times {
             let gates = [first, second].map(|id| &plan.gates[id]);
             if older < time.min(step.now)
                 && gates.iter().all(|gate| gate.is_timed)
-                && gates.iter().any(|gate| gate.lateness.is_none())
                 && gates[0].task != gates[1].task
                 && plan.upstream(gates[1].task).contains(&gates[0].task)
             {

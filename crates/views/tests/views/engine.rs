@@ -472,6 +472,17 @@ impl Engine {
         tidemark_dataflow::Diff::new(&self.plan, self.id(view)).unwrap().is_deferred(&self.queues)
     }
 
+    /// How many entries the gates' queues store, whatever their headers say.
+    #[allow(dead_code, reason = "the profile does not use it")]
+    pub fn queued_entries(&self) -> usize {
+        let queues = self.plan.queues();
+        let arrangements = self.partitions.iter().flat_map(|(_, state)| &state.arrangements);
+        // A paused slice and later input are in the three arrangements after a queue.
+        let is_queue =
+            |id: u64| (id.saturating_sub(3)..=id).any(|it| queues.contains(&ArrangementId(it)));
+        arrangements.filter(|(id, _)| is_queue(id.0)).map(|(_, all)| all.len()).sum()
+    }
+
     /// How many entries all partitions store, but for the bounded record of tables' deleted keys.
     pub fn stored_entries(&self) -> usize {
         let tables = self.catalog.live().filter(|it| !it.is_view());

@@ -37,10 +37,17 @@ pub fn little_room(free_bytes: usize) -> Limits {
 }
 
 /// `v` has a reader, and so has `hours`, which reads `v` and has a retention of its own.
-pub fn with_readers(seed: u64, query: &str) -> World {
+/// Their siblings have none, and share the gates of `v`.
+pub fn with_readers(seed: u64, query: &str, has_siblings: bool) -> World {
     let hours = "SELECT date_bin('2 minutes', bucket, '2000-01-01') AS bucket, k, sum(cost) AS cost
                  FROM v GROUP BY 1, 2";
-    let mut world = seeded_world_with(seed, &[("v", Some(3), query), ("hours", Some(4), hours)]);
+    let mut views = vec![("v", Some(3), query), ("hours", Some(4), hours)];
+    if has_siblings {
+        let siblings =
+            [("whole", query), ("plain", "SELECT * FROM s"), ("total", "SELECT count(*) FROM s")];
+        views.extend(siblings.map(|(name, query)| (name, None, query)));
+    }
+    let mut world = seeded_world_with(seed, &views);
     world.engine.shares_cohort = seed.is_multiple_of(2);
     for (reader, source) in [("bills", "v"), ("days", "hours")] {
         let query = format!("SELECT bucket, k, sum(cost), count(*) FROM {source} GROUP BY 1, 2");
@@ -50,10 +57,33 @@ pub fn with_readers(seed: u64, query: &str) -> World {
     world
 }
 
-/// Gives two worlds the same writes, of which some are late, and lets only one fall behind.
-/// Returns in how many epochs it was.
+/// Lets the second world catch up. No row may stay queued, and every view that is not doubted must
+/// equal the first world's. Only the readers of a retention may be doubted.
+pub fn catch_up_and_compare(worlds: &mut [World; 2], case: &str) {
+    worlds[1].engine.catch_up();
+    let engine = &worlds[1].engine;
+    for view in engine.catalog.live().filter(|it| it.is_view()) {
+        let name = view.name.as_str();
+        if engine.doubted.contains(&view.id) {
+            assert!(["bills", "hours", "days"].contains(&name), "{name} is doubted with {case}");
+        } else {
+            assert_eq!(worlds[1].show(name), worlds[0].show(name), "{name} of {case}");
+        }
+    }
+    // Parked changes are discarded in the epoch after their readers have caught up.
+    worlds[1].engine.catch_up();
+    assert_eq!(worlds[1].engine.queued_entries(), 0, "{case}");
+}
+
+/// Gives two worlds the same writes, of which some are late, and lets only one fall behind, with and
+/// without siblings. Returns in how many epochs it was behind without.
 pub fn compare_with_unbroken(seed: u64, query: &str, oldest_row_s: i64) -> usize {
-    let (mut worlds, mut behind) = ([(); 2].map(|()| with_readers(seed, query)), 0);
+    compare_once(seed, query, oldest_row_s, true);
+    compare_once(seed, query, oldest_row_s, false)
+}
+
+fn compare_once(seed: u64, query: &str, oldest_row_s: i64, has_siblings: bool) -> usize {
+    let (mut worlds, mut behind) = ([(); 2].map(|()| with_readers(seed, query, has_siblings)), 0);
     let mut random = fastrand::Rng::with_seed(seed);
     for epoch in 1..=60 {
         let (now, elapsed) = (worlds[0].engine.now.0, Duration::from_secs(random.u64(..60)));
@@ -76,12 +106,8 @@ pub fn compare_with_unbroken(seed: u64, query: &str, oldest_row_s: i64) -> usize
         worlds.iter_mut().for_each(|world| world.engine.commit(elapsed));
         behind += usize::from(worlds[1].engine.backlogs.contains_key(&worlds[1].engine.id("v")));
         if epoch % 20 == 0 {
-            worlds[1].engine.catch_up();
+            catch_up_and_compare(&mut worlds, &format!("seed {seed} in round {epoch}: {query}"));
             assert_eq!(worlds[1].engine.doubted, [].into(), "seed {seed}: {query}");
-            for view in ["v", "bills", "hours", "days"] {
-                let [unbroken, got] = worlds.each_ref().map(|world| world.show(view));
-                assert_eq!(got, unbroken, "{view} of seed {seed} in round {epoch}: {query}");
-            }
         }
     }
     behind
@@ -309,7 +335,7 @@ fn input_that_waits_apart_is_taken_once_under_every_strain() {
                 FROM s JOIN t USING (k) GROUP BY 1, 2";
     for query in SHAPES.into_iter().chain([&sliding, slow]) {
         for seed in crate::seeds(1) {
-            let mut world = with_readers(seed, query);
+            let mut world = with_readers(seed, query, false);
             world.engine.is_strained = true;
             for epoch in 1..=30 {
                 let (at, mut random) = (time(world.engine.now.0), world.random.fork());

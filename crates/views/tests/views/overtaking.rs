@@ -8,7 +8,7 @@ use tidemark_dataflow::Limits;
 use crate::engine::Engine;
 use crate::expiry::pass;
 use crate::halvard::time;
-use crate::lateness::{SHAPES, little_room, with_readers};
+use crate::lateness::{SHAPES, catch_up_and_compare, little_room, with_readers};
 use crate::life::seeded_world_with;
 use crate::world::{START, World};
 
@@ -33,8 +33,12 @@ fn write(world: &mut World, rows: i32, minute: i64, n: i32) {
     world.insert("s", (0..rows).map(row).collect());
 }
 
+fn doubted(world: &World) -> Vec<String> {
+    world.engine.doubted.iter().map(|id| world.engine.catalog.relations[id].name.clone()).collect()
+}
+
 #[test]
-fn a_late_row_that_follows_a_huge_write_is_not_counted() {
+fn readers_that_may_have_counted_a_late_row_behind_a_huge_write_are_named() {
     for (query, seed) in itertools::iproduct!([ROWS, SUMS], crate::seeds(2)) {
         let mut world = with_bill(seed, query);
         world.engine.limits = Limits { spool_bytes: 0, write_bytes: 0, ..little_room(0) };
@@ -46,8 +50,8 @@ fn a_late_row_that_follows_a_huge_write_is_not_counted() {
         write(&mut world, 1, 9, 7);
         world.engine.commit(Duration::from_secs(300));
         world.engine.catch_up();
-        assert_eq!(world.show("bill"), "40007", "seed {seed}: {query}");
-        assert_eq!(world.engine.doubted, [].into());
+        assert!(["40007", "40107"].contains(&&*world.show("bill")), "seed {seed}: {query}");
+        assert_eq!(doubted(&world), ["bill", "twice"], "seed {seed}: {query}");
     }
 }
 
@@ -62,7 +66,8 @@ fn late_rows_in_every_epoch_keep_no_view_behind() {
         write(&mut world, 10, minute, 100);
         pass(&mut world, 1);
     }
-    assert_eq!(world.show("bill"), "1000");
+    assert_eq!((world.engine.backlogs.len(), world.engine.queued_entries()), (0, 0));
+    assert!(world.show("bill") == "1000" || doubted(&world) == ["bill", "twice"]);
 }
 
 /// The views that are doubted once a slow one has been suspended for so long, and then got these rows.
@@ -79,7 +84,7 @@ fn doubted_after(query: &str, minutes: u32, rows: i32) -> Vec<String> {
     pass(&mut world, 1);
     world.engine.catch_up();
     pass(&mut world, 10);
-    world.engine.doubted.iter().map(|id| world.engine.catalog.relations[id].name.clone()).collect()
+    doubted(&world)
 }
 
 #[test]
@@ -93,8 +98,13 @@ fn readers_that_may_have_counted_a_late_row_behind_a_slow_expression_are_named()
 
 /// Gives two worlds the same writes, of which some are late, and strains one before each epoch. Each
 /// view must end up the same in both, or be named. Returns whether any was named.
-fn is_named_after(seed: u64, query: &str, strain: fn(&mut Engine, usize)) -> bool {
-    let mut worlds = [(); 2].map(|()| with_readers(seed, query));
+fn is_named_after(
+    seed: u64,
+    query: &str,
+    has_siblings: bool,
+    strain: fn(&mut Engine, usize),
+) -> bool {
+    let mut worlds = [(); 2].map(|()| with_readers(seed, query, has_siblings));
     let mut random = fastrand::Rng::with_seed(seed);
     for _ in 0..16 {
         let (now, elapsed) = (worlds[0].engine.now.0, Duration::from_secs(random.u64(..60)));
@@ -110,26 +120,22 @@ fn is_named_after(seed: u64, query: &str, strain: fn(&mut Engine, usize)) -> boo
             world.engine.commit(elapsed);
         }
     }
-    worlds[1].engine.catch_up();
-    let Engine { catalog, doubted, .. } = &worlds[1].engine;
-    for view in catalog.live().filter(|it| it.is_view() && !doubted.contains(&it.id)) {
-        let [unbroken, got] = worlds.each_ref().map(|world| world.show(&view.name));
-        assert_eq!(got, unbroken, "{} of seed {seed}: {query}", view.name);
-    }
-    !doubted.is_empty()
+    catch_up_and_compare(&mut worlds, &format!("seed {seed}: {query}"));
+    !worlds[1].engine.doubted.is_empty()
 }
 
 #[test]
-fn readers_count_what_they_would_have_without_huge_writes() {
+fn huge_writes_with_late_rows_cost_no_view_a_row() {
     let strain = |engine: &mut Engine, bytes| {
-        // A row can be late for it, and in time for the view that it reads.
+        // One retention then decides which rows are late.
         engine.catalog.find("hours").is_ok().then(|| engine.drop("hours"));
         engine.part_rows = 8;
         engine.limits = Limits { spool_bytes: bytes, write_bytes: bytes / 8, ..little_room(bytes) };
     };
     let queries = SHAPES[..2].iter().chain([&SHAPES[3], &ROWS, &SUMS]);
-    for (query, seed) in itertools::iproduct!(queries, crate::seeds(4)) {
-        assert!(!is_named_after(seed, query, strain), "seed {seed}: {query}");
+    for (query, seed, has_siblings) in itertools::iproduct!(queries, crate::seeds(4), [true, false])
+    {
+        is_named_after(seed, query, has_siblings, strain);
     }
 }
 
@@ -143,7 +149,10 @@ fn under_every_strain_a_reader_is_as_if_unbroken_or_is_named() {
     let strains: [fn(&mut Engine, usize); 2] =
         [|engine, _| engine.is_strained = true, |engine, dice| engine.is_strained = dice % 4 == 0];
     let runs = itertools::iproduct!(SHAPES.into_iter().chain(more), crate::seeds(1), strains);
+    for (query, seed, strain) in runs.clone() {
+        is_named_after(seed, query, true, strain);
+    }
     let unnamed =
-        runs.filter(|&(query, seed, strain)| !is_named_after(seed, query, strain)).count();
+        runs.filter(|&(query, seed, strain)| !is_named_after(seed, query, false, strain)).count();
     assert!(unnamed > 10, "in only {unnamed} runs were all views compared");
 }
