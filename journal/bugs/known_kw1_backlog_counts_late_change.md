@@ -24,8 +24,8 @@ stopped that of the first one before it. The comparison with an unbroken view fo
 **Designs not built.** Holding all input at the cohort's sources is exact for every shape, but stops the cohort's other views, and corrections.
 Letting fresh rows overtake late ones breaks unique keys.
 
-[A rollup's facts](backlog_counts_late_fact.md), [what `now()` does](backlog_counts_late_sliding.md) and [rows after a huge write](late_row_overtakes_huge_write.md) were
-mended later. The last of those pages has what is still open.
+[A rollup's facts](backlog_counts_late_fact.md) and [what `now()` does](backlog_counts_late_sliding.md) were mended later.
+[Rows after a huge write or a slow expression](late_row_overtakes_huge_write.md) are still open.
 
 **Cost.** Input that waits is written twice, and thrice for a rollup's dimension. A price that changes a thousand times is joined up to a thousand times. Views
 without a reader of a retention pay one letter for each backlog and partition. None of it was measured.

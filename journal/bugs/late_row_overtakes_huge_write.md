@@ -6,20 +6,21 @@
 
 **Cause.** Newer rows pass such a backlog, or join it without a time. So they are taken at the view's older time.
 
-**Fix, for huge writes and hot keys.** Taking a row early is harmless if it came in time. So only the late ones wait, in a second queue, until the first is empty in all
-partitions. That queue holds no time still, so a trickle of late rows cannot keep the view behind, which is what had ruled out a log in order of arrival.
+**Failed attempt, for huge writes and hot keys.** Taking a row early is harmless if it came in time. So only the late ones waited, in a second queue, until the first was empty in all
+partitions. That queue held no time still, so a trickle of late rows could not keep the view behind, which is what had ruled out a log in order of arrival.
+It [lost its rows](huge_write_loses_late_rows.md), and was taken out again.
 
-**Still open, and noticed.** Elsewhere the reader is listed in `system.views.outdated`. That happens if input was taken early, and the reader then got a change to a row
-that had expired when that input came. The change may have been one that came in time, so a listed view can be right. `scripts/bugs/open/slow_view_counts_late_row.py` shows a case.
+**Still open, and noticed.** The reader is listed in `system.views.outdated`. That happens if input was taken early, and the reader then got a change to a row
+that had expired when that input came. The change may have been one that came in time, so a listed view can be right. `slow_view_counts_late_row.py` and
+`late_row_overtakes_huge_write.py` in `scripts/bugs/open/` each show a case.
 
-| case | why the second queue does not mend it |
+| case | why even a sound second queue would not mend it |
 |---|---|
 | A slow aggregate | The group's other accumulators take the late row at once, and other views share them. |
 | A slow expression, or a row for which the view was suspended | A row's late deletion would be in another queue than the row, which would then have to be computed. |
 | Rows that are late for one retention and not for another, or whose time does not tell | Waiting could make them late where they were in time. |
 | Two inputs that meet without a gate | Nothing can wait there. |
 
-**Cost.** A reader looks at the time of each row that it queues, or that passes such a backlog. Corrections wait until the late rows are taken too, which is at least an epoch more.
-Each epoch reads one more key for each retention that is read. None of it was measured.
+**Cost.** Each epoch reads one more key for each retention that is read. That was not measured.
 
 **Tests.** `overtaking.rs` in `views`. Its last test strains sixteen shapes in every way, and demands that each reader equals an unbroken one or is named.
