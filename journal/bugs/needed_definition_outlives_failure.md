@@ -12,16 +12,18 @@ NULL, and a new view as its query. The lists of tables show the draft, and right
 the new column, and an epoch accepts them if the stream has gained just that. `BEGIN` takes the earlier definitions into its block,
 as in PostgreSQL. `CREATE TABLE AS`, and `CREATE OR REPLACE` of a view that does not exist, wait for the commit like the others.
 
-**Second fix.** A later query reads the table of a `CREATE TABLE AS` from [the batches that wait for the commit](../../crates/query/src/own_rows.rs).
-Running its query again, as for a view, would be wrong for `random()`, a bare `LIMIT` or a later epoch.
+**Failed attempt.** A later query read the table of a `CREATE TABLE AS` from the batches that wait for the commit. Running its query again, as for a view, would be wrong for
+`random()`, a bare `LIMIT` or a later epoch. The script held, but an independent test found two programs that no longer worked, so it was undone:
+
+- Three tables of 200,000 rows, each made from the last in one text, got `53200` at `1GiB`, as all their rows were now one write.
+- A job that staged its rows and copied them under a `write_id` saved that name for the staging table too. Its repeat got `55000`, whose advice of a new name would have doubled the rows.
 
 **Still open.** These shapes either work or are one step, and they go on working. [The script](../../scripts/bugs/open/needed_definition_outlives_failure.py)
 has the first.
 
 | in a text with other statements | why it cannot wait |
 |---|---|
-| A statement that corrects, alters, empties or drops the table of an earlier `CREATE TABLE AS`, or `BEGIN` after one | A transaction cannot change its own rows. |
-| A read of that table which names a hidden column, or if it has a retention or `IF NOT EXISTS` | Only the commit places the rows, expires them, and says whose table it is. |
+| A statement that reads, alters, empties or drops the table of an earlier `CREATE TABLE AS`, or `BEGIN` after one | A transaction cannot read its own rows. |
 | `CREATE OR REPLACE` of a view that exists | The new view is filled for any length of time, and then takes over by itself. Only a truncation's fill can be held for a commit. |
 | `ALTER MATERIALIZED VIEW`, `ALTER SYSTEM` | They act on running views and nodes, which no trial can take back. PostgreSQL refuses the second here. |
 | `EXPLAIN` or `SUBSCRIBE` of a view of the same text | They need its cohort, and a subscription never reaches the commit. |
@@ -30,7 +32,6 @@ has the first.
 **Not taken.** Refusing those, which breaks migrations that worked. Running them after the commit, where their own failure would leave the rest.
 
 **Cost.** A query of a new view in its own text computes the view once more, before its fill. A migration's `UPDATE` takes the few more epochs
-of a commit with definitions. The rows of several `CREATE TABLE AS` in one text share the limit of one write, and only the gateway scans them.
-So a chain of three tables of 300,000 rows, each made from the last, gets `53200` at `1GiB` unless its statements are sent apart.
+of a commit with definitions. The rows of several `CREATE TABLE AS` in one text share the limit of one write.
 
 **Test.** `definitions_needed.slt`, and the tests of rights and of racing jobs in the gateway's `definitions.rs`.

@@ -87,9 +87,6 @@ impl Class {
         });
         let mut looked_up_rows = 0;
         for scan in &scans {
-            if let Some(Source::New(_, own)) = Source::of(scan) {
-                rows = rows.saturating_add(own.count());
-            }
             let (Some(Source::Relation(relation)), Some(snapshot)) = (Source::of(scan), snapshot)
             else {
                 continue;

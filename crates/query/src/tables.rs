@@ -14,21 +14,14 @@ use tidemark_catalog::access::User;
 use tidemark_catalog::{Catalog, Column, ColumnType, Kind, Relation};
 use tidemark_sql::{Table, Tables, undefined_table};
 
-use crate::own_rows::OwnRows;
 use crate::system::{Drafted, System};
-
-pub(crate) const HIDDEN_COLUMNS: [(&str, ColumnType); 3] = [
-    ("_region", ColumnType::Int),
-    ("_position", ColumnType::BigInt),
-    ("_ordinal", ColumnType::Int),
-];
 
 /// The source of a scan, until a run decides where it is read.
 #[derive(Clone, Debug)]
 pub(crate) enum Source {
     Relation(Arc<Relation>),
-    /// A table that only the reader's transaction has, with the rows that it is given to read.
-    New(Arc<Relation>, OwnRows),
+    /// A table that only the reader's transaction has, and that is empty.
+    New(Arc<Relation>),
     System(System, Option<Arc<Drafted>>),
     /// Rows that were made when the statement was bound.
     Listed(RecordBatch),
@@ -45,7 +38,7 @@ impl Source {
 impl TableSource for Source {
     fn schema(&self) -> SchemaRef {
         let columns = match self {
-            Self::Relation(relation) | Self::New(relation, _) => return scan_schema(relation),
+            Self::Relation(relation) | Self::New(relation) => return scan_schema(relation),
             Self::System(table, _) => table.columns(),
             Self::Listed(rows) => return rows.schema(),
             Self::Ordinals => vec![Column::new("ordinal", ColumnType::BigInt, false)],
@@ -67,7 +60,12 @@ pub(crate) fn schema_of(columns: &[Column]) -> SchemaRef {
 
 /// A relation's columns, and after them a stream's hidden ones.
 pub(crate) fn scan_schema(relation: &Relation) -> SchemaRef {
-    let hidden = HIDDEN_COLUMNS.into_iter().filter(|_| relation.is_stream());
+    let hidden = [
+        ("_region", ColumnType::Int),
+        ("_position", ColumnType::BigInt),
+        ("_ordinal", ColumnType::Int),
+    ];
+    let hidden = hidden.into_iter().filter(|_| relation.is_stream());
     let hidden = hidden.map(|(name, data_type)| Column::new(name, data_type, false).field());
     Arc::new(Schema::new(
         relation.columns.iter().map(Column::field).chain(hidden).collect::<Vec<_>>(),
@@ -96,9 +94,7 @@ fn table_of(relation: &Arc<Relation>, catalog: &Catalog) -> Result<Table> {
             }
             Table { query: Some(unexpired(relation, query)), ..of(relation) }
         }
-        (Err(_), _) => {
-            Table::of(relation, Arc::new(Source::New(relation.clone(), OwnRows::default())))
-        }
+        (Err(_), _) => Table::of(relation, Arc::new(Source::New(relation.clone()))),
     })
 }
 
@@ -189,7 +185,7 @@ pub(crate) fn reads_as_new(plan: &LogicalPlan, id: RelationId) -> bool {
     let mut is_new = false;
     visit(plan, |node| {
         is_new |= matches!(node, LogicalPlan::TableScan(scan)
-            if matches!(Source::of(scan), Some(Source::New(it, _)) if it.id == id));
+            if matches!(Source::of(scan), Some(Source::New(it)) if it.id == id));
     });
     is_new
 }
@@ -199,7 +195,7 @@ pub(crate) fn read_by(plan: &LogicalPlan) -> (Vec<Arc<Relation>>, Vec<System>) {
     let (mut relations, mut system) = (Vec::<Arc<Relation>>::new(), Vec::new());
     visit(plan, |node| {
         match if let LogicalPlan::TableScan(scan) = node { Source::of(scan) } else { None } {
-            Some(Source::Relation(new) | Source::New(new, _))
+            Some(Source::Relation(new) | Source::New(new))
                 if relations.iter().all(|known| known.id != new.id) =>
             {
                 relations.push(new.clone())

@@ -1,7 +1,7 @@
 """Nothing commits in part, and one query is one transaction.
 
-Trigger: no fault. One query makes a table from a query, and then fails as it updates that table. A
-transaction cannot change its own rows, so the table is committed first. `--control` fails as it reads it.
+Trigger: no fault. One query makes a table from a query, and then fails as it reads that table. A
+transaction cannot read its own rows, so the table is committed first. `--control` fails without reading it.
 Expected: there is no such table.
 Comes: there is, and the error comes with a warning that says so.
 """
@@ -12,10 +12,10 @@ import psycopg
 
 from lab import Cluster
 
-failing = "SELECT 1 / n FROM t" if "--control" in sys.argv else "UPDATE t SET n = 1 / n"
+read = "SELECT 1 / 0" if "--control" in sys.argv else "SELECT 1 / n FROM t"
 with Cluster(sys.argv[1], nodes=1) as cluster, cluster.connect() as db:
     try:
-        db.execute(f"CREATE TABLE t AS SELECT 0 AS n; {failing}")
+        db.execute(f"CREATE TABLE t AS SELECT 0 AS n; {read}")
     except psycopg.errors.DivisionByZero:
         tables = db.execute("SELECT tablename FROM pg_tables").fetchall()
 if tables:

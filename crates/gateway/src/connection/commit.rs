@@ -72,6 +72,7 @@ impl Connection {
             return Ok(());
         };
 
+        let later_name = self.take_later_name();
         let unnamed = self.unnamed_steps()?;
         let (mut unsaved, first_id) = (self.take_unsaved(), open.first_id);
         let (catalog, role) = (after.clone(), self.user.role);
@@ -83,6 +84,7 @@ impl Connection {
         };
         self.transaction.unsaved = Some(offload(place).await?);
         let has_changed = self.save_with(Some(open.id)).await?;
+        self.settings.write_id = later_name.or(self.settings.write_id.take());
         self.transaction.draft = Draft::default();
         drop(turns);
         if !has_changed {
@@ -103,6 +105,14 @@ impl Connection {
         let catalog = node.known_catalog();
         let mut unfilled = ids.iter().filter(|id| catalog.home(**id).is_none());
         unfilled.find_map(|id| catalog.suspended.get(id)).cloned().map_or(Ok(()), Err)
+    }
+
+    /// Takes a name that no write has followed. The rows of an earlier CREATE TABLE AS must not save it.
+    fn take_later_name(&mut self) -> Option<String> {
+        let Transaction { draft, unsaved, is_writing, .. } = &self.transaction;
+        let mut written = unsaved.iter().flat_map(|it| it.bindings.keys());
+        let is_unused = !is_writing && written.all(|id| draft.filled.contains_key(id));
+        self.settings.write_id.take_if(|_| is_unused && !draft.filled.is_empty())
     }
 
     /// The steps that the transaction's name does not cover, if it has one.

@@ -50,7 +50,6 @@ impl Connection {
         }
         let (catalog, newest) = (draft.over(catalog), self.shared.node.known_catalog());
         let (reached, mut truncated) = (catalog.with_sources(reached), Vec::new());
-        let readable = self.readable_by(plan);
         for relation in reached.iter().rev().map(|id| &catalog.relations[id]) {
             let name = format!("\"{}\"", relation.name);
             if draft.seals(relation.id) {
@@ -60,7 +59,6 @@ impl Connection {
                 return refusal(&name, DEFINING_PAST_EPOCH);
             }
             if let Some(unsaved) = unsaved.filter(|unsaved| unsaved.has_rows_of(relation.id))
-                && !readable.contains(&relation.id)
                 && !(unsaved.lists_keys_of(relation.id) && is_by_key(statement, plan))
             {
                 return refusal(&name, "writing it");

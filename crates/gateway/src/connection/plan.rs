@@ -388,8 +388,7 @@ impl Connection {
             Box::pin(self.unless_repeat(error)).await?;
         }
         self.transaction.has_begun = true;
-        let given = self.with_own_rows(&plan).await?;
-        let rows = self.shared.engine.run(&given, parameters, snapshot.clone());
+        let rows = self.shared.engine.run(&plan, parameters, snapshot.clone());
         let rows = AssertUnwindSafe(rows).catch_unwind();
         let rows =
             rows.map(|batch| batch.unwrap_or_else(|_| Err(Error::internal("a query panicked"))));

@@ -1,12 +1,8 @@
 //! CREATE TABLE AS: a CREATE TABLE and an INSERT, which are committed together.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
-
 use arrow::array::RecordBatch;
-use tidemark_base::{Code, Error, RelationId, Result};
+use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{ColumnType, Op};
-use tidemark_query::Prepared as Plan;
 
 use super::draft::{Draft, is_provisional};
 use super::tentative::created_first;
@@ -57,33 +53,6 @@ impl Connection {
         };
         draft.filled.insert(id, unsaved.batches_of(id)?);
         Ok(reply)
-    }
-
-    /// The tables of tentative CREATE TABLE AS that a plan can read from the transaction's own rows.
-    /// With IF NOT EXISTS another connection's table may yet take the place of those, and only an
-    /// epoch says which of them a retention hides.
-    pub(super) fn readable_by(&self, plan: &Plan) -> BTreeSet<RelationId> {
-        let draft = &self.transaction.draft;
-        if draft.filled.is_empty() || plan.reads.is_empty() || plan.needs_places() {
-            return BTreeSet::new();
-        }
-        let is_certain = |step: &usize| {
-            matches!(&draft.steps()[*step].definition,
-                Definition::CreateTable { table, if_not_exists: false } if table.retention.is_none())
-        };
-        let filled = (0..draft.tentative()).filter(is_certain).filter_map(|it| draft.filled_by(it));
-        filled.map(|(id, _)| id).filter(|id| !draft.seals(*id)).collect()
-    }
-
-    /// A plan that has been given those rows.
-    pub(super) async fn with_own_rows(&mut self, plan: &Arc<Plan>) -> Result<Arc<Plan>> {
-        let (readable, mut given) = (self.readable_by(plan), plan.clone());
-        for table in plan.reads.iter().filter(|it| readable.contains(&it.id)) {
-            self.make_room().await;
-            let Some(unsaved) = &mut self.transaction.unsaved else { break };
-            given = given.with_rows(table.id, unsaved.rows_of(table.id)?.collect())?;
-        }
-        Ok(given)
     }
 
     /// Drafts again a CREATE TABLE AS that had been waiting with these rows.

@@ -101,11 +101,7 @@ impl Connection {
         let catalog = draft.over(self.shared.node.known_catalog());
         let named = names.into_iter().filter_map(|name| Some(catalog.find(name).ok()?.id));
         let reached = catalog.with_sources(named);
-        let is_feed =
-            matches!(*prepared.statement, Statement::CopyTo { subscription: Some(_), .. });
-        let readable =
-            plan.filter(|_| !is_feed).map(|it| self.readable_by(&it)).unwrap_or_default();
-        filled.any(|id| reached.contains(id) && unsaved.has_rows_of(*id) && !readable.contains(id))
+        filled.any(|id| reached.contains(id) && unsaved.has_rows_of(*id))
     }
 
     async fn needs_draft(&self, statement: &Statement) -> Result<bool> {

@@ -175,6 +175,10 @@ impl Connection {
         self.transaction.is_writing |= is_write;
     }
 
+    pub fn is_writing(&self) -> bool {
+        self.transaction.is_writing
+    }
+
     pub fn check_not_failed(&self, statement: &Statement) -> Result<()> {
         let is_exempt = matches!(
             statement,

@@ -561,8 +561,24 @@ async fn a_header_names_the_write_whatever_comes_before_it() {
             client.inner_mut().get_flight_info(request).await.unwrap();
         }
     }
+    // A name that the COMMIT has saved is not given to the next block.
+    client.handshake("tidemark", "tide").await.unwrap();
+    let calls = [
+        ("BEGIN; INSERT INTO t VALUES (4)", "p:4"),
+        ("COMMIT; BEGIN", "p:4"),
+        ("INSERT INTO t VALUES (5); COMMIT", ""),
+        ("BEGIN; INSERT INTO t VALUES (6)", "p:6"),
+        ("COMMIT; INSERT INTO t VALUES (7)", "p:6"),
+    ];
+    for (text, name) in calls {
+        let mut caller = client.clone();
+        if !name.is_empty() {
+            caller.set_header("write_id", name);
+        }
+        caller.execute_update(text.into(), None).await.unwrap();
+    }
     let all = "FLUSH; SELECT string_agg(id::text, ',' ORDER BY id) FROM t";
-    assert_eq!(ask(&sql, all).await, "0,1,2,3");
+    assert_eq!(ask(&sql, all).await, "0,1,2,3,4,5,6,7");
     server.stop().await;
 }
 

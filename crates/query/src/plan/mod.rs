@@ -468,7 +468,9 @@ fn scanned(context: &Arc<Context>, scan: TableScan) -> Result<Part> {
             };
             provider_as_source(Arc::new(Leaf::of(schema, estimated_rows, open)))
         }
-        Source::New(_, rows) => provider_as_source(Arc::new(rows.leaf(schema))),
+        Source::New(_) => {
+            provider_as_source(Arc::new(Leaf::of(schema, 0, || stream::empty().boxed())))
+        }
         Source::Listed(rows) => {
             let open = move || stream::iter([Ok(rows.clone())]).boxed();
             provider_as_source(Arc::new(Leaf::of(schema, estimated_rows, open)))
