@@ -20,7 +20,7 @@ Together they mend the usual chain of readings, minutes and days, if the minutes
 **Tests.** `a_doubted_or_changed_view_is_renewed_under_a_reader_that_keeps_its_history` (catalog), and
 `a_changed_view_is_renewed_if_all_that_expired_rows_gave_it_has_expired_too` (views).
 
-**Fixed for counts and sums,** averages and variances included, where a view of format 2 takes them straight over one stream and has no retention.
+**Fixed for counts and sums,** averages and variances included, where a view of format 2 takes them straight over one stream and has no retention, but for the shapes below.
 Its successor is an *heir*. That one's fill also runs a copy of the old aggregate over the same rows. Once all are read, the old groups less the copy are
 exactly the history, whatever arrives later, so each owner adds that to the heir in slices, under a cursor. The old view is served until then, and is never written to,
 so a fill that fails loses nothing. Expired rows keep the old values, since nothing else is left of them.
@@ -49,6 +49,10 @@ The first run differed, and the model was wrong: it gave the new values to rows 
 | Has a join, a window, a distinct count or rows of its own, reads a view, or has both a filter and a key that can fail | Its history is in other operators, or is reached through them. That was not built. |
 | Has a retention | It drops late changes by the clock, so its groups are not the sum of its rows. |
 | Is of 0.1.0, or takes other types | Some casts no longer give what they gave its state, and accumulators must keep their types. |
+| Has a changed function around a changed total, as `ln(sum(kw))` under a changed filter | `pair_calls` needs an equal call or an equal expression around it, and has neither. A looser rule could give a total another's history, and was not tried. |
+| Has a `ROLLUP`, or a key of plain `numeric` | Each was seen once. The cause was not traced. |
+
+An independent test of upgrades, run by a model, found the last two rows, which the manual had called mended. Those views keep their history and are listed.
 
 These other designs were worked out on paper:
 
