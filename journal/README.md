@@ -86,5 +86,5 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [assumptions](assumptions.md) | The code against the libraries and protocols that it rests on |
 | [measuring](measuring.md) | A benchmark that cannot flatter the engine |
 | [baseline](baseline.md) | The first valid run, which later versions are measured against |
-| [cost-of-fixes](cost-of-fixes.md) | Format 3's fixes against the commit before them |
+| [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.2.0 cost in freshness, CPU, disk and TPC-H |
 | [clickhouse](clickhouse.md) | Making the rival as cheap as we could |

@@ -1,16 +1,35 @@
-# What format 3's fixes cost
+# What the fixes of 0.2.0 cost
 
-Each file in [bugs/](bugs) has its own fix's cost, mostly unmeasured. Together they were compared with the last commit of format 2, on a
-32-core AMD EPYC that ran nothing else, in alternating runs of release builds:
+Each file in [bugs/](bugs) has its own fix's cost, mostly unmeasured. Together they were compared with 8ad98c4, the last commit of format 2, in
+alternating runs of release builds on 32-core machines that ran nothing else. Nothing was tuned, and no run is left out.
 
-```sh
-tidemark bench --profile dense --seconds 45
-```
+## Short runs of `dense`
+
+`tidemark bench --profile dense --seconds 45` on an AMD EPYC, before [checkpoints kept all history](bugs/kp1_rolling_restart_loses_history.md):
 
 | commit | freshness p99, s | CPU-s for a million rows |
 |---|---|---|
 | 8ad98c4 | 0.83, 0.33, 0.31 | 3.96, 3.87, 3.65 |
 | bb5251f | 0.32, 0.46, 0.62 | 3.95, 3.78, 3.79 |
 
-All six runs were valid. CPU is the same. The median p99 is 40% worse, but lies within the earlier commit's range, so three short
-runs do not settle it. Nothing was tuned. TPC-H has not been timed since [the optimizer's rules were cut](optimizer-rules.md).
+All six runs were valid. CPU is the same. The median p99 is 40% worse, but lies within the earlier commit's range.
+
+e4173d5 has that fix too. Every run was valid, with 150 views right. Disk is that of all three nodes at the end.
+
+| | freshness p99, s | maximum, s | CPU-s for a million rows | disk, GiB |
+|---|---|---|---|---|
+| 45 s, 8ad98c4 | 0.73, 0.39, 0.59 | 1.01, 0.57, 0.69 | 3.83, 3.81, 3.67 | 11.8, 11.7, 12.0 |
+| 45 s, e4173d5 | 4.24, 2.05, 2.94 | 4.62, 2.46, 3.24 | 3.41, 3.29, 3.35 | 17.0, 16.6, 16.2 |
+| 90 s of rolling restarts, 8ad98c4 | 3.16, 0.63, 1.98 | 3.58, 1.19, 2.45 | 3.42, 3.97, 3.57 | 16.6, 15.7, 14.6 |
+| 90 s of rolling restarts, e4173d5 | 4.76, 3.14, 2.89 | 5.66, 3.90, 3.50 | 3.72, 3.66, 3.59 | 29.9, 31.0, 30.4 |
+
+## TPC-H
+
+`scripts/tpch --scale 10 --away --memory 16GiB --settle 30 --rivals` on an AMD EPYC. 1b2ee10 is after [the optimizer's rules were cut](optimizer-rules.md).
+
+| commit | seconds for all 22 | CPU-s a round | query 16, ms |
+|---|---|---|---|
+| 8ad98c4 | 5.64, 5.24, 5.02 | 100.5, 95.2, 91.8 | 165, 150, 139 |
+| 1b2ee10 | 5.41, 5.09, 5.36 | 97.7, 93.1, 97.2 | 176, 174, 200 |
+
+All 22 answers were right in each run. The median time and CPU are 2% higher, within the earlier commit's range. Only query 16 was slower by over 6% in every run.

@@ -24,18 +24,7 @@ The later commit also has the fixes of the network. Rebuilds and faults were not
 | 11b0300 | 0.66, 0.36, 2.33 | 0.09, 0.07, 0.54 | 7.4, 7.8, 6.9 | 4.16, 4.04, 3.50 |
 | e52b0e7 | **4.99, 1.35, 4.83** | **1.93, 0.47, 1.34** | 14.8, 17.3, 14.8 | 3.24, 3.68, 3.24 |
 
-The worst sample was 5.3 s, within the 10 s that dashboards have. Keeping the log for the length of the history would write nothing twice, and was not tried.
+The worst sample of these short runs was 5.3 s. [What the fixes cost as a whole](../cost-of-fixes.md) has the runs against 8ad98c4.
+Keeping the log for the length of the history would write nothing twice, and was not tried.
 
 **Test.** `history_of_any_size_outlasts_a_restart_and_a_rebuild` in `state`.
-
-**Against 8ad98c4.** `tidemark bench --profile dense`, in three alternating runs of release builds on a 32-core machine that ran nothing else. The other
-build is e4173d5, so it has all other fixes too. Every run was valid, with 150 views right. Disk is that of all three nodes at the end.
-
-| | freshness p99, s | maximum, s | CPU-s for a million rows | disk, GiB |
-|---|---|---|---|---|
-| 45 s, 8ad98c4 | 0.73, 0.39, 0.59 | 1.01, 0.57, 0.69 | 3.83, 3.81, 3.67 | 11.8, 11.7, 12.0 |
-| 45 s, e4173d5 | 4.24, 2.05, 2.94 | 4.62, 2.46, 3.24 | 3.41, 3.29, 3.35 | 17.0, 16.6, 16.2 |
-| 90 s of rolling restarts, 8ad98c4 | 3.16, 0.63, 1.98 | 3.58, 1.19, 2.45 | 3.42, 3.97, 3.57 | 16.6, 15.7, 14.6 |
-| 90 s of rolling restarts, e4173d5 | 4.76, 3.14, 2.89 | 5.66, 3.90, 3.50 | 3.72, 3.66, 3.59 | 29.9, 31.0, 30.4 |
-
-These runs are too short to fill the benchmark's history of five minutes, so longer ones may be worse.
