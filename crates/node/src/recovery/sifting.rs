@@ -188,9 +188,9 @@ impl<'a> Sifted<'a> {
         self.standing.push(write);
     }
 
-    /// Each key's last edit, and whether it is sure to be that. Where the records are lost, it is the
-    /// one that the `newest` epoch shows, or else one that is known to follow all that differ, or else
-    /// the last that the key's trail shows.
+    /// Each key's last edit, and whether it is sure to be that. Where the records are lost, it is one
+    /// that is known to follow all that differ, or else the one that the `newest` epoch or the key's
+    /// trail shows beyond doubt, or else the last by the epochs that they follow.
     pub fn last_edits(
         &self,
         newest: Epoch,
@@ -208,8 +208,12 @@ impl<'a> Sifted<'a> {
             let is_last =
                 |edit: &&Edit| undated.iter().all(|it| it.rest == edit.rest || edit.follows(it));
             let last_logged = undated.iter().max_by_key(|it| it.write.at);
-            let sure = shown.or_else(|| last_logged.into_iter().chain([last]).find(is_last));
-            let traced = || last_in_trail(undated, trails.get(key)?);
+            let sure = last_logged.into_iter().chain([last]).find(is_last);
+            let traced = || {
+                let trail = trails.get(key).map_or(&[][..], Vec::as_slice);
+                let found = shown.map(|it| (it, true)).or_else(|| last_in_trail(undated, trail));
+                found.filter(|(edit, _)| !may_be_overwritten(edit, undated, trail))
+            };
             let (edit, is_sure) =
                 sure.map(|it| (it, true)).or_else(traced).unwrap_or((last, false));
             (key, *edit, is_sure)
@@ -219,7 +223,10 @@ impl<'a> Sifted<'a> {
 
 /// The last of some edits that a trail shows, unless another is known to be later. It is sure to be
 /// the last of all if the trail has the others too.
-fn last_in_trail<'a, 'b>(edits: &'b [Edit<'a>], trail: &Trail) -> Option<(&'b Edit<'a>, bool)> {
+fn last_in_trail<'a, 'b>(
+    edits: &'b [Edit<'a>],
+    trail: &[KeyState],
+) -> Option<(&'b Edit<'a>, bool)> {
     let author = |state| edits.iter().rfind(|it| it.may_have_left(state));
     let (since, last) = trail.iter().rev().find_map(|it| Some((it.since, author(it)?)))?;
     let mut others = edits.iter().filter(|it| it.rest != last.rest && !last.follows(it));
@@ -228,6 +235,25 @@ fn last_in_trail<'a, 'b>(edits: &'b [Edit<'a>], trail: &Trail) -> Option<(&'b Ed
     let is_shown =
         |it: &Edit| latest.get(&it.rest.map(stable_hash)).is_some_and(|own| it.may_have_left(own));
     (!is_overtaken).then(|| (last, others.all(is_shown)))
+}
+
+/// Whether another of the `edits` may have come after one whose value the key had last. States are
+/// known only by their hashes, so a lost write may have brought that value back.
+fn may_be_overwritten(edit: &Edit, edits: &[Edit], trail: &[KeyState]) -> bool {
+    let hash = edit.rest.map(stable_hash);
+    let from_first = trail.iter().skip_while(|state| !edit.may_have_left(state));
+    let later = BTreeMap::from_iter(from_first.map(|state| (state.hash, state)));
+    // It leaves no state if another replaces it within its epoch, and a trail can lack a deletion.
+    let may_be_in = |epoch: Epoch| {
+        let state = trail[..trail.partition_point(|state| state.since <= epoch)].last();
+        let may_hide = |state: &KeyState| state.since > edit.write.follows || state.hash == hash;
+        edit.write.follows < epoch && (hash.is_none() || state.is_some_and(may_hide))
+    };
+    edits.iter().filter(|it| it.rest != edit.rest && !edit.follows(it)).any(|it| {
+        it.follows(edit)
+            || may_be_in(it.write.follows)
+            || later.get(&it.rest.map(stable_hash)).is_some_and(|state| it.may_have_left(state))
+    })
 }
 
 /// Where the records are lost, writes are ordered by the epochs that they follow. One that has read
@@ -405,6 +431,38 @@ mod tests {
             assert_eq!(last(&[(13, 1)]), (1, false));
             // The partition has missed the second.
             assert_eq!(last(&[(12, 1)]), (2, false));
+        }
+    }
+
+    #[test]
+    fn a_lost_write_that_repeats_a_value_does_not_bring_back_the_earlier_write() {
+        for epoch in [NEWEST, NEWEST.next()] {
+            // Each write is a region, the epoch that it follows, and a value. That of a deletion is 0.
+            let last = |writes: &[(u8, u64, u8)], states: &[(u64, u8)]| {
+                let writes = Vec::from_iter(writes.iter().map(|&(region, follows, value)| {
+                    let mut write = write(region, epoch.0, 1, None);
+                    write.rows[0].rest = (value > 0).then(|| vec![value]);
+                    write.at.position = Position(follows);
+                    Write { is_undated: true, follows: Epoch(follows), ..write }
+                }));
+                let (key, trail) = ((TABLE, vec![1]), trail(states));
+                let seen = [((key.clone(), NEWEST), Sighting::of(&trail, NEWEST, true))].into();
+                let trails = Trails::from([(key, trail)]);
+                let sifted = Sifted::of(&writes, COMMON, &BTreeSet::new(), &seen);
+                let (_, edit, is_sure) = sifted.last_edits(NEWEST, &seen, &trails).next().unwrap();
+                (edit.rest.map_or(0, |rest| rest[0]), is_sure)
+            };
+            for first in [0, 1] {
+                let states = [(3, 9), (12, first), (14, 2), (16, first)];
+                let writes = [(2, 11, first), (1, 13, 2), (3, 15, first)];
+                assert_eq!(last(&writes[..2], &states), (2, false));
+                assert_eq!(last(&writes, &states), (first, true));
+                assert_eq!(last(&[(1, 11, first), (1, 13, 2)], &states), (2, true));
+                assert_eq!(last(&[(1, 11, first), (2, 11, 2)], &states), (2, false));
+                // Another lost write has replaced the first within its epoch.
+                assert_eq!(last(&writes[..2], &[(12, 7), (14, 2), (16, first)]), (2, false));
+            }
+            assert_eq!(last(&[(2, 11, 0), (1, 13, 2)], &[(3, 9), (14, 2), (16, 0)]), (2, false));
         }
     }
 

@@ -1,0 +1,23 @@
+# `recover` lost a keyed write if a lost one repeated an earlier value
+
+**Found by.** An independent test of the latest fixes, run by a model, with a random load.
+
+**How it showed.** A client deleted a key, inserted it and deleted it again, or set it to off, on and off. The third write was lost with its
+region. After `recover` the key was as the first had left it, though the rest of the second's transaction stayed. No table was named.
+
+**Cause.** Where the epochs' records are lost, a key's stored states are matched with writes by hash, so the lost write's state was credited
+to the first. That overrode the order of the epochs that the writes follow, and even that of one region's log. It was so for the newest
+epoch's state, and the sifting of writes beyond every known epoch brought it to recoveries after an outage.
+
+**Fix.** An order that is known comes first. A match by hash counts only if no other write may have come after the matched one
+(`may_be_overwritten`). Otherwise the epochs that the writes follow decide, and the table is named.
+
+**Not taken.** Crediting each write with only the earliest state that fits. A write leaves none if another replaces it within its epoch, and
+a key's history can lack a deletion, so the earliest can be the lost write's too.
+
+**Cost.** More tables are named. Of two writes of a busy key that overlapped in time, the one that was sent later can win though the
+partition shows the other; the table is then named.
+
+**Left.** An update that read the lost write's value is still taken to rest on the earlier write of that value ([a lead](../../docs/leads.md)).
+
+**Test.** `a_lost_write_that_repeats_a_value_does_not_bring_back_the_earlier_write` in `recovery/sifting.rs`.
