@@ -18,6 +18,11 @@ a key's history can lack a deletion, so the earliest can be the lost write's too
 **Cost.** More tables are named. Of two writes of a busy key that overlapped in time, the one that was sent later can win though the
 partition shows the other; the table is then named.
 
-**Left.** An update that read the lost write's value is still taken to rest on the earlier write of that value ([a lead](../../docs/leads.md)).
+**The same mistake elsewhere.** An update that had read the lost write's row was taken to rest on the first write, and stayed. It is now
+taken back if the key's history has the first write's value and then another before the row that was read (`is_replaced_by`). That can also
+take back a sound update, which is counted and named, if the value came back through a surviving write that overlapped both others.
 
-**Test.** `a_lost_write_that_repeats_a_value_does_not_bring_back_the_earlier_write` in `recovery/sifting.rs`.
+**Left.** From reading: such an update still stays if the first write left no state of its own, or if the history lacks a deletion between the two.
+
+**Tests.** `a_lost_write_that_repeats_a_value_does_not_bring_back_the_earlier_write` and
+`an_update_falls_with_a_lost_write_that_repeated_a_value` in `recovery/sifting.rs`.

@@ -321,7 +321,7 @@ impl Node {
         let mut staged: Vec<_> = survivors.partitions.iter().zip(&kept.staged).map(base).collect();
         let seen = survivors.partitions.iter().map(|own| own.tip.highest_seen);
         let attempt = seen.fold(newest.attempt, Attempt::max).next_era();
-        let sifted = Sifted::of(&later.writes, kept.epoch, &stuck, &sightings);
+        let sifted = Sifted::of(&later.writes, kept.epoch, &stuck, &sightings, &trails);
         let (returning, count) = (&keyed - &stuck, staged.len() as u32);
         let take_back = |(partition, (base, earlier)): (u32, (&Staged, &Staged))| TakeBack {
             partition: PartitionId(partition),

@@ -118,6 +118,15 @@ impl Edit<'_> {
         self.write.follows < state.since && self.rest.map(stable_hash) == state.hash
     }
 
+    /// Whether a trail has its value and then another by some epoch, so that the same value later on
+    /// may be a lost write's.
+    fn is_replaced_by(&self, epoch: Epoch, trail: &[KeyState]) -> bool {
+        let hash = self.rest.map(stable_hash);
+        let later = &trail[trail.partition_point(|state| state.since <= self.write.follows)..];
+        let states = later.iter().take_while(|state| state.since <= epoch);
+        self.write.is_undated && states.skip_while(|it| it.hash != hash).any(|it| it.hash != hash)
+    }
+
     fn explains(&self, sighting: Sighting) -> bool {
         match (sighting, self.rest) {
             (Sighting::Row { hash, .. }, Some(rest)) if self.write.is_undated => {
@@ -146,6 +155,7 @@ impl<'a> Sifted<'a> {
         common: Epoch,
         stuck: &BTreeSet<RelationId>,
         sightings: &Sightings,
+        trails: &Trails,
     ) -> Self {
         let (mut sifted, mut fallen) = (Self::default(), BTreeSet::new());
         for write in in_order(writes) {
@@ -157,7 +167,11 @@ impl<'a> Sifted<'a> {
                     Sighting::Unknown => false,
                     Sighting::Absent => true,
                     Sighting::Row { written_at, .. } if written_at <= common => true,
-                    read => sifted.edits_of(&row.key).iter().rev().any(|it| it.explains(read)),
+                    read @ Sighting::Row { written_at, .. } => {
+                        let trail = trails.get(&row.key).map_or(&[][..], Vec::as_slice);
+                        let mut edits = sifted.edits_of(&row.key).iter().rev();
+                        edits.any(|it| it.explains(read) && !it.is_replaced_by(written_at, trail))
+                    }
                 }
             };
             let is_whole = !write.is_broken && write.claims.is_disjoint(&fallen);
@@ -321,7 +335,8 @@ mod tests {
         let seen = seen.iter().map(|&(key, at, row)| (((TABLE, vec![key]), Epoch(at)), row));
         let seen = Sightings::from_iter(seen);
         assert!(questions(writes, NEWEST).into_iter().eq(seen.keys().map(|it| (&it.0, it.1))));
-        let sifted = Sifted::of(writes, COMMON, &stuck.iter().copied().collect(), &seen);
+        let sifted =
+            Sifted::of(writes, COMMON, &stuck.iter().copied().collect(), &seen, &Trails::new());
         let trails = Trails::new();
         let values = sifted.last_edits(NEWEST, &seen, &trails);
         let values = values.map(|(key, edit, _)| (key.1[0], edit.rest.unwrap()[0]));
@@ -375,7 +390,7 @@ mod tests {
             write
         });
         let seen = Sightings::from([(((TABLE, vec![1]), NEWEST), newest)]);
-        let sifted = Sifted::of(&writes, COMMON, &BTreeSet::new(), &seen);
+        let sifted = Sifted::of(&writes, COMMON, &BTreeSet::new(), &seen, &Trails::new());
         let (_, edit, is_sure) = sifted.last_edits(NEWEST, &seen, &Trails::new()).next().unwrap();
         is_sure.then_some(edit.rest.unwrap()[0])
     }
@@ -420,7 +435,7 @@ mod tests {
                 ..write(region, epoch.0, 1, None)
             };
             let (writes, seen) = ([insert(1, 11), insert(2, 12)], Sightings::new());
-            let sifted = Sifted::of(&writes, COMMON, &BTreeSet::new(), &seen);
+            let sifted = Sifted::of(&writes, COMMON, &BTreeSet::new(), &seen, &Trails::new());
             let last = |states| {
                 let trails = Trails::from([((TABLE, vec![1]), trail(states))]);
                 let (_, edit, is_sure) = sifted.last_edits(NEWEST, &seen, &trails).next().unwrap();
@@ -448,7 +463,7 @@ mod tests {
                 let (key, trail) = ((TABLE, vec![1]), trail(states));
                 let seen = [((key.clone(), NEWEST), Sighting::of(&trail, NEWEST, true))].into();
                 let trails = Trails::from([(key, trail)]);
-                let sifted = Sifted::of(&writes, COMMON, &BTreeSet::new(), &seen);
+                let sifted = Sifted::of(&writes, COMMON, &BTreeSet::new(), &seen, &Trails::new());
                 let (_, edit, is_sure) = sifted.last_edits(NEWEST, &seen, &trails).next().unwrap();
                 (edit.rest.map_or(0, |rest| rest[0]), is_sure)
             };
@@ -464,6 +479,20 @@ mod tests {
             }
             assert_eq!(last(&[(2, 11, 0), (1, 13, 2)], &[(3, 9), (14, 2), (16, 0)]), (2, false));
         }
+    }
+
+    #[test]
+    fn an_update_falls_with_a_lost_write_that_repeated_a_value() {
+        let writes = [write(1, 20, 1, None), write(3, 20, 1, Some(17))];
+        let writes = writes.map(|write| Write { is_undated: true, ..write });
+        let fallen = |states: &[(u64, u8)]| {
+            let seen = [(((TABLE, vec![1]), Epoch(17)), row(16, 1))].into();
+            let trails = [((TABLE, vec![1]), trail(states))].into();
+            let sifted = Sifted::of(&writes, COMMON, &BTreeSet::new(), &seen, &trails);
+            Vec::from_iter(sifted.fallen.iter().map(|it| it.at.region.0))
+        };
+        assert_eq!(fallen(&[(12, 1), (14, 2), (16, 1), (18, 3)]), [3]);
+        assert_eq!(fallen(&[(14, 2), (16, 1), (18, 3)]), [0; 0]);
     }
 
     #[test]
