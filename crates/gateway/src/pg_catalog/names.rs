@@ -167,9 +167,11 @@ impl VisitorMut for Names<'_, '_> {
 
 impl Names<'_, '_> {
     fn show(&mut self, expr: &mut Expr) -> Result<()> {
-        if let Some(of) = self.oid_type(expr) {
-            *expr = self.expander.fill(Template::new(format!("($1 + 0)::{of}"), [&*expr]))?;
-        }
+        self.oid_type(expr).map_or(Ok(()), |of| self.name_oid(expr, of))
+    }
+
+    fn name_oid(&mut self, expr: &mut Expr, of: &str) -> Result<()> {
+        *expr = self.expander.fill(Template::new(format!("($1 + 0)::{of}"), [&*expr]))?;
         Ok(())
     }
 
@@ -200,6 +202,8 @@ impl Names<'_, '_> {
             SetExpr::Select(select) => self.show_items(select),
             SetExpr::Query(query) => self.show_result(query),
             SetExpr::SetOperation { left, right, .. } => {
+                let columns = self.columns_of_body(left);
+                self.show_as(right, &columns)?;
                 self.show_rows(left).and_then(|()| self.show_rows(right))
             }
             SetExpr::Values(list) => {
@@ -207,6 +211,28 @@ impl Names<'_, '_> {
             }
             _ => Ok(()),
         }
+    }
+
+    /// The left side of a set operation decides its types, so tables' columns on the right take them.
+    fn show_as(&mut self, right: &mut SetExpr, left: &[Column]) -> Result<()> {
+        let SetExpr::Select(select) = right else { return Ok(()) };
+        self.open(&select.from);
+        let tables = self.levels.pop().unwrap_or_default();
+        // A subquery's column may be a name already.
+        let has_subquery =
+            tables.iter().any(|table| table.columns.iter().any(|it| it.name.is_some()));
+        if has_subquery || select.projection.len() != left.len() {
+            return Ok(());
+        }
+        for (item, column) in select.projection.iter_mut().zip(left) {
+            if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
+                && matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
+                && let Some(of) = column.oid_type
+            {
+                self.name_oid(expr, of)?;
+            }
+        }
+        Ok(())
     }
 
     fn show_items(&mut self, select: &mut Select) -> Result<()> {
@@ -268,11 +294,16 @@ impl Names<'_, '_> {
     fn columns(&mut self, query: &Query) -> Vec<Column> {
         let in_sight = self.named.len();
         named_queries(query).iter().for_each(|named| self.define(named));
-        let mut body = &*query.body;
+        let columns = self.columns_of_body(&query.body);
+        self.named.truncate(in_sight);
+        columns
+    }
+
+    fn columns_of_body(&mut self, mut body: &SetExpr) -> Vec<Column> {
         while let SetExpr::SetOperation { left, .. } = body {
             body = left;
         }
-        let columns = match body {
+        match body {
             SetExpr::Select(select) => self.selected(select),
             SetExpr::Query(query) => self.columns(query),
             SetExpr::Values(list) => {
@@ -280,9 +311,7 @@ impl Names<'_, '_> {
                 cells.map(|(cell, at)| self.column(format!("column{at}"), cell)).collect()
             }
             _ => vec![Column::default()],
-        };
-        self.named.truncate(in_sight);
-        columns
+        }
     }
 
     fn selected(&mut self, select: &Select) -> Vec<Column> {

@@ -19,10 +19,10 @@ use super::coerce::picked;
 use super::draws::{FOR_GROUPS, FOR_WINDOWS};
 use super::expr::{choose, may_fail};
 use super::scope::Place;
-use super::subquery::has_subquery;
+use super::subquery::subquery_of;
 use super::sums::is_of_sums;
 use super::window::Over;
-use super::{Binder, Typed, refuse};
+use super::{Binder, Typed, refuse, visit};
 use crate::extreme;
 use crate::functions::{Kernel, ordered_set, percentile_cont, recomputed};
 use crate::types::{Context, is_float, is_integer, is_text};
@@ -63,6 +63,16 @@ fn check_clauses(call: &Call, is_window: bool) -> Result<()> {
         return Err(Code::WRONG_OBJECT_TYPE.error(message));
     }
     Ok(())
+}
+
+/// Whether a condition has a subquery whose answer depends on the row.
+fn needs_join(condition: &Expr) -> bool {
+    let mut found = false;
+    visit(condition, |part| {
+        found |= matches!(part, Expr::InSubquery(_))
+            || subquery_of(part).is_some_and(|it| !it.outer_ref_columns.is_empty());
+    });
+    found
 }
 
 /// The clauses of one call, which apply to every aggregate that it is made of.
@@ -162,9 +172,8 @@ impl Binder<'_> {
         }
         let is_ordered = matches!(name, "string_agg" | "array_to_string" | FIRST_OF_LIST);
         // DataFusion evaluates arguments also for the rows that FILTER rejects. Under DISTINCT the
-        // key must equal the argument, and two copies of a subquery would not.
-        let guard =
-            filter.as_deref().filter(|it| !(is_ordered && call.distinct && has_subquery(it)));
+        // key must equal the argument, and two copies of a join's result would not.
+        let guard = filter.as_deref().filter(|it| !(is_ordered && call.distinct && needs_join(it)));
         for arg in args.iter_mut().filter(|arg| !self.for_view && may_fail(&arg.expr)) {
             if let Some(filter) = guard {
                 *arg = choose(vec![filter.clone()], vec![arg.expr.clone()], arg.type_or_text());

@@ -268,7 +268,7 @@ impl Binder<'_> {
                     && keys.iter().any(|key| key.expr == *known)
                     && !has_subquery(known)
                     && part.exists(|it| Ok(it == known)).unwrap_or(false)
-                    && self.written.is_never_within(known, &part)
+                    && self.written.is_within(known, &part) == Some(false)
             };
             if !columns.iter().any(is_made) {
                 return Ok(Transformed::no(part));

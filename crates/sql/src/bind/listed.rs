@@ -9,9 +9,10 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, DFSchema, ScalarValue};
-use datafusion::logical_expr::{Expr, LogicalPlan, Sort, Values, lit};
+use datafusion::logical_expr::{Expr, Limit, LogicalPlan, Sort, Values, lit};
 use tidemark_base::Result;
 
+use super::expr::may_fail;
 use super::query::union_all;
 use super::series::MAX_VIEW_SERIES;
 use super::subquery::{first_column, has_subquery, outer_references};
@@ -20,6 +21,8 @@ use crate::error;
 
 /// Ends the name of a column of such numbers.
 const NUMBER: &str = "$row";
+/// A condition is tested on at least this many rows of a series at once, whatever the limit.
+const SHORT_SERIES: i64 = 1024;
 
 impl Binder<'_> {
     /// Sorts such rows by their number, which may be one more column. Any other plan stays as it is.
@@ -59,6 +62,30 @@ fn in_order(plan: &LogicalPlan) -> Result<LogicalPlan> {
     Ok(LogicalPlan::Sort(Sort { expr, input, fetch: None }))
 }
 
+/// Whether a long, unsorted series passes a condition that may fail. A sort would test it beyond a limit
+/// too, so such rows are numbered through their limit, once something above needs that.
+pub(super) fn has_failing_filter(mut plan: &LogicalPlan) -> bool {
+    let mut found = false;
+    while let [input] = plan.inputs()[..] {
+        match plan {
+            LogicalPlan::Sort(_) => return false,
+            LogicalPlan::Filter(node) => found |= may_fail(&node.predicate),
+            _ if series_length(plan) > Some(SHORT_SERIES) => return found,
+            _ => {}
+        }
+        plan = input;
+    }
+    false
+}
+
+fn series_length(plan: &LogicalPlan) -> Option<i64> {
+    let LogicalPlan::Limit(series) = plan else { return None };
+    match (&*series.input, series.fetch.as_ref()?.as_literal()?) {
+        (LogicalPlan::TableScan(_), ScalarValue::Int64(length)) => *length,
+        _ => None,
+    }
+}
+
 /// A series counts only if it is the one source of the rows.
 #[recursive::recursive]
 fn is_listed(plan: &LogicalPlan, longest_series: Option<i64>) -> bool {
@@ -68,11 +95,8 @@ fn is_listed(plan: &LogicalPlan, longest_series: Option<i64>) -> bool {
         LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => {}
         LogicalPlan::Sort(sort) if sort.expr.iter().all(|key| is_number(&key.expr)) => {}
         LogicalPlan::Union(all) => return all.inputs.iter().all(|input| is_listed(input, None)),
-        LogicalPlan::Limit(series) if matches!(*series.input, LogicalPlan::TableScan(_)) => {
-            let length = series.fetch.as_ref().and_then(|length| length.as_literal());
-            return matches!(length, Some(ScalarValue::Int64(it @ Some(_))) if *it <= longest_series);
-        }
-        _ => return false,
+        LogicalPlan::Limit(_) if has_failing_filter(plan) => {}
+        _ => return series_length(plan).is_some_and(|length| Some(length) <= longest_series),
     }
     plan.inputs().into_iter().all(|input| is_listed(input, longest_series))
 }
@@ -123,6 +147,10 @@ impl Numbers {
             LogicalPlan::Projection(node) => {
                 let exprs = node.expr.iter().cloned().chain([self.column()]).collect();
                 projection(self.add_to(&node.input)?, exprs)
+            }
+            LogicalPlan::Limit(node) if has_failing_filter(plan) => {
+                let input = Arc::new(self.add_to(&node.input)?);
+                Ok(LogicalPlan::Limit(Limit { input, ..node.clone() }))
             }
             LogicalPlan::Limit(_) => {
                 let ordinal = first_column(plan);

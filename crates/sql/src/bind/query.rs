@@ -21,6 +21,7 @@ use super::declared::declares_scale;
 use super::expr::choose;
 use super::from::one_row;
 use super::grouping::{collect, columns_of};
+use super::listed::has_failing_filter;
 use super::scope::Scope;
 use super::ties::{break_ties, has_open_ties, keep_all_columns, mentions};
 use super::{Binder, Output, Rows, Typed, excerpt, filter, outer_references, projection, refuse};
@@ -165,7 +166,8 @@ impl Binder<'_> {
         // A view, or the subquery of an expression, shows its order only through a limit.
         let is_limited = query.limit_clause.is_some() || query.fetch.is_some();
         if !with_ties && (is_limited || !self.for_view && self.outer.is_empty()) {
-            self.keep_listed_order(&mut plan, is_limited)?;
+            let is_needed = is_limited && !has_failing_filter(&plan);
+            self.keep_listed_order(&mut plan, is_needed)?;
         }
         without_hidden_keys(Rows { plan: self.limit(plan, query)?, outputs })
     }

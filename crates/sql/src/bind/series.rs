@@ -12,7 +12,7 @@ use super::call::{function_name, has_clauses, no_function, plain_arguments};
 use super::expr::choose;
 use super::from::{Source, aliased};
 use super::scope::Scope;
-use super::{Binder, Output, Rows, Typed, refuse};
+use super::{Binder, Output, Rows, Typed, filter, refuse};
 use crate::functions::{Function, Kernel};
 use crate::types::{is_exact, is_time};
 use crate::value::MICROS_PER_DAY;
@@ -107,7 +107,11 @@ impl Binder<'_> {
         let args = self.exprs(plain_arguments(args)?, Scope::default().at("functions in FROM"))?;
         let [start, step, length] = self.series(&args)?.ok_or_else(|| no_function(name, &args))?;
         let data_type = start.type_or_text();
-        let plan = self.ordinals(length)?;
+        let mut plan = self.ordinals(length)?;
+        // Its length is constant, except that an outer row's NULL has no series.
+        if self.for_view && !self.format_1 && start.expr.contains_outer() {
+            plan = filter(plan, anchored(&start.expr).0.clone().is_not_null())?;
+        }
         let ordinal = Typed::new(Expr::Column(plan.schema().columns().remove(0)), BigInt);
         let distance = self.arithmetic(step, Operator::Multiply, ordinal.clone())?;
         let value = self.arithmetic(start.clone(), Operator::Plus, distance)?;

@@ -31,24 +31,14 @@ impl Written {
         }
     }
 
-    /// Whether `part` was written within `whole`, if that is known.
+    /// Whether `part` was ever written within `whole`, if that is known. Several spellings may bind alike.
     pub(super) fn is_within(&self, part: &Expr, whole: &Expr) -> Option<bool> {
-        self.within_each(part, whole)?.next()
-    }
-
-    /// Whether `whole` was written, and never with `part` in it.
-    pub(super) fn is_never_within(&self, part: &Expr, whole: &Expr) -> bool {
-        self.within_each(part, whole).and_then(Iterator::max) == Some(false)
-    }
-
-    /// For each time that `whole` was written, whether `part` was written within it.
-    fn within_each(&self, part: &Expr, whole: &Expr) -> Option<impl Iterator<Item = bool>> {
         // The inner parts of an AND or OR are not bound by themselves.
         let is_chain = matches!(part, Expr::BinaryExpr(it) if it.op.is_logic_operator());
         let notes = self.0.as_ref().filter(|_| !is_chain && part.try_as_col().is_none())?;
         let (part, whole) = (hash(part), hash(whole));
-        let ends = (0..notes.len()).filter(move |&end| notes[end].0 == whole);
-        Some(ends.map(move |end| notes[notes[end].1..=end].iter().any(|note| note.0 == part)))
+        let ends = (0..notes.len()).filter(|&end| notes[end].0 == whole);
+        ends.map(|end| notes[notes[end].1..=end].iter().any(|note| note.0 == part)).max()
     }
 }
 

@@ -1,0 +1,18 @@
+# A regclass beside an OID in a set operation was refused
+
+**Found by.** An independent test of the SQL fixes, run by a model.
+
+**How it showed.** `SELECT 'r'::regclass EXCEPT SELECT conrelid FROM pg_constraint` got `42804`. The last release answered it.
+
+**Cause.** [A result's regclass becomes its name](regclass_through_subquery_is_an_oid.md) within each `SELECT`, so a text met a number.
+
+**Fix.** A table's column on the right side becomes a name too.
+
+**What is left.** Any other OID on that side gets `42804`. A subquery's `regclass` is refused under a `*` beside items without names of their own,
+with `DISTINCT t ... ORDER BY v.t`, and with `GROUP BY 1` if `HAVING`, `grouping` or a subquery reads it. Its cast to `name` is headed `coalesce`. No fix of these was tried.
+
+**Not chosen.** Undoing the earlier fix. Most of these then show a number for the name, and a wrong answer is worse.
+
+**Cost.** None.
+
+**Test.** "An OID that follows it" in `dialect.slt`. `scripts/bugs/open/subquerys_regclass_is_refused.py` shows what is left.
