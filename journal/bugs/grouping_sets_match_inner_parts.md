@@ -9,6 +9,8 @@
 | `concat(lower(name), name ILIKE 'a')` still read both from the key. | The first fix asked only whether the whole item had written the key. | Each written part of the item is asked. |
 | `(site % 2, 1) IN (SELECT ...)` ignored the key `site % 2`. | The row's expressions move into the subquery. | It gets `0A000`, as it did where `site` is no key. |
 
+The alias also gave an untyped constant a type, so a stored view could no longer be planned. `a_stored_view_keeps_sql_that_a_new_one_may_not_have` caught that.
+
 **Not chosen.** Binding the list again once the keys are known. That doubles the work at each level of subqueries.
 
 **What is left.** One operator that makes the key, and also has it written in an operand, reads both from the key: `name ILIKE coalesce(lower(name), 'a')`.

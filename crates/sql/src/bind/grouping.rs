@@ -133,7 +133,8 @@ impl Binder<'_> {
         // A constant that is a key is none of the others that have its value.
         for &index in named.difference(&spelled) {
             let value = &mut items[index].value;
-            if value.constant().is_some_and(|it| !it.is_null()) {
+            let stays_open = self.is_lax && value.data_type.is_none();
+            if !stays_open && value.constant().is_some_and(|it| !it.is_null()) {
                 let own = value.expr.clone().alias(format!("key{index}"));
                 *value = Typed::new(own, value.type_or_text());
             }
