@@ -6,11 +6,12 @@
 
 **Cause.** A fill counts retention from its start, for new changes too. Whether a reader had history was judged only then.
 
-**Fix.** Each commit judges it again, for the served reader and its copy. If a row that either got from a view has expired, a merge is given up, and a replacement gets `40001`.
+**Fix.** Each commit judges it again, for the served reader and its copy. If a row that either got from a view has expired, a merge is given up. A replacement gets `40001`,
+but [only for the served reader's](first_retention_is_never_accepted.md).
 Sent again, it keeps the reader's history. Dropping late changes within the fill was not tried: they reach the reader added up with the fill's own rows.
 
-**What is left.** From reading, a fill for a `TRUNCATE`, or for a statement with `forget_expired`, can still count such a change.
+**What is left.** From reading, a fill for a `TRUNCATE`, or for a statement with `forget_expired`, can still count such a change. So can a replacement, for rows that only the copy has.
 
 **Cost.** Such a fill is wasted.
 
-**Tests.** `a_merge_is_given_up_if_a_reader_gets_history_meanwhile` and `a_replacement_is_tried_again_if_a_reader_or_its_copy_gets_history_meanwhile` in `meta`. Both were seen to fail.
+**Tests.** `a_merge_is_given_up_if_a_reader_gets_history_meanwhile` and `a_replacement_is_tried_again_only_if_a_served_reader_gets_history_meanwhile` in `meta`. Both were seen to fail.

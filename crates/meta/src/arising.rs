@@ -1,7 +1,8 @@
 //! History that a view with a retention gives its readers while they are behind, or being filled again.
 //!
 //! A fill counts retention from its start, and so takes the late changes that a served reader drops.
-//! It may take that reader's place only if no row that either was given has expired meanwhile.
+//! It may take that reader's place only if no row that the reader was given has expired meanwhile. A merge
+//! also gives way to its copy's history. A replacement cannot, as every later try would have that too.
 
 use std::collections::BTreeSet;
 
@@ -49,7 +50,8 @@ impl MetaState {
         for (cohort, _) in catalog.fillings() {
             let mut overtaken = catalog.members(cohort).filter_map(|view| {
                 let old = catalog.unfilled.get(&view).and_then(Purpose::replaces).unwrap_or(view);
-                Some((view, history(catalog.home(old)?, old).or_else(|| history(cohort, view))?))
+                let of_copy = || history(cohort, view).filter(|_| catalog.is_merge(cohort));
+                Some((view, history(catalog.home(old)?, old).or_else(of_copy)?))
             });
             if catalog.is_merge(cohort) {
                 if overtaken.next().is_some() {

@@ -93,7 +93,7 @@ fn a_merge_is_given_up_if_a_reader_gets_history_meanwhile() {
 }
 
 #[test]
-fn a_replacement_is_tried_again_if_a_reader_or_its_copy_gets_history_meanwhile() {
+fn a_replacement_is_tried_again_only_if_a_served_reader_gets_history_meanwhile() {
     for is_served in [true, false] {
         let mut script = Script::with_reader();
         let (home, total) = (script.home("total"), script.id("total"));
@@ -103,6 +103,10 @@ fn a_replacement_is_tried_again_if_a_reader_or_its_copy_gets_history_meanwhile()
         let (cohort, reader) = if is_served { (home, total) } else { (fill, copy) };
         script.expire_in(cohort, reader);
         script.settle();
+        if !is_served {
+            assert_eq!((script.id("recent"), script.id("total")), (statement, copy));
+            continue;
+        }
         assert_eq!(script.home("total"), home);
         assert_eq!(script.state.catalog().failure(statement).unwrap().code, Code::RETRY);
 
@@ -110,7 +114,7 @@ fn a_replacement_is_tried_again_if_a_reader_or_its_copy_gets_history_meanwhile()
         script.replace_recent("t", false).unwrap();
         script.settle();
         assert_ne!(script.id("recent"), old);
-        assert_eq!(script.home("total") == home, is_served);
+        assert_eq!(script.home("total"), home);
     }
 }
 
