@@ -225,8 +225,10 @@ impl Catalog {
             match self.unfilled.remove(&view) {
                 Some(Purpose::Resume) => _ = self.suspended.remove(&view),
                 Some(Purpose::Create { replaces: Some(old), statement }) => {
-                    // Only the view that the statement names is resumed by it.
-                    let why = self.stopped.remove(&old).filter(|_| view != statement);
+                    // Only the view that the statement names is resumed by it. A renewal names none.
+                    let is_renewal =
+                        self.renewals.get(&old).is_some_and(|it| it.statement == statement);
+                    let why = self.stopped.remove(&old).filter(|_| is_renewal || view != statement);
                     stopped.extend(why.map(|why| (view, why)));
                     self.remove(old);
                 }

@@ -499,6 +499,20 @@ fn a_doubted_or_changed_view_is_renewed_under_a_reader_that_keeps_its_history() 
 }
 
 #[test]
+fn a_view_that_is_suspended_during_its_renewal_stays_so_until_it_is_resumed() {
+    let (mut script, history) = upgraded(Standing::Changed(vec![]));
+    let (old, views) = (script.id("a"), script.0.renewable(&history));
+    script.0.try_renewal(&views);
+    let cohort = script.0.start_fill(Timestamp(0), &[], |_| Refill::Cheap, &history).unwrap();
+    script.alter(Change::Pause(old)).unwrap();
+    script.0.finish_fill(cohort, Timestamp(0));
+    assert_ne!(script.id("a"), old);
+    assert_eq!(script.suspensions(), "b:a a:a c:a");
+    script.alter(Change::Resume(script.id("a"))).unwrap();
+    assert_eq!(script.suspensions(), "");
+}
+
+#[test]
 fn a_changed_view_stays_under_its_reader_if_its_types_change_or_in_an_entry_of_format_2() {
     let (script, history) = upgraded(Standing::Changed(vec![ColumnType::Text]));
     assert!(script.0.renewable(&history).is_empty());
