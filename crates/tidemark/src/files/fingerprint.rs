@@ -116,7 +116,7 @@ impl Fingerprint {
     /// Takes a line of COPY's text, and the same with one spelling for each value.
     pub fn add(&mut self, line: &[u8], values: &[u8]) {
         self.add_line(line);
-        self.narrower.add(line);
+        self.narrower.add(line, values);
         if let Some(of_values) = &mut self.of_values {
             of_values.add_line(values);
         }
@@ -380,10 +380,14 @@ pub fn without_last_nulls(mut row: &[u8]) -> &[u8] {
     row
 }
 
+pub fn digest_of_values(record: &Record) -> Option<&str> {
+    record.sample.split(' ').find_map(|word| word.strip_prefix(VALUES_DIGEST))
+}
+
 /// A load as the fingerprint of its values sees it.
 fn by_values(record: &Record) -> Option<Record> {
     let marked = |mark: char| record.sample.split(' ').filter_map(move |it| it.strip_prefix(mark));
-    let digest = marked(VALUES_DIGEST).next()?.into();
+    let digest = digest_of_values(record)?.into();
     Some(Record { digest, sample: marked(VALUES_WORD).join(" "), file: String::new(), ..*record })
 }
 

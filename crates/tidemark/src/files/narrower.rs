@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use xxhash_rust::xxh3::Xxh3;
 
-use super::fingerprint::without_last_nulls;
+use super::fingerprint::{digest_of_values, without_last_nulls};
 use super::ledger::Record;
 
 /// Before the word of a sample that says how many columns the table had.
@@ -18,8 +18,9 @@ const GUESSES: usize = 8;
 pub struct Narrower {
     columns: usize,
     rows: i64,
-    /// By width, the digest of the rows so far, and the lengths of the loads that are still longer.
-    cuts: BTreeMap<usize, (Xxh3, HashSet<i64>)>,
+    /// By width, the digests of the rows so far and of their values, and the lengths of the loads that
+    /// are still longer.
+    cuts: BTreeMap<usize, ([Xxh3; 2], HashSet<i64>)>,
     /// The loads' widths and digests.
     sought: HashSet<(usize, String)>,
     found: HashSet<String>,
@@ -31,35 +32,42 @@ impl Narrower {
         for load in earlier {
             for width in widths_of(load, file, columns).filter(|it| (1..columns).contains(it)) {
                 own.cuts.entry(width).or_default().1.insert(load.rows_in_file);
-                own.sought.insert((width, load.digest.clone()));
+                own.sought.extend(digests_of(load).map(|digest| (width, digest.to_owned())));
             }
         }
         own
     }
 
-    /// Takes a line of COPY's text.
-    pub fn add(&mut self, line: &[u8]) {
+    /// Takes a line of COPY's text, and the same with one spelling for each value.
+    pub fn add(&mut self, line: &[u8], values: &[u8]) {
         self.rows += 1;
-        self.cuts.retain(|width, (digest, lengths)| {
-            let cells = line.split_inclusive(|byte| *byte == b'\t').take(*width);
-            let end = cells.map(<[u8]>::len).sum::<usize>() - 1;
-            digest.update(without_last_nulls(&line[..end]));
-            digest.update(b"\n");
-            if lengths.remove(&self.rows) {
-                let load = self.sought.take(&(*width, format!("{:032x}", digest.digest128())));
-                self.found.extend(load.map(|(_, digest)| digest));
+        self.cuts.retain(|width, (digests, lengths)| {
+            let ends_a_load = lengths.remove(&self.rows);
+            for (digest, line) in digests.iter_mut().zip([line, values]) {
+                let cells = line.split_inclusive(|byte| *byte == b'\t').take(*width);
+                let end = cells.map(<[u8]>::len).sum::<usize>() - 1;
+                digest.update(without_last_nulls(&line[..end]));
+                digest.update(b"\n");
+                if ends_a_load {
+                    let load = self.sought.take(&(*width, format!("{:032x}", digest.digest128())));
+                    self.found.extend(load.map(|(_, digest)| digest));
+                }
             }
             !lengths.is_empty()
         });
     }
 
     pub fn has(&self, earlier: &Record) -> bool {
-        self.found.contains(&earlier.digest)
+        digests_of(earlier).any(|digest| self.found.contains(digest))
     }
 
     pub fn word(&self) -> String {
         format!("{WIDTH}{}", self.columns)
     }
+}
+
+fn digests_of(load: &Record) -> impl Iterator<Item = &str> {
+    digest_of_values(load).into_iter().chain([load.digest.as_str()])
 }
 
 fn widths_of(load: &Record, file: &str, columns: usize) -> Range<usize> {

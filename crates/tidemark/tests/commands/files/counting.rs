@@ -378,6 +378,22 @@ async fn a_rewritten_file_is_known_after_its_table_has_gained_a_column() {
 }
 
 #[tokio::test]
+async fn a_respelled_file_is_known_after_its_table_has_gained_a_column() {
+    let desk = Desk::start("CREATE TABLE t (n int, kw float8)").await;
+    let load = |rows: std::ops::Range<i32>, kw: &str| {
+        let lines: String = rows.map(|n| format!("{n},{kw},230\n")).collect();
+        desk.write("t.csv", format!("n,kw,volts\n{lines}"));
+        desk.run(&["load", "t", "t.csv", "--skip-extra-columns"])
+    };
+    load(0..100, "5.50").unwrap();
+    desk.rows("ALTER TABLE t ADD COLUMN volts int").await;
+    let said = load(0..110, "5.5").unwrap_err();
+    assert!(said.contains("100 of its rows") && said.contains("or columns"), "{said}");
+    load(100..210, "5.5").unwrap();
+    assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["210"]);
+}
+
+#[tokio::test]
 async fn a_file_is_not_skipped_if_the_first_release_may_have_truncated_its_table() {
     let desk = Desk::start("CREATE TABLE t (n int)").await;
     desk.write("t.csv", "n\n1\n");
