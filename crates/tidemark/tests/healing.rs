@@ -600,20 +600,31 @@ async fn after_an_outage_the_writes_beyond_every_known_epoch_stay_in_order_or_go
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn time_catches_up_when_the_few_survivors_of_a_recovery_restart() {
-    let mut cluster =
-        Cluster::start(&["--nodes", "5", "--regions", "5", "--partitions", "1"]).await;
+    let filter = "warn,tidemark=info,tidemark_replication::replica::steering=debug";
+    let arguments = ["--nodes", "5", "--regions", "5", "--partitions", "1"];
+    let mut cluster = Cluster::start_with(&[("TIDEMARK_LOG_LEVEL", filter)], &arguments).await;
+    let producer = &producers(&cluster, |ids| ids.iter().all(|id| *id <= 3)).await[0];
     cluster.kill(&[1, 3, 4]).await;
     recover(&cluster);
+    // Two groups have kept their majorities, and must write the second node off before the others
+    // restart. Only the log shows that change, which has committed once a later entry has.
+    eventually("the second node loses its votes", async || {
+        let logs = [0, 2].map(|index| std::fs::read_to_string(&cluster.nodes[index].log).unwrap());
+        let has_changed = |group| {
+            logs.concat().lines().any(|line| line.contains(group) && line.contains("outgoing: []"))
+        };
+        (has_changed("group=meta ") && has_changed("group=region-0 ")).then_some(())
+    })
+    .await;
+    let (client, name) = (cluster.connect(0).await, format!("SET write_id = '{producer}:1'"));
+    for sql in ["CREATE TABLE IF NOT EXISTS t (n int)", &name, "INSERT INTO t VALUES (1)", "FLUSH"]
+    {
+        eventually(sql, async || client.batch_execute(sql).await.ok()).await;
+    }
     cluster.kill(&[0, 2]).await;
     // A shorter lag passes for a difference between clocks.
     tokio::time::sleep(std::time::Duration::from_secs(7)).await;
     [0, 2].into_iter().for_each(|index| cluster.restart(index));
-    for index in [0, 2] {
-        eventually("a login", async || harness::connect(&cluster.nodes[index].sql).await.ok())
-            .await;
-    }
-    // It does nothing, unless the second node had yet to be written off.
-    recover(&cluster);
     let is_on_time = eventually("an epoch commits", async || {
         let client = harness::connect(&cluster.nodes[0].sql).await.ok()?;
         let asked_at_s = tidemark_base::Timestamp::now().0 / 1_000_000;

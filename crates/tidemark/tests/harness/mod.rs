@@ -191,8 +191,13 @@ pub struct Cluster {
 impl Cluster {
     /// Runs `up` with these further arguments, and waits until it is ready.
     pub async fn start(arguments: &[&str]) -> Self {
+        Self::start_with(&[], arguments).await
+    }
+
+    /// The same with these variables in the environment, which the nodes inherit.
+    pub async fn start_with(variables: &[(&str, &str)], arguments: &[&str]) -> Self {
         let dir = TempDir::with_prefix("tidemark-test-").unwrap();
-        let up = Self::spawn_up(dir.path(), arguments);
+        let up = Self::spawn_up(dir.path(), variables, arguments);
         let mut cluster = Self { up, restarted: Vec::new(), nodes: Vec::new(), dir };
         cluster.await_up().await;
         cluster
@@ -200,17 +205,16 @@ impl Cluster {
 
     /// Runs `up` again on the folder of a stopped cluster.
     pub async fn reopen(&mut self) {
-        self.up = Self::spawn_up(self.dir.path(), &[]);
+        self.up = Self::spawn_up(self.dir.path(), &[], &[]);
         self.await_up().await;
     }
 
-    fn spawn_up(dir: &Path, arguments: &[&str]) -> Process {
+    fn spawn_up(dir: &Path, variables: &[(&str, &str)], arguments: &[&str]) -> Process {
         let log = dir.join("up.log");
         File::create(&log).unwrap();
-        Process::spawn(
-            tidemark().args(["up", "--port", "0", "--dir"]).arg(dir).args(arguments),
-            &log,
-        )
+        let mut up = tidemark();
+        up.args(["up", "--port", "0", "--dir"]).arg(dir).args(arguments);
+        Process::spawn(up.envs(variables.iter().copied()), &log)
     }
 
     async fn await_up(&mut self) {

@@ -76,6 +76,7 @@ async fn a_backup_of_format_1_is_restored_whole_and_goes_on() {
     await_upgrade(&client, |_| false).await;
     sampler::assert_same(&sampler::contents(&client).await, &answers);
     sampler::check_life(&client, ROUNDS).await;
+    sampler::check_roles(|user, password| cluster.nodes[0].url_for(user, password)).await;
 }
 
 /// Everything in a folder, with the contents of the files.

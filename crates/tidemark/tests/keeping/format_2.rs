@@ -164,4 +164,5 @@ async fn a_cluster_of_format_2_is_upgraded_through_a_kill_and_goes_on() {
 async fn a_backup_of_format_2_is_restored_and_goes_on() {
     let (cluster, answers) = restored(ARCHIVE).await;
     check_life(&cluster.connect(0).await, answers).await;
+    sampler::check_roles(|user, password| cluster.nodes[0].url_for(user, password)).await;
 }

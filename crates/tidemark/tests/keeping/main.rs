@@ -8,6 +8,7 @@ mod format_2;
 mod format_3;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod heirs;
 mod large;
 mod large_catalog;
 mod lives;

@@ -1,0 +1,62 @@
+//! A backup of format 2, in which expired rows gave something to two views whose meaning has changed.
+//! That release matched a `real` with 230.5 in a list, but not with 229.9.
+
+use std::fs;
+
+use tempfile::TempDir;
+
+use crate::archive::{HOSTS, Nodes, await_upgrade, pack, unpack};
+use crate::backups::succeeds;
+use crate::harness::Cluster;
+use crate::sampler::{answer, run};
+
+const ARCHIVE: &str = "format-2-heirs.tar.zst";
+const STATEMENTS: [&str; 6] = [
+    "CREATE TABLE aging (ts timestamptz, meter int, volts real, n int)
+        WITH (time_column = 'ts', retention = '1 day')",
+    "CREATE MATERIALIZED VIEW totals AS
+        SELECT meter, count(*), sum(n) FROM aging WHERE volts IN (229.9, 230.5) GROUP BY 1",
+    "CREATE MATERIALIZED VIEW peak AS SELECT max(n) FROM aging WHERE volts IN (229.9, 230.5)",
+    "INSERT INTO aging VALUES
+        ('2020-01-01', 1, 230.5, 1000), ('2020-01-01', 2, 230.5, 200), ('2020-01-01', 1, 229.9, 7)",
+    "INSERT INTO aging VALUES ('2200-01-01', 1, 230.5, 30), ('2200-01-01', 1, 229.9, 4)",
+    "FLUSH",
+];
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it replaces the archive, and needs the release whose format that has"]
+async fn write_the_archive_for_heirs() {
+    let dir = TempDir::new().unwrap();
+    let mut nodes = Nodes::found(dir.path()).await;
+    let client = nodes.connect(HOSTS[0]).await;
+    run(&client, STATEMENTS).await;
+    let answers = answer(&client, "SELECT * FROM totals, peak").await;
+    fs::write(dir.path().join("answers.json"), serde_json::to_vec(&answers).unwrap()).unwrap();
+    nodes.back_up(dir.path());
+    nodes.kill();
+    HOSTS.iter().for_each(|host| fs::remove_dir_all(dir.path().join(host)).unwrap());
+    pack(dir.path(), ARCHIVE);
+}
+
+#[tokio::test]
+async fn an_heir_keeps_its_history_and_a_view_without_one_stays_as_it_was_and_is_listed() {
+    let (dir, recorded) = unpack::<Vec<String>>(ARCHIVE);
+    assert_eq!(recorded, ["1 2 1030 1000", "2 1 200 1000"]);
+    let cluster = Cluster::start(&["--nodes", "1", "--partitions", "2"]).await;
+    succeeds(cluster.command(&["restore", dir.path().join("backup").to_str().unwrap()]));
+    let client = cluster.connect(0).await;
+    await_upgrade(&client, |view| view == "peak").await;
+    for (write, first_meter, peak) in [
+        ("FLUSH", "1 3 1034", "1000"),
+        ("INSERT INTO aging VALUES ('2200-01-01', 1, 229.9, 500)", "1 4 1534", "1000"),
+        ("INSERT INTO aging VALUES ('2200-01-01', 1, 230.5, 2000)", "1 5 3534", "2000"),
+        ("DELETE FROM aging WHERE n < 1000", "1 2 3000", "2000"),
+    ] {
+        run(&client, [write]).await;
+        let totals = answer(&client, "SELECT * FROM totals").await;
+        assert_eq!(totals, [first_meter, "2 1 200"], "{write}");
+        assert_eq!(answer(&client, "SELECT * FROM peak").await, [peak], "{write}");
+        let listed = "SELECT name FROM system.views WHERE outdated IS NOT NULL";
+        assert_eq!(answer(&client, listed).await, ["peak"], "{write}");
+    }
+}
