@@ -11,6 +11,7 @@
 **Failed.** Looking for them in the node's own topology missed a placement that it had not heard of yet. The meta leader is asked instead.
 
 **What is left.** Until a restore is run again, the nodes stay unready. Founding the groups in the background was not tried: it would race with a restore that has one founder go on alone.
+[A script](../../scripts/bugs/open/interrupted_restore_leaves_nodes_unready.py) shows that as an expected failure.
 
 **Cost.** None.
 

@@ -8,6 +8,7 @@
 |---|---|---|
 | `name ILIKE coalesce(lower(name), 'a')`, with `lower(name)` as a key of grouping sets | reads the left side from that key too | reads `name` |
 | `USING` of an `int` 3 and `3.0`, or a `sum` of numerics | `3` | `3.0` |
+| `'site ' \|\| id` under `ROLLUP (id, id::text)` | reads the first key | reads the second |
 | `ON CONFLICT DO UPDATE` with one key twice | the last wins | `21000` |
 | `ON CONFLICT DO UPDATE` of the key `1.0` by `1.00` | `1.00` | `1.0` |
 | `ORDER BY` a `regclass` | by name | by oid |

@@ -23,6 +23,12 @@ CASES = [
         "A|t, NULL|NULL",
     ),
     Case(
+        "key that is a cast",
+        "SELECT 'site ' || id FROM sales GROUP BY ROLLUP (id, id::text) ORDER BY 1",
+        ("|| id", "|| id::text"),
+        "site 3, NULL, NULL",
+    ),
+    Case(
         "scale of USING with a sum",
         "SELECT id FROM sales JOIN (SELECT sum(price) AS id FROM sales) s USING (id)",
         ("SELECT id", "SELECT s.id"),
