@@ -6,21 +6,9 @@ Expected: 2,3.
 Comes: 22012.
 """
 
-import sys
+from cases import Case, judge
 
-import psycopg
-
-from lab import Cluster
-
-PART = "2, 3" if "--control" in sys.argv else "SELECT m FROM s WHERE m > 0"
-QUERY = f"""SELECT string_agg(DISTINCT (6 / m)::text, ',') FILTER (WHERE m IN ({PART})) FROM s"""
-with Cluster(sys.argv[1], nodes=1) as cluster, cluster.connect() as db:
-    db.execute("CREATE TABLE s (m int); INSERT INTO s VALUES (0), (2), (3)")
-    try:
-        found: object = db.execute(QUERY).fetchall()
-    except psycopg.Error as error:
-        found = f"{error.sqlstate} {error}"
-if found != [("2,3",)]:
-    print(f"BUG: expected 2,3, got {found}")
-    sys.exit(1)
-print("HOLDS: the answer is PostgreSQL's")
+SUBQUERY = "SELECT m FROM s WHERE m > 0"
+QUERY = f"SELECT string_agg(DISTINCT (6 / m)::text, ',') FILTER (WHERE m IN ({SUBQUERY})) FROM s"
+SETUP = ["CREATE TABLE s (m int); INSERT INTO s VALUES (0), (2), (3); FLUSH"]
+judge(SETUP, [Case("IN subquery", QUERY, (SUBQUERY, "2, 3"), "2,3")])

@@ -6,21 +6,7 @@ Expected: r.
 Comes: 42803.
 """
 
-import sys
+from cases import Case, judge
 
-import psycopg
-
-from lab import Cluster
-
-PART = "t" if "--control" in sys.argv else "1"
-QUERY = f"""SELECT t FROM (SELECT 'r'::regclass t) v GROUP BY {PART} HAVING t IS NOT NULL"""
-with Cluster(sys.argv[1], nodes=1) as cluster, cluster.connect() as db:
-    db.execute("CREATE TABLE r (id int)")
-    try:
-        found: object = db.execute(QUERY).fetchall()
-    except psycopg.Error as error:
-        found = f"{error.sqlstate} {error}"
-if found != [("r",)]:
-    print(f"BUG: expected r, got {found}")
-    sys.exit(1)
-print("HOLDS: the answer is PostgreSQL's")
+QUERY = "SELECT t FROM (SELECT 'r'::regclass t) v GROUP BY 1 HAVING t IS NOT NULL"
+judge(["CREATE TABLE r (id int)"], [Case("grouped by place", QUERY, ("BY 1", "BY t"), "r")])
