@@ -3,6 +3,27 @@
 Each file in [bugs/](bugs) has its own fix's cost, mostly unmeasured. Together they were compared with 8ad98c4, the last commit of format 2, in
 alternating runs of release builds on 32-core machines that ran nothing else. Nothing was tuned, and no run is left out.
 
+## Five minutes of `dense`
+
+`tidemark bench --profile dense --seconds 300`, with three nodes on one disk of an AMD EPYC, in this order. The benchmark leaves `epoch_history` at
+its default of one minute, and files stay about two minutes more, so these runs fill the history and the short ones do not.
+
+| commit | verdict | freshness p50, p99, maximum, s | write p99, s | CPU-s for a million rows | a node's peak, GiB | disk: peak, at the end, free then, GiB |
+|---|---|---|---|---|---|---|
+| 8ad98c4 | none | maximum at least 1.61 | | | | 41, 31, 47 |
+| 0cf217b | none | maximum at least 3.68 | | | | 54, 39, 40 |
+| 8ad98c4 | valid, 150 views right | 0.22, 2.31, 3.14 | 0.59 | 3.57 | 6.9 | 39, 32, 47 |
+| 0cf217b | valid, 150 views right | 0.39, **4.19, 5.31** | 1.11 | 3.31 | 4.9 | 53, 41, 38 |
+| 8ad98c4 | none | maximum at least 5.54 | | | | 40, 31, 48 |
+| 0cf217b | valid, 150 views right | 0.50, **7.75, 9.20** | 1.84 | 3.37 | 4.9 | 53, 39, 40 |
+
+We allowed a run 378 s, which was too little: the final check takes a minute. Three runs finished their load and were stopped in the check. Their
+freshness is from the progress lines of the last 50 s, so it is unknown whether they stayed within 10 s.
+
+The two whole runs of 0cf217b did, one barely. Its worst sample came between 60 and 90 s, and neither grew steadily worse. In that run the virtual
+CPUs waited 131 s for their host, against 10 to 16 s in the others. It and the first run of 0cf217b logged syncs of over a second.
+8ad98c4 too was less fresh than in short runs, so not all of the delay is the fixes'. Five minutes with faults were not run.
+
 ## Short runs of `dense`
 
 `tidemark bench --profile dense --seconds 45` on an AMD EPYC, before [checkpoints kept all history](bugs/kp1_rolling_restart_loses_history.md):
