@@ -95,8 +95,9 @@ impl Backups {
         }
         let start_us = shared.recorder.now_us();
         let result = output(&mut command).await.and_then(|text| {
-            let mut words = text.split_whitespace().skip_while(|word| *word != "epoch");
-            words.nth(1).and_then(|word| word.parse().ok()).ok_or(Failure::Malformed(text.clone()))
+            // It may have begun with other epochs.
+            let rest = text.split_once("backed up epoch ").and_then(|it| it.1.split_once(' '));
+            rest.and_then(|(epoch, _)| epoch.parse().ok()).ok_or(Failure::Malformed(text.clone()))
         });
         shared.recorder.push(start_us, 0, 0, Action::Backup(result.clone()));
         let epoch = result.inspect_err(|_| _ = fs::remove_dir_all(&place))?;
