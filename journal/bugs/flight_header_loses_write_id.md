@@ -6,10 +6,11 @@
 
 **Cause.** The call set the name once, as by `SET LOCAL`. So it ended with the first transaction, though that wrote nothing.
 
-**Fix.** A call keeps its header's name until a write has had it, and sets it again for that write if it was lost.
+**Fix.** A call keeps its header's name until a write has had it, and sets it again where it was lost.
 
 **A bug of the first fix,** found by another independent test. It set the name again before any statement, also after a `COMMIT` had saved it. So a call of `COMMIT; BEGIN`
-under its block's header made the next block a repeat, whose rows were lost. Such a `COMMIT` now uses the name up.
+under its block's header made the next block a repeat, whose rows were lost. Such a `COMMIT` now uses the name up. A second attempt set the name only just before the write,
+and a third test found that `ROLLBACK TO` then took it away.
 
 **Cost.** None.
 

@@ -230,9 +230,11 @@ impl Call {
 
     /// The header names a text's first write, even if a COMMIT, ROLLBACK or RESET comes before that.
     fn keep_name(&mut self, next: &Statement) -> Result<()> {
-        let is_saved = matches!(next, Statement::Commit) && self.connection().is_writing();
-        let name = self.name.take_if(|_| is_saved || next.is_write());
-        let is_lost = next.is_write() && self.connection().settings().write_id.is_none();
+        if matches!(next, Statement::Commit) && self.connection().is_writing() {
+            self.name = None;
+        }
+        let name = if next.is_write() { self.name.take() } else { self.name.clone() };
+        let is_lost = self.connection().settings().write_id.is_none();
         name.filter(|it| is_lost && !it.is_empty()).map_or(Ok(()), |it| self.name_write(&it))
     }
 

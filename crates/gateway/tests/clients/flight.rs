@@ -561,9 +561,13 @@ async fn a_header_names_the_write_whatever_comes_before_it() {
             client.inner_mut().get_flight_info(request).await.unwrap();
         }
     }
-    // A name that the COMMIT has saved is not given to the next block.
     client.handshake("tidemark", "tide").await.unwrap();
+    let retried = "ROLLBACK; BEGIN; SAVEPOINT a; INSERT INTO t VALUES (9); ROLLBACK TO a; \
+                   INSERT INTO t VALUES (8); COMMIT";
     let calls = [
+        (retried, "p:8"),
+        (retried, "p:8"),
+        // A name that the COMMIT has saved is not given to the next block.
         ("BEGIN; INSERT INTO t VALUES (4)", "p:4"),
         ("COMMIT; BEGIN", "p:4"),
         ("INSERT INTO t VALUES (5); COMMIT", ""),
@@ -578,7 +582,7 @@ async fn a_header_names_the_write_whatever_comes_before_it() {
         caller.execute_update(text.into(), None).await.unwrap();
     }
     let all = "FLUSH; SELECT string_agg(id::text, ',' ORDER BY id) FROM t";
-    assert_eq!(ask(&sql, all).await, "0,1,2,3,4,5,6,7");
+    assert_eq!(ask(&sql, all).await, "0,1,2,3,4,5,6,7,8");
     server.stop().await;
 }
 
