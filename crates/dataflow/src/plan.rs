@@ -235,10 +235,9 @@ impl Plan {
                 _ => {}
             }
         }
-        // No row expires in a fill, and one that took its input epoch by epoch might never end.
-        let timed = self.expiries.values().flatten().copied();
-        let timed = timed.filter(|&task| !self.is_filling(task)).collect();
-        self.gates.index(&self.tasks, &self.routes, &wanted, &timed);
+        let timed: BTreeSet<_> = self.expiries.values().flatten().copied().collect();
+        let filling = timed.iter().copied().filter(|&task| self.is_filling(task)).collect();
+        self.gates.index(&self.tasks, &self.routes, &wanted, &timed, &filling);
     }
 
     fn index_expiring(&mut self) {

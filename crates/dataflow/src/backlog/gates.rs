@@ -156,6 +156,7 @@ impl Gates {
         routes: &BTreeMap<RelationId, Vec<TaskId>>,
         wanted: &BTreeSet<TaskId>,
         timed: &BTreeSet<TaskId>,
+        filling: &BTreeSet<TaskId>,
     ) {
         self.all.sort_by_key(|gate| gate.task);
         let first = |task| self.all.partition_point(|gate| gate.task < task);
@@ -164,14 +165,16 @@ impl Gates {
         let feeds_extremes = feeders_of_extremes(tasks);
         for gate in &mut self.all {
             let is_at_readers = tasks[gate.task].stage == READERS;
-            gate.is_timed = timed.contains(&gate.task);
+            // No row expires in a fill, and one that took its input epoch by epoch might never end.
+            gate.is_timed = timed.contains(&gate.task) && !filling.contains(&gate.task);
             // These only pass their rows on to other gates.
             let is_exempt = matches!(tasks[gate.task].work, Work::Spool | Work::Union);
             if gate.mode == Mode::Running
                 && !is_exempt
                 && !gate.delays.iter().any(|it| wanted.contains(it))
             {
-                let coasts = is_at_readers || gate.unit.is_some() || gate.is_timed;
+                // A row counts as history only once it has reached the end of its retention.
+                let coasts = is_at_readers || gate.unit.is_some() || timed.contains(&gate.task);
                 gate.mode = if coasts { Mode::Coasting } else { Mode::Paused };
             }
             let feeds = match (&gate.unit, &tasks[gate.task].work) {

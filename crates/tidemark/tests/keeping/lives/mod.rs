@@ -72,6 +72,13 @@ async fn a_view_that_fails_on_an_expired_row_of_another_view_heals() {
     assert_eq!(rows(&client, "SELECT * FROM ratio").await.unwrap(), ["25"]);
 }
 
+/// This life truncates a reader's other stream twice while its source is suspended, and a row expires in between.
+#[test]
+fn a_reader_that_is_filled_while_suspended_keeps_its_later_history() {
+    let steps = live(94006);
+    assert!(steps.contains(&"suspend") && steps.contains(&"truncate"), "{steps:?}");
+}
+
 /// Returns what kinds of step it took.
 #[tokio::main(flavor = "current_thread")]
 async fn live(seed: u64) -> Vec<&'static str> {
