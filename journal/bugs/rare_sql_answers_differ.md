@@ -16,6 +16,8 @@
 | `to_regclass('pg_tables')` | NULL | `pg_tables` |
 | `to_regclass('pg_catalog.sales')` | the user's table | NULL |
 | `grouping()` of a selected column that only a primary key determines | 0 | `42803` |
+| A window without an order over listed rows, under two nested `WITH` | sorts them by their columns | takes them as listed |
+| A limit, list or window without an order, above another such window | may change the order of listed or tied rows | keeps it |
 
 **Cause.** The first two are what the fixes to [grouping sets](grouping_sets_match_inner_parts.md) and to [`USING`](using_shows_other_sides_scale.md) left. An upsert replaces rows as a plain `INSERT` does. The others were not traced.
 

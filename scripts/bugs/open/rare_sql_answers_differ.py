@@ -14,7 +14,15 @@ SETUP = [
     "INSERT INTO rates VALUES (1.0, 0)",
 ]
 UPSERT = "ON CONFLICT (k) DO UPDATE SET v = excluded.v"
+LISTED = "SELECT n, lag(n) OVER () AS last FROM (VALUES (2), (3), (1)) v (n)"
 CASES = [
+    Case(
+        "order under nested WITH",
+        f"WITH w AS (SELECT * FROM (WITH w AS ({LISTED}) SELECT * FROM w) z)"
+        " SELECT last FROM w WHERE n = 1",
+        (f"WITH w AS ({LISTED}) SELECT * FROM w", LISTED),
+        "3",
+    ),
     Case(
         "unwritten key",
         "SELECT name, name ILIKE coalesce(lower(name), 'a') FROM sales"
