@@ -67,7 +67,8 @@ fn late_rows_in_every_epoch_keep_no_view_behind() {
         pass(&mut world, 1);
     }
     assert_eq!((world.engine.backlogs.len(), world.engine.queued_entries()), (0, 0));
-    assert!(world.show("bill") == "1000" || doubted(&world) == ["bill", "twice"]);
+    let bill: u64 = world.show("bill").parse().unwrap();
+    assert!(bill == 1000 || bill > 1000 && doubted(&world) == ["bill", "twice"], "{bill}");
 }
 
 /// The views that are doubted once a slow one has been suspended for so long, and then got these rows.
