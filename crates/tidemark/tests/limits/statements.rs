@@ -382,6 +382,44 @@ async fn a_view_whose_window_gives_a_text_to_thousands_of_rows_does_so_in_slices
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+async fn a_long_constant_in_a_views_window_or_list_counts_for_each_row() {
+    let (cluster, client) = small_node().await;
+    let long = format!("'{}'::text", "z".repeat(60_000));
+    // What 3 rows give, and 8,000 if they can be taken in slices.
+    for (number, (value, few, many)) in [
+        ("count(LONG) OVER (ORDER BY id)", "6", Some("32004000")),
+        (
+            "count(LONG) OVER (ORDER BY id ROWS BETWEEN 0 PRECEDING AND UNBOUNDED FOLLOWING)",
+            "6",
+            None,
+        ),
+        ("length(string_agg(note, LONG))", "120003", None),
+        ("length(string_agg(note, ',' ORDER BY LONG))", "5", None),
+        ("length(mode() WITHIN GROUP (ORDER BY LONG))", "60000", None),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let table = format!("CREATE TABLE t{number} (id int, note text)");
+        let view = format!("CREATE MATERIALIZED VIEW v{number} AS SELECT {value} n FROM t{number}");
+        let insert =
+            |ids| format!("INSERT INTO t{number} SELECT g, 'n' FROM generate_series({ids}) g");
+        let query = format!("SELECT sum(n) FROM v{number}");
+        let total = async || match rows(&client, &query).await {
+            Err(error) if code(&error) == "40001" => None,
+            Err(error) => Some(code(&error).to_owned()),
+            Ok(rows) => Some(rows.concat()),
+        };
+        run(&client, &[&table, &view.replace("LONG", &long), &insert("1, 3"), "FLUSH"]).await;
+        assert_eq!(eventually("the view answers", total).await, few, "{value}");
+        run(&client, &[&insert("4, 8000"), "FLUSH"]).await;
+        assert_eq!(eventually("the view answers", total).await, many.unwrap_or("53400"), "{value}");
+        assert_within_cap(&cluster, value);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
 async fn a_long_text_late_in_a_join_reaches_all_its_matches_within_the_cap() {
     let (cluster, client) = small_node().await;
     let setup = [

@@ -29,11 +29,13 @@ use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::error::DataFusionError;
 use datafusion::logical_expr::Expr;
 use tidemark_base::Result;
+use tidemark_sql::repeats::RESULT_COPIES;
+use tidemark_state::KeyRange;
 
 use self::percentiles::Percentiles;
 use self::piecewise::Piecewise;
 use self::whole::Call;
-use super::sorted::Sorted;
+use super::sorted::{Changes, Revision, Sorted};
 use super::{Describe, ROW_OVERHEAD_BYTES};
 use crate::backlog::SliceOrder;
 use crate::{Batch, Context, Need, Operator, Rows, Shape, position_of, schema_of};
@@ -62,6 +64,8 @@ struct Windower {
     /// The output's types.
     types: Vec<DataType>,
     method: Method,
+    /// What the calls' long constants take for each row.
+    constant_bytes: usize,
 }
 
 #[derive(Debug)]
@@ -89,7 +93,10 @@ impl Describe for Window {
             types.push(call.data_type().map_err(tidemark_sql::error)?);
         }
         let (partition, schema) = (self.partition.clone(), Arc::clone(schema.inner()));
-        Ok(Arc::new(Windower { partition, rows, schema, calls, types, method }))
+        // There a delimiter is also copied into the result.
+        let copies = if matches!(method, Method::Whole) { RESULT_COPIES } else { 1 };
+        let constant_bytes = self.calls.iter().map(constant_bytes).sum::<usize>() * copies;
+        Ok(Arc::new(Windower { partition, rows, schema, calls, types, method, constant_bytes }))
     }
 }
 
@@ -127,6 +134,39 @@ impl Windower {
     fn result_types(&self) -> &[DataType] {
         &self.types[self.rows.types().len()..]
     }
+
+    /// As [`Sorted::revision`], with memory for the constants too.
+    fn revision(
+        &self,
+        context: &mut Context,
+        wanted: (&[KeyRange], &Changes),
+        is_work: bool,
+    ) -> Result<Option<Revision>> {
+        let meter = context.meter;
+        let revision = self.rows.revision(&context.arrangement(ROWS), wanted, (meter, is_work))?;
+        Ok(revision.filter(|Revision { before, after, .. }| {
+            let rows = before.iter().chain(after).map(|&weight| weight.max(0) as usize);
+            self.constant_bytes == 0
+                || meter.hold(self.constant_bytes.saturating_mul(rows.sum::<usize>()))
+        }))
+    }
+}
+
+/// The size of the constants that a call makes into columns.
+fn constant_bytes(call: &Expr) -> usize {
+    let (args, order): (&[_], &[_]) = match call {
+        // Their default is repeated only for the rows that get it.
+        Expr::WindowFunction(call) if matches!(call.fun.name(), "lag" | "lead") => {
+            (call.params.args.get(..1).unwrap_or_default(), &[])
+        }
+        Expr::WindowFunction(call) => (&call.params.args, &[]),
+        Expr::AggregateFunction(call) => (&call.params.args, &call.params.order_by),
+        _ => return 0,
+    };
+    let operands = args.iter().chain(order.iter().map(|sort| &sort.expr));
+    let texts = operands.filter_map(|operand| operand.as_literal()?.try_as_str()?);
+    // What each row reserves anyway covers a short one.
+    texts.map(str::len).filter(|&bytes| bytes > ROW_OVERHEAD_BYTES).sum()
 }
 
 fn bytes_of(rows: &Batch) -> usize {

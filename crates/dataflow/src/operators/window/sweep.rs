@@ -142,9 +142,8 @@ impl Sweep<'_, '_> {
     }
 
     fn read(&mut self, ranges: &[KeyRange], changes: Option<&Changes>) -> Result<Option<Revision>> {
-        let (meter, none) = ((self.context.meter, changes.is_some()), Changes::default());
-        let stored = self.context.arrangement(ROWS);
-        self.window.rows.revision(&stored, (ranges, changes.unwrap_or(&none)), meter)
+        let none = Changes::default();
+        self.window.revision(self.context, (ranges, changes.unwrap_or(&none)), changes.is_some())
     }
 
     fn pass_on(&mut self, revision: &Revision, results: [Results; 2]) -> Result<()> {

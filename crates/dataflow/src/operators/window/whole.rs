@@ -41,8 +41,7 @@ impl Windower {
         mut each: impl FnMut(&KeyRange, RecordBatch),
     ) -> Result<Vec<Batch>> {
         let meter = context.meter;
-        let stored = context.arrangement(ROWS);
-        let Some(revision) = self.rows.revision(&stored, (groups, changes), (meter, true))? else {
+        let Some(revision) = self.revision(context, (groups, changes), true)? else {
             return Ok(Vec::new());
         };
         let (copies, mut results) = (Copies::both(self, &revision)?, Results::pair());
