@@ -15,6 +15,7 @@ On 15 real nodes the pause was then 5.9 s, in one run of a debug build on a busy
 **Cost.** In a cluster of 6 to 100 nodes, a dead peer causes more dials: at most 400 a second in all.
 
 **What is left.** If only one of hundreds of nodes reaches both sides, each node may need minutes for its first detour. Nodes do not tell each other of a bridge.
+That has no script, since it takes hundreds of processes: among 100 nodes, each search still asks four.
 
 **Tests.** In `net`: `the_one_bridge_among_fifteen_nodes_is_found_by_all`, which took 20 s of simulated time before and is allowed 4,
 `a_node_that_carries_one_detour_is_asked_first_for_the_next` and `a_detour_is_kept_though_it_is_not_used_at_once`.

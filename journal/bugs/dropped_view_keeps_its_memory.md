@@ -4,8 +4,11 @@
 
 **How it shows.** `CREATE MATERIALIZED VIEW` gets `53200`, which advises dropping some. After a view of the same size is dropped it still does, until all views of that cohort are gone.
 
-**Cause.** Not traced. The cohort seems to keep the dropped view's text.
+**Cause.** A cohort's graph is stored whole and never changes, so every node still holds the dropped view's text and plan. Only filling the cohort again
+sheds them. That starts 5 s after the last definition, and the room was back after 6 s. The first script waited 3 s, and so showed only that delay.
+But a cohort over a stream with an expired row, or with history, is never filled again.
 
-**Not fixed.** No fix was tried.
+**Not fixed.** Leaving dropped views out of the count was rejected: their plans stay in memory, so repeated drops would pass the cap. Pruning a stored graph
+would have to keep the number of each arrangement and the columns of shared aggregates, which is a change of the format. That was not built.
 
 **Test.** [The script](../../scripts/bugs/open/dropped_view_keeps_its_memory.py) is an expected failure.

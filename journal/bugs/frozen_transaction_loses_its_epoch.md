@@ -18,4 +18,6 @@ returns or is removed. The meta group's state has a new field.
 **Test.** `a_transaction_keeps_its_epoch_while_its_node_is_frozen_for_a_minute` in `crashes`, and
 `a_silent_nodes_transactions_count_for_ten_minutes_and_only_while_disks_have_room` in `cluster`.
 
-The first failed with `72000` without the fix, and the bug's script now holds.
+The first failed with `72000` without the fix.
+
+**Still open.** The epoch is lost if another node is short of space meanwhile. [A script](../../scripts/bugs/open/frozen_transaction_loses_its_epoch.py) shows that.

@@ -1,9 +1,10 @@
 """Dropping a view makes room for another, as the refusal advises.
 
-Trigger: views with long texts, in one cohort, fill the memory for definitions. All but the first
-are dropped. In the control that one is too.
-Expected: one more such view can be created.
-Comes: 53200.
+Trigger: views with long texts, in one cohort, fill the memory for definitions. A row of their
+stream expires, so the cohort cannot be filled again. All but the first view are dropped. In the
+control no row expires.
+Expected: soon one more such view can be created.
+Comes: 53200, for good.
 """
 
 import sys
@@ -12,19 +13,25 @@ import time
 from cases import answer
 from lab import Cluster
 
+RETENTION = "1 day" if "--control" in sys.argv else "2 seconds"
+
 
 def view(n: int) -> str:
-    return f"CREATE MATERIALIZED VIEW v{n} AS SELECT n FROM t WHERE s <> '{n:x<200000}'"
+    return f"CREATE MATERIALIZED VIEW v{n} AS SELECT count(*) FROM t WHERE s <> '{n:x<200000}'"
 
 
 with Cluster(sys.argv[1], nodes=1, memory="256MiB") as cluster, cluster.connect() as db:
-    db.execute("CREATE TABLE t (n int, s text)")
+    options = f"time_column = 'ts', retention = '{RETENTION}'"
+    db.execute(f"CREATE TABLE t (ts timestamptz, s text) WITH ({options})")
     made = next(n for n in range(100) if answer(db, view(n)) == "53200")
     assert made > 1
-    for n in range(0 if "--control" in sys.argv else 1, made):
+    db.execute("INSERT INTO t VALUES (now(), 'a')")
+    time.sleep(4)
+    for n in range(1, made):
         db.execute(f"DROP MATERIALIZED VIEW v{n}")
-    time.sleep(3)
-    error = answer(db, view(made))
+    deadline = time.monotonic() + 25
+    while (error := answer(db, view(made))) and time.monotonic() < deadline:
+        time.sleep(1)
 
 if error:
     print(f"BUG: expected room for a view in a dropped one's place, got {error}")
