@@ -66,6 +66,15 @@ impl Connection {
         self.settings.set(name, value)
     }
 
+    /// Sets `write_id` until the transaction ends. Writes that have been rolled back do not prevent it.
+    pub fn name_transaction(&mut self, name: &str) -> Result<()> {
+        let was_writing = self.transaction.is_writing;
+        self.transaction.is_writing &= self.has_changes() || self.transaction.is_committed;
+        let named = self.set("write_id", Some(name), true);
+        self.transaction.is_writing = was_writing;
+        named
+    }
+
     /// Resets one setting, or all.
     pub(super) fn reset(&mut self, name: Option<&str>) -> Result<()> {
         if let Some(name) = name {

@@ -34,7 +34,7 @@ pub async fn run(
     command: CommandStatementIngest,
     mut batches: Incoming,
 ) -> Result<i64> {
-    let named = command.options.get("write_id").map_or(Ok(()), |name| call.name_write(name));
+    let named = command.options.get("write_id").map_or(Ok(()), |name| call.overrule_header(name));
     call.connection().note_write(true);
     named?;
     command.catalog.as_deref().filter(|name| !name.is_empty()).map_or(Ok(()), check_catalog)?;

@@ -83,8 +83,11 @@ pub struct Call {
     receipt: Arc<Receipt>,
     /// The connection's last write before this call.
     earlier_write: Option<Saved>,
-    /// Its header `write_id`, until a write has had it.
-    name: Option<String>,
+    /// Its header `write_id`, and whether a write has had that.
+    header: Option<String>,
+    is_header_used: bool,
+    /// The last `write_id` of a SET in its own text, or of its ingest's options.
+    overruling_name: Option<String>,
 }
 
 impl Session {
@@ -176,8 +179,8 @@ impl Call {
         async move {
             let mut call = call.await?;
             call.open_block().map_err(|error| call.fail(error))?;
-            call.name = name.map_err(|error| call.fail(error))?;
-            let named = call.name.clone().map_or(Ok(()), |name| call.name_write(&name));
+            call.header = name.map_err(|error| call.fail(error))?;
+            let named = call.header.clone().map_or(Ok(()), |name| call.name_write(&name));
             named.map_err(|error| call.fail(error))?;
             Ok(call)
         }
@@ -211,7 +214,9 @@ impl Call {
                 interrupt,
                 _working,
                 has_ended: false,
-                name: None,
+                header: None,
+                is_header_used: false,
+                overruling_name: None,
                 receipt,
             })
         }
@@ -221,21 +226,49 @@ impl Call {
         &mut self.session.connection
     }
 
-    pub fn name_write(&mut self, name: &str) -> Result<()> {
-        if self.connection().settings().write_id.as_deref() == Some(name) {
+    /// A failed block saves nothing, and must let its ROLLBACK through.
+    fn name_write(&mut self, name: &str) -> Result<()> {
+        let connection = self.connection();
+        if connection.block() == Block::Failed
+            || connection.settings().write_id.as_deref() == Some(name)
+        {
             return Ok(());
         }
-        self.connection().set("write_id", Some(name), true)
+        connection.name_transaction(name)
     }
 
-    /// The header names a text's first write, even if a COMMIT, ROLLBACK or RESET comes before that.
+    /// Names the write in place of the header.
+    pub fn overrule_header(&mut self, name: &str) -> Result<()> {
+        self.overruling_name = Some(name.into());
+        self.name_write(name)
+    }
+
+    /// The header names the first write that a text does not roll back. That holds even if a COMMIT,
+    /// ROLLBACK or RESET before it removes the name, or brings back one that the session had.
     fn keep_name(&mut self, next: &Statement) -> Result<()> {
-        if matches!(next, Statement::Commit) && self.connection().is_writing() {
-            self.name = None;
+        let Some(header) = self.header.clone().filter(|it| !it.is_empty()) else { return Ok(()) };
+        let connection = &self.session.connection;
+        let (own, has_failed) =
+            (&connection.settings().write_id, connection.block() == Block::Failed);
+        match next {
+            Statement::Commit if connection.is_writing() && !has_failed => {
+                self.is_header_used = true
+            }
+            Statement::Rollback | Statement::RollbackTo(_)
+                if connection.has_unsaved_writes() && own.as_ref() == Some(&header) =>
+            {
+                self.is_header_used = false;
+            }
+            _ => {}
         }
-        let name = if next.is_write() { self.name.take() } else { self.name.clone() };
-        let is_lost = self.connection().settings().write_id.is_none();
-        name.filter(|it| is_lost && !it.is_empty()).map_or(Ok(()), |it| self.name_write(&it))
+        let is_due = !self.is_header_used && (own.is_none() || *own != self.overruling_name);
+        self.is_header_used |= next.is_write();
+        if let Statement::Set { values, .. } = next
+            && let Some((_, value)) = values.iter().find(|(name, _)| name == "write_id")
+        {
+            self.overruling_name.clone_from(value);
+        }
+        if is_due { self.name_write(&header) } else { Ok(()) }
     }
 
     pub fn transaction(&self) -> &Transaction {

@@ -587,6 +587,63 @@ async fn a_header_names_the_write_whatever_comes_before_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_header_overrules_a_name_that_earlier_calls_have_left() {
+    let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
+    let mut client = connect(&server).await;
+    client.handshake("tidemark", "tide").await.unwrap();
+    let cases = [
+        ("COMMIT", "p:0"),
+        ("ROLLBACK", "p:1"),
+        ("ROLLBACK TO a", "p:2"),
+        ("SET write_id = 'undone:1'; ROLLBACK", "p:3"),
+        ("COMMIT; SET write_id = 'own:1'", "own:1"),
+    ];
+    for (n, (start, saved_as)) in cases.into_iter().enumerate() {
+        for text in [&format!("SET write_id = 'left:{n}'"), "BEGIN; SAVEPOINT a"] {
+            client.execute_update(text.into(), None).await.unwrap();
+        }
+        let write = format!("INSERT INTO t VALUES ({n}); COMMIT");
+        for (text, name) in [(format!("{start}; {write}"), &*format!("p:{n}")), (write, saved_as)] {
+            let mut caller = client.clone();
+            caller.set_header("write_id", name);
+            caller.execute_update(text, None).await.unwrap();
+        }
+    }
+    let all = "FLUSH; SELECT string_agg(id::text, ',' ORDER BY id) FROM t";
+    assert_eq!(ask(&sql, all).await, "0,1,2,3,4");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_header_outlasts_the_writes_that_are_rolled_back() {
+    let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
+    let mut client = connect(&server).await;
+    client.handshake("tidemark", "tide").await.unwrap();
+    let (undone, failing) = ("INSERT INTO t VALUES (99)", "INSERT INTO missing VALUES (1)");
+    let tries: [&[&str]; 6] = [
+        &[&format!("{undone}; ROLLBACK TO a; $; COMMIT")],
+        &[&format!("{undone}; ROLLBACK; $")],
+        &[undone, "ROLLBACK TO a", "$", "COMMIT"],
+        &[failing, "ROLLBACK", "BEGIN", "$", "COMMIT"],
+        &[failing, "COMMIT; $"],
+        &["$; SAVEPOINT b", failing, "ROLLBACK TO b", "COMMIT"],
+    ];
+    for (n, calls) in tries.into_iter().enumerate().flat_map(|it| [it; 2]) {
+        client.execute_update("BEGIN; SAVEPOINT a".into(), None).await.unwrap();
+        let mut caller = client.clone();
+        caller.set_header("write_id", format!("p:{n}"));
+        for &call in calls {
+            let text = call.replace('$', &format!("INSERT INTO t VALUES ({n})"));
+            let outcome = caller.execute_update(text, None).await;
+            assert_eq!(outcome.is_err(), call == failing, "{n}: {call}: {outcome:?}");
+        }
+    }
+    let all = "FLUSH; SELECT string_agg(id::text, ',' ORDER BY id) FROM t";
+    assert_eq!(ask(&sql, all).await, "0,1,2,3,4,5");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_call_with_two_names_is_refused() {
     let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
     let mut client = connect(&server).await;
