@@ -154,6 +154,7 @@ async fn answer(shared: Arc<Shared>, connection: Connection, question: Question)
         connection,
         max_rows: question.max_rows.unwrap_or(DEFAULT_MAX_ROWS),
         bytes_left: MAX_ANSWER_BYTES,
+        changes_left: 0,
         memory: shared.node.connection_budget().charge(0),
     };
     let mut answer = Answer::default();
@@ -172,13 +173,20 @@ struct Run {
     connection: Connection,
     max_rows: usize,
     bytes_left: usize,
+    /// How many of the later statements write or define.
+    changes_left: usize,
     memory: Reservation,
 }
 
 impl Run {
     async fn text(&mut self, sql: &str, results: &mut Vec<Outcome>) -> Result<()> {
         let mut statements = self.connection.parse(sql.as_bytes()).await?.into_iter();
+        let changes = |it: &Statement| {
+            it.is_write() || matches!(it, Statement::Define(_) | Statement::CreateTableAs(_))
+        };
+        self.changes_left = statements.as_slice().iter().filter(|it| changes(it)).count();
         while let Some(statement) = statements.next() {
+            self.changes_left -= usize::from(changes(&statement));
             let interrupt = self.connection.interrupt();
             interrupt.check()?;
             results
@@ -227,6 +235,9 @@ impl Run {
             let columns = ColumnWriter::all(&batch, |_| Format::Text, zone)?;
             for row in 0..batch.num_rows() {
                 if outcome.rows.len() >= self.max_rows || self.bytes_left == 0 {
+                    // An error in the other rows must save nothing.
+                    let may_save = self.changes_left > 0 || self.connection.has_changes();
+                    while may_save && rows.try_next().await?.is_some() {}
                     return Ok(Outcome { is_cut: true, ..outcome });
                 }
                 let cells = columns.iter().map(|column| cell(column, row));

@@ -68,6 +68,20 @@ async fn a_text_is_one_transaction_and_its_results_have_limits() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_text_saves_nothing_if_its_query_fails_beyond_the_cut() {
+    let (server, client) = Server::with("CREATE TABLE t (a int)").await;
+    let query = |last| format!("SELECT 1 / (100000 - g) FROM generate_series(1, {last}) g");
+    let write = "INSERT INTO t VALUES (1)";
+    for text in [[write, &query(100_000)], [&query(100_000), write]] {
+        assert_eq!(server.sql(&text.join(";")).await["error"]["code"], "22012");
+    }
+    let saved = server.sql(&format!("{write}; {}", query(99_999))).await;
+    assert_eq!(saved["results"][1]["is_cut"], true);
+    assert_eq!(ask(&client, "FLUSH; SELECT count(*) FROM t").await, "1");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_dropped_request_ends_its_query() {
     let (server, client) = Server::with(&numbers(1000)).await;
     let running = async |count: &str| {
