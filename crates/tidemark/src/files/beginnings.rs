@@ -17,8 +17,8 @@ const OTHER_LINES: i64 = 32;
 
 #[derive(Default)]
 pub struct Beginnings {
-    /// The word for the text. Parquet has none.
-    pub word: Option<String>,
+    /// The words for the text as it is saved and, if that differs, as UTF-8. Parquet has none.
+    pub words: Vec<String>,
     /// The lengths at which it has been compared.
     lengths: BTreeSet<u64>,
     /// The hashes that were found, and whether a line ends there.
@@ -64,8 +64,8 @@ impl Beginnings {
                 }
             }
             if piece.is_empty() {
-                let word = Some(format!("{TEXT}{at}:{:032x}", of_lines.digest128()));
-                return Ok(Self { word, lengths, found });
+                let words = vec![format!("{TEXT}{at}:{:032x}", of_lines.digest128())];
+                return Ok(Self { words, lengths, found });
             }
             if run > 0 && !is_in_line {
                 of_lines.update(b"\n");
@@ -80,6 +80,16 @@ impl Beginnings {
         }
     }
 
+    /// Adds what the same text has shown in another encoding.
+    pub fn and(mut self, other: Self) -> Self {
+        self.words.extend(other.words);
+        self.words.dedup();
+        for (hash, ends_line) in other.found {
+            *self.found.entry(hash).or_default() |= ends_line;
+        }
+        self
+    }
+
     /// A load's only row is another if its line goes on.
     pub fn has(&self, earlier: &Record) -> bool {
         let mut found = hashes_of(earlier).filter_map(|hash| self.found.get(&hash));
@@ -88,7 +98,7 @@ impl Beginnings {
 
     /// Whether a load began too late to be compared.
     pub fn has_missed(&self, earlier: &Record) -> bool {
-        self.word.is_some() && text_of(earlier).is_some_and(|it| !self.lengths.contains(&it.0))
+        !self.words.is_empty() && text_of(earlier).is_some_and(|it| !self.lengths.contains(&it.0))
     }
 }
 
@@ -101,9 +111,9 @@ fn text_of(record: &Record) -> Option<(u64, u128)> {
     record.sample.split(' ').find_map(parse)
 }
 
-/// A load's text, and those of the files that were skipped as its copies.
+/// A load's texts, and those of the files that were skipped as its copies.
 fn texts_of(record: &Record) -> impl Iterator<Item = (u64, u128)> {
-    text_of(record).into_iter().chain(record.words_of_copies().filter_map(parse))
+    record.sample.split(' ').chain(record.words_of_copies()).filter_map(parse)
 }
 
 fn parse(word: &str) -> Option<(u64, u128)> {

@@ -305,14 +305,18 @@ fn read_row(
                 !opens_quote || value.matches('"').count() % 2 == 0,
                 "{value:?} has a space before its quote, and was cut at a delimiter"
             );
-            if source.options.null.as_deref() == Some(value) {
+            let is_value = match column.kind {
+                Kind::Text => column.is_required || is_quoted || !value.is_empty(),
+                _ => !is_no_value(value),
+            };
+            if !is_value {
                 return Ok(());
             }
-            if column.kind == Kind::Text {
-                if column.is_required || is_quoted || !value.is_empty() {
-                    source.set(place, value);
-                }
-            } else if !is_no_value(value) {
+            if source.options.null.as_deref() == Some(value) {
+                source.set_null_word(place);
+            } else if column.kind == Kind::Text {
+                source.set(place, value);
+            } else {
                 source.set(place, &spelling.plain(column, value.trim(), record.line)?);
             }
             anyhow::Ok(())

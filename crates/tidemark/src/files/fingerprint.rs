@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::beginnings::Beginnings;
 use super::ledger::Record;
+use super::literal::Literal;
 use super::narrower::Narrower;
 use super::overlap::{BEYOND_CHANCE, Overlap};
 use super::values::Export;
@@ -64,6 +65,7 @@ pub struct Fingerprint {
     of_bytes: String,
     pub text: Beginnings,
     pub narrower: Narrower,
+    pub literal: Literal,
     /// The same for the rows' values. That one has none.
     of_values: Option<Box<Self>>,
     /// The same as each format of `export` spells them, if some earlier load has recorded no values.
@@ -101,8 +103,15 @@ impl Fingerprint {
         let respelled = exports.map(|_| Self::against(&spelled, None)).collect();
         let has_first = !spelled.iter().all(Self::is_comparable);
         let as_first_read = has_first.then(|| Box::new(Self::against(&spelled, None)));
-        let of_bytes = self.of_bytes;
-        Self { of_bytes, of_values, respelled, as_first_read, ..Self::against(earlier, last) }
+        let (of_bytes, literal) = (self.of_bytes, Literal::new(earlier));
+        Self {
+            of_bytes,
+            literal,
+            of_values,
+            respelled,
+            as_first_read,
+            ..Self::against(earlier, last)
+        }
     }
 
     fn against(earlier: &[Record], last: Option<Record>) -> Self {
@@ -173,7 +182,8 @@ impl Fingerprint {
             words.extend(of_values.words().chain(ends).map(|word| format!("{VALUES_WORD}{word}")));
         }
         words.push(self.narrower.word());
-        words.iter().chain(&self.text.word).chain([&self.of_bytes]).join(" ")
+        words.extend(self.literal.word());
+        words.iter().chain(&self.text.words).chain([&self.of_bytes]).join(" ")
     }
 
     fn words(&self) -> impl Iterator<Item = String> {
@@ -239,8 +249,9 @@ impl Fingerprint {
     }
 
     /// What the record of a load with the same rows keeps of this file.
-    pub fn words_as_copy(&self) -> impl Iterator<Item = &str> {
-        self.text.word.as_deref().into_iter().chain([self.hash_of_bytes()])
+    pub fn words_as_copy(&self) -> impl Iterator<Item = String> {
+        let words = self.text.words.iter().cloned().chain(self.literal.word());
+        words.chain([self.hash_of_bytes().into()])
     }
 
     /// Absent if the usual one has every row.

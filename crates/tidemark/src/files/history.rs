@@ -89,8 +89,8 @@ pub fn of_stream(print: &Fingerprint, new: &Record, all: Vec<Record>) -> Decisio
         // A longer one may have gone on from the base, with rows that this file has corrected.
         let may_follow = base.is_none() || other.file == new.file || print.may_open_as(other);
         let is_later = other.rows_in_file > base_rows && (may_follow || is_rival);
-        let has_text =
-            other.rows_in_file > base_rows && (print.text.has(other) || print.narrower.has(other));
+        let has_text = other.rows_in_file > base_rows
+            && (print.text.has(other) || print.narrower.has(other) || print.literal.has(other));
         match saved(other) {
             // Its command may be alive, and stops when it finds the record gone.
             0 if overlaps || has_text || print.has_bytes_of(other) => {
@@ -135,7 +135,8 @@ pub fn of_stream(print: &Fingerprint, new: &Record, all: Vec<Record>) -> Decisio
 /// Notes a file that spells a load's rows otherwise, so that it is known when it gives other rows.
 fn as_copy_of(print: &Fingerprint, load: &Record) -> Option<Opening> {
     (!print.has_bytes_of(load)).then(|| {
-        let noted = print.words_as_copy().fold(load.clone(), Record::with_word_of_copy);
+        let noted =
+            print.words_as_copy().fold(load.clone(), |it, word| it.with_word_of_copy(&word));
         Opening { is_copy: true, changed: vec![noted], ..Opening::default() }
     })
 }

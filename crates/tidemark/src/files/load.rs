@@ -7,6 +7,7 @@
 //! Rows with a primary key cannot count twice, and may have been changed since, so all are sent again.
 
 use std::fs::File;
+use std::io::BufReader;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 
@@ -212,7 +213,9 @@ impl Load<'_> {
         if self.table.is_keyed || self.options.format_of(self.path) == Format::Parquet {
             return Ok(Beginnings::default());
         }
-        Ok(Beginnings::of(source::unpacked(self.path, File::open(self.path)?), earlier)?)
+        let saved = Beginnings::of(source::unpacked(self.path, File::open(self.path)?), earlier)?;
+        let decoded = source::decoded(self.path, File::open(self.path)?, self.options);
+        Ok(saved.and(Beginnings::of(BufReader::new(decoded), earlier)?))
     }
 
     fn read(
@@ -234,8 +237,18 @@ impl Load<'_> {
             })?;
         }
         let is_csv = self.options.format_of(self.path) == Format::Csv;
+        let literal = (!table.is_keyed).then(|| chunk.with_null_word(self.options)).flatten();
+        if let Some(literal) = &literal {
+            print.literal.has_null_word = true;
+            values::for_each_row(literal, table, zone, None, |_, values| {
+                print.literal.add(values)
+            })?;
+        }
         values::for_each_row(chunk, table, zone, None, |line, values| {
             print.add(line, values);
+            if literal.is_none() {
+                print.literal.add(values);
+            }
             print.add_as_first_read(|| match is_csv {
                 true => values::without_empty_texts(line, table),
                 false => line.into(),

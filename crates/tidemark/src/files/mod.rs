@@ -13,7 +13,7 @@
 //! | `spelling` | numbers and dates as spreadsheets write them |
 //! | `values` | rows with one spelling for each value |
 //! | `load` | checking a file, then saving it exactly once |
-//! | `ledger`, `fingerprint`, `overlap`, `beginnings`, `narrower`, `history` | what has been loaded, and whether a file has those rows |
+//! | `ledger`, `fingerprint`, `overlap`, `beginnings`, `narrower`, `literal`, `history` | what has been loaded, and whether a file has those rows |
 //! | `session`, `table` | the connection, and the table that is loaded |
 //! | `export` | a query's result as a file |
 
@@ -28,6 +28,7 @@ mod joined_lines;
 mod json;
 mod keys;
 mod ledger;
+mod literal;
 pub mod load;
 mod local_times;
 mod narrower;

@@ -25,6 +25,7 @@ use super::{columnar, delimited, has_extension, json, writers};
 const CHUNK_BYTES: usize = 8 << 20;
 /// As in COPY.
 const MAX_ROW_BYTES: usize = 8 << 20;
+const NULL: &[u8] = br"\N";
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Format {
@@ -103,6 +104,11 @@ pub fn unpacked(path: &Path, file: File) -> BufReader<Box<dyn Read>> {
     BufReader::with_capacity(32 << 10, file)
 }
 
+/// The same as UTF-8.
+pub fn decoded(path: &Path, file: File, options: &Options) -> impl Read + use<> {
+    Decoded::new(unpacked(path, file), options.encoding.unwrap_or(UTF_8))
+}
+
 impl Options {
     /// The zone as `SET TIME ZONE` takes it.
     pub fn zone_setting(&self) -> String {
@@ -132,12 +138,48 @@ pub struct Chunk {
     pub data: Vec<u8>,
     /// Where each row is in the file: its line, or its number if the file has no lines.
     pub lines: Vec<u64>,
+    /// Where `data` has a NULL in place of the text of `--null`.
+    null_words: Vec<usize>,
 }
 
 impl Chunk {
     pub fn rows(&self) -> impl Iterator<Item = &[u8]> {
         self.data.split_inclusive(|&byte| byte == b'\n')
     }
+
+    /// The same rows with the text of `--null` as a value, if any has it.
+    pub fn with_null_word(&self, options: &Options) -> Option<Self> {
+        let word = options.null.as_deref().filter(|_| !self.null_words.is_empty())?;
+        let (mut data, mut from) = (Vec::new(), 0);
+        for &at in self.null_words.iter().take_while(|at| **at < self.data.len()) {
+            data.extend(&self.data[from..at]);
+            escape(word, &mut data);
+            from = at + NULL.len();
+        }
+        data.extend(&self.data[from..]);
+        Some(Self { data, ..Self::default() })
+    }
+}
+
+fn escape(value: &str, data: &mut Vec<u8>) {
+    for byte in value.bytes() {
+        match byte {
+            b'\\' => data.extend(br"\\"),
+            b'\t' => data.extend(br"\t"),
+            b'\n' => data.extend(br"\n"),
+            b'\r' => data.extend(br"\r"),
+            byte => data.push(byte),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Content {
+    #[default]
+    Null,
+    /// NULL, but only because of `--null`.
+    NullWord,
+    Value,
 }
 
 /// What a format's reader is given, and where it puts its rows.
@@ -148,7 +190,7 @@ pub struct Source<'a> {
     /// What the user should hear of.
     pub notes: Vec<String>,
     /// The row that is being filled, with a cell for each of the table's columns.
-    cells: Vec<(bool, String)>,
+    cells: Vec<(Content, String)>,
     unit: &'static str,
     local_times: Vec<(usize, LocalTimes)>,
     keys: Option<Keys<'a>>,
@@ -208,7 +250,7 @@ pub fn read(
     };
     let (row_bytes, is_in_line) = (Cell::new(0), Cell::new(false));
     let text = |file: File| {
-        let text = Decoded::new(unpacked(path, file), options.encoding.unwrap_or(UTF_8));
+        let text = decoded(path, file, options);
         Text { inner: Box::new(text), row_bytes: &row_bytes, is_in_line: &is_in_line }
     };
     match options.format_of(path) {
@@ -244,14 +286,18 @@ impl Source<'_> {
 
     /// A cell that is not set is NULL.
     pub fn set(&mut self, column: usize, value: &str) {
-        let (is_set, cell) = &mut self.cells[column];
-        *is_set = true;
+        let (content, cell) = &mut self.cells[column];
+        *content = Content::Value;
         value.clone_into(cell);
+    }
+
+    pub fn set_null_word(&mut self, column: usize) {
+        self.cells[column].0 = Content::NullWord;
     }
 
     pub fn end_row(&mut self, line: u64) -> anyhow::Result<()> {
         for (column, times) in &mut self.local_times {
-            if let (true, cell) = &mut self.cells[*column] {
+            if let (Content::Value, cell) = &mut self.cells[*column] {
                 let name = &self.table.columns[*column].name;
                 times
                     .settle(cell)
@@ -262,19 +308,13 @@ impl Source<'_> {
             keys.add(self.cells.iter().map(|(_, cell)| cell.as_str()));
         }
         let data = &mut self.chunk.data;
-        for (is_set, cell) in &mut self.cells {
-            if std::mem::take(is_set) {
-                for byte in cell.bytes() {
-                    match byte {
-                        b'\\' => data.extend(br"\\"),
-                        b'\t' => data.extend(br"\t"),
-                        b'\n' => data.extend(br"\n"),
-                        b'\r' => data.extend(br"\r"),
-                        byte => data.push(byte),
-                    }
-                }
-            } else {
-                data.extend(br"\N");
+        for (content, cell) in &mut self.cells {
+            if *content == Content::NullWord {
+                self.chunk.null_words.push(data.len());
+            }
+            match std::mem::take(content) {
+                Content::Value => escape(cell, data),
+                Content::Null | Content::NullWord => data.extend(NULL),
             }
             data.push(b'\t');
         }

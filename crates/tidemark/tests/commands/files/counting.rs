@@ -92,6 +92,50 @@ async fn a_grown_file_that_is_read_in_another_way_is_not_added_again() {
 }
 
 #[tokio::test]
+async fn a_file_that_is_both_saved_and_read_in_another_way_is_not_added_again() {
+    let desk = Desk::start("CREATE TABLE t (n int, note text, kw float8, day date)").await;
+    let load = |(name, flags): (&str, &str), numbers: std::ops::Range<i32>| {
+        let line = |n| match name.ends_with(".jsonl") {
+            true => {
+                format!("{{\"n\": {n}, \"note\": \"tø\", \"kw\": -9.0, \"day\": \"2027-02-01\"}}\n")
+            }
+            false => format!("{n},tø,-9,01/02/2027\n"),
+        };
+        let header = if name.ends_with(".csv") { "n,note,kw,day\n" } else { "" };
+        let text = header.to_owned() + &numbers.map(line).collect::<String>();
+        let bytes: Vec<_> = match name {
+            "latin.csv" => text.chars().map(|it| it as u8).collect(),
+            "marked.csv" => format!("\u{feff}{text}").into(),
+            _ => text.into(),
+        };
+        desk.write(name, bytes);
+        let arguments = ["load", "t", name].into_iter().chain(flags.split_whitespace());
+        desk.run(&arguments.collect::<Vec<_>>())
+    };
+    let (plain, json) = (("plain.csv", "--date-order=dmy"), ("a.jsonl", ""));
+    let nulled = ("plain.csv", "--date-order=dmy --null=tø");
+    let pairs = [
+        [plain, ("latin.csv", "--encoding=latin1 --date-order=dmy --null=tø")],
+        [plain, ("latin.csv", "--encoding=latin1 --date-order=mdy")],
+        [plain, ("marked.csv", "--date-order=mdy")],
+        [json, nulled],
+        [json, ("plain.csv", "--date-order=dmy --null=-9")],
+    ];
+    for (first, second) in pairs.into_iter().flat_map(|[a, b]| [(a, b), (b, a)]) {
+        desk.rows("TRUNCATE t").await;
+        load(first, 0..100).unwrap();
+        for rows in [100, 110] {
+            let said = load(second, 0..rows).unwrap_err();
+            assert!(said.contains("100 of its rows") && said.contains("other flags"), "{said}");
+        }
+        // The first may still grow, and other rows are new.
+        load(first, 0..120).unwrap();
+        load(second, 120..150).unwrap();
+        assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["150"]);
+    }
+}
+
+#[tokio::test]
 async fn a_file_that_was_skipped_as_a_copy_is_not_added_when_it_is_read_in_another_way() {
     let desk = Desk::start("CREATE TABLE t (n int)").await;
     let load = |name: &str, rows: i32, end: &str| {
