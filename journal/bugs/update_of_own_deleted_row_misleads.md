@@ -1,11 +1,15 @@
-# An update fails on a row that its transaction has deleted
+# An update failed on a row that its transaction had deleted
 
 **Found by.** Tests and checks of other fixes, run by models.
 
-**How it shows.** After `DELETE` by key, an `UPDATE` of that key that computes NULL for a `NOT NULL` column gets `23502`. PostgreSQL 15 finds no row, and the manual promises `0A000`.
+**How it showed.** After `DELETE` by key, an `UPDATE` of that key that computes NULL for a `NOT NULL` column got `23502`. PostgreSQL 15 finds no row, and the manual promises `0A000`.
 
-**Cause.** Not traced. The new row seems to be checked before the transaction's own writes are.
+**Cause.** Statements by key read the saved rows, and a row that is changed twice is noticed only when its new values are there. Computing or checking those failed first.
 
-**Not fixed.** No fix was tried.
+**Fix.** After a data exception or a violated constraint, such an `UPDATE` finds its rows again without the new values. If the transaction has changed one of them, it gets `0A000`.
 
-**Test.** [The script](../../scripts/bugs/open/update_of_own_deleted_row_misleads.py) is an expected failure.
+**Not chosen.** Listing the keys before the rows are checked. That leaves a division by zero as it was.
+
+**Cost.** One more read before such an error, in a transaction that has changed rows by key.
+
+**Test.** `an_update_does_not_fail_on_a_value_that_its_transaction_has_replaced` (gateway).

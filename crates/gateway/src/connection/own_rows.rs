@@ -3,6 +3,8 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use datafusion::common::ScalarValue;
+use futures::TryStreamExt;
 use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::{Catalog, Kind, Relation};
 use tidemark_node::Snapshot;
@@ -10,8 +12,9 @@ use tidemark_query::{Action, Prepared as Plan};
 use tidemark_sql::identifier;
 use tidemark_sql::sqlparser::ast::{self, Expr, visit_expressions, visit_relations};
 
-use super::Connection;
 use super::draft::is_provisional;
+use super::unsaved::changed_twice;
+use super::{Connection, Prepared};
 use crate::statement::{Statement, quote};
 
 const DEFINING_PAST_EPOCH: &str = "an earlier read at REPEATABLE READ and then defining it";
@@ -115,6 +118,36 @@ impl Connection {
         unseen.break_value().map_or(Err(error), |name| refusal(&name, DEFINING_PAST_EPOCH))
     }
 
+    /// An UPDATE [by key](is_by_key) may fail on a value that its transaction has replaced or deleted.
+    /// So its rows are found again without the new values, and sought among the first `listed` keys.
+    pub(super) async fn blame_own_rows(
+        &mut self,
+        error: Error,
+        (update, parameters): (&Prepared, Vec<ScalarValue>),
+        table: &Relation,
+        listed: usize,
+    ) -> Error {
+        // Data exceptions and constraints.
+        let rests_on_values = matches!(&error.code.0[..2], b"22" | b"23");
+        let Some(plain) = keeping_values(&update.statement).filter(|_| rests_on_values) else {
+            return error;
+        };
+        let is_own = async {
+            let hints: Vec<_> = update.parameters.iter().copied().map(Some).collect();
+            let plain = self.prepare(plain, &hints).await?;
+            let mut rows = self.start(&plain, parameters).await?.rows;
+            while let (Some(rows), Some(unsaved)) =
+                (rows.try_next().await?, &self.transaction.unsaved)
+            {
+                if unsaved.has_listed(listed, table, &rows)? {
+                    return Ok(true);
+                }
+            }
+            Ok::<_, Error>(false)
+        };
+        if matches!(is_own.await, Ok(true)) { changed_twice(table) } else { error }
+    }
+
     /// Fails if a read would find rows that its transaction's `TRUNCATE` is to remove.
     pub(super) async fn check_empty(&self, table: &Relation, at: &Arc<Snapshot>) -> Result<()> {
         let sql = format!("SELECT 1 FROM {} LIMIT 1", quote(&table.name));
@@ -123,6 +156,19 @@ impl Connection {
             false => refusal(&format!("\"{}\"", table.name), "truncating it"),
         }
     }
+}
+
+/// The same UPDATE, but one that leaves its rows as they are.
+fn keeping_values(statement: &Statement) -> Option<Statement> {
+    let Some(ast::Statement::Update(mut update)) = statement.query().cloned() else { return None };
+    let name = match &update.assignments.first()?.target {
+        ast::AssignmentTarget::ColumnName(name) => name.clone(),
+        ast::AssignmentTarget::Tuple(names) => names.first()?.clone(),
+    };
+    let value = Expr::Identifier(name.0.last()?.as_ident()?.clone());
+    let target = ast::AssignmentTarget::ColumnName(name);
+    update.assignments = vec![ast::Assignment { target, value }];
+    Some(Statement::Planned(Box::new(ast::Statement::Update(update)), None))
 }
 
 /// Whether an UPDATE or DELETE reads nothing but its own rows, and chooses them by their keys alone.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
-use arrow::row::{RowConverter, SortField};
+use arrow::row::{Row, RowConverter, Rows, SortField};
 use tidemark_base::{Code, Error, RelationId, Reservation, Result};
 use tidemark_catalog::{Catalog, Kind, Op, Relation};
 use tidemark_node::Deletions;
@@ -149,22 +149,26 @@ impl Unsaved {
     }
 
     fn list_keys(&mut self, table: &Relation, rows: &RecordBatch) -> Result<()> {
-        let Kind::Keyed { primary_key } = &table.kind else { return Ok(()) };
-        let key: Vec<_> = primary_key.iter().map(|&index| rows.column(index).clone()).collect();
-        let fields = key.iter().map(|array| SortField::new(array.data_type().clone())).collect();
-        let keys = RowConverter::new(fields).and_then(|converter| converter.convert_columns(&key));
-        for key in &keys.map_err(Error::internal)? {
+        for key in keys_of(table, rows)?.iter().flatten() {
             self.memory.try_grow(key.data().len() + KEY_OVERHEAD_BYTES)?;
             let (key, number) = ((table.id, key.data().into()), self.keys.len());
             if *self.keys.entry(key).or_insert(number) < number {
-                return Err(Code::NOT_SUPPORTED.error(format!(
-                    "changing a row of \"{}\" twice in one transaction is not supported; \
-                     COMMIT first",
-                    table.name
-                )));
+                return Err(changed_twice(table));
             }
         }
         Ok(())
+    }
+
+    /// How many rows statements have chosen by their keys alone.
+    pub fn listed_keys(&self) -> usize {
+        self.keys.len()
+    }
+
+    /// Whether one of these rows is among the first `count` of those.
+    pub fn has_listed(&self, count: usize, table: &Relation, rows: &RecordBatch) -> Result<bool> {
+        let is_listed =
+            |key: Row| self.keys.get(&(table.id, key.data().into())).is_some_and(|it| *it < count);
+        Ok(keys_of(table, rows)?.iter().flatten().any(is_listed))
     }
 
     /// Lets other writers have its rows' memory if they stay unused.
@@ -339,4 +343,20 @@ impl Unsaved {
         write.bindings = std::mem::take(&mut self.bindings);
         Ok(write)
     }
+}
+
+/// A stream's rows have none.
+fn keys_of(table: &Relation, rows: &RecordBatch) -> Result<Option<Rows>> {
+    let Kind::Keyed { primary_key } = &table.kind else { return Ok(None) };
+    let key: Vec<_> = primary_key.iter().map(|&index| rows.column(index).clone()).collect();
+    let fields = key.iter().map(|array| SortField::new(array.data_type().clone())).collect();
+    let keys = RowConverter::new(fields).and_then(|converter| converter.convert_columns(&key));
+    keys.map(Some).map_err(Error::internal)
+}
+
+pub fn changed_twice(table: &Relation) -> Error {
+    Code::NOT_SUPPORTED.error(format!(
+        "changing a row of \"{}\" twice in one transaction is not supported; COMMIT first",
+        table.name
+    ))
 }

@@ -191,6 +191,8 @@ impl Connection {
             Some(table) => self.contention.await_turn(&self.shared.node, table).await,
             None => Vec::new(),
         };
+        let listed = self.transaction.unsaved.as_ref().map_or(0, Unsaved::listed_keys);
+        let given = (listed > 0).then(|| parameters.clone());
         let Running { plan, snapshot, mut rows } = match self.start(prepared, parameters).await {
             Ok(running) => running,
             Err(error) => {
@@ -246,7 +248,12 @@ impl Connection {
             }
             Ok(())
         };
-        if let Err(error) = pushed.await {
+        if let Err(mut error) = pushed.await {
+            if let Some(given) = given.filter(|_| is_by_key) {
+                drop(rows);
+                error =
+                    Box::pin(self.blame_own_rows(error, (prepared, given), table, listed)).await;
+            }
             let error = Box::pin(self.unless_outdated(error)).await;
             Box::pin(self.unless_repeat(error)).await?;
         }
