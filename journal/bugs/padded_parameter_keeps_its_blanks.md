@@ -9,7 +9,7 @@
 **Fix.** The blanks at the end are dropped when the value is read.
 
 **A bug of the fix,** found by another independent test. PostgreSQL drops the blanks only where it casts, so `$1 LIKE 'a %'`, `octet_length($1)` and `concat($1, ...)`
-[now differ](../../scripts/bugs/open/padded_parameter_changes_answers.py). The fix stays, since comparing with a column and storing are the usual uses. Having both right takes a type of its own, which was not tried.
+then differed. The fix stays, since comparing with a column and storing are the usual uses. [A later one](padded_parameter_changes_answers.md) mends those three.
 
 **Cost.** There is no padded type, so `SELECT $1` gives the value without them, where PostgreSQL keeps them.
 

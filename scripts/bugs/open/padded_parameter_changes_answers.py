@@ -10,10 +10,9 @@ from lab import Cluster
 
 OID = 1043 if "--control" in sys.argv else 1042
 WANTED = {
-    "$1 LIKE 'a %'": b"t",
-    "concat($1, '|')": b"a  |",
-    "octet_length($1)": b"3",
-    "$1 = 'a  '": b"t",
+    "$1": b"a  ",
+    "coalesce($1, '') LIKE 'a %'": b"t",
+    "$1 IN ('a  ', 'b')": b"t",
 }
 with Cluster(sys.argv[1], nodes=1) as cluster, cluster.connect(1) as db:
     ask = db.pgconn.exec_params

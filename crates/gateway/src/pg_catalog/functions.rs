@@ -145,6 +145,13 @@ impl Expander<'_> {
                 };
                 texts("lower($1)", Settings::names().filter_map(setting))
             }
+            // asyncpg sees to this before it asks about types, and it changes nothing.
+            ("set_config", [name, value, _])
+                if (text_of(name), text_of(value)) == (Some("jit"), Some("off"))
+                    && self.settings.get("jit")? == "off" =>
+            {
+                "'off'::text".into()
+            }
             ("quote_ident", [_]) => format!(
                 "CASE WHEN $1 ~ '^[a-z_][a-z0-9_]*$' AND strpos(' {} ', ' ' || $1 || ' ') = 0 \
                  THEN $1 ELSE '\"' || replace($1, '\"', '\"\"') || '\"' END",

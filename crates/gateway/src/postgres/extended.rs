@@ -1,9 +1,11 @@
 //! The extended protocol: prepared statements, and the portals that run them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
+use pgwire::api::Type;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{BindComplete, CloseComplete, ParseComplete};
 use tidemark_base::{Code, Error, Result};
@@ -14,7 +16,7 @@ use super::arrays::{array_of, element_of, read_list};
 use super::reply::{Completion, Cursor};
 use super::types::{self, Formats};
 use super::wire::{Body, violation};
-use super::{Client, wait};
+use super::{Client, asyncpg, padding, wait};
 use crate::connection::{Block, MAX_PREPARED, Prepared, Reply, list_parameters};
 use crate::statement::Statement;
 use crate::value::{Format, excerpt};
@@ -26,6 +28,8 @@ const MAX_PORTALS: usize = 100;
 pub struct Named {
     prepared: Prepared,
     parameter_oids: Vec<u32>,
+    /// The parameters of type `bpchar` that keep their blanks.
+    padded: BTreeSet<usize>,
     columns: Option<Vec<Column>>,
     _memory: Option<Kept>,
 }
@@ -60,7 +64,8 @@ impl Client {
         if name.is_empty() {
             self.statements.remove("");
         }
-        let mut statements = self.connection.parse(&sql).await?;
+        let (sql, oids) = asyncpg::lookup_of_types(&sql).unwrap_or((&sql, oids));
+        let mut statements = self.connection.parse(sql).await?;
         let is_write = statements.iter().any(Statement::is_write);
         let named = match statements.pop().filter(|_| statements.is_empty()) {
             Some(statement) => self.prepare(&name, statement, &oids, sql.len()).await,
@@ -76,7 +81,7 @@ impl Client {
     async fn prepare(
         &mut self,
         name: &str,
-        statement: Statement,
+        mut statement: Statement,
         oids: &[i32],
         sql_bytes: usize,
     ) -> Result<Named> {
@@ -93,6 +98,12 @@ impl Client {
             false => types::declared(oid as u32),
         };
         let hints = oids.iter().enumerate().map(hint).collect::<Result<Vec<_>>>()?;
+        let padded = match &mut statement {
+            Statement::Planned(query, _) | Statement::Declare { query, .. } => {
+                padding::keep(query, oids)
+            }
+            _ => BTreeSet::new(),
+        };
         let prepare = self.connection.prepare(statement, &hints);
         let prepared = wait(&mut self.wire, &self.interrupt, prepare).await?;
         let oid = |(index, &data_type)| match hints.get(index) {
@@ -106,7 +117,7 @@ impl Client {
         // The next statement takes the place of one without a name.
         let keep = || self.connection.keep_statement(Some(&prepared), name.len() + sql_bytes);
         let _memory = (!name.is_empty()).then(keep).transpose()?;
-        Ok(Named { prepared, parameter_oids, columns, _memory })
+        Ok(Named { prepared, parameter_oids, padded, columns, _memory })
     }
 
     pub(super) fn bind(&mut self, mut body: Body) -> Result<()> {
@@ -147,7 +158,7 @@ impl Client {
 
     fn read_parameters(
         &self,
-        Named { prepared, parameter_oids, .. }: &Named,
+        Named { prepared, parameter_oids, padded, .. }: &Named,
         formats: &Formats,
         values: &[Option<Bytes>],
     ) -> Result<Vec<ScalarValue>> {
@@ -160,14 +171,11 @@ impl Client {
         let read = |index: usize| {
             let (data_type, zone) = (prepared.parameters[index], self.connection.settings().zone);
             let is_list = prepared.list_parameters.contains(&index);
+            let oid =
+                if padded.contains(&index) { Type::TEXT.oid() } else { parameter_oids[index] };
             let read = if is_list { read_list } else { types::read_value };
-            read(
-                values[index].as_deref(),
-                formats.of(index),
-                (parameter_oids[index], data_type),
-                zone,
-            )
-            .map_err(|error| error.code.error(format!("parameter ${}: {error}", index + 1)))
+            read(values[index].as_deref(), formats.of(index), (oid, data_type), zone)
+                .map_err(|error| error.code.error(format!("parameter ${}: {error}", index + 1)))
         };
         (0..required).map(read).collect()
     }

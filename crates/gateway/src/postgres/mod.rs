@@ -5,8 +5,10 @@
 //! `CommandComplete` whenever that is possible, since some drivers report success on seeing it.
 
 mod arrays;
+mod asyncpg;
 mod extended;
 mod login;
+mod padding;
 mod reply;
 mod types;
 mod wire;

@@ -234,6 +234,44 @@ async fn a_padded_parameter_becomes_a_text_without_its_padding() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_padded_parameter_keeps_its_padding_where_it_is_not_cast() {
+    let (server, client) = Server::with("").await;
+    let cases = [
+        ("$1 LIKE 'a %'", "true"),
+        ("$1 ~ 'a  $' AND 'a' LIKE $1", "true"),
+        ("concat($1, '|', $1 || '|')", "a  |a|"),
+        ("concat_ws($1, ($1), '|')", "a  a|"),
+        ("octet_length($1) * 10 + length($1)", "31"),
+        ("$1 = 'a ' AND 'a    ' <= $1 AND $1 <> 'a '::text", "true"),
+    ];
+    for (value, expected) in cases {
+        let sql = format!("SELECT ({value})::text");
+        let rows = client.query_typed(&sql, &[(&"a  ", Type::BPCHAR)]).await.unwrap();
+        assert_eq!(rows[0].get::<_, &str>(0), expected, "{value}");
+    }
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_update_does_not_fail_on_a_value_that_its_transaction_has_replaced() {
+    let (server, client) =
+        Server::with("CREATE TABLE t (id int PRIMARY KEY, v int NOT NULL)").await;
+    client.batch_execute("INSERT INTO t VALUES (1, 1), (2, 1), (3, 5)").await.unwrap();
+    for earlier in ["DELETE FROM t WHERE id = 1", "UPDATE t SET v = 2 WHERE id = 1"] {
+        for (value, of_others) in [("nullif(v, $1)", "23502"), ("10 / (v - $1)", "22012")] {
+            let update = format!("UPDATE t SET v = {value} WHERE id = ANY($2)");
+            for (ids, expected) in [(vec![3, 1], "0A000"), (vec![3, 2], of_others)] {
+                client.batch_execute(&format!("BEGIN; {earlier}")).await.unwrap();
+                let error = client.execute(&update, &[&1, &ids]).await.unwrap_err();
+                assert_eq!(code(error), expected, "{earlier}; {update}");
+                client.batch_execute("ROLLBACK").await.unwrap();
+            }
+        }
+    }
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_oid_parameter_is_unsigned() {
     let (server, client) = Server::with("").await;
     let (one, list) = (4_000_000_000u32, vec![4_000_000_000u32]);
