@@ -126,8 +126,10 @@ impl Compute for Dataflow {
     async fn read(
         &self,
         job: &Job,
-        starts: Vec<(RegionId, Position)>,
+        mut starts: Vec<(RegionId, Position)>,
     ) -> Result<(Reading, Vec<Parcel>)> {
+        // The reader turns to other replicas for these.
+        starts.retain(|(region, _)| self.replicas.region_at(*region, job.open.epoch).is_ok());
         let history = self.read_history(job, starts.iter().map(|(region, _)| *region).collect());
         let (live, (fed, history)) = tokio::join!(self.read_regions(job, starts), history);
         let (reading, parcels) = live?;

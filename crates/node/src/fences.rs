@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_base::{GroupId, RelationId, Result};
+use tidemark_base::{GroupId, RegionId, RelationId, Result};
 use tidemark_meta::Command;
 use tidemark_storage::{drop_tables_entry, outdate_entry};
 
@@ -23,6 +23,13 @@ impl Node {
             self.tell_regions(drop_tables_entry(tables)).await?;
         }
         self.cluster()?.command(&Command::Fenced(tables)).await.map(drop)
+    }
+
+    /// Tells one region of dropped tables.
+    pub(crate) async fn fence_in(&self, region: RegionId, tables: &[RelationId]) -> Result<()> {
+        let entries = Vec::from_iter(tables.chunks(TABLES_AT_ONCE).map(drop_tables_entry));
+        let logged = self.cluster()?.propose(GroupId::Region(region), &entries).await;
+        logged.map(drop).map_err(|why| why.cause)
     }
 
     /// Has every region refuse writes to these tables from gateways that know less than this one.

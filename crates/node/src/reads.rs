@@ -203,7 +203,7 @@ impl Node {
         }
         let cut = record.cut(region);
         self.reach(GroupId::Region(region), cut.reach()).await?;
-        self.replicas.region(region)?.scan_where(table, &cut, filter)
+        self.replicas.region_at(region, cut.epoch)?.scan_where(table, &cut, filter)
     }
 
     /// The names of the writes that an epoch has, from the local replica of a region.
@@ -214,7 +214,7 @@ impl Node {
     ) -> Result<NamesThrough> {
         let cut = snapshot.record().cut(region);
         self.reach(GroupId::Region(region), cut.end).await?;
-        self.replicas.region(region)?.names(&cut)
+        self.replicas.region_at(region, cut.epoch)?.names(&cut)
     }
 
     /// The local replica of a partition of view state. `RETRY` if it is absent or stays behind.

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use parking_lot::{Mutex, RwLock};
 use tidemark_base::machine::StateMachine;
-use tidemark_base::{Budget, Code, Error, GroupId, PartitionId, RegionId, Result, env, fs};
+use tidemark_base::{Budget, Code, Epoch, Error, GroupId, PartitionId, RegionId, Result, env, fs};
 use tidemark_cluster::Tenant;
 use tidemark_replication::Machines;
 use tidemark_state::Store;
@@ -145,6 +145,18 @@ impl Replicas {
             Some(Machine::Region(_, region)) => Ok(region),
             _ => Err(absent(GroupId::Region(id))),
         }
+    }
+
+    /// A region, to be read at an epoch. A replica that has missed a recovery may have reached the
+    /// epoch's position, and still have the writes that were taken back.
+    pub fn region_at(&self, id: RegionId, epoch: Epoch) -> Result<Arc<Region>> {
+        let region = self.region(id)?;
+        if region.is_out_of_step(epoch) {
+            return Err(Code::RETRY.error(format!(
+                "`tidemark recover` has not finished in region {id}, or has ended epoch {epoch}"
+            )));
+        }
+        Ok(region)
     }
 
     pub fn store(&self, id: PartitionId) -> Result<Arc<Store>> {

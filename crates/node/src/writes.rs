@@ -340,13 +340,17 @@ impl Node {
                 Outcome::Duplicate => return saved(applied.position, true),
                 Outcome::DuplicateFor(tables) => {
                     let catalog = self.catalog().await?;
-                    if tables.iter().any(|table| catalog.was_dropped(*table)) {
+                    if !tables.iter().any(|table| catalog.was_dropped(*table)) {
+                        return saved(applied.position, true);
+                    }
+                    if !tables.iter().all(|table| catalog.was_dropped(*table)) {
                         return Err(Code::WRONG_STATE.error(
                             "this write_id was saved by a write to a table that has since been \
                              dropped; give this write another name",
                         ));
                     }
-                    return saved(applied.position, true);
+                    // The name ends with its tables, but nobody tells of those that a recovery lost.
+                    self.fence_in(region, &tables).await?;
                 }
                 Outcome::TableDropped => {
                     // The caller's next try then binds to the table that has the name now, if any.

@@ -408,6 +408,40 @@ async fn uneven_survivors_keep_no_half_of_a_move() {
     }
 }
 
+/// Some stranded regions have two survivors, of which one hears late of what is taken back.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn views_are_not_rebuilt_from_a_replica_that_has_missed_the_recovery() {
+    for _ in 0..3 {
+        let arguments = ["--nodes", "4", "--regions", "16", "--partitions", "2"];
+        let mut cluster = Cluster::start(&arguments).await;
+        let client = cluster.connect(0).await;
+        for sql in [
+            "CREATE TABLE readings (kw int)",
+            "CREATE TABLE account (id int PRIMARY KEY, v int)",
+            "CREATE MATERIALIZED VIEW total AS SELECT count(*) AS n FROM readings",
+            "INSERT INTO account VALUES (1, 0)",
+            "FLUSH",
+        ] {
+            client.batch_execute(sql).await.unwrap();
+        }
+        cluster.await_ready().await;
+        cluster.kill(&[1]).await;
+        for n in 0..32 {
+            client.batch_execute(&format!("SET write_id = 'p{n}:1'")).await.unwrap();
+            let sql = "UPDATE account SET v = v + 1; INSERT INTO readings VALUES (1)";
+            eventually(sql, async || client.batch_execute(sql).await.ok()).await;
+        }
+        client.batch_execute("FLUSH").await.unwrap();
+        cluster.kill(&[2, 3]).await;
+        cluster.restart(1);
+        eventually("a login", async || harness::connect(&cluster.nodes[1].sql).await.ok()).await;
+        recover(&cluster);
+        let sql = "FLUSH; SELECT (SELECT n FROM total) - count(*) FROM readings";
+        let read = async || rows(&cluster.connect(0).await, sql).await.ok();
+        assert_eq!(eventually("the view is rebuilt", read).await, ["0"]);
+    }
+}
+
 /// A producer for each region whose nodes' ids pass a test.
 async fn producers(cluster: &Cluster, is_wanted: impl Fn(&[u32]) -> bool) -> Vec<String> {
     let listed = "SELECT replicas FROM system.regions ORDER BY region_id";
@@ -596,6 +630,31 @@ async fn after_an_outage_the_writes_beyond_every_known_epoch_stay_in_order_or_go
     send(&cluster).await;
     assert_eq!(contents(&cluster).await, sent);
     await_answer(&cluster, "SELECT (SELECT sum(id) FROM lines), * FROM total", "6 203").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_name_is_free_though_no_row_shows_that_its_table_is_lost() {
+    let arguments = ["--nodes", "7", "--regions", "7", "--partitions", "1"];
+    let mut cluster = leave_first_behind(&arguments, &[]).await;
+    let healthy = &producers(&cluster, |ids| ids.iter().all(|id| *id > 2)).await[0];
+    let send = async |cluster: &Cluster, count: u32| {
+        let client = cluster.connect(4).await;
+        client.batch_execute("CREATE TABLE lines (id bigint)").await.unwrap();
+        client.batch_execute(&format!("SET write_id = '{healthy}:1'")).await.unwrap();
+        let sql = format!("INSERT INTO lines SELECT * FROM generate_series(1, {count})");
+        client.batch_execute(&sql).await.unwrap();
+        rows(&client, "SELECT count(*) FROM lines").await.unwrap()
+    };
+    send(&cluster, 0).await;
+    cluster.kill(&[1, 2, 3, 4, 5, 6]).await;
+    let survivors = [0, 3, 4, 5, 6];
+    survivors.iter().for_each(|index| cluster.restart(*index));
+    for index in survivors {
+        eventually("a login", async || harness::connect(&cluster.nodes[index].sql).await.ok())
+            .await;
+    }
+    recover(&cluster);
+    assert_eq!(send(&cluster, 2).await, ["2"]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
