@@ -45,7 +45,7 @@ intents is lost, or if it changed a row that such a write had written.
   let a replica merge segments under a definition with fewer columns. The newest catalog and topology
   that any node has are adopted.
 - **Epochs, attempts and catalog versions begin a new era.** Caches by number then need no clearing.
-  A region acts only on records of its own era, which also holds back a node that has not yet heard
+  A region acts on and is read at only the records of its own era, which also holds back a node that has not yet heard
   of the recovery, and a replica that has not yet applied it.
 
 ## What was dropped
@@ -62,7 +62,7 @@ intents is lost, or if it changed a row that such a write had written.
   note. So is a keyed table whose later rows pass 48 MiB, and a table whose writes need a lost
   definition, once they are flushed or their list passes 2 MiB. `recover` names
   it. With many regions, one of them has always just flushed. So a flush that is due only by age leaves
-  the last period's keyed rows and corrections, and what follows them, for the next. One that is due by size does not.
+  the last period's keyed rows and corrections, and what follows them, for the next, and takes nothing while epochs stand. One that is due by size does not.
 - A definition is lost if only nodes that have stopped since knew it.
 
 ## Cost

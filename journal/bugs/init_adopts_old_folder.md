@@ -4,8 +4,10 @@
 
 **How it shows.** Of three nodes, the first has a folder of format 2 without its `identity`, and the others are empty. `init` succeeds, and the new cluster serves that folder's tables.
 
-**Cause.** Not traced. A log from before format 3 [names no cluster](old_foreign_folder_replaces_replicas.md).
+**Cause.** `init` demands that all logs name the same cluster, or none. A log from before format 3 [names none](old_foreign_folder_replaces_replicas.md), and so passed for empty.
 
-**Not fixed.** No fix was tried.
+**Fix.** Each node also says whether its log is such a one, and all must agree in that too. Folders that have all lost just their identities still go on as the cluster that they were.
 
-**Test.** [The script](../../scripts/bugs/open/init_adopts_old_folder.py) is an expected failure.
+**Cost.** None. Old folders of several clusters, all without identities and with no empty one among them, still cannot be told apart.
+
+**Test.** `init_takes_no_folder_of_format_2_among_empty_ones` (crashes).

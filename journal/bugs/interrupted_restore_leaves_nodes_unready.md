@@ -10,9 +10,10 @@
 
 **Failed.** Looking for them in the node's own topology missed a placement that it had not heard of yet. The meta leader is asked instead.
 
-**What is left.** Until a restore is run again, the nodes stay unready. Founding the groups in the background was not tried: it would race with a restore that has one founder go on alone.
-[A script](../../scripts/bugs/open/interrupted_restore_leaves_nodes_unready.py) shows that as an expected failure.
+**Second fix.** That left the nodes unready until a restore was run again. Each node now looks every two seconds for such groups that it should have, and makes its own
+replicas, just as a late request of the restore would. No group goes on alone for that. It waits until all of a group's nodes answer, for one that stays away is replaced, and
+founders must agree on who they are.
 
 **Cost.** None.
 
-**Test.** `a_restore_founds_the_groups_that_an_interrupted_one_has_placed`, in `node`.
+**Tests.** `a_restore_founds_the_groups_that_an_interrupted_one_has_placed` and `a_node_gets_ready_though_the_restore_is_not_run_again`, in `node`.

@@ -13,7 +13,7 @@ what to do. A founding that was cut short has only new records, and `init` still
 **Not taken.** Emptying the folder, so that the node catches up unaided: it may be some cluster's only copy. Comparing addresses, which a
 cluster that is founded anew has too.
 
-**Cost.** A cluster's own folder is refused too if it loses its `identity` before its first start with this release. An operator must empty it,
-and [the cluster waits for that](own_old_folder_stops_upgrade.md).
+**Cost.** A cluster's own folder was refused too if it lost its `identity` before its first start with this release, and the cluster waited for an operator.
+So the node [now sets the data aside](own_old_folder_stops_upgrade.md) instead of exiting.
 
-**Test.** `a_folder_of_format_2_without_its_identity_joins_no_cluster` in `crashes`.
+**Test.** `a_folder_of_format_2_without_its_identity_is_set_aside_and_its_node_votes` in `crashes`.

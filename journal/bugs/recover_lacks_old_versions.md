@@ -15,3 +15,12 @@ it lacks the newest version or the epochs' records are lost. That does not help 
 
 **Not tried.** Both need something saved before the loss. The first needs history and unflushed writes to be kept for as long as any replica lags, which would let one dead node fill
 the others. The second needs each update to log a hash of the row that it read.
+
+## Why the first has no fix at the time of recovery
+
+An `INSERT` into a keyed table replaces any row of its key. Take two pasts: in one, key 1 was absent before a lost write gave it a row, and in the other it had a
+confirmed row. Once the history has gone, the survivors have the same rows in both, but the right outcome is no row in one and the old row in the other. Deleting the
+rows that no surviving write explains would pass the script, and lose confirmed rows in the second past. Nor can the write be completed, for only the lost nodes had its stream's rows.
+
+So only keeping more can help. [That is now done while no epoch commits](recover_after_a_wait_keeps_part_of_a_write.md), which is the usual state after such a loss, and costs little.
+Holding the history while a node is down and epochs go on was weighed, and not built. Holds end after ten minutes and a busy region flushes by size, so it would pass the script and only move the limit.

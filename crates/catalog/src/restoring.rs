@@ -135,6 +135,9 @@ impl Catalog {
         if self.last_relation != RelationId(0) || has_had_roles || self.origin.is_some() {
             let why = match self.is_restoring() {
                 true => "the cluster is being restored from another backup",
+                false if self.version.era() > 0 => {
+                    "the cluster has been through `recover`, and its lost nodes may have had tables"
+                }
                 false => "the cluster is not empty: it has tables or roles, or has had some",
             };
             return Err(Code::WRONG_STATE.error(format!("{why}; restore into a new cluster")));

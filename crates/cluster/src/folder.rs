@@ -17,6 +17,9 @@ use tokio::time::{sleep, timeout};
 use crate::joining::Identity;
 use crate::{Config, requests};
 
+/// Why a node cannot join with its folder, though it could with an empty one.
+pub const UNTRACEABLE: &str = "this folder is from an earlier release and has lost its identity, so it may be another cluster's";
+
 /// Fellow replicas that the folder knows nothing of dial this node several times in this while.
 const LISTENING_FOR: Duration = Duration::from_secs(1);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
@@ -51,17 +54,16 @@ pub(crate) fn check_cluster(log: &dyn Log, cluster: ClusterId) -> Result<()> {
     }
 }
 
-/// For a folder without an identity. Logs from before format 3 name no cluster, and another
-/// cluster's replicas could win elections here, and replace the sound ones on every node.
-pub(crate) fn check_traceable(log: &dyn Log) -> Result<()> {
+/// Logs from before format 3 name no cluster. Without an identity nothing tells whose such a one is.
+pub(crate) fn is_untraceable(log: &dyn Log) -> bool {
     let is_old = |record: &[u8]| codec::version_of(record).is_ok_and(|version| version < 3);
-    if log.cluster().is_none() && log.stored().iter().any(|it| is_old(&it.record)) {
-        return Err(Code::WRONG_STATE.error(
-            "this folder is from an earlier release and has lost its identity, so it may be another \
-             cluster's; put that file back, or start the node on an empty folder",
-        ));
-    }
-    Ok(())
+    log.cluster().is_none() && log.stored().iter().any(|it| is_old(&it.record))
+}
+
+/// For a folder without an identity. Another cluster's replicas could win elections here, and
+/// replace the sound ones on every node.
+pub(crate) fn check_traceable(log: &dyn Log) -> Result<()> {
+    if is_untraceable(log) { Err(Code::WRONG_STATE.error(UNTRACEABLE)) } else { Ok(()) }
 }
 
 /// A log is named once the identity is saved, so a founding that was cut short leaves no name.

@@ -22,6 +22,7 @@ use tidemark_net::Net;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use crate::folder::is_untraceable;
 use crate::joining::{Admission, Hello, Welcome};
 use crate::{Config, requests};
 
@@ -62,8 +63,15 @@ struct Reserved {
     node: NodeRecord,
     /// Its seeds, then the nodes that have it as theirs.
     acquaintances: Vec<String>,
-    /// The cluster that its log is from, if it has lost only its identity.
+    past: Past,
+}
+
+/// What a node's log is from, if it has lost only its identity.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Past {
     cluster: Option<ClusterId>,
+    /// It is from some cluster, which it does not name.
+    is_untraceable: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -92,7 +100,7 @@ pub(crate) struct Lobby {
     net: Net,
     me: NodeRecord,
     seeds: Vec<String>,
-    logged_cluster: Option<ClusterId>,
+    past: Past,
     opened: Instant,
     state: Mutex<LobbyState>,
     enlisted: mpsc::Sender<Admission>,
@@ -121,7 +129,10 @@ impl Lobby {
             net: net.clone(),
             me,
             seeds: config.seeds.clone(),
-            logged_cluster: config.log.cluster(),
+            past: Past {
+                cluster: config.log.cluster(),
+                is_untraceable: is_untraceable(&*config.log),
+            },
             opened: Instant::now(),
             state: Mutex::default(),
             enlisted,
@@ -181,7 +192,7 @@ impl Lobby {
         state.reserved = Some((founder, Instant::now()));
         state.waiting.retain(|_, at| at.elapsed() < WAITING_FOR);
         let acquaintances = self.seeds.iter().chain(state.waiting.keys()).cloned().collect();
-        Ok(Reserved { node: self.me.clone(), acquaintances, cluster: self.logged_cluster })
+        Ok(Reserved { node: self.me.clone(), acquaintances, past: self.past })
     }
 
     async fn enlist(self: Arc<Self>, Enlist { founder, welcome }: Enlist) -> Result<()> {
@@ -218,13 +229,13 @@ impl Lobby {
             return Err(Code::NOT_READY.error(message));
         }
         // Folders that have all lost just their identities go on as the cluster that they were.
-        if let Some(odd) = logged.iter().position(|cluster| *cluster != logged[0]) {
+        if let Some(odd) = logged.iter().position(|past| *past != logged[0]) {
             let (first, odd) = (&nodes[0].address, &nodes[odd].address);
             return Err(Code::WRONG_STATE.error(format!(
                 "the folders of {first} and {odd} are not of one cluster; found it on empty folders"
             )));
         }
-        let cluster = logged[0].unwrap_or_else(|| ClusterId(env::random()));
+        let cluster = logged[0].cluster.unwrap_or_else(|| ClusterId(env::random()));
         let groups = (nodes.len() as u32 * GROUPS_PER_NODE).max(MIN_DEFAULT_GROUPS);
         let regions = request.regions.unwrap_or(groups);
         let partitions = request.partitions.unwrap_or(groups.min(MAX_DEFAULT_PARTITIONS));
@@ -241,7 +252,7 @@ impl Lobby {
     }
 
     /// Reserves this node's seeds, in order, then itself and whoever any of them knows.
-    async fn reserve_all(&self) -> Result<Vec<(NodeRecord, Option<ClusterId>)>> {
+    async fn reserve_all(&self) -> Result<Vec<(NodeRecord, Past)>> {
         let mut next: Vec<_> = self.seeds.iter().chain([&self.me.address]).cloned().collect();
         let (mut asked, mut nodes) = (BTreeSet::new(), Vec::new());
         while !next.is_empty() {
@@ -250,10 +261,10 @@ impl Lobby {
             let calls = next.iter().map(|address| self.net.call_address(address, reserve()));
             let answers = try_join_all(calls).await?;
             next.clear();
-            for Reserved { node, acquaintances, cluster } in answers {
+            for Reserved { node, acquaintances, past } in answers {
                 next.extend(acquaintances);
                 if nodes.iter().all(|(known, _)| *known != node) {
-                    nodes.push((node, cluster));
+                    nodes.push((node, past));
                 }
             }
         }

@@ -37,6 +37,7 @@ use tokio::sync::watch;
 
 pub use clocks::median_time;
 pub use draining::LIMPING_RESTS_FOR;
+pub use folder::UNTRACEABLE;
 pub use founding::{Found, MAX_PARTITIONS};
 pub use heartbeat::{Horizon, Known, News};
 pub use keeping::Kept;

@@ -16,6 +16,7 @@ mod definitions;
 mod fences;
 mod history;
 mod memory;
+mod old_folder;
 mod paces;
 mod plans;
 mod readable;
@@ -43,10 +44,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tidemark_base::{Budget, Code, GroupId, NodeId, Result, Shelf, codec, env, fs};
-use tidemark_cluster::Cluster;
+use tidemark_cluster::{Cluster, UNTRACEABLE};
 use tidemark_exchange::{Exchange, Limits};
 use tidemark_net::Net;
-use tidemark_replication::{DiskLog, Limits as LogLimits, Reserve, STOCK_FOLDER};
+use tidemark_replication::{DiskLog, Limits as LogLimits, STOCK_FOLDER};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -77,6 +78,9 @@ use crate::replicas::Replicas;
 use crate::writes::Tokens;
 
 const IDENTITY: &str = "identity";
+const LOG: &str = "log";
+const META: &str = "meta";
+const REPLICAS: &str = "replicas";
 /// A node that is told to stop waits this long for others to take its leaderships.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(3);
 /// A node that restarts opens its replicas for at most this long before it takes clients.
@@ -155,24 +159,28 @@ fn empty_but_for(dir: &Path, kept: &Path) -> std::io::Result<()> {
     Ok(())
 }
 
+async fn open_log(dir: &Path, budgets: &Budgets) -> Result<DiskLog> {
+    let dir = dir.join(LOG);
+    let log = env::blocking(move || DiskLog::open(&dir)).await?;
+    Ok(log.with_limits(LogLimits::for_memory(budgets.shared_bytes)))
+}
+
 impl Node {
     /// Starts listening, and joins the cluster in the background.
     /// Replication and its connections run on the runtime `raft`.
     pub async fn start(config: Config, raft: Handle) -> Result<Arc<Self>> {
         let Config { dir, listen, advertise, join, zone, memory_bytes, secret } = config;
-        let (log_dir, scratch_dir) = (dir.join("log"), dir.join("scratch"));
+        let scratch_dir = dir.join("scratch");
         fs::create_dir(&scratch_dir)?;
         empty_but_for(&scratch_dir, &scratch_dir.join(ARRIVING).join(STOCK_FOLDER))?;
         let budgets = Budgets::within(memory_bytes);
-        let log = env::blocking(move || DiskLog::open(&log_dir)).await?;
-        let log = Arc::new(log.with_limits(LogLimits::for_memory(budgets.shared_bytes)));
-        let reserve = log.reserve_for_deletions();
+        let log = open_log(&dir, &budgets).await?;
         let net = Net::bind(&listen, advertise, &secret).await?;
         net.set_raft_runtime(raft);
         let node = Arc::new(Self {
             net: net.clone(),
             exchange: Exchange::start(net.clone(), Limits::for_memory(memory_bytes)),
-            replicas: Arc::new(Replicas::new(dir.join("replicas"), &budgets)),
+            replicas: Arc::new(Replicas::new(dir.join(REPLICAS), &budgets)),
             budgets,
             crashes: crashes::Crashes::open(&dir)?,
             scratch_dir,
@@ -196,21 +204,7 @@ impl Node {
         node.serve_backups();
         node.serve_exchange_stats();
         let is_member = dir.join(IDENTITY).exists();
-        let mut joining = Box::pin(node.clone().join(
-            reserve,
-            tidemark_cluster::Config {
-                net,
-                zone,
-                seeds: join,
-                log,
-                tenant: node.replicas.clone(),
-                identity: Shelf::File(dir.join(IDENTITY)),
-                meta: Shelf::File(dir.join("meta")),
-                scratch_dir: node.scratch_dir.join(ARRIVING),
-                uploads: node.budgets.uploads.clone(),
-                direct_nodes: tidemark_cluster::DIRECT_NODES,
-            },
-        ));
+        let mut joining = Box::pin(node.clone().join(dir, log, zone, join));
         // Its first steps are taken here, so that the node can be founded as soon as this returns.
         if futures::poll!(&mut joining).is_pending() {
             tokio::spawn(joining);
@@ -223,8 +217,32 @@ impl Node {
         Ok(node)
     }
 
-    async fn join(self: Arc<Self>, reserve: Reserve, config: tidemark_cluster::Config) {
-        let cluster = Cluster::join(config).await.unwrap_or_else(|error| env::halt(error));
+    async fn join(self: Arc<Self>, dir: PathBuf, log: DiskLog, zone: String, seeds: Vec<String>) {
+        let reserve = log.reserve_for_deletions();
+        let config = |log: DiskLog| tidemark_cluster::Config {
+            net: self.net.clone(),
+            zone: zone.clone(),
+            seeds: seeds.clone(),
+            log: Arc::new(log),
+            tenant: self.replicas.clone(),
+            identity: Shelf::File(dir.join(IDENTITY)),
+            meta: Shelf::File(dir.join(META)),
+            scratch_dir: self.scratch_dir.join(ARRIVING),
+            uploads: self.budgets.uploads.clone(),
+            direct_nodes: tidemark_cluster::DIRECT_NODES,
+        };
+        let joining = async {
+            match Cluster::join(config(log)).await {
+                Err(error) if error.message == UNTRACEABLE => {
+                    let folder = dir.clone();
+                    let aside = env::blocking(move || old_folder::set_aside(&folder)).await?;
+                    tracing::error!(?aside, "{UNTRACEABLE}; its data is set aside");
+                    Cluster::join(config(open_log(&dir, &self.budgets).await?)).await
+                }
+                joined => joined,
+            }
+        };
+        let cluster = joining.await.unwrap_or_else(|error| env::halt(error));
         self.cluster.get_or_init(|| cluster.clone());
         let (replicas, budgets) = (self.replicas.clone(), self.budgets.clone());
         let dataflow = Dataflow::new(
@@ -239,8 +257,10 @@ impl Node {
             tidemark_epoch::start(cluster.clone(), self.exchange.clone(), dataflow.clone())
         });
         repair::start(cluster.clone(), replicas.clone());
+        tokio::spawn(recovery::keep_noting_stalls(cluster.clone(), replicas.clone()));
         tokio::spawn(upkeep::run(cluster.clone(), replicas, dataflow, reserve));
         tokio::spawn(corrections::move_strays(Arc::downgrade(&self), cluster.clone()));
+        tokio::spawn(backup::keep_founding(Arc::downgrade(&self)));
         self.phase.send_replace(Phase::Open);
         // The sender lives as long as the cluster does.
         let _ =

@@ -11,6 +11,7 @@ mod keyed;
 mod later;
 mod plan;
 mod sifting;
+mod stalls;
 mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +32,7 @@ use tidemark_replication::{Extent, Refusal, Revival};
 use tidemark_storage::{Rewind, halt_entry, rewind_entry};
 use tokio::time::{sleep, timeout};
 
+pub(crate) use self::stalls::keep_noting_stalls;
 use self::survey::Survey;
 use crate::Node;
 

@@ -4,7 +4,7 @@
 //! the look-up of a write name that may be in a file.
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -42,6 +42,8 @@ pub struct Region {
     scanned_at: Mutex<Option<Instant>>,
     /// The streams whose rows stay even if they have been dropped.
     pub(crate) readable: Mutex<Streams>,
+    /// No epoch has committed for a while.
+    pub(crate) is_stalled: AtomicBool,
 }
 
 pub(crate) struct Disk {
@@ -108,6 +110,7 @@ impl Region {
             durable,
             scanned_at: Mutex::default(),
             readable: Mutex::default(),
+            is_stalled: false.into(),
         })
     }
 

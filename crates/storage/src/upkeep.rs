@@ -87,6 +87,12 @@ impl Region {
         *self.readable.lock() = streams;
     }
 
+    /// Says whether epochs have stopped. No write then grows old, for a recovery may need the last
+    /// ones however long the operator takes.
+    pub fn note_stall(&self, is_stalled: bool) {
+        self.is_stalled.store(is_stalled, SeqCst);
+    }
+
     /// Flushes, checkpoints, merges and purges whatever is due. Blocks, but costs an idle region
     /// no I/O. After an error nothing is lost, and the next call tries again. Returns the flush, if any.
     ///
@@ -122,6 +128,7 @@ impl Region {
         if disk.schedule.is_due(flushable, is_dirty, &self.budget, now) {
             let end = match disk.schedule.is_large(flushable, &self.budget) {
                 true => pinned,
+                false if self.is_stalled.load(SeqCst) => Position(0),
                 false => self.before_keyed_rows(earlier, pinned, &tables),
             };
             let flush = self.flush_and_save(&mut disk, end, &tables)?;

@@ -31,6 +31,7 @@ use tidemark_cluster::requests;
 
 pub(crate) use holding::Holds;
 pub use holding::LEASE;
+pub(crate) use restoring::keep_founding;
 
 use crate::Node;
 

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use arrow::array::{RecordBatch, UInt32Array};
@@ -19,7 +19,7 @@ use tidemark_base::{
     Code, Error, GroupId, NodeId, PartitionId, RegionId, RelationId, Result, Timestamp, codec, env,
 };
 use tidemark_catalog::{Catalog, Cohort, Op, Origin, Relation};
-use tidemark_cluster::Need;
+use tidemark_cluster::{Need, NodeState};
 use tidemark_dataflow::transplant::Transplant;
 use tidemark_epoch::compute_off_thread;
 use tidemark_meta::{Command, RelationStats, Reply, Restore, Setting, Topology, expired};
@@ -42,6 +42,8 @@ const BUSY_PAUSE: Duration = Duration::from_millis(100);
 const BUSY_PATIENCE: Duration = Duration::from_secs(30);
 /// A row group's columns, their copies by home, and the writes made of those.
 const GROUP_MEMORY_BYTES: usize = 16 << 20;
+/// How often a node looks for the groups that a restore has placed, and not founded.
+const FOUND_EVERY: Duration = Duration::from_secs(2);
 /// A refusal names at most this many views.
 const VIEWS_NAMED: usize = 5;
 
@@ -124,6 +126,17 @@ impl Outline {
     }
 }
 
+/// Makes the replicas that a restore has placed on a node, in case that was cut off before it asked.
+pub(crate) async fn keep_founding(node: Weak<Node>) {
+    loop {
+        sleep(FOUND_EVERY).await;
+        let Some(node) = node.upgrade() else { return };
+        if let Err(error) = node.found_own_groups().await {
+            tracing::debug!(%error, "cannot found the groups of further partitions");
+        }
+    }
+}
+
 impl Node {
     pub(super) async fn begin_restore(self: Arc<Self>, asked: BeginRestore) -> Result<Restoring> {
         let (BeginRestore { outline, may_forget }, before) = (asked, self.snapshot(&[]).await?);
@@ -168,10 +181,7 @@ impl Node {
             |it: &Topology| groups.clone().all(|group| it.placement.contains_key(&group));
         let known = known.wait_for(|known| is_placed(&known.topology)).await;
         let topology = known.map(|known| known.topology.clone()).map_err(Error::internal)?;
-        let mut groups: Vec<_> = groups.map(|it| (it, topology.replicas(it).to_vec())).collect();
-        let led = cluster.overview().await?.groups.into_iter().filter(|it| it.leader.is_some());
-        let led = BTreeSet::from_iter(led.map(|it| it.group));
-        groups.retain(|(group, _)| !led.contains(group));
+        let mut groups = self.without_leaders(groups.collect(), &topology).await?;
         let nodes: BTreeSet<_> = groups.iter().flat_map(|(_, nodes)| nodes).copied().collect();
         let ask = |node, groups, goes_on_alone| {
             self.net.call(node, FoundGroups { groups, goes_on_alone })
@@ -189,6 +199,42 @@ impl Node {
         let why =
             format!("adding partitions needs every node: start or remove node {node} ({error})");
         Err(Code::WRONG_STATE.error(why))
+    }
+
+    /// Those of some groups that have no leader, each with its nodes.
+    async fn without_leaders(
+        &self,
+        mut groups: BTreeSet<GroupId>,
+        topology: &Topology,
+    ) -> Result<Vec<(GroupId, Vec<NodeId>)>> {
+        for led in self.cluster()?.overview().await?.groups.iter().filter(|it| it.leader.is_some())
+        {
+            groups.remove(&led.group);
+        }
+        Ok(groups.into_iter().map(|it| (it, topology.replicas(it).to_vec())).collect())
+    }
+
+    /// It does only what a restore would have asked of this node, and no group goes on alone for it.
+    async fn found_own_groups(self: Arc<Self>) -> Result<()> {
+        let cluster = self.cluster()?;
+        let topology = cluster.topology();
+        let is_missing = |group: &GroupId| {
+            topology.replicas(*group).contains(&self.id())
+                && cluster.host().status(*group).is_none()
+        };
+        let further = (topology.partitions..).map(|id| GroupId::State(PartitionId(id)));
+        let placed = further.take_while(|group| topology.placement.contains_key(group));
+        let missing = BTreeSet::from_iter(placed.filter(is_missing));
+        if missing.is_empty() {
+            return Ok(());
+        }
+        let mut groups = self.without_leaders(missing, &topology).await?;
+        // A node that stays away is replaced, and the founders must agree on who they are.
+        let nodes = cluster.own_overview().await.nodes;
+        let answers =
+            |id: &NodeId| nodes.iter().any(|it| it.id == *id && it.state != NodeState::Down);
+        groups.retain(|(_, nodes)| nodes.iter().all(answers));
+        self.found_groups(FoundGroups { groups, goes_on_alone: false }).await
     }
 
     pub(super) async fn found_groups(self: Arc<Self>, asked: FoundGroups) -> Result<()> {
@@ -359,8 +405,8 @@ mod tests {
         }
     }
 
-    #[tokio::test(flavor = "multi_thread")]
-    async fn a_restore_founds_the_groups_that_an_interrupted_one_has_placed() {
+    /// A cluster of one node and two partitions, in which a restore has placed two more.
+    async fn interrupted() -> (Arc<Node>, tempfile::TempDir) {
         let (dir, secret) = (tempfile::TempDir::new().unwrap(), b"a secret for tests".to_vec());
         let config = crate::Config {
             dir: dir.path().into(),
@@ -378,7 +424,26 @@ mod tests {
         node.joined().await;
         let cluster = node.cluster().unwrap();
         cluster.command(&Command::Restore(Restore::Place(4))).await.unwrap();
+        (node, dir)
+    }
 
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_node_gets_ready_though_the_restore_is_not_run_again() {
+        let (node, _dir) = interrupted().await;
+        let host = node.cluster().unwrap().host();
+        let ready = async {
+            while host.status(GroupId::State(PartitionId(3))).is_none() || !node.is_ready() {
+                sleep(BUSY_PAUSE).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), ready).await.unwrap();
+        node.shutdown().await;
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_restore_founds_the_groups_that_an_interrupted_one_has_placed() {
+        let (node, _dir) = interrupted().await;
+        let cluster = node.cluster().unwrap();
         let asked = BeginRestore { outline: outline(Catalog::default()), may_forget: true };
         node.clone().begin_restore(asked).await.unwrap();
         let has_replica = |id| cluster.host().status(GroupId::State(PartitionId(id))).is_some();

@@ -196,3 +196,18 @@ fn a_flush_by_age_leaves_recent_keyed_rows_for_the_next() {
     assert_eq!((flushed_after(&replica, 2), replica.stuck_after(Position(1))), (2, vec![]));
     assert_eq!([2, 4].map(|minutes| flushed_after(&replica, minutes)), [2, 3]);
 }
+
+#[test]
+fn no_write_is_flushed_by_age_while_epochs_have_stopped() {
+    let (mut replica, start) = (Replica::new(), std::time::Instant::now());
+    replica.save(with_keyed_row(numbered(0..1)), None);
+    let flushed_after = |minutes: u64, is_stalled| {
+        let (now, pinned) = (start + Duration::from_secs(60 * minutes), replica.applied());
+        replica.region.note_stall(is_stalled);
+        replica.region.maintain_at(now, pinned, &catalog(), Oldest::default()).unwrap();
+        replica.region.stats().flushed.0
+    };
+    assert_eq!([0, 2, 4, 60].map(|minutes| flushed_after(minutes, true)), [0; 4]);
+    assert_eq!(replica.stuck_after(Position(0)), []);
+    assert_eq!([62, 64].map(|minutes| flushed_after(minutes, false)), [0, 1]);
+}

@@ -94,22 +94,46 @@ async fn a_folder_without_its_identity_serves_only_its_own_cluster() {
     assert!(!cluster.nodes[2].dir.join("identity").exists());
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_folder_of_format_2_without_its_identity_joins_no_cluster() {
-    let mut cluster = Cluster::start(&[]).await;
-    run(&cluster, 0, CREATE).await;
+/// Another cluster's folder of format 2, without its identity.
+fn untraceable(cluster: &Cluster) -> PathBuf {
     let archive = zstd::Decoder::new(&include_bytes!("../keeping/format-2.tar.zst")[..]).unwrap();
     tar::Archive::new(archive).unpack(cluster.dir.path().join("old")).unwrap();
     let foreign = cluster.dir.path().join("old/127.84.77.3");
     fs::remove_file(foreign.join("identity")).unwrap();
+    foreign
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_folder_of_format_2_without_its_identity_is_set_aside_and_its_node_votes() {
+    let mut cluster = Cluster::start(&[]).await;
+    run(&cluster, 0, CREATE).await;
+    run(&cluster, 0, "CREATE TABLE k (x int PRIMARY KEY); INSERT INTO k VALUES (2)").await;
+    let foreign = untraceable(&cluster);
+    let meta = fs::read(foreign.join("meta")).unwrap();
     cluster.await_ready().await;
-    cluster.kill(&[2]).await;
+    cluster.kill(&ALL).await;
     start_on(&mut cluster, 2, Some(&foreign));
+    [0, 1].into_iter().for_each(|index| cluster.restart(index));
     await_log(&cluster, 2, "it may be another cluster's").await;
-    cluster.await_exit(2).await;
-    assert!(!cluster.nodes[2].dir.join("identity").exists());
+    for index in ALL {
+        assert_eq!(run(&cluster, index, READ).await, ["1"]);
+        assert_eq!(run(&cluster, index, "SELECT x FROM k").await, ["2"]);
+    }
+    let aside = cluster.nodes[2].dir.join("untraced.1");
+    assert_eq!(fs::read(aside.join("meta")).unwrap(), meta);
+    assert!(["log", "replicas"].iter().all(|name| aside.join(name).is_dir()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn init_takes_no_folder_of_format_2_among_empty_ones() {
+    let mut cluster = Cluster::start(&[]).await;
+    let foreign = untraceable(&cluster);
+    cluster.kill(&ALL).await;
+    start_on(&mut cluster, 0, Some(&foreign));
+    start_on(&mut cluster, 1, None);
     start_on(&mut cluster, 2, None);
-    assert_eq!(run(&cluster, 2, READ).await, ["1"]);
+    assert!(init(&cluster).unwrap_err().contains("not of one cluster"));
+    assert!(cluster.nodes.iter().all(|node| !node.dir.join("identity").exists()));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
