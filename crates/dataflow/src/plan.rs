@@ -100,8 +100,8 @@ pub struct Plan {
     pub(crate) unplanned: BTreeMap<CohortId, Unplanned>,
     /// For each operator that drops changes to a view's expired rows, the tasks that it rests on.
     pub(crate) expiries: BTreeMap<TaskId, Vec<TaskId>>,
-    /// Those of them whose view is on hold, because a view that reads it fails.
-    pub(crate) held: BTreeSet<TaskId>,
+    /// For each of those, the views among these tasks that are on hold, because a reader has failed.
+    pub(crate) holds: BTreeMap<TaskId, BTreeSet<RelationId>>,
     /// For each task that ends a view, the tasks under it that let rows expire, if there are any.
     pub(crate) expiring_under: BTreeMap<TaskId, Vec<TaskId>>,
     pub(crate) horizons: BTreeMap<ArrangementId, Vec<Horizon>>,
@@ -225,11 +225,11 @@ impl Plan {
                 Work::SlicedImport(_) => drop(wanted.insert(task.inputs[0])),
                 Work::Operator { operator, .. } if operator.lifetime().is_some() => {
                     let tasks = self.upstream(id);
-                    let is_held = |task: &TaskId| match &self.tasks[*task].work {
-                        Work::View { id, .. } => catalog.relations[id].hold.is_some(),
-                        _ => false,
+                    let held = |task: &TaskId| match &self.tasks[*task].work {
+                        Work::View { id, .. } => catalog.relations[id].hold.as_ref().map(|_| *id),
+                        _ => None,
                     };
-                    self.held.extend(tasks.iter().any(is_held).then_some(id));
+                    self.holds.insert(id, tasks.iter().filter_map(held).collect());
                     self.expiries.insert(id, tasks);
                 }
                 _ => {}

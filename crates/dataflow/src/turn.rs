@@ -353,7 +353,8 @@ impl Turn<'_, '_> {
                     Parked::add((step, context.overlay), self.id, changes, context.expiry_clock)?;
                     if let Some(lifetime) = operator.lifetime() {
                         let doubts = &mut self.tasks.shared.lock().ledger.doubts;
-                        doubts.watch((self.id, lifetime), changes, self.tasks.times.of(self.id))?;
+                        let times = [context.expiry_clock, self.tasks.times.of(self.id)];
+                        doubts.watch((self.id, lifetime), changes, times)?;
                     }
                 }
                 operator.run(context, input_types.iter().enumerate().map(rows).collect())?

@@ -10,7 +10,7 @@ use tidemark_meta::{Progress, RelationStats, expired};
 
 use crate::system::{numbers, texts};
 
-const MAY_COUNT_LATE: &str = "it may have counted changes that came after their rows had expired, while a view that it reads was behind";
+const MAY_COUNT_LATE: &str = "it may have counted changes that came after their rows had expired, while a view that it reads, or a reader of that one, was behind";
 
 struct Row<'a> {
     name: &'a str,

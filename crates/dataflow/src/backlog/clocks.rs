@@ -3,7 +3,8 @@
 //! A view that reads one with a retention gets only the changes to unexpired rows. A change that
 //! waited must still count, so that clock follows the [time](Times) of the operator that applies it,
 //! for that and all that it follows. It stands still while a reader fails, so that a correction can
-//! reach the row to blame.
+//! reach the row to blame. A view's hold extends that to all its readers. The hold itself lasts while
+//! any of those is suspended or behind, so it counts only for as long as one has an error.
 //!
 //! For the same reason a stored vertex freezes no more rows while a view that rests on it has an
 //! error, or has a retention and a backlog, which may hold one.
@@ -24,7 +25,7 @@ use crate::arrangement::Overlay;
 use crate::mail::{Inbox, Outbox, Port};
 use crate::plan::{cohort_of, errors_of};
 use crate::task::{TaskId, Work};
-use crate::{Edits, Step, errors};
+use crate::{Edits, Plan, Step, errors};
 
 const STOPPED: &[u8] = &[];
 /// An operator whose reader has an error. The catalog holds no view for one that is behind.
@@ -33,6 +34,9 @@ const FAILING: &[u8] = &[1];
 const LAGGING: &[u8] = &[2];
 /// An operator whose view has an error itself, and has passed that on as the loss of a row.
 const FED_ERROR: &[u8] = &[3];
+/// The last tasks of the readers that have an error, and of those that have a backlog.
+const FAILING_READER: &[u8] = &[4];
+const LAGGING_READER: &[u8] = &[5];
 
 #[derive(Default)]
 pub(crate) struct Clocks {
@@ -61,6 +65,7 @@ impl Clocks {
             some.iter().any(|task| tasks.binary_search(task).is_ok())
         };
         let [mut stopped, mut failing, mut lagging]: [BTreeSet<TaskId>; 3] = Default::default();
+        let [mut failing_readers, mut lagging_readers]: [BTreeSet<TaskId>; 2] = Default::default();
         // Its own backlog is of changes that were parked.
         stopped.extend(plan.expiries.keys().filter(|it| BTreeSet::contains(&delayed, it)));
         for (view, expiring) in &plan.expiring_under {
@@ -74,7 +79,10 @@ impl Clocks {
                 let is_behind = |it: &TaskId| tasks.binary_search(it).is_ok();
                 delayed.iter().any(|it| is_behind(it) && before.binary_search(it).is_err())
             };
-            lagging.extend(expiring.iter().filter(is_after));
+            let ahead: Vec<_> = expiring.iter().filter(is_after).collect();
+            failing_readers.extend(fails.then_some(view));
+            lagging_readers.extend((!ahead.is_empty()).then_some(view));
+            lagging.extend(ahead);
             // The catalog holds a failing view's sources only once that has been served.
             if fails && task.cohort.is_some_and(|cohort| step.takes_over(cohort)) {
                 stopped.extend(expiring);
@@ -84,8 +92,14 @@ impl Clocks {
         }
         let fed =
             failing.iter().copied().filter(|it| has_any(&plan.expiries[it], &failed)).collect();
-        let all =
-            [(STOPPED, &stopped), (FAILING, &failing), (LAGGING, &lagging), (FED_ERROR, &fed)];
+        let all = [
+            (STOPPED, &stopped),
+            (FAILING, &failing),
+            (LAGGING, &lagging),
+            (FED_ERROR, &fed),
+            (FAILING_READER, &failing_readers),
+            (LAGGING_READER, &lagging_readers),
+        ];
         for (key, tasks) in all {
             for task in tasks {
                 outbox.broadcast(Port::Delayed.into(), key, &stored::to_vec(task));
@@ -106,7 +120,12 @@ impl Clocks {
             own.map(|(_, task)| stored::from_slice(task)).collect()
         };
         let (stopped, failing, lagging) = (named(STOPPED)?, named(FAILING)?, named(LAGGING)?);
-        let fed_error = named(FED_ERROR)?;
+        let (fed_error, held) = (named(FED_ERROR)?, held_for(plan, &failing));
+        // The correction of a reader that lags may be in its backlog already.
+        let current = &named(FAILING_READER)? - &named(LAGGING_READER)?;
+        let under = current.iter().flat_map(|view| &plan.expiring_under[view]);
+        let certain = under.chain(&fed_error).copied().collect();
+        let certain = &held_for(plan, &certain) | &certain;
         let (revived, mut clocks) = (ledger.revived.clone(), Self::default());
         // A cohort that was filled, or had no graph, has stood still for longer than the others.
         let last_clock = |cohort: CohortId| {
@@ -114,12 +133,18 @@ impl Clocks {
         };
         for (operator, tasks) in &plan.expiries {
             let state = plan.tasks[*operator].state;
-            let is_stopped = stopped.contains(operator) || plan.held.contains(operator);
+            let (is_held, is_fed_error) = (held.contains(operator), fed_error.contains(operator));
+            let is_stopped = stopped.contains(operator) || is_held;
             let (time, fails) = (times.of(*operator), failing.contains(operator));
             let (lags, mut parked) = (lagging.contains(operator), Parked::load(overlay, state)?);
             let mut last = [step.previous_now, last_clock(cohort_of(state))];
-            let has_failed = plan.held.contains(operator) || fails && !lags;
-            let ended = parked.take_if(|_| has_failed || !lags);
+            // What was parked cannot heal the view itself, and its error hides those of its readers.
+            let has_failed = is_held || fails && !lags;
+            let ended = parked.take_if(|_| !is_fed_error && (has_failed || !lags));
+            let releases = has_failed && ended.as_ref().is_some_and(Parked::has_rows);
+            if (is_held || fails) && !certain.contains(operator) || releases {
+                ledger.doubts.suspect(plan, *operator, releases);
+            }
             let rewound = ended.as_ref().filter(|_| has_failed).map(|it| it.since);
             if let Some((ended, gate)) = ended.zip(plan.gates.before(*operator)) {
                 Parked::save(None, overlay, state);
@@ -132,7 +157,7 @@ impl Clocks {
                 last = rewound.or(kept).unwrap_or(last);
                 let was_behind = rewound.or(kept).is_some() || time < step.now;
                 // A reader that lags never reports an error of its source that heals meanwhile.
-                if is_stopped || fails && was_behind || lags && fed_error.contains(operator) {
+                if is_stopped || fails && was_behind || lags && is_fed_error {
                     return Some(last);
                 }
                 let own = time.min(step.expiry_clock(state));
@@ -183,6 +208,13 @@ impl Clocks {
         let usual = step.expiry_clock(state);
         self.stopped.get(&state).map_or(usual, |held| usual.min(*held))
     }
+}
+
+/// The operators that end a retention, and follow a held view that one of the `failing` ones follows.
+fn held_for(plan: &Plan, failing: &BTreeSet<TaskId>) -> BTreeSet<TaskId> {
+    let needed: BTreeSet<_> =
+        failing.iter().filter_map(|it| plan.holds.get(it)).flatten().copied().collect();
+    plan.holds.iter().filter(|(_, views)| !views.is_disjoint(&needed)).map(|it| *it.0).collect()
 }
 
 /// The tasks that have stored errors in this partition.

@@ -4,8 +4,11 @@
 //! changes from those that came in time. That matters only if the operator that ends the retention
 //! passes on a change to a row that had expired when such input arrived. It then keeps a mark, for
 //! as long as its readers keep their state.
+//!
+//! It does so too if it passes on late changes for a reader that fails and is behind, since nothing
+//! tells whether that one would have been failing when they came.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Result, Timestamp, codec as stored};
@@ -30,6 +33,8 @@ enum Doubt {
 pub(crate) struct Doubts {
     stored: BTreeMap<TaskId, Doubt>,
     current: BTreeMap<TaskId, Doubt>,
+    /// Those whose clocks may stand still without need in this epoch.
+    suspects: BTreeSet<TaskId>,
 }
 
 impl Doubts {
@@ -56,16 +61,28 @@ impl Doubts {
         Ok(doubts)
     }
 
-    /// Looks at the changes that an operator takes at its `time`.
+    /// Takes note of an operator that serves a reader which fails and is or was behind. One that
+    /// `releases` [parked](super::Parked) changes passes on late ones for certain.
+    pub fn suspect(&mut self, plan: &Plan, operator: TaskId, releases: bool) {
+        if !plan.is_filling(operator) {
+            self.suspects.insert(operator);
+            self.current.extend(releases.then_some((operator, Doubt::Counted)));
+        }
+    }
+
+    /// Looks at the changes that an operator takes at its `time`, and judges by its `clock`.
     pub fn watch(
         &mut self,
         (operator, lifetime): (TaskId, Lifetime),
         changes: &Batch,
-        time: Timestamp,
+        [clock, time]: [Timestamp; 2],
     ) -> Result<()> {
-        if let Some(&Doubt::Until(arrival)) = self.current.get(&operator)
-            && !lifetime.expired_between(changes, [time, arrival])?.is_empty()
-        {
+        let from = if self.suspects.contains(&operator) { clock } else { time };
+        let to = match self.current.get(&operator) {
+            Some(&Doubt::Until(arrival)) => arrival,
+            _ => time,
+        };
+        if from < to && !lifetime.expired_between(changes, [from, to])?.is_empty() {
             self.current.insert(operator, Doubt::Counted);
         }
         Ok(())

@@ -29,6 +29,10 @@ impl Parked {
         Self { since, rows: Later::default() }
     }
 
+    pub fn has_rows(&self) -> bool {
+        !self.rows.is_empty()
+    }
+
     pub fn load(overlay: &Overlay, state: ArrangementId) -> Result<Option<Self>> {
         let mut found = None;
         overlay
@@ -69,7 +73,7 @@ impl Parked {
 
     /// Makes its rows the backlog of the operator's gate.
     pub fn release(self, step: &Step, gate: GateId, ledger: &mut Ledger) {
-        if !self.rows.is_empty() {
+        if self.has_rows() {
             let new = || Header::new(step.now, Some(step.previous_now));
             ledger.headers.entry(gate).or_insert_with(new).timing.later = self.rows;
         }
@@ -77,6 +81,6 @@ impl Parked {
 
     /// The arrangement that is to be dropped.
     pub fn discard(self, step: &Step, gate: GateId) -> Option<ArrangementId> {
-        (!self.rows.is_empty()).then(|| log_of(&step.plan.gates[gate]))
+        self.has_rows().then(|| log_of(&step.plan.gates[gate]))
     }
 }

@@ -125,6 +125,7 @@ fn a_new_reader_heals_of_a_row_that_expired_while_it_was_filled() {
 #[test]
 fn a_reader_that_is_being_filled_does_not_thaw_its_sources_expired_rows() {
     let mut world = world_with(&[("minutes", Some(3), SUMS)]);
+    world.create_view("ratio", "SELECT sum(10 / total) FROM minutes");
     put(&mut world, 1, 2, 0);
     pass(&mut world, 1);
     start_creating(&mut world, &[("bills".into(), "SELECT sum(total) FROM minutes".into())]);
@@ -133,6 +134,7 @@ fn a_reader_that_is_being_filled_does_not_thaw_its_sources_expired_rows() {
     }
     pass(&mut world, 4);
     put(&mut world, 2, 100, 0);
+    put(&mut world, 3, 0, 99);
     pass(&mut world, 1);
     hold(&mut world, "minutes");
     remove(&mut world, 2);

@@ -302,18 +302,23 @@ fn with_lagging_reader(total: i32) -> World {
 
 #[test]
 fn a_lagging_reader_heals_of_a_row_that_expired_in_its_backlog() {
-    let mut world = with_lagging_reader(0);
-    assert_eq!(world.show("v"), "22012");
-    pass(&mut world, 1);
-    hold(&mut world, "minutes");
-    put(&mut world, 1, 2, 0);
-    pass(&mut world, 1);
-    world.engine.catch_up();
     // Unbroken, it would have failed before the late row came, and so have taken that too.
-    assert_eq!(world.show("v"), "20, 50");
-    remove(&mut world, 2);
-    pass(&mut world, 1);
-    assert_eq!(world.show("v"), "50");
+    for (is_removed_in_time, shares) in [(false, "20, 50"), (true, "50")] {
+        let mut world = with_lagging_reader(0);
+        assert_eq!(world.show("v"), "22012");
+        pass(&mut world, 1);
+        hold(&mut world, "minutes");
+        is_removed_in_time.then(|| remove(&mut world, 2));
+        put(&mut world, 1, 2, 0);
+        pass(&mut world, 1);
+        world.engine.catch_up();
+        assert_eq!(world.show("v"), shares);
+        assert_eq!(world.engine.doubted, [world.engine.id("v")].into());
+        // It has healed, so this comes too late.
+        remove(&mut world, 2);
+        pass(&mut world, 1);
+        assert_eq!(world.show("v"), shares);
+    }
 }
 
 #[test]

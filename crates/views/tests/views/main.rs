@@ -15,6 +15,7 @@ mod expiry;
 mod generator;
 mod halvard;
 mod heirs;
+mod holds;
 mod lateness;
 mod layout;
 mod life;

@@ -1,0 +1,115 @@
+//! A failure stops a retention's clock for as long as it lasts, and no longer for a suspension.
+
+use std::time::Duration;
+
+use tidemark_catalog::{Change, Omission};
+
+use crate::expiry::{put, remove};
+use crate::lateness::catch_up_and_compare;
+use crate::life::seeded_world_with;
+use crate::world::World;
+
+const MINUTE: Duration = Duration::from_secs(60);
+const BAD: i32 = 99;
+
+/// Commits epochs a minute apart, and revises the holds after each as the meta group does.
+fn pass(world: &mut World, minutes: u32) {
+    let engine = &mut world.engine;
+    for _ in 0..minutes {
+        engine.commit(MINUTE);
+        let (ran, expired_at) = (engine.catalog.clone(), engine.now);
+        let missing = ran.missing_holds(&engine.errors);
+        let needless = ran.needless_holds(&ran, &engine.errors);
+        engine.catalog = ran.successor();
+        engine.catalog.revise_holds(&missing, &needless, Omission { expired_at, ends: vec![] });
+    }
+}
+
+/// `v` keeps three minutes of a total, and is read by `running` and `resting`.
+fn with_readers(seed: u64, total: &str, resting: &str) -> World {
+    let query = format!("SELECT bucket, {total} AS total FROM t GROUP BY 1");
+    let mut world = seeded_world_with(seed, &[("v", Some(3), &query)]);
+    world.engine.shares_cohort = seed.is_multiple_of(2);
+    world.create_view("running", "SELECT sum(total) FROM v");
+    world.create_view("resting", resting);
+    world
+}
+
+fn suspend(world: &mut World, view: &str) {
+    world.engine.alter(Change::Pause(world.engine.id(view)));
+}
+
+#[test]
+fn a_view_that_has_healed_drops_late_changes_whichever_view_is_suspended() {
+    for (seed, suspended) in [(0, "resting"), (1, "resting"), (0, "v"), (1, "v")] {
+        let mut world = with_readers(seed, "sum(100 / team)", "SELECT total + 0 FROM v");
+        put(&mut world, 1, 100, 0);
+        pass(&mut world, 1);
+        suspend(&mut world, suspended);
+        // The second failure must not let out the late change that followed the first.
+        for (late, at) in [(2, 0), (3, 9)] {
+            put(&mut world, BAD, 0, at);
+            pass(&mut world, 1);
+            remove(&mut world, BAD);
+            pass(&mut world, 7);
+            put(&mut world, late, 1, 0);
+            pass(&mut world, 1);
+        }
+        world.engine.catch_up();
+        let readers = ["running", "resting"].map(|it| world.show(it));
+        assert_eq!(readers, ["1", "1"], "{suspended} was suspended");
+        assert_eq!(world.engine.doubted, [].into());
+    }
+}
+
+#[test]
+fn readers_of_a_view_that_fails_now_and_then_count_what_they_would_have_without_a_suspension() {
+    for seed in crate::seeds(8) {
+        let resting = "SELECT bucket, rank() OVER (ORDER BY total) FROM v";
+        let mut worlds = [(); 2].map(|()| with_readers(seed, "sum(100 / team)", resting));
+        let (mut random, mut fails) = (fastrand::Rng::with_seed(seed), false);
+        for minute in 1..=90 {
+            let is_due = minute % 30 == 0;
+            if minute % 30 == 5 {
+                suspend(&mut worlds[1], ["resting", "v"][random.usize(..2)]);
+            }
+            let (k, team) = (random.i32(0..9), random.i32(1..9));
+            let at = minute - random.i64(0..8);
+            let flips = if is_due { fails } else { random.u8(..4) == 0 };
+            for world in &mut worlds {
+                put(world, k, team, at);
+                match (flips, fails) {
+                    (true, true) => remove(world, BAD),
+                    (true, false) => put(world, BAD, 0, minute),
+                    (false, _) => {}
+                }
+                pass(world, 1);
+            }
+            fails ^= flips;
+            if is_due {
+                catch_up_and_compare(&mut worlds, &format!("seed {seed} in minute {minute}"));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_suspended_reader_that_fails_gets_its_correction_and_all_are_doubted_for_a_later_change() {
+    for seed in 0..2 {
+        let mut world = with_readers(seed, "sum(team)", "SELECT 100 / total FROM v");
+        put(&mut world, 1, 0, 0);
+        pass(&mut world, 1);
+        suspend(&mut world, "resting");
+        pass(&mut world, 6);
+        put(&mut world, 1, 4, 0);
+        pass(&mut world, 2);
+        assert_eq!(world.show("running"), "4");
+        assert_eq!(world.engine.doubted, [].into());
+        put(&mut world, 2, 1, 0);
+        pass(&mut world, 1);
+        world.engine.catch_up();
+        assert_eq!(world.show("resting"), "20");
+        let readers = ["running", "resting"].map(|it| world.engine.id(it));
+        assert_eq!(world.engine.doubted, readers.into());
+    }
+}

@@ -1,0 +1,16 @@
+# A reader that fails and is behind has all readers count late rows (open)
+
+**Found by** the model that mended [the case where the view itself fails](healed_view_passes_late_rows.md), from reading. A script then showed it.
+
+**How it shows.** A reader of a view with a retention fails, and is suspended. Its row is corrected, and a late reading follows. All readers count that.
+
+**Cause.** The correction waits in the reader's backlog, so its error stays, and the view goes on passing every change. Whether the reader would still fail is known only once it has run.
+Likewise, a reader that fails as it catches up is given all the late changes that were parked for it, whenever they came.
+
+**Not fixed, but no longer silent.** In both cases the readers that got a late change are listed as `outdated`. That includes some that are right, as when that change was the correction.
+
+**Design not built.** Parking the late changes until the reader has caught up. A late correction would be among them, so the running readers would lack it for as long as the suspension lasts.
+The reader would also have to take them one arrival at a time, between the others, and its backlog has no order.
+
+**Tests.** `a_suspended_reader_that_fails_gets_its_correction_and_all_are_doubted_for_a_later_change` in `views`.
+[The script](../../scripts/bugs/open/failing_reader_passes_late_rows.py) is an expected failure.
