@@ -7,4 +7,8 @@ The view gives `22012`, `DELETE` finds no row, and a replacement needs `forget_e
 
 **Cause.** From reading: a join keeps expired rows. A hold begins only when the view fails, and does not bring back rows that had expired before.
 
-**Not fixed.** No fix was tried. [The script](../../scripts/bugs/open/expired_row_in_join_fails_view.py) is an expected failure.
+**Designs not built.** Ignoring the error needs the row's time, which a join keeps only if the view reads it, and would give a view fewer rows than it was given without a word.
+Letting `DELETE` find the row in the join needs all its columns there. Holding every stream under a join that can fail would end its retention. A view with a retention
+of its own could drop the late pair before it computes it, but its expressions would then need clocks that stop as those of stored rows do. That mends only such views.
+
+**Not fixed.** None of those was tried. [The script](../../scripts/bugs/open/expired_row_in_join_fails_view.py) is an expected failure.

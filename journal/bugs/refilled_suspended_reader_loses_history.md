@@ -9,7 +9,7 @@ They now waited before it, so the second `TRUNCATE` saw no history and filled th
 
 **Fix.** Those rows go on in a fill too.
 
-**What is left.** From reading, a `TRUNCATE` may still lose rows that expire in a true backlog of a reader without history.
+[Rows that expire in a true backlog](fill_loses_backlogs_expired_rows.md) were mended later.
 
 **Cost.** None.
 

@@ -9,7 +9,7 @@
 **Fix.** For a replacement, a reader of a view with a retention counts as having history while it has a backlog. It is then kept, and the replacement waits until it has
 caught up. If it is suspended, or is itself the view to replace, the statement gets `55000`. Reporting the least time in each backlog was not tried: a price has none.
 
-**What is left.** From reading, a backlog that begins during the replacement's fill is not counted, nor is one that a `TRUNCATE` of another table discards.
+[Other fills](fill_loses_backlogs_expired_rows.md) were mended later.
 
 **Cost.** Such a replacement needs `RESUME` or `forget_expired` even if no waiting row has expired.
 

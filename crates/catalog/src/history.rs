@@ -230,6 +230,13 @@ impl Catalog {
         ))
     }
 
+    /// What the truncations that are under way and must keep history would lose by a fill that starts
+    /// now. What only one with `forget_expired` would lose is no reason to fail another.
+    pub fn forbidden_losses(&self, expired: &Expired) -> Vec<Loss> {
+        let own = self.refilled_by(&(&self.truncating & &self.keeps_history), expired);
+        self.losses(&own, &self.truncating, expired)
+    }
+
     /// Gives up the statements that must keep history, and would lose some if these views were
     /// filled now. Returns whether there were any.
     pub(crate) fn fail_lossy_statements(
@@ -239,11 +246,7 @@ impl Catalog {
     ) -> bool {
         let mut has_failed = false;
         for id in self.keeps_history.clone() {
-            // What only a truncation with `forget_expired` would lose is no reason to fail another.
-            let loses_nothing = || {
-                let own = self.refilled_by(&(&self.truncating & &self.keeps_history), expired);
-                self.losses(&own, &self.truncating, expired).is_empty()
-            };
+            let loses_nothing = || self.forbidden_losses(expired).is_empty();
             let outcome = match self.truncating.contains(&id) {
                 true if !expired.is_before_format_3 && loses_nothing() => {
                     self.check_fillable(&self.refilled_by(&self.truncating, expired))

@@ -6,10 +6,10 @@
 
 use std::collections::BTreeSet;
 
-use tidemark_base::{Code, CohortId, RelationId};
+use tidemark_base::{Code, CohortId, RelationId, Timestamp};
 use tidemark_catalog::{Catalog, Change, Expired, Purpose};
 
-use crate::MetaState;
+use crate::{EpochRecord, MetaState};
 
 /// The views with a retention that a view names.
 fn expiring_sources(catalog: &Catalog, view: RelationId) -> impl Iterator<Item = RelationId> {
@@ -19,24 +19,56 @@ fn expiring_sources(catalog: &Catalog, view: RelationId) -> impl Iterator<Item =
     })
 }
 
+/// Each cohort with each view with a retention that it reads, and that an epoch has left behind.
+/// Nothing tells the times of the rows in a backlog, so they count as history that a fill would lose.
+pub fn awaited_history(
+    catalog: &Catalog,
+    record: &EpochRecord,
+) -> BTreeSet<(CohortId, RelationId)> {
+    let behind = record.backlogs.keys().filter(|id| catalog.get(**id).is_ok());
+    let mut awaited = readings(catalog, catalog.with_dependents(behind.copied().collect()));
+    awaited.retain(|(_, source)| record.backlogs.contains_key(source));
+    awaited
+}
+
+/// The cohort of each of these views, with each view with a retention that it names.
+fn readings(
+    catalog: &Catalog,
+    views: impl IntoIterator<Item = RelationId>,
+) -> BTreeSet<(CohortId, RelationId)> {
+    let served = views.into_iter().filter_map(|view| Some((view, catalog.home(view)?)));
+    served
+        .flat_map(|(view, home)| expiring_sources(catalog, view).map(move |it| (home, it)))
+        .collect()
+}
+
 impl MetaState {
-    /// What counts as expired for a statement. Nothing tells the times of the rows in a backlog, so a
-    /// replacement, which would discard them, takes them for history.
-    pub(crate) fn expired_for(&self, change: &Change) -> Expired {
-        let (record, catalog) = (self.epochs.current(), self.catalog());
-        let mut expired = self.expired(record.pinned_at);
-        if matches!(change, Change::Redefine { forgets_expired: false, .. })
-            && !self.replays_before(3)
-        {
-            for &view in record.backlogs.keys().filter(|id| catalog.get(**id).is_ok()) {
-                let Some(home) = catalog.home(view) else { continue };
-                expired.sources.extend(expiring_sources(catalog, view).map(|it| (home, it)));
-            }
+    /// What counts as expired for a fill that starts `now`.
+    pub(crate) fn expired_or_awaited(&self, now: Timestamp) -> Expired {
+        let mut expired = self.expired(now);
+        if !self.replays_before(3) {
+            expired.sources.extend(awaited_history(self.catalog(), self.epochs.current()));
         }
         expired
     }
 
-    /// Gives up the merges and replacements of views that have come to have history from a view.
+    /// What counts as expired for a statement.
+    pub(crate) fn expired_for(&self, change: &Change) -> Expired {
+        let (record, catalog) = (self.epochs.current(), self.catalog());
+        if !matches!(change, Change::Redefine { forgets_expired: false, .. })
+            || self.replays_before(3)
+        {
+            return self.expired(record.pinned_at);
+        }
+        // Rows may also wait at a cohort's entrance. One reader without a backlog shows that none do.
+        let is_behind = |view: &RelationId| record.backlogs.contains_key(view);
+        let (behind, current): (Vec<_>, _) = catalog.live().map(|it| it.id).partition(is_behind);
+        let mut expired = self.expired_or_awaited(record.pinned_at);
+        expired.sources.extend(&readings(catalog, behind) - &readings(catalog, current));
+        expired
+    }
+
+    /// Gives up the fills of views that have come to have history from a view.
     pub(crate) fn stop_overtaken_fills(&mut self) {
         let catalog = self.catalog().clone();
         if !catalog.is_filling() || self.replays_before(3) {
@@ -46,8 +78,15 @@ impl MetaState {
         let history = |cohort: CohortId, view: RelationId| {
             expiring_sources(&catalog, view).find(|it| expired.sources.contains(&(cohort, *it)))
         };
-        let mut failed = BTreeSet::new();
-        for (cohort, _) in catalog.fillings() {
+        let (mut failed, mut losses) = (BTreeSet::new(), catalog.forbidden_losses(&expired));
+        losses.retain(|loss| catalog.relations[&loss.source].is_view());
+        for (cohort, filling) in catalog.fillings() {
+            let is_lossy = |view| losses.iter().any(|loss| loss.view == view);
+            if !filling.truncates.is_empty() && catalog.members(cohort).any(is_lossy) {
+                // The truncation is judged again as the next fill starts, and so refused.
+                self.amend(|catalog, _| catalog.abandon_fill(cohort));
+                continue;
+            }
             let mut overtaken = catalog.members(cohort).filter_map(|view| {
                 let old = catalog.unfilled.get(&view).and_then(Purpose::replaces).unwrap_or(view);
                 let of_copy = || history(cohort, view).filter(|_| catalog.is_merge(cohort));

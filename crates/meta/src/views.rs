@@ -198,7 +198,7 @@ impl MetaState {
         if !is_due || self.views.unmergeable == catalog.version {
             return;
         }
-        let views = catalog.renewable(&self.expired(now));
+        let views = catalog.renewable(&self.expired_or_awaited(now));
         if views.is_empty() {
             return;
         }
@@ -223,7 +223,8 @@ impl MetaState {
                     Refill::Cheap if is_alone => Refill::Dear,
                     cost => cost,
                 };
-                let started = next.start_fill(now, &last.ends, cost, &state.expired(now));
+                let started =
+                    next.start_fill(now, &last.ends, cost, &state.expired_or_awaited(now));
                 if let Some(cohort) = started.filter(|_| !state.replays_before(3)) {
                     next.omit_hidden_rows(cohort, &last.view_errors);
                 }
@@ -233,11 +234,14 @@ impl MetaState {
             && last.clock >= self.views.next_merge_at
             && !catalog.is_filling()
         {
-            let mut next = catalog.successor();
-            let started =
-                next.start_merge(now, |sources| self.cost(sources, now), &self.expired(now));
+            let (mut next, expired) = (catalog.successor(), self.expired_or_awaited(now));
+            let started = next.start_merge(now, |sources| self.cost(sources, now), &expired);
             match started {
                 Some(_) => self.adopt(next),
+                // A backlog ends without a change to the catalog.
+                None if expired.sources != self.expired(now).sources => {
+                    self.views.postpone_merges(last.clock)
+                }
                 None => self.views.unmergeable = catalog.version,
             }
             started

@@ -12,7 +12,7 @@ use tidemark_catalog::{
 };
 use tidemark_cluster::Need;
 use tidemark_epoch::compute_off_thread;
-use tidemark_meta::{Command, Reply, Setting, expired};
+use tidemark_meta::{Command, Reply, Setting, awaited_history, expired};
 use tidemark_sql::{Zone, plan_view};
 use tidemark_views::Planner;
 
@@ -213,13 +213,18 @@ impl Node {
     pub async fn emptying(&self, tables: &[RelationId], forgets_expired: bool) -> Result<Emptying> {
         let (epoch, stats) = self.cluster()?.census().await?;
         let snapshot = self.snapshot_held(epoch).await?;
-        let expired = expired(&snapshot.catalog, &stats, snapshot.pinned_at);
+        let mut expired = expired(&snapshot.catalog, &stats, snapshot.pinned_at);
         // A restore counts only the rows that were left.
         let has_rows = |id| {
             snapshot.catalog.origin.is_some() || stats.get(&id).is_some_and(|it| it.intake.rows > 0)
         };
         let tables = tables.iter().copied().collect();
-        snapshot.catalog.emptying(&tables, forgets_expired, has_rows, &expired)
+        snapshot.catalog.emptying(&tables, forgets_expired, has_rows, &expired)?;
+        expired.sources.extend(awaited_history(&snapshot.catalog, snapshot.record()));
+        snapshot.catalog.emptying(&tables, forgets_expired, has_rows, &expired).map_err(|refusal| {
+            let why = "rows may have expired in the backlog of a view that has yet to catch up";
+            refusal.code.error(format!("{why}, so {refusal}"))
+        })
     }
 
     /// Makes the change that goes with a `TRUNCATE` whose rows were deleted one by one.

@@ -50,6 +50,20 @@ impl Script {
         self.commit(commit).unwrap();
     }
 
+    /// Commits an epoch that leaves these views with a backlog.
+    fn fall_behind(&mut self, views: &[&str]) {
+        let mut commit = self.begin();
+        let backlog = Some(Backlog { rows: 1, bytes: 1, since: self.now, is_in_order: false });
+        let report = |name: &&str| ViewReport {
+            id: self.id(name),
+            cohort: self.home(name),
+            backlog,
+            ..Default::default()
+        };
+        commit.owners[0].views = views.iter().map(report).collect();
+        self.commit(commit).unwrap();
+    }
+
     /// Runs epochs until a cohort is being filled.
     fn await_fill(&mut self) -> CohortId {
         let filling = |_| {
@@ -138,6 +152,90 @@ fn a_replacement_discards_no_backlog_that_may_hold_a_readers_history() {
         assert_ne!(script.id("recent"), old);
         assert_eq!(script.home("total") == cohort, !is_suspended);
     }
+}
+
+#[test]
+fn a_reader_is_replaced_though_another_in_its_cohort_has_a_backlog() {
+    let mut script = Script::with_reader();
+    script.alter(Change::Create(script.view("ranked", "recent")));
+    (0..40).for_each(|_| _ = script.epoch());
+    assert_eq!(script.home("ranked"), script.home("total"));
+    script.alter(Change::Pause(script.id("ranked")));
+    script.fall_behind(&["ranked"]);
+    let (view, old) = (script.view("total", "recent"), script.id("total"));
+    script.alter(Change::Redefine { view, same_as: None, forgets_expired: false });
+    script.settle();
+    assert_ne!(script.id("total"), old);
+}
+
+#[test]
+fn a_replacement_discards_no_backlog_that_began_before_its_fill() {
+    let mut script = Script::with_reader();
+    let (old, mut open) = (script.id("recent"), script.begin());
+    script.replace_recent("t", false).unwrap();
+    let statement = script.state.catalog().replacement_of(old).unwrap();
+    let backlog = Some(Backlog { rows: 1, bytes: 1, since: script.now, is_in_order: false });
+    let cohort = script.home("recent");
+    open.owners[0].views = vec![ViewReport { id: old, cohort, backlog, ..Default::default() }];
+    script.commit(open).unwrap();
+    script.settle();
+    assert_eq!(script.id("recent"), old);
+    assert_eq!(script.state.catalog().failure(statement).unwrap().code, Code::WRONG_STATE);
+}
+
+#[test]
+fn another_tables_truncation_refills_no_reader_whose_source_is_behind() {
+    for (behind, is_refilled) in [(&["both"][..], true), (&["recent", "total", "both"], false)] {
+        let mut script = Script::with_reader();
+        let sources = ["recent", "other"].map(|name| (name.into(), script.id(name))).into();
+        let kind = Kind::View { query: String::new(), sources };
+        script.alter(Change::Create(Relation::new("both", vec![], kind)));
+        script.settle();
+        script.fall_behind(behind);
+        let home = script.home("both");
+        script.alter(Change::truncation(vec![script.id("other")], false));
+        script.settle();
+        assert_eq!(script.home("both") != home, is_refilled);
+        assert_eq!(script.state.catalog().failure(script.id("other")).is_none(), is_refilled);
+    }
+}
+
+#[test]
+fn a_truncation_is_refused_if_a_reader_gets_history_from_another_table_during_its_fill() {
+    for (table, forgets, is_refused) in
+        [("other", false, true), ("other", true, false), ("t", false, false)]
+    {
+        let mut script = Script::with_reader();
+        let sources = ["recent", "other"].map(|name| (name.into(), script.id(name))).into();
+        let kind = Kind::View { query: String::new(), sources };
+        script.alter(Change::Create(Relation::new("both", vec![], kind)));
+        script.settle();
+        let (id, cohort, table) = (script.id("both"), script.home("both"), script.id(table));
+        script.alter(Change::truncation(vec![table], forgets));
+        let mut commit = script.begin();
+        assert!(script.state.catalog().is_filling());
+        let oldest = vec![(script.id("recent"), Timestamp(0))];
+        commit.owners[0].views = vec![ViewReport { id, cohort, oldest, ..Default::default() }];
+        script.commit(commit).unwrap();
+        script.settle();
+        let failure = script.state.catalog().failure(table).map(|error| error.code);
+        assert_eq!(failure, is_refused.then_some(Code::WRONG_STATE));
+        assert_eq!(script.home("both") == cohort, is_refused);
+    }
+}
+
+#[test]
+fn a_merge_waits_until_a_readers_source_has_caught_up() {
+    let mut script = Script::with_reader();
+    let home = script.home("total");
+    for _ in 0..20 {
+        script.fall_behind(&["recent", "total"]);
+        let catalog = script.state.catalog();
+        let mut filled = catalog.fillings().flat_map(|(id, _)| catalog.members(id));
+        assert!(!filled.any(|view| view == script.id("total")));
+    }
+    (0..100).for_each(|_| _ = script.epoch());
+    assert_ne!(script.home("total"), home);
 }
 
 #[test]

@@ -72,6 +72,41 @@ async fn a_view_that_fails_on_an_expired_row_of_another_view_heals() {
     assert_eq!(rows(&client, "SELECT * FROM ratio").await.unwrap(), ["25"]);
 }
 
+#[tokio::test]
+async fn a_row_that_expires_in_a_backlog_outlasts_the_truncation_of_another_table() {
+    let cluster = Cluster::start(&["--nodes", "1", "--partitions", "1"]).await;
+    let client = cluster.connect(0).await;
+    let script = format!(
+        "CREATE TABLE t (ts timestamptz, site int, tariff int);
+         CREATE TABLE extra (ts timestamptz);
+         CREATE TABLE tariffs (tariff int PRIMARY KEY, plan int);
+         INSERT INTO tariffs VALUES (1, 1), (2, 2);
+         INSERT INTO t SELECT now() + interval '1 day', g, 2 FROM generate_series(1, 300000) g;
+         CREATE MATERIALIZED VIEW used {RETENTION} AS
+           SELECT ts, site, plan FROM t JOIN tariffs USING (tariff);
+         CREATE MATERIALIZED VIEW bills AS
+           SELECT ts FROM used WHERE plan = 1 UNION ALL SELECT ts FROM extra;
+         ALTER MATERIALIZED VIEW used SUSPEND;
+         UPDATE tariffs SET plan = 3 WHERE tariff = 2"
+    );
+    run(&client, script.split(';')).await;
+    let has_expired = async |time: &str| {
+        let sql = format!("SELECT now() - interval '1 hour' > '{time}' FROM tariffs LIMIT 1");
+        rows(&client, &sql).await.unwrap() == ["t"]
+    };
+    let time = eventually("a row arrives just before it expires", async || {
+        let time = rows(&client, "SELECT now() - interval '59 minutes 57 seconds'").await.unwrap();
+        run(&client, [&format!("INSERT INTO t VALUES ('{}', 1, 1)", time[0]), "FLUSH"]).await;
+        (!has_expired(&time[0]).await).then(|| time[0].clone())
+    })
+    .await;
+    eventually("it has expired", async || has_expired(&time).await.then_some(())).await;
+    run(&client, [&format!("INSERT INTO extra VALUES ('{time}')"), "TRUNCATE extra"]).await;
+    run(&client, ["ALTER MATERIALIZED VIEW used RESUME"]).await;
+    let count = format!("SELECT count(*) FROM bills WHERE ts = '{time}'");
+    assert_eq!(rows(&client, &count).await.unwrap(), ["1"]);
+}
+
 /// This life truncates a reader's other stream twice while its source is suspended, and a row expires in between.
 #[test]
 fn a_reader_that_is_filled_while_suspended_keeps_its_later_history() {
