@@ -58,7 +58,7 @@ pub struct Recovery {
     pub revoked: (usize, Vec<String>),
     /// Whether the survivors were seen to lack something, so that the views are being rebuilt.
     pub rebuilds_views: bool,
-    /// The views that thereby lose what expired rows gave them.
+    /// The views that may thereby lose what expired rows gave them.
     pub forgetful_views: Vec<String>,
     /// The tables that could not return to that epoch, and may have part of a write.
     pub inconsistent_tables: Vec<String>,
@@ -117,6 +117,13 @@ pub struct RecoveryPlan {
     pub given_up: Vec<NodeId>,
 }
 
+impl RecoveryPlan {
+    /// Whether it goes on from beyond the meta group's last epoch, whose totals then lack some rows.
+    pub fn passes(&self, last: &EpochRecord) -> bool {
+        self.newest.epoch > last.epoch || self.ends != last.ends
+    }
+}
+
 pub(crate) fn halted() -> Error {
     Code::RETRY.error("`tidemark recover` has not finished; if it has stopped, run it again")
 }
@@ -160,6 +167,13 @@ impl MetaState {
             self.adopt(Catalog::clone(&plan.catalog));
         } else {
             self.roll_back_trial();
+        }
+        if plan.passes(self.epochs.current()) {
+            // Nothing tells how old those rows are, and a fill must know if it leaves any out.
+            let catalog = self.catalog().clone();
+            for stream in catalog.live().filter(|it| it.is_stream() && it.retention.is_some()) {
+                self.stats.entry(stream.id).or_default().intake.oldest = Some(Timestamp(i64::MIN));
+            }
         }
         // The regions have rejected every write that waited for its transaction.
         self.transactions = Default::default();

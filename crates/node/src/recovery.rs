@@ -268,9 +268,15 @@ impl Node {
         recovery.narrowed_tables = names(&plan.widths.keys().copied().collect());
         recovery.rebuilds_views = plan.rebuilds_views;
         if plan.rebuilds_views {
-            let stats = self.cluster()?.relation_stats().await?;
-            let expired =
+            let cluster = self.cluster()?;
+            let stats = cluster.relation_stats().await?;
+            let mut expired =
                 tidemark_meta::expired(&plan.catalog, &stats, plan.now.max(plan.newest.pinned_at));
+            if plan.passes(&cluster.current().await?.record) {
+                for source in plan.catalog.live().filter(|it| it.retention.is_some()) {
+                    expired.sources.extend(plan.catalog.cohorts.keys().map(|id| (*id, source.id)));
+                }
+            }
             recovery.forgetful_views =
                 plan.catalog.views_with_history(&expired).map(String::from).collect();
         }

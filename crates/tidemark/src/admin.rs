@@ -277,6 +277,9 @@ fn print_recovery(recovery: &Recovery) {
         say("the survivors lack some of the last epochs; the views are being rebuilt");
     }
     if !forgetful_views.is_empty() {
-        say(format_args!("these lose what expired rows gave them: {}", forgetful_views.join(", ")));
+        say(format_args!(
+            "these may lose what expired rows gave them: {}",
+            forgetful_views.join(", ")
+        ));
     }
 }

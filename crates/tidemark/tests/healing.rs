@@ -408,6 +408,31 @@ async fn uneven_survivors_keep_no_half_of_a_move() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_row_counts_as_expired_though_the_epoch_that_took_it_in_is_lost() {
+    let query = "SELECT count(*), max(kw) FROM readings";
+    let before = [
+        "CREATE TABLE readings (ts timestamptz, kw int) WITH (time_column = 'ts', retention = '1 day')",
+        &format!("CREATE MATERIALIZED VIEW total AS {query}"),
+    ];
+    let (cluster, said) = recover_unevenly(&before, async |cluster| {
+        let producer = &producers(cluster, |ids| ids.contains(&1) && ids.contains(&4)).await[0];
+        let (client, name) = (cluster.connect(3).await, format!("SET write_id = '{producer}:1'"));
+        let write = "INSERT INTO readings VALUES ('2020-01-01', 100), (now(), 5), (now(), 2)";
+        for sql in [&name, write, "FLUSH"] {
+            eventually(sql, async || client.batch_execute(sql).await.ok()).await;
+        }
+    })
+    .await;
+    await_answer(&cluster, "SELECT * FROM total", "2 5").await;
+    let client = cluster.connect(0).await;
+    client.batch_execute(&format!("CREATE MATERIALIZED VIEW fresh AS {query}")).await.unwrap();
+    client.batch_execute("DELETE FROM readings WHERE kw = 5").await.unwrap();
+    let both = "SELECT * FROM total UNION ALL SELECT * FROM fresh";
+    assert_eq!(rows(&client, both).await.unwrap(), ["1 2"; 2]);
+    assert!(said.contains("gave them: total"), "{said}");
+}
+
 /// Some stranded regions have two survivors, of which one hears late of what is taken back.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn views_are_not_rebuilt_from_a_replica_that_has_missed_the_recovery() {
