@@ -8,3 +8,4 @@
 
 **Not fixed.** Holding only for the stream's owner's views would lose other roles' history for good, which is worse than keeping rows. A bound needs
 quotas, which would be a new feature. `tidemark status` names the view, and an administrator can drop it.
+Hiding the held rows from queries was rejected too: the owner must find the bad row to correct it, and the disk would fill all the same.

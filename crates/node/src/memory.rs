@@ -1,5 +1,7 @@
 //! How a node's memory is shared out.
 
+mod segments;
+
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -10,6 +12,7 @@ use tidemark_sql::batch::size_bytes;
 use tidemark_state::Sketches;
 use tidemark_storage::MAX_ROW_BYTES;
 
+use self::segments::SegmentLists;
 use crate::Node;
 use crate::upkeep::num_cores;
 
@@ -50,7 +53,7 @@ pub(crate) struct Budgets {
     /// What has been spilled, and the kernel may not have written yet.
     pub unsynced: Budget,
     /// The regions' lists of their segments.
-    pub segments: Budget,
+    pub segments: Arc<SegmentLists>,
     /// The most that definitions may take.
     catalog_bytes: usize,
     /// The longest row that a client may write.
@@ -80,7 +83,7 @@ impl Budgets {
             corrections: Budget::new("the rows that a transaction corrects", memory_bytes / 2),
             connections: Budget::new("connections' buffers", memory_bytes / 8),
             unsynced: Budget::new("unwritten spills", memory_bytes / 8),
-            segments: Budget::new("the list of segments", memory_bytes / 8),
+            segments: Arc::new(SegmentLists::new(memory_bytes / 8)),
             catalog_bytes: memory_bytes / 8,
             row_bytes: memory_bytes / BYTES_PER_ROW_BYTE,
             shared_bytes,
@@ -154,16 +157,9 @@ impl Node {
         }
     }
 
-    /// Fails with `53200` if this node cannot list more segments than it has.
-    pub fn check_room_for_segments(&self) -> Result<()> {
-        let budget = &self.budgets.segments;
-        (!budget.is_exceeded()).then_some(()).ok_or_else(|| {
-            Code::OUT_OF_MEMORY.error(format!(
-                "out of memory for the list of this node's segments, which takes over {} bytes; \
-                 remove rows, add nodes, or give them more --memory",
-                budget.limit_bytes()
-            ))
-        })
+    /// Fails with `53200` if this node cannot list more segments of a table than it has.
+    pub fn check_room_for_segments(&self, table: &Relation) -> Result<()> {
+        if table.is_stream() { self.budgets.segments.check_room_for(table.id) } else { Ok(()) }
     }
 }
 

@@ -45,7 +45,6 @@ pub(crate) async fn run(
         [(); 2].map(|()| Crew::new(cluster.clone(), expirer.clone(), reserve.clone(), workers));
     shipping::serve(&cluster, replicas.clone());
     let (mut updates, mut maintained, mut last_epoch) = (cluster.known(), Instant::now(), None);
-    let mut listed = dataflow.budgets.segments.charge(0);
     let (mut regions_visited, mut least_tail_bytes) = (Instant::now(), 0);
     loop {
         let is_full = dataflow.budgets.tails.is_exceeded() || dataflow.budgets.state.is_exceeded();
@@ -78,11 +77,11 @@ pub(crate) async fn run(
             continue;
         }
         (regions_visited, least_tail_bytes) = (maintained, tail_bytes);
-        let list_bytes = |(_, replica): &(GroupId, Replica)| match &replica.machine {
-            Machine::Region(_, region) => region.list_bytes(),
-            Machine::State(..) => 0,
-        };
-        listed.resize(regions.iter().map(list_bytes).sum());
+        let listed = regions.iter().filter_map(|(_, replica)| match &replica.machine {
+            Machine::Region(_, region) => Some(&**region),
+            Machine::State(..) => None,
+        });
+        dataflow.budgets.segments.measure(&listed.collect::<Vec<_>>());
         for_regions.visit(regions);
     }
 }

@@ -12,6 +12,7 @@ use tidemark_base::RelationId;
 
 use crate::checkpoint::Segments;
 use crate::filter::{Bounds, Condition, Filter, Value};
+use crate::guests::host_of;
 use crate::region::Region;
 use crate::segment::{ColumnInfo, Segment};
 
@@ -35,7 +36,8 @@ impl Clone for LazySurvey {
 #[derive(Debug)]
 pub(crate) struct Survey {
     shelves: BTreeMap<RelationId, Vec<Shelf>>,
-    list_bytes: usize,
+    /// By stream, with its guests.
+    list_bytes: BTreeMap<RelationId, usize>,
     /// Set once upkeep has found no segments to merge.
     pub is_merged: AtomicBool,
 }
@@ -85,15 +87,20 @@ impl Segments {
         self.survey.0.get_or_init(|| {
             let shelves =
                 |own: &[Arc<Segment>]| own.chunks(SHELF_SEGMENTS).map(Shelf::of).collect();
-            let bytes = self.iter().map(|segment| {
+            let bytes = |segment: &Arc<Segment>| {
                 let column_bytes = size_of::<ColumnInfo>() + COLUMN_HEAP_BYTES;
                 size_of::<Segment>()
                     + SEGMENT_HEAP_BYTES
                     + segment.info.columns.len() * column_bytes
-            });
+            };
+            let mut list_bytes = BTreeMap::new();
+            for (&id, own) in &self.tables {
+                *list_bytes.entry(host_of(id).unwrap_or(id)).or_default() +=
+                    own.iter().map(bytes).sum::<usize>() * COPIES;
+            }
             Survey {
                 shelves: self.tables.iter().map(|(id, own)| (*id, shelves(own))).collect(),
-                list_bytes: bytes.sum::<usize>() * COPIES,
+                list_bytes,
                 is_merged: false.into(),
             }
         })
@@ -115,7 +122,12 @@ impl Segments {
 impl Region {
     /// About how much memory its list of segments takes.
     pub fn list_bytes(&self) -> usize {
-        self.segments().survey().list_bytes
+        self.segments().survey().list_bytes.values().sum()
+    }
+
+    /// The same for each stream.
+    pub fn list_bytes_by_stream(&self) -> BTreeMap<RelationId, usize> {
+        self.segments().survey().list_bytes.clone()
     }
 }
 

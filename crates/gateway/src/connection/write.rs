@@ -104,7 +104,7 @@ impl Connection {
             return Ok(0);
         }
         if target.op == Op::Insert {
-            self.shared.node.check_room_for_segments()?;
+            self.shared.node.check_room_for_segments(&target.table)?;
             self.shared.node.check_room_for_rows(&rows)?;
             if let Some((_, pinned_at)) = self.shared.node.known_epoch() {
                 self.late_rows.count(&target.table, &rows, pinned_at)?;

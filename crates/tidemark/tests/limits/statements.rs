@@ -167,6 +167,29 @@ async fn small_node() -> (Cluster, Client) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stream_that_fills_the_list_of_segments_stops_no_other_table() {
+    let cluster = Cluster::start(&["--nodes", "1", "--memory", "128MiB"]).await;
+    let client = cluster.connect(0).await;
+    let wide = format!("CREATE TABLE wide ({})", list(1600, ", ", |n| format!("c{n} bigint")));
+    let others = "CREATE TABLE narrow (n int); CREATE TABLE keyed (n int PRIMARY KEY)";
+    run(&client, &["ALTER SYSTEM SET epoch_history = '1s'", &wide, others]).await;
+    let insert = "INSERT INTO wide (c0) SELECT n FROM generate_series(1, 200) n";
+    let mut tries = 0..2000;
+    let error = loop {
+        tries.next().expect("the list fills");
+        match client.batch_execute(insert).await {
+            Err(error) if code(&error) != "40001" => break error,
+            _ => {}
+        }
+    };
+    assert!(error.as_db_error().unwrap().message().contains("list of this node's"), "{error:?}");
+    run(&client, &["INSERT INTO narrow VALUES (1)", "INSERT INTO keyed VALUES (2)"]).await;
+    assert_eq!(rows(&client, "SELECT * FROM narrow, keyed").await.unwrap(), ["1 2"]);
+    run(&client, &["TRUNCATE wide"]).await;
+    eventually("the room is back", async || client.batch_execute(insert).await.ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
 async fn a_write_of_one_column_of_a_wide_table_stays_within_the_cap() {
     let (cluster, client) = small_node().await;
