@@ -1,7 +1,10 @@
 //! Cursors. Each is a query that has started, from which FETCH takes the next rows. It ends with
-//! its transaction, or with any error, after which its rows could be incomplete.
+//! its transaction, with a rollback to an earlier savepoint, or with a FETCH that fails, after which
+//! its rows could be incomplete.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::RecordBatch;
 use datafusion::common::ScalarValue;
@@ -22,6 +25,10 @@ pub struct Cursor {
     pub columns: Vec<Column>,
     pub array_columns: Vec<usize>,
     rest: Arc<Mutex<Rest>>,
+    /// How many savepoints its transaction had made before it.
+    savepoints_made: u64,
+    /// How many FETCHes have not given all their rows.
+    unfinished: Arc<AtomicUsize>,
 }
 
 /// The rows that have not been fetched.
@@ -63,7 +70,13 @@ impl Connection {
         }
         let Output { columns, rows, .. } = self.read(query, parameters).await?;
         let rest = Arc::new(Mutex::new(Rest { computed: None, later: rows.fuse() }));
-        let cursor = Cursor { columns, array_columns: query.array_columns.clone(), rest };
+        let cursor = Cursor {
+            columns,
+            array_columns: query.array_columns.clone(),
+            rest,
+            savepoints_made: self.savepoints_made(),
+            unfinished: Arc::default(),
+        };
         self.transaction.cursors.insert(name.into(), cursor);
         Ok(())
     }
@@ -73,12 +86,29 @@ impl Connection {
     }
 
     pub(super) fn fetch(&self, name: &str, count: usize) -> Result<Output> {
-        let Cursor { columns, rest, .. } = self.cursor(name)?;
-        let rows = stream::try_unfold((rest.clone(), count), |(rest, wanted)| async move {
-            let batch = rest.lock().await.take(wanted).await?;
-            Ok(batch.map(|batch| (batch.num_rows(), batch)).map(|it| (it.1, (rest, wanted - it.0))))
+        let Cursor { columns, rest, unfinished, .. } = self.cursor(name)?;
+        unfinished.fetch_add(1, Relaxed);
+        let start = (rest.clone(), unfinished.clone(), count);
+        let rows = stream::try_unfold(start, |(rest, unfinished, wanted)| async move {
+            let Some(batch) = rest.lock().await.take(wanted).await? else {
+                unfinished.fetch_sub(1, Relaxed);
+                return Ok(None);
+            };
+            let left = wanted - batch.num_rows();
+            Ok(Some((batch, (rest, unfinished, left))))
         });
         Ok(Output { columns: columns.clone(), rows: rows.boxed(), tag: Some("FETCH") })
+    }
+
+    /// Closes the cursors that a rollback to the last savepoint would not bring back.
+    pub(super) fn close_undone_cursors(&mut self) {
+        let mut cursors = std::mem::take(&mut self.transaction.cursors);
+        let is_failed = self.block() == Block::Failed;
+        cursors.retain(|_, it| {
+            self.precedes_savepoint(it.savepoints_made)
+                && !(is_failed && it.unfinished.load(Relaxed) > 0)
+        });
+        self.transaction.cursors = cursors;
     }
 
     /// Closes one cursor, or all.

@@ -88,6 +88,7 @@ impl Connection {
         (transaction.block, transaction.draft) = (Block::Open, point.draft);
         (transaction.repeat, transaction.read_only) = (point.repeat, point.read_only);
         (self.settings, transaction.lasting_settings) = (point.settings, point.lasting_settings);
+        self.close_undone_cursors();
         Ok(())
     }
 

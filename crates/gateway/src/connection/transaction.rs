@@ -252,10 +252,10 @@ impl Connection {
             return self.start_next();
         }
         transaction.block = Block::Failed;
-        transaction.cursors.clear();
         if transaction.savepoints.is_empty() {
             (transaction.unsaved, transaction.held) = (None, None);
         }
+        self.close_undone_cursors();
     }
 
     fn start_next(&mut self) {
