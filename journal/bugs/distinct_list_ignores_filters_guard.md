@@ -6,10 +6,10 @@
 
 **Cause.** [A fix](names_mean_another_thing.md) dropped the argument's guard for every subquery. Only those that become joins had made the argument and its key differ.
 
-**Fix.** The guard stays unless the filter has an `IN` subquery or a correlated one.
+**First fix.** The guard stayed unless the filter had an `IN` subquery or a correlated one. With those, the argument could still fail.
 
-**What is left.** With those, the argument can still fail on a rejected row. No fix was tried. With the guard, every such call had got `22000`, which was worse.
+**Fix.** With those, the guarded argument is computed once, below the aggregate, and the key reads the same column.
 
 **Cost.** None.
 
-**Test.** The end of `name_scopes.slt`. `scripts/bugs/open/distinct_list_ignores_filters_guard.py` shows what is left.
+**Test.** The two cases of a `FILTER` that guards a distinct list in `name_scopes.slt`.

@@ -13,8 +13,7 @@ The alias also gave an untyped constant a type, so a stored view could no longer
 
 **Not chosen.** Binding the list again once the keys are known. That doubles the work at each level of subqueries.
 
-**What is left.** One operator that makes the key, and also has it written in an operand, reads both from the key: `name ILIKE coalesce(lower(name), 'a')`.
-The notes know a part by its value, so they cannot tell those two apart. Nor can they tell `name ILIKE 'a'` from `lower(name) LIKE 'a'` in one `SELECT`.
+These notes knew a part by its value, which left two cases for [a later fix](written_key_loses_to_earlier_twin.md).
 
 **Cost.** The refusal. Such views count as changed at an upgrade.
 

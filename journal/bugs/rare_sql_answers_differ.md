@@ -1,26 +1,33 @@
 # Some rare statements answer otherwise than PostgreSQL
 
-**Found by.** Tests and checks of other fixes, run by models.
+**Found by.** Tests and checks of other fixes, run by models, and generated statements.
 
-**How it shows.**
-
-| statement | Tidemark | PostgreSQL 15 |
+| how it showed | cause | fix |
 |---|---|---|
-| `name ILIKE coalesce(lower(name), 'a')`, with `lower(name)` as a key of grouping sets | reads the left side from that key too | reads `name` |
-| `USING` of an `int` 3 and `3.0`, or a `sum` of numerics | `3` | `3.0` |
-| `'site ' \|\| id` under `ROLLUP (id, id::text)` | reads the first key | reads the second |
-| `ON CONFLICT DO UPDATE` with one key twice | the last wins | `21000` |
-| `ON CONFLICT DO UPDATE` of the key `1.0` by `1.00` | `1.00` | `1.0` |
-| `ORDER BY` a `regclass` | by name | by oid |
-| An outer `regclass` in a subquery, named without its table | a number | its name |
-| `to_regclass('pg_tables')` | NULL | `pg_tables` |
-| `to_regclass('pg_catalog.sales')` | the user's table | NULL |
-| `grouping()` of a selected column that only a primary key determines | 0 | `42803` |
-| A window without an order over listed rows, under two nested `WITH` | sorts them by their columns | takes them as listed |
-| A limit, list or window without an order, above another such window | may change the order of listed or tied rows | keeps it |
+| `name ILIKE coalesce(lower(name), 'a')` read both sides from the key `lower(name)` of grouping sets. `a AND b AND c` read the key `a AND b`. | The notes of what was written knew a part by its value alone. | [They know each mention.](written_key_loses_to_earlier_twin.md) |
+| `'site ' \|\| id` under `ROLLUP (id, id::text)` read the first key. | PostgreSQL defines that operator by the cast, in 15 and in 18. | The cast counts as written. |
+| `grouping()` took a selected column that only a primary key determines. | Such columns become keys. | Its arguments are checked before that. |
+| `USING` of an `int` 3 and `3.0`, or a `sum` of numerics, showed `3`. | [Both are held with one scale.](using_shows_other_sides_scale.md) | A scale is declared, inferred or unknown, and an inferred one counts as plain `numeric`. |
+| A window or list without an order sorted listed rows by their columns, in a `WITH` query whose name is used twice. | Its ties were broken before the rows had numbers. | They are numbered there. |
+| Listed rows lost their order above such a window, and tied rows changed places with their `row_number()`. | No numbers pass a window, and the rows were sorted again by keys that tie. | Short lists are numbered below it. Above it, a query sorts by the window's own count. |
+| A `regclass` or `regtype` was sorted by name. | The item had become its name. | The key is its OID. |
+| `t::text` of a `regclass` was headed `coalesce`, so `ORDER BY t` missed it. | The heading was taken after that change. | It is taken before. |
+| An outer `regclass` was a number in a subquery, unless it was named with its table. | Any table might have had that column. | The table is asked. |
+| `to_regclass('pg_tables')` was NULL, and `to_regclass('pg_catalog.sales')` found the user's table. | Few catalogs had OIDs, and the schema was cut off. | All have, and each schema has its own list. |
 
-**Cause.** The first two are what the fixes to [grouping sets](grouping_sets_match_inner_parts.md) and to [`USING`](using_shows_other_sides_scale.md) left. An upsert replaces rows as a plain `INSERT` does. The others were not traced.
+**No bug.** `ON CONFLICT DO UPDATE` with one key twice takes the last, where PostgreSQL gives `21000`. The manual of the last release promises that of every `INSERT`, so it stays.
 
-**Not fixed.** No fix was tried.
+**What is left.**
 
-**Test.** [The script](../../scripts/bugs/open/rare_sql_answers_differ.py) is an expected failure.
+| statement | Tidemark | PostgreSQL 15 | why |
+|---|---|---|---|
+| `id + 1.5` or `sqrt(id)` beside a key of grouping sets that is its implicit cast; `BETWEEN` beside a key that is one of its halves | reads `id` | reads that key | Its planner matches what its parser made. Not tried. |
+| `USING` with a view's sum, or with a `CASE`, `coalesce`, scalar subquery or `UNION` of numerics of one scale | `3` | `3.00` | Nothing says whether that scale was declared. |
+| `ON CONFLICT DO UPDATE` of the key `1.0` by `1.00` | `1.00` | `1.0` | An upsert replaces the whole row. To keep the key would take a new kind of logged write. |
+| `ORDER BY` a `regclass` with `DISTINCT`, `GROUP BY` or a set operation, or by its place under a `*` | by name | by OID | Only the name is left there. |
+| An outer `regclass`, named without its table, in a subquery of a function or a `system` table | a number | its name | Their columns are not known there. |
+| In a view, a limit, list or window without an order above another such window | may swap tied rows | keeps them | SQL leaves it open, and one more column would change stored graphs. |
+
+**Cost.** A query sorts up to 1,024 rows of a series, or its listed rows, below a window without keys. Views with such a `USING` or such keys count as changed at an upgrade.
+
+**Test.** The ends of `name_scopes.slt` and `listed_order.slt`. [The script](../../scripts/bugs/open/rare_sql_answers_differ.py) shows what is left, but for the last row.

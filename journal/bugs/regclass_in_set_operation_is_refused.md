@@ -6,13 +6,13 @@
 
 **Cause.** [A result's regclass becomes its name](regclass_through_subquery_is_an_oid.md) within each `SELECT`, so a text met a number.
 
-**Fix.** A table's column on the right side becomes a name too.
+**Fix.** A table's column on the right side becomes a name too. `GROUP BY 1` groups by the OID, so that `HAVING` and `grouping` can read it.
 
 **What is left.** Any other OID on that side gets `42804`. A subquery's `regclass` is refused under a `*` beside items without names of their own,
-with `DISTINCT t ... ORDER BY v.t`, and with `GROUP BY 1` if `HAVING`, `grouping` or a subquery reads it. Its cast to `name` is headed `coalesce`. No fix of these was tried.
+and with `DISTINCT t ... ORDER BY v.t`. No fix of these was tried.
 
 **Not chosen.** Undoing the earlier fix. Most of these then show a number for the name, and a wrong answer is worse.
 
 **Cost.** None.
 
-**Test.** "An OID that follows it" in `dialect.slt`. `scripts/bugs/open/subquerys_regclass_is_refused.py` shows what is left.
+**Test.** "An OID that follows it" in `dialect.slt`, and `name_scopes.slt`. `scripts/bugs/open/subquerys_regclass_is_refused.py` shows what is left.

@@ -10,7 +10,7 @@
 
 **Not chosen.** A column type of its own, which stored data would have had to know.
 
-**What is left.** A result that is ordered by such a column is ordered by its name. It stays a number where a correlated subquery names it without its table.
+**What is left.** [Some results](rare_sql_answers_differ.md) are ordered by its name, and it stays a number in some correlated subqueries.
 
 **Cost.** That refusal.
 

@@ -8,8 +8,8 @@
 
 **Fix.** The right side is taken if it is a plain `numeric`, and the left is an integer or has a declared scale.
 
-**What is left.** A right side such as `3.0` or `sum(price)` is plain `numeric` in PostgreSQL, but is held with one scale here, and is not taken.
-A view's columns do not say whether their scale was declared, so taking all of those would spoil joins that are right now.
+**What is left.** A right side such as `3.0` or `sum(price)` is plain `numeric` in PostgreSQL, but is held with one scale here. [A later fix](rare_sql_answers_differ.md) takes those too.
+A view's columns do not say whether their scale was declared, so taking them would spoil joins that are right now.
 
 **Cost.** Views with such a join count as changed at an upgrade.
 

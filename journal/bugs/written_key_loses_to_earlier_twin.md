@@ -6,10 +6,10 @@
 
 **Cause.** [The notes of what was written](grouping_sets_match_inner_parts.md) know an expression by its bound form, which these two share, and the first note decided.
 
-**Fix.** The key counts as written if any of the twins wrote it. For twins, that undoes the earlier fix.
+**First fix.** The key counted as written if any of the twins wrote it. The `ILIKE` beside such a twin was then NULL with the key, and so was `n + 5000000000` beside `n::bigint + 5000000000`.
 
-**What is left.** The `ILIKE` beside such a twin is read from the key too, as in the last release. Bound expressions would have to carry where they were written, which was not tried.
+**Fix.** Each mention of a column carries its place, in a field that no comparison of expressions sees. A part stands for a key only if it was written with those very mentions.
 
-**Cost.** That wrong NULL, and the same for `n + 5000000000` beside `n::bigint + 5000000000` under the key `n::bigint`.
+**Cost.** Views with such twins count as changed at an upgrade.
 
-**Test.** "An earlier item" in `name_scopes.slt`. `scripts/bugs/open/twin_of_written_key_is_null.py` shows what is left.
+**Test.** "An earlier item" and "A key stands only for the mention" in `name_scopes.slt`.

@@ -84,8 +84,8 @@ pub struct Prepared {
     pub parameters: Vec<ColumnType>,
     /// The columns of the rows. Names may repeat.
     pub columns: Vec<Column>,
-    /// Which of them are numerics whose scale nobody declared.
-    pub inferred_scales: Vec<usize>,
+    /// Which of them have a scale or a length that nobody declared.
+    pub inferred_modifiers: Vec<usize>,
     /// The tables and views that the statement reads.
     pub reads: Vec<Arc<Relation>>,
     /// Whether it depends on an epoch: it reads a relation, `now()` or `current_epoch()`.
@@ -224,7 +224,7 @@ impl Engine {
             action: bound.action,
             parameters: bound.parameters,
             columns: bound.columns,
-            inferred_scales: bound.inferred_scales,
+            inferred_modifiers: bound.inferred_modifiers,
             reads,
             catalog_version: catalog.version,
             plan: bound.plan,

@@ -1,12 +1,12 @@
 """Accepted SQL means what it does in PostgreSQL.
 
-Trigger: no fault. A result is grouped by the place of a subquery's regclass, which HAVING reads.
-`--control` groups by its name.
+Trigger: no fault. A distinct result is ordered by a subquery's regclass, named with its table.
+`--control` orders by its bare name.
 Expected: r.
-Comes: 42803.
+Comes: 42P10.
 """
 
 from cases import Case, judge
 
-QUERY = "SELECT t FROM (SELECT 'r'::regclass t) v GROUP BY 1 HAVING t IS NOT NULL"
-judge(["CREATE TABLE r (id int)"], [Case("grouped by place", QUERY, ("BY 1", "BY t"), "r")])
+QUERY = "SELECT DISTINCT t FROM (SELECT 'r'::regclass t) v ORDER BY v.t"
+judge(["CREATE TABLE r (id int)"], [Case("ordered", QUERY, ("BY v.t", "BY t"), "r")])

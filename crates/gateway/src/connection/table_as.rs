@@ -32,8 +32,11 @@ impl Connection {
             || Code::SYNTAX_ERROR.error("CREATE TABLE AS needs a query without parameters");
         let columns = query.columns.as_ref().filter(|_| query.parameters.is_empty());
         let mut columns = columns.ok_or_else(not_a_query)?.clone();
-        for &index in &query.plan()?.inferred_scales {
-            columns[index].data_type = ColumnType::AnyNumeric;
+        for &index in &query.plan()?.inferred_modifiers {
+            columns[index].data_type = match columns[index].data_type {
+                ColumnType::Varchar { .. } => ColumnType::Varchar { max_chars: None },
+                _ => ColumnType::AnyNumeric,
+            };
         }
         let table = command.table(&columns)?;
         let (name, if_not_exists) = (table.name.clone(), command.if_not_exists);

@@ -14,23 +14,45 @@ use crate::connection::Settings;
 use crate::postgres::describe;
 use crate::statement::quote;
 
-/// The OIDs of the catalogs that descriptions refer to.
-const CATALOGS: [(&str, u64); 14] = [
+/// The OIDs of the catalog's own tables, and of those that descriptions refer to.
+const CATALOGS: [(&str, u64); 33] = [
+    ("pg_am", 2601),
     ("pg_attrdef", 2604),
     ("pg_attribute", 1249),
+    ("pg_auth_members", 1261),
     ("pg_authid", 1260),
     ("pg_class", 1259),
+    ("pg_collation", 3456),
     ("pg_constraint", 2606),
     ("pg_database", 1262),
+    ("pg_description", 2609),
+    ("pg_enum", 3501),
     ("pg_extension", 3079),
     ("pg_index", 2610),
+    ("pg_inherits", 2611),
+    ("pg_matviews", 12038),
     ("pg_namespace", 2615),
+    ("pg_opclass", 2616),
+    ("pg_policy", 3256),
     ("pg_proc", 1255),
+    ("pg_publication", 6104),
+    ("pg_range", 3541),
     ("pg_rewrite", 2618),
+    ("pg_roles", 12000),
+    ("pg_sequence", 2224),
+    ("pg_settings", 12104),
+    ("pg_stat_activity", 12222),
     ("pg_statistic_ext", 3381),
+    ("pg_tables", 12033),
+    ("pg_tablespace", 1213),
     ("pg_trigger", 2620),
     ("pg_type", 1247),
+    ("pg_user", 12014),
+    ("pg_views", 12028),
 ];
+
+/// Where a name is looked for, in this order.
+const SCHEMAS: [&str; 2] = ["public", "pg_catalog"];
 
 /// The OID that a parameter names or spells, or else an error.
 const RELATION_OID: &str = "coalesce(to_regclass($1), CAST(CAST($1 AS text) AS bigint))";
@@ -182,9 +204,16 @@ impl Expander<'_> {
 
     /// The name and OID of each relation, primary key and catalog.
     fn classes(&self) -> impl Iterator<Item = (String, u64)> {
+        SCHEMAS.into_iter().flat_map(|schema| self.classes_in(schema))
+    }
+
+    fn classes_in(&self, schema: &str) -> Vec<(String, u64)> {
         let relations = self.catalog.live().map(|it| (it.name.clone(), oid(it)));
         let keys = keyed(self.catalog).map(|(it, _)| (format!("{}_pkey", it.name), oid(it) + 1));
-        relations.chain(keys).chain(CATALOGS.map(|(name, oid)| (name.into(), oid)))
+        match schema {
+            "public" => relations.chain(keys).collect(),
+            _ => CATALOGS.map(|(name, oid)| (name.into(), oid)).into(),
+        }
     }
 
     /// A constant that is cast to `regclass`.
@@ -202,8 +231,8 @@ impl Expander<'_> {
         };
         let parts: Vec<_> = name.0.iter().filter_map(|it| it.as_ident().map(identifier)).collect();
         let (own, schema) = (parts.last(), parts.iter().rev().nth(1).map(String::as_str));
-        let is_in_path = matches!(schema, None | Some("public" | "pg_catalog"));
-        match self.classes().find(|(name, _)| is_in_path && Some(name) == own) {
+        let path = SCHEMAS.into_iter().filter(|it| schema.is_none_or(|schema| schema == *it));
+        match path.flat_map(|it| self.classes_in(it)).find(|(name, _)| Some(name) == own) {
             Some((_, oid)) => Ok(oid),
             None if schema == Some("system") || self.catalog_table(&name).is_some() => {
                 Err(Error::unsupported(format!("the OID of {text}")))
@@ -212,16 +241,18 @@ impl Expander<'_> {
         }
     }
 
+    /// A user's relation hides a catalog of its name, and has the greater OID.
     fn to_regclass(&self) -> String {
-        let all = self.classes().flat_map(|(name, oid)| {
-            let plain = Some(name.clone()).filter(|name| is_plain(name));
-            plain.into_iter().chain([quote(&name)]).map(move |name| (name, oid))
-        });
-        let key = "CASE WHEN strpos($1, '\"') = 0 THEN lower($1) ELSE $1 END";
-        let key = ["public", "pg_catalog", "\"public\"", "\"pg_catalog\""]
-            .iter()
-            .fold(key.to_owned(), |key, schema| format!("replace({key}, '{schema}.', '')"));
-        look_up(&key, all.map(|(name, oid)| (literal(&name), oid)), "int")
+        let within = |schema: &str| {
+            let all = self.classes_in(schema).into_iter().flat_map(|(name, oid)| {
+                let plain = Some(name.clone()).filter(|name| is_plain(name));
+                plain.into_iter().chain([quote(&name)]).map(move |name| (literal(&name), oid))
+            });
+            let key = "CASE WHEN strpos($1, '\"') = 0 THEN lower($1) ELSE $1 END";
+            let key = format!("replace(replace({key}, '{schema}.', ''), '\"{schema}\".', '')");
+            look_up(&key, all, "int")
+        };
+        format!("greatest({})", SCHEMAS.map(within).join(", "))
     }
 }
 

@@ -9,9 +9,9 @@ use std::rc::Rc;
 use tidemark_base::{Error, Result};
 use tidemark_catalog::ColumnType;
 use tidemark_sql::sqlparser::ast::*;
-use tidemark_sql::{column_name, column_type, identifier};
+use tidemark_sql::{column_name, column_type, identifier, parse_table};
 
-use super::{Expander, Template, bare, call_of, flow, text_of};
+use super::{Expander, Template, bare, call_of, column_of, expr_of, flow, keep_name, text_of};
 
 /// The functions whose result has the type of their first operand.
 const PICKING: &str = "coalesce nullif greatest least first_value last_value nth_value lag lead";
@@ -31,6 +31,8 @@ struct Column {
     /// Absent if this stands for any number of columns that are not known.
     name: Option<String>,
     oid_type: Option<&'static str>,
+    /// The table whose columns those are.
+    table: Option<Rc<ObjectName>>,
 }
 
 fn has_oids(columns: &[Column]) -> bool {
@@ -118,12 +120,17 @@ impl VisitorMut for Names<'_, '_> {
             self.held.pop().unwrap_or_default();
         self.open(query.body.as_select().map_or(&[], |select| &select.from));
         VisitMut::visit(&mut query.order_by, self)?;
+        flow(self.order_by_oids(query))?;
         self.levels.pop();
         self.named.truncate(self.named.len() - named_queries(query).len());
         ControlFlow::Continue(())
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        let is_as_text =
+            |it: &Expr| matches!(it, Expr::Cast { data_type, .. } if is_text(data_type));
+        let texts = select.projection.iter_mut().filter(|it| expr_of(it).is_some_and(is_as_text));
+        texts.for_each(keep_name);
         self.levels.push(Vec::new());
         VisitMut::visit(&mut select.from, self)?;
         self.held.push(Held { from: std::mem::take(&mut select.from), ..Held::default() });
@@ -178,8 +185,7 @@ impl Names<'_, '_> {
     /// An OID that is cast is its name at once. So a name that it is compared with is spelled alike.
     fn respell(&mut self, name: &mut Expr, compared: &Expr) -> Result<()> {
         let Expr::Cast { data_type, .. } = bare(compared) else { return Ok(()) };
-        let of = data_type.to_string().to_lowercase();
-        if let Some(of @ ("regclass" | "regtype")) = of.rsplit('.').next()
+        if let Some(of) = oid_type_named(data_type)
             && text_of(name).is_some()
             && self.expander.oid_type(compared).is_none()
         {
@@ -247,6 +253,9 @@ impl Names<'_, '_> {
                 select.projection.push(item);
             }
         }
+        if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
+            keys.iter_mut().for_each(|key| self.group_by_oids(key, &select.projection));
+        }
         for item in &mut select.projection {
             if let SelectItem::UnnamedExpr(expr) = item
                 && let Some(of) = self.oid_type(expr)
@@ -259,6 +268,49 @@ impl Names<'_, '_> {
             }
         }
         self.levels.pop();
+        Ok(())
+    }
+
+    /// An item is about to become a name, so a key that is its place becomes its column.
+    fn group_by_oids(&mut self, key: &mut Expr, items: &[SelectItem]) {
+        match key {
+            Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => {
+                sets.iter_mut().flatten().for_each(|key| self.group_by_oids(key, items));
+            }
+            Expr::Tuple(keys) => keys.iter_mut().for_each(|key| self.group_by_oids(key, items)),
+            _ => {
+                if let Some(item) = at_place(key, items)
+                    && column_of(item).is_some()
+                    && self.oid_type(item).is_some()
+                {
+                    *key = item.clone();
+                }
+            }
+        }
+    }
+
+    /// Has rows sorted by their OIDs, and not by the names. Groups may know only those.
+    fn order_by_oids(&mut self, query: &mut Query) -> Result<()> {
+        let (SetExpr::Select(select), Some(OrderBy { kind: OrderByKind::Expressions(keys), .. })) =
+            (&*query.body, &mut query.order_by)
+        else {
+            return Ok(());
+        };
+        let is_grouped =
+            !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
+        if is_grouped || !matches!(select.distinct, None | Some(Distinct::All)) {
+            return Ok(());
+        }
+        for OrderByExpr { expr: key, .. } in keys {
+            let items = &select.projection;
+            let value = at_place(key, items).or_else(|| with_name(key, items)).unwrap_or(key);
+            let oid = match bare(value) {
+                _ if self.oid_type(value).is_some() => value,
+                Expr::Cast { expr, data_type, .. } if oid_type_named(data_type).is_some() => expr,
+                _ => continue,
+            };
+            *key = self.expander.fill(Template::new("$1 + 0", [oid]))?;
+        }
         Ok(())
     }
 
@@ -282,13 +334,33 @@ impl Names<'_, '_> {
 
     /// A column's type. The search ends at a table that may have the column.
     fn find(&self, table: Option<&Ident>, name: &Ident) -> Option<&'static str> {
-        let (table, name) = (table.map(identifier), Some(identifier(name)));
-        let found = self.levels.iter().rev().find_map(|tables| {
-            let tables = tables.iter().filter(|it| table.is_none() || it.name == table);
-            let mut columns = tables.flat_map(|it| it.columns.iter());
-            columns.clone().find(|it| it.name == name).or(columns.find(|it| it.name.is_none()))
-        });
-        found?.oid_type
+        let (table, name) = (table.map(identifier), identifier(name));
+        let columns = |level: usize| {
+            let tables = self.levels[level].iter().filter(|it| table.is_none() || it.name == table);
+            tables.flat_map(|it| it.columns.iter())
+        };
+        let (level, found) = (0..self.levels.len()).rev().find_map(|level| {
+            Some((level, columns(level).find(|it| it.name.as_ref() == Some(&name))?))
+        })?;
+        let may_be_it = |column: &Column| {
+            column.name.is_none()
+                && column.table.as_ref().and_then(|it| self.has_column(it, &name)) != Some(false)
+        };
+        found.oid_type.filter(|_| !(level + 1..self.levels.len()).flat_map(columns).any(may_be_it))
+    }
+
+    /// Whether a table has a column, if that is known.
+    fn has_column(&self, table: &ObjectName, column: &str) -> Option<bool> {
+        if let Some(name) = self.expander.catalog_table(table) {
+            let rows = parse_table(&format!("({}) AS t", self.expander.rows_of(&name)?)).ok()?;
+            let TableFactor::Derived { subquery, .. } = rows.relation else { return None };
+            let name = Expr::Identifier(Ident::with_quote('"', column));
+            return Some(with_name(&name, &subquery.body.as_select()?.projection).is_some());
+        }
+        let schema = table.0.iter().rev().nth(1).and_then(ObjectNamePart::as_ident);
+        let name =
+            last_part(table).filter(|_| schema.is_none_or(|it| identifier(it) == "public"))?;
+        Some(self.expander.catalog.find(&name).ok()?.columns.iter().any(|it| it.name == column))
     }
 
     fn columns(&mut self, query: &Query) -> Vec<Column> {
@@ -337,7 +409,7 @@ impl Names<'_, '_> {
     }
 
     fn column(&mut self, name: String, value: &Expr) -> Column {
-        Column { name: Some(name), oid_type: self.oid_type(value) }
+        Column { name: Some(name), oid_type: self.oid_type(value), table: None }
     }
 
     /// The tables whose columns an item stands for, if it is a `*`.
@@ -367,7 +439,8 @@ impl Names<'_, '_> {
             TableFactor::Table { name, alias, .. } => {
                 let own = last_part(name);
                 let named = self.named.iter().rfind(|it| name.0.len() == 1 && it.name == own);
-                let columns = named.map_or(vec![Column::default()].into(), |it| it.columns.clone());
+                let unknown = Column { table: Some(name.clone().into()), ..Column::default() };
+                let columns = named.map_or(vec![unknown].into(), |it| it.columns.clone());
                 Table::new(own, columns, alias.as_ref())
             }
             _ => return,
@@ -403,6 +476,29 @@ fn merges_columns(star: &SelectItem, from: &[TableWithJoins]) -> bool {
 
 fn last_part(name: &ObjectName) -> Option<String> {
     name.0.last()?.as_ident().map(identifier)
+}
+
+/// The item whose number a key is, if no `*` comes before it.
+fn at_place<'i>(key: &Expr, items: &'i [SelectItem]) -> Option<&'i Expr> {
+    let Expr::Value(ValueWithSpan { value: Value::Number(place, _), .. }) = bare(key) else {
+        return None;
+    };
+    items.iter().map_while(expr_of).nth(place.parse::<usize>().ok()?.checked_sub(1)?)
+}
+
+/// The item whose name a key is.
+fn with_name<'i>(key: &Expr, items: &'i [SelectItem]) -> Option<&'i Expr> {
+    let Expr::Identifier(name) = bare(key) else { return None };
+    let has_name = |item: &&SelectItem| match item {
+        SelectItem::ExprWithAlias { alias, .. } => identifier(alias) == identifier(name),
+        other => expr_of(other).is_some_and(|it| column_name(it) == identifier(name)),
+    };
+    items.iter().find(has_name).and_then(expr_of)
+}
+
+fn oid_type_named(of: &DataType) -> Option<&'static str> {
+    let of = of.to_string().to_lowercase();
+    ["regclass", "regtype"].into_iter().find(|it| of.rsplit('.').next() == Some(it))
 }
 
 fn is_text(of: &DataType) -> bool {

@@ -7,7 +7,8 @@ use datafusion::common::{Column, JoinType};
 use datafusion::error::Result;
 use datafusion::logical_expr::expr::Sort;
 use datafusion::logical_expr::{
-    Aggregate, Distinct, Expr, LogicalPlan, LogicalPlanBuilder, Operator, binary_expr, lit,
+    Aggregate, Distinct, Expr, LogicalPlan, LogicalPlanBuilder, Operator, Projection, binary_expr,
+    lit,
 };
 
 pub(crate) fn prepare(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
@@ -66,6 +67,44 @@ pub(crate) fn prepare(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         let joined = joined.unwrap_or_else(|| LogicalPlanBuilder::empty(true));
         joined.project(columns.collect::<Vec<_>>())?.build().map(Transformed::yes)
     })
+}
+
+/// Has the values of distinct lists computed below their aggregates. Those are sorted by them, and
+/// DataFusion cannot tell that rows are sorted by an expression that compares, such as `f(x) > 1`.
+pub(crate) fn compute_lists_below(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mut last_name = 0;
+    let computed = plan.transform_up(|node| {
+        let LogicalPlan::Aggregate(groups) = &node else { return Ok(Transformed::no(node)) };
+        let (mut values, mut calls) = (Vec::<(Expr, Column)>::new(), groups.aggr_expr.clone());
+        for named in &mut calls {
+            if let Expr::Alias(alias) = named
+                && let Expr::AggregateFunction(call) = &mut *alias.expr
+                && let (true, [value, ..], [key]) =
+                    (call.params.distinct, &mut call.params.args[..], &mut call.params.order_by[..])
+                && key.expr == *value
+                && value.any_column_refs()
+                && value.try_as_col().is_none()
+            {
+                let known = values.iter().find(|(known, _)| known == value).map(|it| it.1.clone());
+                let column = known.unwrap_or_else(|| {
+                    last_name += 1;
+                    let column = Column::from_name(format!("listed${last_name}"));
+                    values.push((value.clone(), column.clone()));
+                    column
+                });
+                (*value, key.expr) = (column.clone().into(), column.into());
+            }
+        }
+        if values.is_empty() {
+            return Ok(Transformed::no(node));
+        }
+        let values = values.into_iter().map(|(value, column)| value.alias(column.name));
+        let columns = groups.input.schema().iter().map(Expr::from).chain(values).collect();
+        let input = LogicalPlan::Projection(Projection::try_new(columns, groups.input.clone())?);
+        let groups = Aggregate::try_new(Arc::new(input), groups.group_expr.clone(), calls)?;
+        Ok(Transformed::yes(LogicalPlan::Aggregate(groups)))
+    });
+    Ok(computed?.data)
 }
 
 /// Whether DataFusion may know a column of an operator's result to be unique.

@@ -99,7 +99,7 @@ async fn hold_bound(context: &Arc<Context>, bound: LogicalPlan) -> Result<Logica
 fn plan_parts(context: &Arc<Context>, bound: LogicalPlan) -> BoxFuture<'_, Result<Part>> {
     async move {
         let plan = subqueries::remove(context, bound).await?;
-        let plan = draws::pin(plan).map_err(error)?;
+        let plan = draws::pin(plan).and_then(aggregates::compute_lists_below).map_err(error)?;
         let plan = match aggregates::prepare(plan).map_err(error)? {
             Transformed { data, transformed: false, .. } => data,
             changed => shared::hold_repeated(context, changed.data).await?,

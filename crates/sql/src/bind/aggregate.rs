@@ -172,21 +172,30 @@ impl Binder<'_> {
         }
         let is_ordered = matches!(name, "string_agg" | "array_to_string" | FIRST_OF_LIST);
         // DataFusion evaluates arguments also for the rows that FILTER rejects. Under DISTINCT the
-        // key must equal the argument, and two copies of a join's result would not.
-        let guard = filter.as_deref().filter(|it| !(is_ordered && call.distinct && needs_join(it)));
-        for arg in args.iter_mut().filter(|arg| !self.for_view && may_fail(&arg.expr)) {
-            if let Some(filter) = guard {
-                *arg = choose(vec![filter.clone()], vec![arg.expr.clone()], arg.type_or_text());
+        // key must equal the argument, and two copies of a join's result would not: they share one.
+        let guard = filter.as_deref().filter(|_| !self.for_view);
+        let shares_guard = is_ordered && call.distinct && guard.is_some_and(needs_join);
+        let mut shared = None;
+        for arg in args.iter_mut().filter(|arg| may_fail(&arg.expr)) {
+            let Some(filter) = guard else { break };
+            let mut guarded =
+                choose(vec![filter.clone()], vec![arg.expr.clone()], arg.type_or_text());
+            if shares_guard && shared.is_none() {
+                guarded.expr = guarded.expr.alias(self.fresh_name(FOR_GROUPS));
+                shared = Some((arg.expr.clone(), guarded.expr.clone()));
             }
+            *arg = guarded;
         }
         for arg in args.iter_mut().filter(|_| name != "grouping") {
             self.name_draw(&mut arg.expr, drawn_for);
         }
         let mut order_by = self.sort_keys(call.order_by, inside)?;
-        for key in order_by.iter_mut().filter(|key| !self.for_view && may_fail(&key.expr)) {
-            if let Some(filter) = guard {
-                key.expr = when(filter.clone(), key.expr.clone()).end().map_err(crate::error)?;
-            }
+        for key in order_by.iter_mut().filter(|key| may_fail(&key.expr)) {
+            let Some(filter) = guard else { break };
+            key.expr = match &shared {
+                Some((argument, guarded)) if *argument == key.expr => guarded.clone(),
+                _ => when(filter.clone(), key.expr.clone()).end().map_err(crate::error)?,
+            };
         }
         let order_by = match args.first() {
             _ if !is_ordered => Vec::new(),

@@ -1,77 +1,116 @@
-//! Which numerics of a result have a scale that someone declared.
+//! Which columns of a result have a scale or a length that someone declared.
 //!
 //! `1.5` and `sum(price)` are held with one scale, but their type in SQL is plain `numeric`. A table
-//! that is made from them must not round the values that it is given later.
+//! that is made from them must not round the values that it is given later. Likewise `lag(code)` has
+//! no limit on its length.
 
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
 use datafusion::sql::sqlparser::ast::Expr as Sql;
-use tidemark_catalog::ColumnType;
+use tidemark_catalog::ColumnType::{self, AnyNumeric, Numeric, Varchar};
 
+use super::call::function_name;
 use super::{Binder, Rows, Typed};
 use crate::column_type;
-use crate::types::is_integer;
+use crate::types::{is_integer, is_text};
 
-/// Whether an expression declares a scale. A column's name leaves that to the column.
-pub(super) fn declares_scale(mut sql: &Sql) -> Option<bool> {
-    while let Sql::Nested(inner) = sql {
-        sql = inner;
-    }
-    match sql {
-        Sql::Identifier(_) | Sql::CompoundIdentifier(_) => None,
-        Sql::Cast { data_type, .. } => Some(column_type(data_type).is_ok_and(has_scale)),
-        _ => Some(false),
+/// Where the scale of a `numeric(p,s)` or the length of a `varchar(n)` comes from. A column that is
+/// made of several has the least of theirs.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Modifier {
+    Inferred,
+    /// The value is a view's, or one of several that may all be declared.
+    #[default]
+    Unknown,
+    Declared,
+}
+
+impl Modifier {
+    /// That of an expression of this type. A column's name leaves it to the column.
+    pub(super) fn of(mut sql: &Sql, of_type: ColumnType) -> Option<Self> {
+        while let Sql::Nested(inner) = sql {
+            sql = inner;
+        }
+        let picks = |function: String| {
+            matches!(function.as_str(), "coalesce" | "greatest" | "least")
+                || function == "nullif" && !is_text(of_type)
+        };
+        Some(match sql {
+            Sql::Identifier(_) | Sql::CompoundIdentifier(_) => return None,
+            Sql::Cast { data_type, .. } if column_type(data_type).is_ok_and(has_modifier) => {
+                Self::Declared
+            }
+            Sql::Case { else_result: Some(_), .. } | Sql::Subquery(_) | Sql::Collate { .. } => {
+                Self::Unknown
+            }
+            Sql::Function(call) if function_name(&call.name).is_ok_and(picks) => Self::Unknown,
+            _ => Self::Inferred,
+        })
     }
 }
 
-fn has_scale(data_type: ColumnType) -> bool {
-    matches!(data_type, ColumnType::Numeric { .. })
+fn has_modifier(data_type: ColumnType) -> bool {
+    matches!(data_type, Numeric { .. } | Varchar { max_chars: Some(_) })
 }
 
 impl Binder<'_> {
-    /// The `numeric(p,s)` columns that are neither a table's nor a cast to that type.
-    pub(super) fn inferred_scales(&self, rows: &Rows) -> Vec<usize> {
-        let is_inferred = |&index: &usize| {
-            has_scale(rows.outputs[index].data_type) && !self.is_declared(&rows.plan, index)
+    /// The `numeric(p,s)` columns that are neither a table's nor a cast to that type, and the
+    /// `varchar(n)` columns that are known to have no limit in SQL.
+    pub(super) fn inferred_modifiers(&self, rows: &Rows) -> Vec<usize> {
+        let is_inferred = |&index: &usize| match rows.outputs[index].data_type {
+            Numeric { .. } => self.modifier(&rows.plan, index) != Modifier::Declared,
+            Varchar { .. } => self.modifier(&rows.plan, index) == Modifier::Inferred,
+            _ => false,
         };
         (0..rows.outputs.len()).filter(is_inferred).collect()
     }
 
     /// Whether a column of a plan is an integer, or a numeric with a declared scale.
     pub(super) fn has_fixed_scale(&self, plan: &LogicalPlan, column: &Typed) -> bool {
-        let index = column.expr.try_as_col().and_then(|it| plan.schema().maybe_index_of_column(it));
-        let data_type = column.type_or_text();
-        is_integer(data_type)
-            || has_scale(data_type) && index.is_some_and(|index| self.is_declared(plan, index))
+        is_integer(column.type_or_text()) || self.scale(plan, column) == Some(Modifier::Declared)
     }
 
-    /// Notes whether a column of a projection, of a scan or of VALUES has a declared scale.
-    pub(super) fn note_scale(&mut self, plan: &LogicalPlan, index: usize, is_declared: bool) {
-        if ColumnType::holding(plan.schema().field(index).data_type()).is_some_and(has_scale) {
-            self.declared.insert(definition(plan, index), is_declared);
+    /// Whether the type of a plan's column is known to be `numeric` in SQL, however it is held.
+    pub(super) fn is_plain_numeric(&self, plan: &LogicalPlan, column: &Typed) -> bool {
+        column.data_type == Some(AnyNumeric) || self.scale(plan, column) == Some(Modifier::Inferred)
+    }
+
+    fn scale(&self, plan: &LogicalPlan, column: &Typed) -> Option<Modifier> {
+        let index = plan.schema().maybe_index_of_column(column.expr.try_as_col()?)?;
+        matches!(column.data_type?, Numeric { .. }).then(|| self.modifier(plan, index))
+    }
+
+    /// Notes that of a column of a projection, of a scan or of VALUES.
+    pub(super) fn note_modifier(&mut self, plan: &LogicalPlan, index: usize, modifier: Modifier) {
+        let held = ColumnType::holding(plan.schema().field(index).data_type());
+        if held.is_some_and(|it| has_modifier(it) || is_text(it)) {
+            self.declared.insert(definition(plan, index), modifier);
         }
     }
 
     #[recursive::recursive]
-    fn is_declared(&self, plan: &LogicalPlan, index: usize) -> bool {
+    fn modifier(&self, plan: &LogicalPlan, index: usize) -> Modifier {
         let own = definition(plan, index);
         let noted = self.declared.get(&own).copied();
+        let inputs = plan.inputs().into_iter();
         let source = match plan {
-            LogicalPlan::TableScan(_) => return noted.unwrap_or(true),
+            LogicalPlan::TableScan(_) => return noted.unwrap_or(Modifier::Declared),
             LogicalPlan::Projection(_) | LogicalPlan::Values(_) if let Some(noted) = noted => {
                 return noted;
             }
             LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_) => {
-                return plan.inputs().into_iter().all(|input| self.is_declared(input, index));
+                return inputs.map(|input| self.modifier(input, index)).min().unwrap_or_default();
             }
             LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.get(index).cloned(),
             LogicalPlan::Distinct(Distinct::On(first)) => first.select_expr.get(index).cloned(),
             _ => Some(own),
         };
-        let Some(Expr::Column(column)) = source.map(Expr::unalias) else { return false };
-        plan.inputs().into_iter().any(|input| {
-            let index = input.schema().maybe_index_of_column(&column);
-            index.is_some_and(|index| self.is_declared(input, index))
-        })
+        let Some(Expr::Column(column)) = source.map(Expr::unalias) else {
+            return Modifier::Unknown;
+        };
+        let within = |input: &LogicalPlan| {
+            Some(self.modifier(input, input.schema().maybe_index_of_column(&column)?))
+        };
+        inputs.filter_map(within).max().unwrap_or_default()
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! One call may become several, as `avg` becomes a sum and a count, and equal calls become one. So
 //! an argument that draws is given a name of its own, and is computed once, below the aggregates.
+//! So is one that shares its guard with the key that it is sorted by.
 
 use datafusion::common::Column;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -52,7 +53,8 @@ impl Binder<'_> {
         kind: &str,
     ) -> Result<LogicalPlan> {
         let mut draws = Vec::new();
-        for expr in exprs.into_iter().filter(|expr| expr.is_volatile()) {
+        let has_named = |expr: &Expr| expr.exists(|it| Ok(is_named(it, kind))).unwrap_or(true);
+        for expr in exprs.into_iter().filter(|expr| has_named(expr)) {
             let replaced = std::mem::take(expr).transform_up(|part| match &part {
                 Expr::Alias(alias) if is_named(&part, kind) => {
                     let column = Column::from_name(&alias.name);

@@ -11,15 +11,18 @@ use tidemark_catalog::ColumnType::{self, *};
 
 use super::scope::Place;
 use super::sets::comparison;
-use super::subquery::as_subquery;
+use super::subquery::{as_subquery, has_subquery};
 use super::{Binder, Typed, excerpt, name_parts, visit};
 use crate::functions::{Kernel, Unit};
 use crate::lower::{no_parameter, parameter_index};
-use crate::types::{Context, is_text};
+use crate::types::{Context, is_integer, is_text};
 use crate::value::{ALL_FIELDS, parse_interval};
 use crate::{column_type, identifier};
 
 const SCHEMAS: [&str; 4] = ["public", "system", "pg_catalog", "information_schema"];
+/// A CASE of constants repeats its operand for each arm, unless it passes both of these.
+const MAX_REPEATED_NODES: usize = 8;
+const MAX_REPEATING_ARMS: usize = 12;
 
 impl Binder<'_> {
     pub(super) fn expr(&mut self, sql: &Sql, at: Place) -> Result<Typed> {
@@ -30,6 +33,9 @@ impl Binder<'_> {
         }
         if !self.format_1 {
             bound.expr = self.tell_times_apart(bound.expr)?;
+            if matches!(sql, Sql::Identifier(_) | Sql::CompoundIdentifier(_)) {
+                bound.expr = self.written.mentioned(bound.expr)?;
+            }
             self.written.note(&bound.expr, first_part);
         }
         Ok(bound)
@@ -123,7 +129,7 @@ impl Binder<'_> {
                 {
                     return self.compare_rows(left, op, right, at);
                 }
-                let (left, right) = (self.expr(left, at)?, self.expr(right, at)?);
+                let (left, right) = (self.operand(left, op, at)?, self.operand(right, op, at)?);
                 self.binary(left, op, right)
             }
             Sql::Case { operand, conditions, else_result, .. } => {
@@ -148,6 +154,18 @@ impl Binder<'_> {
                 None => self.special_call(sql, at),
             },
         }
+    }
+
+    /// PostgreSQL defines `'a' || id` as `'a' || id::text`, so that cast counts as written.
+    fn operand(&mut self, sql: &Sql, op: &BinaryOperator, at: Place) -> Result<Typed> {
+        let first_part = self.written.next_place();
+        let value = self.expr(sql, at)?;
+        let is_noted = self.written.next_place() > first_part && value.constant().is_none();
+        if is_noted && *op == BinaryOperator::StringConcat && !is_text(value.type_or_text()) {
+            let text = self.convert(value.clone(), Text)?;
+            self.written.note(&text, first_part);
+        }
+        Ok(value)
     }
 
     /// The predicates that have a syntax of their own.
@@ -312,6 +330,11 @@ impl Binder<'_> {
         at: Place,
     ) -> Result<Typed> {
         let operand = operand.map(|operand| self.expr(operand, at)).transpose()?;
+        if let (Some(operand), None) = (&operand, otherwise)
+            && let Some(found) = self.look_up(operand, arms, at)?
+        {
+            return Ok(found);
+        }
         let (mut conditions, mut results) = (Vec::new(), Vec::new());
         for arm in arms {
             let mut condition = self.expr(&arm.condition, at)?;
@@ -326,6 +349,40 @@ impl Binder<'_> {
         let (results, data_type) = self.unify(results, "CASE")?;
         self.check_weight(&conditions)?;
         Ok(choose(conditions, results, data_type))
+    }
+
+    /// A long CASE of constants over a large operand, which is computed once, and not for each arm.
+    /// The catalog's functions are such, with an arm for each relation, and they nest.
+    fn look_up(&mut self, key: &Typed, arms: &[ast::CaseWhen], at: Place) -> Result<Option<Typed>> {
+        let is_number = |sql: &Sql| match sql {
+            Sql::Value(it) if matches!(it.value, Value::SingleQuotedString(_)) => Some(false),
+            Sql::Value(it) if let Value::Number(text, _) = &it.value => {
+                text.parse::<u32>().ok().map(|_| true)
+            }
+            _ => None,
+        };
+        let (of_key, mut nodes) = (key.type_or_text(), 0);
+        visit(&key.expr, |_| nodes += 1);
+        let is_entry = |arm: &ast::CaseWhen| {
+            is_number(&arm.condition) == Some(is_integer(of_key))
+                && is_number(&arm.result).is_some()
+        };
+        let fits = !self.for_view
+            && (is_integer(of_key) || is_text(of_key))
+            && (nodes > MAX_REPEATED_NODES || has_subquery(&key.expr))
+            && arms.len() > MAX_REPEATING_ARMS
+            && arms.iter().all(is_entry);
+        if !fits {
+            return Ok(None);
+        }
+        let mut keys = self.exprs(arms.iter().map(|arm| &arm.condition), at)?;
+        keys.push(key.clone());
+        let (mut keys, _) = self.unify(keys, "CASE")?;
+        let results = self.exprs(arms.iter().map(|arm| &arm.result), at)?;
+        let (results, data_type) = self.unify(results, "CASE")?;
+        let key = keys.pop().map(Box::new);
+        let arms = keys.into_iter().map(Box::new).zip(results.into_iter().map(Box::new));
+        Ok(Some(Typed::new(Expr::Case(Case::new(key, arms.collect(), None)), data_type)))
     }
 }
 

@@ -14,6 +14,7 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType;
 
 use super::call::function_name;
+use super::declared::Modifier;
 use super::scope::{Scope, ScopeColumn, Visibility};
 use super::subquery::{as_subquery, outer_column, outer_references};
 use super::{Binder, Output, Rows, Table, Typed, excerpt, name_parts, refuse};
@@ -294,7 +295,8 @@ impl Binder<'_> {
         let plan = self.scan_source(table.source.clone(), hint, table.primary_key())?;
         // A view's columns do not say where their scales come from.
         if table.relation.as_ref().is_some_and(|relation| relation.is_view()) {
-            (0..table.columns.len()).for_each(|index| self.note_scale(&plan, index, false));
+            (0..table.columns.len())
+                .for_each(|index| self.note_modifier(&plan, index, Modifier::Unknown));
         }
         Ok(Rows { plan, outputs: table.columns.iter().map(Output::of).collect() })
     }
@@ -334,7 +336,8 @@ impl Binder<'_> {
                 // The parser gives `USING (a) AS u` as `USING (u.a)`.
                 let mut names = names.iter().map(name_parts).collect::<Result<Vec<_>>>()?;
                 let columns: Vec<_> = names.iter_mut().filter_map(Vec::pop).collect();
-                let (scope, condition) = self.using((&left.0, left.1), right.1, kind, &columns)?;
+                let (scope, condition) =
+                    self.using((&left.0, left.1), (&right.0, right.1), kind, &columns)?;
                 match names.pop().and_then(|mut parts| parts.pop()) {
                     Some(alias) => (scope.with_first_as(columns.len(), alias)?, condition),
                     None => (scope, condition),
@@ -346,7 +349,7 @@ impl Binder<'_> {
                     .iter()
                     .filter(|column| theirs.iter().any(|other| other.name == column.name));
                 let names: Vec<_> = shared.map(|column| column.name.clone()).collect();
-                self.using((&left.0, left.1), right.1, kind, &names)?
+                self.using((&left.0, left.1), (&right.0, right.1), kind, &names)?
             }
         };
         let (left, right, nulls) =
@@ -360,7 +363,7 @@ impl Binder<'_> {
     fn using(
         &mut self,
         (left_plan, mut left): (&LogicalPlan, Scope),
-        mut right: Scope,
+        (right_plan, mut right): (&LogicalPlan, Scope),
         kind: JoinType,
         names: &[String],
     ) -> Result<(Scope, Option<Expr>)> {
@@ -373,12 +376,14 @@ impl Binder<'_> {
                 JoinType::Full => self.scalar("coalesce", pair)?,
                 _ => {
                     // An inner join shows the side that needs no cast, with its scale.
+                    let casts_only_left = self.has_fixed_scale(left_plan, &pair[0])
+                        && self.is_plain_numeric(right_plan, &pair[1]);
+                    let (mut exprs, data_type) = self.unify(pair, "JOIN/USING")?;
                     let shows_right = kind == JoinType::Right
                         || kind == JoinType::Inner
                             && !self.is_lax
-                            && pair[1].data_type == Some(ColumnType::AnyNumeric)
-                            && self.has_fixed_scale(left_plan, &pair[0]);
-                    let (mut exprs, data_type) = self.unify(pair, "JOIN/USING")?;
+                            && data_type == ColumnType::AnyNumeric
+                            && casts_only_left;
                     Typed::new(exprs.remove(usize::from(shows_right)), data_type)
                 }
             };

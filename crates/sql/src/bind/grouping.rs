@@ -45,6 +45,18 @@ impl Grouping {
         self.sets.len() > 1
     }
 
+    /// `grouping` takes only the keys themselves, and not the columns that those determine.
+    fn check_arguments(&self, exprs: &[Expr]) -> Result<()> {
+        let calls = collect(exprs, |expr| matches!(expr, Expr::AggregateFunction(_)));
+        let mut calls = calls.iter().chain(self.lifted.iter().map(|(call, _)| call));
+        calls.try_for_each(|expr| match expr {
+            Expr::AggregateFunction(call) if call.func.name() == "grouping" => {
+                absent_keys(&call.params.args, self, &[]).map(drop)
+            }
+            _ => Ok(()),
+        })
+    }
+
     fn index_of(&mut self, key: Typed) -> usize {
         self.keys.iter().position(|known| known.expr == key.expr).unwrap_or_else(|| {
             self.keys.push(key);
@@ -175,6 +187,9 @@ impl Binder<'_> {
         exprs: &mut [Expr],
         scope: &Scope,
     ) -> Result<LogicalPlan> {
+        if !self.is_lax {
+            grouping.check_arguments(exprs)?;
+        }
         self.add_dependent_keys(&mut grouping, exprs, scope);
         let lifted = grouping.lifted.iter_mut().map(|(call, _)| call);
         let input = self.plan_draws(input, exprs.iter_mut().chain(lifted), FOR_GROUPS)?;
@@ -230,6 +245,10 @@ impl Binder<'_> {
             return substitute(exprs, &columns, is_same, grouped).map(|()| plan);
         }
         // A key stands only for what was written as it, if the rest can do without.
+        let is_written = |known: &Expr, part: &Expr| {
+            let is_call = matches!(part, Expr::AggregateFunction(_));
+            is_same(known, part) && (is_call || !self.written.is_made(part))
+        };
         for expr in exprs {
             let mut written = Vec::new();
             for (index, (known, column)) in columns.iter().enumerate() {
@@ -243,45 +262,13 @@ impl Binder<'_> {
                     _ => written.push((known.clone(), column.clone())),
                 }
             }
-            match self.substitute_written(expr.clone(), &written, &grouping.keys, &grouped) {
-                Ok(own) => *expr = own,
+            let mut own = expr.clone();
+            match substitute(std::slice::from_mut(&mut own), &written, is_written, grouped) {
+                Ok(()) => *expr = own,
                 Err(_) => substitute(std::slice::from_mut(expr), &columns, is_same, grouped)?,
             }
         }
         Ok(plan)
-    }
-
-    /// Like [`substitute`], but a part does without the keys that only the binder put in it, if it can.
-    fn substitute_written(
-        &self,
-        expr: Expr,
-        columns: &[(Expr, Column)],
-        keys: &[Typed],
-        check: &impl Fn(&Column) -> Result<()>,
-    ) -> Result<Expr> {
-        let is_same = |known: &Expr, part: &Expr| self.are_alike(known, part);
-        let parts_done = expr.transform_down(|part| {
-            if columns.iter().any(|(known, _)| is_same(known, &part)) {
-                return Ok(Transformed::new(part, false, TreeNodeRecursion::Jump));
-            }
-            let is_made = |(known, _): &(Expr, Column)| {
-                known.try_as_col().is_none()
-                    && keys.iter().any(|key| key.expr == *known)
-                    && !has_subquery(known)
-                    && part.exists(|it| Ok(it == known)).unwrap_or(false)
-                    && self.written.is_within(known, &part) == Some(false)
-            };
-            if !columns.iter().any(is_made) {
-                return Ok(Transformed::no(part));
-            }
-            let rest: Vec<_> = columns.iter().filter(|it| !is_made(it)).cloned().collect();
-            Ok(match self.substitute_written(part.clone(), &rest, keys, check) {
-                Ok(done) => Transformed::new(done, true, TreeNodeRecursion::Jump),
-                Err(_) => Transformed::no(part),
-            })
-        });
-        let mut expr = parts_done.map_err(error)?.data;
-        substitute(std::slice::from_mut(&mut expr), columns, is_same, check).map(|()| expr)
     }
 
     /// One of each set of equal rows.

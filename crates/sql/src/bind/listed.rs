@@ -39,6 +39,11 @@ impl Binder<'_> {
         }
         Ok(())
     }
+
+    /// The same for the input of windows or aggregates, which `exprs` have.
+    pub(super) fn keep_order_for(&self, plan: &mut LogicalPlan, exprs: &[Expr]) -> Result<()> {
+        self.keep_listed_order(plan, self.is_in_shared_query || exprs.iter().any(has_subquery))
+    }
 }
 
 #[recursive::recursive]
@@ -76,6 +81,11 @@ pub(super) fn has_failing_filter(mut plan: &LogicalPlan) -> bool {
         plan = input;
     }
     false
+}
+
+/// Whether sorting a plan's rows could compute some that a limit would have spared.
+pub(super) fn has_long_series(plan: &LogicalPlan) -> bool {
+    plan.exists(|part| Ok(series_length(part) > Some(SHORT_SERIES))).unwrap_or(true)
 }
 
 fn series_length(plan: &LogicalPlan) -> Option<i64> {

@@ -129,8 +129,8 @@ pub struct Bound {
     pub action: Action,
     pub plan: LogicalPlan,
     pub columns: Vec<Column>,
-    /// Which of the columns have a scale that nobody declared.
-    pub inferred_scales: Vec<usize>,
+    /// Which of the columns have a scale or a length that nobody declared.
+    pub inferred_modifiers: Vec<usize>,
     pub parameters: Vec<ColumnType>,
     /// Whether it calls `now()` or `current_epoch()`.
     pub uses_epoch: bool,
@@ -158,13 +158,13 @@ pub fn bind(
         return bind(statement, tables, &deduced, zone);
     }
     chains::check_chains(&rows.plan, false)?;
-    let (columns, inferred_scales) = (rows.columns(), binder.inferred_scales(&rows));
+    let (columns, inferred_modifiers) = (rows.columns(), binder.inferred_modifiers(&rows));
     let parameters = binder.parameters.iter().map(|known| known.unwrap_or(ColumnType::Text));
     Ok(Bound {
         action,
         plan: rows.plan,
         columns,
-        inferred_scales,
+        inferred_modifiers,
         parameters: parameters.collect(),
         uses_epoch: binder.uses_epoch,
     })
@@ -207,8 +207,10 @@ struct Binder<'a> {
     has_aggregates: bool,
     /// Whether the SELECT at hand may group by something else than columns.
     has_computed_key: bool,
-    /// For some numeric columns, by their definitions, whether their scales are declared.
-    declared: HashMap<Expr, bool>,
+    /// Whether it is within a WITH query that is used several times, and so has its ties broken.
+    is_in_shared_query: bool,
+    /// For some columns, by their definitions, where their scales or lengths come from.
+    declared: HashMap<Expr, declared::Modifier>,
     zone: Zone,
     zone_with_name: Zone,
     parameters: Vec<Option<ColumnType>>,
@@ -293,6 +295,7 @@ impl<'a> Binder<'a> {
             is_deducing: false,
             has_aggregates: false,
             has_computed_key: false,
+            is_in_shared_query: false,
             declared: HashMap::new(),
             zone: zone.without_name(),
             zone_with_name: zone,

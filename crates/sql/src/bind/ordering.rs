@@ -6,16 +6,15 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::logical_expr::expr::WindowFunctionDefinition;
+use datafusion::logical_expr::expr::{WindowFunction, WindowFunctionDefinition};
 use datafusion::logical_expr::{
     Distinct, Expr, Limit, LogicalPlan, SortExpr, WindowFrame, WindowFrameUnits,
 };
 use tidemark_base::Result;
 
 use super::grouping::collect;
-use super::subquery::has_subquery;
 use super::{Binder, filter, projection};
-use crate::error;
+use crate::{error, ranking};
 
 /// Takes the order out of a plan: its rows, now with the keys' columns, and those keys.
 pub(super) fn take_order(plan: &mut LogicalPlan) -> Result<Vec<SortExpr>> {
@@ -92,7 +91,7 @@ pub(super) fn inherit_order(
         return Ok(());
     }
     if taken.is_empty() {
-        binder.keep_listed_order(input, exprs.iter().any(has_subquery))?;
+        binder.keep_order_for(input, exprs)?;
     }
     let keys = if taken.is_empty() { take_order(input)? } else { taken.to_vec() };
     for expr in exprs {
@@ -107,6 +106,21 @@ pub(super) fn inherit_order(
         *expr = ordered.map_err(error)?.data;
     }
     Ok(())
+}
+
+/// A key for the order in which a window by `keys` has met the rows, if `exprs` have one. The keys
+/// themselves could put tied rows in another.
+pub(super) fn place_in_window(keys: &[SortExpr], exprs: &[Expr]) -> Option<SortExpr> {
+    let is_by_keys = |part: &Expr| {
+        matches!(part, Expr::WindowFunction(it)
+            if it.params.partition_by.is_empty() && it.params.order_by == keys)
+    };
+    if keys.is_empty() || collect(exprs, is_by_keys).is_empty() {
+        return None;
+    }
+    let mut place = WindowFunction::new(ranking("row_number")?, Vec::new());
+    place.params.order_by = keys.to_vec();
+    Some(Expr::from(place).sort(true, false))
 }
 
 /// Whether no window sorts the rows by keys of its own. Absent if there is no window.

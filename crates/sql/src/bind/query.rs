@@ -17,7 +17,7 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType;
 
 use super::coerce::wrong_argument;
-use super::declared::declares_scale;
+use super::declared::Modifier;
 use super::expr::choose;
 use super::from::one_row;
 use super::grouping::{collect, columns_of};
@@ -117,7 +117,10 @@ impl Binder<'_> {
         let later = self.named_queries.split_off(index);
         let named = later[0].clone();
         let inner = self.outer.split_off(named.outer_depth);
+        let was_shared = self.is_in_shared_query;
+        self.is_in_shared_query |= named.is_shared;
         let rows = self.query(&named.syntax.query);
+        self.is_in_shared_query = was_shared;
         self.named_queries.extend(later);
         self.outer.extend(inner);
         let mut rows = rows?;
@@ -166,7 +169,7 @@ impl Binder<'_> {
         // A view, or the subquery of an expression, shows its order only through a limit.
         let is_limited = query.limit_clause.is_some() || query.fetch.is_some();
         if !with_ties && (is_limited || !self.for_view && self.outer.is_empty()) {
-            let is_needed = is_limited && !has_failing_filter(&plan);
+            let is_needed = is_limited && (self.is_in_shared_query || !has_failing_filter(&plan));
             self.keep_listed_order(&mut plan, is_needed)?;
         }
         without_hidden_keys(Rows { plan: self.limit(plan, query)?, outputs })
@@ -287,9 +290,10 @@ impl Binder<'_> {
             });
         }
         let rows = self.constant_rows(rows, outputs)?;
-        for index in 0..rows.outputs.len() {
-            let is_cast = values.rows.iter().all(|row| declares_scale(&row[index]) == Some(true));
-            self.note_scale(&rows.plan, index, is_cast);
+        for (index, output) in rows.outputs.iter().enumerate() {
+            let cells = values.rows.iter().map(|row| Modifier::of(&row[index], output.data_type));
+            let least = cells.map(Option::unwrap_or_default).min();
+            self.note_modifier(&rows.plan, index, least.unwrap_or_default());
         }
         Ok(rows)
     }

@@ -11,11 +11,12 @@ use datafusion::sql::sqlparser::ast::{self, Expr as Sql, SelectItem};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType;
 
-use super::declared::declares_scale;
+use super::declared::Modifier;
 use super::draws::draw_alike;
 use super::expr::column_name;
 use super::grouping::{Grouping, collect, columns_of, has_computed_key};
-use super::ordering::{inherit_order, only_keyless_windows, take_order};
+use super::listed::has_long_series;
+use super::ordering::{inherit_order, only_keyless_windows, place_in_window, take_order};
 use super::scope::{Place, Scope, ScopeColumn, ambiguous};
 use super::subquery::has_subquery;
 use super::window::{check_window_names, has_aggregate_key, sort_key};
@@ -30,12 +31,12 @@ const MAX_COLUMNS: usize = 1664;
 pub(super) struct Item {
     pub(super) name: String,
     pub(super) value: Typed,
-    declares_scale: Option<bool>,
+    modifier: Option<Modifier>,
 }
 
 impl Item {
     fn of_column(column: &ScopeColumn) -> Self {
-        Self { name: column.name.clone(), value: column.value.clone(), declares_scale: None }
+        Self { name: column.name.clone(), value: column.value.clone(), modifier: None }
     }
 
     pub(super) fn output(&self) -> Output {
@@ -158,14 +159,23 @@ impl Binder<'_> {
         };
         // Above these, listed rows can no longer be numbered.
         if needs_keys && (distinct_on.is_some() || keyless_windows.is_some()) {
-            self.keep_listed_order(&mut plan, exprs.iter().any(has_subquery))?;
+            if keyless_windows.is_some() && !has_long_series(&plan) {
+                self.keep_listed_order(&mut plan, true)?;
+            } else {
+                self.keep_order_for(&mut plan, &exprs)?;
+            }
         }
         let mut inherited = if needs_keys { take_order(&mut plan)? } else { Vec::new() };
         let own_columns = exprs.len();
-        exprs.extend(inherited.iter().map(|key| key.expr.clone()));
         if !self.format_1 {
             inherit_order(self, &mut plan, &inherited, &mut exprs, grouping.is_some())?;
         }
+        if !self.for_view
+            && let Some(place) = place_in_window(&inherited, &exprs)
+        {
+            inherited = vec![place];
+        }
+        exprs.extend(inherited.iter().map(|key| key.expr.clone()));
         if let Some(mut grouping) = grouping {
             grouping.lifted = std::mem::take(&mut self.lifted);
             let pads_keys = grouping.has_several_sets() && !self.is_lax;
@@ -263,15 +273,16 @@ impl Binder<'_> {
         let names = items.iter().map(|item| item.name.as_str()).chain(std::iter::repeat("order"));
         let plan = self.project(plan, names.zip(exprs).collect())?;
         for (index, item) in items.iter().enumerate() {
-            if let Some(is_declared) = item.declares_scale {
-                self.note_scale(&plan, index, is_declared);
+            if let Some(modifier) = item.modifier {
+                self.note_modifier(&plan, index, modifier);
             }
         }
         Ok(plan)
     }
 
     fn item(&mut self, sql: &Sql, name: String, at: Place) -> Result<Item> {
-        Ok(Item { name, value: self.expr(sql, at)?, declares_scale: declares_scale(sql) })
+        let value = self.expr(sql, at)?;
+        Ok(Item { name, modifier: Modifier::of(sql, value.type_or_text()), value })
     }
 
     fn items(&mut self, list: &[SelectItem], at: Place) -> Result<Vec<Item>> {
@@ -308,11 +319,7 @@ impl Binder<'_> {
         if items.is_empty() {
             // Only EXISTS can use such rows.
             refuse(&[(self.outer.is_empty(), "a SELECT without columns")])?;
-            items.push(Item {
-                name: String::new(),
-                value: Typed::untyped(None),
-                declares_scale: None,
-            });
+            items.push(Item { name: String::new(), value: Typed::untyped(None), modifier: None });
         }
         if items.len() > MAX_COLUMNS {
             return Err(Code(*b"54011")

@@ -6,6 +6,7 @@ use tidemark_base::{Error, Result};
 use tidemark_catalog::Relation;
 
 use super::coerce::null_of;
+use super::declared::Modifier;
 use super::{Binder, Output, Rows, Table, projection};
 use crate::Zone;
 use crate::types::Context;
@@ -31,7 +32,7 @@ impl Binder<'_> {
         }
         values.extend(own[stored.len()..].iter().cloned().map(Expr::Column));
         let plan = projection(scan, values)?;
-        (0..width).for_each(|index| self.note_scale(&plan, index, true));
+        (0..width).for_each(|index| self.note_modifier(&plan, index, Modifier::Declared));
         Ok(Rows { plan, outputs: wanted.iter().map(Output::of).collect() })
     }
 
@@ -57,7 +58,8 @@ impl Binder<'_> {
             values.push((column.name.as_str(), value));
         }
         let plan = self.project(rows.plan, values)?;
-        (0..view.columns.len()).for_each(|index| self.note_scale(&plan, index, false));
+        (0..view.columns.len())
+            .for_each(|index| self.note_modifier(&plan, index, Modifier::Unknown));
         Ok(Rows { plan, outputs: view.columns.iter().map(Output::of).collect() })
     }
 }

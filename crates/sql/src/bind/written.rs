@@ -1,16 +1,29 @@
 //! Which parts of a bound expression the statement wrote, and which only the binder made.
 //!
 //! `name ILIKE 'a'` is bound with `lower(name)` in it. If that is a key of grouping sets too, it is
-//! NULL in some rows where `name` is not, so the two must not be taken for one.
+//! NULL in some rows where `name` is not, so the two must not be taken for one. Each
+//! mention of a column gets a place of its own, which no comparison of expressions sees. By those,
+//! a part that the binder made differs from an equal one that was written.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::collections::HashSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Location, Span, Spans};
 use datafusion::logical_expr::Expr;
 use datafusion::sql::sqlparser::ast::{Expr as Sql, GroupByExpr};
+use tidemark_base::Result;
 
-/// The hash of each written expression, after those of its parts, and the place of its first part.
+use super::visit;
+use crate::error;
+
 #[derive(Default)]
-pub(super) struct Written(Option<Vec<(u64, usize)>>);
+pub(super) struct Written {
+    /// The hash of each written expression, after those of its parts, and the place of its first part.
+    notes: Option<Vec<(u64, usize)>>,
+    /// The hash of each, together with the places of its columns.
+    placed: HashSet<u64>,
+}
 
 impl Written {
     /// Notes nothing unless a SELECT has grouping sets.
@@ -18,30 +31,60 @@ impl Written {
         let is_sets = |it: &Sql| matches!(it, Sql::Rollup(_) | Sql::Cube(_) | Sql::GroupingSets(_));
         let has_sets =
             matches!(clause, GroupByExpr::Expressions(all, _) if all.iter().any(is_sets));
-        Self(has_sets.then(Vec::new))
+        Self { notes: has_sets.then(Vec::new), placed: HashSet::new() }
     }
 
     pub(super) fn next_place(&self) -> usize {
-        self.0.as_ref().map_or(0, Vec::len)
+        self.notes.as_ref().map_or(0, Vec::len)
+    }
+
+    /// What a column's name stands for, as it is mentioned at the next place.
+    pub(super) fn mentioned(&self, value: Expr) -> Result<Expr> {
+        let Some(notes) = &self.notes else { return Ok(value) };
+        let place = Location { line: 0, column: notes.len() as u64 };
+        let placed = value.transform_up(|mut part| {
+            if let Expr::Column(column) | Expr::OuterReferenceColumn(_, column) = &mut part {
+                column.spans = Spans(vec![Span::new(place, place)]);
+            }
+            Ok(Transformed::yes(part))
+        });
+        Ok(placed.map_err(error)?.data)
     }
 
     pub(super) fn note(&mut self, expr: &Expr, first_part: usize) {
-        if let Some(notes) = &mut self.0 {
+        if let Some(notes) = &mut self.notes {
             notes.push((hash(expr), first_part));
+            self.placed.insert(hash((expr, places(expr))));
         }
+    }
+
+    /// Whether only the binder has computed this from those mentions of columns.
+    pub(super) fn is_made(&self, part: &Expr) -> bool {
+        let places = places(part);
+        !matches!(part, Expr::Alias(_) | Expr::Column(_))
+            && !places.is_empty()
+            && !self.placed.contains(&hash((part, places)))
     }
 
     /// Whether `part` was ever written within `whole`, if that is known. Several spellings may bind alike.
     pub(super) fn is_within(&self, part: &Expr, whole: &Expr) -> Option<bool> {
-        // The inner parts of an AND or OR are not bound by themselves.
-        let is_chain = matches!(part, Expr::BinaryExpr(it) if it.op.is_logic_operator());
-        let notes = self.0.as_ref().filter(|_| !is_chain && part.try_as_col().is_none())?;
+        let notes = self.notes.as_ref().filter(|_| part.try_as_col().is_none())?;
         let (part, whole) = (hash(part), hash(whole));
         let ends = (0..notes.len()).filter(|&end| notes[end].0 == whole);
         ends.map(|end| notes[notes[end].1..=end].iter().any(|note| note.0 == part)).max()
     }
 }
 
-fn hash(expr: &Expr) -> u64 {
-    BuildHasherDefault::<DefaultHasher>::new().hash_one(expr)
+fn places(expr: &Expr) -> Vec<Span> {
+    let mut places = Vec::new();
+    visit(expr, |part| {
+        if let Expr::Column(column) | Expr::OuterReferenceColumn(_, column) = part {
+            places.extend(column.spans.first());
+        }
+    });
+    places
+}
+
+fn hash(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
 }
