@@ -21,6 +21,7 @@ with Cluster(sys.argv[1]) as cluster:
             )
         db.execute("INSERT INTO aging VALUES (now(), 229.9, 2)")
         view, query = db.execute(f"SELECT (SELECT n FROM peak), ({upgraded.PEAK})").fetchone()
+assert query == 2, query
 if view != query:
     print(f"BUG: expected the view to have {query}, as its query does, got {view}")
     sys.exit(1)

@@ -68,7 +68,9 @@ fn late_rows_in_every_epoch_keep_no_view_behind() {
     }
     assert_eq!((world.engine.backlogs.len(), world.engine.queued_entries()), (0, 0));
     let bill: u64 = world.show("bill").parse().unwrap();
-    assert!(bill == 1000 || bill > 1000 && doubted(&world) == ["bill", "twice"], "{bill}");
+    // A named reader may have counted the 40 late rows, but each only once.
+    assert!((0..=40).any(|late| bill == 1000 + late * 100), "{bill}");
+    assert!(bill == 1000 || doubted(&world) == ["bill", "twice"], "{bill}");
 }
 
 /// The views that are doubted once a slow one has been suspended for so long, and then got these rows.
