@@ -59,6 +59,9 @@ impl Connection {
                     self.shared.node.await_definitions().await?;
                     self.redraft(0).await?;
                 }
+                Err(error) if error.code == Code::NOT_SUPPORTED && self.may_drop_first_try() => {
+                    self.unless_repeat(error).await?;
+                }
                 ready => break (self.transaction.draft.clone(), ready?),
             }
         };
@@ -105,6 +108,16 @@ impl Connection {
         let catalog = node.known_catalog();
         let mut unfilled = ids.iter().filter(|id| catalog.home(**id).is_none());
         unfilled.find_map(|id| catalog.suspended.get(id)).cloned().map_or(Ok(()), Err)
+    }
+
+    /// A named write cannot drop anything. But its first try may have found nothing to drop, and
+    /// have made what this one finds.
+    fn may_drop_first_try(&self) -> bool {
+        let definitions = self.transaction.draft.steps().iter().map(|step| &step.definition);
+        let removals = definitions.filter(|it| it.removes_rows());
+        let are_optional =
+            removals.map(|it| matches!(it, Definition::Drop { if_exists: true, .. }));
+        self.is_writing() && are_optional.min() == Some(true)
     }
 
     /// Takes a name that no write has followed. The rows of an earlier CREATE TABLE AS must not save it.

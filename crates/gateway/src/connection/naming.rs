@@ -7,8 +7,10 @@ use tidemark_node::Saved;
 use super::{Connection, NOTICE};
 use crate::value::excerpt;
 
-/// What the definition of a relation, a column or a role gets if it has been made before.
-pub const DUPLICATES: [Code; 3] = [Code::DUPLICATE_TABLE, Code::DUPLICATE_COLUMN, Code(*b"42710")];
+/// What the definition of a relation, a column or a role gets if it has been made before, and
+/// what a DROP IF EXISTS before it then gets for the views that were made too.
+pub const DUPLICATES: [Code; 4] =
+    [Code::DUPLICATE_TABLE, Code::DUPLICATE_COLUMN, Code(*b"42710"), Code::DEPENDENT_OBJECTS];
 
 /// What has shown that a transaction's name is saved.
 #[derive(Clone)]
