@@ -172,7 +172,8 @@ impl MetaState {
             // Nothing tells how old those rows are, and a fill must know if it leaves any out.
             let catalog = self.catalog().clone();
             for stream in catalog.live().filter(|it| it.is_stream() && it.retention.is_some()) {
-                self.stats.entry(stream.id).or_default().intake.oldest = Some(Timestamp(i64::MIN));
+                let intake = &mut self.stats.entry(stream.id).or_default().intake;
+                (intake.rows, intake.oldest) = (intake.rows.max(1), Some(Timestamp(i64::MIN)));
             }
         }
         // The regions have rejected every write that waited for its transaction.

@@ -658,6 +658,38 @@ async fn after_an_outage_the_writes_beyond_every_known_epoch_stay_in_order_or_go
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_write_goes_whole_though_its_table_was_truncated_in_the_lost_epochs() {
+    let before = [
+        "CREATE TABLE sites (id int PRIMARY KEY)",
+        "CREATE TABLE journal (step int)",
+        "INSERT INTO sites VALUES (0)",
+    ];
+    let arguments = ["--nodes", "7", "--regions", "7", "--partitions", "1"];
+    let mut cluster = leave_first_behind(&arguments, &before).await;
+    let doomed = &producers(&cluster, |ids| ids.iter().all(|id| *id <= 3)).await[0];
+    let healthy = &producers(&cluster, |ids| ids.iter().all(|id| *id > 2)).await[0];
+    let writes = [
+        (healthy, "INSERT INTO sites VALUES (1)"),
+        (healthy, "TRUNCATE sites"),
+        (doomed, "INSERT INTO sites VALUES (3)"),
+        (healthy, "INSERT INTO sites VALUES (4)"),
+    ];
+    let client = cluster.connect(4).await;
+    for (step, (producer, sql)) in (1..).zip(writes) {
+        let sql = format!("{sql}; INSERT INTO journal VALUES ({step})");
+        let sql = format!("SET write_id = '{producer}:{step}'; BEGIN; {sql}; COMMIT");
+        client.batch_execute(&sql).await.unwrap();
+    }
+    client.batch_execute("FLUSH").await.unwrap();
+    cluster.kill(&[1, 2]).await;
+    cluster.restart(0);
+    eventually("a login", async || harness::connect(&cluster.nodes[0].sql).await.ok()).await;
+    let (said, client) = (recover(&cluster), cluster.connect(4).await);
+    assert_eq!(rows(&client, "FLUSH; SELECT * FROM sites").await.unwrap(), ["4"], "{said}");
+    assert_eq!(rows(&client, "SELECT * FROM journal ORDER BY 1").await.unwrap(), ["1", "2", "4"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_name_is_free_though_no_row_shows_that_its_table_is_lost() {
     let arguments = ["--nodes", "7", "--regions", "7", "--partitions", "1"];
     let mut cluster = leave_first_behind(&arguments, &[]).await;

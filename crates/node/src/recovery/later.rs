@@ -286,13 +286,17 @@ impl Later {
             let is_lost = |intent: &mut WriteAt| span.lacks_intent(intent, self.deadlines[&at]);
             write.is_broken |= write.intents.extract_if(.., is_lost).count() > 0
                 || is_unsettled && (span.is_lost(&at) || write.is_undated && may_be_judged);
-            if write.is_undated && !write.is_broken {
-                // Nothing tells which of the other writes came before it.
-                self.stuck.extend(&write.truncates);
-            }
             for row in &mut write.rows {
                 row.doubted.take_if(|read_at| *read_at <= last_whole);
             }
+        }
+        // Without the records, only its own region's log tells which writes came before a truncation.
+        for write in self.writes.iter().filter(|it| it.is_undated && !it.is_broken) {
+            let is_rival = |it: &&Write| it.epoch == write.epoch && it.at.region != write.at.region;
+            let has_rival = |table: &&_| {
+                self.writes.iter().filter(is_rival).any(|it| it.tables.contains(*table))
+            };
+            self.stuck.extend(write.truncates.iter().filter(has_rival));
         }
     }
 }

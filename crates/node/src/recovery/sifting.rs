@@ -118,13 +118,15 @@ impl Edit<'_> {
         self.write.follows < state.since && self.rest.map(stable_hash) == state.hash
     }
 
-    /// Whether a trail has its value and then another by some epoch, so that the same value later on
-    /// may be a lost write's.
-    fn is_replaced_by(&self, epoch: Epoch, trail: &[KeyState]) -> bool {
+    /// Whether a trail has its value and then another by some epoch, or has it more often than the
+    /// key's `edits` do. The same value later on may then be a lost write's.
+    fn is_replaced_by(&self, epoch: Epoch, trail: &[KeyState], edits: &[Edit]) -> bool {
         let hash = self.rest.map(stable_hash);
         let later = &trail[trail.partition_point(|state| state.since <= self.write.follows)..];
         let states = later.iter().take_while(|state| state.since <= epoch);
-        self.write.is_undated && states.skip_while(|it| it.hash != hash).any(|it| it.hash != hash)
+        let mut from_own = states.skip_while(|it| it.hash != hash);
+        let mut authors = edits.iter().rev().filter(|it| it.rest == self.rest);
+        self.write.is_undated && from_own.any(|it| it.hash != hash || authors.next().is_none())
     }
 
     fn explains(&self, sighting: Sighting) -> bool {
@@ -169,8 +171,10 @@ impl<'a> Sifted<'a> {
                     Sighting::Row { written_at, .. } if written_at <= common => true,
                     read @ Sighting::Row { written_at, .. } => {
                         let trail = trails.get(&row.key).map_or(&[][..], Vec::as_slice);
-                        let mut edits = sifted.edits_of(&row.key).iter().rev();
-                        edits.any(|it| it.explains(read) && !it.is_replaced_by(written_at, trail))
+                        let trail = &trail[trail.partition_point(|state| state.since <= common)..];
+                        let edits = sifted.edits_of(&row.key);
+                        let mut authors = edits.iter().rev().filter(|it| it.explains(read));
+                        authors.any(|it| !it.is_replaced_by(written_at, trail, edits))
                     }
                 }
             };
@@ -493,6 +497,22 @@ mod tests {
         };
         assert_eq!(fallen(&[(12, 1), (14, 2), (16, 1), (18, 3)]), [3]);
         assert_eq!(fallen(&[(14, 2), (16, 1), (18, 3)]), [0; 0]);
+    }
+
+    #[test]
+    fn a_value_that_a_key_had_twice_needs_two_surviving_writes() {
+        for (inserts, fallen) in [(1, &[3][..]), (2, &[])] {
+            let insert = |position| Write {
+                at: WriteAt { region: RegionId(1), position: Position(position) },
+                ..write(1, 20, 1, None)
+            };
+            let writes = (0..inserts).map(insert).chain([write(3, 20, 1, Some(17))]);
+            let writes = Vec::from_iter(writes.map(|write| Write { is_undated: true, ..write }));
+            let seen = [(((TABLE, vec![1]), Epoch(17)), row(16, 1))].into();
+            let trails = [((TABLE, vec![1]), trail(&[(9, 1), (12, 1), (16, 1), (18, 3)]))].into();
+            let sifted = Sifted::of(&writes, COMMON, &BTreeSet::new(), &seen, &trails);
+            assert_eq!(Vec::from_iter(sifted.fallen.iter().map(|it| it.at.region.0)), fallen);
+        }
     }
 
     #[test]
