@@ -1,4 +1,4 @@
-"""asyncpg, which asks the catalog about a list's type before it sends one."""
+"""asyncpg, which sends statements of its own before a list, and to reset a pool's connection."""
 
 import asyncio
 from datetime import UTC, date, datetime, timedelta
@@ -40,3 +40,14 @@ def test_a_list_is_sent_as_a_parameter(url: str, of: str) -> None:
             await db.close()
 
     assert asyncio.run(ask()) == [[1], [1, 2], []]
+
+
+def test_a_pool_resets_the_connections_that_it_takes_back(url: str) -> None:
+    async def ask() -> list[object]:
+        async with asyncpg.create_pool(url, min_size=1, max_size=1) as pool:
+            await pool.execute("CREATE TABLE t (id int PRIMARY KEY)")
+            await pool.execute("INSERT INTO t VALUES ($1)", 7)
+            await pool.execute("SET application_name = 'earlier'")
+            return [await pool.fetchval(it) for it in ("TABLE t", "SHOW application_name")]
+
+    assert asyncio.run(ask()) == [7, ""]

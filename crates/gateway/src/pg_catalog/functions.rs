@@ -125,6 +125,8 @@ impl Expander<'_> {
         Ok(Some(match (name, arguments) {
             ("pg_table_is_visible" | "pg_type_is_visible", [_]) => "true".into(),
             ("pg_encoding_to_char", [_]) => "'UTF8'::text".into(),
+            // Pools call it, and no connection can have such a lock.
+            ("pg_advisory_unlock_all", []) => "''::text".into(),
             ("pg_is_in_recovery", []) => "false".into(),
             ("obj_description" | "col_description" | "shobj_description", [_, ..])
             | ("pg_get_expr", [_, ..]) => "NULL::text".into(),

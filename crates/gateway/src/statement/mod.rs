@@ -37,7 +37,7 @@ const VERBS: [&str; 4] = ["insert", "update", "delete", "merge"];
 
 /// The first words of PostgreSQL's other commands, which are refused by name.
 const OTHER_COMMANDS: &str = "alter call checkpoint cluster comment create discard do drop execute \
-    import listen load lock merge move notify prepare reassign reindex security subscribe unlisten";
+    import listen load lock merge move notify prepare reassign reindex security subscribe";
 
 #[derive(Debug)]
 pub enum Statement {

@@ -31,6 +31,11 @@ pub fn parse(lexer: &mut Lexer) -> Result<Option<Needless>> {
         ("VACUUM", NO_UPKEEP, kept_up(lexer)?)
     } else if lexer.words("analyze") {
         ("ANALYZE", NO_UPKEEP, kept_up(lexer)?)
+    } else if lexer.words("unlisten") {
+        if !lexer.symbol(b'*') {
+            lexer.name()?;
+        }
+        ("UNLISTEN", "Tidemark has no notifications", Vec::new())
     } else {
         return Ok(None);
     };
