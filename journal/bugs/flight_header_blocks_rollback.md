@@ -6,7 +6,8 @@
 
 **Cause.** The error undid the name. Each later call set it again before its first statement, which is refused after a write.
 
-**Fix.** A failed block is given no name. The header names what follows the rollback.
+**Fix.** A failed block is given no name. The header names what follows the rollback. Another independent test found that the first fix
+still refused a prepared `ROLLBACK; INSERT`, as if its call had no header.
 
 **Cost.** None.
 

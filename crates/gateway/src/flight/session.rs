@@ -248,21 +248,14 @@ impl Call {
     fn keep_name(&mut self, next: &Statement) -> Result<()> {
         let Some(header) = self.header.clone().filter(|it| !it.is_empty()) else { return Ok(()) };
         let connection = &self.session.connection;
-        let (own, has_failed) =
-            (&connection.settings().write_id, connection.block() == Block::Failed);
-        match next {
-            Statement::Commit if connection.is_writing() && !has_failed => {
-                self.is_header_used = true
-            }
-            Statement::Rollback | Statement::RollbackTo(_)
-                if connection.has_unsaved_writes() && own.as_ref() == Some(&header) =>
-            {
-                self.is_header_used = false;
-            }
-            _ => {}
+        let (own, has_rows) = (&connection.settings().write_id, connection.has_unsaved_writes());
+        let rolls_back = matches!(next, Statement::Rollback | Statement::RollbackTo(_));
+        if rolls_back && has_rows && own.as_ref() == Some(&header) {
+            self.is_header_used = false;
         }
         let is_due = !self.is_header_used && (own.is_none() || *own != self.overruling_name);
-        self.is_header_used |= next.is_write();
+        let can_save = has_rows && connection.is_writing() && connection.block() != Block::Failed;
+        self.is_header_used |= next.is_write() || can_save && matches!(next, Statement::Commit);
         if let Statement::Set { values, .. } = next
             && let Some((_, value)) = values.iter().find(|(name, _)| name == "write_id")
         {
@@ -560,7 +553,8 @@ impl Call {
     }
 
     async fn run_for_each_row(&mut self, handle: &Bytes) -> Result<Outcome> {
-        let is_named = self.connection().settings().write_id.is_some();
+        let has_header = self.header.as_ref().is_some_and(|it| !it.is_empty());
+        let is_named = has_header || self.connection().settings().write_id.is_some();
         let stored = self.session.stored(handle)?;
         if stored.awaits_name && !is_named {
             return Err(Code::INVALID_PARAMETER.error(

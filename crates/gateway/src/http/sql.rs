@@ -235,9 +235,9 @@ impl Run {
             let columns = ColumnWriter::all(&batch, |_| Format::Text, zone)?;
             for row in 0..batch.num_rows() {
                 if outcome.rows.len() >= self.max_rows || self.bytes_left == 0 {
-                    // An error in the other rows must save nothing.
+                    // An error in the other rows must save nothing, and a cursor must pass them.
                     let may_save = self.changes_left > 0 || self.connection.has_changes();
-                    while may_save && rows.try_next().await?.is_some() {}
+                    while (may_save || tag == Some("FETCH")) && rows.try_next().await?.is_some() {}
                     return Ok(Outcome { is_cut: true, ..outcome });
                 }
                 let cells = columns.iter().map(|column| cell(column, row));

@@ -620,13 +620,15 @@ async fn a_header_outlasts_the_writes_that_are_rolled_back() {
     let mut client = connect(&server).await;
     client.handshake("tidemark", "tide").await.unwrap();
     let (undone, failing) = ("INSERT INTO t VALUES (99)", "INSERT INTO missing VALUES (1)");
-    let tries: [&[&str]; 6] = [
+    let tries: [&[&str]; 8] = [
         &[&format!("{undone}; ROLLBACK TO a; $; COMMIT")],
         &[&format!("{undone}; ROLLBACK; $")],
         &[undone, "ROLLBACK TO a", "$", "COMMIT"],
         &[failing, "ROLLBACK", "BEGIN", "$", "COMMIT"],
         &[failing, "COMMIT; $"],
         &["$; SAVEPOINT b", failing, "ROLLBACK TO b", "COMMIT"],
+        &[undone, "ROLLBACK TO a", "COMMIT; $"],
+        &[&format!("{undone}; ROLLBACK TO a; COMMIT; $")],
     ];
     for (n, calls) in tries.into_iter().enumerate().flat_map(|it| [it; 2]) {
         client.execute_update("BEGIN; SAVEPOINT a".into(), None).await.unwrap();
@@ -638,8 +640,16 @@ async fn a_header_outlasts_the_writes_that_are_rolled_back() {
             assert_eq!(outcome.is_err(), call == failing, "{n}: {call}: {outcome:?}");
         }
     }
+    // A header comes too late for a write that stays, also where its block has failed.
+    let unnamed = format!("BEGIN; {undone}; SAVEPOINT a; {failing}");
+    client.execute_update(unnamed, None).await.unwrap_err();
+    client.set_header("write_id", "p:8");
+    let late = client.execute_update("ROLLBACK TO a; COMMIT".into(), None).await.unwrap_err();
+    assert!(late.to_string().contains("25001"), "{late}");
+    let text = "ROLLBACK; INSERT INTO t VALUES (8)";
+    client.prepare(text.into(), None).await.unwrap().execute_update().await.unwrap();
     let all = "FLUSH; SELECT string_agg(id::text, ',' ORDER BY id) FROM t";
-    assert_eq!(ask(&sql, all).await, "0,1,2,3,4,5");
+    assert_eq!(ask(&sql, all).await, "0,1,2,3,4,5,6,7,8");
     server.stop().await;
 }
 

@@ -82,6 +82,15 @@ async fn a_text_saves_nothing_if_its_query_fails_beyond_the_cut() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_fetch_that_is_cut_moves_its_cursor_all_the_way() {
+    let (server, _client) = Server::with("").await;
+    let text = "BEGIN; DECLARE c CURSOR FOR SELECT n FROM generate_series(1, 100000) n ORDER BY n; \
+                FETCH 50000 FROM c; FETCH 1 FROM c; COMMIT";
+    assert_eq!(server.sql(text).await["results"][3]["rows"], json!([["50001"]]));
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_dropped_request_ends_its_query() {
     let (server, client) = Server::with(&numbers(1000)).await;
     let running = async |count: &str| {
