@@ -93,6 +93,11 @@ impl Region {
         self.is_stalled.store(is_stalled, SeqCst);
     }
 
+    /// What [`Self::note_stall`] has last said.
+    pub fn is_stalled(&self) -> bool {
+        self.is_stalled.load(SeqCst)
+    }
+
     /// Flushes, checkpoints, merges and purges whatever is due. Blocks, but costs an idle region
     /// no I/O. After an error nothing is lost, and the next call tries again. Returns the flush, if any.
     ///
@@ -128,7 +133,7 @@ impl Region {
         if disk.schedule.is_due(flushable, is_dirty, &self.budget, now) {
             let end = match disk.schedule.is_large(flushable, &self.budget) {
                 true => pinned,
-                false if self.is_stalled.load(SeqCst) => Position(0),
+                false if self.is_stalled() => Position(0),
                 false => self.before_keyed_rows(earlier, pinned, &tables),
             };
             let flush = self.flush_and_save(&mut disk, end, &tables)?;

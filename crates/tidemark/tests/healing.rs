@@ -332,11 +332,16 @@ async fn raise_and_lose(raises: Raises) {
             client.batch_execute(&sql).await.unwrap();
         }
     };
+    let mut surviving = 0;
     let (cluster, said) = recover_unevenly(&before, async |cluster| {
         let client = cluster.connect(3).await;
         if let Raises::First { first_survives } = raises {
             tills[0] = producers(cluster, |ids| ids.contains(&4) == first_survives).await.remove(0);
             raise(cluster, &tills).await;
+            let listed = "SELECT replicas FROM system.regions ORDER BY region_id";
+            let listed = rows(&client, listed).await.unwrap();
+            let home = |till: &String| RegionId::home_of(till, listed.len() as u32).index();
+            surviving = tills.iter().filter(|till| listed[home(till)].contains('4')).count() as u32;
         }
         for sql in [
             "ALTER SYSTEM SET replace_after = '2h'",
@@ -364,6 +369,12 @@ async fn raise_and_lose(raises: Raises) {
     // Such a first one stands unless an election or its own deletions were logged in the lost region.
     let most = rows(&cluster.connect(0).await, "SELECT max(balance) FROM accounts").await.unwrap();
     let kept = u32::from(raises == Raises::First { first_survives: true } && most == ["1"]);
+    if raises == (Raises::First { first_survives: true }) {
+        let report = said.lines().find(|line| line.contains(" later writes lost a part")).unwrap();
+        let counted: u32 = report.split(' ').next().unwrap().parse().unwrap();
+        assert!(counted + kept >= surviving, "of {surviving} writes {kept} stayed: {said}");
+        assert!(report.ends_with("they were to: accounts, readings"), "{said}");
+    }
     await_answer(&cluster, "SELECT * FROM total", &(40 * kept).to_string()).await;
     for index in [0, 3] {
         let client = cluster.connect(index).await;

@@ -31,3 +31,71 @@ pub(crate) async fn keep_noting_stalls(cluster: Arc<Cluster>, replicas: Arc<Repl
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::path::PathBuf;
+
+    use tokio::runtime::Handle;
+    use tokio::time::timeout;
+
+    use super::*;
+    use crate::{Config, Founding, Node, found};
+
+    const SECRET: &[u8] = b"a secret for tests";
+
+    async fn start(dir: PathBuf, others: &[Arc<Node>]) -> Arc<Node> {
+        let config = Config {
+            dir,
+            listen: "127.0.0.1:0".into(),
+            advertise: None,
+            join: others.iter().map(|node| node.net().address().into()).collect(),
+            zone: String::new(),
+            memory_bytes: 1 << 30,
+            secret: SECRET.into(),
+        };
+        Node::start(config, Handle::current()).await.unwrap()
+    }
+
+    async fn await_both_regions(node: &Node, is_stalled: bool) {
+        let agrees = |machine: &Machine| match machine {
+            Machine::Region(_, region) => region.is_stalled() == is_stalled,
+            Machine::State(..) => false,
+        };
+        let told = async {
+            while node.replicas.all().iter().filter(|(_, it)| agrees(&it.machine)).count() != 2 {
+                sleep(POLL).await;
+            }
+        };
+        timeout(Duration::from_secs(120), told).await.unwrap();
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_node_tells_its_regions_when_epochs_stop_and_when_they_go_on() {
+        let (dir, mut nodes) = (tempfile::tempdir().unwrap(), Vec::new());
+        for name in ["a", "b", "c"] {
+            nodes.push(start(dir.path().join(name), &nodes).await);
+        }
+        let founding = Founding {
+            regions: Some(2),
+            partitions: Some(2),
+            is_private: true,
+            ..Default::default()
+        };
+        found(nodes[2].net().address(), SECRET, founding).await.unwrap();
+        futures::future::join_all(nodes.iter().map(|node| node.joined())).await;
+        let survivor = &nodes[0];
+        survivor.flush().await.unwrap();
+        await_both_regions(survivor, false).await;
+
+        for lost in &nodes[1..] {
+            lost.cluster().unwrap().host().shutdown().await;
+            lost.net().shutdown();
+        }
+        await_both_regions(survivor, true).await;
+
+        crate::recover(survivor.net().address(), SECRET).await.unwrap();
+        await_both_regions(survivor, false).await;
+        survivor.shutdown().await;
+    }
+}

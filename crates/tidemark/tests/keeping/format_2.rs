@@ -146,15 +146,21 @@ pub async fn go_on(client: &Client) {
     sampler::check_life(client, ROUNDS).await;
 }
 
+/// Starts nodes on folders of format 2, and kills and starts them again once one is marked.
+pub async fn upgrade_through_a_kill(dir: &Path) -> Nodes {
+    let identity = dir.join(HOSTS[0]).join("identity");
+    let version = || tidemark_base::codec::version_of(&fs::read(&identity).unwrap());
+    assert_eq!(version(), Ok(2));
+    let mut nodes = Nodes::start(dir);
+    eventually("the folder is marked", async || (version() == Ok(3)).then_some(())).await;
+    nodes.restart(dir);
+    nodes
+}
+
 #[tokio::test]
 async fn a_cluster_of_format_2_is_upgraded_through_a_kill_and_goes_on() {
     let (dir, answers) = unpack(ARCHIVE);
-    let identity = dir.path().join(HOSTS[0]).join("identity");
-    let version = || tidemark_base::codec::version_of(&fs::read(&identity).unwrap());
-    assert_eq!(version(), Ok(2));
-    let mut nodes = Nodes::start(dir.path());
-    eventually("the folder is marked", async || (version() == Ok(3)).then_some(())).await;
-    nodes.restart(dir.path());
+    let nodes = upgrade_through_a_kill(dir.path()).await;
     check_life(&nodes.connect(HOSTS[0]).await, answers).await;
     sampler::check_roles(|user, password| url(&format!("{user}:{password}"), HOSTS[0])).await;
     assert_undamaged(dir.path());

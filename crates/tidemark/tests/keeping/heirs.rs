@@ -1,12 +1,14 @@
-//! A backup of format 2, in which expired rows gave something to two views whose meaning has changed.
+//! An archive of format 2, in which expired rows gave something to two views whose meaning has changed.
 //! That release matched a `real` with 230.5 in a list, but not with 229.9.
 
 use std::fs;
 
 use tempfile::TempDir;
+use tokio_postgres::Client;
 
-use crate::archive::{HOSTS, Nodes, await_upgrade, pack, unpack};
+use crate::archive::{HOSTS, Nodes, assert_undamaged, await_upgrade, pack, unpack};
 use crate::backups::succeeds;
+use crate::format_2::upgrade_through_a_kill;
 use crate::harness::Cluster;
 use crate::sampler::{answer, run};
 
@@ -34,8 +36,24 @@ async fn write_the_archive_for_heirs() {
     fs::write(dir.path().join("answers.json"), serde_json::to_vec(&answers).unwrap()).unwrap();
     nodes.back_up(dir.path());
     nodes.kill();
-    HOSTS.iter().for_each(|host| fs::remove_dir_all(dir.path().join(host)).unwrap());
     pack(dir.path(), ARCHIVE);
+}
+
+async fn check_life(client: &Client) {
+    await_upgrade(client, |view| view == "peak").await;
+    for (write, first_meter, peak) in [
+        ("FLUSH", "1 3 1034", "1000"),
+        ("INSERT INTO aging VALUES ('2200-01-01', 1, 229.9, 500)", "1 4 1534", "1000"),
+        ("INSERT INTO aging VALUES ('2200-01-01', 1, 230.5, 2000)", "1 5 3534", "2000"),
+        ("DELETE FROM aging WHERE n < 1000", "1 2 3000", "2000"),
+    ] {
+        run(client, [write]).await;
+        let totals = answer(client, "SELECT * FROM totals").await;
+        assert_eq!(totals, [first_meter, "2 1 200"], "{write}");
+        assert_eq!(answer(client, "SELECT * FROM peak").await, [peak], "{write}");
+        let listed = "SELECT name FROM system.views WHERE outdated IS NOT NULL";
+        assert_eq!(answer(client, listed).await, ["peak"], "{write}");
+    }
 }
 
 #[tokio::test]
@@ -44,19 +62,13 @@ async fn an_heir_keeps_its_history_and_a_view_without_one_stays_as_it_was_and_is
     assert_eq!(recorded, ["1 2 1030 1000", "2 1 200 1000"]);
     let cluster = Cluster::start(&["--nodes", "1", "--partitions", "2"]).await;
     succeeds(cluster.command(&["restore", dir.path().join("backup").to_str().unwrap()]));
-    let client = cluster.connect(0).await;
-    await_upgrade(&client, |view| view == "peak").await;
-    for (write, first_meter, peak) in [
-        ("FLUSH", "1 3 1034", "1000"),
-        ("INSERT INTO aging VALUES ('2200-01-01', 1, 229.9, 500)", "1 4 1534", "1000"),
-        ("INSERT INTO aging VALUES ('2200-01-01', 1, 230.5, 2000)", "1 5 3534", "2000"),
-        ("DELETE FROM aging WHERE n < 1000", "1 2 3000", "2000"),
-    ] {
-        run(&client, [write]).await;
-        let totals = answer(&client, "SELECT * FROM totals").await;
-        assert_eq!(totals, [first_meter, "2 1 200"], "{write}");
-        assert_eq!(answer(&client, "SELECT * FROM peak").await, [peak], "{write}");
-        let listed = "SELECT name FROM system.views WHERE outdated IS NOT NULL";
-        assert_eq!(answer(&client, listed).await, ["peak"], "{write}");
-    }
+    check_life(&cluster.connect(0).await).await;
+}
+
+#[tokio::test]
+async fn both_views_keep_their_history_when_their_folders_are_upgraded_through_a_kill() {
+    let (dir, _) = unpack::<Vec<String>>(ARCHIVE);
+    let nodes = upgrade_through_a_kill(dir.path()).await;
+    check_life(&nodes.connect(HOSTS[0]).await).await;
+    assert_undamaged(dir.path());
 }

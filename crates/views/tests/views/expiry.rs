@@ -136,6 +136,7 @@ fn a_reader_that_is_being_filled_does_not_thaw_its_sources_expired_rows() {
     put(&mut world, 2, 100, 0);
     put(&mut world, 3, 0, 99);
     pass(&mut world, 1);
+    assert_eq!(world.show("ratio"), DIVISION_BY_ZERO);
     hold(&mut world, "minutes");
     remove(&mut world, 2);
     pass(&mut world, 1);
