@@ -17,4 +17,6 @@ is one on a node that is short of disk space.
 **Cost.** While epochs stand, the tails keep their last minute or two, and write them out with each minute's checkpoint.
 
 **Test.** `no_write_is_flushed_by_age_while_epochs_have_stopped` (storage). It calls the new function, so it was not run without the fix. The two
-cases above take minutes, and were run by a script on real processes, with and without it. No test in CI shows that a node tells its regions.
+cases above take minutes, and were run by a script on real processes, with and without it. `a_node_tells_its_regions_when_epochs_stop_and_when_they_go_on` (node) covers the rest.
+
+**Left.** [Writes that fill the tails meanwhile](recover_after_ingest_in_a_stall_keeps_part.md) still force the flush.
