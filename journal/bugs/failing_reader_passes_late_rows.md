@@ -9,6 +9,8 @@ Likewise, a reader that fails as it catches up is given all the late changes tha
 
 **Not fixed, but no longer silent.** In both cases the readers that got a late change are listed as `outdated`. That includes some that are right, as when that change was the correction.
 
+The opposite is not listed. While the bad row still waits in that reader's backlog, nothing fails, so the other readers drop late changes as the retention says. Unbroken, they would have taken them.
+
 **Design not built.** Parking the late changes until the reader has caught up. A late correction would be among them, so the running readers would lack it for as long as the suspension lasts.
 The reader would also have to take them one arrival at a time, between the others, and its backlog has no order.
 

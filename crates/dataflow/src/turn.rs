@@ -13,7 +13,7 @@ use crate::aggregate::{Audience, Combine, Gathering, Groups, Rollups, rollup};
 use crate::arrangement::Overlay;
 use crate::backlog::{
     Clocks, Copiers, FactsGate, Ledger, Parked, Passage, Terms, Times, Untaken, Verdict,
-    combine_at_owner,
+    combine_at_owner, thawed,
 };
 use crate::correct::{Mending, mend_top};
 use crate::mail::{Address, Inbox, Letters, Outbox, Port};
@@ -205,6 +205,11 @@ impl Tasks<'_> {
         let mut turn = Turn { id, task, context, tasks: self, outbox, flows };
         let flow = turn.run()?;
         self.overlay.write_through(task.state, &mended)?;
+        if let Some(Some(input)) = turn.flows.first()
+            && thawed::may_have_failed((step, self.clocks), task, input, &turn.context.errors)?
+        {
+            self.shared.lock().ledger.doubts.blame(&step.plan, id);
+        }
         *mending = turn.context.mending;
         if let Some(oldest) = turn.context.oldest {
             self.shared.lock().tally.oldest.insert(id, oldest);

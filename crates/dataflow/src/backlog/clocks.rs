@@ -9,6 +9,9 @@
 //! For the same reason a stored vertex freezes no more rows while a view that rests on it has an
 //! error, or has a retention and a backlog, which may hold one.
 //!
+//! The clock goes back only for an error in work that was behind. Any other came when it would have
+//! in an unbroken view, and stops the clock where it is.
+//!
 //! Every partition is told of those tasks in stage 0, and stores their times alike.
 //!
 //! Invariant: no vertex's clock goes back over a change that it has dropped, or a row that thawed
@@ -18,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidemark_base::{ArrangementId, CohortId, Result, Timestamp, codec as stored};
+use tidemark_base::{ArrangementId, CohortId, RelationId, Result, Timestamp, codec as stored};
 
 use super::{Ledger, Parked, Times};
 use crate::arrangement::Overlay;
@@ -37,11 +40,20 @@ const FED_ERROR: &[u8] = &[3];
 /// The last tasks of the readers that have an error, and of those that have a backlog.
 const FAILING_READER: &[u8] = &[4];
 const LAGGING_READER: &[u8] = &[5];
+/// A task of a reader that has an error.
+const FAILED: &[u8] = &[6];
+
+/// In an operator's first arrangement: the readers for which it parks changes, and the time from
+/// which its clock has gone back.
+const WAITING_KEY: &[u8] = b"waiting";
+const REWOUND_KEY: &[u8] = b"rewound";
 
 #[derive(Default)]
 pub(crate) struct Clocks {
     /// Those that stand still, by the first arrangement of each vertex.
     stopped: BTreeMap<ArrangementId, Timestamp>,
+    /// The same if no changes were parked.
+    unparked: BTreeMap<ArrangementId, Timestamp>,
     /// Where changes were [parked](Parked) that are not needed after all.
     pub discarded: Vec<ArrangementId>,
 }
@@ -60,14 +72,15 @@ impl Clocks {
             return Ok(BTreeSet::new());
         }
         let delayed = ledger.headers.keys().flat_map(|&id| &plan.gates[id].delays);
-        let (delayed, failed) = (delayed.copied().collect(), failed_tasks(step, overlay)?);
+        let delayed: BTreeSet<_> = delayed.copied().collect();
+        let failed = failed_tasks(step, overlay)?;
         let has_any = |tasks: &[TaskId], some: &BTreeSet<TaskId>| {
             some.iter().any(|task| tasks.binary_search(task).is_ok())
         };
         let [mut stopped, mut failing, mut lagging]: [BTreeSet<TaskId>; 3] = Default::default();
         let [mut failing_readers, mut lagging_readers]: [BTreeSet<TaskId>; 2] = Default::default();
         // Its own backlog is of changes that were parked.
-        stopped.extend(plan.expiries.keys().filter(|it| BTreeSet::contains(&delayed, it)));
+        stopped.extend(plan.expiries.keys().filter(|it| delayed.contains(it)));
         for (view, expiring) in &plan.expiring_under {
             let (task, tasks) = (&plan.tasks[*view], &plan.views[view]);
             let expires =
@@ -81,7 +94,9 @@ impl Clocks {
             };
             let ahead: Vec<_> = expiring.iter().filter(is_after).collect();
             failing_readers.extend(fails.then_some(view));
-            lagging_readers.extend((!ahead.is_empty()).then_some(view));
+            let takes_parked = |it: &TaskId| plan.expiries.contains_key(it) && delayed.contains(it);
+            let lags = !ahead.is_empty() || expiring.iter().any(takes_parked);
+            lagging_readers.extend(lags.then_some(view));
             lagging.extend(ahead);
             // The catalog holds a failing view's sources only once that has been served.
             if fails && task.cohort.is_some_and(|cohort| step.takes_over(cohort)) {
@@ -92,7 +107,10 @@ impl Clocks {
         }
         let fed =
             failing.iter().copied().filter(|it| has_any(&plan.expiries[it], &failed)).collect();
+        let of_readers = failing_readers.iter().flat_map(|view| &plan.views[view]);
+        let failed = of_readers.copied().filter(|it| failed.contains(it)).collect();
         let all = [
+            (FAILED, &failed),
             (STOPPED, &stopped),
             (FAILING, &failing),
             (LAGGING, &lagging),
@@ -121,8 +139,9 @@ impl Clocks {
         };
         let (stopped, failing, lagging) = (named(STOPPED)?, named(FAILING)?, named(LAGGING)?);
         let (fed_error, held) = (named(FED_ERROR)?, held_for(plan, &failing));
+        let (failing_readers, lagging_readers) = (named(FAILING_READER)?, named(LAGGING_READER)?);
         // The correction of a reader that lags may be in its backlog already.
-        let current = &named(FAILING_READER)? - &named(LAGGING_READER)?;
+        let (current, failed) = (&failing_readers - &lagging_readers, named(FAILED)?);
         let under = current.iter().flat_map(|view| &plan.expiring_under[view]);
         let certain = under.chain(&fed_error).copied().collect();
         let certain = &held_for(plan, &certain) | &certain;
@@ -138,9 +157,19 @@ impl Clocks {
             let (time, fails) = (times.of(*operator), failing.contains(operator));
             let (lags, mut parked) = (lagging.contains(operator), Parked::load(overlay, state)?);
             let mut last = [step.previous_now, last_clock(cohort_of(state))];
-            // What was parked cannot heal the view itself, and its error hides those of its readers.
-            let has_failed = is_held || fails && !lags;
-            let ended = parked.take_if(|_| !is_fed_error && (has_failed || !lags));
+            // A reader that has caught up waits while it has any error, which may hide its own.
+            let next = |kept: Option<BTreeSet<RelationId>>| {
+                let mut waiting = kept.unwrap_or_default();
+                waiting.retain(|it| readers(plan, &failing_readers, *operator).any(|id| id == *it));
+                waiting.extend(readers(plan, &lagging_readers, *operator).filter(|_| lags));
+                (!waiting.is_empty() && (lags || parked.is_some())).then_some(waiting)
+            };
+            let waiting = update(overlay, (state, WAITING_KEY), next)?.unwrap_or_default();
+            let has_failed = parked.is_some()
+                && (is_held || fails && !lags)
+                && failed.iter().any(|&task| was_behind(plan, task, *operator, &waiting));
+            // What was parked cannot heal the view itself.
+            let ended = parked.take_if(|_| !is_fed_error && (has_failed || waiting.is_empty()));
             let releases = has_failed && ended.as_ref().is_some_and(Parked::has_rows);
             if (is_held || fails) && !certain.contains(operator) || releases {
                 ledger.doubts.suspect(plan, *operator, releases);
@@ -164,6 +193,13 @@ impl Clocks {
                 (time < step.now).then(|| [last[0].max(time), last[1].max(own)])
             };
             let times = keep(overlay, state, next)?;
+            let next = |kept: Option<Timestamp>| {
+                let from = rewound.map(|_| time).or(kept);
+                from.filter(|from| times.is_some_and(|times| times[1] < *from))
+            };
+            if let Some(from) = update(overlay, (state, REWOUND_KEY), next)? {
+                ledger.doubts.rewind(plan, *operator, from);
+            }
             if lags && !is_stopped && parked.is_none() {
                 Parked::save(Some(parked.insert(Parked::new(last))), overlay, state);
             }
@@ -173,9 +209,12 @@ impl Clocks {
             for task in tasks.map(|&task| &plan.tasks[task]) {
                 // What comes before the operator must pass on the changes that it parks.
                 let since = parked.as_ref().filter(|_| task.state != state).map(|it| it.since);
+                let which = usize::from(task.cohort == Some(cohort_of(state)));
                 if let Some(times) = since.or(times) {
-                    let is_own = task.cohort == Some(cohort_of(state));
-                    clocks.stop(task.state, times[usize::from(is_own)]);
+                    stop(&mut clocks.stopped, task.state, times[which]);
+                }
+                if let Some(times) = times {
+                    stop(&mut clocks.unparked, task.state, times[which]);
                 }
             }
         }
@@ -193,14 +232,12 @@ impl Clocks {
                 stopped.contains(&state).then(|| kept.unwrap_or_else(oldest_kept))
             };
             if let Some(oldest) = keep(overlay, state, next)? {
-                clocks.stop(state, Timestamp(oldest.saturating_add(sweep.retention_us())));
+                let time = Timestamp(oldest.saturating_add(sweep.retention_us()));
+                stop(&mut clocks.stopped, state, time);
+                stop(&mut clocks.unparked, state, time);
             }
         }
         Ok(clocks)
-    }
-
-    fn stop(&mut self, state: ArrangementId, time: Timestamp) {
-        self.stopped.entry(state).and_modify(|own| *own = time.min(*own)).or_insert(time);
     }
 
     /// The time by which a vertex counts retention.
@@ -208,6 +245,43 @@ impl Clocks {
         let usual = step.expiry_clock(state);
         self.stopped.get(&state).map_or(usual, |held| usual.min(*held))
     }
+
+    /// The times between which those rows expired that a vertex keeps only for parked changes.
+    pub fn thawed(&self, step: &Step, state: ArrangementId) -> Option<[Timestamp; 2]> {
+        let (from, usual) = (self.of(step, state), step.expiry_clock(state));
+        let to = self.unparked.get(&state).map_or(usual, |held| usual.min(*held));
+        (from < to).then_some([from, to])
+    }
+}
+
+fn stop(clocks: &mut BTreeMap<ArrangementId, Timestamp>, state: ArrangementId, time: Timestamp) {
+    clocks.entry(state).and_modify(|own| *own = time.min(*own)).or_insert(time);
+}
+
+fn view_of(plan: &Plan, last: TaskId) -> Option<RelationId> {
+    match plan.tasks[last].work {
+        Work::View { id, .. } => Some(id),
+        _ => None,
+    }
+}
+
+/// Those of some views, given by their last tasks, that follow an operator.
+fn readers(
+    plan: &Plan,
+    views: &BTreeSet<TaskId>,
+    operator: TaskId,
+) -> impl Iterator<Item = RelationId> {
+    let own = views.iter().filter(move |view| plan.expiring_under[view].contains(&operator));
+    own.filter_map(|&view| view_of(plan, view))
+}
+
+/// Whether a task follows an operator, and all of its cohort's views that rest on it are `waiting`.
+fn was_behind(plan: &Plan, task: TaskId, operator: TaskId, waiting: &BTreeSet<RelationId>) -> bool {
+    let resting = plan.views.iter().filter(|(view, tasks)| {
+        plan.tasks[**view].cohort == plan.tasks[task].cohort && tasks.binary_search(&task).is_ok()
+    });
+    resting.filter_map(|(view, _)| view_of(plan, *view)).all(|id| waiting.contains(&id))
+        && plan.upstream(task).binary_search(&operator).is_ok()
 }
 
 /// The operators that end a retention, and follow a held view that one of the `failing` ones follows.
@@ -231,20 +305,29 @@ fn failed_tasks(step: &Step, overlay: &Overlay) -> Result<BTreeSet<TaskId>> {
 }
 
 /// Where a vertex stands still in this epoch, which `next` makes of where it did in the last.
-fn keep<T: Copy + PartialEq + Serialize + DeserializeOwned>(
+fn keep<T: Clone + PartialEq + Serialize + DeserializeOwned>(
     overlay: &Overlay,
     vertex: ArrangementId,
     next: impl FnOnce(Option<T>) -> Option<T>,
 ) -> Result<Option<T>> {
-    let (key, mut held, mut edits) = (vertex.0.to_be_bytes(), None, Edits::default());
-    let mut all = overlay.arrangement(ArrangementId(errors_of(cohort_of(vertex)).0 + 2));
-    all.get_many(&[&key], |_, value| held = Some(stored::from_slice::<T>(value)))?;
+    let clocks = ArrangementId(errors_of(cohort_of(vertex)).0 + 2);
+    update(overlay, (clocks, &vertex.0.to_be_bytes()), next)
+}
+
+/// Replaces a stored value with what `next` makes of it, and returns that.
+fn update<T: Clone + PartialEq + Serialize + DeserializeOwned>(
+    overlay: &Overlay,
+    (arrangement, key): (ArrangementId, &[u8]),
+    next: impl FnOnce(Option<T>) -> Option<T>,
+) -> Result<Option<T>> {
+    let (mut all, mut held, mut edits) = (overlay.arrangement(arrangement), None, Edits::default());
+    all.get_many(&[key], |_, value| held = Some(stored::from_slice::<T>(value)))?;
     let held = held.transpose()?;
-    let next = next(held);
+    let next = next(held.clone());
     match &next {
         _ if next == held => {}
-        Some(time) => edits.put(&key, &stored::to_vec(time)),
-        None => edits.delete(&key),
+        Some(value) => edits.put(key, &stored::to_vec(value)),
+        None => edits.delete(key),
     }
     all.write(edits);
     Ok(next)

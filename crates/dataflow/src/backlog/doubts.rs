@@ -6,7 +6,8 @@
 //! as long as its readers keep their state.
 //!
 //! It does so too if it passes on late changes for a reader that fails and is behind, since nothing
-//! tells whether that one would have been failing when they came.
+//! tells whether that one would have been failing when they came. And it is marked if a late
+//! change [may have failed its view](super::thawed), which stops its clock without need.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +16,7 @@ use tidemark_base::{Result, Timestamp, codec as stored};
 
 use super::{Ledger, Times};
 use crate::arrangement::Overlay;
-use crate::task::TaskId;
+use crate::task::{TaskId, Work};
 use crate::{Batch, Edits, Lifetime, Plan, Step};
 
 /// In the operator's first arrangement.
@@ -35,6 +36,8 @@ pub(crate) struct Doubts {
     current: BTreeMap<TaskId, Doubt>,
     /// Those whose clocks may stand still without need in this epoch.
     suspects: BTreeSet<TaskId>,
+    /// Those whose clocks have gone back, and from which times.
+    rewound: BTreeMap<TaskId, Timestamp>,
 }
 
 impl Doubts {
@@ -70,6 +73,24 @@ impl Doubts {
         }
     }
 
+    /// Takes note of an operator whose clock has gone back `from` a time, and has yet to return.
+    pub fn rewind(&mut self, plan: &Plan, operator: TaskId, from: Timestamp) {
+        self.rewound.extend((!plan.is_filling(operator)).then_some((operator, from)));
+    }
+
+    /// Marks the operators whose clocks stand still for a task's needless error: all that follow a
+    /// view with a retention which is under one of its readers.
+    pub fn blame(&mut self, plan: &Plan, task: TaskId) {
+        let is_held = |it: &&TaskId| matches!(plan.tasks[**it].work, Work::View { id, .. } if plan.expiring.contains_key(&id));
+        let fed = plan.expiries.values().filter(|tasks| tasks.binary_search(&task).is_ok());
+        let held: BTreeSet<_> = fed.flatten().filter(is_held).collect();
+        for (&operator, tasks) in &plan.expiries {
+            if tasks.iter().any(|it| held.contains(it)) {
+                self.suspect(plan, operator, true);
+            }
+        }
+    }
+
     /// Looks at the changes that an operator takes at its `time`, and judges by its `clock`.
     pub fn watch(
         &mut self,
@@ -82,8 +103,11 @@ impl Doubts {
             Some(&Doubt::Until(arrival)) => arrival,
             _ => time,
         };
-        if from < to && !lifetime.expired_between(changes, [from, to])?.is_empty() {
-            self.current.insert(operator, Doubt::Counted);
+        let rewound = self.rewound.get(&operator).map(|&from| [clock, from]);
+        for [from, to] in rewound.into_iter().chain([[from, to]]) {
+            if from < to && !lifetime.expired_between(changes, [from, to])?.is_empty() {
+                self.current.insert(operator, Doubt::Counted);
+            }
         }
         Ok(())
     }

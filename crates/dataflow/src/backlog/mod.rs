@@ -39,6 +39,7 @@ mod packed;
 mod parked;
 mod passage;
 mod queue;
+pub(crate) mod thawed;
 mod ticks;
 mod times;
 mod units;

@@ -2,8 +2,8 @@
 //!
 //! That reader may yet fail, on a row that has expired meanwhile. Unbroken, it would have failed at
 //! once and stopped the clock, so that the row could be corrected. So what the end of the retention
-//! drops in that time is kept. If a reader does fail, the clock goes back and all of it is passed on.
-//! It is discarded once they have all caught up without error.
+//! drops in that time is kept. If that reader does fail, the clock goes back and all of it is
+//! passed on. It is discarded once they have all caught up without error.
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{ArrangementId, Result, Timestamp, codec as stored};

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tidemark_catalog::{Change, Omission};
 
 use crate::expiry::{put, remove};
+use crate::halvard::time;
 use crate::lateness::catch_up_and_compare;
 use crate::life::seeded_world_with;
 use crate::world::World;
@@ -111,5 +112,93 @@ fn a_suspended_reader_that_fails_gets_its_correction_and_all_are_doubted_for_a_l
         assert_eq!(world.show("resting"), "20");
         let readers = ["running", "resting"].map(|it| world.engine.id(it));
         assert_eq!(world.engine.doubted, readers.into());
+    }
+}
+
+#[test]
+fn a_running_reader_that_fails_lets_in_no_row_that_expired_since_a_sibling_was_suspended() {
+    for (seed, is_late_first) in [(0, false), (1, false), (0, true), (1, true)] {
+        let mut world = with_readers(seed, "sum(team)", "SELECT total FROM v WHERE total > 0");
+        world.create_view("ratio", "SELECT sum(100 / total) FROM v");
+        suspend(&mut world, "resting");
+        put(&mut world, 1, 1, 0);
+        pass(&mut world, 7);
+        is_late_first.then(|| put(&mut world, 2, 10, 0));
+        pass(&mut world, 1);
+        put(&mut world, BAD, 0, 9);
+        pass(&mut world, 3);
+        put(&mut world, 3, 100, 0);
+        pass(&mut world, 5);
+        remove(&mut world, BAD);
+        pass(&mut world, 2);
+        world.engine.catch_up();
+        assert_eq!(["running", "resting", "ratio"].map(|it| world.show(it)), ["1", "1", "100"]);
+        assert_eq!(world.engine.doubted, [].into());
+    }
+}
+
+#[test]
+fn an_error_of_a_readers_other_source_lets_out_no_late_change() {
+    for (seed, suspended) in [(0, "resting"), (1, "resting"), (0, "priced"), (1, "priced")] {
+        let mut world = with_readers(seed, "sum(team)", "SELECT total + 0 FROM v");
+        world.create_view("ratio", "SELECT sum(100 / n) AS ratio FROM s");
+        world.create_view("priced", "SELECT total, ratio FROM v, ratio");
+        suspend(&mut world, suspended);
+        put(&mut world, 1, 1, 0);
+        pass(&mut world, 7);
+        put(&mut world, 2, 100, 0);
+        pass(&mut world, 1);
+        world.insert("s", vec![vec![time(world.engine.now.0), 1.into(), 0.into()]]);
+        pass(&mut world, 3);
+        world.engine.catch_up();
+        pass(&mut world, 3);
+        assert_eq!(world.show("priced"), "22012");
+        assert_eq!(["running", "resting"].map(|it| world.show(it)), ["1", "1"], "{suspended}");
+        assert_eq!(world.engine.doubted, [].into());
+    }
+}
+
+#[test]
+fn a_reader_that_fails_as_it_catches_up_is_doubted_for_a_row_that_had_expired_by_then() {
+    for seed in 0..2 {
+        let mut world = with_readers(seed, "sum(team)", "SELECT 100 / total FROM v");
+        suspend(&mut world, "resting");
+        put(&mut world, 1, 1, 0);
+        pass(&mut world, 7);
+        put(&mut world, BAD, 0, 9);
+        pass(&mut world, 1);
+        world.engine.catch_up();
+        pass(&mut world, 8);
+        // The row to blame has expired only since the failure.
+        put(&mut world, BAD, 4, 9);
+        put(&mut world, BAD + 1, 0, 10);
+        pass(&mut world, 2);
+        assert_eq!(world.engine.doubted, [].into());
+        put(&mut world, 2, 1, 0);
+        pass(&mut world, 1);
+        assert!(world.engine.doubted.contains(&world.engine.id("resting")));
+    }
+}
+
+#[test]
+fn readers_are_right_or_doubted_after_a_late_bad_row_while_one_is_suspended() {
+    for total in ["sum(100 / team)", "100 / min(team)"] {
+        for (seed, at) in [(0, 0), (1, 0), (0, 1), (1, 1)] {
+            let mut world = with_readers(seed, total, "SELECT total + 0 FROM v");
+            suspend(&mut world, "resting");
+            put(&mut world, 1, 100, 0);
+            pass(&mut world, 7);
+            put(&mut world, BAD, 0, at);
+            pass(&mut world, 7);
+            put(&mut world, 2, 1, 7);
+            pass(&mut world, 1);
+            remove(&mut world, BAD);
+            pass(&mut world, 1);
+            world.engine.catch_up();
+            for reader in ["running", "resting"] {
+                let is_doubted = world.engine.doubted.contains(&world.engine.id(reader));
+                assert!(is_doubted || world.show(reader) == "1", "{reader} of {total}");
+            }
+        }
     }
 }
