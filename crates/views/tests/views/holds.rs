@@ -65,14 +65,29 @@ fn a_view_that_has_healed_drops_late_changes_whichever_view_is_suspended() {
 
 #[test]
 fn readers_of_a_view_that_fails_now_and_then_count_what_they_would_have_without_a_suspension() {
+    compare_with_unbroken("sum(100 / team)", None, ["resting", "v"]);
+}
+
+#[test]
+fn a_suspension_changes_no_count_beside_a_running_reader_that_fails_now_and_then() {
+    compare_with_unbroken("min(team)", Some("SELECT sum(100 / total) FROM v"), ["resting"; 2]);
+}
+
+/// Gives two worlds late rows and a bad one that comes and goes. One has either view `suspended`.
+fn compare_with_unbroken(total: &str, third_reader: Option<&str>, suspended: [&str; 2]) {
     for seed in crate::seeds(8) {
         let resting = "SELECT bucket, rank() OVER (ORDER BY total) FROM v";
-        let mut worlds = [(); 2].map(|()| with_readers(seed, "sum(100 / team)", resting));
+        let mut worlds = [(); 2].map(|()| with_readers(seed, total, resting));
+        if let Some(query) = third_reader {
+            for world in &mut worlds {
+                world.create_view("ratio", query);
+            }
+        }
         let (mut random, mut fails) = (fastrand::Rng::with_seed(seed), false);
         for minute in 1..=90 {
             let is_due = minute % 30 == 0;
             if minute % 30 == 5 {
-                suspend(&mut worlds[1], ["resting", "v"][random.usize(..2)]);
+                suspend(&mut worlds[1], suspended[random.usize(..2)]);
             }
             let (k, team) = (random.i32(0..9), random.i32(1..9));
             let at = minute - random.i64(0..8);
