@@ -10,6 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use tidemark_base::{Epoch, RelationId, WriteAt, stable_hash};
 use tidemark_dataflow::KeyState;
 
@@ -121,12 +122,21 @@ impl Edit<'_> {
     /// Whether a trail has its value and then another by some epoch, or has it more often than the
     /// key's `edits` do. The same value later on may then be a lost write's.
     fn is_replaced_by(&self, epoch: Epoch, trail: &[KeyState], edits: &[Edit]) -> bool {
+        if !self.write.is_undated {
+            return false;
+        }
         let hash = self.rest.map(stable_hash);
-        let later = &trail[trail.partition_point(|state| state.since <= self.write.follows)..];
+        let (earlier, later) =
+            trail.split_at(trail.partition_point(|state| state.since <= self.write.follows));
+        let alike = edits.iter().filter(|it| it.rest == self.rest);
+        let mut authors = alike.map(|it| it.write.follows).sorted().peekable();
+        // An edit leaves one state at most, so those that explain an earlier one are used up.
+        for state in earlier.iter().filter(|it| it.hash == hash) {
+            authors.next_if(|follows| *follows < state.since);
+        }
         let states = later.iter().take_while(|state| state.since <= epoch);
         let mut from_own = states.skip_while(|it| it.hash != hash);
-        let mut authors = edits.iter().rev().filter(|it| it.rest == self.rest);
-        self.write.is_undated && from_own.any(|it| it.hash != hash || authors.next().is_none())
+        from_own.any(|it| it.hash != hash || authors.next().is_none())
     }
 
     fn explains(&self, sighting: Sighting) -> bool {
@@ -512,6 +522,27 @@ mod tests {
             let trails = [((TABLE, vec![1]), trail(&[(9, 1), (12, 1), (16, 1), (18, 3)]))].into();
             let sifted = Sifted::of(&writes, COMMON, &BTreeSet::new(), &seen, &trails);
             assert_eq!(Vec::from_iter(sifted.fallen.iter().map(|it| it.at.region.0)), fallen);
+        }
+    }
+
+    #[test]
+    fn a_write_that_explains_an_earlier_state_explains_no_later_one() {
+        // The inserts of epochs 12, 14 and 16 follow the epochs before. Those that are left out are lost.
+        for (inserts, fallen) in
+            [(&[11, 13][..], &[3][..]), (&[11, 15], &[]), (&[13, 15], &[]), (&[11, 13, 15], &[])]
+        {
+            let insert = |&follows: &u64| Write {
+                at: WriteAt { region: RegionId(1), position: Position(follows) },
+                follows: Epoch(follows),
+                ..write(1, 20, 1, None)
+            };
+            let writes = inserts.iter().map(insert).chain([write(3, 20, 1, Some(17))]);
+            let writes = Vec::from_iter(writes.map(|write| Write { is_undated: true, ..write }));
+            let seen = [(((TABLE, vec![1]), Epoch(17)), row(16, 1))].into();
+            let trails = [((TABLE, vec![1]), trail(&[(12, 1), (14, 1), (16, 1), (18, 3)]))].into();
+            let sifted = Sifted::of(&writes, COMMON, &BTreeSet::new(), &seen, &trails);
+            let found = Vec::from_iter(sifted.fallen.iter().map(|it| it.at.region.0));
+            assert_eq!(found, fallen, "{inserts:?}");
         }
     }
 
