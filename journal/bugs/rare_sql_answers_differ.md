@@ -14,6 +14,9 @@
 | `t::text` of a `regclass` was headed `coalesce`, so `ORDER BY t` missed it. | The heading was taken after that change. | It is taken before. |
 | An outer `regclass` was a number in a subquery, unless it was named with its table. | Any table might have had that column. | The table is asked. |
 | `to_regclass('pg_tables')` was NULL, and `to_regclass('pg_catalog.sales')` found the user's table. | Few catalogs had OIDs, and the schema was cut off. | All have, and each schema has its own list. |
+| `id + 1.5` or `date_trunc('year', d)` missed the key `id::numeric` or `d::timestamptz` of grouping sets. | PostgreSQL's planner matches the casts that its parser adds. | Those of arguments, arithmetic, `CASE` and `coalesce` count as written. A key `id::numeric(10, 0)` is bound alike, and is kept apart. |
+| A `regclass` that is a key of `GROUP BY` was sorted by name. | Only the name was left there. | Its OID becomes one more key. |
+| An outer `regclass` was a number in a subquery of a series. | The series might have had that column. | Its one column is known. |
 
 **No bug.** `ON CONFLICT DO UPDATE` with one key twice takes the last, where PostgreSQL gives `21000`. The manual of the last release promises that of every `INSERT`, so it stays.
 
@@ -21,13 +24,15 @@
 
 | statement | Tidemark | PostgreSQL 15 | why |
 |---|---|---|---|
-| `id + 1.5` or `sqrt(id)` beside a key of grouping sets that is its implicit cast; `BETWEEN` beside a key that is one of its halves | reads `id` | reads that key | Its planner matches what its parser made. Not tried. |
+| `id > 1.5`, `nullif` or `id::numeric(12, 2)` beside the key `id::numeric` of grouping sets; `BETWEEN` beside a key that is one of its halves | reads `id` | reads that key | The attempt that mended the other casts does not reach these. A comparison converts straight to the digits that both sides need, so the key is no part of it. A step between would change the graphs of sound views. |
 | `USING` with a view's sum, or with a `CASE`, `coalesce`, scalar subquery or `UNION` of numerics of one scale | `3` | `3.00` | Nothing says whether that scale was declared. |
-| `ON CONFLICT DO UPDATE` of the key `1.0` by `1.00` | `1.00` | `1.0` | An upsert replaces the whole row. To keep the key would take a new kind of logged write. |
-| `ORDER BY` a `regclass` with `DISTINCT`, `GROUP BY` or a set operation, or by its place under a `*` | by name | by OID | Only the name is left there. |
-| An outer `regclass`, named without its table, in a subquery of a function or a `system` table | a number | its name | Their columns are not known there. |
+| `USING` of `3.0` and a subquery that [has merged a table's `3.00`](second_using_shows_other_scale.md) with a plain `numeric` | `3.0` | `3.00` | The subquery shows only the table's column. |
+| `ON CONFLICT DO UPDATE` of the key `1.0` by `1.00` | `1.00` | `1.0` | An upsert replaces the whole row. Tried as SQL: an `INSERT` that joins the table for its old key gets `0A000` after an earlier write in its transaction, so batches would fail. That leaves a new kind of logged write. |
+| `ORDER BY` a `regclass` with `DISTINCT`, grouping sets or a set operation; in a window or an aggregate; outside the query that casts it; under a `*`; or spelled otherwise than in `GROUP BY` | by name | by OID | Only the name is left there. The added key serves only a plain `GROUP BY`: it would change grouping sets. The rest would take a column type of its own. |
+| `to_regclass` of `information_schema.tables`, or of a name with one quoted part and capitals in the other (each seen once) | NULL | the relation | Not tried. |
+| An outer `regclass`, named without its table, in a subquery of a `system` table | a number | its name | Its columns are not known there. |
 | In a view, a limit, list or window without an order above another such window | may swap tied rows | keeps them | SQL leaves it open, and one more column would change stored graphs. |
 
-**Cost.** A query sorts up to 1,024 rows of a series, or its listed rows, below a window without keys. Views with such a `USING` or such keys count as changed at an upgrade.
+**Cost.** A query sorts up to 20,000 rows of a series, or its listed rows, below a window without keys. Views with such a `USING` or such keys count as changed at an upgrade.
 
-**Test.** The ends of `name_scopes.slt` and `listed_order.slt`. [The script](../../scripts/bugs/open/rare_sql_answers_differ.py) shows what is left, but for the last row.
+**Test.** The ends of `name_scopes.slt` and `listed_order.slt`. [The script](../../scripts/bugs/open/rare_sql_answers_differ.py) shows the main cases that are left.

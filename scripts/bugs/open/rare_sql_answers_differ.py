@@ -14,13 +14,14 @@ SETUP = [
     "INSERT INTO rates VALUES (1.0, 0)",
     "CREATE MATERIALIZED VIEW totals AS SELECT sum(price) AS id FROM sales",
 ]
+BOTH = "FROM pg_class WHERE relname IN ('sales', 'rates')"
 UPSERT = "ON CONFLICT (k) DO UPDATE SET v = excluded.v"
 CASES = [
     Case(
-        "key that is an implicit cast",
-        "SELECT id + 1.5 FROM sales GROUP BY ROLLUP (id, id::numeric) ORDER BY 1",
-        ("id + 1.5", "id::numeric + 1.5"),
-        "4.5, NULL, NULL",
+        "key that is a comparison's implicit cast",
+        "SELECT id > 1.5 FROM sales GROUP BY ROLLUP (id, id::numeric) ORDER BY 1",
+        ("id > 1.5", "id::numeric > 1.5"),
+        "t, NULL, NULL",
     ),
     Case(
         "scale of USING with a view's sum",
@@ -35,17 +36,29 @@ CASES = [
         "1.0|5",
     ),
     Case(
-        "order of a grouped regclass",
-        "SELECT oid::regclass FROM pg_class WHERE relname IN ('sales', 'rates')"
-        " GROUP BY 1 ORDER BY 1",
-        (" GROUP BY 1", ""),
+        "scale of USING after one in a subquery",
+        "SELECT price FROM (SELECT price FROM sales LEFT JOIN (SELECT 3.00 AS price) a"
+        " USING (price)) z JOIN (SELECT 3.0 AS price) b USING (price)",
+        ("price FROM (", "z.price FROM ("),
+        "3.00",
+    ),
+    Case(
+        "order of a distinct regclass",
+        f"SELECT DISTINCT oid::regclass {BOTH} ORDER BY 1",
+        ("DISTINCT ", ""),
         "sales, rates",
     ),
     Case(
-        "outer regclass beside a series",
-        "SELECT (SELECT r FROM generate_series(1, 1)) FROM (SELECT 'sales'::regclass AS r) s",
-        ("SELECT r", "SELECT s.r"),
-        "sales",
+        "order of a subquery's regclass",
+        f"WITH z AS (SELECT oid, oid::regclass AS t {BOTH}) SELECT t FROM z ORDER BY t",
+        ("BY t", "BY oid"),
+        "sales, rates",
+    ),
+    Case(
+        "order of a regclass in a list",
+        f"SELECT string_agg(relname, ',' ORDER BY oid::regclass) {BOTH}",
+        ("::regclass", ""),
+        "sales,rates",
     ),
 ]
 judge(SETUP, CASES)

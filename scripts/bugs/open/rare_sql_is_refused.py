@@ -18,5 +18,11 @@ CASES = [
         ("(2 - id)", "nullif(2 - id, 0)"),
         "2",
     ),
+    Case(
+        "window beyond LIMIT",
+        "SELECT lag(1 / (9000 - n)) OVER () FROM generate_series(1, 10000) n LIMIT 2",
+        ("(9000 - n)", "nullif(9000 - n, 0)"),
+        "NULL, 0",
+    ),
 ]
 judge(SETUP, CASES)

@@ -2,6 +2,7 @@
 //! its transaction, with a rollback to an earlier savepoint, or with a FETCH that fails, after which
 //! its rows could be incomplete.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -35,9 +36,34 @@ pub struct Cursor {
 struct Rest {
     computed: Option<RecordBatch>,
     later: Fuse<Rows>,
+    /// How many rows came before them.
+    position: usize,
+    /// Where the last FETCH ends. A client that limits its rows may not read that far.
+    claimed: usize,
 }
 
 impl Rest {
+    fn claim(&mut self, count: usize) -> Range<usize> {
+        let start = self.claimed;
+        self.claimed = start.saturating_add(count);
+        start..self.claimed
+    }
+
+    /// The first rows of a range. Those before it are passed over.
+    async fn take_of(&mut self, wanted: &Range<usize>) -> Result<Option<RecordBatch>> {
+        if self.position > wanted.start && !wanted.is_empty() {
+            return Err(Error::unsupported(
+                "reading on in a FETCH after a later one of its cursor",
+            ));
+        }
+        while self.position < wanted.start {
+            if self.take(wanted.start - self.position).await?.is_none() {
+                return Ok(None);
+            }
+        }
+        self.take(wanted.len()).await
+    }
+
     async fn take(&mut self, limit: usize) -> Result<Option<RecordBatch>> {
         if limit > 0 && self.computed.is_none() {
             self.computed = self.later.try_next().await?;
@@ -46,6 +72,7 @@ impl Rest {
         let count = limit.min(batch.num_rows());
         let left = batch.num_rows() - count;
         self.computed = (left > 0).then(|| batch.slice(count, left));
+        self.position += count;
         Ok(Some(batch.slice(0, count)))
     }
 }
@@ -69,11 +96,11 @@ impl Connection {
             return Err(Code::LIMIT_EXCEEDED.error(message));
         }
         let Output { columns, rows, .. } = self.read(query, parameters).await?;
-        let rest = Arc::new(Mutex::new(Rest { computed: None, later: rows.fuse() }));
+        let rest = Rest { computed: None, later: rows.fuse(), position: 0, claimed: 0 };
         let cursor = Cursor {
             columns,
             array_columns: query.array_columns.clone(),
-            rest,
+            rest: Arc::new(Mutex::new(rest)),
             savepoints_made: self.savepoints_made(),
             unfinished: Arc::default(),
         };
@@ -88,14 +115,17 @@ impl Connection {
     pub(super) fn fetch(&self, name: &str, count: usize) -> Result<Output> {
         let Cursor { columns, rest, unfinished, .. } = self.cursor(name)?;
         unfinished.fetch_add(1, Relaxed);
-        let start = (rest.clone(), unfinished.clone(), count);
-        let rows = stream::try_unfold(start, |(rest, unfinished, wanted)| async move {
-            let Some(batch) = rest.lock().await.take(wanted).await? else {
+        let start = (rest.clone(), unfinished.clone(), None);
+        let rows = stream::try_unfold(start, move |(rest, unfinished, wanted)| async move {
+            let mut cursor = rest.lock().await;
+            let wanted = Option::unwrap_or_else(wanted, || cursor.claim(count));
+            let Some(batch) = cursor.take_of(&wanted).await? else {
                 unfinished.fetch_sub(1, Relaxed);
                 return Ok(None);
             };
-            let left = wanted - batch.num_rows();
-            Ok(Some((batch, (rest, unfinished, left))))
+            drop(cursor);
+            let left = wanted.start + batch.num_rows()..wanted.end;
+            Ok(Some((batch, (rest, unfinished, Some(left)))))
         });
         Ok(Output { columns: columns.clone(), rows: rows.boxed(), tag: Some("FETCH") })
     }

@@ -31,7 +31,7 @@ struct Column {
     /// Absent if this stands for any number of columns that are not known.
     name: Option<String>,
     oid_type: Option<&'static str>,
-    /// The table whose columns those are.
+    /// The table whose columns those are, or the function that gives this one.
     table: Option<Rc<ObjectName>>,
 }
 
@@ -225,8 +225,8 @@ impl Names<'_, '_> {
         self.open(&select.from);
         let tables = self.levels.pop().unwrap_or_default();
         // A subquery's column may be a name already.
-        let has_subquery =
-            tables.iter().any(|table| table.columns.iter().any(|it| it.name.is_some()));
+        let mut columns = tables.iter().flat_map(|table| table.columns.iter());
+        let has_subquery = columns.any(|it| it.name.is_some() && it.table.is_none());
         if has_subquery || select.projection.len() != left.len() {
             return Ok(());
         }
@@ -289,16 +289,21 @@ impl Names<'_, '_> {
         }
     }
 
-    /// Has rows sorted by their OIDs, and not by the names. Groups may know only those.
+    /// Has rows sorted by their OIDs, unless DISTINCT or grouping sets leave only the names.
     fn order_by_oids(&mut self, query: &mut Query) -> Result<()> {
         let (SetExpr::Select(select), Some(OrderBy { kind: OrderByKind::Expressions(keys), .. })) =
-            (&*query.body, &mut query.order_by)
+            (&mut *query.body, &mut query.order_by)
         else {
             return Ok(());
         };
-        let is_grouped =
-            !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
-        if is_grouped || !matches!(select.distinct, None | Some(Distinct::All)) {
+        let (GroupByExpr::Expressions(groups, _), None | Some(Distinct::All)) =
+            (&mut select.group_by, &select.distinct)
+        else {
+            return Ok(());
+        };
+        let is_sets =
+            |it: &Expr| matches!(it, Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_));
+        if groups.iter().any(is_sets) {
             return Ok(());
         }
         for OrderByExpr { expr: key, .. } in keys {
@@ -309,6 +314,20 @@ impl Names<'_, '_> {
                 Expr::Cast { expr, data_type, .. } if oid_type_named(data_type).is_some() => expr,
                 _ => continue,
             };
+            if !groups.is_empty() {
+                // An OID has one name, so it splits no group of a key that is either.
+                let is_it = |group: &Expr| {
+                    let item = at_place(group, items).or_else(|| with_name(group, items));
+                    [group]
+                        .into_iter()
+                        .chain(item)
+                        .any(|it| [value, oid].map(bare).contains(&bare(it)))
+                };
+                if column_of(oid).is_none() || !groups.iter().any(is_it) {
+                    continue;
+                }
+                groups.push(oid.clone());
+            }
             *key = self.expander.fill(Template::new("$1 + 0", [oid]))?;
         }
         Ok(())
@@ -435,6 +454,14 @@ impl Names<'_, '_> {
             }
             TableFactor::Derived { subquery, alias, .. } => {
                 Table::new(None, self.columns(subquery).into(), alias.as_ref())
+            }
+            TableFactor::Table { name, alias, args: Some(_), .. }
+                if last_part(name).is_some_and(|it| it == "generate_series") =>
+            {
+                let own = alias.as_ref().map(|it| identifier(&it.name)).or(last_part(name));
+                let table = Some(name.clone().into());
+                let column = Column { name: own.clone(), oid_type: None, table };
+                Table::new(own, vec![column].into(), alias.as_ref())
             }
             TableFactor::Table { name, alias, .. } => {
                 let own = last_part(name);

@@ -183,3 +183,17 @@ async fn going_back_to_a_savepoint_closes_only_the_portals_that_came_after_it() 
     assert_eq!(closed.code().unwrap().code(), "34000");
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fetch_moves_its_cursor_past_the_rows_that_its_client_leaves() {
+    let (server, mut client) = Server::with("").await;
+    let block = client.transaction().await.unwrap();
+    let declare = "DECLARE c CURSOR FOR SELECT n FROM generate_series(1, 100000) n ORDER BY n";
+    block.batch_execute(declare).await.unwrap();
+    let cut = block.bind("FETCH 50000 FROM c", &[]).await.unwrap();
+    assert_eq!(block.query_portal(&cut, 5).await.unwrap().len(), 5);
+    assert_eq!(block.query_one("FETCH 1 FROM c", &[]).await.unwrap().get::<_, i32>(0), 50_001);
+    let passed = block.query_portal(&cut, 0).await.unwrap_err();
+    assert_eq!(passed.code().unwrap().code(), "0A000");
+    server.stop().await;
+}

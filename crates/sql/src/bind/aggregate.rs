@@ -19,7 +19,7 @@ use super::coerce::picked;
 use super::draws::{FOR_GROUPS, FOR_WINDOWS};
 use super::expr::{choose, may_fail};
 use super::scope::Place;
-use super::subquery::subquery_of;
+use super::subquery::{has_subquery, subquery_of};
 use super::sums::is_of_sums;
 use super::window::Over;
 use super::{Binder, Typed, refuse, visit};
@@ -171,31 +171,32 @@ impl Binder<'_> {
             self.name_draw(filter, drawn_for);
         }
         let is_ordered = matches!(name, "string_agg" | "array_to_string" | FIRST_OF_LIST);
-        // DataFusion evaluates arguments also for the rows that FILTER rejects. Under DISTINCT the
-        // key must equal the argument, and two copies of a join's result would not: they share one.
+        // DataFusion evaluates arguments also for the rows that FILTER rejects.
         let guard = filter.as_deref().filter(|_| !self.for_view);
-        let shares_guard = is_ordered && call.distinct && guard.is_some_and(needs_join);
-        let mut shared = None;
+        // Under DISTINCT the key must equal the value, and two copies of a join's result would not.
+        let has_join = |value: &Expr| match self.for_view {
+            true => !self.format_1 && has_subquery(value),
+            false => needs_join(value) || may_fail(value) && guard.is_some_and(needs_join),
+        };
+        let value = args.first().map(|value| &value.expr);
+        let shared = value.filter(|it| is_ordered && call.distinct && has_join(it)).cloned();
         for arg in args.iter_mut().filter(|arg| may_fail(&arg.expr)) {
             let Some(filter) = guard else { break };
-            let mut guarded =
-                choose(vec![filter.clone()], vec![arg.expr.clone()], arg.type_or_text());
-            if shares_guard && shared.is_none() {
-                guarded.expr = guarded.expr.alias(self.fresh_name(FOR_GROUPS));
-                shared = Some((arg.expr.clone(), guarded.expr.clone()));
-            }
-            *arg = guarded;
+            *arg = choose(vec![filter.clone()], vec![arg.expr.clone()], arg.type_or_text());
+        }
+        if shared.is_some() {
+            args[0].expr = args[0].expr.clone().alias(self.fresh_name(FOR_GROUPS));
         }
         for arg in args.iter_mut().filter(|_| name != "grouping") {
             self.name_draw(&mut arg.expr, drawn_for);
         }
         let mut order_by = self.sort_keys(call.order_by, inside)?;
-        for key in order_by.iter_mut().filter(|key| may_fail(&key.expr)) {
-            let Some(filter) = guard else { break };
-            key.expr = match &shared {
-                Some((argument, guarded)) if *argument == key.expr => guarded.clone(),
-                _ => when(filter.clone(), key.expr.clone()).end().map_err(crate::error)?,
-            };
+        for key in &mut order_by {
+            if shared.as_ref().is_some_and(|value| self.are_alike(value, &key.expr)) {
+                key.expr = args[0].expr.clone();
+            } else if let Some(filter) = guard.filter(|_| may_fail(&key.expr)) {
+                key.expr = when(filter.clone(), key.expr.clone()).end().map_err(crate::error)?;
+            }
         }
         let order_by = match args.first() {
             _ if !is_ordered => Vec::new(),

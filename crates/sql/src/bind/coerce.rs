@@ -197,6 +197,12 @@ impl Binder<'_> {
         Ok(Typed::new(self.cast(value, to, context)?, to))
     }
 
+    /// The same for an operand, which PostgreSQL casts to `numeric` too.
+    pub(super) fn numeric_operand(&mut self, value: Typed) -> Result<Typed> {
+        self.note_implied(&value, AnyNumeric)?;
+        self.numeric_of(value, Context::Implicit)
+    }
+
     /// Gives a value without a type that of its neighbour, less any limit on length or digits.
     pub(super) fn adopt(&mut self, value: Typed, neighbour: ColumnType) -> Result<Typed> {
         if let (None, Expr::Placeholder(parameter)) = (value.data_type, &value.expr)
@@ -224,7 +230,7 @@ impl Binder<'_> {
         let values =
             values.into_iter().map(|value| self.adopt(value, first)).collect::<Result<Vec<_>>>()?;
         let common = self.common_of(&values, construct)?;
-        let exprs = values.into_iter().map(|value| self.convert(value, common));
+        let exprs = values.into_iter().map(|value| self.implied_cast(value, common));
         Ok((exprs.collect::<Result<_>>()?, common))
     }
 

@@ -2,7 +2,7 @@
 //!
 //! One call may become several, as `avg` becomes a sum and a count, and equal calls become one. So
 //! an argument that draws is given a name of its own, and is computed once, below the aggregates.
-//! So is one that shares its guard with the key that it is sorted by.
+//! So is one that shares a join with the key that it is sorted by.
 
 use datafusion::common::Column;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};

@@ -270,7 +270,11 @@ impl Binder<'_> {
             return self.numeric_of(value, Context::Explicit);
         }
         let to = column_type(to)?;
-        Ok(Typed::new(self.cast(value, to, Context::Explicit)?, to))
+        let cast = self.cast(value, to, Context::Explicit)?;
+        if matches!(to, ColumnType::Numeric { .. }) {
+            self.written.note_sized(&cast);
+        }
+        Ok(Typed::new(cast, to))
     }
 
     /// A cast to an interval that may name its fields and the digits of its seconds.

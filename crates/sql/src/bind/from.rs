@@ -18,6 +18,7 @@ use super::declared::Modifier;
 use super::scope::{Scope, ScopeColumn, Visibility};
 use super::subquery::{as_subquery, outer_column, outer_references};
 use super::{Binder, Output, Rows, Table, Typed, excerpt, name_parts, refuse};
+use crate::types::is_integer;
 use crate::{error, identifier};
 
 const LATERAL_CLAUSE: &str = "FROM clause of their own query level";
@@ -369,14 +370,23 @@ impl Binder<'_> {
     ) -> Result<(Scope, Option<Expr>)> {
         let (mut merged, mut conditions) = (Vec::new(), Vec::new());
         for name in names {
+            // An earlier USING keeps a declared scale only if all its sides have that one.
+            let is_side =
+                |it: &&ScopeColumn| it.name == *name && it.visibility == Visibility::Merged;
+            let sides: Vec<_> =
+                left.columns.iter().filter(is_side).map(|it| it.value.clone()).collect();
             let pair =
                 vec![merge_away(&mut left, name, "left")?, merge_away(&mut right, name, "right")?];
             conditions.push(self.compare(pair[0].clone(), Operator::Eq, pair[1].clone())?.expr);
             let value = match kind {
                 JoinType::Full => self.scalar("coalesce", pair)?,
                 _ => {
+                    let is_alike = |side: &Typed| {
+                        side.data_type == pair[0].data_type && self.has_fixed_scale(left_plan, side)
+                    };
                     // An inner join shows the side that needs no cast, with its scale.
                     let casts_only_left = self.has_fixed_scale(left_plan, &pair[0])
+                        && (is_integer(pair[0].type_or_text()) || sides.iter().all(is_alike))
                         && self.is_plain_numeric(right_plan, &pair[1]);
                     let (mut exprs, data_type) = self.unify(pair, "JOIN/USING")?;
                     let shows_right = kind == JoinType::Right

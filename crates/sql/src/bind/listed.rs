@@ -83,11 +83,6 @@ pub(super) fn has_failing_filter(mut plan: &LogicalPlan) -> bool {
     false
 }
 
-/// Whether sorting a plan's rows could compute some that a limit would have spared.
-pub(super) fn has_long_series(plan: &LogicalPlan) -> bool {
-    plan.exists(|part| Ok(series_length(part) > Some(SHORT_SERIES))).unwrap_or(true)
-}
-
 fn series_length(plan: &LogicalPlan) -> Option<i64> {
     let LogicalPlan::Limit(series) = plan else { return None };
     match (&*series.input, series.fetch.as_ref()?.as_literal()?) {

@@ -65,8 +65,8 @@ impl Binder<'_> {
         op: Arithmetic,
         right: Typed,
     ) -> Result<Typed> {
-        let left = self.numeric_of(left, Context::Implicit)?;
-        let right = self.numeric_of(right, Context::Implicit)?;
+        let left = self.numeric_operand(left)?;
+        let right = self.numeric_operand(right)?;
         let returns = match result_type(op, &left, &right) {
             AnyNumeric if self.format_1 => super::format_1::result_type(op, &left, &right),
             returns => returns,
@@ -133,7 +133,7 @@ impl Binder<'_> {
         if self.format_1 {
             return self.through_floats_of_format_1(kernel, args);
         }
-        let args = args.iter().map(|arg| Ok(self.numeric_of(arg.clone(), Context::Implicit)?.expr));
+        let args = args.iter().map(|arg| Ok(self.numeric_operand(arg.clone())?.expr));
         let value = Typed::call(kernel, args.collect::<Result<_>>()?, AnyNumeric);
         let returns = if kernel == Kernel::Math(Math::Sign) { numeric(1, 0) } else { AnyNumeric };
         Ok(Some(Typed::new(self.convert(value, returns)?, returns)))
@@ -156,7 +156,7 @@ impl Binder<'_> {
         let Some(places) = places.filter(|_| exact).map(|mut it| it.remove(0)) else {
             return Ok(None);
         };
-        let value = self.numeric_of(args[0].clone(), Context::Implicit)?;
+        let value = self.numeric_operand(args[0].clone())?;
         let (own, is_constant) = (digits(value.type_or_text()), value.constant().is_some());
         let scale = match places.as_literal() {
             Some(ScalarValue::Int32(Some(places))) => Some((*places).clamp(0, 100) as u8),

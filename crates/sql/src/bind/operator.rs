@@ -122,6 +122,14 @@ impl Binder<'_> {
             (Some(common), _)
                 if is_integer(common) || (is_float(common) && op != Operator::Modulo) =>
             {
+                // But for `%`, PostgreSQL has operators between any two integers, or any two floats.
+                for operand in [&left, &right] {
+                    if op == Operator::Modulo
+                        || is_float(operand.type_or_text()) != is_float(common)
+                    {
+                        self.note_implied(operand, common)?;
+                    }
+                }
                 let (left, right) = (self.convert(left, common)?, self.convert(right, common)?);
                 Ok(self.number_operator(binary_expr(left, op, right), common))
             }
@@ -151,14 +159,14 @@ impl Binder<'_> {
                 self.plain_operator(binary_expr(left.expr, op, right.expr), Interval)
             }
             (Interval, Multiply | Divide, b) if is_number(b) => {
-                let args = vec![left.expr, self.convert(right, Double)?];
+                let args = vec![left.expr, self.implied_cast(right, Double)?];
                 Typed::call(Kernel::ScaleInterval { divide: op == Divide }, args, Interval)
             }
             (a, Multiply, Interval) if is_number(a) => self.time_arithmetic(right, op, left)?,
             (Interval, Plus, b) if is_time(b) => self.time_arithmetic(right, op, left)?,
             (SmallInt | Int, Plus, Date) => self.time_arithmetic(right, op, left)?,
             (Date, Plus | Minus, SmallInt | Int) => {
-                let days = Typed::new(self.convert(right, Int)?, Int);
+                let days = Typed::new(self.implied_cast(right, Int)?, Int);
                 let days =
                     if op == Minus { self.unary(&UnaryOperator::Minus, days)? } else { days };
                 Typed::call(Kernel::AddDays, vec![left.expr, days.expr], Date)
@@ -176,7 +184,8 @@ impl Binder<'_> {
             }
             (a, Minus, b) if is_time(a) && is_time(b) => {
                 let common = operand_type(a, b).ok_or(missing)?;
-                let args = vec![self.convert(left, common)?, self.convert(right, common)?];
+                let args =
+                    vec![self.implied_cast(left, common)?, self.implied_cast(right, common)?];
                 Typed::call(Kernel::Difference, args, if common == Date { Int } else { Interval })
             }
             _ => return Err(missing),
@@ -297,7 +306,7 @@ impl Binder<'_> {
             operand_type(left.type_or_text(), right.type_or_text()).filter(|&it| is_integer(it));
         let common = common.ok_or_else(|| no_operator(&left, op, &right))?;
         Ok(Typed::folded(
-            binary_expr(self.convert(left, common)?, op, self.convert(right, common)?),
+            binary_expr(self.implied_cast(left, common)?, op, self.implied_cast(right, common)?),
             common,
         ))
     }

@@ -88,7 +88,7 @@ impl Binder<'_> {
         if args.len() != parameters.len() || !pairs.clone().all(fits) {
             return Ok(None);
         }
-        pairs.map(|(arg, &to)| self.convert(arg.clone(), to)).collect::<Result<_>>().map(Some)
+        pairs.map(|(arg, &to)| self.implied_cast(arg.clone(), to)).collect::<Result<_>>().map(Some)
     }
 
     pub(super) fn ours(
@@ -242,7 +242,7 @@ impl Binder<'_> {
     fn formatted(&mut self, value: &Typed, template: &Typed) -> Result<Option<Typed>> {
         let value = match value.data_type {
             Some(Interval) => return Err(Error::unsupported("to_char of an interval")),
-            Some(Date) => Typed::new(self.convert(value.clone(), TimestampTz)?, TimestampTz),
+            Some(Date) => Typed::new(self.implied_cast(value.clone(), TimestampTz)?, TimestampTz),
             Some(exact) if is_exact(exact) => self.numeric_of(value.clone(), Context::Implicit)?,
             Some(other) if is_time(other) || is_float(other) => value.clone(),
             _ => return Ok(None),

@@ -15,7 +15,6 @@ use super::declared::Modifier;
 use super::draws::draw_alike;
 use super::expr::column_name;
 use super::grouping::{Grouping, collect, columns_of, has_computed_key};
-use super::listed::has_long_series;
 use super::ordering::{inherit_order, only_keyless_windows, place_in_window, take_order};
 use super::scope::{Place, Scope, ScopeColumn, ambiguous};
 use super::subquery::has_subquery;
@@ -159,7 +158,7 @@ impl Binder<'_> {
         };
         // Above these, listed rows can no longer be numbered.
         if needs_keys && (distinct_on.is_some() || keyless_windows.is_some()) {
-            if keyless_windows.is_some() && !has_long_series(&plan) {
+            if keyless_windows.is_some() {
                 self.keep_listed_order(&mut plan, true)?;
             } else {
                 self.keep_order_for(&mut plan, &exprs)?;

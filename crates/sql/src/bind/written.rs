@@ -13,9 +13,11 @@ use datafusion::common::{Location, Span, Spans};
 use datafusion::logical_expr::Expr;
 use datafusion::sql::sqlparser::ast::{Expr as Sql, GroupByExpr};
 use tidemark_base::Result;
+use tidemark_catalog::ColumnType::{self, AnyNumeric, Numeric};
 
-use super::visit;
+use super::{Binder, Typed, visit};
 use crate::error;
+use crate::types::as_numeric;
 
 #[derive(Default)]
 pub(super) struct Written {
@@ -23,6 +25,10 @@ pub(super) struct Written {
     notes: Option<Vec<(u64, usize)>>,
     /// The hash of each, together with the places of its columns.
     placed: HashSet<u64>,
+    /// Likewise the casts that PostgreSQL's parser adds.
+    implied: HashSet<u64>,
+    /// The hash of each cast to a `numeric(p,s)`. None is an implied one, though it may bind alike.
+    sized: HashSet<u64>,
 }
 
 impl Written {
@@ -31,7 +37,7 @@ impl Written {
         let is_sets = |it: &Sql| matches!(it, Sql::Rollup(_) | Sql::Cube(_) | Sql::GroupingSets(_));
         let has_sets =
             matches!(clause, GroupByExpr::Expressions(all, _) if all.iter().any(is_sets));
-        Self { notes: has_sets.then(Vec::new), placed: HashSet::new() }
+        Self { notes: has_sets.then(Vec::new), ..Self::default() }
     }
 
     pub(super) fn next_place(&self) -> usize {
@@ -58,12 +64,19 @@ impl Written {
         }
     }
 
+    pub(super) fn note_sized(&mut self, cast: &Expr) {
+        self.sized.extend(self.notes.as_ref().map(|_| hash(cast)));
+    }
+
     /// Whether only the binder has computed this from those mentions of columns.
     pub(super) fn is_made(&self, part: &Expr) -> bool {
         let places = places(part);
-        !matches!(part, Expr::Alias(_) | Expr::Column(_))
-            && !places.is_empty()
-            && !self.placed.contains(&hash((part, places)))
+        if matches!(part, Expr::Alias(_) | Expr::Column(_)) || places.is_empty() {
+            return false;
+        }
+        let placed = hash((part, places));
+        let is_implied = self.implied.contains(&placed) && !self.sized.contains(&hash(part));
+        !is_implied && !self.placed.contains(&placed)
     }
 
     /// Whether `part` was ever written within `whole`, if that is known. Several spellings may bind alike.
@@ -72,6 +85,29 @@ impl Written {
         let (part, whole) = (hash(part), hash(whole));
         let ends = (0..notes.len()).filter(|&end| notes[end].0 == whole);
         ends.map(|end| notes[notes[end].1..=end].iter().any(|note| note.0 == part)).max()
+    }
+}
+
+impl Binder<'_> {
+    /// Converts an operand for which PostgreSQL adds a cast too. There that cast can be a key.
+    pub(super) fn implied_cast(&mut self, value: Typed, to: ColumnType) -> Result<Expr> {
+        self.note_implied(&value, to)?;
+        self.convert(value, to)
+    }
+
+    pub(super) fn note_implied(&mut self, value: &Typed, to: ColumnType) -> Result<()> {
+        let may_be_key =
+            self.written.notes.is_some() && !self.format_1 && !places(&value.expr).is_empty();
+        let Some(from) = value.data_type.filter(|_| may_be_key) else { return Ok(()) };
+        let to = if matches!(to, Numeric { .. } | AnyNumeric) { as_numeric(from) } else { to };
+        if from.arrow() != to.arrow() {
+            let cast = self.convert(value.clone(), to)?;
+            self.written.implied.insert(hash((&cast, places(&cast))));
+            if let Some(notes) = &mut self.written.notes {
+                notes.push((hash(&cast), notes.len()));
+            }
+        }
+        Ok(())
     }
 }
 

@@ -116,9 +116,7 @@ impl Parser<'_> {
             return Err(Error::unsupported("a list of column definitions in FROM"));
         }
         let alias = self.optional_alias()?;
-        if lateral {
-            return Ok(TableFactor::Function { lateral, name, args, with_ordinality, alias });
-        }
+        // A function sees the earlier entries with or without LATERAL.
         let args = Some(TableFunctionArgs { args, settings: None });
         Ok(table_or_function(name, args, with_ordinality, alias))
     }
