@@ -10,7 +10,7 @@
 but [only for the served reader's](first_retention_is_never_accepted.md).
 Sent again, it keeps the reader's history. Dropping late changes within the fill was not tried: they reach the reader added up with the fill's own rows.
 
-**What is left.** From reading, a fill for [some truncations](truncates_fill_counts_late_change.md), or for a statement with `forget_expired`, can still count such a change. So can a replacement, for rows that only the copy has.
+**What is left.** From reading, a fill for [some truncations](truncates_fill_counts_late_change.md), or for [a statement with `forget_expired`](forgetful_fill_counts_late_change.md), can still count such a change. So can a replacement, for rows that only the copy has.
 
 **Cost.** Such a fill is wasted.
 

@@ -70,7 +70,8 @@ impl Catalog {
         self.unheld_under(self.failing(errors))
     }
 
-    fn failing<'a>(&'a self, errors: &'a Errors) -> impl Iterator<Item = RelationId> {
+    /// The views whose own query fails, or that of a view which they read.
+    pub fn failing<'a>(&'a self, errors: &'a Errors) -> impl Iterator<Item = RelationId> {
         let own =
             errors.iter().filter(|(_, error)| ![SUSPENDED, Code::RETRY].contains(&error.code));
         own.map(|(view, _)| *view).filter(|id| self.get(*id).is_ok())

@@ -19,16 +19,32 @@ fn expiring_sources(catalog: &Catalog, view: RelationId) -> impl Iterator<Item =
     })
 }
 
-/// Each cohort with each view with a retention that it reads, and that an epoch has left behind.
-/// Nothing tells the times of the rows in a backlog, so they count as history that a fill would lose.
+/// Each cohort with each view with a retention that it reads, and that an epoch has left behind or failing.
+/// Such a view owes its readers the rows in its backlog, and those that it fails on. Nothing tells their
+/// times, so they count as history that a fill would lose.
 pub fn awaited_history(
     catalog: &Catalog,
     record: &EpochRecord,
 ) -> BTreeSet<(CohortId, RelationId)> {
-    let behind = record.backlogs.keys().filter(|id| catalog.get(**id).is_ok());
-    let mut awaited = readings(catalog, catalog.with_dependents(behind.copied().collect()));
-    awaited.retain(|(_, source)| record.backlogs.contains_key(source));
+    let behind = record.backlogs.keys().copied().filter(|id| catalog.get(*id).is_ok());
+    let owing: BTreeSet<_> = behind.chain(catalog.failing(&record.view_errors)).collect();
+    let mut awaited = readings(catalog, catalog.with_dependents(owing.clone()));
+    awaited.retain(|(_, source)| owing.contains(source));
     awaited
+}
+
+/// Each cohort with each view with a retention whose rows may wait at its entrance. One reader without a
+/// backlog shows that none do.
+pub fn lagging_readings(
+    catalog: &Catalog,
+    record: &EpochRecord,
+) -> BTreeSet<(CohortId, RelationId)> {
+    if record.backlogs.is_empty() {
+        return BTreeSet::new();
+    }
+    let is_behind = |view: &RelationId| record.backlogs.contains_key(view);
+    let (behind, current): (Vec<_>, _) = catalog.live().map(|it| it.id).partition(is_behind);
+    &readings(catalog, behind) - &readings(catalog, current)
 }
 
 /// The cohort of each of these views, with each view with a retention that it names.
@@ -52,20 +68,22 @@ impl MetaState {
         expired
     }
 
+    /// The same, with the rows that may wait at the entrance of a reader's cohort.
+    pub(crate) fn expired_or_waiting(&self, now: Timestamp) -> Expired {
+        let mut expired = self.expired_or_awaited(now);
+        if !self.replays_before(3) {
+            expired.sources.extend(lagging_readings(self.catalog(), self.epochs.current()));
+        }
+        expired
+    }
+
     /// What counts as expired for a statement.
     pub(crate) fn expired_for(&self, change: &Change) -> Expired {
-        let (record, catalog) = (self.epochs.current(), self.catalog());
-        if !matches!(change, Change::Redefine { forgets_expired: false, .. })
-            || self.replays_before(3)
-        {
-            return self.expired(record.pinned_at);
+        let now = self.epochs.current().pinned_at;
+        match change {
+            Change::Redefine { forgets_expired: false, .. } => self.expired_or_waiting(now),
+            _ => self.expired(now),
         }
-        // Rows may also wait at a cohort's entrance. One reader without a backlog shows that none do.
-        let is_behind = |view: &RelationId| record.backlogs.contains_key(view);
-        let (behind, current): (Vec<_>, _) = catalog.live().map(|it| it.id).partition(is_behind);
-        let mut expired = self.expired_or_awaited(record.pinned_at);
-        expired.sources.extend(&readings(catalog, behind) - &readings(catalog, current));
-        expired
     }
 
     /// Gives up the fills of views that have come to have history from a view.

@@ -54,7 +54,7 @@ pub struct EpochRecord {
     /// Of the views that are behind, or suspended with changes to take. Each is in `view_errors`.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub backlogs: BTreeMap<RelationId, Backlog>,
-    /// The queues in which rows wait for a reader's task.
+    /// The queues in which rows wait for a reader's task, or at a cohort's entrance before the end of a retention.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub queues: BTreeSet<ArrangementId>,
 }

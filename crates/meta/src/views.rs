@@ -234,11 +234,11 @@ impl MetaState {
             && last.clock >= self.views.next_merge_at
             && !catalog.is_filling()
         {
-            let (mut next, expired) = (catalog.successor(), self.expired_or_awaited(now));
+            let (mut next, expired) = (catalog.successor(), self.expired_or_waiting(now));
             let started = next.start_merge(now, |sources| self.cost(sources, now), &expired);
             match started {
                 Some(_) => self.adopt(next),
-                // A backlog ends without a change to the catalog.
+                // A backlog or a failure ends without a change to the catalog.
                 None if expired.sources != self.expired(now).sources => {
                     self.views.postpone_merges(last.clock)
                 }

@@ -231,7 +231,15 @@ impl OpenTransaction {
         let is_decided = |it: &Catalog| it.transactions.open.get(&id).is_none_or(|it| it.is_ready);
         let catalog = node.await_catalog(need, is_decided).await?;
         let mut streams = self.changes.iter().flat_map(Change::truncates);
-        streams.find_map(|stream| catalog.failure(*stream)).cloned().map_or(Ok(()), Err)?;
+        match streams.find_map(|stream| catalog.failure(*stream)) {
+            // Its statement found no such obstacle, and a repeat may delete the rows instead.
+            Some(refusal) if refusal.code == Code::WRONG_STATE => {
+                let why = "a view may have got history since the TRUNCATE ran; try again";
+                return Err(Code::RETRY.error(why));
+            }
+            Some(error) => return Err(error.clone()),
+            None => {}
+        }
         // From here on, writers of a table that loses its name wait to see which table has it.
         node.outdate(&catalog.transactions.open.get(&id).ok_or_else(aborted)?.replaces).await
     }

@@ -64,6 +64,14 @@ impl Script {
         self.commit(commit).unwrap();
     }
 
+    /// Commits an epoch in which these views fail on a row.
+    fn fail(&mut self, views: &[&str]) {
+        let mut commit = self.begin();
+        let error = |name: &&str| (self.id(name), Code::DIVISION_BY_ZERO.error("division by zero"));
+        commit.owners[0].errors = views.iter().map(error).collect();
+        self.commit(commit).unwrap();
+    }
+
     /// Runs epochs until a cohort is being filled.
     fn await_fill(&mut self) -> CohortId {
         let filling = |_| {
@@ -227,15 +235,49 @@ fn a_truncation_is_refused_if_a_reader_gets_history_from_another_table_during_it
 #[test]
 fn a_merge_waits_until_a_readers_source_has_caught_up() {
     let mut script = Script::with_reader();
+    assert_merge_waits(&mut script, |script| script.fall_behind(&["recent", "total"]));
+}
+
+#[test]
+fn a_merge_waits_while_rows_may_be_at_the_entrance_of_a_readers_cohort() {
+    let mut script = Script::with_reader();
+    assert_merge_waits(&mut script, |script| script.fall_behind(&["total"]));
+}
+
+#[test]
+fn a_merge_waits_until_a_readers_source_has_healed() {
+    let mut script = Script::with_reader();
+    assert_merge_waits(&mut script, |script| script.fail(&["recent", "total"]));
+}
+
+/// `total` is merged only after some such epochs have ended.
+fn assert_merge_waits(script: &mut Script, epoch: impl Fn(&mut Script)) {
     let home = script.home("total");
     for _ in 0..20 {
-        script.fall_behind(&["recent", "total"]);
+        epoch(script);
         let catalog = script.state.catalog();
         let mut filled = catalog.fillings().flat_map(|(id, _)| catalog.members(id));
         assert!(!filled.any(|view| view == script.id("total")));
     }
     (0..100).for_each(|_| _ = script.epoch());
     assert_ne!(script.home("total"), home);
+}
+
+#[test]
+fn a_reader_that_fails_is_replaced_unless_its_source_owes_it_a_row() {
+    for (failing, forgets_expired, outcome) in [
+        (&["total"][..], false, Ok(())),
+        (&["recent", "total"], false, Err(Code::WRONG_STATE)),
+        (&["recent", "total"], true, Ok(())),
+    ] {
+        for (name, source) in [("recent", "t"), ("total", "recent")] {
+            let mut script = Script::with_reader();
+            script.fail(failing);
+            let view = script.view(name, source);
+            let change = Change::Redefine { view, same_as: None, forgets_expired };
+            assert_eq!(script.try_alter(change), outcome, "{name} while {failing:?} fail");
+        }
+    }
 }
 
 #[test]

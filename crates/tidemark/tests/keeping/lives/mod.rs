@@ -107,6 +107,92 @@ async fn a_row_that_expires_in_a_backlog_outlasts_the_truncation_of_another_tabl
     assert_eq!(rows(&client, &count).await.unwrap(), ["1"]);
 }
 
+#[tokio::test]
+async fn a_group_that_fails_its_view_and_expires_outlasts_a_truncation_and_a_replacement() {
+    let cluster = Cluster::start(&["--nodes", "1", "--partitions", "1"]).await;
+    let client = cluster.connect(0).await;
+    let minutes = format!(
+        "MATERIALIZED VIEW minutes {RETENTION} AS SELECT ts, 100 / sum(volts) AS amps FROM t"
+    );
+    let script = format!(
+        "CREATE TABLE t (ts timestamptz, volts int);
+         CREATE TABLE extra (amps bigint);
+         CREATE {minutes} GROUP BY ts;
+         CREATE MATERIALIZED VIEW total AS SELECT sum(amps)
+           FROM (SELECT amps FROM minutes UNION ALL SELECT amps FROM extra) parts"
+    );
+    run(&client, script.split(';')).await;
+    eventually("a row arrives just before it expires", async || {
+        let insert = "INSERT INTO t VALUES (now() - interval '59 minutes 57 seconds', 0)";
+        run(&client, ["DELETE FROM t", insert]).await;
+        rows(&client, "SELECT * FROM total").await.err()
+    })
+    .await;
+    let left = "SELECT volts FROM t WHERE ts >= now() - interval '1 hour'";
+    let is_gone = async || rows(&client, left).await.unwrap().is_empty().then_some(());
+    eventually("it has expired", is_gone).await;
+    let replace = format!("CREATE OR REPLACE {minutes} WHERE volts >= 0 GROUP BY ts");
+    let refusal = rows(&client, &replace).await.unwrap_err();
+    assert_eq!(refusal.code().map(|it| it.code()), Some(REFUSED));
+    run(&client, ["INSERT INTO extra VALUES (1)", "TRUNCATE extra", "UPDATE t SET volts = 4"])
+        .await;
+    assert_eq!(rows(&client, "SELECT * FROM total").await.unwrap(), ["25"]);
+}
+
+#[tokio::test]
+async fn a_block_is_sent_again_if_a_view_falls_behind_after_its_truncation() {
+    let cluster = Cluster::start(&["--nodes", "1", "--partitions", "1"]).await;
+    let (client, other) = (cluster.connect(0).await, cluster.connect(0).await);
+    let script = format!(
+        "CREATE TABLE t (ts timestamptz, site int, tariff int);
+         CREATE TABLE notes (site int);
+         CREATE TABLE tariffs (tariff int PRIMARY KEY, plan int);
+         INSERT INTO tariffs VALUES (1, 1);
+         INSERT INTO t SELECT now(), g, 1 FROM generate_series(1, 300000) g;
+         INSERT INTO notes VALUES (1);
+         CREATE MATERIALIZED VIEW used {RETENTION} AS
+           SELECT ts, site, plan FROM t JOIN tariffs USING (tariff);
+         CREATE MATERIALIZED VIEW sites AS
+           SELECT count(*) FROM (SELECT site FROM used UNION ALL SELECT site FROM notes) parts"
+    );
+    run(&client, script.split(';')).await;
+    let block = ["BEGIN", "TRUNCATE notes", "INSERT INTO notes VALUES (2)"];
+    run(&client, block).await;
+    let delay = ["ALTER MATERIALIZED VIEW used SUSPEND", "UPDATE tariffs SET plan = 2", "FLUSH"];
+    run(&other, delay).await;
+    let error = rows(&client, "COMMIT").await.unwrap_err();
+    assert_eq!(error.code().map(|it| it.code()), Some("40001"));
+    run(&client, block.into_iter().chain(["COMMIT"])).await;
+    assert_eq!(rows(&client, "SELECT * FROM notes").await.unwrap(), ["2"]);
+}
+
+#[tokio::test]
+async fn a_long_text_that_waits_to_enter_its_readers_outlasts_the_truncation_of_another_table() {
+    let cluster = Cluster::start(&["--nodes", "1", "--regions", "2", "--memory", "256MiB"]).await;
+    let client = cluster.connect(0).await;
+    let keeper =
+        |n| format!("CREATE MATERIALIZED VIEW k{n} AS SELECT max(body || {n}) FROM recent");
+    let keepers = Vec::from_iter((0..60).map(keeper)).join(";");
+    let script = format!(
+        "CREATE TABLE t (ts timestamptz, body text);
+         CREATE TABLE extra (body text);
+         CREATE MATERIALIZED VIEW recent {RETENTION} AS SELECT * FROM t;
+         BEGIN;
+         {keepers};
+         CREATE MATERIALIZED VIEW total AS
+           SELECT count(*) FROM (SELECT body FROM recent UNION ALL SELECT body FROM extra) parts;
+         COMMIT;
+         INSERT INTO extra VALUES ('short');
+         INSERT INTO t VALUES (now(), repeat('x', 1000000))"
+    );
+    run(&client, script.split(';')).await;
+    let suspended = "SELECT cohort FROM system.views WHERE name = 'total' AND state = 'suspended'";
+    let home = async || rows(&client, suspended).await.unwrap().pop();
+    let before = eventually("the readers are suspended", home).await;
+    run(&client, ["TRUNCATE extra"]).await;
+    assert_eq!(home().await, Some(before), "its backlog was discarded");
+}
+
 /// This life truncates a reader's other stream twice while its source is suspended, and a row expires in between.
 #[test]
 fn a_reader_that_is_filled_while_suspended_keeps_its_later_history() {
