@@ -12,6 +12,6 @@ A constant on the other side of a comparison is trimmed too (`postgres/padding.r
 **Still open.** The rewriting sees only the syntax. It misses a value that passes through `coalesce`, `CASE` or a subquery, `IN`, `BETWEEN`, `LIKE ANY`, a bare `SELECT $1`, and
 a `varchar` column whose own values end in blanks. Those take a type of its own. [A script](../../scripts/bugs/open/padded_parameter_changes_answers.py) shows it.
 
-**Cost.** In such a statement, a result's column that is just the parameter is named `rtrim`, unless it has an alias. None for other parameters.
+**Cost.** None for other parameters. The fix at first [renamed a column](padded_parameter_renames_column.md).
 
 **Test.** `a_padded_parameter_keeps_its_padding_where_it_is_not_cast` (gateway).

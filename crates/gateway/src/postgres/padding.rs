@@ -42,8 +42,9 @@ pub fn keep(statement: &mut Statement, oids: &[i32]) -> BTreeSet<usize> {
     });
     let _ = visit_expressions_mut(statement, |expr| {
         if matches!(expr, Expr::Value(_)) {
+            // A bare call would give its name to a result's column.
             if let Some(index) = padded(expr).filter(|index| whole.contains(index))
-                && let Ok(trimmed) = parse_expr(&format!("rtrim(${})", index + 1))
+                && let Ok(trimmed) = parse_expr(&format!("(rtrim(${}) || '')", index + 1))
             {
                 *expr = trimmed;
             } else if let Some(name) = placeholder(expr) {

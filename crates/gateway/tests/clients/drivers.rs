@@ -249,6 +249,10 @@ async fn a_padded_parameter_keeps_its_padding_where_it_is_not_cast() {
         let rows = client.query_typed(&sql, &[(&"a  ", Type::BPCHAR)]).await.unwrap();
         assert_eq!(rows[0].get::<_, &str>(0), expected, "{value}");
     }
+    let sql = "SELECT $1, $1::text WHERE $1 LIKE 'a %'";
+    let rows = client.query_typed(sql, &[(&"a  ", Type::BPCHAR)]).await.unwrap();
+    let names: Vec<_> = rows[0].columns().iter().map(|it| it.name()).collect();
+    assert_eq!((names, rows[0].get::<_, &str>(1)), (vec!["?column?", "text"], "a"));
     server.stop().await;
 }
 

@@ -1,0 +1,13 @@
+# A `bpchar` parameter's column was named `rtrim`
+
+**Found by** an independent test of [the fix that caused it](padded_parameter_changes_answers.md), run by a model.
+
+**How it showed.** Both columns of `SELECT $1, $1::text WHERE $1 LIKE 'a%'` were named `rtrim`. The values were right.
+
+**Cause.** The parameter became a call before the columns were named.
+
+**Fix.** It becomes `rtrim($1) || ''`, which has no name, as a parameter has none.
+
+**Cost.** None.
+
+**Test.** `a_padded_parameter_keeps_its_padding_where_it_is_not_cast` (gateway). Only the finder's script was run without the fix.
