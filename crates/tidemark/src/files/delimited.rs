@@ -313,7 +313,7 @@ fn read_row(
                 return Ok(());
             }
             if source.options.null.as_deref() == Some(value) {
-                source.set_null_word(place);
+                source.set_null_word(place, &spelling.peek(column, value));
             } else if column.kind == Kind::Text {
                 source.set(place, value);
             } else {

@@ -237,7 +237,7 @@ impl Load<'_> {
             })?;
         }
         let is_csv = self.options.format_of(self.path) == Format::Csv;
-        let literal = (!table.is_keyed).then(|| chunk.with_null_word(self.options)).flatten();
+        let literal = (!table.is_keyed).then(|| chunk.with_null_word()).flatten();
         if let Some(literal) = &literal {
             print.literal.has_null_word = true;
             values::for_each_row(literal, table, zone, None, |_, values| {

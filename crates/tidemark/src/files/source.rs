@@ -140,6 +140,8 @@ pub struct Chunk {
     pub lines: Vec<u64>,
     /// Where `data` has a NULL in place of the text of `--null`.
     null_words: Vec<usize>,
+    /// What each of those would be without `--null`, with a tab after it.
+    literals: Vec<u8>,
 }
 
 impl Chunk {
@@ -148,12 +150,15 @@ impl Chunk {
     }
 
     /// The same rows with the text of `--null` as a value, if any has it.
-    pub fn with_null_word(&self, options: &Options) -> Option<Self> {
-        let word = options.null.as_deref().filter(|_| !self.null_words.is_empty())?;
+    pub fn with_null_word(&self) -> Option<Self> {
+        if self.null_words.is_empty() {
+            return None;
+        }
+        let places = self.null_words.iter().take_while(|at| **at < self.data.len());
         let (mut data, mut from) = (Vec::new(), 0);
-        for &at in self.null_words.iter().take_while(|at| **at < self.data.len()) {
+        for (&at, literal) in places.zip(self.literals.split(|&byte| byte == b'\t')) {
             data.extend(&self.data[from..at]);
-            escape(word, &mut data);
+            data.extend(literal);
             from = at + NULL.len();
         }
         data.extend(&self.data[from..]);
@@ -291,7 +296,9 @@ impl Source<'_> {
         value.clone_into(cell);
     }
 
-    pub fn set_null_word(&mut self, column: usize) {
+    /// Takes what the cell would be without `--null`.
+    pub fn set_null_word(&mut self, column: usize, literal: &str) {
+        self.set(column, literal);
         self.cells[column].0 = Content::NullWord;
     }
 
@@ -311,6 +318,8 @@ impl Source<'_> {
         for (content, cell) in &mut self.cells {
             if *content == Content::NullWord {
                 self.chunk.null_words.push(data.len());
+                escape(cell, &mut self.chunk.literals);
+                self.chunk.literals.push(b'\t');
             }
             match std::mem::take(content) {
                 Content::Value => escape(cell, data),

@@ -75,6 +75,12 @@ impl Spelling {
         Ok(plain)
     }
 
+    /// Spells a text that stands for NULL. It teaches nothing, and stays as it is if it has no reading.
+    pub fn peek<'a>(&self, column: &Column, value: &'a str) -> Cow<'a, str> {
+        let trimmed = if column.kind == Kind::Text { value } else { value.trim() };
+        Self { doubt: None, ..*self }.rewrite(column.kind, trimmed).unwrap_or(value.into())
+    }
+
     fn rewrite<'a>(&mut self, kind: Kind, value: &'a str) -> anyhow::Result<Cow<'a, str>> {
         Ok(match kind {
             Kind::Fraction => self.number(value)?,

@@ -120,6 +120,7 @@ async fn a_file_that_is_both_saved_and_read_in_another_way_is_not_added_again() 
         [plain, ("marked.csv", "--date-order=mdy")],
         [json, nulled],
         [json, ("plain.csv", "--date-order=dmy --null=-9")],
+        [json, ("plain.csv", "--date-order=dmy --null=01/02/2027")],
     ];
     for (first, second) in pairs.into_iter().flat_map(|[a, b]| [(a, b), (b, a)]) {
         desk.rows("TRUNCATE t").await;
