@@ -19,3 +19,4 @@ The case then gave 0.5 s on a debug build, beside 63.8 s for the release build b
 
 **Test.** `a_stream_that_fills_the_list_of_segments_stops_no_other_table`, and `the_longest_list_is_refused_first_and_the_others_have_a_bound_too` in `node`.
 They were not run without the fix, but the release before it refused both other writes.
+An independent test noted that `many-segments` then waited for room in a table that is no longer refused. It now truncates the wide stream, and waits for that.

@@ -619,9 +619,10 @@ def many_segments(nodes: Limited, rows: int) -> str:
             saved += 200
     nodes.sql("FLUSH")
     expect(nodes.sql("SELECT count(*) FROM wide"), saved)
-    nodes.sql("DROP TABLE wide")
+    # Only this stream was refused, so only it can show that the room comes back.
+    nodes.sql("TRUNCATE wide")
     deadline = time.time() + 300
-    while right_or_refused(nodes, "INSERT INTO t VALUES (1, 1)", None) != "right":
+    while right_or_refused(nodes, "INSERT INTO wide (c0) VALUES (1)", None) != "right":
         expect(time.time() < deadline, True)
         time.sleep(0.5)
     return how_many(saved, rows, 10_000)
