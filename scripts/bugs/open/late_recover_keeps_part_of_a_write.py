@@ -9,11 +9,9 @@ Comes: the keyed table keeps those whose region has lost them. The command names
 import sys
 import time
 
-from lab import Cluster
+from recovery import recover, seven_nodes
 
-with Cluster(
-    sys.argv[1], nodes=7, memory="256MiB", init=("--partitions", "1", "--regions", "7")
-) as cluster:
+with seven_nodes() as cluster:
     db = cluster.connect(5)
     history = "1h" if "--control" in sys.argv else "1s"
     db.execute(f"ALTER SYSTEM SET epoch_history = '{history}'")
@@ -29,9 +27,7 @@ with Cluster(
     cluster.kill(2, 3)
     cluster.start(1)
     time.sleep(5)
-    done = cluster.command("recover", "--accept-data-loss")
-    print(done.stdout + done.stderr, end="")
-    assert done.returncode == 0
+    recover(cluster)
     counts = "SELECT (SELECT count(*) FROM bills), count(*) FROM lines"
     bills, lines = cluster.connect(5).execute(counts).fetchone()
 

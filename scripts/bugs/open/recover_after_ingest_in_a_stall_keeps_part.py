@@ -14,11 +14,9 @@ import time
 
 import psycopg
 
-from lab import Cluster
+from recovery import recover, seven_nodes
 
-with Cluster(
-    sys.argv[1], nodes=7, memory="256MiB", init=("--partitions", "1", "--regions", "7")
-) as cluster:
+with seven_nodes() as cluster:
     db = cluster.connect(5)
     db.execute("CREATE TABLE bills (id int PRIMARY KEY); CREATE TABLE lines (id int)")
     db.execute("CREATE TABLE feed (note text)")
@@ -48,9 +46,7 @@ with Cluster(
             with contextlib.suppress(psycopg.Error):
                 db.execute(f"SET write_id = '{healthy[sent % len(healthy)]}:{sent}'")
                 db.execute("INSERT INTO feed VALUES (%s)", [secrets.token_hex(100_000)])
-    done = cluster.command("recover", "--accept-data-loss")
-    print(done.stdout + done.stderr, end="")
-    assert done.returncode == 0
+    recover(cluster)
     counts = "SELECT (SELECT count(*) FROM bills), count(*) FROM lines"
     bills, lines = cluster.connect(5).execute(counts).fetchone()
 

@@ -7,27 +7,17 @@ Expected: neither row of the lost write is there.
 Comes: the keyed table has its row, and the journal has none. The table is named.
 """
 
-import itertools
 import sys
 import time
 
-from lab import Cluster
+from recovery import producers, recover, seven_nodes
 
 IS_CONTROL = "--control" in sys.argv
 
-shape = ("--partitions", "1", "--regions", "7")
-with Cluster(sys.argv[1], nodes=7, memory="256MiB", init=shape) as cluster:
+with seven_nodes() as cluster:
     db = cluster.connect(5)
     db.execute("CREATE TABLE sites (id int PRIMARY KEY, v int); CREATE TABLE journal (step int)")
-    lost = {cluster.node_id(2), cluster.node_id(3)}
-    regions = db.execute("SELECT region_id, replicas FROM system.regions").fetchall()
-    nodes = {region: set(map(int, ids.split(","))) for region, ids in regions}
-    producers = {}
-    for n in itertools.takewhile(lambda _: len(producers) < len(nodes), itertools.count()):
-        db.execute(f"SET write_id = 'p{n}:0'; INSERT INTO journal VALUES (0)")
-        producers[int(db.execute("SHOW last_write").fetchone()[0].split("/")[0])] = f"p{n}"
-    sound, other, *_ = (producers[it] for it in nodes if not nodes[it] & lost)
-    doomed = next(producers[it] for it in nodes if nodes[it] == lost | {cluster.node_id(1)})
+    doomed, (sound, other, *_) = producers(cluster, db)
     db.execute("INSERT INTO sites VALUES (1, 0)")
     writes = [
         (sound, "DELETE FROM sites" if IS_CONTROL else "TRUNCATE sites"),
@@ -45,9 +35,7 @@ with Cluster(sys.argv[1], nodes=7, memory="256MiB", init=shape) as cluster:
     cluster.kill(2, 3)
     cluster.start(1)
     time.sleep(3)
-    done = cluster.command("recover", "--accept-data-loss")
-    print(done.stdout + done.stderr, end="")
-    assert done.returncode == 0
+    recover(cluster)
     db = cluster.connect(5)
     db.execute("FLUSH")
     steps = [n for (n,) in db.execute("SELECT step FROM journal WHERE step > 0 ORDER BY 1")]

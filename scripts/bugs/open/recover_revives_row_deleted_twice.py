@@ -7,28 +7,16 @@ Expected: if the journal has the second, the row is gone.
 Comes: it has the second, and the row is back.
 """
 
-import itertools
-import re
 import sys
 import time
 
-from lab import Cluster
+from recovery import producers, recover, seven_nodes
 
-with Cluster(
-    sys.argv[1], nodes=7, memory="256MiB", init=("--partitions", "1", "--regions", "7")
-) as cluster:
+with seven_nodes() as cluster:
     db = cluster.connect(5)
     db.execute("CREATE TABLE sites (id int PRIMARY KEY); INSERT INTO sites VALUES (1), (2)")
     db.execute("CREATE TABLE journal (step int)")
-    lost = {cluster.node_id(2), cluster.node_id(3)}
-    regions = db.execute("SELECT region_id, replicas FROM system.regions").fetchall()
-    nodes = {region: set(map(int, re.findall(r"\d+", str(ids)))) for region, ids in regions}
-    producers = {}
-    for n in itertools.takewhile(lambda _: len(producers) < len(nodes), itertools.count()):
-        db.execute(f"SET write_id = 'p{n}:0'; INSERT INTO journal VALUES (0)")
-        producers[int(db.execute("SHOW last_write").fetchone()[0].split("/")[0])] = f"p{n}"
-    sound = next(producers[it] for it in nodes if not nodes[it] & lost)
-    doomed = next(producers[it] for it in nodes if nodes[it] == lost | {cluster.node_id(1)})
+    doomed, (sound, *_) = producers(cluster, db)
     db.execute("FLUSH")
     time.sleep(1)
     cluster.kill(1)
@@ -40,9 +28,7 @@ with Cluster(
     cluster.kill(2, 3)
     cluster.start(1)
     time.sleep(3)
-    done = cluster.command("recover", "--accept-data-loss")
-    print(done.stdout + done.stderr, end="")
-    assert done.returncode == 0
+    recover(cluster)
     db = cluster.connect(5)
     db.execute("FLUSH")
     is_noted = db.execute("SELECT 1 FROM journal WHERE step = 2").fetchone()

@@ -9,12 +9,9 @@ Comes: so are those whose partition lost the version that they read. The command
 import sys
 import time
 
-from lab import Cluster
+from recovery import recover, seven_nodes
 
-partitions = "1" if "--control" in sys.argv else "7"
-with Cluster(
-    sys.argv[1], nodes=7, memory="256MiB", init=("--partitions", partitions, "--regions", "7")
-) as cluster:
+with seven_nodes(1 if "--control" in sys.argv else 7) as cluster:
     db = cluster.connect(5)
     db.execute("ALTER SYSTEM SET epoch_history = '1h'")
     db.execute("CREATE TABLE accounts (id int PRIMARY KEY, v int)")
@@ -29,12 +26,10 @@ with Cluster(
     cluster.kill(2, 3)
     cluster.start(1)
     time.sleep(5)
-    done = cluster.command("recover", "--accept-data-loss")
-    print(done.stdout + done.stderr, end="")
-    assert done.returncode == 0
+    report = recover(cluster)
     (updated,) = cluster.connect(5).execute("SELECT sum(v) FROM accounts").fetchone()
 
-if "taken back" in done.stdout:
+if "taken back" in report:
     print(f"BUG: updates that rest on nothing lost were taken back, and {updated} of 60 are left")
     sys.exit(1)
 print(f"HOLDS: all {updated} updates that survive are left")
