@@ -148,12 +148,14 @@ impl Binder<'_> {
             let (unit, value) = (left.remove(place), self.expr(value, at)?);
             let parameter = if unit == "secs" { ColumnType::Double } else { ColumnType::Int };
             let count = self.arguments(&[value], &[parameter])?.ok_or_else(wrong)?.remove(0);
+            // PostgreSQL has no such cast, so it must not pass for a key of grouping sets.
+            let count = self.convert(Typed::new(count, parameter), ColumnType::Double)?;
             let one =
                 self.convert(Typed::untyped(Some(format!("1 {unit}"))), ColumnType::Interval)?;
             let part = self.arithmetic(
                 Typed::new(one, ColumnType::Interval),
                 Operator::Multiply,
-                Typed::new(count, parameter),
+                Typed::new(count, ColumnType::Double),
             )?;
             sum = self.arithmetic(sum, Operator::Plus, part)?;
         }

@@ -255,7 +255,9 @@ impl Binder<'_> {
     fn exact_spread(&mut self, kernel: Kernel, value: &Typed, clauses: &Clauses) -> Result<Typed> {
         let (count, sum) = (clauses.count_values(value), self.numeric_sum(value, clauses)?);
         let factor = match digits(value.type_or_text()) {
-            Some((whole, scale)) if 2 * (whole + scale) + ROW_DIGITS <= MAX_DIGITS => value.clone(),
+            Some((whole, scale)) if 2 * (whole + scale) + ROW_DIGITS <= MAX_DIGITS => {
+                self.numeric_of(value.clone(), Context::Implicit)?
+            }
             _ => Typed::new(self.convert(value.clone(), AnyNumeric)?, AnyNumeric),
         };
         let again = self.copy(&factor)?;
