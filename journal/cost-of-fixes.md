@@ -44,6 +44,16 @@ e4173d5 has that fix too. Every run was valid, with 150 views right. Disk is tha
 | 90 s of rolling restarts, 8ad98c4 | 3.16, 0.63, 1.98 | 3.58, 1.19, 2.45 | 3.42, 3.97, 3.57 | 16.6, 15.7, 14.6 |
 | 90 s of rolling restarts, e4173d5 | 4.76, 3.14, 2.89 | 5.66, 3.90, 3.50 | 3.72, 3.66, 3.59 | 29.9, 31.0, 30.4 |
 
+7669b0e4 has the later fixes too. All six runs of 45 s were valid, with 150 views right.
+
+| commit | freshness p50, s | p99, s | maximum, s | CPU-s for a million rows | disk, GiB |
+|---|---|---|---|---|---|
+| 8ad98c4 | 0.27, 0.17, 0.22 | 0.72, 0.25, 0.36 | 1.05, 0.30, 0.49 | 3.79, 3.56, 3.97 | 12.2, 12.5, 11.9 |
+| 7669b0e4 | 0.21, 0.23, 0.22 | 0.52, **4.40**, 0.40 | 0.84, **4.65**, 0.46 | 3.83, 3.51, 3.80 | 16.9, 16.3, 17.2 |
+
+CPU and the median p50 are the same, and disk is 38% more. The median p99 is 46% worse, but lies within the earlier commit's range.
+One run's p99 lies far outside it, and we did not look for the cause. Three runs cannot say how often that happens.
+
 ## TPC-H
 
 `scripts/tpch --scale 10 --away --memory 16GiB --settle 30 --rivals` on an AMD EPYC. 1b2ee10 is after [the optimizer's rules were cut](optimizer-rules.md).
