@@ -7,4 +7,4 @@ Views that each name the join themselves are suspended, as they should be.
 
 **Cause, from reading.** Copies are counted by a trial where a row enters a cohort. That cannot follow it through a join, whose output depends on its state. A window may hide copies too.
 
-**Not fixed.** Counting them again after each join was not tried. [The script](../../scripts/bugs/open/long_text_behind_join_passes_the_cap.py) is an expected failure.
+**Not fixed.** Counting them again after each join was not tried. The script for [the retention](../../scripts/bugs/open/long_text_behind_retention_passes_the_cap.py) is an expected failure, and shows the same mistake.

@@ -1,18 +1,19 @@
-# The readers of a view with a retention copied a long text past the memory cap
+# Readers of a view with a retention copy a long text past the memory cap (open)
 
-**Found by** an independent test of views, run by a model.
+**Found by** an independent test of the fixes for views, run by a model. The last release has the bug too.
 
-**How it showed.** A hundred views kept `max(body || n)` of a view with a retention. One row of 1 MB took a node with `--memory 256MiB` to 818 MiB.
+**How it shows.** 100 views keep the text of a view with a retention, and one row of 1 MB arrives. A node with `--memory 256MiB` peaks at 818 MiB. Without the retention the views are suspended, and it peaks at 154 MiB.
+[A join of two streams](long_text_behind_join_passes_the_cap.md) before the views has the same effect.
 
-**Cause.** [The trial that counts copies](long_value_kills_nodes_for_good.md) followed no row through an operator, and one of those ends a retention. Nor did it follow them from a view to a reader in the same cohort.
+**Cause.** [The trial that counts copies](long_value_kills_nodes_for_good.md) follows no row through an operator, and one of those ends a retention. Nor does it follow them from a view to a reader in the same cohort.
 
-**Fix.** It follows rows through both, and counts no copy for them. Rows can now wait at the entrance of such a reader's cohort, so a merge waits while all its readers of that view have a backlog.
+**Tried, and undone.** The trial followed rows through both, and the peak fell to 178 MiB. Rows then waited at the entrance of the readers' cohort, where they could expire before they were noted as history.
+An epoch's record listed that queue, so that a `TRUNCATE` took it for history. An independent test of the fix, run by a model, still found three new bugs:
 
-**Wrong turn.** That alone let another table's `TRUNCATE` discard a row that had expired at the entrance, as a script showed. An epoch's record now lists that queue, and the statement takes it for history.
+- A block's `TRUNCATE` of another table lost a row that began to wait after the statement, and expired before the `COMMIT`.
+- Replacing a reader's other source `WITH (forget_expired)` lost such a row too.
+- [Long texts crawled through the entrance](long_texts_crawl_through_entrance.md), where the readers had been current at once.
 
-**What is left.** [Joins still hide the copies](long_text_behind_join_passes_the_cap.md) that follow them. From reading, a row that begins to wait, and expires, between a `TRUNCATE` and its fill [may be lost](fill_loses_backlogs_expired_rows.md).
+Two silent losses are worse than the old bug. Another try should mend the crawl first, and count the listed queues wherever a fill starts.
 
-**Cost.** A long text that has already expired is counted too.
-
-**Tests.** `a_long_value_waits_for_memory_though_it_passes_a_retention_and_expires_meanwhile` in `views`, `a_long_text_that_waits_to_enter_its_readers_outlasts_the_truncation_of_another_table` in `keeping`,
-and `a_merge_waits_while_rows_may_be_at_the_entrance_of_a_readers_cohort` in `meta`.
+**Test.** [The script](../../scripts/bugs/open/long_text_behind_retention_passes_the_cap.py) is an expected failure.

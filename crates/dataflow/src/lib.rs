@@ -75,7 +75,7 @@ pub use multiset::{Entries, Multiset, RowLayout, add_weights};
 pub use operator::{Context, Need, Operator, Shape};
 pub use owner::{Outcome, Owner, Threads};
 pub use pairs::Sides;
-pub use plan::{Duties, Plan, Step, entrance_of, legacy_of, rows_of_table};
+pub use plan::{Duties, Plan, Step, legacy_of, rows_of_table};
 pub use read::Read;
 pub use reader::Reader;
 pub use retention::Lifetime;

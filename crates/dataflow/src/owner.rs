@@ -17,7 +17,7 @@ use tidemark_catalog::{SUSPENDED, ViewReport};
 use tidemark_state::{Changes, StateRead};
 
 use crate::arrangement::Overlay;
-use crate::backlog::{Clocks, Doubts, Gate, Ledger, Times};
+use crate::backlog::{Clocks, Doubts, Ledger, Times};
 use crate::correct::{Corrections, Effects};
 use crate::deferral::{Deferring, Resident};
 use crate::intake::take_in;
@@ -39,7 +39,7 @@ pub struct Outcome {
     /// All partitions' together are the views that are now in error.
     pub errors: Vec<(RelationId, Error)>,
     /// The queues in which rows wait for a reader's task, or are deferred. The next epoch's readers
-    /// must know them. A `TRUNCATE` must know of those at an [entrance](crate::entrance_of) before the end of a retention.
+    /// must know them.
     pub queues: Vec<ArrangementId>,
     /// For the next epoch, if this one commits.
     pub resident: Resident,
@@ -140,14 +140,8 @@ impl Owner {
         let plan = &run.step.plan;
         run.ledger.save(plan, &run.overlay, &run.times, run.step.now);
         let gates = run.ledger.headers.keys().map(|&id| &plan.gates[id]);
-        let is_listed = |gate: &&Gate| {
-            let task = &plan.tasks[gate.task];
-            let is_entrance = matches!(task.work, Work::Union) && task.site.is_none();
-            task.stage == READERS || is_entrance && gate.is_timed
-        };
-        let queues = gates
-            .filter(is_listed)
-            .map(|it| it.queue)
+        let queues = gates.filter(|it| plan.tasks[it.task].stage == READERS).map(|it| it.queue);
+        let queues = queues
             .chain(run.ledger.unknown.iter().chain(&run.overlay.owed.active).copied())
             .collect();
         let (views, errors) = run.tally.reports(&run.step, &mut run.overlay, &run.ledger)?;

@@ -10,7 +10,7 @@ use tidemark_catalog::{Catalog, Kind, Relation, Slice};
 use tidemark_state::{KeyRange, StateRead, Visit};
 
 use crate::aggregate::Heritage;
-use crate::backlog::{Gate, GateId, Gates, Horizon, Mode, Name, Unplanned, horizons};
+use crate::backlog::{Gate, GateId, Gates, Horizon, Mode, Unplanned, horizons};
 use crate::correct::Site;
 use crate::deferral::{Deferral, Deferred, Source};
 use crate::frame::ExprId;
@@ -47,11 +47,6 @@ pub(crate) fn errors_of(cohort: CohortId) -> ArrangementId {
 /// Where a restored cohort has the remains of the rows that had expired before its backup.
 pub fn legacy_of(cohort: CohortId) -> ArrangementId {
     ArrangementId(errors_of(cohort).0 + VERTEX_ARRANGEMENTS - 1)
-}
-
-/// The queue in which the changes of a source wait before they enter a cohort.
-pub fn entrance_of(cohort: CohortId, source: RelationId) -> ArrangementId {
-    Name::Source(source).queue(cohort)
 }
 
 pub(crate) fn cohort_of(state: ArrangementId) -> CohortId {

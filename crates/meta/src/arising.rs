@@ -35,10 +35,7 @@ pub fn awaited_history(
 
 /// Each cohort with each view with a retention whose rows may wait at its entrance. One reader without a
 /// backlog shows that none do.
-pub fn lagging_readings(
-    catalog: &Catalog,
-    record: &EpochRecord,
-) -> BTreeSet<(CohortId, RelationId)> {
+fn lagging_readings(catalog: &Catalog, record: &EpochRecord) -> BTreeSet<(CohortId, RelationId)> {
     if record.backlogs.is_empty() {
         return BTreeSet::new();
     }

@@ -11,9 +11,8 @@ use tidemark_catalog::{
     Catalog, Change, Column, ColumnType, Emptying, Kind, Relation, Transaction,
 };
 use tidemark_cluster::Need;
-use tidemark_dataflow::entrance_of;
 use tidemark_epoch::compute_off_thread;
-use tidemark_meta::{Command, Reply, Setting, awaited_history, expired, lagging_readings};
+use tidemark_meta::{Command, Reply, Setting, awaited_history, expired};
 use tidemark_sql::{Zone, plan_view};
 use tidemark_views::Planner;
 
@@ -222,10 +221,6 @@ impl Node {
         let tables = tables.iter().copied().collect();
         snapshot.catalog.emptying(&tables, forgets_expired, has_rows, &expired)?;
         expired.sources.extend(awaited_history(&snapshot.catalog, snapshot.record()));
-        // What waits at the entrance of a reader's cohort is not yet noted as its history either.
-        let mut lagging = lagging_readings(&snapshot.catalog, snapshot.record());
-        lagging.retain(|&(cohort, view)| snapshot.queues().contains(&entrance_of(cohort, view)));
-        expired.sources.extend(lagging);
         snapshot.catalog.emptying(&tables, forgets_expired, has_rows, &expired).map_err(|refusal| {
             let why = "rows may have expired in a view that fails, or that has yet to catch up";
             refusal.code.error(format!("{why}, so {refusal}"))

@@ -40,10 +40,7 @@ impl<'a> Copiers<'a> {
         tasks.dedup();
         for (id, task) in all.iter().enumerate().skip(gate.task) {
             let gives_rows = |&input: &TaskId| {
-                let giver = &all[input];
-                // Another cohort counts its copies of a view's rows at its own gate.
-                let leaves = matches!(giver.work, Work::View { .. }) && giver.cohort != task.cohort;
-                tasks.binary_search(&input).is_ok() && passes_rows_on(&giver.work) && !leaves
+                tasks.binary_search(&input).is_ok() && passes_rows_on(&all[input].work)
             };
             if task.inputs.iter().any(gives_rows)
                 && let Err(place) = tasks.binary_search(&id)
@@ -71,9 +68,8 @@ impl<'a> Copiers<'a> {
         for &id in &self.tasks {
             let (task, meter) = (&all[id], Meter::new(&allowance));
             meter.allow_stop(true);
-            // A view's second input is its index.
-            let taken = if task.work.mapping().is_some() { 1 } else { task.inputs.len() };
-            let mut inputs: Vec<Batch> = task.inputs[..taken]
+            let mut inputs: Vec<Batch> = task
+                .inputs
                 .iter()
                 .filter_map(|input| flows.get(input))
                 .flatten()
@@ -87,17 +83,15 @@ impl<'a> Copiers<'a> {
                     Work::Stream(_) | Work::Import(_) => {
                         flow.push(input.narrowed(task.types.len()))
                     }
-                    work if passes_rows_on(work)
-                        && let Some((mapper, wanted)) = work.mapping() =>
-                    {
-                        let errors = &mut Errors::new();
+                    Work::Map(mapper) => {
+                        let (wanted, errors) = (mapper.all_columns(), &mut Errors::new());
                         let mapped = mapper.map_rows(&input, &wanted, errors, Some(&meter));
                         flow.extend((!meter.has_stopped()).then_some(mapped));
                     }
                     Work::Send(Sender::Combine(combine)) => {
                         bytes += combined_bytes(combine, &input, &meter)
                     }
-                    Work::Arrange(_) | Work::Operator { .. } if !ends_retention(&task.work) => {
+                    Work::Arrange(_) | Work::Operator { .. } => {
                         let kept = input.columns.iter().map(|it| long_bytes(it, 0..input.len()));
                         bytes += kept.sum::<usize>();
                         flow.push(input);
@@ -118,17 +112,17 @@ impl<'a> Copiers<'a> {
 
 fn passes_rows_on(work: &Work) -> bool {
     use Work::*;
-    match work {
-        Stream(_) | Import(_) | Map(_) | Union | Spool | Receive | Arrange(_) => true,
-        View { is_imported, .. } => *is_imported,
-        Send(sender) => matches!(sender, Sender::Rows(_)),
-        _ => ends_retention(work),
-    }
-}
-
-/// Such an operator only drops the rows that have expired, and keeps no copy.
-fn ends_retention(work: &Work) -> bool {
-    matches!(work, Work::Operator { operator, .. } if operator.lifetime().is_some())
+    matches!(
+        work,
+        Stream(_)
+            | Import(_)
+            | Map(_)
+            | Union
+            | Spool
+            | Send(Sender::Rows(_))
+            | Receive
+            | Arrange(_)
+    )
 }
 
 /// A bound on the copies that a task adds, by which a small cohort is spared the trial.

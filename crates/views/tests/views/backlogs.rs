@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use datafusion::common::ScalarValue;
 use tidemark_base::{ArrangementId, Budget, Error};
-use tidemark_catalog::{Change, Op, Relation, SUSPENDED};
+use tidemark_catalog::{Change, Op, SUSPENDED};
 use tidemark_dataflow::{Limits, Witness};
-use tidemark_sql::Zone;
 
 use crate::cases::{after_epoch, append, put, world_with};
 use crate::halvard::time;
@@ -541,45 +540,6 @@ fn a_long_value_that_views_would_copy_past_their_memory_suspends_them_until_ther
             world.engine.limits = with_memory(512);
             world.catch_up_and_check();
         }
-    }
-}
-
-#[test]
-fn a_long_value_waits_for_memory_though_it_passes_a_retention_and_expires_meanwhile() {
-    for shares_cohort in [false, true] {
-        let query = "SELECT ts AS bucket, k, note FROM remarks";
-        let mut world = with_notes();
-        let script = "CREATE TABLE remarks (ts timestamptz, k int, note text)";
-        crate::schema::tables(script).into_iter().for_each(|table| world.create_table(table));
-        let engine = &mut world.engine;
-        let view = engine.planner.define(&engine.catalog, "recent", query, Zone::UTC).unwrap();
-        engine.create(Relation { time_column: Some(0), retention: Some(MINUTE), ..view });
-        for number in 1..=30 {
-            let query = format!("SELECT length(max(note || {number})) FROM recent");
-            world.create_view(&format!("copy_{number}"), &query);
-        }
-        // The drop merges the readers, and takes in their source unless another reader is suspended.
-        if !shares_cohort {
-            world.create_view("resting", "SELECT count(*) FROM recent");
-            world.engine.alter(Change::Pause(world.engine.id("resting")));
-        }
-        world.engine.drop("copy_2");
-        let home = |name| world.engine.catalog.home(world.engine.id(name));
-        assert_eq!(home("copy_1"), home("copy_30"));
-        assert_eq!(home("copy_1") == home("recent"), shares_cohort);
-        world.engine.commit(SECOND);
-        world.engine.limits = with_memory(16);
-        let row = vec![time(world.engine.now.0), 1.into(), "x".repeat(300_000).into()];
-        world.insert("remarks", vec![row]);
-        (0..4).for_each(|_| commit_within(&mut world, 2 << 20));
-        let error = world.engine.rows("copy_1").unwrap_err();
-        assert!(error.code == SUSPENDED && error.message.contains("out of memory"), "{error}");
-        assert_eq!(world.engine.rows("recent").is_err(), shares_cohort);
-
-        (0..3).for_each(|_| world.engine.commit(MINUTE));
-        world.engine.limits = with_memory(512);
-        world.engine.catch_up();
-        assert_eq!(["copy_1", "copy_30"].map(|it| world.show(it)), ["300001", "300002"]);
     }
 }
 

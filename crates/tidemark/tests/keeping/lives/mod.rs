@@ -166,33 +166,6 @@ async fn a_block_is_sent_again_if_a_view_falls_behind_after_its_truncation() {
     assert_eq!(rows(&client, "SELECT * FROM notes").await.unwrap(), ["2"]);
 }
 
-#[tokio::test]
-async fn a_long_text_that_waits_to_enter_its_readers_outlasts_the_truncation_of_another_table() {
-    let cluster = Cluster::start(&["--nodes", "1", "--regions", "2", "--memory", "256MiB"]).await;
-    let client = cluster.connect(0).await;
-    let keeper =
-        |n| format!("CREATE MATERIALIZED VIEW k{n} AS SELECT max(body || {n}) FROM recent");
-    let keepers = Vec::from_iter((0..60).map(keeper)).join(";");
-    let script = format!(
-        "CREATE TABLE t (ts timestamptz, body text);
-         CREATE TABLE extra (body text);
-         CREATE MATERIALIZED VIEW recent {RETENTION} AS SELECT * FROM t;
-         BEGIN;
-         {keepers};
-         CREATE MATERIALIZED VIEW total AS
-           SELECT count(*) FROM (SELECT body FROM recent UNION ALL SELECT body FROM extra) parts;
-         COMMIT;
-         INSERT INTO extra VALUES ('short');
-         INSERT INTO t VALUES (now(), repeat('x', 1000000))"
-    );
-    run(&client, script.split(';')).await;
-    let suspended = "SELECT cohort FROM system.views WHERE name = 'total' AND state = 'suspended'";
-    let home = async || rows(&client, suspended).await.unwrap().pop();
-    let before = eventually("the readers are suspended", home).await;
-    run(&client, ["TRUNCATE extra"]).await;
-    assert_eq!(home().await, Some(before), "its backlog was discarded");
-}
-
 /// This life truncates a reader's other stream twice while its source is suspended, and a row expires in between.
 #[test]
 fn a_reader_that_is_filled_while_suspended_keeps_its_later_history() {

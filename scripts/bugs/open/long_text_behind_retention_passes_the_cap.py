@@ -1,8 +1,8 @@
 """A node stays within --memory, however many views keep a long text (M1, M2).
 
-Trigger: 100 views keep the text of a view that joins two streams. One row of 1 MB arrives.
+Trigger: 100 views keep the text of a view with a retention. One row of 1 MB arrives.
 Expected: the row waits, or the views are suspended. Got: the node takes several times its cap.
-Control: they read the stream without the join.
+Control: the view that they read has no retention.
 """
 
 import re
@@ -13,17 +13,13 @@ from pathlib import Path
 from lab import Cluster
 
 CAP_MIB, KEEPERS = 256, 100
-ROWS = "reports" if "--control" in sys.argv else "joined"
+RETENTION = "" if "--control" in sys.argv else "WITH (time_column = 'ts', retention = '7 days')"
 with Cluster(sys.argv[1], nodes=1, memory=f"{CAP_MIB}MiB") as cluster, cluster.connect(1) as db:
     db.execute("CREATE TABLE reports (ts timestamptz, site int, body text)")
-    db.execute("CREATE TABLE visits (site int)")
-    db.execute("INSERT INTO visits VALUES (1)")
+    db.execute(f"CREATE MATERIALIZED VIEW recent {RETENTION} AS SELECT * FROM reports")
     with db.transaction():
-        db.execute(
-            "CREATE MATERIALIZED VIEW joined AS SELECT * FROM reports JOIN visits USING (site)"
-        )
         for n in range(KEEPERS):
-            db.execute(f"CREATE MATERIALIZED VIEW keeper{n} AS SELECT max(body || {n}) FROM {ROWS}")
+            db.execute(f"CREATE MATERIALIZED VIEW keeper{n} AS SELECT max(body || {n}) FROM recent")
     db.execute("INSERT INTO reports VALUES (now(), 1, repeat('x', 1000000))")
     db.execute("FLUSH")
     time.sleep(5)
