@@ -14,8 +14,8 @@ reads the other side is made row by row, as a `LATERAL` is.
 
 **Not taken.** To filter the subquery's outer values: a condition that is moved down could pass that filter.
 
-**Left open.** A full join cannot be made row by row, so a guard that reads both sides does not count there
-([script](full_join_fails_on_decided_row.md)).
+**What it left.** A guard that reads both sides of a full join did not count. That was
+[mended later](full_join_fails_on_decided_row.md).
 
 **Cost.** Such a subquery reads the outer rows twice. A view of that shape gets another graph at the upgrade.
 

@@ -10,8 +10,8 @@
 **Tried, and undone.** The trial followed rows through both, and the peak fell to 178 MiB. Rows then waited at the entrance of the readers' cohort, where they could expire before they were noted as history.
 An epoch's record listed that queue, so that a `TRUNCATE` took it for history. An independent test of the fix, run by a model, still found three new bugs:
 
-- A block's `TRUNCATE` of another table lost a row that began to wait after the statement, and expired before the `COMMIT`.
-- Replacing a reader's other source `WITH (forget_expired)` lost such a row too.
+- A block's `TRUNCATE` of another table [lost a row](blocks_truncate_loses_row_at_entrance.md) that began to wait after the statement, and expired before the `COMMIT`.
+- Replacing a reader's other source `WITH (forget_expired)` [lost such a row too](forgetful_replacement_loses_row_at_entrance.md).
 - [Long texts crawled through the entrance](long_texts_crawl_through_entrance.md), where the readers had been current at once.
 
 Two silent losses are worse than the old bug. Another try should mend the crawl first, and count the listed queues wherever a fill starts.
