@@ -11,4 +11,4 @@ If the view fails only by that release's values, as through a `real` in an `IN` 
 
 **Not fixed.** Without that rule these statements and the renewal can lose a row in silence, which is worse. A fix needs the oldest time of the rows that a view fails on.
 
-**Test.** None. The upgrade needs the last release's program, or a backup of its own.
+**Test.** [The script](../../scripts/bugs/open/failing_view_cannot_be_replaced.py) shows the refused replacement, as an expected failure. The upgrade has none: it needs the last release's program, or a backup of its own.

@@ -24,5 +24,17 @@ CASES = [
         ("(9000 - n)", "nullif(9000 - n, 0)"),
         "NULL, 0",
     ),
+    Case(
+        "subquery beyond LIMIT of VALUES",
+        "SELECT (SELECT max(id) FROM t) / (2 - n) FROM (VALUES (1), (2)) v (n) LIMIT 1",
+        ("(2 - n)", "nullif(2 - n, 0)"),
+        "2",
+    ),
+    Case(
+        "filter beyond LIMIT of VALUES",
+        "SELECT n FROM (VALUES (1), (2)) v (n) WHERE 1 / (2 - n) > 0 LIMIT 1",
+        ("(2 - n)", "nullif(2 - n, 0)"),
+        "1",
+    ),
 ]
 judge(SETUP, CASES)
