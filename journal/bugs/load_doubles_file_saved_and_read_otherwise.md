@@ -11,7 +11,7 @@ Another format did the same.
 as they would be without `--null`, which is the same in any format (`files/literal.rs`). A file that begins with either, but not with the load's rows, is refused.
 Both compare the whole of the earlier load, so a new file cannot match by chance.
 
-**Not covered.** [A file in another format or with another delimiter](load_doubles_file_in_another_format_and_reading.md), whose every row also changes by another flag. A load with `--null` by an earlier release has no such hash.
+**Not covered.** [A file in another format or with another delimiter](load_doubles_file_in_another_format_and_reading.md), whose every row also changes by another flag, had a later fix. A load with `--null` by an earlier release has no such hash.
 
 **Cost.** A text for a stream is read once more. The chunks in which `--null` matches are converted once more. Neither was timed. A sample has up to two more words.
 

@@ -319,6 +319,7 @@ fn read_row(
             } else {
                 source.set(place, &spelling.plain(column, value.trim(), record.line)?);
             }
+            source.note_text(place, value.trim());
             anyhow::Ok(())
         };
         read().with_context(|| format!("column {}", column.name))?;

@@ -182,7 +182,7 @@ impl Fingerprint {
             words.extend(of_values.words().chain(ends).map(|word| format!("{VALUES_WORD}{word}")));
         }
         words.push(self.narrower.word());
-        words.extend(self.literal.word());
+        words.extend(self.literal.words());
         words.iter().chain(&self.text.words).chain([&self.of_bytes]).join(" ")
     }
 
@@ -250,7 +250,7 @@ impl Fingerprint {
 
     /// What the record of a load with the same rows keeps of this file.
     pub fn words_as_copy(&self) -> impl Iterator<Item = String> {
-        let words = self.text.words.iter().cloned().chain(self.literal.word());
+        let words = self.text.words.iter().cloned().chain(self.literal.words());
         words.chain([self.hash_of_bytes().into()])
     }
 

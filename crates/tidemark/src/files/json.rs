@@ -76,6 +76,7 @@ fn read_object(
                 let text: String = serde_json::from_str(quoted).with_context(at)?;
                 if column.kind == Kind::Text || !is_no_value(&text) {
                     source.set(place, &spelling.plain(column, &text, number).with_context(at)?);
+                    source.note_text(place, &text);
                 }
             }
             number if column.kind == Kind::Integer => {

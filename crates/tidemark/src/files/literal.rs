@@ -1,38 +1,60 @@
-//! Which earlier loads a file begins with, if neither is read with `--null`. A file that was saved
-//! anew, in another format, has no text to show that.
+//! Which earlier loads a file begins with, if neither is read with `--null`, and both with the same
+//! `--date-order` and `--decimal`. A file that was saved anew, with another delimiter or in another
+//! format, has no text to show that.
+//!
+//! A reading is compared only with the same reading of a load. So the files of `01/02` and of `02/01`
+//! stay apart, even if the rest of their rows is alike.
 
 use std::collections::{HashMap, HashSet};
 
+use itertools::Itertools;
+use tidemark_sql::Zone;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::fingerprint::{digest_of_values, without_last_nulls};
 use super::ledger::Record;
+use super::source::Chunk;
+use super::spelling::DateOrder::{Dmy, Mdy};
+use super::spelling::DecimalMark::{Comma, Point};
+use super::spelling::Reading;
+use super::table::Table;
+use super::values;
 
-/// Before the word of a sample that is the digest of those values, if `--null` has changed any.
-const LITERAL: char = '@';
+/// Each with what stands before the word of a sample that is the digest of its values, if those
+/// are not the load's own. The first differs from that only by `--null`.
+const READINGS: [(&str, Option<Reading>); 5] = [
+    ("@", None),
+    ("?dp:", Some((Dmy, Point))),
+    ("?dc:", Some((Dmy, Comma))),
+    ("?mp:", Some((Mdy, Point))),
+    ("?mc:", Some((Mdy, Comma))),
+];
 
 #[derive(Default)]
 pub struct Literal {
-    rows: i64,
-    digest: Xxh3,
     /// The lengths of the earlier loads.
     lengths: HashSet<i64>,
-    /// For each of those, the digest of as many of these rows.
-    beginnings: HashMap<i64, String>,
-    pub has_null_word: bool,
+    readings: [Values; READINGS.len()],
 }
 
-impl Literal {
-    pub fn new(earlier: &[Record]) -> Self {
-        Self { lengths: earlier.iter().map(|it| it.rows_in_file).collect(), ..Self::default() }
-    }
+/// The rows in one reading.
+#[derive(Default)]
+struct Values {
+    rows: i64,
+    digest: Xxh3,
+    /// For the length of each earlier load, the digest of as many of these rows.
+    beginnings: HashMap<i64, String>,
+    /// Whether the latest chunk has other rows in this reading than those that are loaded.
+    differs: bool,
+    has_differed: bool,
+}
 
-    /// Takes a line with one spelling for each value.
-    pub fn add(&mut self, values: &[u8]) {
+impl Values {
+    fn add(&mut self, values: &[u8], lengths: &HashSet<i64>) {
         self.rows += 1;
         self.digest.update(without_last_nulls(values));
         self.digest.update(b"\n");
-        if self.lengths.contains(&self.rows) {
+        if lengths.contains(&self.rows) {
             self.beginnings.insert(self.rows, self.digest());
         }
     }
@@ -41,17 +63,55 @@ impl Literal {
         format!("{:032x}", self.digest.digest128())
     }
 
-    pub fn has(&self, earlier: &Record) -> bool {
-        let whole = (earlier.rows_in_file == self.rows).then(|| self.digest());
-        let Some(own) = whole.as_ref().or(self.beginnings.get(&earlier.rows_in_file)) else {
-            return false;
-        };
-        let words = earlier.sample.split(' ').chain(earlier.words_of_copies());
-        let digests = words.filter_map(|word| word.strip_prefix(LITERAL));
-        digests.chain(digest_of_values(earlier)).any(|digest| digest == own)
+    fn digest_of_first(&self, rows: i64) -> Option<String> {
+        if rows == self.rows { Some(self.digest()) } else { self.beginnings.get(&rows).cloned() }
+    }
+}
+
+impl Literal {
+    pub fn new(earlier: &[Record]) -> Self {
+        Self { lengths: earlier.iter().map(|it| it.rows_in_file).collect(), ..Self::default() }
     }
 
-    pub fn word(&self) -> Option<String> {
-        self.has_null_word.then(|| format!("{LITERAL}{}", self.digest()))
+    /// Takes a chunk in the readings that change it. The others get its rows from [`Self::add`].
+    pub fn begin_chunk(&mut self, chunk: &Chunk, table: &Table, zone: Zone) -> anyhow::Result<()> {
+        let texts = READINGS.map(|(_, reading)| chunk.read_as(reading));
+        for (own, text) in self.readings.iter_mut().zip(&texts) {
+            own.differs = text.is_some();
+            own.has_differed |= own.differs;
+        }
+        for data in texts.iter().flatten().unique() {
+            let alike = self.readings.iter_mut().zip(&texts);
+            let mut alike = alike.filter(|(_, text)| text.as_ref() == Some(data)).collect_vec();
+            values::for_each_row(&Chunk::of(data.clone()), table, zone, None, |_, values| {
+                for (own, _) in &mut alike {
+                    own.add(values, &self.lengths);
+                }
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Takes a line as it is loaded, with one spelling for each value.
+    pub fn add(&mut self, values: &[u8]) {
+        for own in self.readings.iter_mut().filter(|it| !it.differs) {
+            own.add(values, &self.lengths);
+        }
+    }
+
+    pub fn has(&self, earlier: &Record) -> bool {
+        READINGS.iter().zip(&self.readings).any(|(&(mark, reading), own)| {
+            let Some(own) = own.digest_of_first(earlier.rows_in_file) else { return false };
+            let theirs = earlier.sample.split(' ').find_map(|word| word.strip_prefix(mark));
+            let loaded =
+                digest_of_values(earlier).filter(|_| theirs.is_none() || reading.is_none());
+            let copies = earlier.words_of_copies().filter_map(|word| word.strip_prefix(mark));
+            copies.chain(theirs).chain(loaded).any(|digest| digest == own)
+        })
+    }
+
+    pub fn words(&self) -> impl Iterator<Item = String> {
+        let differing = READINGS.iter().zip(&self.readings).filter(|(_, own)| own.has_differed);
+        differing.map(|((mark, _), own)| format!("{mark}{}", own.digest()))
     }
 }

@@ -124,7 +124,9 @@ impl Load<'_> {
                     (earlier, last) = self.earlier_loads(&new.file)?;
                     print = print.anew(&earlier, last);
                     print.narrower = Narrower::new(self.table.columns.len(), &new.file, &earlier);
-                    self.read_checked(&chunks, async |chunk| self.add_rows(&chunk, &mut print))?;
+                    self.read_checked(Pass::Comparing, &chunks, async |chunk| {
+                        self.add_rows(&chunk, &mut print)
+                    })?;
                     print.text = self.beginnings(&earlier)?;
                     continue;
                 }
@@ -142,7 +144,8 @@ impl Load<'_> {
                 ),
                 Start::Reread(saved) => bail!(
                     "{saved} of its rows were loaded into {table} with other flags or columns, and would \
-                 be there twice. Nothing is loaded; delete them and say --again"
+                 be there twice. Nothing is loaded; delete them and say --again, or if these are \
+                 other rows, just say --again"
                 ),
                 Start::Known(_, saved) if saved == rows_in_file => {
                     return Ok(format!(
@@ -237,18 +240,12 @@ impl Load<'_> {
             })?;
         }
         let is_csv = self.options.format_of(self.path) == Format::Csv;
-        let literal = (!table.is_keyed).then(|| chunk.with_null_word()).flatten();
-        if let Some(literal) = &literal {
-            print.literal.has_null_word = true;
-            values::for_each_row(literal, table, zone, None, |_, values| {
-                print.literal.add(values)
-            })?;
+        if !table.is_keyed {
+            print.literal.begin_chunk(chunk, table, zone)?;
         }
         values::for_each_row(chunk, table, zone, None, |line, values| {
             print.add(line, values);
-            if literal.is_none() {
-                print.literal.add(values);
-            }
+            print.literal.add(values);
             print.add_as_first_read(|| match is_csv {
                 true => values::without_empty_texts(line, table),
                 false => line.into(),
@@ -279,12 +276,13 @@ impl Load<'_> {
     /// Reads the rows that were checked. Those that have been appended since are left out.
     fn read_checked(
         &self,
+        pass: Pass,
         checked: &[(usize, u128)],
         mut take: impl AsyncFnMut(Chunk) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         const CHANGED: &str = "the file has changed since it was checked";
         let mut checked = checked.iter();
-        self.read(Pass::Loading, async |mut chunk| {
+        self.read(pass, async |mut chunk| {
             let Some(&(bytes, hash)) = checked.next() else { return Ok(()) };
             chunk.data.truncate(bytes);
             ensure!(xxh3_128(&chunk.data) == hash, CHANGED);
@@ -303,7 +301,7 @@ impl Load<'_> {
         checked: &[(usize, u128)],
     ) -> anyhow::Result<(i64, i64)> {
         let (mut start, mut loaded, mut expired) = (0, 0, 0);
-        self.read_checked(checked, async |chunk| {
+        self.read_checked(Pass::Loading, checked, async |chunk| {
             let lengths: Vec<_> = chunk.rows().map(<[u8]>::len).collect();
             let (data, end) = (Bytes::from(chunk.data), start + lengths.len() as i64);
             if self.table.is_keyed {

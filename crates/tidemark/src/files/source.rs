@@ -4,11 +4,13 @@
 use std::cell::Cell;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek};
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, bail};
 use encoding_rs::{Encoding, UTF_8};
 use flate2::read::MultiGzDecoder;
+use itertools::{Itertools, izip};
 use tidemark_catalog::ColumnType;
 use tidemark_sql::Zone;
 
@@ -17,8 +19,8 @@ use super::delimited::EmptyRows;
 use super::keys::Keys;
 use super::local_times::{ClockChange, LocalTimes};
 use super::progress::Progress;
-use super::spelling::{DateOrder, DecimalMark};
-use super::table::Table;
+use super::spelling::{DateOrder, DecimalMark, Reading, takes_second_way, two_ways};
+use super::table::{Kind, Table};
 use super::{columnar, delimited, has_extension, json, writers};
 
 /// A chunk ends with the row that takes it past this size.
@@ -138,31 +140,41 @@ pub struct Chunk {
     pub data: Vec<u8>,
     /// Where each row is in the file: its line, or its number if the file has no lines.
     pub lines: Vec<u64>,
-    /// Where `data` has a NULL in place of the text of `--null`.
-    null_words: Vec<usize>,
-    /// What each of those would be without `--null`, with a tab after it.
-    literals: Vec<u8>,
+    /// The cells of `data` that other flags would read otherwise.
+    open_cells: Vec<(Range<usize>, Kind)>,
+    /// For each of those, what it would be without `--null`, and then its [`two_ways`]. A tab
+    /// follows each of the three.
+    spellings: Vec<u8>,
 }
 
 impl Chunk {
+    pub fn of(data: Vec<u8>) -> Self {
+        Self { data, ..Self::default() }
+    }
+
     pub fn rows(&self) -> impl Iterator<Item = &[u8]> {
         self.data.split_inclusive(|&byte| byte == b'\n')
     }
 
-    /// The same rows with the text of `--null` as a value, if any has it.
-    pub fn with_null_word(&self) -> Option<Self> {
-        if self.null_words.is_empty() {
+    /// The data without `--null`, and in this reading if one is given, unless that changes nothing.
+    pub fn read_as(&self, reading: Option<Reading>) -> Option<Vec<u8>> {
+        if self.open_cells.is_empty() {
             return None;
         }
-        let places = self.null_words.iter().take_while(|at| **at < self.data.len());
+        let cells = self.open_cells.iter().take_while(|(at, _)| at.end < self.data.len());
+        let spellings = self.spellings.split(|&byte| byte == b'\t').tuples();
         let (mut data, mut from) = (Vec::new(), 0);
-        for (&at, literal) in places.zip(self.literals.split(|&byte| byte == b'\t')) {
-            data.extend(&self.data[from..at]);
-            data.extend(literal);
-            from = at + NULL.len();
+        for ((at, kind), (literal, first, second)) in cells.zip(spellings) {
+            data.extend(&self.data[from..at.start]);
+            data.extend(match reading {
+                None => literal,
+                Some(reading) if takes_second_way(*kind, reading) => second,
+                Some(_) => first,
+            });
+            from = at.end;
         }
         data.extend(&self.data[from..]);
-        Some(Self { data, ..Self::default() })
+        (data != self.data).then_some(data)
     }
 }
 
@@ -196,6 +208,9 @@ pub struct Source<'a> {
     pub notes: Vec<String>,
     /// The row that is being filled, with a cell for each of the table's columns.
     cells: Vec<(Content, String)>,
+    /// The [`two_ways`] of those cells, if the rows are compared with a stream's earlier ones.
+    ways: Vec<Option<[String; 2]>>,
+    is_compared: bool,
     unit: &'static str,
     local_times: Vec<(usize, LocalTimes)>,
     keys: Option<Keys<'a>>,
@@ -211,10 +226,12 @@ pub struct Findings {
     pub replaced_rows: i64,
 }
 
-/// Which of a load's two readings of a file it is.
+/// Which of a load's readings of a file it is.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Pass {
     Checking,
+    /// With the loads that began meanwhile.
+    Comparing,
     /// It counts no keys.
     Loading,
 }
@@ -247,6 +264,8 @@ pub fn read(
         progress,
         notes: Vec::new(),
         cells,
+        ways: vec![None; table.columns.len()],
+        is_compared: !table.is_keyed && pass != Pass::Loading,
         unit: options.unit_of(path),
         local_times: (0..table.columns.len()).filter(zoned).filter_map(follow).collect(),
         keys: (table.is_keyed && pass == Pass::Checking).then(|| Keys::new(table, zone)),
@@ -302,6 +321,13 @@ impl Source<'_> {
         self.cells[column].0 = Content::NullWord;
     }
 
+    /// Takes a cell that has been set, as the file has it.
+    pub fn note_text(&mut self, column: usize, text: &str) {
+        if self.is_compared {
+            self.ways[column] = two_ways(self.table.columns[column].kind, text);
+        }
+    }
+
     pub fn end_row(&mut self, line: u64) -> anyhow::Result<()> {
         for (column, times) in &mut self.local_times {
             if let (Content::Value, cell) = &mut self.cells[*column] {
@@ -315,15 +341,21 @@ impl Source<'_> {
             keys.add(self.cells.iter().map(|(_, cell)| cell.as_str()));
         }
         let data = &mut self.chunk.data;
-        for (content, cell) in &mut self.cells {
-            if *content == Content::NullWord {
-                self.chunk.null_words.push(data.len());
-                escape(cell, &mut self.chunk.literals);
-                self.chunk.literals.push(b'\t');
-            }
-            match std::mem::take(content) {
+        for ((content, cell), ways, column) in
+            izip!(&mut self.cells, &mut self.ways, &self.table.columns)
+        {
+            let (start, content, ways) = (data.len(), std::mem::take(content), ways.take());
+            match content {
                 Content::Value => escape(cell, data),
                 Content::Null | Content::NullWord => data.extend(NULL),
+            }
+            if content == Content::NullWord || ways.is_some() {
+                let [first, second] = ways.as_ref().map_or([&*cell; 2], <[_; 2]>::each_ref);
+                for spelling in [&*cell, first, second] {
+                    escape(spelling, &mut self.chunk.spellings);
+                    self.chunk.spellings.push(b'\t');
+                }
+                self.chunk.open_cells.push((start..data.len(), column.kind));
             }
             data.push(b'\t');
         }

@@ -27,6 +27,9 @@ pub enum DateOrder {
     Mdy,
 }
 
+/// What `--date-order` and `--decimal` can say.
+pub type Reading = (DateOrder, DecimalMark);
+
 const TWO_WAYS: &str = "can be read in two ways; say --decimal point or --decimal comma";
 /// These separate thousands, whatever the decimal mark is.
 const SPACERS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '’'];
@@ -34,6 +37,39 @@ const SPACERS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '’'];
 /// Whether a text means NULL in a column that does not hold text.
 pub fn is_no_value(text: &str) -> bool {
     ["", "null", r"\N", "na", "n/a", "#n/a"].iter().any(|it| it.eq_ignore_ascii_case(text.trim()))
+}
+
+/// Both spellings of a value that only a flag or the rest of its file settles: a date with the day
+/// and with the month first, or a number with a decimal point and with a decimal comma.
+pub fn two_ways(kind: Kind, value: &str) -> Option<[String; 2]> {
+    let has_thousands = |part: &str| part.bytes().take_while(u8::is_ascii_digit).count() == 3;
+    let is_month = |part: &str| part.parse::<u8>().is_ok_and(|number| number <= 12);
+    let is_number = |mark| read_number(value, mark).is_some();
+    // Most values are ruled out before they would fail in one reading.
+    let is_open = match kind {
+        Kind::Date => value.split(['.', '/', '-']).take(2).all(is_month),
+        Kind::Integer | Kind::Fraction => {
+            value.split(['.', ',']).nth(1).is_some_and(has_thousands)
+                && is_number(DecimalMark::Comma)
+                && is_number(DecimalMark::Point)
+        }
+        Kind::Interval => value.split(',').skip(1).any(has_thousands),
+        Kind::Text | Kind::Other => false,
+    };
+    if !is_open {
+        return None;
+    }
+    let read = |date_order, decimal| {
+        let (date_order, decimal) = (Some(date_order), Some(decimal));
+        let mut fixed = Spelling { decimal, date_order, doubts_points: false, doubt: None };
+        fixed.rewrite(kind, value).ok().map(Cow::into_owned)
+    };
+    Some([read(DateOrder::Dmy, DecimalMark::Point)?, read(DateOrder::Mdy, DecimalMark::Comma)?])
+}
+
+/// Whether a reading takes the second of those.
+pub fn takes_second_way(kind: Kind, (order, mark): Reading) -> bool {
+    if kind == Kind::Date { order == DateOrder::Mdy } else { mark == DecimalMark::Comma }
 }
 
 pub struct Spelling {

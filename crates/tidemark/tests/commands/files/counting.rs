@@ -136,6 +136,71 @@ async fn a_file_that_is_both_saved_and_read_in_another_way_is_not_added_again() 
     }
 }
 
+/// Loads rows that differ only in `n`. Their other cells are the same text in CSV and in JSON.
+fn load_alike(
+    desk: &Desk,
+    (name, cells, flags): (&str, [&str; 3], &str),
+    numbers: std::ops::Range<i32>,
+) -> Result<String, String> {
+    let [closed, opened, kw] = cells;
+    let is_json = name.ends_with(".jsonl");
+    let line = |n| match is_json {
+        true => {
+            format!(r#"{{"n": {n}, "closed": "{closed}", "opened": "{opened}", "kw": "{kw}"}}"#)
+        }
+        false => format!("{n};{closed};{opened};{kw}"),
+    };
+    let header = if is_json { "" } else { "n;closed;opened;kw\n" };
+    let text = header.to_owned() + &numbers.map(|n| line(n) + "\n").collect::<String>();
+    desk.write(name, if name.ends_with(".tsv") { text.replace(';', "\t") } else { text });
+    let arguments = ["load", "t", name].into_iter().chain(flags.split_whitespace());
+    desk.run(&arguments.collect::<Vec<_>>())
+}
+
+const ALIKE: &str = "CREATE TABLE t (n int, opened date, closed date, kw float8)";
+
+#[tokio::test]
+async fn a_file_in_another_format_is_not_added_with_another_date_order_or_decimal_mark() {
+    let desk = Desk::start(ALIKE).await;
+    let (open, plain) =
+        (["01/02/1900", "03/04/2024", "1,250"], ["1900-02-01", "2024-04-03", "1.25"]);
+    let (csv, json) = (("a.csv", open, "--date-order=dmy --decimal=comma"), ("a.jsonl", plain, ""));
+    let pairs = [
+        [csv, ("a.tsv", open, "--date-order=mdy --decimal=comma")],
+        [csv, ("a.tsv", open, "--date-order=dmy --decimal=point")],
+        [csv, ("a.jsonl", open, "--date-order=mdy --decimal=point")],
+        [json, ("a.csv", open, "--date-order=mdy --decimal=point")],
+        // The text of `--null` comes before what settles it, or nothing does.
+        [
+            ("a.jsonl", ["1900-02-01", "2024-02-13", "1"], ""),
+            ("a.csv", ["01/02/1900", "13/02/2024", "1"], "--null=01/02/1900"),
+        ],
+        [json, ("a.csv", ["02/01/1900", "2024-04-03", "1.25"], "--null=02/01/1900")],
+        [json, ("a.csv", ["1900-02-01", "2024-04-03", "1,250"], "--null=1,250")],
+    ];
+    for (first, second) in pairs.into_iter().flat_map(|[a, b]| [(a, b), (b, a)]) {
+        desk.rows("TRUNCATE t").await;
+        load_alike(&desk, first, 0..100).unwrap();
+        for rows in [100, 110] {
+            let said = load_alike(&desk, second, 0..rows).unwrap_err();
+            assert!(said.contains("100 of its rows") && said.contains("other flags"), "{said}");
+        }
+        load_alike(&desk, first, 0..120).unwrap();
+        load_alike(&desk, second, 120..150).unwrap();
+        assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["150"]);
+    }
+}
+
+#[tokio::test]
+async fn files_whose_day_and_month_are_swapped_are_both_new() {
+    let desk = Desk::start(ALIKE).await;
+    for (name, day) in [("a.csv", "01/02/2027"), ("b.csv", "02/01/2027")] {
+        let said = load_alike(&desk, (name, [day, day, "1"], "--date-order=dmy"), 0..100).unwrap();
+        assert!(said.contains("100 rows loaded"), "{said}");
+    }
+    assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["200"]);
+}
+
 #[tokio::test]
 async fn a_file_that_was_skipped_as_a_copy_is_not_added_when_it_is_read_in_another_way() {
     let desk = Desk::start("CREATE TABLE t (n int)").await;
