@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Epoch, GroupId, NodeId, Result};
 use tidemark_catalog::Catalog;
@@ -16,6 +17,8 @@ use crate::Node;
 const LATE_AFTER: Duration = Duration::from_secs(10);
 /// If the meta group does not answer this soon, a node says what it can see by itself.
 const META_PATIENCE: Duration = Duration::from_secs(3);
+/// How long a node that is not well may take to say whether its disk is full.
+const SPACE_PATIENCE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -53,8 +56,12 @@ pub struct NodeStatus {
 #[derive(Serialize, Deserialize)]
 struct AskStatus;
 
+#[derive(Serialize, Deserialize)]
+struct IsShortOfSpace;
+
 requests! {
     AskStatus => Status, 500, Control;
+    IsShortOfSpace => bool, 505, Control;
 }
 
 /// The cluster's health, as the node at `address` sees it.
@@ -69,10 +76,11 @@ impl Node {
             return Err(Code::NOT_READY.error(REMOVED));
         }
         let asked = async { tokio::try_join!(cluster.overview(), cluster.current()) };
-        let (overview, current) = match tokio::time::timeout(META_PATIENCE, asked).await {
+        let (mut overview, current) = match tokio::time::timeout(META_PATIENCE, asked).await {
             Ok(Ok((overview, current))) => (overview, Some(current)),
             _ => (cluster.own_overview().await, cluster.newest_known()),
         };
+        self.ask_about_space(&mut overview.nodes).await;
         let topology = cluster.topology();
         let record = current.as_ref().map(|current| &*current.record);
         let clock = cluster.read_clock();
@@ -118,9 +126,28 @@ impl Node {
         })
     }
 
+    /// A disk without a free byte silences its node's reports, and can leave the meta group without
+    /// a leader to hear them. So the nodes that are not well are asked themselves.
+    async fn ask_about_space(&self, nodes: &mut [NodeOverview]) {
+        let asked = nodes.iter_mut().filter(|node| is_unwell(node)).map(|node| async move {
+            let answer = self.net.call(node.id, IsShortOfSpace);
+            if let Ok(Ok(is_short)) = tokio::time::timeout(SPACE_PATIENCE, answer).await {
+                node.is_short_of_space = is_short;
+            }
+        });
+        join_all(asked.collect::<Vec<_>>()).await;
+    }
+
     pub(crate) fn serve_status(self: &Arc<Self>) {
         self.net.serve_with(self, |node, _, _: AskStatus| async move { node.status().await });
+        self.net.serve_with(self, |node, _, _: IsShortOfSpace| async move {
+            Ok(node.cluster()?.host().is_short_of_space())
+        });
     }
+}
+
+fn is_unwell(node: &NodeOverview) -> bool {
+    matches!(node.state, NodeState::Down | NodeState::CatchingUp)
 }
 
 fn describe(node: &NodeOverview, groups: &[GroupOverview]) -> NodeStatus {
@@ -136,9 +163,7 @@ fn describe(node: &NodeOverview, groups: &[GroupOverview]) -> NodeStatus {
 }
 
 fn problems(overview: &Overview, topology: &Topology, record: &EpochRecord) -> Vec<String> {
-    let unwell =
-        |node: &&NodeOverview| matches!(node.state, NodeState::Down | NodeState::CatchingUp);
-    let nodes = overview.nodes.iter().filter(unwell);
+    let nodes = overview.nodes.iter().filter(|node| is_unwell(node));
     let nodes =
         nodes.map(|node| format!("node {} is {}", node.id, node.state.name().replace('_', " ")));
     let full = overview.nodes.iter().filter(|node| node.is_short_of_space);

@@ -460,6 +460,26 @@ async fn a_query_that_spills_on_full_disks_says_so() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "it mounts small disks, which takes root"]
+async fn status_names_full_disks_while_the_meta_group_has_no_leader() {
+    let (mut cluster, disks) = start_on_small_disks().await;
+    // Two nodes that have both restarted elect nobody without the third.
+    cluster.kill(&[0, 1, 2]).await;
+    for index in [0, 1] {
+        disks[index].fill_but_for(DISK_MIB / 20);
+        cluster.restart(index);
+    }
+    let status = eventually("status names both disks", async || {
+        let status = cluster.status().await;
+        let names =
+            |id| status["problems"].to_string().contains(&format!("{id} has no disk space"));
+        let named: Vec<_> = cluster.nodes.iter().map(|node| names(node.id)).collect();
+        (named == [true, true, false]).then_some(status)
+    });
+    assert!(status.await["coordinator"].is_null());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "it mounts small disks, which takes root"]
 async fn a_full_disk_refuses_writes_and_recovers() {
     let (cluster, disks) = start_on_small_disks().await;
     let mut noise = Noise::create(&cluster).await;
