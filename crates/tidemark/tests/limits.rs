@@ -498,7 +498,12 @@ async fn a_full_disk_refuses_writes_and_recovers() {
         let problems = cluster.status().await["problems"].to_string();
         (problems.matches("has no disk space").count() == count).then_some(())
     };
-    eventually("status names the full disks", async || names_full(3).await).await;
+    eventually("status names the full disks", async || {
+        // A node that gives up its reserve and an old file of its log is no longer short of space.
+        disks.iter().for_each(Disk::fill);
+        names_full(3).await
+    })
+    .await;
     disks.iter().for_each(Disk::free);
     eventually("status names no full disk", async || names_full(0).await).await;
     noise.write(2, &["40001", "40003", "53100"]).await;
