@@ -1,14 +1,16 @@
-# A grouped aggregate's subquery fails on a row that `FILTER` rejects (open)
+# A grouped aggregate's subquery failed on a row that `FILTER` rejected
 
 **Found by** an earlier test, which left a note, and repeated by an independent check of the suspected bugs, run by a model. The last release has the bug too.
 
-**How it shows.** `max((SELECT name FROM sites WHERE id = n)) FILTER (WHERE n > 0)` under `GROUP BY` gets `21000` if the subquery has two rows for `n = 0`.
-Without `GROUP BY`, and in a view, it is right.
+**How it showed.** `max((SELECT name FROM sites WHERE id = n)) FILTER (WHERE n > 0)` under `GROUP BY` got `21000` if the subquery had two rows for `n = 0`.
+So did some window functions, and a subquery in an aggregate's `ORDER BY`. Without `GROUP BY`, and in a view, it was right.
 
 **Wrong guess.** It was first put down to an `OR` in the subquery.
 
-**Cause.** From reading: DataFusion computes the arguments of a grouped aggregate for rejected rows too. So an argument gets a guard if it may fail, but a bare subquery does not count as such (`sql/src/bind/aggregate.rs`).
+**Cause.** DataFusion computes the arguments of a grouped aggregate for rejected rows too. So an argument gets a guard if it may fail, but a bare subquery did not count as such (`sql/src/bind/aggregate.rs`).
 
-**Fix.** None was tried.
+**Fix.** An argument or a key with a subquery that depends on the row gets the guard too.
 
-**Test.** [The script](../../scripts/bugs/open/grouped_subquery_ignores_filter.py) is an expected failure.
+**Cost.** The condition is computed twice.
+
+**Test.** "So does the subquery of any other aggregate" in `name_scopes.slt`. Such statements were seen to fail before.

@@ -75,6 +75,11 @@ fn needs_join(condition: &Expr) -> bool {
     found
 }
 
+/// Whether an argument can fail for one row and not for another, as a subquery with two rows does.
+fn needs_guard(argument: &Expr) -> bool {
+    may_fail(argument) || needs_join(argument)
+}
+
 /// The clauses of one call, which apply to every aggregate that it is made of.
 #[derive(Clone)]
 pub(super) struct Clauses {
@@ -180,8 +185,13 @@ impl Binder<'_> {
         };
         let value = args.first().map(|value| &value.expr);
         let shared = value.filter(|it| is_ordered && call.distinct && has_join(it)).cloned();
-        for arg in args.iter_mut().filter(|arg| may_fail(&arg.expr)) {
-            let Some(filter) = guard else { break };
+        for (place, arg) in args.iter_mut().enumerate() {
+            // A shared value is computed below the aggregate, where nothing else knows of the FILTER.
+            let guard = match place == 0 && shared.is_some() {
+                true => filter.as_deref(),
+                false => guard.filter(|_| needs_guard(&arg.expr)),
+            };
+            let Some(filter) = guard else { continue };
             *arg = choose(vec![filter.clone()], vec![arg.expr.clone()], arg.type_or_text());
         }
         if shared.is_some() {
@@ -194,7 +204,7 @@ impl Binder<'_> {
         for key in &mut order_by {
             if shared.as_ref().is_some_and(|value| self.are_alike(value, &key.expr)) {
                 key.expr = args[0].expr.clone();
-            } else if let Some(filter) = guard.filter(|_| may_fail(&key.expr)) {
+            } else if let Some(filter) = guard.filter(|_| needs_guard(&key.expr)) {
                 key.expr = when(filter.clone(), key.expr.clone()).end().map_err(crate::error)?;
             }
         }
