@@ -77,7 +77,10 @@ pub struct Plan {
     /// By the task that gathers an heir's partial results.
     pub(crate) heritages: BTreeMap<TaskId, Heritage>,
     /// When each cohort that is being filled began.
-    fills: BTreeMap<CohortId, Timestamp>,
+    pub(crate) fills: BTreeMap<CohortId, Timestamp>,
+    /// The operators of those that end the retention of another cohort's view, by their first
+    /// arrangements. Each comes with the arrangement of its import.
+    pub(crate) after_imports: BTreeMap<ArrangementId, ArrangementId>,
     /// For each stored vertex whose rows expire, by its first arrangement.
     pub(crate) sweeps: BTreeMap<ArrangementId, Sweep>,
     /// The views that have a retention.
@@ -231,6 +234,10 @@ impl Plan {
                     };
                     self.holds.insert(id, tasks.iter().filter_map(held).collect());
                     self.expiries.insert(id, tasks);
+                    let input = &self.tasks[task.inputs[0]];
+                    if matches!(input.work, Work::SlicedImport(_)) {
+                        self.after_imports.insert(task.state, input.state);
+                    }
                 }
                 _ => {}
             }
@@ -262,6 +269,12 @@ impl Plan {
     /// Whether a task's cohort is being filled.
     pub(crate) fn is_filling(&self, task: TaskId) -> bool {
         self.tasks[task].cohort.is_some_and(|cohort| self.fills.contains_key(&cohort))
+    }
+
+    /// The start of a vertex's fill, if it counts retention from then until the fill ends.
+    fn clock_of_fill(&self, state: ArrangementId) -> Option<Timestamp> {
+        let start = self.fills.get(&cohort_of(state)).copied();
+        start.filter(|_| !self.after_imports.contains_key(&state))
     }
 
     /// Whether a stream's corrections cannot be taken until a view is resumed or dropped, given the
@@ -440,15 +453,16 @@ impl Step {
     }
 
     /// The time by which a vertex counts retention. It stands still while the cohort is filled, so
-    /// that no row expires with only a part of its history.
+    /// that no row expires with only a part of its history. After an import it does so only until
+    /// that is done, which [`Clocks`](crate::backlog::Clocks) sees to.
     pub(crate) fn expiry_clock(&self, state: ArrangementId) -> Timestamp {
-        self.plan.fills.get(&cohort_of(state)).copied().unwrap_or(self.now)
+        self.plan.clock_of_fill(state).unwrap_or(self.now)
     }
 
     /// The same in the last epoch.
-    pub(crate) fn previous_expiry_clock(&self, cohort: CohortId) -> Timestamp {
-        let fill = self.plan.fills.get(&cohort).or(self.previous.fills.get(&cohort));
-        fill.map_or(self.previous_now, |since| self.previous_now.min(*since))
+    pub(crate) fn previous_expiry_clock(&self, state: ArrangementId) -> Timestamp {
+        let fill = self.plan.clock_of_fill(state).or(self.previous.clock_of_fill(state));
+        fill.map_or(self.previous_now, |since| self.previous_now.min(since))
     }
 
     /// Whether this is the first epoch in which a cohort that was filled serves its views.

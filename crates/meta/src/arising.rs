@@ -1,6 +1,6 @@
 //! History that a view with a retention gives its readers while they are behind, or being filled again.
 //!
-//! A fill counts retention from its start, and so takes the late changes that a served reader drops.
+//! A fill counts retention from its start, and so may take the late changes that a served reader drops.
 //! It may take that reader's place only if no row that the reader was given has expired meanwhile. A merge
 //! also gives way to its copy's history. A replacement cannot, as every later try would have that too.
 

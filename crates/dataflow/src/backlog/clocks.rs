@@ -12,6 +12,10 @@
 //! The clock goes back only for an error in work that was behind. Any other came when it would have
 //! in an unbroken view, and stops the clock where it is.
 //!
+//! In a cohort that is being filled, the clock of a reader of another cohort's view stands at the
+//! fill's start until all partitions have imported that view. From then on all that it gets are new
+//! changes, so it runs as a served reader's does.
+//!
 //! Every partition is told of those tasks in stage 0, and stores their times alike.
 //!
 //! Invariant: no vertex's clock goes back over a change that it has dropped, or a row that thawed
@@ -21,10 +25,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidemark_base::{ArrangementId, CohortId, RelationId, Result, Timestamp, codec as stored};
+use tidemark_base::{ArrangementId, RelationId, Result, Timestamp, codec as stored};
 
 use super::{Ledger, Parked, Times};
 use crate::arrangement::Overlay;
+use crate::import::Import;
 use crate::mail::{Inbox, Outbox, Port};
 use crate::plan::{cohort_of, errors_of};
 use crate::task::{TaskId, Work};
@@ -42,6 +47,11 @@ const FAILING_READER: &[u8] = &[4];
 const LAGGING_READER: &[u8] = &[5];
 /// A task of a reader that has an error.
 const FAILED: &[u8] = &[6];
+/// An operator that has yet to get some of the stored rows of its view.
+const IMPORTING: &[u8] = &[7];
+
+/// In place of the time at which other cohorts stand still, if only an operator's own clock does.
+const RUNNING: Timestamp = Timestamp(i64::MAX);
 
 /// In an operator's first arrangement: the readers for which it parks changes, and the time from
 /// which its clock has gone back.
@@ -110,6 +120,7 @@ impl Clocks {
         let of_readers = failing_readers.iter().flat_map(|view| &plan.views[view]);
         let failed = of_readers.copied().filter(|it| failed.contains(it)).collect();
         let all = [
+            (IMPORTING, &importing(plan, overlay)?),
             (FAILED, &failed),
             (STOPPED, &stopped),
             (FAILING, &failing),
@@ -146,9 +157,11 @@ impl Clocks {
         let certain = under.chain(&fed_error).copied().collect();
         let certain = &held_for(plan, &certain) | &certain;
         let (revived, mut clocks) = (ledger.revived.clone(), Self::default());
+        let importing = named(IMPORTING)?;
         // A cohort that was filled, or had no graph, has stood still for longer than the others.
-        let last_clock = |cohort: CohortId| {
-            revived.get(&cohort).copied().unwrap_or_else(|| step.previous_expiry_clock(cohort))
+        let last_clock = |state: ArrangementId| {
+            let revived = revived.get(&cohort_of(state)).copied();
+            revived.unwrap_or_else(|| step.previous_expiry_clock(state))
         };
         for (operator, tasks) in &plan.expiries {
             let state = plan.tasks[*operator].state;
@@ -156,7 +169,7 @@ impl Clocks {
             let is_stopped = stopped.contains(operator) || is_held;
             let (time, fails) = (times.of(*operator), failing.contains(operator));
             let (lags, mut parked) = (lagging.contains(operator), Parked::load(overlay, state)?);
-            let mut last = [step.previous_now, last_clock(cohort_of(state))];
+            let mut last = [step.previous_now, last_clock(state)];
             // A reader that has caught up waits while it has any error, which may hide its own.
             let next = |kept: Option<BTreeSet<RelationId>>| {
                 let mut waiting = kept.unwrap_or_default();
@@ -182,15 +195,22 @@ impl Clocks {
                     false => clocks.discarded.extend(ended.discard(step, gate)),
                 }
             }
+            let start = plan.fills.get(&cohort_of(state)).copied();
+            let start = start.filter(|_| importing.contains(operator));
             let next = |kept: Option<[Timestamp; 2]>| {
-                last = rewound.or(kept).unwrap_or(last);
+                let [others, own] = rewound.or(kept).unwrap_or(last);
+                let others = if others == RUNNING { step.previous_now } else { others };
+                last = [others, start.map_or(own, |start| start.min(own))];
                 let was_behind = rewound.or(kept).is_some() || time < step.now;
+                // The catalog holds no view for a reader that is being filled.
+                let stops = fails && (was_behind || plan.after_imports.contains_key(&state));
                 // A reader that lags never reports an error of its source that heals meanwhile.
-                if is_stopped || fails && was_behind || lags && is_fed_error {
+                if is_stopped || stops || lags && is_fed_error {
                     return Some(last);
                 }
-                let own = time.min(step.expiry_clock(state));
-                (time < step.now).then(|| [last[0].max(time), last[1].max(own)])
+                let own = time.min(start.unwrap_or_else(|| step.expiry_clock(state)));
+                let behind = (time < step.now).then(|| [last[0].max(time), last[1].max(own)]);
+                behind.or(start.map(|start| [RUNNING, start]))
             };
             let times = keep(overlay, state, next)?;
             let next = |kept: Option<Timestamp>| {
@@ -226,7 +246,7 @@ impl Clocks {
                 let had_graph =
                     previous.cohorts.contains(&cohort) && !previous.unplanned.contains_key(&cohort);
                 let last = if had_graph { previous.sweeps.get(&state) } else { Some(sweep) };
-                last.map_or(i64::MIN, |it| last_clock(cohort).0.saturating_sub(it.retention_us()))
+                last.map_or(i64::MIN, |it| last_clock(state).0.saturating_sub(it.retention_us()))
             };
             let next = |kept: Option<i64>| {
                 stopped.contains(&state).then(|| kept.unwrap_or_else(oldest_kept))
@@ -289,6 +309,19 @@ fn held_for(plan: &Plan, failing: &BTreeSet<TaskId>) -> BTreeSet<TaskId> {
     let needed: BTreeSet<_> =
         failing.iter().filter_map(|it| plan.holds.get(it)).flatten().copied().collect();
     plan.holds.iter().filter(|(_, views)| !views.is_disjoint(&needed)).map(|it| *it.0).collect()
+}
+
+/// The operators that end the retention of a view which this partition has yet to import.
+fn importing(plan: &Plan, overlay: &Overlay) -> Result<BTreeSet<TaskId>> {
+    let mut importing = BTreeSet::new();
+    for &operator in plan.expiries.keys() {
+        if let Some(&import) = plan.after_imports.get(&plan.tasks[operator].state)
+            && !Import::is_done(&overlay.arrangement(import))?
+        {
+            importing.insert(operator);
+        }
+    }
+    Ok(importing)
 }
 
 /// The tasks that have stored errors in this partition.

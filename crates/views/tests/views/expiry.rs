@@ -30,7 +30,7 @@ pub fn pass(world: &mut World, minutes: u32) {
     }
 }
 
-fn finish_fill(world: &mut World) {
+pub fn finish_fill(world: &mut World) {
     while world.engine.catalog.is_filling() {
         world.engine.commit(Duration::ZERO);
     }

@@ -16,6 +16,7 @@ mod generator;
 mod halvard;
 mod heirs;
 mod holds;
+mod late_fills;
 mod lateness;
 mod layout;
 mod life;
