@@ -1,7 +1,7 @@
 //! The plans of views keep the binder's invariants.
 
 use datafusion::common::DFSchema;
-use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use tidemark_base::{Code, Timestamp};
@@ -117,6 +117,47 @@ fn a_view_of_format_1_keeps_its_intervals() {
     }
     let today = plan_view(&catalog, "SELECT interval '1 day 1 day'", None, Zone::UTC);
     assert_eq!(today.unwrap_err().code, Code::INVALID_DATETIME);
+}
+
+#[test]
+fn a_view_of_format_1_is_read_as_its_release_read_it() {
+    let catalog = catalog("CREATE TABLE t (k int, ts timestamptz)");
+    let old = |query: &str| {
+        let planned = plan_view_of_format_1(&catalog, query, None, Zone::UTC).unwrap();
+        (planned.plan, planned.columns)
+    };
+    for (own, plain) in [
+        ("ts + interval '2' hours", "ts + interval '2 hours'"),
+        ("ts - interval '1' WEEK AS due", "ts - interval '7 days' AS due"),
+        ("k!=-1", "k != -1"),
+        ("max(k) AS 'It''s'", "max(k) AS \"It's\""),
+        ("other.t.k", "t.k"),
+        ("make_interval(DISTINCT k)", "make_interval(k)"),
+    ] {
+        assert_eq!(old(&format!("SELECT {own} FROM t")), old(&format!("SELECT {plain} FROM t")));
+    }
+    let steps = |query: &str| {
+        let mut steps = Vec::new();
+        let note = |node: &LogicalPlan| {
+            match node {
+                LogicalPlan::Limit(it) if it.fetch.is_some() => steps.push("limit"),
+                LogicalPlan::Limit(_) => steps.push("offset"),
+                LogicalPlan::Sort(_) => steps.push("sort"),
+                _ => {}
+            }
+            Ok(TreeNodeRecursion::Continue)
+        };
+        old(query).0.apply(note).unwrap();
+        steps
+    };
+    assert_eq!(steps("(SELECT k FROM t ORDER BY k OFFSET 1) LIMIT 1"), ["limit", "offset", "sort"]);
+    assert_eq!(
+        steps("(SELECT k FROM t ORDER BY k DESC LIMIT 9) ORDER BY k"),
+        ["sort", "limit", "sort"]
+    );
+    for query in ["SELECT k!=-1 FROM t", "SELECT k AS 'n' FROM t", "SELECT other.t.k FROM t"] {
+        assert!(plan_view(&catalog, query, None, Zone::UTC).is_err(), "{query}");
+    }
 }
 
 #[test]

@@ -130,7 +130,7 @@ impl Binder<'_> {
             Code::UNDEFINED_FUNCTION.error(format!("function {} does not exist", excerpt(syntax)))
         };
         let FunctionArguments::List(list) = &syntax.args else { return Err(wrong()) };
-        if has_clauses(syntax) {
+        if has_clauses(syntax) && !self.format_1 {
             return Err(Code::WRONG_OBJECT_TYPE.error("make_interval is not an aggregate function"));
         }
         let (mut sum, mut left) = (Typed::untyped(Some("0".into())), UNITS.to_vec());

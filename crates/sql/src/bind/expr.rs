@@ -81,7 +81,9 @@ impl Binder<'_> {
             Sql::Nested(inner) => self.expr(inner, at),
             Sql::Identifier(name) => self.column(at.scope, None, &identifier(name)),
             Sql::CompoundIdentifier(parts) => match parts.as_slice() {
-                [schema, table, _] if !SCHEMAS.contains(&&*identifier(schema)) => {
+                [schema, table, _]
+                    if !self.format_1 && !SCHEMAS.contains(&&*identifier(schema)) =>
+                {
                     Err(super::undefined_table(&format!("{schema}.{table}")))
                 }
                 [table, name] | [_, table, name] => {

@@ -75,11 +75,15 @@ impl Parser<'_> {
         self.enclosed(|parser| {
             let mut list =
                 FunctionArgumentList { duplicate_treatment: None, args: vec![], clauses: vec![] };
+            let treatments =
+                [("distinct", DuplicateTreatment::Distinct), ("all", DuplicateTreatment::All)];
+            if parser.is_lax && parser.ahead().token == Token::Operator("*") {
+                list.duplicate_treatment = parser.choice(treatments);
+            }
             if parser.take(Token::Operator("*")) {
                 list.args.push(FunctionArg::Unnamed(FunctionArgExpr::Wildcard));
             } else if !parser.is(b')') {
-                let (distinct, all) = (DuplicateTreatment::Distinct, DuplicateTreatment::All);
-                list.duplicate_treatment = parser.choice([("distinct", distinct), ("all", all)]);
+                list.duplicate_treatment = parser.choice(treatments);
                 list.args = parser.list(Self::argument)?;
                 if parser.is_word("order") {
                     list.clauses.push(FunctionArgumentClause::OrderBy(parser.order_by()?));

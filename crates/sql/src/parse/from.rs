@@ -153,12 +153,13 @@ impl Parser<'_> {
     }
 
     fn optional_alias(&mut self) -> Result<Option<TableAlias>> {
-        if self.words("as") || self.is_name() { self.alias().map(Some) } else { Ok(None) }
+        let is_bare = self.is_name() || { *self }.text_as_alias().is_some();
+        if self.words("as") || is_bare { self.alias().map(Some) } else { Ok(None) }
     }
 
     /// A name, and perhaps names for the columns.
     pub(super) fn alias(&mut self) -> Result<TableAlias> {
-        let name = self.name()?;
+        let name = self.text_as_alias().map_or_else(|| self.name(), Ok)?;
         let columns = self.optional_group(|parser| {
             let name = parser.name()?;
             if !parser.is(b',') && !parser.is(b')') {

@@ -38,8 +38,8 @@ pub fn parse(sql: &str) -> Result<Vec<Statement>> {
     Parser::new(sql)?.whole(Parser::statements)
 }
 
-/// As [`parse`], for the query of a view that was stored in format 1. It may have keywords as names
-/// without quotes, `==`, and chains of comparisons.
+/// As [`parse`], for the query of a view that was stored in format 1. It follows the parser of
+/// that release, which took keywords as names, `==`, `interval '2' hours` and more.
 pub(crate) fn parse_lax(sql: &str) -> Result<Vec<Statement>> {
     Parser { is_lax: true, ..Parser::new(sql)? }.whole(Parser::statements)
 }
@@ -113,6 +113,14 @@ impl<'a> Parser<'a> {
         }
         self.before = self.after;
         self.token = self.after.next_in_query();
+        if self.is_lax
+            && let Token::Operator(signed) = self.token
+            && let bare @ ("!=" | "^") = signed.trim_end_matches(['+', '-'])
+            && bare != signed
+        {
+            self.token = Token::Operator(bare);
+            self.after = Lexer::new(&self.before.rest()[bare.len()..]);
+        }
     }
 
     /// The parser as it will be one token later.
@@ -247,6 +255,13 @@ impl<'a> Parser<'a> {
         };
         self.advance();
         Ok(name)
+    }
+
+    /// Takes an alias in single quotes, which only format 1 has.
+    fn text_as_alias(&mut self) -> Option<Ident> {
+        let (Token::Text(name), true) = (self.token, self.is_lax) else { return None };
+        self.advance();
+        Some(Ident::with_quote('"', name.replace("''", "'")))
     }
 
     /// Whether a name of a table or column comes next.

@@ -26,6 +26,9 @@ impl Parser<'_> {
             let first = parser.set_operand()?;
             let mut query = parser.query_after(first)?;
             if with.is_some() {
+                if parser.is_lax && query.with.is_some() {
+                    query = query_of(SetExpr::Query(query));
+                }
                 set_once(&mut query.with, with, "WITH")?;
             }
             Ok(query)
@@ -53,21 +56,12 @@ impl Parser<'_> {
             };
             self.grow()?;
         }
-        // Clauses after a query in parentheses join those inside.
+        // Clauses after a query in parentheses join those inside. In format 1 they apply to its rows.
+        let stays_inside =
+            self.is_lax && self.among(&["order", "limit", "offset", "fetch"]).is_some();
         let mut query = match body {
-            SetExpr::Query(inner) => inner,
-            body => Box::new(Query {
-                with: None,
-                body: body.into(),
-                order_by: None,
-                limit_clause: None,
-                fetch: None,
-                locks: Vec::new(),
-                for_clause: None,
-                settings: None,
-                format_clause: None,
-                pipe_operators: Vec::new(),
-            }),
+            SetExpr::Query(inner) if !stays_inside => inner,
+            body => query_of(body),
         };
         if self.is_word("order") {
             let kind = OrderByKind::Expressions(self.order_by()?);
@@ -172,7 +166,11 @@ impl Parser<'_> {
         let is_label = matches!(self.token, Token::Word(_) | Token::Quoted(_))
             && self.among(CLAUSES).is_none()
             && (self.is_lax || self.among(NEED_AS).is_none());
-        let alias = if self.words("as") || is_label { Some(self.label()?) } else { None };
+        let has_alias = self.words("as") || is_label;
+        let alias = match self.text_as_alias() {
+            None if has_alias => Some(self.label()?),
+            alias => alias,
+        };
         Ok(match (expr, alias) {
             (Expr::QualifiedWildcard(table, _), _) => SelectItem::QualifiedWildcard(
                 SelectItemQualifiedWildcardKind::ObjectName(table),
@@ -262,6 +260,21 @@ impl Parser<'_> {
         }
         Ok(())
     }
+}
+
+fn query_of(body: SetExpr) -> Box<Query> {
+    Box::new(Query {
+        with: None,
+        body: body.into(),
+        order_by: None,
+        limit_clause: None,
+        fetch: None,
+        locks: Vec::new(),
+        for_clause: None,
+        settings: None,
+        format_clause: None,
+        pipe_operators: Vec::new(),
+    })
 }
 
 fn set_once<T>(clause: &mut Option<T>, value: Option<T>, name: &str) -> Result<()> {

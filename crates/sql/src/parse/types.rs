@@ -35,6 +35,25 @@ const KEYWORD_TYPES: [(&str, &str); 20] = [
     ("time with time zone", "timetz"),
 ];
 
+/// Behind an interval's count, PostgreSQL takes these for a column's name.
+const UNITS_OF_FORMAT_1: &[&str] = &[
+    "years",
+    "months",
+    "week",
+    "weeks",
+    "days",
+    "hours",
+    "minutes",
+    "seconds",
+    "millisecond",
+    "milliseconds",
+    "microsecond",
+    "microseconds",
+    "decade",
+    "century",
+    "millennium",
+];
+
 const INTERVAL_FIELDS: [(&str, IntervalFields); 13] = [
     ("year to month", IntervalFields::YearToMonth),
     ("day to hour", IntervalFields::DayToHour),
@@ -79,11 +98,18 @@ impl Parser<'_> {
             return Ok(None);
         };
         *self = ahead;
-        let value = text(self.string()?);
+        let value = self.string()?;
         if let DataType::Interval { precision: None, .. } = data_type {
+            if self.is_lax
+                && let Ok(count) = value.trim().parse::<i64>()
+                && let Some(unit) = self.among(UNITS_OF_FORMAT_1)
+            {
+                self.advance();
+                return Ok(Some(cast(text(format!("{count} {unit}")), data_type)));
+            }
             data_type = self.interval_type()?;
         }
-        Ok(Some(cast(value, data_type)))
+        Ok(Some(cast(text(value), data_type)))
     }
 
     fn interval_type(&mut self) -> Result<DataType> {
