@@ -312,7 +312,9 @@ fn read_row(
             if !is_value {
                 return Ok(());
             }
-            if source.options.null.as_deref() == Some(value) {
+            let is_null_word =
+                |word| word == value || column.kind != Kind::Text && word == value.trim();
+            if source.options.null.as_deref().is_some_and(is_null_word) {
                 source.set_null_word(place, &spelling.peek(column, value));
             } else if column.kind == Kind::Text {
                 source.set(place, value);

@@ -130,3 +130,12 @@ async fn a_load_that_has_recorded_no_values_is_known_in_each_format_of_export() 
         assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["2"]);
     }
 }
+
+#[tokio::test]
+async fn blanks_around_the_null_word_count_only_in_text() {
+    let desk = Desk::start("CREATE TABLE t (n int, kw float8, note text)").await;
+    desk.write("t.csv", "n,kw,note\n1,  -999,-999\n2,-999 , -999\n3,  12.5,a\n");
+    desk.run(&["load", "t", "t.csv", "--null=-999"]).unwrap();
+    assert_eq!(desk.rows("SELECT n FROM t WHERE kw IS NULL ORDER BY n").await, ["1", "2"]);
+    assert_eq!(desk.rows("SELECT n FROM t WHERE note IS NULL").await, ["1"]);
+}
