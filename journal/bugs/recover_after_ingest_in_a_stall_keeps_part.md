@@ -12,4 +12,9 @@ nothing. Each region then flushes all that is pinned, and with it the keyed rows
 until it has made room by itself, and that flush is how it does so. Without it a follower that is needed for a majority might never catch up, and epochs
 would stand for good in a cluster that has lost nothing. A safe rule must bound what all of a node's regions hold back together.
 
+**Tried.** A floor under that size, of 1/128 of the budget. It has to hold at all times, as the tails fill sooner than a stall is noted. The script then held in three runs of three.
+With 50 KB in each keyed row it failed as before, in two of two, and its control held. So a floor only moves the limit, and it was taken out again. It also takes room from the followers above.
+
+**Left to try.** Writing the pinned keyed rows to disk in place of dropping them. That has no such limit, but changes what a region stores.
+
 **Test.** [The script](../../scripts/bugs/open/recover_after_ingest_in_a_stall_keeps_part.py) is an expected failure.
