@@ -8,9 +8,9 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{
-    DataType, Decimal128Type, DurationMicrosecondType, DurationNanosecondType, Field,
-    IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, Schema, TimeUnit,
-    TimestampMicrosecondType, TimestampNanosecondType,
+    DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, DurationMicrosecondType,
+    DurationNanosecondType, Field, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit,
+    Schema, TimeUnit, TimestampMicrosecondType, TimestampNanosecondType,
 };
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
 use bytes::BytesMut;
@@ -120,10 +120,22 @@ async fn create(
 
 fn holding(field: &Field) -> Result<ColumnType> {
     let (name, data_type) = (field.name(), field.data_type());
-    // Only our own bytes are numerics.
-    ColumnType::holding(data_type)
-        .filter(|&it| it != ColumnType::AnyNumeric)
-        .ok_or_else(|| Error::unsupported(format!("the type {data_type} of \"{name}\"")))
+    match ColumnType::holding(data_type) {
+        // Arrow's scale can be negative, or above the precision. A column's cannot.
+        Some(ColumnType::Numeric { precision, scale }) => {
+            let digits = match u8::try_from(scale) {
+                Ok(places) => precision.max(places),
+                Err(_) => precision.saturating_add(scale.unsigned_abs()),
+            };
+            let precision = digits.min(DECIMAL128_MAX_PRECISION);
+            Ok(ColumnType::Numeric { precision, scale: scale.max(0) })
+        }
+        // Only our own bytes are numerics.
+        None | Some(ColumnType::AnyNumeric) => {
+            Err(Error::unsupported(format!("the type {data_type} of \"{name}\"")))
+        }
+        Some(column) => Ok(column),
+    }
 }
 
 /// Gives each array the Arrow type of the column type that holds it. The null type stays.

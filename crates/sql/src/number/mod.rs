@@ -136,7 +136,8 @@ impl Number {
     /// squares. `divisor` is the count, or one less for a sample.
     pub fn spread([count, divisor, sum, squares]: [&Self; 4], is_deviation: bool) -> Result<Self> {
         let spread = count.times(squares).minus(&sum.times(sum));
-        if spread.is_zero() {
+        // A view also computes this for totals of different moments, in changes that cancel.
+        if spread.is_zero() || spread.is_negative() {
             return Ok(Self::default());
         }
         let variance = spread.over(&count.times(divisor))?;
@@ -244,5 +245,19 @@ impl NumericSum {
     fn digits(&self) -> Option<Digits<'static>> {
         let parts = self.0.iter().map(|(&scale, it)| Number::new(it.units.clone(), scale.into()));
         parts.reduce(|a, b| a.plus(&b)).map(|total| total.digits())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn totals_that_no_values_have_give_no_spread() {
+        let deviation = |totals: [i64; 4]| {
+            Number::spread(totals.map(|it| Number::new(it, 0)).each_ref(), true).unwrap()
+        };
+        assert!(deviation([2, 2, 4, 10]) == Number::new(1, 0));
+        assert!(deviation([2, 2, 40, 10]).is_zero());
     }
 }
