@@ -12,4 +12,5 @@ The fill at the commit did not, and discarded the queue.
 
 **Cost.** The bug that it had mended is open again.
 
-**Test.** None in CI. The finder's script showed the loss with the attempt, and holds without it.
+**Test.** `a_row_behind_long_texts_outlasts_a_blocks_truncation_of_another_table` in [`entrances.rs`](../../crates/tidemark/tests/keeping/lives/entrances.rs). On a build with the attempt, the `COMMIT` succeeds and the row is missing.
+Now the `COMMIT` gets `55000` and changes nothing, and the same `TRUNCATE` succeeds when it is sent again.

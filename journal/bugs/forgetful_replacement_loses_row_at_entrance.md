@@ -12,4 +12,4 @@ without `forget_expired`, so the reader was filled again instead of keeping its 
 
 **Cost.** The bug that it had mended is open again.
 
-**Test.** None in CI. The finder's script showed the loss with the attempt, and holds without it.
+**Test.** `a_row_behind_long_texts_outlasts_a_forgetful_replacement_of_another_source` in [`entrances.rs`](../../crates/tidemark/tests/keeping/lives/entrances.rs). On a build with the attempt, the row is missing.

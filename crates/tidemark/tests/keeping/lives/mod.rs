@@ -4,6 +4,7 @@
 //!
 //! `TIDEMARK_SEEDS=100..200` runs other seeds. A seed fixes the steps, but not their timing.
 
+mod entrances;
 mod load;
 mod model;
 
