@@ -1,12 +1,16 @@
-# A repeat is refused once the table of its text's `CREATE TABLE AS` is dropped (open)
+# A repeat was refused once the table of its text's `CREATE TABLE AS` was dropped
 
-**Found by** an earlier test, which left a note, and repeated by an independent check of the suspected bugs, run by a model. The last release accepts the repeat.
+**Found by** an earlier test, which left a note, and repeated by an independent check of the suspected bugs, run by a model. No release has the bug.
 
-**How it shows.** `CREATE TABLE scratch AS ...; SET write_id = 'p:1'; INSERT INTO readings ...` succeeds, and `scratch` is dropped. The same text then gets `55000`.
-The error advises another name, which would double the rows. A text that reads `scratch` is repeated rightly.
+**How it showed.** `CREATE TABLE scratch AS ...; SET write_id = 'p:1'; INSERT INTO readings ...` succeeded, and `scratch` was dropped. The same text then got `55000`.
+The error advised another name, which would have doubled the rows.
 
-**Cause.** From reading: [that statement waits for its text's commit](needed_definition_outlives_failure.md), so its rows are part of the named write. The repeat then looks like a write to another table under a name that has lost one.
+**Cause.** [That statement waits for its text's commit](needed_definition_outlives_failure.md), so the name was saved with its table too. The repeat then looked like a write to another table under a name that has lost one.
 
-**Fix.** None was tried.
+**Fix.** The commit leaves such a table out of the name's tables, unless a statement under the name has written it too. A repeat makes that table again, so dropping it loses nothing of the named write.
 
-**Test.** [The script](../../scripts/bugs/open/repeat_with_table_as_is_refused.py) is an expected failure.
+**Not chosen.** Easing the refusal, or leaving out every such table. A repeat would then succeed without the rows that the named write had added to a dropped table.
+
+**Cost.** None. Nothing that is stored changes its form.
+
+**Test.** The cases with the producer `scratch` in `write_names.slt`.

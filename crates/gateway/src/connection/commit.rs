@@ -77,6 +77,7 @@ impl Connection {
 
         let later_name = self.take_later_name();
         let unnamed = self.unnamed_steps()?;
+        self.unbind_unnamed_tables();
         let (mut unsaved, first_id) = (self.take_unsaved(), open.first_id);
         let (catalog, role) = (after.clone(), self.user.role);
         let place = move || {
@@ -143,7 +144,23 @@ impl Connection {
         Ok(steps)
     }
 
-    /// Commits those after the rest has turned out to be a repeat, which stays the last write.
+    /// A name is saved with the tables that its own statements write. One that only a CREATE TABLE AS
+    /// before it has filled is made even in a repeat, so dropping it loses nothing of the named write.
+    fn unbind_unnamed_tables(&mut self) {
+        let Transaction { draft, unsaved, written_again, .. } = &mut self.transaction;
+        let (Some(unsaved), Some(_)) = (unsaved, &self.settings.write_id) else { return };
+        let filled: BTreeSet<_> =
+            (0..draft.unnamed).filter_map(|step| Some(draft.filled_by(step)?.0)).collect();
+        let tables = draft.tables().filter(|it| !written_again.contains(&it.name));
+        let unnamed: BTreeSet<_> =
+            tables.map(|it| it.id).filter(|id| filled.contains(id)).collect();
+        // Without any table it would count as no write.
+        if unsaved.bindings.keys().any(|id| !unnamed.contains(id)) {
+            unsaved.bindings.retain(|id, _| !unnamed.contains(id));
+        }
+    }
+
+    /// Commits the unnamed steps after the rest has turned out to be a repeat, which stays the last write.
     async fn commit_unnamed(&mut self, steps: Vec<Unnamed>) -> Result<()> {
         if steps.is_empty() {
             return Ok(());

@@ -1,6 +1,6 @@
 //! Transactions. A connection is always in one, which is implicit until BEGIN.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use tidemark_base::{CatalogVersion, Code, Error, Result};
@@ -43,6 +43,8 @@ pub struct Transaction {
     /// What its writes have needed.
     pub used_privileges: Vec<(Arc<Relation>, Privilege)>,
     pub draft: Draft,
+    /// The tables of its CREATE TABLE AS that later statements have written too.
+    pub written_again: HashSet<String>,
     /// Whether its definitions wait for the commit.
     pub is_drafting: bool,
     /// Whether it has had a BEGIN. It stays so while the block commits.
@@ -81,6 +83,7 @@ impl Transaction {
             unsaved: None,
             used_privileges: Vec::new(),
             draft: Draft::default(),
+            written_again: HashSet::new(),
             is_drafting: false,
             is_explicit: false,
             is_redrafting: false,

@@ -290,6 +290,9 @@ impl Connection {
     }
 
     fn bind_table(&mut self, table: &Relation, needs_width: bool) {
+        if self.transaction.draft.filled.contains_key(&table.id) {
+            self.transaction.written_again.insert(table.name.clone());
+        }
         self.transaction.unsaved.iter_mut().for_each(|unsaved| unsaved.bind(table, needs_width));
     }
 
