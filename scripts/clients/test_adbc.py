@@ -227,7 +227,7 @@ def test_a_transaction_without_a_handshake_ends_with_its_socket(
 def test_a_decimal_can_have_a_negative_scale(cursor: dbapi.Cursor) -> None:
     hundreds = pa.array([Decimal("1.2E+4")], pa.decimal128(3, -2))
     cursor.execute("SELECT $1::float8, $1 > 100, $1 + 1", pa.record_batch([hundreds], ["kw"]))
-    (as_float, is_larger, one_more), *others = cursor.fetchall()
-    assert (as_float, is_larger, Decimal(one_more), others) == (12000.0, True, 12001, [])
+    [(as_float, is_larger, one_more)] = cursor.fetchall()
+    assert (as_float, is_larger, Decimal(one_more)) == (12000.0, True, Decimal(12001))
     cursor.adbc_ingest("hundreds", pa.table({"kw": hundreds}))
     assert rows(cursor, "SELECT kw FROM hundreds") == [(12000,)]
