@@ -68,6 +68,7 @@ impl Connection {
 
     pub(super) fn release(&mut self, name: &str) -> Result<()> {
         let index = self.find_savepoint(name)?;
+        self.transaction.read_only = self.transaction.savepoints[index].read_only;
         self.transaction.savepoints.truncate(index);
         Ok(())
     }

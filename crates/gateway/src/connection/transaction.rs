@@ -31,7 +31,7 @@ pub struct Transaction {
     pub block: Block,
     pub isolation: &'static str,
     pub read_only: bool,
-    /// Whether it has read or written, which fixes its isolation.
+    /// Whether it has read or written, which fixes its isolation, and READ ONLY.
     pub has_begun: bool,
     /// The epoch that REPEATABLE READ holds, from its first read on.
     pub held: Option<Arc<Snapshot>>,
@@ -124,11 +124,16 @@ impl Transaction {
 
     pub fn set_modes(&mut self, modes: Modes) -> Result<()> {
         let isolation = modes.isolation.unwrap_or(self.isolation);
-        if self.has_begun && isolation != self.isolation {
-            let message = "SET TRANSACTION ISOLATION LEVEL must be called before any query";
-            return Err(Code::ACTIVE_TRANSACTION.error(message));
+        let read_only = modes.read_only.unwrap_or(self.read_only);
+        let changes_isolation = isolation != self.isolation;
+        let is_late = self.has_begun || !self.savepoints.is_empty();
+        if is_late && (changes_isolation || self.read_only && !read_only) {
+            let mode = if changes_isolation { "ISOLATION LEVEL" } else { "READ WRITE" };
+            return Err(Code::ACTIVE_TRANSACTION.error(format!(
+                "SET TRANSACTION {mode} must be called before any query, and outside savepoints"
+            )));
         }
-        (self.isolation, self.read_only) = (isolation, modes.read_only.unwrap_or(self.read_only));
+        (self.isolation, self.read_only) = (isolation, read_only);
         Ok(())
     }
 
