@@ -71,13 +71,21 @@ impl Connection {
         mut decoder: Box<Decoder>,
         is_last: bool,
     ) -> Result<(Box<Decoder>, u64)> {
+        if decoder.is_given_up() {
+            return Ok((decoder, 0));
+        }
         let is_small = decoder.pending_bytes() <= MAX_INLINE_BYTES;
         let decode = move || Ok((decoder.decode(is_last), decoder));
         let (rows, mut decoder) = if is_small { decode() } else { offload(decode).await }?;
         self.notices.extend(decoder.take_warning().map(|warning| WARNING.error(warning)));
         let rows = match rows {
             Ok(rows) => rows,
-            Err(error) => return Err(Box::pin(self.unless_outdated(error)).await),
+            Err(error) => {
+                let error = Box::pin(self.unless_outdated(error)).await;
+                Box::pin(self.unless_repeat(error)).await?;
+                decoder.give_up();
+                return Ok((decoder, 0));
+            }
         };
         let count = self.insert(decoder.table(), rows).await?;
         Ok((decoder, count))

@@ -40,6 +40,7 @@ pub struct Decoder {
     direct_bytes: usize,
     failure: Option<Error>,
     progress: Progress,
+    is_given_up: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -100,9 +101,16 @@ impl Decoder {
             blank_line: None,
             warning: None,
         };
-        let progress = Progress::BeforeHeader;
-        let (pending, left_over_bytes, direct_bytes, failure) = Default::default();
-        Ok(Self { options, target, pending, left_over_bytes, direct_bytes, failure, progress })
+        Ok(Self {
+            options,
+            target,
+            pending: Vec::new(),
+            left_over_bytes: 0,
+            direct_bytes: 0,
+            failure: None,
+            progress: Progress::BeforeHeader,
+            is_given_up: false,
+        })
     }
 
     pub fn table(&self) -> &Arc<Relation> {
@@ -122,7 +130,19 @@ impl Decoder {
         self.target.warning.take()
     }
 
+    /// Drops the rest of the data, after an error that its client is not told.
+    pub fn give_up(&mut self) {
+        (self.pending, self.is_given_up) = (Vec::new(), true);
+    }
+
+    pub fn is_given_up(&self) -> bool {
+        self.is_given_up
+    }
+
     pub fn feed(&mut self, bytes: &[u8]) {
+        if self.is_given_up {
+            return;
+        }
         let is_direct = matches!(self.options.layout, Layout::Binary)
             && bytes.len() >= DIRECT_BYTES
             && self.pending.len() <= SEAM_BYTES

@@ -78,6 +78,27 @@ async fn a_named_binary_copy_is_saved_once_and_says_where() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_named_copy_is_a_repeat_even_if_its_table_has_gained_a_column() {
+    let (server, client) = Server::with("CREATE TABLE t (id int)").await;
+    let copy = async |name: &str| {
+        client.batch_execute(&format!("SET write_id = '{name}'")).await.unwrap();
+        let mut sink = pin!(client.copy_in("COPY t FROM STDIN").await?);
+        // More follows the piece that fails.
+        for _ in 0..3 {
+            sink.send(Bytes::from("1000000000\n".repeat(100_000))).await?;
+        }
+        sink.finish().await
+    };
+    assert_eq!(copy("p:1").await.unwrap(), 300_000);
+    client.batch_execute("ALTER TABLE t ADD COLUMN more int").await.unwrap();
+    assert_eq!(copy("p:1").await.unwrap(), 0);
+    assert_eq!(ask(&client, "SHOW last_write_was_repeat").await, "on");
+    assert_eq!(code(copy("p:2").await.unwrap_err()), "22P04");
+    assert_eq!(ask(&client, "SELECT count(*) FROM t").await, "300000");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_large_copy_is_saved_whole_or_not_at_all() {
     let (server, client) = Server::with("CREATE TABLE t (id int, note text)").await;
     let good: String = (0..200_000).map(|id| format!("{id},\"row\n{id}\"\n")).collect();
