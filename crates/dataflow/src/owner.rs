@@ -85,9 +85,18 @@ impl Owner {
             times: Times::default(),
             is_behind: vec![false; tasks],
             rejected: BTreeSet::new(),
+            puts_off_drains: false,
             next_stage: 0,
             step,
         });
+    }
+
+    /// Has the epoch that was begun drain only the deferred rows that may not wait, so that it needs
+    /// little room. It is for an epoch without rows, since nothing then bounds the queues.
+    pub fn put_off_drains(&mut self) {
+        if let Some(run) = &mut self.run {
+            run.puts_off_drains = true;
+        }
     }
 
     /// Stage 0 takes the readers' parcels, and each later one those that the stage before returned,
@@ -99,7 +108,8 @@ impl Owner {
         inputs.iter().try_for_each(|parcel| run.inbox.receive(parcel))?;
         let mut parcels = Vec::new();
         if stage == READERS {
-            let deferring = Deferring::open(&run.step, &mut run.overlay, &mut run.inbox)?;
+            let mut deferring = Deferring::open(&run.step, &mut run.overlay, &mut run.inbox)?;
+            deferring.puts_off_drains = run.puts_off_drains;
             run.judge(&deferring.early)?;
             let (place, state) =
                 ((&*run.step, run.partition, self.threads), (&mut run.overlay, deferring));
@@ -187,6 +197,7 @@ struct Run {
     /// For each task, whether its flow may be a part of a change that partitions take in slices.
     is_behind: Vec<bool>,
     rejected: BTreeSet<WriteAt>,
+    puts_off_drains: bool,
     next_stage: usize,
 }
 

@@ -87,11 +87,13 @@ pub trait Compute: Send + Sync + 'static {
     async fn combine(&self, job: &Job, ranges: Vec<Bytes>) -> Result<(Reading, Vec<Parcel>)>;
 
     /// Opens a partition at its last committed version, which the local replica has applied.
+    /// An attempt that `is_empty` reads no region, as on full disks. It should stage only what it must.
     async fn begin(
         &self,
         job: &Job,
         partition: PartitionId,
         base: Staged,
+        is_empty: bool,
     ) -> Result<Box<dyn Fragment>>;
 
     /// Whether a partition's reply to the last of [`Finished::entries`] says that they are staged.

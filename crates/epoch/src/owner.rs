@@ -69,8 +69,8 @@ impl Participant {
     pub(crate) async fn own(&self, own: Own) -> Result<OwnReply, Failure> {
         let Own { job, tasks, uncollected, bases } = own;
         self.collect(job.attempt(), uncollected);
-        let begin = bases.into_iter().map(|(partition, base)| self.begin(&job, partition, base));
-        let begin = try_join_all(begin.collect::<Vec<_>>());
+        let begin = |(partition, base)| self.begin(&job, partition, base, tasks.is_empty());
+        let begin = try_join_all(bases.into_iter().map(begin).collect::<Vec<_>>());
         let collect = self.collected(job.attempt(), &tasks).map(|it| (it, Instant::now()));
         let ((collected, started), fragments) = join(collect, begin).await;
         let ((received, pins), fragments, owners) = (collected?, fragments?, job.owner_nodes());
@@ -112,9 +112,10 @@ impl Participant {
         job: &Job,
         partition: PartitionId,
         base: Staged,
+        is_empty: bool,
     ) -> Result<(PartitionId, Box<dyn Fragment>)> {
         self.cluster.reach(GroupId::State(partition), base.position, CATCH_UP_WITHIN).await?;
-        Ok((partition, self.compute.begin(job, partition, base).await?))
+        Ok((partition, self.compute.begin(job, partition, base, is_empty).await?))
     }
 
     /// Runs all stages but the last, and returns its input and how long it waited for other owners.

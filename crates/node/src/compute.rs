@@ -145,6 +145,7 @@ impl Compute for Dataflow {
         job: &Job,
         partition: PartitionId,
         base: Staged,
+        is_empty: bool,
     ) -> Result<Box<dyn Fragment>> {
         let Planned { step, catalog } = self.plan(job).await?;
         let state = self.replicas.store(partition)?.at(base.version)?;
@@ -155,6 +156,9 @@ impl Compute for Dataflow {
         );
         let stages = step.stages();
         owner.begin(step, state, self.residents.take(partition, job.previous.attempt));
+        if is_empty {
+            owner.put_off_drains();
+        }
         let (replicas, attempt) = (self.replicas.clone(), job.attempt());
         let planned = (partition == PartitionId(0)).then(|| (self.plans.clone(), catalog));
         Ok(Box::new(Partition {

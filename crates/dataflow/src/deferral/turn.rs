@@ -92,6 +92,8 @@ pub(crate) struct Deferring {
     queues: Vec<Queue>,
     /// The writes that delete rows of a stripe in which rows wait.
     pub early: BTreeSet<WriteAt>,
+    /// Only the stripes in which no row may wait are drained.
+    pub puts_off_drains: bool,
 }
 
 struct Queue {
@@ -125,7 +127,7 @@ impl Deferring {
         let retractions = letters.open()?.into_iter().map(|(_, value)| stored::from_slice(value));
         let retractions: Vec<(WriteAt, RelationId, Vec<usize>, u64)> = retractions.try_collect()?;
         let (mut this, mut remembered) = (
-            Self { queues: Vec::new(), early: BTreeSet::new() },
+            Self { queues: Vec::new(), early: BTreeSet::new(), puts_off_drains: false },
             std::mem::take(&mut overlay.resident.queues),
         );
         for deferral in &step.plan.deferrals {
@@ -159,7 +161,9 @@ impl Deferring {
         let mut drains = Vec::new();
         for queue in &self.queues {
             let Some(terms) = queue.header.terms.clone().map(Arc::new) else { continue };
-            drains.extend(queue.due(step, partition).into_iter().map(|number| Drain {
+            let mut due = queue.due(step, partition);
+            due.retain(|number| !self.puts_off_drains || queue.held(&terms) >> number & 1 == 1);
+            drains.extend(due.into_iter().map(|number| Drain {
                 deferral: Arc::clone(&queue.deferral),
                 terms: Arc::clone(&terms),
                 number,
@@ -352,11 +356,16 @@ impl Queue {
         }
     }
 
+    /// The stripes in which no row may go on waiting.
+    fn held(&self, terms: &Terms) -> u64 {
+        if self.is_closed { u64::MAX } else { self.header.held(&terms.key) }
+    }
+
     /// The stripes to drain in this epoch.
     fn due(&self, step: &Step, partition: PartitionId) -> Vec<usize> {
         let (policy, stripes) = (&step.duties.limits.deferral, &self.header.stripes);
         let Some(terms) = &self.header.terms else { return Vec::new() };
-        let held = if self.is_closed { u64::MAX } else { self.header.held(&terms.key) };
+        let held = self.held(terms);
         let (cycle, mut bytes) = (
             (policy.cycle.as_micros() as i64).max(1),
             stripes.iter().map(|it| it.bytes).sum::<u64>(),

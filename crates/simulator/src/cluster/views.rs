@@ -253,6 +253,7 @@ impl Compute for Database {
         job: &Job,
         partition: PartitionId,
         base: Staged,
+        _is_empty: bool,
     ) -> Result<Box<dyn Fragment>> {
         let lost = || Error::internal(format!("partition {partition} lacks {base:?}"));
         let before = self.tallies(partition, base)?.ok_or_else(lost)?;

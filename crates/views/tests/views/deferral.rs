@@ -105,6 +105,32 @@ fn views_are_right_in_every_epoch_while_few_of_their_groups_are_rewritten() {
 }
 
 #[test]
+fn an_epoch_on_full_disks_drains_only_the_rows_that_may_not_wait() {
+    let mut world = world(3, VIEWS, false);
+    world.engine.shares_cohort = false;
+    move_keys(&mut world, 1);
+    for _ in 0..3 {
+        for _ in 0..3 {
+            world.engine.puts_off_drains = false;
+            write(&mut world, KEYS, 400);
+            world.commit_and_check(SECOND);
+        }
+        world.engine.puts_off_drains = true;
+        for elapsed in [1, 40, 7200] {
+            world.commit_and_check(elapsed * SECOND);
+            for view in ["by_minute", "by_hour", "latest"] {
+                assert!(world.engine.defers(view));
+                assert_eq!(entries_changed(&world, view), 0, "{view} after {elapsed} s");
+            }
+        }
+    }
+    // The rows waited under terms that this ends.
+    world.engine.drop("by_hour");
+    world.commit_and_check(SECOND);
+    assert!(!world.engine.is_deferring());
+}
+
+#[test]
 fn views_that_others_follow_in_full_are_seldom_rewritten_too() {
     let views: String = VIEWS.split_inclusive(';').skip(8).collect();
     let (mut world, mut changed) = (world(8, &views, false), 0);

@@ -33,6 +33,8 @@ pub struct Engine {
     /// The queues whose work the next epoch takes to have killed its node.
     pub fatal: BTreeSet<ArrangementId>,
     pub read_whole: BTreeSet<ArrangementId>,
+    /// Whether epochs drain only what they must, as on full disks.
+    pub puts_off_drains: bool,
     /// Whether some epochs have next to no room or time, and views are suspended now and then.
     pub is_strained: bool,
     /// The rows in each part of a write, unless the engine is strained.
@@ -116,6 +118,7 @@ impl Engine {
             witness: None,
             fatal: BTreeSet::new(),
             read_whole: BTreeSet::new(),
+            puts_off_drains: false,
             is_strained: false,
             part_rows: 8192,
             backlogs: BTreeMap::new(),
@@ -305,6 +308,9 @@ impl Engine {
                 stored.unwrap_or(Arc::clone(state) as Arc<dyn StateRead>),
                 resident,
             );
+            if self.puts_off_drains {
+                owner.put_off_drains();
+            }
         }
     }
 

@@ -1,0 +1,22 @@
+# Deferred rows stopped all epochs on nearly full disks
+
+**Found by** an independent test of the core, run by a model.
+
+**How it showed.** Free space fell below a quarter of the limit while rows were [deferred](../../docs/deferral.md). No epoch committed any more,
+so the `DROP` of another table got `40003`, and nothing expired, until somebody freed space by hand. No data was lost.
+
+**Cause.** An attempt that finds the disks full is followed by one that pins no rows. Its owners still drained the stripes that were due, which
+is over the 4 KiB that a partition then takes. The stripes stayed due, so every later attempt failed in the same way.
+
+**Fix.** An attempt that reads no region drains only the stripes in which no row may wait. The others change no answer by waiting, and such an
+attempt adds nothing to them. An owner knows it by its empty list of readings, so no message or stored type has changed.
+
+**Cost.** Rows stay deferred, and reads go on combining them, for as long as the disks are full or no region can be read.
+
+**Test.** `an_epoch_on_full_disks_drains_only_the_rows_that_may_not_wait` in `views`, which fails without the fix. It does not cover the way from the attempt
+to the owner. The finder's script did, on three nodes: it failed without the fix, and held in 4 runs of 4 with it. In one of those the view was compared with its query,
+on the full disks and after space was freed.
+
+**Still open.** A drain that cannot wait stops the epochs as before. [A script](../../scripts/bugs/open/forced_drain_stops_drop_on_full_disks.py) shows that for the
+`DROP` of one of two views that the rows wait for. By the code, whatever else closes a queue does the same: frequent whole reads, a subscription, or eight failed attempts in a row.
+[A higher limit](expiring_view_stops_drop_on_full_disks.md) mends the script, but takes the disks' last room.
