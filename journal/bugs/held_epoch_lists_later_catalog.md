@@ -2,16 +2,18 @@
 
 **Found by.** An independent test of the core under load, run by a model.
 
-**How it showed.** In `REPEATABLE READ`, and under `read_epoch`, `pg_class` listed tables that the epoch lacks, and left out dropped ones that it has.
-A program that lists the tables and copies each could so miss one without an error. The last release has it too.
+**How it shows.** In `REPEATABLE READ`, and under `read_epoch`, `pg_class` lists tables that the epoch lacks, and leaves out dropped ones that it has.
+A program that lists the tables and copies each can so miss one without an error. The last release has it too.
 
-**Cause.** The catalog's tables become constants before a query is planned. So its plan needed no epoch, and `start` in the gateway's `plan.rs`
-bound it again to the current catalog.
+**Cause.** The catalog's tables become constants before a query is planned. So its plan needs no epoch, and `start` in the gateway's `plan.rs`
+binds it again to the current catalog.
 
-**Fix.** Where an epoch is held or is to be, a query of a table of `pg_catalog` is a read like any other. If it comes first, it chooses the epoch.
-Two kinds of query still run by the current catalog. One only calls functions such as `current_setting` or `to_regclass`, which look past the snapshot in PostgreSQL too.
-The other follows a definition of its own transaction that [could not wait](../../docs/clients.md#definitions), and which the epoch may lack.
+**Tried, and undone.** Commit 25be19db made such a query a read like any other wherever an epoch is held or is to be. It gave the right lists, and passed
+the SQL and driver suites. But `tidemark load` rests on the bug. `save` in `files/ledger.rs` asks `pg_class`, after its `COPY` and inside `REPEATABLE READ`,
+whether the table's name still means the same table. By the held epoch's catalog it would miss a table that was truncated or created again just before the `COPY`,
+and could save rows there that are counted for the old one. That was found by reading, and not reproduced.
 
-**Cost.** Such a first query counts as a read, so `SERIALIZABLE` refuses a later `DROP`, and `read_epoch` can no longer be set in that transaction.
+**Still open.** A fix must first give `load` another way to learn which table its `COPY` has reached, such as `to_regclass`, which looks past the snapshot in PostgreSQL too.
+It needs the count of truncations as well.
 
-**Test.** `held_catalog.slt`.
+**Test.** [The script](../../scripts/bugs/open/held_epoch_lists_later_catalog.py) is an expected failure.
