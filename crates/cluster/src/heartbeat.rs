@@ -45,6 +45,8 @@ pub struct Known {
     /// When this node last saw another leave the topology.
     removal_at: Option<Instant>,
     settling_reports: u32,
+    /// From such a silence until it has all that was committed meanwhile.
+    is_returning: bool,
     offset: ClockOffset,
 }
 
@@ -60,7 +62,28 @@ impl Known {
     pub(crate) fn new(topology: Arc<Topology>, node: NodeId) -> Self {
         let (placed, (news, offset)) = (placed_on(node, &topology), Default::default());
         let (current, heard_at, removal_at) = (None, None, None);
-        Self { topology, news, current, placed, heard_at, removal_at, settling_reports: 0, offset }
+        let (settling_reports, is_returning) = (0, false);
+        Self {
+            topology,
+            news,
+            current,
+            placed,
+            heard_at,
+            removal_at,
+            settling_reports,
+            is_returning,
+            offset,
+        }
+    }
+
+    /// The meta leader has answered a report.
+    fn note_answer(&mut self, lacks_entries: bool) {
+        self.settling_reports = match self.has_heard() && !self.is_in_touch() {
+            true => SETTLING_REPORTS,
+            false => self.settling_reports.saturating_sub(1),
+        };
+        self.is_returning = self.settling_reports > 0 || self.is_returning && lacks_entries;
+        self.heard_at = Some(Instant::now());
     }
 
     pub(crate) fn is_in_touch(&self) -> bool {
@@ -176,7 +199,7 @@ impl Cluster {
         nodes
     }
 
-    /// Whether this node holds all its replicas, caught up, so that another may be restarted.
+    /// Whether this node holds all its replicas, and has applied what they have.
     pub fn is_caught_up(&self) -> bool {
         let known = self.known.borrow().clone();
         known.is_in_touch()
@@ -184,6 +207,13 @@ impl Cluster {
             && known.settling_reports == 0
             && self.host.is_caught_up()
             && known.placed.iter().all(|group| self.host.status(*group).is_some())
+    }
+
+    /// Whether it lacks entries because it was away, or has no room. A node that only trails
+    /// under load does not count, or a busy cluster could turn all its clients away.
+    pub fn is_behind(&self) -> bool {
+        self.known.borrow().is_returning
+            || self.host.is_short_of_space() && self.host.lacks_entries()
     }
 
     pub fn is_removed(&self) -> bool {
@@ -327,13 +357,9 @@ impl Cluster {
         news.down.difference(&self.news().down).for_each(|node| self.net.suspect(*node));
         topology.inspect(|topology| self.adopt(topology));
         self.known.send_modify(|known| {
-            known.settling_reports = match known.has_heard() && !known.is_in_touch() {
-                true => SETTLING_REPORTS,
-                false => known.settling_reports.saturating_sub(1),
-            };
+            known.note_answer(self.host.lacks_entries());
             known.offset.hear(news.wall_clock, answered, round_trip);
             known.news = Arc::new(news);
-            known.heard_at = Some(Instant::now());
         });
         true
     }
@@ -419,5 +445,25 @@ impl Cluster {
                 self.host.set_target(group, nodes.clone());
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_returns_from_a_silence_until_it_lacks_nothing() {
+        let mut known = Known::new(Arc::default(), NodeId(1));
+        let mut returns_after = |answers, lacks_entries| {
+            (0..answers).for_each(|_| known.note_answer(lacks_entries));
+            known.is_returning
+        };
+        assert!(!returns_after(100, true));
+        tokio::time::advance(IN_TOUCH_FOR).await;
+        assert!(returns_after(SETTLING_REPORTS, false));
+        assert!(returns_after(100, true));
+        assert!(!returns_after(1, false));
+        assert!(!returns_after(100, true));
     }
 }

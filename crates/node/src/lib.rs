@@ -283,7 +283,9 @@ impl Node {
     pub fn is_ready(&self) -> bool {
         *self.phase.borrow() == Phase::Joined
             && self.cluster().is_ok_and(|cluster| {
-                cluster.is_caught_up() && !repair::is_due(cluster, &self.replicas)
+                cluster.is_caught_up()
+                    && !cluster.is_behind()
+                    && !repair::is_due(cluster, &self.replicas)
             })
     }
 

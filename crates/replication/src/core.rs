@@ -457,6 +457,10 @@ impl Core {
         }
     }
 
+    pub fn lacks_entries(&self) -> bool {
+        self.slots.values().any(|slot| matches!(slot, Slot::Running(it) if it.lacks_entries()))
+    }
+
     /// Whether every replica that is or should be here could stand in for another.
     pub fn is_caught_up(&self) -> bool {
         let is_ready = |slot: &Slot| match slot {

@@ -73,6 +73,7 @@ impl Inbox {
 pub(crate) struct Board {
     pub statuses: RwLock<BTreeMap<GroupId, watch::Sender<Status>>>,
     pub is_caught_up: AtomicBool,
+    pub lacks_entries: AtomicBool,
     pub is_disk_stuck: AtomicBool,
     pub is_limping: AtomicBool,
     pub is_short_of_space: AtomicBool,
@@ -217,6 +218,7 @@ impl Driver {
         self.board.is_disk_stuck.store(unsynced_ticks >= DISK_STUCK_TICKS, Relaxed);
         self.board.is_limping.store(self.core.context.links.own.is_limping, Relaxed);
         self.board.is_caught_up.store(self.core.is_caught_up(), Relaxed);
+        self.board.lacks_entries.store(self.core.lacks_entries(), Relaxed);
     }
 
     fn on_frame(&mut self, from: NodeId, frame: &Bytes) {

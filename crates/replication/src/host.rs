@@ -267,6 +267,12 @@ impl Host {
         self.0.board.is_caught_up.load(Relaxed)
     }
 
+    /// Whether, at the last tick, a replica here had yet to get entries that are committed.
+    /// [`Self::is_caught_up`] looks only at those that it has.
+    pub fn lacks_entries(&self) -> bool {
+        self.0.board.lacks_entries.load(Relaxed)
+    }
+
     /// Whether this node's disk has completed a write lately.
     pub fn is_healthy(&self) -> bool {
         !self.0.board.is_disk_stuck.load(Relaxed)

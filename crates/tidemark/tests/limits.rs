@@ -480,6 +480,25 @@ async fn status_names_full_disks_while_the_meta_group_has_no_leader() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "it mounts small disks, which takes root"]
+async fn a_node_without_room_for_saved_rows_is_not_ready() {
+    let (cluster, disks) = start_on_small_disks().await;
+    let (mut noise, full) = (Noise::create(&cluster).await, &cluster.nodes[2]);
+    disks[2].fill_but_for(6);
+    let is_full = || fs::read_to_string(&full.log).unwrap().contains("space=Exhausted");
+    eventually("the node has no room", async || is_full().then_some(())).await;
+    noise.write(2, &["40001", "40003", "53100"]).await;
+    eventually("it is up, and not ready", async || {
+        let is_up = cluster.status().await["nodes"][2]["state"] == "up";
+        (is_up && full.get("/readyz").await == Some(503)).then_some(())
+    })
+    .await;
+    disks[2].free();
+    cluster.await_ready().await;
+    noise.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "it mounts small disks, which takes root"]
 async fn a_full_disk_refuses_writes_and_recovers() {
     let (cluster, disks) = start_on_small_disks().await;
     let mut noise = Noise::create(&cluster).await;

@@ -52,6 +52,9 @@ impl Replica {
         if !context.links.is_alive(leader.node) {
             return;
         }
+        if let Body::Heartbeat { commit, .. } | Body::Append { commit, .. } = envelope.body {
+            self.heard_commit = self.heard_commit.max((term, commit));
+        }
         let has_no_room = context.unsynced_bytes > context.limits.unsynced_bytes
             || context.links.own.space == Space::Exhausted
             || self.health().applies() && self.machine.is_full();
@@ -82,6 +85,9 @@ impl Replica {
         }
         (self.floor, self.damage.leader_health) = (floor, leader_health);
         self.election.quiet_ticks = 0;
+        if self.has_reached_heard_commit() {
+            self.lacking_ticks = 0;
+        }
         if let Some((round, releases)) = heartbeat {
             self.life.on_probation &= releases != Some(self.life.number);
             // It only says that no later term has been seen, so it need not wait for the disk.

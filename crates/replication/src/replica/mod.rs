@@ -52,6 +52,8 @@ const MAX_INFLIGHT_APPENDS: usize = 64;
 const CAUGHT_UP_ENTRIES: u64 = 256;
 /// It stays so for this long without a leader, as every handover has a moment with none.
 const HANDOVER_TICKS: u32 = 10;
+/// Word of a commit can overtake its entries by this long.
+const OVERTAKING_TICKS: u32 = 3;
 
 pub(crate) struct Replica {
     group: GroupId,
@@ -74,6 +76,10 @@ pub(crate) struct Replica {
     election: Election,
     /// Since it last knew a leader.
     leaderless_ticks: u32,
+    /// The latest term and commit position that a leader has told it of.
+    heard_commit: (u64, u64),
+    /// Since it last had all that it had heard to be committed.
+    lacking_ticks: u32,
     proposals: VecDeque<Proposal>,
     proposed_bytes: usize,
     /// How far every member's log reaches, as a leader last said.
@@ -144,6 +150,8 @@ impl Replica {
             has_followed: record.has_followed,
             election: Election::default(),
             leaderless_ticks: u32::MAX,
+            heard_commit: (0, 0),
+            lacking_ticks: 0,
             proposals: VecDeque::new(),
             proposed_bytes: 0,
             floor: 0,
@@ -226,6 +234,15 @@ impl Replica {
             && (self.membership.has_full_vote(self.id) || !self.target.contains(&self.id.node))
     }
 
+    /// Whether its leader has committed entries that it has yet to get.
+    pub fn lacks_entries(&self) -> bool {
+        self.lacking_ticks > OVERTAKING_TICKS
+    }
+
+    fn has_reached_heard_commit(&self) -> bool {
+        self.leader.is_some() || self.committed() >= self.heard_commit.1
+    }
+
     pub fn status(&self, context: &Context) -> Status {
         let member = |id: ReplicaId| Member {
             node: id.node,
@@ -304,6 +321,8 @@ impl Replica {
         self.expire_proposals(context);
         self.leaderless_ticks =
             self.known_leader().map_or(self.leaderless_ticks.saturating_add(1), |_| 0);
+        self.lacking_ticks =
+            if self.has_reached_heard_commit() { 0 } else { self.lacking_ticks.saturating_add(1) };
         if self.applied() < self.committed().min(self.raft().raft_log.persisted) {
             context.caught_up_ticks = 0;
         }

@@ -1,7 +1,7 @@
 //! A node that comes back.
 
 use tidemark_base::{ClusterId, Code, NodeId, Position};
-use tidemark_replication::{Host, Limits, Log, MemoryLog, Pedigree};
+use tidemark_replication::{Host, Limits, Log, MemoryLog, Pedigree, Space};
 
 use crate::rig::{Disk, GROUP, Rig, pass};
 
@@ -468,4 +468,20 @@ async fn a_follower_that_went_on_alone_leads_after_a_restart() {
     rig.write(1).await;
     assert_eq!(rig.voters(3), [3]);
     assert_eq!(rig.lister(3).unwrap().entries(), rig.saved);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_knows_that_it_lacks_committed_entries() {
+    let rig = Rig::found(3).await;
+    let lacking = |rig: &Rig| [1, 2, 3].map(|node| rig.hosts[&node].lacks_entries());
+    rig.disks[&3].log.set_space(Space::Exhausted);
+    pass(1.0).await;
+    assert_eq!(lacking(&rig), [false; 3]);
+    rig.hosts[&1].propose(GROUP, vec![vec![1; 8192].into()]).await.unwrap();
+    assert!(rig.until("it knows", |rig| rig.hosts[&3].lacks_entries()).await < 1.5);
+    pass(30.0).await;
+    assert_eq!(lacking(&rig), [false, false, true]);
+    rig.disks[&3].log.set_space(Space::Plenty);
+    rig.until("it has them", |rig| lacking(rig) == [false; 3]).await;
+    assert_eq!(rig.status(3).applied, rig.status(1).applied);
 }
