@@ -57,7 +57,7 @@ pub use home::{all_at_home, homes};
 pub use intents::{Intent, MOVE_LIFE};
 pub use names::{SavedNames, Tables};
 pub use region::{Region, Stats};
-pub use rows::{MAX_ROW_BYTES, Part, column};
+pub use rows::{MAX_ROW_BYTES, Part, column, working_bytes};
 pub use scan::{Batches, Piece};
 pub use ship::Flush;
 pub use slice::{Amount, slice_start};

@@ -8,11 +8,12 @@ use arrow::compute::filter_record_batch;
 use tidemark_base::{ArrangementId, Code, Error, RelationId, Result, env};
 use tidemark_catalog::{Catalog, Relation};
 use tidemark_dataflow::{Read, transplant};
+use tidemark_sql::batch::size_bytes;
 use tidemark_state::{KeyRange, Next, StateRead};
-use tidemark_storage::{Filter, IDENTITY_COLUMNS, NamesThrough, Piece};
+use tidemark_storage::{Filter, IDENTITY_COLUMNS, NamesThrough, Piece, working_bytes};
 use tokio::sync::mpsc;
 
-use super::files::{self, Encoder, StateRows};
+use super::files::{self, Encoder, Measure, StateRows};
 use super::holding::{Held, Source};
 use super::{File, NextFile, Share};
 use crate::Node;
@@ -95,7 +96,7 @@ impl Node {
             let unwanted = |_| Code::CANCELED.error("the backup has gone");
             let send = |file| sender.blocking_send(Ok(Some(file))).map_err(unwanted);
             let outcome = env::contain(|| {
-                let mut encoder = Encoder::new(file_bytes, send);
+                let mut encoder = Encoder::new(file_bytes, rows.measure(), send);
                 rows.read(&mut |batch| encoder.push(&batch))?;
                 encoder.finish()
             });
@@ -125,6 +126,11 @@ impl Node {
 }
 
 impl Rows {
+    /// An epoch keeps each restored row of a keyed table, and a narrow one takes many times its size.
+    fn measure(&self) -> Measure {
+        if matches!(self, Self::Keyed(..)) { working_bytes } else { size_bytes }
+    }
+
     fn read(&self, emit: &mut Emit) -> Result<()> {
         match self {
             Self::Stream(stream, pieces, bounds) => read_stream(stream, pieces, bounds, emit),

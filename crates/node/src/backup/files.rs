@@ -21,24 +21,27 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::schema::types::ColumnPath;
 use tidemark_base::{ArrangementId, Code, Error, Result};
 use tidemark_catalog::{ColumnType, Relation};
-use tidemark_sql::batch::size_bytes;
 use tidemark_storage::SavedNames;
 
 use super::File;
 
 /// Rows are encoded in batches of at most this size, unless one row is larger.
 pub const BATCH_BYTES: usize = 1 << 20;
-/// A row group is closed once it decodes to this much. A restore saves one at a time, so it must
-/// fit the smallest node's memory for writes.
+/// A row group is closed once its rows measure this much. A restore saves it whole, so it must fit
+/// the smallest node's memory for writes.
 const GROUP_BYTES: usize = 4 << 20;
 
 fn malformed(error: impl std::fmt::Display) -> Error {
     Code::CORRUPTED.error(format!("the file is not as a backup writes it: {error}"))
 }
 
+/// How many bytes some rows take in the node that restores them.
+pub type Measure = fn(&RecordBatch) -> usize;
+
 /// Cuts rows into files, which it gives to `send`.
 pub struct Encoder<S> {
     file_bytes: usize,
+    measure: Measure,
     send: S,
     writer: Option<ArrowWriter<Vec<u8>>>,
     rows: u64,
@@ -46,12 +49,12 @@ pub struct Encoder<S> {
 }
 
 impl<S: FnMut(File) -> Result<()>> Encoder<S> {
-    pub fn new(file_bytes: usize, send: S) -> Self {
-        Self { file_bytes, send, writer: None, rows: 0, group_bytes: 0 }
+    pub fn new(file_bytes: usize, measure: Measure, send: S) -> Self {
+        Self { file_bytes, measure, send, writer: None, rows: 0, group_bytes: 0 }
     }
 
     pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
-        let (rows, bytes): (_, usize) = (batch.num_rows(), size_bytes(batch));
+        let (rows, bytes) = (batch.num_rows(), (self.measure)(batch));
         if rows == 0 {
             return Ok(());
         }

@@ -9,10 +9,8 @@ pub mod fixed;
 mod lane;
 mod part;
 
-pub use part::{MAX_ROW_BYTES, Part};
-pub(crate) use part::{
-    batch_of, decode_column, decode_scaled, encode_parts, fixed_of, working_bytes,
-};
+pub use part::{MAX_ROW_BYTES, Part, working_bytes};
+pub(crate) use part::{batch_of, decode_column, decode_scaled, encode_parts, fixed_of};
 
 use tidemark_base::{Code, Error};
 

@@ -85,7 +85,7 @@ fn patch_length(out: &mut [u8], at: usize, since: usize) {
     out[at..at + 4].copy_from_slice(&length.to_le_bytes());
 }
 
-/// As [`Part::working_bytes`].
+/// About how much memory these rows take in an epoch that keeps each of them.
 pub fn working_bytes(batch: &RecordBatch) -> usize {
     plain_bytes(batch) + batch.num_rows() * ROW_OVERHEAD_BYTES
 }

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::process::{Child, Output};
 
 use nix::sys::signal::Signal;
-use parquet::file::reader::SerializedFileReader;
+use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::RowAccessor;
 use tempfile::TempDir;
 use tokio_postgres::Client;
@@ -115,6 +115,35 @@ async fn a_backup_under_load_outlasts_the_history_and_a_node_and_fits_other_clus
         sampler::check_roles(|user, password| target.nodes[0].url_for(user, password)).await;
         sampler::check_life(&client, 1).await;
     }
+}
+
+#[tokio::test]
+async fn narrow_keyed_rows_are_restored_in_groups_that_fit_a_small_node() {
+    // A row takes 36 bytes in its epoch, and a group ends with the MiB that takes it past four.
+    const MAX_GROUP_ROWS: i64 = (5 << 20) / 36;
+    let (size, place) = (["--nodes", "1", "--partitions", "1"], TempDir::new().unwrap());
+    let source = Cluster::start(&size).await;
+    let statements = [
+        "CREATE TABLE meters (id int PRIMARY KEY)",
+        "INSERT INTO meters SELECT * FROM generate_series(1, 100000)",
+        "INSERT INTO meters SELECT * FROM generate_series(100001, 200000)",
+    ];
+    run(&source.connect(0).await, statements).await;
+    succeeds(source.command(&["backup", text(place.path())]));
+    drop(source);
+
+    let mut groups = Vec::new();
+    for path in files(&place.path().join("tables"), "parquet") {
+        let file = SerializedFileReader::new(fs::File::open(path).unwrap()).unwrap();
+        groups.extend(file.metadata().row_groups().iter().map(|group| group.num_rows()));
+    }
+    assert_eq!(groups.iter().sum::<i64>(), 200_000);
+    assert!(groups.iter().all(|rows| *rows <= MAX_GROUP_ROWS), "{groups:?}");
+
+    let target = Cluster::start(&size).await;
+    succeeds(target.command(&["restore", text(place.path())]));
+    let totals = "SELECT count(*), sum(id) FROM meters";
+    assert_eq!(rows(&target.connect(0).await, totals).await.unwrap(), ["200000 20000100000"]);
 }
 
 #[tokio::test]
