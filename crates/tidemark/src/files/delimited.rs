@@ -315,7 +315,8 @@ fn read_row(
             let is_null_word =
                 |word| word == value || column.kind != Kind::Text && word == value.trim();
             if source.options.null.as_deref().is_some_and(is_null_word) {
-                source.set_null_word(place, &spelling.peek(column, value));
+                let is_padded = source.options.null.as_deref() != Some(value);
+                source.set_null_word(place, &spelling.peek(column, value), is_padded);
             } else if column.kind == Kind::Text {
                 source.set(place, value);
             } else {

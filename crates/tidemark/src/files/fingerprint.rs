@@ -20,6 +20,7 @@ use super::ledger::Record;
 use super::literal::Literal;
 use super::narrower::Narrower;
 use super::overlap::{BEYOND_CHANCE, Overlap};
+use super::source::Chunk;
 use super::values::Export;
 
 /// How many rows stand for any load. A file that keeps a fifth of them is noticed 999 times in 1,000.
@@ -72,6 +73,9 @@ pub struct Fingerprint {
     respelled: Vec<Self>,
     /// The same as release 0.1.0 read them, if that has made a load.
     as_first_read: Option<Box<Self>>,
+    /// The same with a padded word of `--null` as a value, if an earlier release has made a load.
+    with_padded_words: Option<Box<Self>>,
+    has_padded_words: bool,
 }
 
 /// The rows that have one hash.
@@ -103,6 +107,8 @@ impl Fingerprint {
         let respelled = exports.map(|_| Self::against(&spelled, None)).collect();
         let has_first = !spelled.iter().all(Self::is_comparable);
         let as_first_read = has_first.then(|| Box::new(Self::against(&spelled, None)));
+        let with_padded_words =
+            (!spelled.is_empty()).then(|| Box::new(Self::against(&spelled, last.clone())));
         let (of_bytes, literal) = (self.of_bytes, Literal::new(earlier));
         Self {
             of_bytes,
@@ -110,6 +116,7 @@ impl Fingerprint {
             of_values,
             respelled,
             as_first_read,
+            with_padded_words,
             ..Self::against(earlier, last)
         }
     }
@@ -145,6 +152,21 @@ impl Fingerprint {
         if let Some(own) = &mut self.as_first_read {
             own.add_line(&line());
         }
+    }
+
+    /// Takes a chunk as the releases read it that missed the word of `--null` between blanks.
+    pub fn add_with_padded_words(&mut self, chunk: &Chunk) {
+        if let Some(own) = &mut self.with_padded_words {
+            let other = chunk.with_padded_words();
+            self.has_padded_words |= other.is_some();
+            other.as_ref().unwrap_or(chunk).rows().for_each(|line| own.add_line(line));
+        }
+    }
+
+    /// The rows in that reading, if they are others and such a release has made this load.
+    pub fn as_padded_for(&self, earlier: &Record) -> Option<&Self> {
+        let applies = self.has_padded_words && digest_of_values(earlier).is_none();
+        self.with_padded_words.as_deref().filter(|_| applies)
     }
 
     fn add_line(&mut self, line: &[u8]) {

@@ -89,8 +89,13 @@ pub fn of_stream(print: &Fingerprint, new: &Record, all: Vec<Record>) -> Decisio
         // A longer one may have gone on from the base, with rows that this file has corrected.
         let may_follow = base.is_none() || other.file == new.file || print.may_open_as(other);
         let is_later = other.rows_in_file > base_rows && (may_follow || is_rival);
+        let was_misread =
+            |old: &Fingerprint| is_related(old, new, other) && old.shares_rows_with(other);
         let has_text = other.rows_in_file > base_rows
-            && (print.text.has(other) || print.narrower.has(other) || print.literal.has(other));
+            && (print.text.has(other)
+                || print.narrower.has(other)
+                || print.literal.has(other)
+                || print.as_padded_for(other).is_some_and(was_misread));
         match saved(other) {
             // Its command may be alive, and stops when it finds the record gone.
             0 if overlaps || has_text || print.has_bytes_of(other) => {

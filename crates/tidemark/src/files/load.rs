@@ -242,6 +242,7 @@ impl Load<'_> {
         let is_csv = self.options.format_of(self.path) == Format::Csv;
         if !table.is_keyed {
             print.literal.begin_chunk(chunk, table, zone)?;
+            print.add_with_padded_words(chunk);
         }
         values::for_each_row(chunk, table, zone, None, |line, values| {
             print.add(line, values);

@@ -145,6 +145,8 @@ pub struct Chunk {
     /// For each of those, what it would be without `--null`, and then its [`two_ways`]. A tab
     /// follows each of the three.
     spellings: Vec<u8>,
+    /// Where those of them begin that have the word of `--null` between blanks.
+    padded_words: Vec<usize>,
 }
 
 impl Chunk {
@@ -158,6 +160,20 @@ impl Chunk {
 
     /// The data without `--null`, and in this reading if one is given, unless that changes nothing.
     pub fn read_as(&self, reading: Option<Reading>) -> Option<Vec<u8>> {
+        self.read_cells_as(reading, |_| true)
+    }
+
+    /// The rows as earlier releases read them, which took the word of `--null` between blanks for a
+    /// value, unless that changes nothing.
+    pub fn with_padded_words(&self) -> Option<Self> {
+        self.read_cells_as(None, |at| self.padded_words.binary_search(&at).is_ok()).map(Self::of)
+    }
+
+    fn read_cells_as(
+        &self,
+        reading: Option<Reading>,
+        is_chosen: impl Fn(usize) -> bool,
+    ) -> Option<Vec<u8>> {
         if self.open_cells.is_empty() {
             return None;
         }
@@ -165,6 +181,9 @@ impl Chunk {
         let spellings = self.spellings.split(|&byte| byte == b'\t').tuples();
         let (mut data, mut from) = (Vec::new(), 0);
         for ((at, kind), (literal, first, second)) in cells.zip(spellings) {
+            if !is_chosen(at.start) {
+                continue;
+            }
             data.extend(&self.data[from..at.start]);
             data.extend(match reading {
                 None => literal,
@@ -195,7 +214,9 @@ enum Content {
     #[default]
     Null,
     /// NULL, but only because of `--null`.
-    NullWord,
+    NullWord {
+        is_padded: bool,
+    },
     Value,
 }
 
@@ -316,9 +337,9 @@ impl Source<'_> {
     }
 
     /// Takes what the cell would be without `--null`.
-    pub fn set_null_word(&mut self, column: usize, literal: &str) {
+    pub fn set_null_word(&mut self, column: usize, literal: &str, is_padded: bool) {
         self.set(column, literal);
-        self.cells[column].0 = Content::NullWord;
+        self.cells[column].0 = Content::NullWord { is_padded };
     }
 
     /// Takes a cell that has been set, as the file has it.
@@ -347,9 +368,12 @@ impl Source<'_> {
             let (start, content, ways) = (data.len(), std::mem::take(content), ways.take());
             match content {
                 Content::Value => escape(cell, data),
-                Content::Null | Content::NullWord => data.extend(NULL),
+                Content::Null | Content::NullWord { .. } => data.extend(NULL),
             }
-            if content == Content::NullWord || ways.is_some() {
+            if content == (Content::NullWord { is_padded: true }) {
+                self.chunk.padded_words.push(start);
+            }
+            if matches!(content, Content::NullWord { .. }) || ways.is_some() {
                 let [first, second] = ways.as_ref().map_or([&*cell; 2], <[_; 2]>::each_ref);
                 for spelling in [&*cell, first, second] {
                     escape(spelling, &mut self.chunk.spellings);

@@ -139,3 +139,36 @@ async fn blanks_around_the_null_word_count_only_in_text() {
     assert_eq!(desk.rows("SELECT n FROM t WHERE kw IS NULL ORDER BY n").await, ["1", "2"]);
     assert_eq!(desk.rows("SELECT n FROM t WHERE note IS NULL").await, ["1"]);
 }
+
+#[tokio::test]
+async fn a_load_that_took_a_padded_null_word_for_a_value_is_not_doubled() {
+    let desk = Desk::start("CREATE TABLE t (n int, kw float8, temp float8)").await;
+    let text = |rows: std::ops::Range<i32>, kw: &str| {
+        let lines: Vec<_> = rows.map(|n| format!("{n},{kw},  -999\n")).collect();
+        format!("n,kw,temp\n{}", lines.concat())
+    };
+    // The rows and the record that format 2 made of the file below.
+    desk.write("t.csv", text(0..100, ""));
+    desk.run(&["load", "t", "t.csv"]).unwrap();
+    desk.rows("UPDATE tidemark_loads SET sample = regexp_replace(sample, ' [~%][^ ]*', '', 'g')")
+        .await;
+    for (file, rows) in
+        [("t.csv", 0..100), ("t.csv", 0..110), ("t.csv", 10..110), ("u.csv", 0..110)]
+    {
+        desk.write(file, text(rows, "-999"));
+        let refusal = desk.run(&["load", "t", file, "--null=-999"]).unwrap_err();
+        assert!(
+            refusal.contains("would be there twice") && refusal.contains("--again"),
+            "{refusal}"
+        );
+    }
+    desk.write("v.csv", text(200..300, "-999"));
+    desk.run(&["load", "t", "v.csv", "--null=-999"]).unwrap();
+    assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["200"]);
+    desk.rows("DELETE FROM t WHERE n < 200").await;
+    desk.write("t.csv", text(0..110, "-999"));
+    desk.run(&["load", "t", "t.csv", "--null=-999", "--again"]).unwrap();
+    desk.write("t.csv", text(0..120, "-999"));
+    desk.run(&["load", "t", "t.csv", "--null=-999"]).unwrap();
+    assert_eq!(desk.rows("SELECT count(*) FROM t WHERE temp IS NULL").await, ["220"]);
+}
