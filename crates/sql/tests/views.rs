@@ -161,6 +161,29 @@ fn a_view_of_format_1_is_read_as_its_release_read_it() {
 }
 
 #[test]
+fn a_view_of_format_1_is_grouped_as_its_release_grouped_it() {
+    let catalog = catalog("CREATE TABLE t (k int, s text, b bool, c bool)");
+    let old = |query: &str| plan_view_of_format_1(&catalog, query, None, Zone::UTC).unwrap().plan;
+    let today = |query: &str| plan_view(&catalog, query, None, Zone::UTC).ok().map(|it| it.plan);
+    for (own, plain) in [
+        ("WHERE s ~ '^x' || k", "WHERE s ~ ('^x' || k)"),
+        ("WHERE s !~* '^x' || k AND b", "WHERE (s !~* ('^x' || k)) AND b"),
+        ("WHERE k NOT NULL", "WHERE k IS NOT NULL"),
+        ("WHERE b IS DISTINCT FROM c IS NULL", "WHERE b IS DISTINCT FROM (c IS NULL)"),
+        (
+            "WHERE NOT EXISTS (SELECT 1 FROM t) IS NULL",
+            "WHERE (NOT EXISTS (SELECT 1 FROM t)) IS NULL",
+        ),
+        ("ORDER BY k FETCH FIRST 2 ROWS", "ORDER BY k FETCH FIRST 2 ROWS ONLY"),
+        ("ORDER BY k FETCH 2", "ORDER BY k FETCH FIRST 2 ROWS ONLY"),
+    ] {
+        let [own, plain] = [own, plain].map(|rest| format!("SELECT k FROM t {rest}"));
+        assert_eq!(old(&own), old(&plain), "{own}");
+        assert_ne!(today(&own), today(&plain), "{own}");
+    }
+}
+
+#[test]
 fn a_stored_view_keeps_sql_that_a_new_one_may_not_have() {
     let catalog = catalog("CREATE TABLE t (id int, day date)");
     let sources = plan_view(&catalog, "SELECT id FROM t", None, Zone::UTC).unwrap().sources;

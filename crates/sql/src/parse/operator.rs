@@ -31,6 +31,8 @@ pub(super) enum Precedence {
 }
 
 const PATTERN_WORDS: &[&str] = &["between", "in", "like", "ilike", "similar"];
+/// In format 1 these bind as loosely as `=`.
+const MATCHES: &[&str] = &["~", "~*", "!~", "!~*", "~~", "~~*", "!~~", "!~~*"];
 
 impl Parser<'_> {
     pub(super) fn expr(&mut self) -> Result<Expr> {
@@ -53,6 +55,11 @@ impl Parser<'_> {
         let (op, precedence) = match self.token {
             Token::Operator("-") => (UnaryOperator::Minus, Precedence::Sign),
             Token::Operator("+") => (UnaryOperator::Plus, Precedence::Sign),
+            Token::Word(_)
+                if self.is_lax && self.is_word("not") && self.ahead().is_word("exists") =>
+            {
+                (UnaryOperator::Not, Precedence::Cast)
+            }
             Token::Word(_) if self.is_word("not") => (UnaryOperator::Not, Precedence::Not),
             _ if self.precedence_of_symbol() == Some(Precedence::Other) => {
                 let op = match self.operator()? {
@@ -89,6 +96,9 @@ impl Parser<'_> {
 
     /// That of the operator that comes next, if one does.
     fn precedence(&self) -> Option<Precedence> {
+        if self.is_lax && matches!(self.token, Token::Operator(it) if MATCHES.contains(&it)) {
+            return Some(Precedence::Comparison);
+        }
         if !matches!(self.token, Token::Word(_)) {
             return self.precedence_of_symbol();
         }
@@ -97,6 +107,7 @@ impl Parser<'_> {
             () if self.is_word("notnull") || self.is_word("isnull") && !self.is_lax => {
                 Precedence::Is
             }
+            () if self.is_lax && self.is_word("not") && next.is_word("null") => Precedence::Is,
             // With no operand after it, the word is the name of a result column.
             () if matches!(next.token, Token::End | Token::Symbol(b',' | b')' | b';')) => None?,
             () if next.is_word("from") => None?,
@@ -187,6 +198,9 @@ impl Parser<'_> {
         if let Some(test) = self.choice(TESTS) {
             return Ok(test(value));
         }
+        if self.is_lax && self.words("not null") {
+            return Ok(Expr::IsNotNull(value));
+        }
         self.expect_words("is")?;
         let test = if self.words("not") { Expr::IsNotDistinctFrom } else { Expr::IsDistinctFrom };
         let others = ["document", "json", "normalized", "nfc", "nfd", "nfkc", "nfkd"];
@@ -194,7 +208,9 @@ impl Parser<'_> {
             return Err(Error::unsupported(format!("IS {}", word.to_uppercase())));
         }
         self.expect_words("distinct from")?;
-        Ok(test(value, self.right_operand(Precedence::Is)?))
+        // In format 1 a further test belongs to the right side.
+        let floor = if self.is_lax { Precedence::Not } else { Precedence::Is };
+        Ok(test(value, self.right_operand(floor)?))
     }
 
     fn pattern_test(&mut self, expr: Box<Expr>) -> Result<Expr> {

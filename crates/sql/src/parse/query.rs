@@ -236,13 +236,17 @@ impl Parser<'_> {
             } else if let Some(value) = self.clause("offset", Self::expr)? {
                 rows(self);
                 set_once(&mut offset, Some(Offset { value, rows: OffsetRows::None }), "OFFSET")?;
-            } else if self.words("fetch first") || self.words("fetch next") {
+            } else if self.words("fetch first")
+                || self.words("fetch next")
+                || self.is_lax && self.words("fetch")
+            {
                 let quantity = if rows(self) { None } else { Some(self.expr()?) };
-                if quantity.is_some() && !rows(self) {
+                if quantity.is_some() && !rows(self) && !self.is_lax {
                     return Err(self.unexpected());
                 }
                 let with_ties = self.choice([("only", false), ("with ties", true)]);
-                let with_ties = with_ties.ok_or_else(|| self.unexpected())?;
+                let with_ties =
+                    with_ties.or(self.is_lax.then_some(false)).ok_or_else(|| self.unexpected())?;
                 let fetch = Fetch { with_ties, percent: false, quantity };
                 set_once(&mut query.fetch, Some(fetch), "LIMIT")?;
             } else if !self.words("for read only") {
