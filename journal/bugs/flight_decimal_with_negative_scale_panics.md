@@ -8,6 +8,9 @@
 
 **Fix.** Such a decimal is cast on arrival to one that a column can have, as other Arrow types are.
 
+**A second try.** The first version made a scale of over 38 an invalid type, so an ingest of it into doubles got `22003`. An independent test of the fix, run by a model, found that.
+Such a column is again left to the ingest's own conversion, and as a parameter it gets `0A000` instead of `XX000`.
+
 **Cost.** A value of over 38 digits gets `22003`, even if it is meant for a column of doubles.
 
-**Test.** `test_a_decimal_can_have_a_negative_scale` (test_adbc.py).
+**Tests.** `test_a_decimal_can_have_a_negative_scale` and `test_a_decimal_with_over_38_places_is_ingested_but_no_parameter` (test_adbc.py).

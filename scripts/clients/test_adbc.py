@@ -231,3 +231,13 @@ def test_a_decimal_can_have_a_negative_scale(cursor: dbapi.Cursor) -> None:
     assert (as_float, is_larger, Decimal(one_more)) == (12000.0, True, Decimal(12001))
     cursor.adbc_ingest("hundreds", pa.table({"kw": hundreds}))
     assert rows(cursor, "SELECT kw FROM hundreds") == [(12000,)]
+
+
+def test_a_decimal_with_over_38_places_is_ingested_but_no_parameter(cursor: dbapi.Cursor) -> None:
+    buffers = [None, pa.py_buffer((1).to_bytes(16, "little"))]
+    tiny = pa.record_batch([pa.Array.from_buffers(pa.decimal128(3, 40), 1, buffers)], ["kw"])
+    cursor.execute("CREATE TABLE tiny (kw float8)")
+    cursor.adbc_ingest("tiny", tiny, mode="append")
+    assert rows(cursor, "SELECT kw FROM tiny") == [(1e-40,)]
+    with pytest.raises(dbapi.Error, match="0A000"):
+        cursor.execute("SELECT $1::float8", tiny)

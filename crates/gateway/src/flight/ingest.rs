@@ -8,9 +8,10 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{
-    DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, DurationMicrosecondType,
-    DurationNanosecondType, Field, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit,
-    Schema, TimeUnit, TimestampMicrosecondType, TimestampNanosecondType,
+    DECIMAL128_MAX_PRECISION, DECIMAL128_MAX_SCALE, DataType, Decimal128Type,
+    DurationMicrosecondType, DurationNanosecondType, Field, IntervalMonthDayNano,
+    IntervalMonthDayNanoType, IntervalUnit, Schema, TimeUnit, TimestampMicrosecondType,
+    TimestampNanosecondType,
 };
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
 use bytes::BytesMut;
@@ -122,7 +123,7 @@ fn holding(field: &Field) -> Result<ColumnType> {
     let (name, data_type) = (field.name(), field.data_type());
     match ColumnType::holding(data_type) {
         // Arrow's scale can be negative, or above the precision. A column's cannot.
-        Some(ColumnType::Numeric { precision, scale }) => {
+        Some(ColumnType::Numeric { precision, scale }) if scale <= DECIMAL128_MAX_SCALE => {
             let digits = match u8::try_from(scale) {
                 Ok(places) => precision.max(places),
                 Err(_) => precision.saturating_add(scale.unsigned_abs()),
@@ -152,8 +153,15 @@ pub fn normalize(batch: &RecordBatch) -> Result<RecordBatch> {
     batch_of(&Schema::new(fields).into(), arrays, batch.num_rows())
 }
 
-/// Refuses text that no column can hold, in a batch that [`normalize`] has given.
-pub fn check_text(batch: &RecordBatch) -> Result<()> {
+/// Refuses decimals and text that no column can hold, in a batch that [`normalize`] has given.
+pub fn check_parameters(batch: &RecordBatch) -> Result<()> {
+    for array in batch.columns() {
+        if let sent @ &DataType::Decimal128(_, scale) = array.data_type()
+            && scale > DECIMAL128_MAX_SCALE
+        {
+            return Err(Error::unsupported(format!("a parameter of the type {sent}")));
+        }
+    }
     let is_text = |array: &&ArrayRef| *array.data_type() == DataType::Utf8;
     for text in batch.columns().iter().filter(is_text).filter(|it| !is_plain_text(it, usize::MAX)) {
         through_text(text, ColumnType::Text, Zone::UTC).map_err(|(_, error)| error)?;

@@ -19,7 +19,7 @@ use tokio::sync::OwnedMutexGuard;
 use tonic::{Request, Status};
 
 use super::batches::Incoming;
-use super::ingest::{check_text, normalize};
+use super::ingest::{check_parameters, normalize};
 use super::receipt::Receipt;
 use super::socket::Peer;
 use super::status;
@@ -533,7 +533,7 @@ impl Call {
         let (mut bound, mut bytes) = (Vec::new(), self.session.parameter_bytes);
         while let Some(batch) = batches.try_next().await? {
             let batch = normalize(&batch)?;
-            check_text(&batch)?;
+            check_parameters(&batch)?;
             bytes += size_bytes(&batch);
             if bytes > MAX_PARAMETER_BYTES {
                 let message = format!(
