@@ -32,7 +32,12 @@ impl Connection {
     /// Saves the transaction's rows, and makes its definitions.
     pub(super) async fn commit(&mut self) -> Result<()> {
         match self.transaction.draft.is_empty() {
-            true => self.save().await,
+            true => {
+                if self.transaction.repeat.is_some() {
+                    Box::pin(self.check_repeat()).await?;
+                }
+                self.save().await
+            }
             false => Box::pin(self.commit_draft()).await,
         }
     }

@@ -53,6 +53,17 @@ impl Connection {
         Ok(())
     }
 
+    /// Asks about a repeat's name again, with the tables that were written after its excused error.
+    /// One of them may be new, and so lack the first try's rows.
+    pub(super) async fn check_repeat(&mut self) -> Result<()> {
+        let (repeat, unsaved) = (&self.transaction.repeat, &self.transaction.unsaved);
+        let (Some(repeat), Some(unsaved), Some(name)) = (repeat, unsaved, self.write_name()) else {
+            return Ok(());
+        };
+        let saved = self.shared.node.find_repeat(&name, &unsaved.bindings).await?;
+        saved.map(drop).ok_or_else(|| repeat.excused.clone())
+    }
+
     /// Drops the rows of a repeat. If it has come to no write, it is none after all.
     pub(super) fn end_repeat(&mut self) -> Result<()> {
         let Some(Repeat { saved, excused }) = self.transaction.repeat.take() else {
