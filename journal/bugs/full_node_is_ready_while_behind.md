@@ -10,5 +10,6 @@
 cutting appends to 4 KiB for it was not tried, and would spend its last bytes.
 
 **Cost.** Probes send such a node no clients, and a rolling restart waits until space is freed.
+When five disks filled one after another under load, three nodes were unready.
 
 **Test.** `a_node_without_room_for_saved_rows_is_not_ready` (limits).

@@ -184,6 +184,25 @@ fn a_view_of_format_1_is_grouped_as_its_release_grouped_it() {
 }
 
 #[test]
+fn a_view_of_format_1_has_the_negation_inside_its_exists() {
+    let catalog = catalog("CREATE TABLE t (k int)");
+    let query = "SELECT k FROM t WHERE NOT (NOT EXISTS (SELECT 1 FROM t))";
+    let plan = plan_view_of_format_1(&catalog, query, None, Zone::UTC).unwrap().plan;
+    let mut tests = Vec::new();
+    let note = |node: &LogicalPlan| {
+        if let LogicalPlan::Filter(filter) = node
+            && let Expr::Not(inner) = &filter.predicate
+            && let Expr::Exists(test) = &**inner
+        {
+            tests.push(test.negated);
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    plan.apply(note).unwrap();
+    assert_eq!(tests, [true]);
+}
+
+#[test]
 fn a_stored_view_keeps_sql_that_a_new_one_may_not_have() {
     let catalog = catalog("CREATE TABLE t (id int, day date)");
     let sources = plan_view(&catalog, "SELECT id FROM t", None, Zone::UTC).unwrap().sources;

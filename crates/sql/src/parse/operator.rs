@@ -58,7 +58,12 @@ impl Parser<'_> {
             Token::Word(_)
                 if self.is_lax && self.is_word("not") && self.ahead().is_word("exists") =>
             {
-                (UnaryOperator::Not, Precedence::Cast)
+                self.advance();
+                // The graph depends on whether the negation is a part of the test.
+                return Ok(match self.expr_above(Precedence::Cast)? {
+                    Expr::Exists { subquery, .. } => Expr::Exists { subquery, negated: true },
+                    other => Expr::UnaryOp { op: UnaryOperator::Not, expr: other.into() },
+                });
             }
             Token::Word(_) if self.is_word("not") => (UnaryOperator::Not, Precedence::Not),
             _ if self.precedence_of_symbol() == Some(Precedence::Other) => {
