@@ -7,8 +7,9 @@ The block succeeded as a repeat, and the new table stayed empty. The manual prom
 
 **Cause.** The name was looked up when the statement failed, with only the tables written so far.
 
-**Fix.** The commit looks it up again, with all of them. A transaction that has definitions waiting does not, as its own new tables cannot be named in the question.
-That case is among [the suspected bugs](../../docs/leads.md).
+**Fix.** The commit looks it up again, with all of them. The first version left out transactions that have definitions waiting, and an independent test of it, run by a model,
+showed the bug with a `CREATE TABLE` and a `GRANT`. Now only the transaction's own new tables are left out, as the cluster does not know them.
+A repeat that itself makes the dropped table again is among [the suspected bugs](../../docs/leads.md).
 
 **Cost.** One more round trip for a repeat that had an error.
 

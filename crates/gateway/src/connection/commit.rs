@@ -31,13 +31,11 @@ type Unnamed = (Arc<Step>, Option<Vec<RecordBatch>>);
 impl Connection {
     /// Saves the transaction's rows, and makes its definitions.
     pub(super) async fn commit(&mut self) -> Result<()> {
+        if self.transaction.repeat.is_some() {
+            Box::pin(self.check_repeat()).await?;
+        }
         match self.transaction.draft.is_empty() {
-            true => {
-                if self.transaction.repeat.is_some() {
-                    Box::pin(self.check_repeat()).await?;
-                }
-                self.save().await
-            }
+            true => self.save().await,
             false => Box::pin(self.commit_draft()).await,
         }
     }

@@ -3,7 +3,9 @@
 
 use tidemark_base::{Code, Error, Result};
 use tidemark_node::Saved;
+use tidemark_storage::Bindings;
 
+use super::draft::is_provisional;
 use super::{Connection, NOTICE};
 use crate::value::excerpt;
 
@@ -60,7 +62,13 @@ impl Connection {
         let (Some(repeat), Some(unsaved), Some(name)) = (repeat, unsaved, self.write_name()) else {
             return Ok(());
         };
-        let saved = self.shared.node.find_repeat(&name, &unsaved.bindings).await?;
+        // The cluster does not know the tables and columns that are only drafted.
+        let tables = unsaved.bindings.keys().filter(|id| !is_provisional(**id));
+        let bindings: Bindings = tables.map(|id| (*id, None)).collect();
+        if bindings.is_empty() {
+            return Ok(());
+        }
+        let saved = self.shared.node.find_repeat(&name, &bindings).await?;
         saved.map(drop).ok_or_else(|| repeat.excused.clone())
     }
 
