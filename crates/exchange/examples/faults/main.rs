@@ -9,9 +9,10 @@
 mod process;
 mod roles;
 
+use std::collections::{BTreeMap, VecDeque};
 use std::process::ExitCode;
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use nix::sys::signal::Signal;
 
@@ -108,6 +109,24 @@ impl Cluster {
         assert_eq!(report.blocks_taken, u64::from(load.senders) * load.blocks);
         (report, elapsed)
     }
+
+    /// The most blocks that were taken, and the most time that passed, while a sender had its next
+    /// block on offer. One whose acknowledgements are all lost has none until its timer asks for them.
+    fn longest_wait(&mut self, taken: &[(u32, SystemTime)]) -> (u64, Duration) {
+        let mut offers = BTreeMap::<_, VecDeque<_>>::new();
+        for (sender, at) in self.senders.iter_mut().flat_map(|it| it.ask(Command::Report).times) {
+            offers.entry(sender).or_default().push_back(at);
+        }
+        let (mut last_turns, mut longest) = (BTreeMap::new(), (0, Duration::ZERO));
+        for (place, &(sender, at)) in taken.iter().enumerate() {
+            let offered = offers.get_mut(&sender).and_then(VecDeque::pop_front).unwrap();
+            let after_last_turn = last_turns.insert(sender, place + 1).unwrap_or(0);
+            let first = taken[..place].partition_point(|it| it.1 < offered).max(after_last_turn);
+            let time = at.duration_since(taken[first].1).unwrap_or_default();
+            longest = (longest.0.max((place - first) as u64), longest.1.max(time));
+        }
+        longest
+    }
 }
 
 fn fan_in(load: Load, processes: u32) {
@@ -127,12 +146,10 @@ fn fan_in(load: Load, processes: u32) {
         cluster.idle.resident_bytes.div_ceil(MIB),
         report.peak_resident_bytes.div_ceil(MIB)
     );
-    println!(
-        "  longest wait of a sender for its turn: {} blocks, {:.1?}",
-        report.longest_wait_blocks, report.longest_wait
-    );
+    let (wait_blocks, wait) = cluster.longest_wait(&report.times);
+    println!("  longest wait of a sender for its turn: {wait_blocks} blocks, {wait:.1?}");
     assert!(report.peak_buffered_bytes.max(report.peak_resident_bytes) <= RECEIVER_LIMIT_BYTES);
-    assert!(report.longest_wait_blocks <= 3 * u64::from(senders), "a sender is starved");
+    assert!(wait_blocks <= 3 * u64::from(senders), "a sender is starved");
     assert_eq!(resent, 0);
 }
 

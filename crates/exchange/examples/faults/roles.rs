@@ -2,7 +2,7 @@
 //! with its own sockets.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use nix::sys::signal::{Signal, raise};
@@ -47,9 +47,8 @@ pub struct Report {
     pub started: u64,
     pub finished: u64,
     pub blocks_taken: u64,
-    /// The most that passed between one sender's blocks, or before its first.
-    pub longest_wait_blocks: u64,
-    pub longest_wait: Duration,
+    /// Each block's sender, and when its output or the consumer took it.
+    pub times: Vec<(u32, SystemTime)>,
     pub retained_bytes: u64,
     pub peak_buffered_bytes: u64,
     pub blocks_resent: u64,
@@ -150,7 +149,9 @@ async fn produce(
         let start = first_word(load, node, block) as usize * 8;
         let view = ruler.slice(start..start + load.block_bytes);
         output.send(if load.copies { view.to_vec().into() } else { view }, 1).await.unwrap();
-        progress.lock().started += u64::from(block == 0);
+        let mut report = progress.lock();
+        report.started += u64::from(block == 0);
+        report.times.push((node.0, SystemTime::now()));
     }
     output.finish(Bytes::new()).await.unwrap();
     progress.lock().finished += 1;
@@ -162,25 +163,22 @@ async fn consume(
     freeze_after: Option<u64>,
     progress: Arc<Mutex<Report>>,
 ) {
-    // For each sender: its blocks so far, and the count of all blocks and the time at its last.
-    let mut turns = vec![(0, 0, Instant::now()); load.senders as usize];
+    let mut counts = vec![0; load.senders as usize];
     while let Some(event) = input.next().await.unwrap() {
         let mut report = progress.lock();
         let Event::Block { from, payload } = event else {
             report.finished += 1;
             continue;
         };
-        let (blocks, taken_then, then) = turns[from.index() - 1];
-        let first = first_word(load, from, blocks).to_le_bytes();
+        let blocks = &mut counts[from.index() - 1];
+        let first = first_word(load, from, *blocks).to_le_bytes();
         assert!(
             payload.len() == load.block_bytes && payload.starts_with(&first),
             "a block is out of place"
         );
-        report.longest_wait_blocks =
-            report.longest_wait_blocks.max(report.blocks_taken - taken_then);
-        report.longest_wait = report.longest_wait.max(then.elapsed());
+        *blocks += 1;
         report.blocks_taken += 1;
-        turns[from.index() - 1] = (blocks + 1, report.blocks_taken, Instant::now());
+        report.times.push((from.0, SystemTime::now()));
         if Some(report.blocks_taken) == freeze_after {
             raise(Signal::SIGSTOP).unwrap();
         }

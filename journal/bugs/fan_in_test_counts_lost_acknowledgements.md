@@ -1,0 +1,12 @@
+# The fan-in test took a wait for lost acknowledgements for starvation
+
+**Found by** a run of CI on a busy machine. `fan_in_stays_in_memory_and_resends_nothing` then failed in 16 of 460 more runs.
+
+**How it showed.** "A sender is starved": up to 231 blocks were taken between two of one sender's, where the limit is 120.
+
+**Cause.** The test loses half of the acknowledgements, and an output holds six of its blocks. A sender that loses six in a row has nothing to offer until its timer asks again, over 100 ms later.
+Each long wait that was logged came before a sender's seventh or eighth block. The test counted what the others sent meanwhile, so it judged the machine's speed against a timer.
+The first guess, that the busy machine had not run the sender, was wrong.
+
+**Fix.** The test is changed, and not the exchange: that wait is how it avoids a flood of resends. A wait now begins at the sender's last turn or when it offers the block, whichever is later.
+The load, the loss and the limit are the same, and every block is judged. In 200 runs the longest wait was under 60 blocks.
