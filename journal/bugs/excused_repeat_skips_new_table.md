@@ -9,7 +9,7 @@ The block succeeded as a repeat, and the new table stayed empty. The manual prom
 
 **Fix.** The commit looks it up again, with all of them. The first version left out transactions that have definitions waiting, and an independent test of it, run by a model,
 showed the bug with a `CREATE TABLE` and a `GRANT`. Now only the transaction's own new tables are left out, as the cluster does not know them.
-A repeat that itself makes the dropped table again is among [the suspected bugs](../../docs/leads.md).
+A repeat that itself makes the dropped table again is [still open](repeat_skips_table_that_it_would_make.md).
 
 **Cost.** One more round trip for a repeat that had an error.
 

@@ -9,6 +9,6 @@ So the two views no longer shared a join, and the numbers of all later operators
 
 **Fix.** Texts of format 1 get the negated test. This mends an upgrade straight from 0.1.0; views that the last release's upgrade has already spoiled must be replaced.
 
-**Cost.** None.
+**Cost.** Such a view with history is now listed as outdated, though it is right. An independent test of the fix, run by a model, found that.
 
 **Test.** `a_view_of_format_1_has_the_negation_inside_its_exists` (the SQL crate's views). It was not run without the fix. The finder's script, which needs 0.1.0's binary, fails without it and holds with it.
