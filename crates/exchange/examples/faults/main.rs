@@ -12,7 +12,7 @@ mod roles;
 use std::collections::{BTreeMap, VecDeque};
 use std::process::ExitCode;
 use std::thread::sleep;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
 
@@ -110,18 +110,21 @@ impl Cluster {
         (report, elapsed)
     }
 
-    /// The most blocks that were taken, and the most time that passed, while a sender had its next
-    /// block on offer. One whose acknowledgements are all lost has none until its timer asks for them.
-    fn longest_wait(&mut self, taken: &[(u32, SystemTime)]) -> (u64, Duration) {
+    /// The most blocks that were taken, and the most time that passed, between a sender's turns.
+    /// If acknowledgements are lost, it may have no block to offer until its timer asks for them,
+    /// so its wait then begins with its offer.
+    fn longest_wait(&mut self, load: Load) -> (u64, Duration) {
+        let taken = self.receiver.ask(Command::Times).times;
         let mut offers = BTreeMap::<_, VecDeque<_>>::new();
-        for (sender, at) in self.senders.iter_mut().flat_map(|it| it.ask(Command::Report).times) {
+        for (sender, at) in self.senders.iter_mut().flat_map(|it| it.ask(Command::Times).times) {
             offers.entry(sender).or_default().push_back(at);
         }
         let (mut last_turns, mut longest) = (BTreeMap::new(), (0, Duration::ZERO));
         for (place, &(sender, at)) in taken.iter().enumerate() {
             let offered = offers.get_mut(&sender).and_then(VecDeque::pop_front).unwrap();
             let after_last_turn = last_turns.insert(sender, place + 1).unwrap_or(0);
-            let first = taken[..place].partition_point(|it| it.1 < offered).max(after_last_turn);
+            let is_excused = |it: &(u32, _)| load.ack_loss > 0.0 && it.1 < offered;
+            let first = taken[..place].partition_point(is_excused).max(after_last_turn);
             let time = at.duration_since(taken[first].1).unwrap_or_default();
             longest = (longest.0.max((place - first) as u64), longest.1.max(time));
         }
@@ -146,7 +149,7 @@ fn fan_in(load: Load, processes: u32) {
         cluster.idle.resident_bytes.div_ceil(MIB),
         report.peak_resident_bytes.div_ceil(MIB)
     );
-    let (wait_blocks, wait) = cluster.longest_wait(&report.times);
+    let (wait_blocks, wait) = cluster.longest_wait(load);
     println!("  longest wait of a sender for its turn: {wait_blocks} blocks, {wait:.1?}");
     assert!(report.peak_buffered_bytes.max(report.peak_resident_bytes) <= RECEIVER_LIMIT_BYTES);
     assert!(wait_blocks <= 3 * u64::from(senders), "a sender is starved");
@@ -209,10 +212,12 @@ mod tests {
 
     #[test]
     fn fan_in_stays_in_memory_and_resends_nothing() {
-        fan_in(
-            Load { senders: 40, blocks: 8, block_bytes: 4_000_000, ack_loss: 0.5, copies: false },
-            2,
-        );
+        for ack_loss in [0.0, 0.5] {
+            fan_in(
+                Load { senders: 40, blocks: 8, block_bytes: 4_000_000, ack_loss, copies: false },
+                2,
+            );
+        }
     }
 
     /// The pause outlasts the network's patience, so the connections are made anew.

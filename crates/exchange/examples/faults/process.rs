@@ -72,8 +72,9 @@ pub fn play_role_if_child() {
     let mut actor = runtime.block_on(Actor::start(load, role));
     let _context = runtime.enter();
     for line in std::io::stdin().lines() {
-        println!("{REPORT_MARK}{}", serde_json::to_string(&actor.report()).unwrap());
-        actor.obey(serde_json::from_str(&line.unwrap()).unwrap());
+        let command = serde_json::from_str(&line.unwrap()).unwrap();
+        println!("{REPORT_MARK}{}", serde_json::to_string(&actor.report(&command)).unwrap());
+        actor.obey(command);
     }
     std::process::exit(0);
 }

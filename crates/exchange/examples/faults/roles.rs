@@ -38,7 +38,11 @@ pub enum Command {
     /// The process stops itself when it has taken this many blocks.
     FreezeAfter(u64),
     Consume,
+    /// Only its report has the times. Sending them with each would swell the memory that is measured.
+    Times,
 }
+
+pub type Times = Vec<(u32, SystemTime)>;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Report {
@@ -48,7 +52,7 @@ pub struct Report {
     pub finished: u64,
     pub blocks_taken: u64,
     /// Each block's sender, and when its output or the consumer took it.
-    pub times: Vec<(u32, SystemTime)>,
+    pub times: Times,
     pub retained_bytes: u64,
     pub peak_buffered_bytes: u64,
     pub blocks_resent: u64,
@@ -62,18 +66,20 @@ pub struct Actor {
     exchanges: Vec<Exchange>,
     input: Option<Input>,
     freeze_after: Option<u64>,
-    progress: Arc<Mutex<Report>>,
+    progress: Arc<Mutex<(Report, Times)>>,
 }
 
 impl Actor {
     pub async fn start(load: Load, role: Role) -> Self {
-        let progress = Arc::default();
+        // A list that grows would swell the memory that is measured.
+        let times = Times::with_capacity(load.senders as usize * load.blocks as usize);
+        let progress = Arc::new(Mutex::new((Report::default(), times)));
         let mut actor =
             Self { load, exchanges: Vec::new(), input: None, freeze_after: None, progress };
         match role {
             Role::Receiver => {
                 let (net, exchange) = actor.add_node(RECEIVER).await;
-                actor.progress.lock().address = net.address().to_owned();
+                actor.progress.lock().0.address = net.address().to_owned();
                 exchange.lose_acknowledgements(load.ack_loss);
                 let senders: Vec<_> = (1..=load.senders).map(NodeId).collect();
                 actor.input = Some(exchange.input(Pool::Query, ID, &senders));
@@ -109,7 +115,7 @@ impl Actor {
 
     pub fn obey(&mut self, command: Command) {
         match command {
-            Command::Report => {}
+            Command::Report | Command::Times => {}
             Command::FreezeAfter(blocks) => self.freeze_after = Some(blocks),
             Command::Consume => {
                 let input = self.input.take().expect("this is the receiver");
@@ -118,7 +124,9 @@ impl Actor {
         }
     }
 
-    pub fn report(&self) -> Report {
+    pub fn report(&self, command: &Command) -> Report {
+        let is_asked = matches!(command, Command::Times);
+        let times = if is_asked { self.progress.lock().1.clone() } else { Times::new() };
         let sum =
             |figure: fn(Stats) -> u64| self.exchanges.iter().map(Exchange::stats).map(figure).sum();
         Report {
@@ -128,7 +136,8 @@ impl Actor {
             duplicates_dropped: sum(|stats| stats.duplicates_dropped),
             resident_bytes: status_bytes("VmRSS:"),
             peak_resident_bytes: status_bytes("VmHWM:"),
-            ..self.progress.lock().clone()
+            times,
+            ..self.progress.lock().0.clone()
         }
     }
 }
@@ -143,29 +152,29 @@ async fn produce(
     node: NodeId,
     ruler: Bytes,
     mut output: Output,
-    progress: Arc<Mutex<Report>>,
+    progress: Arc<Mutex<(Report, Times)>>,
 ) {
     for block in 0..load.blocks {
         let start = first_word(load, node, block) as usize * 8;
         let view = ruler.slice(start..start + load.block_bytes);
         output.send(if load.copies { view.to_vec().into() } else { view }, 1).await.unwrap();
-        let mut report = progress.lock();
+        let (report, times) = &mut *progress.lock();
         report.started += u64::from(block == 0);
-        report.times.push((node.0, SystemTime::now()));
+        times.push((node.0, SystemTime::now()));
     }
     output.finish(Bytes::new()).await.unwrap();
-    progress.lock().finished += 1;
+    progress.lock().0.finished += 1;
 }
 
 async fn consume(
     load: Load,
     mut input: Input,
     freeze_after: Option<u64>,
-    progress: Arc<Mutex<Report>>,
+    progress: Arc<Mutex<(Report, Times)>>,
 ) {
     let mut counts = vec![0; load.senders as usize];
     while let Some(event) = input.next().await.unwrap() {
-        let mut report = progress.lock();
+        let (report, times) = &mut *progress.lock();
         let Event::Block { from, payload } = event else {
             report.finished += 1;
             continue;
@@ -178,7 +187,7 @@ async fn consume(
         );
         *blocks += 1;
         report.blocks_taken += 1;
-        report.times.push((from.0, SystemTime::now()));
+        times.push((from.0, SystemTime::now()));
         if Some(report.blocks_taken) == freeze_after {
             raise(Signal::SIGSTOP).unwrap();
         }
