@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 
 use tidemark_base::{Attempt, Code, GroupId, Parcel, PartitionId, Position, RegionId, Result};
 use tidemark_catalog::{Catalog, MAX_SLOW_EPOCHS, ViewReport};
@@ -119,58 +119,95 @@ impl Dataflow {
         });
         Ok(last.insert((attempt, planned.await?)).1.clone())
     }
-}
 
-#[async_trait]
-impl Compute for Dataflow {
-    async fn read(
-        &self,
-        job: &Job,
+    fn read_all<'a>(
+        &'a self,
+        job: &'a Job,
         mut starts: Vec<(RegionId, Position)>,
-    ) -> Result<(Reading, Vec<Parcel>)> {
-        // The reader turns to other replicas for these.
-        starts.retain(|(region, _)| self.replicas.region_at(*region, job.open.epoch).is_ok());
-        let history = self.read_history(job, starts.iter().map(|(region, _)| *region).collect());
-        let (live, (fed, history)) = tokio::join!(self.read_regions(job, starts), history);
-        let (reading, parcels) = live?;
-        Ok((Reading { fed, ..reading }, [parcels, history].concat()))
+    ) -> Pending<'a, (Reading, Vec<Parcel>)> {
+        Box::pin(async move {
+            // The reader turns to other replicas for these.
+            starts.retain(|(region, _)| self.replicas.region_at(*region, job.open.epoch).is_ok());
+            let history =
+                self.read_history(job, starts.iter().map(|(region, _)| *region).collect());
+            let (live, (fed, history)) = tokio::join!(self.read_regions(job, starts), history);
+            let (reading, parcels) = live?;
+            Ok((Reading { fed, ..reading }, [parcels, history].concat()))
+        })
     }
 
-    async fn combine(&self, job: &Job, ranges: Vec<Bytes>) -> Result<(Reading, Vec<Parcel>)> {
-        self.combine_ranges(job, ranges).await
+    fn combine_all<'a>(
+        &'a self,
+        job: &'a Job,
+        ranges: Vec<Bytes>,
+    ) -> Pending<'a, (Reading, Vec<Parcel>)> {
+        Box::pin(self.combine_ranges(job, ranges))
     }
 
-    async fn begin(
-        &self,
-        job: &Job,
+    fn open_partition<'a>(
+        &'a self,
+        job: &'a Job,
         partition: PartitionId,
         base: Staged,
         is_empty: bool,
-    ) -> Result<Box<dyn Fragment>> {
-        let Planned { step, catalog } = self.plan(job).await?;
-        let state = self.replicas.store(partition)?.at(base.version)?;
-        let most = (self.budgets.threads / self.owned(job)).clamp(1, MAX_STAGE_THREADS);
-        let mut owner = Owner::new(
-            partition,
-            Threads { most, bytes_each: STAGE_THREAD_BYTES, rows_each: STAGE_THREAD_ROWS },
-        );
-        let stages = step.stages();
-        owner.begin(step, state, self.residents.take(partition, job.previous.attempt));
-        if is_empty {
-            owner.put_off_drains();
-        }
-        let (replicas, attempt) = (self.replicas.clone(), job.attempt());
-        let planned = (partition == PartitionId(0)).then(|| (self.plans.clone(), catalog));
-        Ok(Box::new(Partition {
-            id: partition,
-            attempt,
-            staging: Staging::new(attempt, base.version),
-            stages,
-            owner,
-            replicas,
-            residents: self.residents.clone(),
-            planned,
-        }))
+    ) -> Pending<'a, Box<dyn Fragment>> {
+        Box::pin(async move {
+            let Planned { step, catalog } = self.plan(job).await?;
+            let state = self.replicas.store(partition)?.at(base.version)?;
+            let most = (self.budgets.threads / self.owned(job)).clamp(1, MAX_STAGE_THREADS);
+            let mut owner = Owner::new(
+                partition,
+                Threads { most, bytes_each: STAGE_THREAD_BYTES, rows_each: STAGE_THREAD_ROWS },
+            );
+            let stages = step.stages();
+            owner.begin(step, state, self.residents.take(partition, job.previous.attempt));
+            if is_empty {
+                owner.put_off_drains();
+            }
+            let (replicas, attempt) = (self.replicas.clone(), job.attempt());
+            let planned = (partition == PartitionId(0)).then(|| (self.plans.clone(), catalog));
+            Ok(Box::new(Partition {
+                id: partition,
+                attempt,
+                staging: Staging::new(attempt, base.version),
+                stages,
+                owner,
+                replicas,
+                residents: self.residents.clone(),
+                planned,
+            }) as _)
+        })
+    }
+}
+
+type Pending<'a, T> = BoxFuture<'a, Result<T>>;
+
+// Written without `async_trait`, in whose methods the compiler proves again that a plan is `Send`.
+impl Compute for Dataflow {
+    fn read<'a: 'future, 'b: 'future, 'future>(
+        &'a self,
+        job: &'b Job,
+        starts: Vec<(RegionId, Position)>,
+    ) -> Pending<'future, (Reading, Vec<Parcel>)> {
+        self.read_all(job, starts)
+    }
+
+    fn combine<'a: 'future, 'b: 'future, 'future>(
+        &'a self,
+        job: &'b Job,
+        ranges: Vec<Bytes>,
+    ) -> Pending<'future, (Reading, Vec<Parcel>)> {
+        self.combine_all(job, ranges)
+    }
+
+    fn begin<'a: 'future, 'b: 'future, 'future>(
+        &'a self,
+        job: &'b Job,
+        partition: PartitionId,
+        base: Staged,
+        is_empty: bool,
+    ) -> Pending<'future, Box<dyn Fragment>> {
+        self.open_partition(job, partition, base, is_empty)
     }
 
     fn check_staged(&self, reply: &[u8]) -> Result<()> {

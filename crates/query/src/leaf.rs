@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::stats::Precision;
 use datafusion::common::tree_node::TreeNodeRecursion;
@@ -21,6 +20,7 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
 };
+use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Error, Result, stop};
 use tidemark_sql::batch::{batch_of, size_bytes};
@@ -182,7 +182,6 @@ impl DisplayAs for Leaf {
     }
 }
 
-#[async_trait]
 impl TableProvider for Leaf {
     fn schema(&self) -> SchemaRef {
         self.properties.eq_properties.schema().clone()
@@ -192,13 +191,26 @@ impl TableProvider for Leaf {
         TableType::Temporary
     }
 
-    async fn scan(
-        &self,
-        _: &dyn Session,
-        projection: Option<&Vec<usize>>,
-        _: &[Expr],
+    // Written without `async_trait`, which makes the compiler prove again that every plan is `Send`.
+    fn scan<'a, 'b, 'c, 'd, 'future>(
+        &'a self,
+        _: &'b dyn Session,
+        projection: Option<&'c Vec<usize>>,
+        _: &'d [Expr],
         _: Option<usize>,
-    ) -> DataFusionResult<Arc<dyn ExecutionPlan>> {
+    ) -> BoxFuture<'future, DataFusionResult<Arc<dyn ExecutionPlan>>>
+    where
+        'a: 'future,
+        'b: 'future,
+        'c: 'future,
+        'd: 'future,
+    {
+        Box::pin(std::future::ready(self.project(projection)))
+    }
+}
+
+impl Leaf {
+    fn project(&self, projection: Option<&Vec<usize>>) -> DataFusionResult<Arc<dyn ExecutionPlan>> {
         let Some(projection) = projection.cloned() else { return Ok(Arc::new(self.clone())) };
         let (schema, whole) =
             (TableProvider::schema(self).project(&projection)?, self.open.clone());

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::datatypes::SchemaRef;
-use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::datasource::TableType;
+use datafusion::error::Result as DataFusionResult;
 use datafusion::logical_expr::Expr;
 use datafusion::physical_plan::ExecutionPlan;
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidemark_base::{Code, Error, GroupId, PartitionId, Position, RegionId, Result, Stop, env};
 use tidemark_catalog::Relation;
@@ -47,7 +48,6 @@ impl fmt::Debug for Scan {
     }
 }
 
-#[async_trait]
 impl TableProvider for Scan {
     fn schema(&self) -> SchemaRef {
         scan_schema(&self.relation)
@@ -57,26 +57,43 @@ impl TableProvider for Scan {
         TableType::Base
     }
 
-    async fn scan(
-        &self,
-        _: &dyn Session,
-        projection: Option<&Vec<usize>>,
-        filters: &[Expr],
+    // Written without `async_trait`, which makes the compiler prove again that every plan is `Send`.
+    fn scan<'a, 'b, 'c, 'd, 'future>(
+        &'a self,
+        _: &'b dyn Session,
+        projection: Option<&'c Vec<usize>>,
+        filters: &'d [Expr],
         _: Option<usize>,
-    ) -> datafusion::error::Result<Arc<dyn ExecutionPlan>> {
-        let schema = self.schema();
-        let projection =
-            projection.cloned().unwrap_or_else(|| (0..schema.fields().len()).collect());
-        let schema = Arc::new(schema.project(&projection)?);
-        let leaf = match self.relation.is_stream() {
-            true => self.of_stream(schema, projection, filters).await,
-            false => self.of_state(schema, &projection, filters),
-        };
-        Ok(Arc::new(leaf.map_err(external)?))
+    ) -> BoxFuture<'future, DataFusionResult<Arc<dyn ExecutionPlan>>>
+    where
+        'a: 'future,
+        'b: 'future,
+        'c: 'future,
+        'd: 'future,
+    {
+        self.plan(projection, filters)
     }
 }
 
 impl Scan {
+    fn plan<'a>(
+        &'a self,
+        projection: Option<&'a Vec<usize>>,
+        filters: &'a [Expr],
+    ) -> BoxFuture<'a, DataFusionResult<Arc<dyn ExecutionPlan>>> {
+        Box::pin(async move {
+            let schema = self.schema();
+            let projection =
+                projection.cloned().unwrap_or_else(|| (0..schema.fields().len()).collect());
+            let schema = Arc::new(schema.project(&projection)?);
+            let leaf = match self.relation.is_stream() {
+                true => self.of_stream(schema, projection, filters).await,
+                false => self.of_state(schema, &projection, filters),
+            };
+            Ok(Arc::new(leaf.map_err(external)?) as _)
+        })
+    }
+
     fn of_state(&self, schema: SchemaRef, projection: &[usize], filters: &[Expr]) -> Result<Leaf> {
         let read = Arc::new(plan_read(&self.context, &self.relation, projection, filters)?);
         let (context, units) = (self.context.clone(), self.units.clone());

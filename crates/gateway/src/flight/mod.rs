@@ -6,6 +6,7 @@
 
 mod adbc;
 mod batches;
+mod calls;
 mod guard;
 mod ingest;
 mod metadata;
@@ -34,7 +35,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use prost::Message;
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::{Catalog, Column, ColumnType};
+use tidemark_catalog::{Column, ColumnType};
 use tidemark_query::Rows;
 use tidemark_tls::Protocol;
 use tokio::net::TcpListener;
@@ -44,14 +45,14 @@ use crate::Shared;
 use crate::accept::Acceptor;
 use crate::batching::Batching;
 use guard::Guarded;
-use receipt::{Receipt, WithReceipts};
-use session::{Call, Outcome, Unfetched, name_in};
+use receipt::WithReceipts;
 use socket::Peer;
 
 /// The longest gRPC message, and so the largest record batch that a client may send.
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
 type Reply<T> = Result<Response<T>, Status>;
+type Data = <Service as FlightService>::DoGetStream;
 type Batches = Request<PeekableFlightDataStream>;
 
 struct Service;
@@ -87,20 +88,12 @@ impl FlightSqlService for Service {
         Ok(response)
     }
 
-    /// Statements run here rather than in `DoGet`, which a client may skip if it wants no rows.
     async fn get_flight_info_statement(
         &self,
         command: CommandStatementQuery,
         request: Request<FlightDescriptor>,
     ) -> Reply<FlightInfo> {
-        let mut call = Call::begin(&request).await?;
-        let outcome = async {
-            call.check_text(&command.query, command.transaction_id.as_ref())?;
-            call.run_text(&command.query).await
-        };
-        let outcome = outcome.await;
-        let outcome = call.end_with_rows(outcome).await?;
-        flight_info(&mut call, outcome, request)
+        calls::query(command, request).await
     }
 
     async fn get_flight_info_prepared_statement(
@@ -108,10 +101,7 @@ impl FlightSqlService for Service {
         command: CommandPreparedStatementQuery,
         request: Request<FlightDescriptor>,
     ) -> Reply<FlightInfo> {
-        let mut call = Call::begin(&request).await?;
-        let outcome = call.run_prepared(&command.prepared_statement_handle).await;
-        let outcome = call.end_with_rows(outcome).await?;
-        flight_info(&mut call, outcome, request)
+        calls::query_prepared(command, request).await
     }
 
     /// The ticket is the question itself, so that the answer needs no session and cannot fail.
@@ -132,7 +122,7 @@ impl FlightSqlService for Service {
         command: CommandGetCatalogs,
         request: Request<FlightDescriptor>,
     ) -> Reply<FlightInfo> {
-        describe(request, |_| metadata::catalogs(command)).await
+        calls::describe(request, move |_| metadata::catalogs(command)).await
     }
 
     async fn get_flight_info_schemas(
@@ -140,7 +130,7 @@ impl FlightSqlService for Service {
         command: CommandGetDbSchemas,
         request: Request<FlightDescriptor>,
     ) -> Reply<FlightInfo> {
-        describe(request, |_| metadata::schemas(command)).await
+        calls::describe(request, move |_| metadata::schemas(command)).await
     }
 
     async fn get_flight_info_table_types(
@@ -148,7 +138,7 @@ impl FlightSqlService for Service {
         command: CommandGetTableTypes,
         request: Request<FlightDescriptor>,
     ) -> Reply<FlightInfo> {
-        describe(request, |_| metadata::table_types(command)).await
+        calls::describe(request, move |_| metadata::table_types(command)).await
     }
 
     async fn get_flight_info_tables(
@@ -156,37 +146,22 @@ impl FlightSqlService for Service {
         command: CommandGetTables,
         request: Request<FlightDescriptor>,
     ) -> Reply<FlightInfo> {
-        describe(request, |catalog| metadata::tables(command, catalog)).await
+        calls::describe(request, move |catalog| metadata::tables(command, catalog)).await
     }
 
     async fn do_get_statement(
         &self,
         ticket: TicketStatementQuery,
         request: Request<Ticket>,
-    ) -> Reply<<Self as FlightService>::DoGetStream> {
-        let peer = Peer::of(&request).map_err(status)?;
-        let Unfetched { schema, rows, block } =
-            peer.session().await.take_result(&ticket.statement_handle).map_err(status)?;
-        let (own, sent) = (peer.clone(), schema.clone());
-        let rows = rows.and_then(move |batch| {
-            own.shared().metrics.rows_returned.add(batch.num_rows() as u64);
-            std::future::ready(as_sent(&batch, &sent))
-        });
-        let rows = rows.or_else(move |error| {
-            let peer = peer.clone();
-            async move {
-                let Some(block) = block else { return Err(error) };
-                Err(peer.session().await.fail_block(block, error))
-            }
-        });
-        Ok(send(schema, rows.boxed()))
+    ) -> Reply<Data> {
+        calls::fetch(ticket, request).await
     }
 
     async fn do_get_sql_info(
         &self,
         command: CommandGetSqlInfo,
         request: Request<Ticket>,
-    ) -> Reply<<Self as FlightService>::DoGetStream> {
+    ) -> Reply<Data> {
         let headers = adbc::answer_headers(&command, request.metadata());
         let rows = metadata::server(command)?;
         let mut reply = send(rows.schema(), stream::iter([Ok(rows)]).boxed());
@@ -199,13 +174,7 @@ impl FlightSqlService for Service {
         command: CommandStatementUpdate,
         request: Batches,
     ) -> Result<i64, Status> {
-        let mut call = Call::begin(&request).await?;
-        let outcome = async {
-            call.check_text(&command.query, command.transaction_id.as_ref())?;
-            call.run_text(&command.query).await?.count().await
-        };
-        let outcome = outcome.await;
-        call.end(outcome).await
+        calls::update(command, request).await
     }
 
     async fn do_put_statement_ingest(
@@ -213,11 +182,7 @@ impl FlightSqlService for Service {
         command: CommandStatementIngest,
         request: Batches,
     ) -> Result<i64, Status> {
-        Receipt::of(&request).map_err(status)?.note_ingest();
-        let mut call = Call::begin(&request).await?;
-        let (interrupt, batches) = (call.interrupt.clone(), incoming(request)?);
-        let outcome = interrupt.guard(ingest::run(&mut call, command, batches)).await;
-        call.end(outcome).await
+        calls::ingest(command, request).await
     }
 
     /// ADBC sends an ingest's command with its first batch, so without one not even the table is known.
@@ -237,19 +202,7 @@ impl FlightSqlService for Service {
         command: ActionCreatePreparedStatementRequest,
         request: Request<Action>,
     ) -> Result<ActionCreatePreparedStatementResult, Status> {
-        let (name, mut call) = (name_in(&request), Call::resume(&request).await?);
-        let outcome = async {
-            call.check_text(&command.query, command.transaction_id.as_ref())?;
-            call.prepare(command.query).await
-        };
-        let outcome = outcome.await;
-        let (handle, columns, parameters) = call.pause(outcome)?;
-        call.expect_name(&handle, name);
-        Ok(ActionCreatePreparedStatementResult {
-            prepared_statement_handle: handle,
-            dataset_schema: encode_schema(&schema_of(&columns))?,
-            parameter_schema: encode_schema(&schema_of(&parameters))?,
-        })
+        calls::prepare(command, request).await
     }
 
     async fn do_action_close_prepared_statement(
@@ -257,9 +210,7 @@ impl FlightSqlService for Service {
         command: ActionClosePreparedStatementRequest,
         request: Request<Action>,
     ) -> Result<(), Status> {
-        let peer = Peer::of(&request).map_err(status)?;
-        peer.session().await.forget(&command.prepared_statement_handle);
-        Ok(())
+        calls::close_prepared(command, request).await
     }
 
     async fn do_put_prepared_statement_query(
@@ -267,11 +218,7 @@ impl FlightSqlService for Service {
         command: CommandPreparedStatementQuery,
         request: Batches,
     ) -> Result<DoPutPreparedStatementResult, Status> {
-        let (mut call, handle) = (Call::resume(&request).await?, command.prepared_statement_handle);
-        call.expect_name(&handle, name_in(&request));
-        let outcome = call.bind(&handle, incoming(request)?).await;
-        call.pause(outcome)?;
-        Ok(DoPutPreparedStatementResult { prepared_statement_handle: Some(handle) })
+        calls::bind(command, request).await
     }
 
     async fn do_put_prepared_statement_update(
@@ -279,14 +226,7 @@ impl FlightSqlService for Service {
         command: CommandPreparedStatementUpdate,
         request: Batches,
     ) -> Result<i64, Status> {
-        let (mut call, handle) = (Call::begin(&request).await?, command.prepared_statement_handle);
-        let batches = incoming(request)?;
-        let outcome = async {
-            call.bind(&handle, batches).await?;
-            call.run_prepared(&handle).await?.count().await
-        };
-        let outcome = outcome.await;
-        call.end(outcome).await
+        calls::update_prepared(command, request).await
     }
 
     async fn do_action_begin_transaction(
@@ -294,12 +234,7 @@ impl FlightSqlService for Service {
         _: ActionBeginTransactionRequest,
         request: Request<Action>,
     ) -> Result<ActionBeginTransactionResult, Status> {
-        let transaction_id = match request.extensions().get::<Peer>() {
-            Some(peer) => peer.session().await.begin_transaction().map_err(status)?,
-            // The caller's connection is gone, as its next call will be told.
-            None => Bytes::from_static(b"gone"),
-        };
-        Ok(ActionBeginTransactionResult { transaction_id })
+        calls::begin_transaction(request).await
     }
 
     async fn do_action_end_transaction(
@@ -307,54 +242,10 @@ impl FlightSqlService for Service {
         command: ActionEndTransactionRequest,
         request: Request<Action>,
     ) -> Result<(), Status> {
-        let mut call = Call::resume(&request).await?;
-        let outcome = match command.action() {
-            EndTransaction::Unspecified => {
-                Err(Code::PROTOCOL_VIOLATION.error("a transaction ends by a commit or a rollback"))
-            }
-            action => {
-                let (commits, name) = (action == EndTransaction::Commit, name_in(&request));
-                call.end_transaction(&command.transaction_id, commits, name).await
-            }
-        };
-        call.pause(outcome)
+        calls::end_transaction(command, request).await
     }
 
     async fn register_sql_info(&self, _id: i32, _info: &SqlInfo) {}
-}
-
-fn flight_info(
-    call: &mut Call,
-    outcome: Outcome,
-    request: Request<FlightDescriptor>,
-) -> Reply<FlightInfo> {
-    let (columns, rows) = match outcome {
-        Outcome::Rows(output) => (output.columns, output.rows),
-        Outcome::Count(_) => (Vec::new(), stream::empty().boxed()),
-    };
-    offer(call, schema_of(&columns).into(), rows, request)
-}
-
-/// Answers a question about the server or its tables.
-async fn describe(
-    request: Request<FlightDescriptor>,
-    answer: impl FnOnce(&Catalog) -> arrow_flight::error::Result<RecordBatch>,
-) -> Reply<FlightInfo> {
-    let mut call = Call::resume(&request).await?;
-    let catalog = call.connection().catalog().await;
-    let rows = call.pause(catalog.and_then(|catalog| answer(&catalog).map_err(Error::internal)))?;
-    offer(&mut call, rows.schema(), stream::iter([Ok(rows)]).boxed(), request)
-}
-
-/// Keeps rows until the client fetches them, and tells it how.
-fn offer(
-    call: &mut Call,
-    schema: SchemaRef,
-    rows: Rows,
-    request: Request<FlightDescriptor>,
-) -> Reply<FlightInfo> {
-    let ticket = TicketStatementQuery { statement_handle: call.keep_result(schema.clone(), rows) };
-    info_of(&schema, ticket.as_any(), request)
 }
 
 fn info_of(schema: &Schema, ticket: Any, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
@@ -364,15 +255,10 @@ fn info_of(schema: &Schema, ticket: Any, request: Request<FlightDescriptor>) -> 
     Ok(Response::new(info.with_endpoint(endpoint)))
 }
 
-fn send(schema: SchemaRef, rows: Rows) -> Response<<Service as FlightService>::DoGetStream> {
+fn send(schema: SchemaRef, rows: Rows) -> Response<Data> {
     let encoder = FlightDataEncoderBuilder::new().with_schema(schema);
     let data = encoder.build(rows.map_err(|error| status(error).into()));
     Response::new(data.map_err(Status::from).boxed())
-}
-
-fn incoming(request: Batches) -> Result<batches::Incoming, Status> {
-    let queue = Peer::of(&request).map_err(status)?.queue();
-    Ok(batches::decode(request.into_inner(), queue))
 }
 
 /// No decimal type of Arrow's holds a numeric without a scale, so it is sent as text.
