@@ -228,8 +228,10 @@ impl Ledger<'_> {
     /// count. Returns how many were saved before.
     ///
     /// The cluster rejects the commit if the table has been truncated or dropped, or is being so.
+    /// `outside` is another connection, which sees the current catalog while this one holds an epoch.
     pub async fn save(
         &self,
+        outside: &Client,
         digest: &str,
         (start, end): (i64, i64),
         copy: impl AsyncFn(i64) -> Result<(), Error>,
@@ -243,7 +245,7 @@ impl Ledger<'_> {
                 copy(next.rows_saved).await?;
             }
             // COPY goes by name, so only now is it known which table that has reached.
-            if !self.table.is_unchanged(self.client).await? {
+            if !self.table.is_unchanged(outside).await? {
                 // Leaves nothing to commit.
                 self.client.batch_execute("ROLLBACK; BEGIN").await?;
                 return Ok(Some(Err(self.table.overtaken())));

@@ -49,6 +49,7 @@ pub struct Args {
 /// One file on its way into the table.
 struct Load<'a> {
     runtime: &'a Runtime,
+    server: &'a Server,
     session: &'a Session,
     table: &'a Table,
     ledger: &'a Ledger<'a>,
@@ -67,7 +68,7 @@ pub fn run(args: Args, runtime: &Runtime) -> anyhow::Result<()> {
     for path in &args.files {
         let name = path.display().to_string();
         let (table, ledger, options) = (&table, &ledger, &args.options);
-        let load = Load { runtime, session, table, ledger, path, options };
+        let load = Load { runtime, server: &args.server, session, table, ledger, path, options };
         let outcome = load.run(args.again).with_context(|| name.clone())?;
         say(format_args!("{name}: {outcome}"));
     }
@@ -302,12 +303,13 @@ impl Load<'_> {
         checked: &[(usize, u128)],
     ) -> anyhow::Result<(i64, i64)> {
         let (mut start, mut loaded, mut expired) = (0, 0, 0);
+        let outside = self.runtime.block_on(self.server.connect())?.client;
         self.read_checked(Pass::Loading, checked, async |chunk| {
             let lengths: Vec<_> = chunk.rows().map(<[u8]>::len).collect();
             let (data, end) = (Bytes::from(chunk.data), start + lengths.len() as i64);
             if self.table.is_keyed {
                 self.copy(data).await.map_err(explain)?;
-                let is_unchanged = self.table.is_unchanged(&self.session.client).await;
+                let is_unchanged = self.table.is_unchanged(&outside).await;
                 ensure!(is_unchanged.map_err(explain)?, self.table.overtaken());
                 loaded += end - start;
             } else if saved < end {
@@ -315,7 +317,7 @@ impl Load<'_> {
                     let skipped: usize = lengths[..(from - start) as usize].iter().sum();
                     self.copy(data.slice(skipped..)).await
                 };
-                saved = self.ledger.save(digest, (start, end), copy).await?;
+                saved = self.ledger.save(&outside, digest, (start, end), copy).await?;
                 if saved < end {
                     loaded += end - saved;
                     expired += self.session.take_expired_rows();

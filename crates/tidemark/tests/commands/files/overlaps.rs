@@ -27,6 +27,7 @@ impl Desk {
         let (mut from_client, mut to_client) = listener.accept().await.unwrap().0.into_split();
         let (mut from_node, mut to_node) = TcpStream::connect(address).await.unwrap().into_split();
         tokio::spawn(async move { tokio::io::copy(&mut from_node, &mut to_client).await });
+        tokio::spawn(pass_on(listener, address.to_owned()));
         let mut buffer = vec![0; 1 << 16];
         let held = loop {
             let count = from_client.read(&mut buffer).await.unwrap();
@@ -54,6 +55,14 @@ impl Desk {
 
     async fn sizes(&self) -> String {
         self.rows("SELECT count(*), count(DISTINCT n) FROM t").await.remove(0)
+    }
+}
+
+/// A command's further connections are not stalled.
+async fn pass_on(listener: TcpListener, address: String) {
+    while let Ok((mut client, _)) = listener.accept().await {
+        let mut node = TcpStream::connect(&address).await.unwrap();
+        tokio::spawn(async move { tokio::io::copy_bidirectional(&mut client, &mut node).await });
     }
 }
 
