@@ -1,8 +1,8 @@
 //! The envelope around everything that is stored: `payload | version (1) | CRC-32 (4)`.
 //!
 //! Payloads are postcard, which stores no names. A sealed value is decoded with its own version in
-//! force, so one type reads every version: a field that came later is marked with [`since_2`] or
-//! [`since_3`], and takes no bytes in older data. What has no seal of its own has no version, and
+//! force, so one type reads every version: a field that came later is marked with [`since_4`] or
+//! the like, and takes no bytes in older data. What has no seal of its own has no version, and
 //! cannot gain fields.
 
 use std::cell::Cell;
@@ -14,7 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use crate::{Code, Result};
 
 /// The version of the stored format that is written. Every earlier one is read too.
-pub const FORMAT_VERSION: u8 = 3;
+pub const FORMAT_VERSION: u8 = 4;
 /// What sealing adds to a payload.
 pub const TRAILER_BYTES: usize = 5;
 
@@ -43,6 +43,15 @@ where
     T: Deserialize<'de> + Default,
 {
     since(3, deserializer)
+}
+
+/// As [`since_2`], for a field that formats 1 to 3 lack.
+pub fn since_4<'de, D, T>(deserializer: D) -> Result<T, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Deserialize<'de> + Default,
+{
+    since(4, deserializer)
 }
 
 fn since<'de, D, T>(version: u8, deserializer: D) -> Result<T, D::Error>

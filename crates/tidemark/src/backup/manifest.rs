@@ -14,7 +14,7 @@ use tidemark_node::backup::{Contents, Outline};
 use super::place::Place;
 
 const NAME: &str = "manifest.json";
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 
 #[derive(Deserialize)]
 struct Versioned {
