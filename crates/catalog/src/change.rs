@@ -62,6 +62,8 @@ pub enum Change {
     },
     /// Commits with it too if there was no table of loads, in which a load would have met it.
     CheckNoLoads,
+    /// Lifts the fence of a table or view, if it has one.
+    Accept(RelationId),
 }
 
 impl Change {
@@ -145,6 +147,7 @@ impl Catalog {
                 next.pause(self.get(view)?.id, SUSPENDED.error("it was suspended by a command"));
             }
             Change::Resume(view) => next.resume(self.get(view)?.id, expired)?,
+            Change::Accept(relation) => next.lift_fence(self.get(relation)?.id),
         }
         next.forget_unused();
         Ok(next)
@@ -216,6 +219,7 @@ impl Catalog {
     }
 
     pub(crate) fn check_sources(&self, view: &Relation) -> Result<()> {
+        view.sources().into_iter().try_for_each(|source| self.check_unfenced(source))?;
         view.sources().into_iter().try_for_each(|source| self.check_source(source))
     }
 

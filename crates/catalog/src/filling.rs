@@ -219,6 +219,7 @@ impl Catalog {
     /// Lets a cohort that has all its history serve its views. `now` is the last epoch's.
     pub fn finish_fill(&mut self, cohort: CohortId, now: Timestamp) {
         self.rewire(cohort);
+        self.lift_fences_of(cohort);
         let mut stopped = Vec::new();
         for view in self.members(cohort).collect::<Vec<_>>() {
             self.depart(view, |other| other != cohort);

@@ -4,6 +4,7 @@
 pub mod access;
 mod change;
 mod cohort;
+mod fencing;
 mod filling;
 mod history;
 mod holding;
@@ -132,6 +133,9 @@ pub struct Relation {
     /// Of a changed view: its history is in counts and sums that its successor can take over.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub adds_up: bool,
+    /// Why its rows may be wrong, while it is [fenced](fencing).
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub fence: Option<String>,
 }
 
 /// What a stream's last `TRUNCATE` removed.
@@ -243,6 +247,7 @@ impl Relation {
             expires_with: BTreeSet::new(),
             was_swept_by_key: false,
             adds_up: false,
+            fence: None,
         }
     }
 

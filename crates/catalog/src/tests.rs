@@ -97,6 +97,30 @@ fn cohorts_merge_when_they_share_a_source_and_are_of_like_size() {
 }
 
 #[test]
+fn a_fence_covers_readers_until_it_is_accepted_or_its_view_is_filled_again() {
+    let mut script = Script::new();
+    script.create("a", &["t"], Refill::Dear);
+    script.create("b", &["a", "u"], Refill::Dear);
+    let open = |script: &Script| -> String {
+        let is_open = |name: &&str| script.0.check_unfenced(script.id(name)).is_ok();
+        ["t", "u", "a", "b"].into_iter().filter(is_open).collect()
+    };
+    for name in ["t", "a"] {
+        script.0.fence(script.id(name), "rows were lost".into());
+    }
+    assert_eq!(open(&script), "u");
+    assert_eq!(open(&Script(script.0.for_backup().unwrap())), "u");
+    assert_eq!(script.alter(Change::Create(script.view("c", &["b"]))), Err(Code::WRONG_STATE));
+    script.alter(Change::Accept(script.id("t"))).unwrap();
+    assert_eq!(open(&script), "tu");
+
+    script.0.fence(script.id("u"), "rows were lost".into());
+    script.alter(Change::Truncate(vec![script.id("t"), script.id("u")])).unwrap();
+    script.fill(Refill::Dear);
+    assert_eq!(open(&script), "ta", "a table that is being reloaded stays fenced");
+}
+
+#[test]
 fn a_drop_reaches_dependents_only_by_cascade_and_a_merge_sheds_it() {
     let mut script = Script::new();
     script.create("a", &["t"], Refill::Cheap);

@@ -202,6 +202,12 @@ impl Node {
         self.take_effect(version).await.map_err(in_doubt)
     }
 
+    /// Lifts the fence of a table or view.
+    pub async fn accept(&self, id: RelationId) -> Result<()> {
+        let version = self.alter(Change::Accept(id)).await?;
+        self.take_effect(version).await.map_err(in_doubt)
+    }
+
     /// Returns once a suspended view has caught up.
     pub async fn resume_view(&self, id: RelationId) -> Result<()> {
         let need = Need { catalog: self.alter(Change::Resume(id)).await?, ..Need::default() };

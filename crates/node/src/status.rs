@@ -190,7 +190,9 @@ fn catalog_problems(catalog: &Catalog) -> impl Iterator<Item = String> {
     let suspended = catalog.live().filter(|it| catalog.suspended.contains_key(&it.id)).count();
     let restore = "a restore has not finished, so no table can be used";
     let restore = catalog.is_restoring().then(|| restore.into());
-    restore.into_iter().chain((suspended > 0).then(|| format!("suspended views: {suspended}")))
+    let suspended = (suspended > 0).then(|| format!("suspended views: {suspended}"));
+    let fences = catalog.fenced().filter_map(|it| Some(it.fence_error()?.message));
+    restore.into_iter().chain(suspended).chain(fences)
 }
 
 #[cfg(test)]

@@ -22,6 +22,7 @@ pub enum SystemTable {
     Epochs,
     EpochPins,
     Views,
+    Fences,
     Exchange,
     SlowWrites,
     SlowEpochs,
@@ -35,12 +36,13 @@ requests! {
 }
 
 impl SystemTable {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Nodes,
         Self::Regions,
         Self::Epochs,
         Self::EpochPins,
         Self::Views,
+        Self::Fences,
         Self::Exchange,
         Self::SlowWrites,
         Self::SlowEpochs,
@@ -54,6 +56,7 @@ impl SystemTable {
             Self::Epochs => "epochs",
             Self::EpochPins => "epoch_pins",
             Self::Views => "views",
+            Self::Fences => "fences",
             Self::Exchange => "exchange",
             Self::SlowWrites => "slow_writes",
             Self::SlowEpochs => "slow_epochs",
@@ -120,6 +123,7 @@ impl SystemTable {
                 ("backlog_seconds", ColumnType::Double),
                 ("outdated", Text),
             ],
+            Self::Fences => &[("name", Text), ("kind", Text), ("reason", Text)],
             Self::Exchange => &[
                 ("node_id", Int),
                 ("open_channels", BigInt),
@@ -163,6 +167,7 @@ impl Node {
             SystemTable::Nodes => nodes(cluster).await?,
             SystemTable::Regions => regions(cluster).await?,
             SystemTable::Views => crate::view_list::views(cluster).await?,
+            SystemTable::Fences => fences(cluster).await?,
             SystemTable::Epochs => epochs(cluster, listed).await?,
             SystemTable::EpochPins => epoch_pins(cluster, listed).await?,
             SystemTable::Exchange => self.exchanges().await,
@@ -228,6 +233,15 @@ async fn regions(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
         texts(&rows, |(_, region)| {
             Some(region.members.iter().map(|m| m.node.to_string()).collect::<Vec<_>>().join(","))
         }),
+    ])
+}
+
+async fn fences(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
+    let rows: Vec<_> = cluster.current().await?.catalog.fenced().cloned().collect();
+    Ok(vec![
+        texts(&rows, |it| Some(it.name.clone())),
+        texts(&rows, |it| Some(if it.is_view() { "materialized view" } else { "table" }.into())),
+        texts(&rows, |it| it.fence.clone()),
     ])
 }
 

@@ -84,6 +84,7 @@ impl Connection {
             AddColumn { column, .. } => node.add_column(targets[0], column.clone()).await,
             SuspendView(_) => node.suspend_view(targets[0]).await,
             ResumeView(_) => node.resume_view(targets[0]).await,
+            Accept { .. } => node.accept(targets[0]).await,
             SetSystem(setting, value) => node.set_setting(*setting, *value).await,
             DrainNode(id) => node.drain_node(*id).await,
             RemoveNode(id) => node.remove_node(*id).await,
@@ -179,6 +180,9 @@ impl Connection {
                         found => owned.push(check_kind(found?, *are_views)?.clone()),
                     }
                 }
+            }
+            Accept { name, is_view } => {
+                owned.push(check_kind(self.catalog().await?.find(name)?, *is_view)?.clone());
             }
             SuspendView(name) | ResumeView(name) => {
                 owned.push(check_kind(self.catalog().await?.find(name)?, true)?.clone());

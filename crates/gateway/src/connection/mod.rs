@@ -18,6 +18,7 @@ mod cursor;
 mod cutting;
 mod define;
 mod draft;
+mod fences;
 mod late_rows;
 mod lists;
 mod loads;

@@ -376,6 +376,9 @@ impl Connection {
         let truncated = self.check_needs_no_own_rows(&prepared.statement, &plan, catalog);
         self.authorize_plan(prepared, &plan).await?;
         let at = snapshot.as_ref().filter(|_| !prepared.is_truncation);
+        if let Some(at) = at {
+            self.check_fences(&plan, &at.catalog).await?;
+        }
         let checked = async {
             for table in truncated? {
                 let Some(at) = at else { break };

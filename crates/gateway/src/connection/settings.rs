@@ -29,7 +29,7 @@ enum Rule {
 }
 
 /// Each setting's name, default and rule. Clients are told of changes to the first [`REPORTED`].
-const KNOWN: [(&str, &str, Rule); 34] = [
+const KNOWN: [(&str, &str, Rule); 35] = [
     ("application_name", "", Rule::Any),
     ("client_encoding", "UTF8", Rule::Keeps(is_utf8)),
     ("DateStyle", "ISO, MDY", Rule::Keeps(is_iso)),
@@ -57,6 +57,7 @@ const KNOWN: [(&str, &str, Rule); 34] = [
     ("max_index_keys", "1600", Rule::ReadOnly),
     ("password_encryption", "scram-sha-256", Rule::Keeps(|method| method == "scram-sha-256")),
     ("read_epoch", "", Rule::Own),
+    ("read_fenced", "off", Rule::Own),
     ("row_security", "on", Rule::Any),
     ("search_path", "public", Rule::Keeps(|path| path.split(',').any(|s| s.trim() == "public"))),
     ("server_version_num", "160000", Rule::ReadOnly),
@@ -72,6 +73,7 @@ const REPORTED: usize = 13;
 pub struct Settings {
     pub write_id: Option<String>,
     pub read_epoch: Option<Epoch>,
+    pub read_fenced: bool,
     pub zone: Zone,
     pub statement_timeout: Option<Duration>,
     pub idle_timeout: Option<Duration>,
@@ -87,6 +89,7 @@ impl Default for Settings {
         Self {
             write_id: None,
             read_epoch: None,
+            read_fenced: false,
             zone: Zone::UTC,
             statement_timeout: None,
             idle_timeout: None,
@@ -150,6 +153,10 @@ impl Settings {
             }
             "read_epoch" if value.is_empty() => self.read_epoch = None,
             "read_epoch" => self.read_epoch = Some(Epoch(value.parse().ok()?)),
+            "read_fenced" => {
+                self.read_fenced = parse_boolean(value)?;
+                return Some(on_or_off(self.read_fenced).into());
+            }
             "statement_timeout" => return set_timeout(&mut self.statement_timeout, value),
             "idle_session_timeout" => return set_timeout(&mut self.idle_timeout, value),
             "idle_in_transaction_session_timeout" => {

@@ -312,6 +312,9 @@ fn alter_table(lexer: &mut Lexer) -> Result<Definition> {
     let other = || Error::unsupported("ALTER TABLE other than adding one column that may be NULL");
     lexer.words("only");
     let table = relation_name(lexer)?;
+    if lexer.words("accept") {
+        return Ok(Definition::Accept { name: table, is_view: false });
+    }
     if !lexer.words("add") {
         return Err(other());
     }
@@ -339,8 +342,10 @@ fn alter_view(lexer: &mut Lexer) -> Result<Definition> {
         Ok(Definition::SuspendView(name))
     } else if lexer.words("resume") {
         Ok(Definition::ResumeView(name))
+    } else if lexer.words("accept") {
+        Ok(Definition::Accept { name, is_view: true })
     } else {
-        Err(Error::unsupported("ALTER MATERIALIZED VIEW other than SUSPEND and RESUME"))
+        Err(Error::unsupported("ALTER MATERIALIZED VIEW other than SUSPEND, RESUME and ACCEPT"))
     }
 }
 

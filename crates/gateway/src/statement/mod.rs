@@ -126,6 +126,11 @@ pub enum Definition {
         column: Column,
         if_not_exists: bool,
     },
+    /// Lifts a fence.
+    Accept {
+        name: String,
+        is_view: bool,
+    },
     SuspendView(String),
     ResumeView(String),
     SetSystem(Setting, Duration),
@@ -169,7 +174,7 @@ impl Definition {
     pub fn can_wait(&self) -> bool {
         match self {
             Self::CreateView { options, .. } => !options.replaces,
-            Self::SuspendView(_) | Self::ResumeView(_) => false,
+            Self::Accept { .. } | Self::SuspendView(_) | Self::ResumeView(_) => false,
             Self::SetSystem(..) | Self::DrainNode(_) | Self::RemoveNode(_) => false,
             _ => true,
         }
@@ -183,6 +188,8 @@ impl Definition {
             Self::Drop { are_views: true, .. } => "DROP MATERIALIZED VIEW",
             Self::Truncate { .. } | Self::EndTruncation(_) => "TRUNCATE TABLE",
             Self::AddColumn { .. } => "ALTER TABLE",
+            Self::Accept { is_view: false, .. } => "ALTER TABLE",
+            Self::Accept { is_view: true, .. } => "ALTER MATERIALIZED VIEW",
             Self::SuspendView(_) | Self::ResumeView(_) => "ALTER MATERIALIZED VIEW",
             Self::SetSystem(..) | Self::DrainNode(_) | Self::RemoveNode(_) => "ALTER SYSTEM",
             Self::Access(command) => command.tag,

@@ -1,0 +1,66 @@
+//! A *fence* keeps clients from a table or view whose rows may be wrong.
+//!
+//! It stops reads of the relation and of every view over it, and new views of those. Nothing else
+//! changes: a fenced table takes writes, and fenced views are kept up. `ACCEPT` lifts a fence, and a
+//! view's also ends when it gets new state.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tidemark_base::{CohortId, Error, RelationId, Result};
+
+use crate::change::wrong_state;
+use crate::{Catalog, Cohort, Relation};
+
+impl Relation {
+    /// What the readers of a fenced relation are told.
+    pub fn fence_error(&self) -> Option<Error> {
+        let (name, reason) = (&self.name, self.fence.as_ref()?);
+        let (kind, remedy) = match self.is_view() {
+            true => ("materialized view", "replace it WITH (forget_expired), or keep it with"),
+            false => ("table", "correct or reload it, and lift the fence with"),
+        };
+        Some(wrong_state(format!(
+            "{kind} {name} is fenced: {reason}; its owner can read it after SET read_fenced = on, \
+             {remedy} ALTER {} {name} ACCEPT",
+            kind.to_uppercase()
+        )))
+    }
+}
+
+impl Catalog {
+    /// Fences a relation, if it exists. One that is fenced already keeps its first reason.
+    pub fn fence(&mut self, id: RelationId, reason: String) {
+        self.relations.entry(id).and_modify(|it| _ = Arc::make_mut(it).fence.get_or_insert(reason));
+    }
+
+    pub(crate) fn lift_fence(&mut self, id: RelationId) {
+        if let Some(fenced) = self.relations.get_mut(&id).filter(|it| it.fence.is_some()) {
+            Arc::make_mut(fenced).fence = None;
+        }
+    }
+
+    /// Lifts the fences of a cohort's views, unless an earlier release planned it.
+    pub(crate) fn lift_fences_of(&mut self, filled: CohortId) {
+        if self.cohorts.get(&filled).is_some_and(|it| it.layout == Cohort::LAYOUT) {
+            let views: BTreeSet<_> = self.members(filled).collect();
+            views.into_iter().for_each(|view| self.lift_fence(view));
+        }
+    }
+
+    /// The relations that have a fence of their own.
+    pub fn fenced(&self) -> impl Iterator<Item = &Arc<Relation>> {
+        self.live().filter(|it| it.fence.is_some())
+    }
+
+    /// Those of them that a read of this relation rests on, sources first.
+    pub fn fences_under(&self, id: RelationId) -> impl Iterator<Item = &Arc<Relation>> {
+        let reached = self.with_sources([id]).into_iter().map(|id| &self.relations[&id]);
+        reached.filter(|it| it.fence.is_some())
+    }
+
+    /// Fails with `55000` if a relation is fenced, or rests on one that is.
+    pub fn check_unfenced(&self, id: RelationId) -> Result<()> {
+        self.fences_under(id).find_map(|it| it.fence_error()).map_or(Ok(()), Err)
+    }
+}
