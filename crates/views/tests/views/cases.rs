@@ -267,6 +267,11 @@ fn queries_that_multiply_as_they_are_planned_stay_small_or_are_refused() {
 
 #[test]
 fn long_chains_of_joins_are_kept_up_to_the_limit() {
+    let as_on_a_node = std::thread::Builder::new().stack_size(tidemark_base::env::STACK_BYTES);
+    as_on_a_node.spawn(keep_long_chains).unwrap().join().unwrap();
+}
+
+fn keep_long_chains() {
     let mut world = world_with(&[]);
     let chain = |kind: &str, joins: usize| {
         let link = |n| format!(" {kind} JOIN t t{} ON t{}.id = t{n}.n", n + 1, n + 1);
