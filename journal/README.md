@@ -74,6 +74,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [query-stages](query-stages.md) | Holding each stage in place of pipelining |
 | [query-balance](query-balance.md) | Trading a scan's work, windows in ranges, and small queries beside large ones |
 | [gateway](gateway.md) | PostgreSQL's protocol and transactions in front of one write |
+| [one-commit](one-commit.md) | A transaction commits once, and its name covers all of it |
 | [drivers](drivers.md) | Definitions in transaction blocks, and the cost of a batch |
 | [encryption](encryption.md) | TLS without certificates to manage |
 | [roles](roles.md) | When a `REVOKE` holds on every node |

@@ -1,4 +1,4 @@
-# A closed ingest is saved in part (open: no server can tell)
+# A closed ingest is saved in part (no server can tell)
 
 **Found by.** A reading of the code, and then an independent test of clients, both by a model.
 
@@ -18,4 +18,6 @@ the reply and sends none. Saving the retry, or its surplus rows, would break the
 nothing, and would double the rows of an honest repeat that is batched or ordered otherwise. Asking for a count of rows
 or a closing message would refuse every standard client.
 
-**Test.** The bug's script, which is expected to fail.
+**What is done.** It is not promised. An ingest may state its `rows`, and one that ends before its first batch leaves its name unsaved.
+
+**Test.** `an_ingest_that_is_seen_to_be_closed_early_leaves_nothing`.

@@ -1,12 +1,13 @@
-# A name covers only the first part of a JDBC batch (open)
+# A name covers only the first part of a JDBC batch
 
-**Found by** an independent test of the clients, run by a model. [A script](../../scripts/bugs/open/jdbc_batch_is_named_in_part.py) shows it.
+**Found by** an independent test of the clients, run by a model.
 
 **How it shows.** With autocommit on, a program sets `write_id`, runs a batch of 1,000 `INSERT`s, and sends both again. The table then has about 1,750 rows.
 
 **Cause.** The driver sends a Sync after about every 255 statements, which ends an implicit transaction. The first part uses the name up, and the others have none.
 
-**Why it stays.** The server gets the same messages as from a program that runs a named batch of 255 and then unnamed ones. Those must be saved, also after a repeat.
-Carrying the name on would lose them, and refusing them would break programs that follow the manual. No change to the code was tried.
+**Wrong guess.** That no server can help, as the later parts look like unnamed batches. They do, but the first part can be known before it commits.
 
-**What to do.** With `setAutoCommit(false)` the batch is one transaction under one name, as the script's control shows.
+**Fix.** [A named batch of that driver](../one-commit.md#jdbcs-batches) is refused at its 251st statement, unless it is in a block. Nothing of it is saved.
+
+**Test.** `test_jdbc_saves_a_named_batch_whole_or_not_at_all` in the client tests.

@@ -18,18 +18,8 @@ as in PostgreSQL. `CREATE TABLE AS`, and `CREATE OR REPLACE` of a view that does
 - Three tables of 200,000 rows, each made from the last in one text, got `53200` at `1GiB`, as all their rows were now one write.
 - A job that staged its rows and copied them under a `write_id` saved that name for the staging table too. Its repeat got `55000`, whose advice of a new name would have doubled the rows.
 
-**Still open.** These shapes either work or are one step, and they go on working. [The script](../../scripts/bugs/open/needed_definition_outlives_failure.py)
-has the first.
-
-| in a text with other statements | why it cannot wait |
-|---|---|
-| A statement that reads, alters, empties or drops the table of an earlier `CREATE TABLE AS`, or `BEGIN` after one | A transaction cannot read its own rows. |
-| `CREATE OR REPLACE` of a view that exists | The new view is filled for any length of time, and then takes over by itself. Only a truncation's fill can be held for a commit. |
-| `ALTER MATERIALIZED VIEW`, `ALTER SYSTEM` | They act on running views and nodes, which no trial can take back. PostgreSQL refuses the second here. |
-| `EXPLAIN` or `SUBSCRIBE` of a view of the same text | They need its cohort, and a subscription never reaches the commit. |
-| Over 10,000 definitions | That is all that one commit holds. |
-
-**Not taken.** Refusing those, which breaks migrations that worked. Running them after the commit, where their own failure would leave the rest.
+**Second fix.** The first left a few shapes that took effect early, with a warning. A transaction now has [one commit](../one-commit.md). What cannot wait for it is refused among
+other statements. The failed attempt is back, as a named job may now drop its own staging table, and a write that is too large is refused whole.
 
 **Cost.** A query of a new view in its own text computes the view once more, before its fill. A migration's `UPDATE` takes the few more epochs
 of a commit with definitions. The rows of several `CREATE TABLE AS` in one text share the limit of one write.

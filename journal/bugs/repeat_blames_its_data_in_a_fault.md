@@ -1,4 +1,4 @@
-# A repeat gets its data's error if its node cannot ask about the name (open)
+# A repeat gets its data's error if its node cannot ask about the name
 
 **Found by** an independent test of [the fix to repeats of `COPY`](repeat_fails_after_add_column.md), run by a model.
 
@@ -6,7 +6,6 @@
 
 **Cause.** A lookup of the name that fails counts as "the name is free".
 
-**Fix.** None was built. Passing on the lookup's error looks simple. But from reading, the lookup also fails for a table that the transaction has yet to create,
-so bad rows for such a table could get an error to retry, every time.
+**Fix.** The lookup's error is reported. It was feared that a lookup always fails for a table that the transaction has yet to create. It does not.
 
-**Test.** [The script](../../scripts/bugs/open/repeat_blames_its_data_in_a_fault.py) is an expected failure.
+**Test.** `a_repeats_rows_are_not_blamed_while_its_name_cannot_be_looked_up` (crashes).

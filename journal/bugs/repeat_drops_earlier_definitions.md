@@ -14,4 +14,4 @@ with the rows of their `CREATE TABLE AS`. What a block defines stays a part of i
 
 **Cost.** Such a repeat commits twice, and keeps those rows in memory until it knows.
 
-**Test.** The case of `late:1` in `write_names.slt`.
+**Since.** The rule of [one commit](../one-commit.md) has replaced this fix, and refuses such a text. `write_names.slt` tests that.

@@ -9,11 +9,9 @@ copies a table with `SELECT *`, and then widens that table, gets `42601` on each
 
 **Fix.** A `COPY` whose data is refused first asks whether its name is saved. If so it drops the rest of its data, and succeeds as a repeat.
 
-**Still open.** [A statement that can no longer be bound fails its repeat](../../scripts/bugs/open/repeat_fails_after_add_column.py). Two ways were
-weighed, and neither was built. Excusing class 42 in `unless_repeat` does nothing, as the statement fails while it is prepared. Excusing it there
-needs a prepared statement without a plan, which has no types for its parameters and no tables for the question about its name. Its client may
-also keep it, and run it later under a name that is not saved.
+**Second fix.** A statement that can no longer be bound is prepared without a plan if its name is saved. It keeps its error, which a repeat excuses and any other run gets.
+A Flight ingest's batches are excused as a `COPY`'s data is.
 
 **Cost.** One more question to a region before a named `COPY` is refused. Such a repeat counts only the rows that were decoded before the error's piece.
 
-**Test.** `a_named_copy_is_a_repeat_even_if_its_table_has_gained_a_column` in the gateway's `clients` suite.
+**Test.** `a_named_copy_is_a_repeat_even_if_its_table_has_gained_a_column` and `a_statement_that_no_longer_fits_can_be_prepared_and_run_only_as_a_repeat` in the gateway's `clients` suite, and `archive:1` in `write_names.slt`.

@@ -11,8 +11,7 @@ also lacks `0A000`.
 **Fix.** A statement that is refused for its transaction's own rows first asks whether the name is saved. A repeat saves no rows, so it then reads
 what is there. A write's other errors at its start are excused like those of its rows.
 
-**Still open.** A `SELECT` that fails on the rows which the first try left, as by a division by zero, [fails its repeat](../../scripts/bugs/open/repeat_fails_in_its_query.py). It has no true answer, and an
-empty one would be wrong.
+**Left over.** [A `SELECT` that fails on the first try's rows](repeat_fails_in_its_query.md) was mended later.
 
 **Cost.** One more question to a region before such a refusal under a name.
 

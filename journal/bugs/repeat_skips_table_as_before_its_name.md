@@ -1,4 +1,4 @@
-# A repeat throws away a `CREATE TABLE AS` that came before its name (open)
+# A repeat throws away a `CREATE TABLE AS` that came before its name
 
 **Found by** an independent test of [the second lookup of a repeat's name](excused_repeat_skips_new_table.md), run by a model. The builds before that fix have it too.
 
@@ -7,6 +7,6 @@ It gets `42P01` at every try. With a block in place of the read it succeeds, and
 
 **Cause.** From reading: the early commit of `stage` sets the name aside, but not the finding that the text is a repeat, so its draft is thrown away.
 
-**Fix.** None was tried, as there was no time left to test one.
+**Fix.** A transaction has [one commit](../one-commit.md), and `CREATE TABLE AS` is a write like any other. A name after it gets `25001` at the first try, and one before it covers it.
 
-**Test.** [The script](../../scripts/bugs/open/repeat_skips_table_as_before_its_name.py) is an expected failure.
+**Test.** `late:2`, `job:1` and `scratch:1` in `write_names.slt`.

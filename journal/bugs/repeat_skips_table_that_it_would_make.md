@@ -1,4 +1,4 @@
-# A repeat succeeds without making a dropped table of its name again (open)
+# A repeat succeeds without making a dropped table of its name again
 
 **Found by** an independent test of [the second lookup of a repeat's name](excused_repeat_skips_new_table.md), run by a model. The builds before that fix have it too.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The lookup leaves out the transaction's own new tables, so the region sees only tables of the name.
 
-**Fix.** None was tried. It is what that fix leaves over.
+**Fix.** A repeat succeeds only if the catalog has every relation and column that it defines. Otherwise it gets `55000`, which says that the name is saved.
 
-**Test.** [The script](../../scripts/bugs/open/repeat_skips_table_that_it_would_make.py) is an expected failure.
+**Test.** `maker:1` and `late:1` in `write_names.slt`.

@@ -13,4 +13,4 @@ The error advised another name, which would have doubled the rows.
 
 **Cost.** None. Nothing that is stored changes its form.
 
-**Test.** The cases with the producer `scratch` in `write_names.slt`.
+**Since.** The rule of [one commit](../one-commit.md) has replaced this fix, and refuses such a text. `write_names.slt` tests that.

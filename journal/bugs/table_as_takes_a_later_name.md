@@ -11,4 +11,4 @@ The last release was right.
 
 **Cost.** None.
 
-**Test.** The cases of `late:2` and `late:3` in `write_names.slt`.
+**Since.** The rule of [one commit](../one-commit.md) has replaced this fix, and refuses such a text. `write_names.slt` tests that.

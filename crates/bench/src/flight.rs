@@ -83,7 +83,11 @@ impl Request for Ingest<'_> {
         let client = connection.flight.as_mut().ok_or_else(no_address)?.client().await?;
         let command = CommandStatementIngest {
             table: self.table.into(),
-            options: [("write_id".into(), self.name.into())].into(),
+            options: [
+                ("write_id".into(), self.name.into()),
+                ("rows".into(), self.rows.num_rows().to_string()),
+            ]
+            .into(),
             ..Default::default()
         };
         let descriptor = FlightDescriptor::new_cmd(command.as_any().encode_to_vec());

@@ -58,6 +58,24 @@ impl ViewOptions {
         self.apply(&mut view).map(|()| view)
     }
 
+    /// Whether replacing the view of that name would leave it as it is.
+    pub fn changes_nothing(
+        self,
+        catalog: &Catalog,
+        name: &str,
+        query: &str,
+        zone: Zone,
+    ) -> Result<bool> {
+        let forgets_expired = self.forgets_expired;
+        let view = self.describe(catalog, name, query, zone)?;
+        let same_as @ Some(_) = twin_of(catalog, &view).filter(|_| !forgets_expired) else {
+            return Ok(false);
+        };
+        let change = Change::Redefine { view, same_as, forgets_expired };
+        let after = catalog.altered_keeping_id(change, &Default::default())?;
+        Ok((&after.relations, &after.suspended) == (&catalog.relations, &catalog.suspended))
+    }
+
     fn apply(self, view: &mut Relation) -> Result<()> {
         view.creator = self.creator;
         (view.retention, view.state_limit_bytes) = (self.retention, self.state_limit_bytes);

@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_base::{
-    CatalogVersion, Code, Epoch, Error, GroupId, RegionId, Result, Timestamp, WriteAt, env,
+    CatalogVersion, Code, Epoch, Error, GroupId, RegionId, RelationId, Result, Timestamp, WriteAt,
+    env,
 };
 use tidemark_catalog::{Catalog, Transaction, TransactionId};
 use tidemark_cluster::{Need, Subject, Trace, Unanswered};
@@ -263,7 +264,9 @@ impl Node {
 
     /// What saving a write of this name would return, if it would be a repeat.
     pub async fn find_repeat(&self, name: &str, bindings: &Bindings) -> Result<Option<Saved>> {
-        let question = find_name_entry(name, bindings.keys().copied().collect());
+        // No write has had this id, so the region lists the name's tables. They may all be lost.
+        let tables = bindings.keys().copied().chain([RelationId(u32::MAX)]);
+        let question = find_name_entry(name, tables.collect());
         let (region, terms) =
             (self.region_of(producer_of(name))?, Terms { bindings, transaction: None });
         let repeat = self.append(region, vec![question], Pace::Prompt, terms, None).await?;
@@ -340,13 +343,16 @@ impl Node {
                 Outcome::Duplicate => return saved(applied.position, true),
                 Outcome::DuplicateFor(tables) => {
                     let catalog = self.catalog().await?;
-                    if !tables.iter().any(|table| catalog.was_dropped(*table)) {
+                    let gone = tables.iter().filter(|table| catalog.was_dropped(**table)).count();
+                    let is_alike = terms.bindings.keys().all(|table| tables.contains(table));
+                    if gone == 0 || gone < tables.len() && is_alike {
                         return saved(applied.position, true);
                     }
-                    if !tables.iter().all(|table| catalog.was_dropped(*table)) {
+                    if gone < tables.len() {
                         return Err(Code::WRONG_STATE.error(
                             "this write_id was saved by a write to a table that has since been \
-                             dropped; give this write another name",
+                             dropped; its rows in other tables stay, so send only the rest, under \
+                             another name",
                         ));
                     }
                     // The name ends with its tables, but nobody tells of those that a recovery lost.

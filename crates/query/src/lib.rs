@@ -20,6 +20,7 @@ mod leaf;
 mod loads;
 mod memory;
 mod metering;
+mod own_rows;
 mod packing;
 mod plan;
 mod prune;
@@ -78,6 +79,7 @@ const EXPRESSION_BYTES: usize = 512;
 pub type Rows = BoxStream<'static, Result<RecordBatch>>;
 
 /// A statement that is bound to one version of the catalog, and can be run many times.
+#[derive(Clone)]
 pub struct Prepared {
     /// The rows of a write are whole, and checked against the table's constraints.
     pub action: Action,

@@ -20,8 +20,8 @@ use crate::system::{Drafted, System};
 #[derive(Clone, Debug)]
 pub(crate) enum Source {
     Relation(Arc<Relation>),
-    /// A table that only the reader's transaction has, and that is empty.
-    New(Arc<Relation>),
+    /// A table that only the reader's transaction has, with the rows that that has given it.
+    New(Arc<Relation>, Arc<[RecordBatch]>),
     System(System, Option<Arc<Drafted>>),
     /// Rows that were made when the statement was bound.
     Listed(RecordBatch),
@@ -38,7 +38,7 @@ impl Source {
 impl TableSource for Source {
     fn schema(&self) -> SchemaRef {
         let columns = match self {
-            Self::Relation(relation) | Self::New(relation) => return scan_schema(relation),
+            Self::Relation(relation) | Self::New(relation, _) => return scan_schema(relation),
             Self::System(table, _) => table.columns(),
             Self::Listed(rows) => return rows.schema(),
             Self::Ordinals => vec![Column::new("ordinal", ColumnType::BigInt, false)],
@@ -94,7 +94,7 @@ fn table_of(relation: &Arc<Relation>, catalog: &Catalog) -> Result<Table> {
             }
             Table { query: Some(unexpired(relation, query)), ..of(relation) }
         }
-        (Err(_), _) => Table::of(relation, Arc::new(Source::New(relation.clone()))),
+        (Err(_), _) => Table::of(relation, Arc::new(Source::New(relation.clone(), Arc::default()))),
     })
 }
 
@@ -185,7 +185,7 @@ pub(crate) fn reads_as_new(plan: &LogicalPlan, id: RelationId) -> bool {
     let mut is_new = false;
     visit(plan, |node| {
         is_new |= matches!(node, LogicalPlan::TableScan(scan)
-            if matches!(Source::of(scan), Some(Source::New(it)) if it.id == id));
+            if matches!(Source::of(scan), Some(Source::New(it, _)) if it.id == id));
     });
     is_new
 }
@@ -195,7 +195,7 @@ pub(crate) fn read_by(plan: &LogicalPlan) -> (Vec<Arc<Relation>>, Vec<System>) {
     let (mut relations, mut system) = (Vec::<Arc<Relation>>::new(), Vec::new());
     visit(plan, |node| {
         match if let LogicalPlan::TableScan(scan) = node { Source::of(scan) } else { None } {
-            Some(Source::Relation(new) | Source::New(new))
+            Some(Source::Relation(new) | Source::New(new, _))
                 if relations.iter().all(|known| known.id != new.id) =>
             {
                 relations.push(new.clone())

@@ -713,7 +713,12 @@ async fn a_name_is_free_though_no_row_shows_that_its_table_is_lost() {
         client.batch_execute(&sql).await.unwrap();
         rows(&client, "SELECT count(*) FROM lines").await.unwrap()
     };
+    let note = |creations: usize| {
+        let create = "CREATE TABLE notes (n int);".repeat(creations);
+        format!("SET write_id = '{healthy}:2'; {create} INSERT INTO notes SELECT 1 WHERE false")
+    };
     send(&cluster, 0).await;
+    cluster.connect(4).await.batch_execute(&note(1)).await.unwrap();
     cluster.kill(&[1, 2, 3, 4, 5, 6]).await;
     let survivors = [0, 3, 4, 5, 6];
     survivors.iter().for_each(|index| cluster.restart(*index));
@@ -722,6 +727,9 @@ async fn a_name_is_free_though_no_row_shows_that_its_table_is_lost() {
             .await;
     }
     recover(&cluster);
+    // An error before the first write has the name looked up without any table.
+    let error = cluster.connect(4).await.batch_execute(&note(2)).await.unwrap_err();
+    assert_eq!(error.code().unwrap().code(), "42P07");
     assert_eq!(send(&cluster, 2).await, ["2"]);
 }
 

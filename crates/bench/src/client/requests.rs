@@ -82,7 +82,7 @@ impl Request for Copy<'_> {
     }
 }
 
-/// A named statement, which is sent once its name is accepted.
+/// A statement in one text with its name.
 pub struct Write<'a> {
     pub name: &'a str,
     pub sql: &'a str,
@@ -92,8 +92,8 @@ impl Request for Write<'_> {
     type Reply = Place;
 
     async fn send(&self, connection: &mut Connection) -> Result<Place, Failure> {
-        connection.execute(&format!("SET write_id = '{}'", self.name)).await?;
+        let text = format!("SET LOCAL write_id = '{}'; {}", self.name, self.sql);
         let place = async { Place::of(connection.show("last_write").await) };
-        Ok(try_join(connection.execute(self.sql), place).await?.1)
+        Ok(try_join(connection.execute(&text), place).await?.1)
     }
 }

@@ -4,16 +4,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::access::Privilege;
 use tidemark_catalog::{Catalog, Definitions, overtaken};
 use tidemark_node::OpenTransaction;
 use tidemark_sql::refusal;
 
-use super::draft::{Draft, Step};
+use super::draft::Draft;
 use super::tentative::MAX_REDRAFTS;
-use super::transaction::Transaction;
 use super::{Connection, offload};
 use crate::lease;
 use crate::statement::Definition;
@@ -24,9 +22,6 @@ struct Ready {
     before: Arc<Catalog>,
     after: Arc<Catalog>,
 }
-
-/// A definition that came before its text's `write_id`, with its rows if it is a CREATE TABLE AS.
-type Unnamed = (Arc<Step>, Option<Vec<RecordBatch>>);
 
 impl Connection {
     /// Saves the transaction's rows, and makes its definitions.
@@ -45,10 +40,9 @@ impl Connection {
         let mut redrafts = if self.transaction.draft.tentative() > 0 { MAX_REDRAFTS } else { 0 };
         let (draft, ready) = loop {
             if self.transaction.repeat.is_some() || self.transaction.draft.is_empty() {
-                let unnamed = self.unnamed_steps()?;
-                self.transaction.draft = Draft::default();
+                let draft = std::mem::take(&mut self.transaction.draft);
                 self.save().await?;
-                return self.commit_unnamed(unnamed).await;
+                return self.check_defined(&draft).await;
             }
             // Whatever its statements have named was there for them.
             let is_gone = |error: &Error| error.code == Code::UNDEFINED_TABLE;
@@ -60,7 +54,7 @@ impl Connection {
                 Err(error) if error.code == Code::RETRY && redrafts > 0 => {
                     redrafts -= 1;
                     self.shared.node.await_definitions().await?;
-                    self.redraft(0).await?;
+                    self.redraft().await?;
                 }
                 Err(error) if error.code == Code::NOT_SUPPORTED && self.may_drop_first_try() => {
                     self.unless_repeat(error).await?;
@@ -78,9 +72,6 @@ impl Connection {
             return Ok(());
         };
 
-        let later_name = self.take_later_name();
-        let unnamed = self.unnamed_steps()?;
-        self.unbind_unnamed_tables();
         let (mut unsaved, first_id) = (self.take_unsaved(), open.first_id);
         let (catalog, role) = (after.clone(), self.user.role);
         let place = move || {
@@ -91,14 +82,12 @@ impl Connection {
         };
         self.transaction.unsaved = Some(offload(place).await?);
         let has_changed = self.save_with(Some(open.id)).await?;
-        self.settings.write_id = later_name.or(self.settings.write_id.take());
         self.transaction.draft = Draft::default();
         drop(turns);
         if !has_changed {
             drop(open);
-            return self.commit_unnamed(unnamed).await;
+            return self.check_defined(&draft).await;
         }
-        drop(unnamed);
         self.transaction.is_committed = true;
         let (node, views) = (self.shared.node.clone(), open.finish(&before, &after).await?);
         match draft.steps().iter().any(|step| matches!(step.definition, Definition::Access(_))) {
@@ -117,70 +106,10 @@ impl Connection {
     /// A named write cannot drop anything. But its first try may have found nothing to drop, and
     /// have made what this one finds.
     fn may_drop_first_try(&self) -> bool {
-        let definitions = self.transaction.draft.steps().iter().map(|step| &step.definition);
-        let removals = definitions.filter(|it| it.removes_rows());
+        let removals = self.transaction.draft.removals();
         let are_optional =
             removals.map(|it| matches!(it, Definition::Drop { if_exists: true, .. }));
         self.is_writing() && are_optional.min() == Some(true)
-    }
-
-    /// Takes a name that no write has followed. The rows of an earlier CREATE TABLE AS must not save it.
-    fn take_later_name(&mut self) -> Option<String> {
-        let Transaction { draft, unsaved, is_writing, .. } = &self.transaction;
-        let mut written = unsaved.iter().flat_map(|it| it.bindings.keys());
-        let is_unused = !is_writing && written.all(|id| draft.filled.contains_key(id));
-        self.settings.write_id.take_if(|_| is_unused && !draft.filled.is_empty())
-    }
-
-    /// The steps that the transaction's name does not cover, if it has one.
-    fn unnamed_steps(&mut self) -> Result<Vec<Unnamed>> {
-        let Transaction { draft, unsaved, .. } = &mut self.transaction;
-        let count = if self.settings.write_id.is_some() { draft.unnamed } else { 0 };
-        let mut steps = Vec::new();
-        for (index, step) in draft.steps()[..count].iter().enumerate() {
-            let rows = match draft.filled_by(index).zip(unsaved.as_mut()) {
-                Some(((id, count), unsaved)) => Some(unsaved.rows_of(id)?.take(count).collect()),
-                None => None,
-            };
-            steps.push((step.clone(), rows));
-        }
-        Ok(steps)
-    }
-
-    /// A name is saved with the tables that its own statements write. One that only a CREATE TABLE AS
-    /// before it has filled is made even in a repeat, so dropping it loses nothing of the named write.
-    fn unbind_unnamed_tables(&mut self) {
-        let Transaction { draft, unsaved, written_again, .. } = &mut self.transaction;
-        let (Some(unsaved), Some(_)) = (unsaved, &self.settings.write_id) else { return };
-        let filled: BTreeSet<_> =
-            (0..draft.unnamed).filter_map(|step| Some(draft.filled_by(step)?.0)).collect();
-        let tables = draft.tables().filter(|it| !written_again.contains(&it.name));
-        let unnamed: BTreeSet<_> =
-            tables.map(|it| it.id).filter(|id| filled.contains(id)).collect();
-        // Without any table it would count as no write.
-        if unsaved.bindings.keys().any(|id| !unnamed.contains(id)) {
-            unsaved.bindings.retain(|id, _| !unnamed.contains(id));
-        }
-    }
-
-    /// Commits the unnamed steps after the rest has turned out to be a repeat, which stays the last write.
-    async fn commit_unnamed(&mut self, steps: Vec<Unnamed>) -> Result<()> {
-        if steps.is_empty() {
-            return Ok(());
-        }
-        let before = (self.take_notices(), self.settings.zone, self.last_write);
-        let name = self.settings.write_id.take();
-        for (step, rows) in steps {
-            self.settings.zone = step.zone;
-            match rows {
-                Some(rows) => self.draft_table_as(&step.definition, rows).await?,
-                None => self.draft_after_others(&step.definition, true).await?,
-            }
-        }
-        Box::pin(self.commit()).await?;
-        (self.notices, self.settings.zone, self.last_write) = before;
-        self.settings.write_id = name;
-        Ok(())
     }
 
     /// Checks the draft again, and has the meta group expect its write. That is needless if it is one
@@ -225,14 +154,13 @@ impl Connection {
             .iter()
             .try_for_each(|it| self.transaction.check_serializable(&it.definition))?;
         let Some(unsaved) = &self.transaction.unsaved else { return Ok(()) };
-        let removals = || draft.steps().iter().filter(|step| step.definition.removes_rows());
         // Sent again, its statements may not find what they name.
-        if self.settings.write_id.is_some() && removals().any(|step| !step.targets.is_empty()) {
+        if self.settings.write_id.is_some() && draft.removals().next().is_some() {
             return Err(Error::unsupported("a write_id for a transaction with DROP or TRUNCATE"));
         }
         // A correction waits for the views that are being filled, and those would wait for it.
         let truncations =
-            removals().filter(|it| matches!(it.definition, Definition::Truncate { .. }));
+            draft.steps().iter().filter(|it| matches!(it.definition, Definition::Truncate { .. }));
         let mut streams = truncations.flat_map(|step| &step.targets);
         let has_views = |stream: &_| catalog.with_dependents([*stream].into()).len() > 1;
         if !unsaved.deletions.is_empty() && streams.any(has_views) {

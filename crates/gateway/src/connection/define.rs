@@ -7,7 +7,6 @@ use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::Relation;
 
 use super::draft::is_provisional;
-use super::naming::DUPLICATES;
 use super::{Connection, NOTICE};
 use crate::copy::find_columns;
 use crate::lease::announce;
@@ -30,17 +29,13 @@ impl Connection {
             (is_last && !self.has_changes(), self.transaction.is_drafting);
         let outcome = match definition {
             _ if is_drafting => self.draft(definition).await,
-            _ if is_alone || !self.can_wait(definition).await? => self.carry_out(definition).await,
+            _ if is_alone => self.carry_out(definition).await,
             // Whatever follows, the rows must still be there if that fails.
             _ if definition.removes_rows() => self.draft(definition).await,
             _ => self.draft_after_others(definition, true).await,
         };
-        // A repeat finds what its first try has made, and may have written rows where that had not.
-        let may_be_repeat = |code| DUPLICATES.contains(&code) || code == Code::NOT_SUPPORTED;
         match outcome {
-            Err(error) if may_be_repeat(error.code) && (is_drafting || !is_alone) => {
-                Box::pin(self.unless_repeat(error)).await
-            }
+            Err(error) if is_drafting || !is_alone => Box::pin(self.unless_repeat(error)).await,
             outcome => outcome,
         }
     }
@@ -95,7 +90,7 @@ impl Connection {
         }
         self.awaits_outcome = false;
         if self.unless_skipped(definition, outcome)?.is_some() {
-            self.transaction.note_defined(definition);
+            self.transaction.is_committed = true;
         } else if !self.await_existing(definition).await? {
             return Box::pin(self.carry_out(definition)).await;
         }
@@ -203,7 +198,11 @@ impl Connection {
         self.authorize(|rights| real().try_for_each(|it| rights.check_alterable(it))).await?;
         ids.extend(owned.iter().map(|relation| relation.id));
         let unsaved = self.transaction.unsaved.as_ref();
-        if unsaved.is_some_and(|unsaved| ids.iter().any(|&id| unsaved.has_rows_of(id))) {
+        // A new table's rows can go with it, unless a savepoint may need them.
+        let may_discard =
+            matches!(definition, Drop { .. }) && self.transaction.savepoints.is_empty();
+        let mut kept = ids.iter().filter(|id| !may_discard || !is_provisional(**id));
+        if unsaved.is_some_and(|unsaved| kept.any(|&id| unsaved.has_rows_of(id))) {
             return Err(Error::unsupported(
                 "dropping, altering or truncating a table after writing it in the same transaction",
             ));

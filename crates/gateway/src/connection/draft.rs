@@ -42,8 +42,6 @@ pub struct Draft {
     pub emptied: BTreeMap<String, bool>,
     /// The tables of its CREATE TABLE AS, each with how many batches of rows that gave.
     pub filled: BTreeMap<RelationId, usize>,
-    /// How many of the first steps are tentative, and came before the transaction's `write_id`.
-    pub unnamed: usize,
     /// The roles and grants as the steps found them, and as they leave them.
     access: Option<[Arc<access::Access>; 2]>,
     version: u64,
@@ -74,13 +72,24 @@ impl Draft {
         self.steps.is_empty()
     }
 
-    pub fn is_full(&self) -> bool {
+    fn is_full(&self) -> bool {
         self.steps.len() == MAX_DEFINITIONS
     }
 
-    /// The tables that the steps create, alter or empty, as they leave them.
+    /// The relations that the steps create, alter or empty, as they leave them.
+    pub fn defined(&self) -> impl Iterator<Item = &Arc<Relation>> {
+        self.relations.values().filter(|it| !it.dropped)
+    }
+
+    /// The tables among those.
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Relation>> {
-        self.relations.values().filter(|it| !it.dropped && !it.is_view())
+        self.defined().filter(|it| !it.is_view())
+    }
+
+    /// The steps that drop or empty what was there before the transaction.
+    pub fn removals(&self) -> impl Iterator<Item = &Definition> {
+        let steps = self.steps.iter().filter(|it| !it.targets.iter().all(|id| is_provisional(*id)));
+        steps.map(|step| &step.definition).filter(|it| it.removes_rows())
     }
 
     pub fn steps(&self) -> &[Arc<Step>] {
@@ -233,7 +242,7 @@ impl Draft {
     pub fn repeated(&self, catalog: &Arc<Catalog>, first_id: Option<RelationId>) -> Result<Self> {
         let mut steps = self.steps.iter().cloned().zip(&self.changes);
         let (emptied, filled) = (self.emptied.clone(), self.filled.clone());
-        let empty = Self { first_id, emptied, filled, unnamed: self.unnamed, ..Self::default() };
+        let empty = Self { first_id, emptied, filled, ..Self::default() };
         let again = steps.try_fold(empty, |draft, (step, change)| match change {
             Some(_) => draft.with(step, catalog.clone()),
             None => Ok(draft.with_skipped(step)),
@@ -289,6 +298,9 @@ impl Connection {
             return Err(Code::LIMIT_EXCEEDED.error(message));
         }
         let targets = self.find_targets(definition).await?;
+        if is_tentative && !definition.can_wait() && Box::pin(self.is_needless(definition)).await? {
+            return Ok(());
+        }
         if matches!(definition, Drop { .. }) && targets.is_empty() {
             return Ok(());
         }
@@ -309,9 +321,9 @@ impl Connection {
         let outcome = offload(move || draft.refreshed(&catalog)?.with(step, catalog)).await;
         let drafted = self.unless_skipped(definition, outcome)?;
         let skipped = || Some(self.transaction.draft.clone().with_skipped(of_new_table?));
-        if let Some(mut draft) = drafted.or_else(skipped) {
-            if is_tentative && self.settings.write_id.is_none() {
-                draft.unnamed = draft.steps.len();
+        if let Some(draft) = drafted.or_else(skipped) {
+            if let (Drop { .. }, Some(unsaved)) = (definition, &mut self.transaction.unsaved) {
+                targets.iter().try_for_each(|table| unsaved.discard(*table))?;
             }
             self.transaction.draft = draft;
             self.transaction.is_drafting |= !is_tentative;

@@ -5,7 +5,8 @@
 //! included, it calls [`Connection::fail`] and reports what that returns.
 //!
 //! - A transaction's rows stay in this process until it commits, and then are one write.
-//! - A statement that would have to see those rows is refused.
+//! - It commits once, and [its name](naming) covers all of it.
+//! - A statement that would have to see those rows is refused, unless they are a new stream's.
 //! - The definitions in a block wait for its commit too, and take effect in that write's epoch. So
 //!   do those of an implicit transaction with other statements, [which can read them](tentative).
 //! - A read's epoch covers every write that this connection has saved.
@@ -28,6 +29,7 @@ mod parking;
 mod plain;
 mod plan;
 pub mod planning;
+mod repeats;
 mod rights;
 mod savepoint;
 mod settings;
@@ -88,8 +90,7 @@ pub struct Connection {
     last_write: Option<Saved>,
     /// Whether its next write has already waited for a batch period to start.
     pub has_waited: bool,
-    /// The name of a write that got `40003`, until a named write is saved or `write_id` is reset.
-    name_in_doubt: Option<String>,
+    naming: naming::Naming,
     last_read_epoch: Option<Epoch>,
     /// Whether the node has a write or definition whose outcome it has not reported.
     awaits_outcome: bool,
@@ -143,7 +144,7 @@ impl Connection {
             unread_writes: BTreeMap::new(),
             last_write: None,
             has_waited: false,
-            name_in_doubt: None,
+            naming: Default::default(),
             last_read_epoch: None,
             awaits_outcome: false,
             unfilled_view: None,
@@ -199,6 +200,22 @@ impl Connection {
         parameters: Vec<ScalarValue>,
         is_last: bool,
     ) -> Result<Reply> {
+        match self.run(prepared, parameters, is_last).await {
+            outcome @ (Err(_) | Ok(Reply::Rows(_) | Reply::CopyOut(..)))
+                if self.settings.write_id.is_some() =>
+            {
+                Box::pin(self.mind_repeat(&prepared.statement, outcome, is_last)).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn run(
+        &mut self,
+        prepared: &Prepared,
+        parameters: Vec<ScalarValue>,
+        is_last: bool,
+    ) -> Result<Reply> {
         let statement = &*prepared.statement;
         self.shared.metrics.statements.add(1);
         self.session().begin_statement(prepared.shown.clone());
@@ -211,7 +228,6 @@ impl Connection {
         if matches!(statement, Statement::Savepoint(_) | Statement::RollbackTo(_)) {
             self.make_room().await;
         }
-        self.define_for(prepared).await?;
         let done = |tag| move |()| Reply::Done(tag);
         match statement {
             Statement::Empty => Ok(Reply::Empty),
@@ -240,7 +256,12 @@ impl Connection {
             Statement::RollbackTo(name) => self.roll_back_to(name).map(done("ROLLBACK")),
             Statement::Set { values, is_local } => values
                 .iter()
-                .try_for_each(|(name, value)| self.set(name, value.as_deref(), *is_local))
+                .try_for_each(|(name, value)| {
+                    if let ("write_id", Some(value)) = (&**name, value) {
+                        self.check_new_name(value, *is_local && is_last)?;
+                    }
+                    self.set(name, value.as_deref(), *is_local)
+                })
                 .map(done("SET")),
             Statement::Reset(name) => self.reset(name.as_deref()).map(done("RESET")),
             Statement::Show(name) => self.show(name).await.map(Reply::Rows),
@@ -250,7 +271,10 @@ impl Connection {
                 Err(Code::ACTIVE_TRANSACTION
                     .error("DISCARD ALL cannot run inside a transaction block"))
             }
-            Statement::DiscardAll => self.reset(None).map(|()| Reply::Forget(None, "DISCARD ALL")),
+            Statement::DiscardAll => {
+                (self.last_write, self.last_read_epoch) = (None, None);
+                self.reset(None).map(|()| Reply::Forget(None, "DISCARD ALL"))
+            }
             Statement::Flush => self.flush(None).await.map(done("FLUSH")),
             Statement::Refresh(view) => {
                 self.flush(Some(view)).await.map(done("REFRESH MATERIALIZED VIEW"))
@@ -267,6 +291,7 @@ impl Connection {
             Statement::Fetch { cursor, count } => self.fetch(cursor, *count).map(Reply::Rows),
             Statement::Close(name) => self.close(name.as_deref()).map(done("CLOSE CURSOR")),
             Statement::Define(definition) => {
+                self.naming.release();
                 self.define(definition, is_last).await.map(done(definition.tag()))
             }
         }
@@ -279,7 +304,7 @@ impl Connection {
         let is_in_doubt =
             self.awaits_outcome || is_committed || error.code == Code::OUTCOME_UNKNOWN;
         if is_in_doubt && self.transaction.is_writing && self.settings.write_id.is_some() {
-            self.name_in_doubt = self.settings.write_id.clone();
+            self.naming.in_doubt = self.settings.write_id.clone();
         }
         self.abort();
         self.unfilled_view = None;

@@ -1,99 +1,116 @@
-//! What a write's name does for its connection: a repeat succeeds and says so, and a write in doubt
-//! is not sent again without its name.
+//! Which write gets a name. A connection refuses what could give it to another write, or leave the
+//! write that it was meant for without one.
+//!
+//! A pooler hands a connection to another client between any two transactions, and the server is not
+//! told. So only a name that is set in its write's own transaction is safe there.
 
-use tidemark_base::{Code, Error, Result};
-use tidemark_node::Saved;
-use tidemark_storage::Bindings;
+use tidemark_base::{Code, Result};
 
-use super::draft::is_provisional;
-use super::{Connection, NOTICE};
+use super::transaction::{NO_ACTIVE_TRANSACTION, Transaction};
+use super::{Block, Connection};
 use crate::value::excerpt;
 
-/// What the definition of a relation, a column or a role gets if it has been made before, and
-/// what a DROP IF EXISTS before it then gets for the views that were made too.
-pub const DUPLICATES: [Code; 4] =
-    [Code::DUPLICATE_TABLE, Code::DUPLICATE_COLUMN, Code(*b"42710"), Code::DEPENDENT_OBJECTS];
+#[derive(Default)]
+pub struct Naming {
+    /// The name of a write that got `40003`, until a named write is saved or `write_id` is reset.
+    pub in_doubt: Option<String>,
+    /// A name that ended unused with the block that set it, until the next write.
+    ended: Option<String>,
+    claim: Claim,
+}
 
-/// What has shown that a transaction's name is saved.
-#[derive(Clone)]
-pub struct Repeat {
-    saved: Saved,
-    /// The error of a statement, which its client has not been told.
-    excused: Error,
+/// Whether another name may take the place of the one that waits for a write.
+#[derive(Default, PartialEq)]
+enum Claim {
+    /// It may: a block, a definition or an error has come, after which a client may give its write up.
+    #[default]
+    Released,
+    Held,
+    /// Another name has been refused. Its client's errors and rollbacks must not release this one.
+    Contested,
+}
+
+impl Naming {
+    pub fn release(&mut self) {
+        if self.claim == Claim::Held {
+            self.claim = Claim::Released;
+        }
+    }
 }
 
 impl Connection {
-    /// The name was used up by the write in doubt, so its client's next try would be a second write.
-    pub(super) fn check_not_in_doubt(&self) -> Result<()> {
-        match self.name_in_doubt.as_ref().filter(|_| self.settings.write_id.is_none()) {
-            Some(name) => Err(Code::WRONG_STATE.error(format!(
+    /// Checks the name that a SET gives. `ends_at_once` says that it is local, and that nothing follows.
+    pub(super) fn check_new_name(&mut self, name: &str, ends_at_once: bool) -> Result<()> {
+        if name.is_empty() {
+            return Ok(());
+        }
+        if ends_at_once && self.block() == Block::None {
+            return Err(NO_ACTIVE_TRANSACTION.error(
+                "SET LOCAL write_id would name nothing here; send it after BEGIN, \
+                 or in one text with its write",
+            ));
+        }
+        let waiting = &self.transaction.settings_at_start.write_id;
+        let is_held = self.naming.claim != Claim::Released && !self.is_writing();
+        match waiting.as_ref().filter(|_| is_held && *waiting == self.settings.write_id) {
+            Some(waiting) if waiting != name => {
+                (self.naming.claim, self.transaction.was_refused_name) = (Claim::Contested, true);
+                Err(Code::WRONG_STATE.error(format!(
+                    "write_id {} is still waiting for its write; if clients share this connection \
+                     through a pool, each must SET LOCAL write_id in its write's transaction; \
+                     otherwise RESET write_id first",
+                    excerpt(waiting)
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Ends the name of a transaction that has tried to write, unless that was refused it as another's.
+    pub(super) fn use_up_name(&mut self) {
+        if !self.transaction.was_refused_name {
+            (self.settings.write_id, self.naming.claim) = (None, Claim::Released);
+        }
+    }
+
+    /// Leaves the name that a transaction has set and not used for the next, unless it is a block.
+    pub(super) fn leave_name(&mut self) {
+        let is_new = self.settings.write_id != self.transaction.settings_at_start.write_id;
+        let is_left = is_new && self.settings.write_id.is_some() && !self.is_writing();
+        match (self.transaction.is_explicit, is_left) {
+            (true, true) => self.naming.ended = self.settings.write_id.take(),
+            (true, false) => self.naming.release(),
+            (false, true) => self.naming.claim = Claim::Held,
+            (false, false) => {}
+        }
+    }
+
+    /// Uses the name up without saving it, for a transaction whose one write has brought nothing.
+    pub fn spare_name(&mut self) {
+        let Transaction { block, draft, repeat, .. } = &self.transaction;
+        if *block == Block::None && draft.is_empty() && repeat.is_none() {
+            self.transaction.unsaved = None;
+        }
+    }
+
+    /// Refuses a write without a name if its client may take it to have one.
+    pub(super) fn check_needs_no_name(&mut self) -> Result<()> {
+        // After ROLLBACK TO, a transaction that was refused its own name writes under the waiting one.
+        self.transaction.was_refused_name = false;
+        let message = match (self.naming.ended.take(), &self.naming.in_doubt) {
+            _ if self.settings.write_id.is_some() => return Ok(()),
+            (None, None) => return Ok(()),
+            (_, Some(name)) => format!(
                 "the write {} may have been saved, and this write has no name; SET write_id again \
                  to repeat it, or RESET write_id to go on without a name",
                 excerpt(name)
-            ))),
-            None => Ok(()),
-        }
-    }
-
-    /// A repeat's statements run against what the first try has changed, and may fail for that.
-    /// Returns the error, unless the transaction is a repeat.
-    pub(super) async fn unless_repeat(&mut self, error: Error) -> Result<()> {
-        // Own rows, cardinality, data exceptions, constraints, conflicts, limits and the state of views.
-        let rests_on_rows = matches!(
-            &error.code.0[..2],
-            b"0A" | b"21" | b"22" | b"23" | b"40" | b"53" | b"54" | b"55"
-        );
-        let unsaved = self.transaction.unsaved.as_ref();
-        let is_explained = rests_on_rows && unsaved.is_some() || DUPLICATES.contains(&error.code);
-        let (Some(name), true) = (self.write_name(), is_explained) else { return Err(error) };
-        if self.transaction.repeat.is_none() {
-            let bindings = unsaved.map(|it| it.bindings.clone()).unwrap_or_default();
-            let repeat = self.shared.node.find_repeat(&name, &bindings).await;
-            let Ok(Some(saved)) = repeat else { return Err(error) };
-            self.transaction.repeat = Some(Repeat { saved, excused: error });
-        }
-        Ok(())
-    }
-
-    /// Asks about a repeat's name again, with the tables that were written after its excused error.
-    /// One of them may be new, and so lack the first try's rows.
-    pub(super) async fn check_repeat(&mut self) -> Result<()> {
-        let (repeat, unsaved) = (&self.transaction.repeat, &self.transaction.unsaved);
-        let (Some(repeat), Some(unsaved), Some(name)) = (repeat, unsaved, self.write_name()) else {
-            return Ok(());
+            ),
+            (Some(name), None) => format!(
+                "write_id {} ended with the block that set it, so this write has no name; \
+                 SET LOCAL write_id in the write's own transaction",
+                excerpt(&name)
+            ),
         };
-        // The cluster does not know the tables and columns that are only drafted.
-        let tables = unsaved.bindings.keys().filter(|id| !is_provisional(**id));
-        let bindings: Bindings = tables.map(|id| (*id, None)).collect();
-        if bindings.is_empty() {
-            return Ok(());
-        }
-        let saved = self.shared.node.find_repeat(&name, &bindings).await?;
-        saved.map(drop).ok_or_else(|| repeat.excused.clone())
-    }
-
-    /// Drops the rows of a repeat. If it has come to no write, it is none after all.
-    pub(super) fn end_repeat(&mut self) -> Result<()> {
-        let Some(Repeat { saved, excused }) = self.transaction.repeat.take() else {
-            return Ok(());
-        };
-        if self.transaction.unsaved.take().is_none() {
-            return Err(excused);
-        }
-        self.note_saved(saved);
-        Ok(())
-    }
-
-    pub(super) fn note_saved(&mut self, saved @ Saved { at, is_repeat, .. }: Saved) {
-        let newest = self.unread_writes.entry(at.region).or_default();
-        *newest = at.position.max(*newest);
-        (self.last_write, self.name_in_doubt) = (Some(saved), None);
-        if let Some(name) = self.settings.write_id.as_ref().filter(|_| is_repeat) {
-            let name = excerpt(name);
-            self.late_rows = Default::default();
-            let message =
-                format!("write_id {name} was saved before, so this write changed nothing");
-            self.notices.push(NOTICE.error(message));
-        }
+        Err(Code::WRONG_STATE.error(message))
     }
 }

@@ -17,8 +17,6 @@ use super::unsaved::changed_twice;
 use super::{Connection, Prepared};
 use crate::statement::{Statement, quote};
 
-const DEFINING_PAST_EPOCH: &str = "an earlier read at REPEATABLE READ and then defining it";
-
 fn refusal<T>(what: &str, how: &str) -> Result<T> {
     Err(Code::NOT_SUPPORTED.error(format!(
         "reading {what} after {how} in the same transaction is not supported; COMMIT first"
@@ -35,8 +33,7 @@ impl Connection {
         catalog: Arc<Catalog>,
     ) -> Result<Vec<Arc<Relation>>> {
         let (unsaved, draft) = (self.transaction.unsaved.as_ref(), &self.transaction.draft);
-        let unseen: Vec<_> = self.transaction.defined_after(&catalog).cloned().collect();
-        if plan.lists_catalog && (draft.tentative() < draft.steps().len() || !unseen.is_empty()) {
+        if plan.lists_catalog && draft.tentative() < draft.steps().len() {
             return refusal("this list of tables", "a definition");
         }
         if let Statement::CopyTo { subscription: Some((view, _)), .. } = statement
@@ -48,7 +45,7 @@ impl Connection {
         if let Action::Update(table) | Action::Delete(table) = &plan.action {
             reached.push(table.id);
         }
-        if reached.is_empty() || unsaved.is_none() && draft.is_empty() && unseen.is_empty() {
+        if reached.is_empty() || unsaved.is_none() && draft.is_empty() {
             return Ok(Vec::new());
         }
         let (catalog, newest) = (draft.over(catalog), self.shared.node.known_catalog());
@@ -58,11 +55,9 @@ impl Connection {
             if draft.seals(relation.id) {
                 return refusal(&name, "creating, altering or truncating it");
             }
-            if unseen.contains(&relation.name) {
-                return refusal(&name, DEFINING_PAST_EPOCH);
-            }
             if let Some(unsaved) = unsaved.filter(|unsaved| unsaved.has_rows_of(relation.id))
                 && !(unsaved.lists_keys_of(relation.id) && is_by_key(statement, plan))
+                && !sees_own_rows(plan, relation)
             {
                 return refusal(&name, "writing it");
             }
@@ -89,33 +84,16 @@ impl Connection {
         Ok(truncated)
     }
 
-    /// Explains why a statement could not be bound, if that may be because the catalog of the held
-    /// epoch lacks a definition of its own transaction.
-    pub(super) fn blame_held_epoch<T>(
-        &self,
-        error: Error,
-        statement: &Statement,
-        catalog: &Catalog,
-    ) -> Result<T> {
-        let Some(query) = statement.query() else { return Err(error) };
-        let own = self.transaction.draft.over(Arc::default());
-        let unseen = visit_relations(query, |name| {
-            let name = name.0.last().and_then(|part| part.as_ident()).map(identifier);
-            let drafted =
-                own.with_sources(name.as_ref().and_then(|it| Some(own.find(it).ok()?.id)));
-            let is_source = |name: &String| {
-                let mut kinds = drafted.iter().map(|id| &own.relations[id].kind);
-                kinds.any(
-                    |it| matches!(it, Kind::View { sources, .. } if sources.contains_key(name)),
-                )
-            };
-            let mut unseen = self.transaction.defined_after(catalog);
-            match unseen.find(|it| Some(*it) == name.as_ref() || is_source(it)) {
-                Some(name) => ControlFlow::Break(format!("\"{name}\"")),
-                None => ControlFlow::Continue(()),
+    /// The plan with the rows that the transaction has given to the new tables that it reads.
+    pub(super) fn with_own_rows(&mut self, plan: &Arc<Plan>) -> Result<Arc<Plan>> {
+        let mut plan = plan.clone();
+        let Some(unsaved) = &mut self.transaction.unsaved else { return Ok(plan) };
+        for table in plan.clone().reads.iter().map(|table| table.id) {
+            if is_provisional(table) && unsaved.has_rows_of(table) {
+                plan = plan.with_rows(table, unsaved.rows_of(table)?.collect())?;
             }
-        });
-        unseen.break_value().map_or(Err(error), |name| refusal(&name, DEFINING_PAST_EPOCH))
+        }
+        Ok(plan)
     }
 
     /// An UPDATE [by key](is_by_key) may fail on a value that its transaction has replaced or deleted.
@@ -156,6 +134,14 @@ impl Connection {
             false => refusal(&format!("\"{}\"", table.name), "truncating it"),
         }
     }
+}
+
+/// A new stream is exactly the rows that wait for the commit, unless some may expire. They have no
+/// places yet, by which an UPDATE or DELETE could name them.
+fn sees_own_rows(plan: &Plan, table: &Relation) -> bool {
+    let is_corrected =
+        matches!(&plan.action, Action::Update(own) | Action::Delete(own) if own.id == table.id);
+    is_provisional(table.id) && table.is_stream() && table.retention.is_none() && !is_corrected
 }
 
 /// The same UPDATE, but one that leaves its rows as they are.

@@ -3,6 +3,7 @@
 //! A statement is bound against the catalog that this node already knows, which costs no message.
 //! It is bound again if the epoch that it runs at has another catalog.
 
+use std::ops::ControlFlow;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
@@ -40,6 +41,8 @@ pub struct Prepared {
     /// What `pg_stat_activity` shows while it runs.
     pub(super) shown: Arc<str>,
     bound: Mutex<Option<Bound>>,
+    /// Why it has no plan, if it was prepared for a repeat and no longer fits its tables.
+    misfit: Option<Error>,
     /// What its client declared, until a run has shown that the other parameters' types were not
     /// taken from an old catalog.
     unconfirmed: Mutex<Option<Shape>>,
@@ -47,7 +50,11 @@ pub struct Prepared {
 
 impl Prepared {
     pub(super) fn plan(&self) -> Result<Arc<Plan>> {
-        self.bound.lock().as_ref().map(|bound| bound.plan.clone()).ok_or_else(has_no_plan)
+        self.bound.lock().as_ref().map(|bound| bound.plan.clone()).ok_or_else(|| self.why_no_plan())
+    }
+
+    fn why_no_plan(&self) -> Error {
+        self.misfit.clone().unwrap_or_else(has_no_plan)
     }
 
     /// Notes that it has run by a catalog which was current.
@@ -128,11 +135,18 @@ impl Connection {
         let list_parameters = statement.query().map(lists::find).unwrap_or_default();
         let lists = list_parameters.iter().map(|&index| (index, 1)).collect();
         let shape = Shape { hints: hints.to_vec(), lists };
-        let bound = self.bind_first(&statement, &shape).await;
-        let bound = bound.inspect_err(|_| self.note_write(statement.is_write()))?;
+        let (bound, misfit) = match self.bind_first(&statement, &shape).await {
+            Ok(bound) => (bound, None),
+            Err(error) => {
+                let misfit = Box::pin(self.put_off(error)).await;
+                (None, Some(misfit.inspect_err(|_| self.note_write(statement.is_write()))?))
+            }
+        };
         let parameters = match &bound {
             Some(bound) => bound.plan.parameters.clone(),
-            None => hints.iter().map(|hint| hint.unwrap_or(ColumnType::Text)).collect(),
+            None => (0..hints.len().max(statement.query().map_or(0, count_parameters)))
+                .map(|index| hints.get(index).copied().flatten().unwrap_or(ColumnType::Text))
+                .collect(),
         };
         let description = bound.as_ref().and_then(|bound| bound.description.as_ref());
         let mut array_columns =
@@ -161,6 +175,7 @@ impl Connection {
             is_truncation: false,
             shown: self.session().sql(),
             bound,
+            misfit,
             unconfirmed,
         })
     }
@@ -225,7 +240,6 @@ impl Connection {
         catalog: &Arc<Catalog>,
     ) -> Result<Bound> {
         let bound = self.bind(statement, shape, catalog).await;
-        let bound = bound.or_else(|error| self.blame_held_epoch(error, statement, catalog));
         let name = inserted_table(statement).filter(|_| self.settings.read_epoch.is_some());
         let (Err(error), Some(name)) = (&bound, name) else { return bound };
         let Ok(table) = self.shared.node.catalog().await?.find(&name).cloned() else {
@@ -322,7 +336,7 @@ impl Connection {
     ) -> Result<Running> {
         let given = (self.transaction.draft.tentative() > 0).then(|| parameters.clone());
         let memory = self.reserve_for_lists(&parameters).await?;
-        let mut bound = prepared.bound.lock().clone().ok_or_else(has_no_plan)?;
+        let mut bound = prepared.bound.lock().clone().ok_or_else(|| prepared.why_no_plan())?;
         let (mut planned, lists) = (bound.plan.parameters.clone(), lists::spread(&mut parameters)?);
         // Values that came as Arrow have not been through the readers of text.
         for text in parameters.iter().filter_map(|value| value.try_as_str().flatten()) {
@@ -391,7 +405,8 @@ impl Connection {
             Box::pin(self.unless_repeat(error)).await?;
         }
         self.transaction.has_begun = true;
-        let rows = self.shared.engine.run(&plan, parameters, snapshot.clone());
+        let whole = self.with_own_rows(&plan)?;
+        let rows = self.shared.engine.run(&whole, parameters, snapshot.clone());
         let rows = AssertUnwindSafe(rows).catch_unwind();
         let rows =
             rows.map(|batch| batch.unwrap_or_else(|_| Err(Error::internal("a query panicked"))));
@@ -476,6 +491,19 @@ fn inserted_table(statement: &Statement) -> Option<String> {
     let ast::Statement::Insert(insert) = statement.query()? else { return None };
     let ast::TableObject::TableName(name) = &insert.table else { return None };
     name.0.last()?.as_ident().map(identifier)
+}
+
+fn count_parameters(query: &ast::Statement) -> usize {
+    let mut count = 0;
+    let _ = ast::visit_expressions(query, |expr| {
+        if let ast::Expr::Value(value) = expr
+            && let ast::Value::Placeholder(name) = &value.value
+        {
+            count = count.max(name.trim_start_matches('$').parse::<u16>().unwrap_or(0));
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    count.into()
 }
 
 fn has_no_plan() -> Error {

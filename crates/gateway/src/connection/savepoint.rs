@@ -6,7 +6,7 @@ use tidemark_base::{Code, Result};
 use tidemark_query::Kept;
 
 use super::draft::Draft;
-use super::naming::Repeat;
+use super::repeats::Repeat;
 use super::transaction::NO_ACTIVE_TRANSACTION;
 use super::unsaved::{Mark, Unsaved};
 use super::{Block, Connection, Settings};

@@ -55,7 +55,7 @@ impl Connection {
             _ => {}
         }
         if name == "write_id" && value.is_none_or(str::is_empty) {
-            self.name_in_doubt = None;
+            self.naming = Default::default();
         }
         let value = value.map_or_else(|| self.initial_settings.get(name), Ok)?;
         match &mut transaction.lasting_settings {
@@ -82,7 +82,7 @@ impl Connection {
         }
         let write_id = self.settings.write_id.take().filter(|_| is_name_fixed(&self.transaction));
         self.settings = Settings { write_id, ..self.initial_settings.clone() };
-        (self.transaction.lasting_settings, self.name_in_doubt) = (None, None);
+        (self.transaction.lasting_settings, self.naming) = Default::default();
         Ok(())
     }
 

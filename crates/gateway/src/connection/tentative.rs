@@ -3,18 +3,21 @@
 //! They are *tentative*: they wait for the commit as a block's do, so a failure leaves none of them.
 //! But they must not be refused where a block's would be. So later statements can read what they
 //! define, and they are drafted again if another connection's definition comes first.
+//!
+//! A transaction commits once. A definition that takes effect by itself is refused among others.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Catalog, overtaken};
+use tidemark_node::ViewOptions;
 use tidemark_query::Prepared as Plan;
 
-use super::draft::{Step, is_provisional};
+use super::draft::is_provisional;
 use super::transaction::Transaction;
-use super::{Block, Connection, Prepared, offload};
-use crate::statement::{Definition, Statement};
+use super::{Connection, offload};
+use crate::statement::Definition;
 
 /// How often tentative definitions are drafted again because another connection's came first.
 pub const MAX_REDRAFTS: u32 = 8;
@@ -30,7 +33,7 @@ impl Connection {
             let can_redraft = self.can_redraft();
             match self.draft_as(definition, is_tentative).await {
                 Err(error) if error.code == Code::RETRY && can_redraft => {
-                    Box::pin(self.redraft(0)).await?
+                    Box::pin(self.redraft()).await?
                 }
                 outcome => return outcome,
             }
@@ -60,118 +63,57 @@ impl Connection {
         if !self.can_redraft() {
             return Err(created_first(&name));
         }
-        Box::pin(self.redraft(0)).await.map(|()| true)
+        Box::pin(self.redraft()).await.map(|()| true)
     }
 
-    /// Whether a definition can be tentative. Only the replacement of a view that exists cannot.
-    pub(super) async fn can_wait(&self, definition: &Definition) -> Result<bool> {
-        Ok(definition.can_wait() || !is_instant(definition, &*self.catalog().await?))
-    }
-
-    /// Makes the tentative definitions now, if a statement works on what only the cluster can have.
-    /// Says whether it has.
-    pub(super) async fn define_for(&mut self, prepared: &Prepared) -> Result<bool> {
-        let tentative = self.transaction.draft.tentative();
-        let is_needed = tentative > 0
-            && self.block() == Block::None
-            && (self.needs_filled_rows(prepared)
-                || Box::pin(self.needs_draft(&prepared.statement)).await?);
-        if is_needed {
-            Box::pin(self.redraft(tentative)).await?;
+    /// Whether a definition that may not be able to wait changes nothing, as the replacement of a view
+    /// by itself. If it does, and cannot be part of a commit, it is refused.
+    pub(super) async fn is_needless(&self, definition: &Definition) -> Result<bool> {
+        let Definition::CreateView { name, query, options, .. } = definition.clone() else {
+            return Err(must_be_alone(definition.tag()));
+        };
+        let catalog = self.catalog().await?;
+        if catalog.find(&name).is_err() && catalog.find_even_pending(&name).is_ok() {
+            self.shared.node.await_relation(&name).await?;
         }
-        Ok(is_needed)
-    }
-
-    /// Whether a statement would be refused for the rows of a tentative CREATE TABLE AS.
-    fn needs_filled_rows(&self, prepared: &Prepared) -> bool {
-        let Transaction { draft, unsaved: Some(unsaved), .. } = &self.transaction else {
-            return false;
-        };
-        let mut filled = draft.filled.keys().filter(|id| !draft.seals(**id));
-        let Some(_) = filled.clone().find(|id| unsaved.has_rows_of(**id)) else { return false };
-        // A plan may be older than the draft, so relations go by their names.
-        let plan = prepared.plan().ok();
-        let names: Vec<_> = match &*prepared.statement {
-            Statement::Begin(_) => return true,
-            Statement::Truncate { names, .. }
-            | Statement::Define(Definition::Drop { names, .. }) => names.iter().collect(),
-            Statement::Define(Definition::AddColumn { table, .. }) => vec![table],
-            _ => plan.iter().flat_map(|plan| &plan.reads).map(|read| &read.name).collect(),
-        };
-        let catalog = draft.over(self.shared.node.known_catalog());
-        let named = names.into_iter().filter_map(|name| Some(catalog.find(name).ok()?.id));
-        let reached = catalog.with_sources(named);
-        filled.any(|id| reached.contains(id) && unsaved.has_rows_of(*id))
-    }
-
-    async fn needs_draft(&self, statement: &Statement) -> Result<bool> {
-        let draft = &self.transaction.draft;
-        let is_view = |step: &Arc<Step>| matches!(step.definition, Definition::CreateView { .. });
-        Ok(match statement {
-            Statement::Define(_) if draft.is_full() => true,
-            Statement::Define(_) if self.transaction.is_drafting => false,
-            Statement::Define(own @ Definition::CreateView { name, query, options, .. })
-                if !self.can_wait(own).await? =>
-            {
-                let (catalog, zone) = (self.catalog().await?, self.settings.zone);
-                let (name, query, options) = (name.clone(), query.clone(), options.clone());
-                let view = offload(move || options.describe(&catalog, &name, &query, zone)).await?;
-                view.sources().into_iter().any(|source| draft.touches(source))
-                    || draft.changes_rights()
-                    || draft.steps().iter().any(is_view)
-            }
-            Statement::Define(Definition::SuspendView(_)) => draft.steps().iter().any(is_view),
-            Statement::Define(Definition::ResumeView(view))
-            | Statement::CopyTo { subscription: Some((view, _)), .. }
-            | Statement::ExplainView(view) => {
-                self.catalog().await?.find(view).is_ok_and(|view| is_provisional(view.id))
-            }
-            _ => false,
+        let (catalog, zone) = (self.catalog().await?, self.settings.zone);
+        if catalog.find(&name).is_err() {
+            return Ok(false);
+        }
+        let options = ViewOptions { creator: self.user.role, ..options };
+        offload(move || match options.changes_nothing(&catalog, &name, &query, zone)? {
+            true => Ok(true),
+            false => Err(must_be_alone(&format!("the replacement of \"{name}\""))),
         })
+        .await
     }
 
-    /// Carries out so many of the draft's steps, and drafts the others again over the current catalog.
-    pub(super) async fn redraft(&mut self, carried_out: usize) -> Result<()> {
+    /// Drafts the steps again over the current catalog.
+    pub(super) async fn redraft(&mut self) -> Result<()> {
         let was_redrafting = std::mem::replace(&mut self.transaction.is_redrafting, true);
-        let outcome = self.redraft_steps(carried_out).await;
+        let outcome = self.redraft_steps().await;
         self.transaction.is_redrafting = was_redrafting;
         outcome
     }
 
-    async fn redraft_steps(&mut self, carried_out: usize) -> Result<()> {
-        let (current, zone) = (self.shared.node.catalog().await?, self.settings.zone);
+    async fn redraft_steps(&mut self) -> Result<()> {
+        let zone = self.settings.zone;
         let (old, mut unsaved) =
             (std::mem::take(&mut self.transaction.draft), self.transaction.unsaved.take());
-        // Another connection may have created the view that one of them was to create or replace.
-        let replacement = old.steps().iter().rposition(|it| is_instant(&it.definition, &current));
-        if replacement.is_some() && self.transaction.is_explicit {
-            return Err(overtaken(Code::RETRY.error("a block cannot replace its view")));
-        }
-        let carried_out = carried_out.max(replacement.map_or(0, |index| index + 1));
         for (index, step) in old.steps().iter().enumerate() {
             self.settings.zone = step.zone;
-            let filled = old.filled_by(index);
-            let mut take_rows = || match filled.zip(unsaved.as_mut()) {
-                Some(((id, count), unsaved)) => unsaved.take_batches(id, count),
-                None => Ok(Vec::new()),
-            };
-            if index >= carried_out {
-                let next = self.transaction.draft.steps().len();
-                self.draft_as(&step.definition, step.is_tentative).await?;
-                if index < old.unnamed {
-                    self.transaction.draft.unnamed = self.transaction.draft.steps().len();
+            let next = self.transaction.draft.steps().len();
+            let drafted = self.draft_as(&step.definition, step.is_tentative).await;
+            // Another connection may have created the view that it was to create or replace.
+            let is_replacement = |error: &Error| error.code == Code::ACTIVE_TRANSACTION;
+            drafted.map_err(|it| if is_replacement(&it) { overtaken(it) } else { it })?;
+            match (old.filled_by(index), self.transaction.draft.created_by(next), &mut unsaved) {
+                (Some((_, count)), Some(id), _) => {
+                    _ = self.transaction.draft.filled.insert(id, count)
                 }
-                match (filled, self.transaction.draft.created_by(next)) {
-                    (Some((_, count)), Some(id)) => {
-                        _ = self.transaction.draft.filled.insert(id, count)
-                    }
-                    // IF NOT EXISTS has applied to the rows too.
-                    _ => _ = take_rows()?,
-                }
-            } else if filled.is_some() {
-                Box::pin(self.commit_table_as(&step.definition, take_rows()?)).await?;
-            } else {
-                self.carry_out(&step.definition).await?;
+                // IF NOT EXISTS has applied to the rows too.
+                (Some((id, count)), None, Some(unsaved)) => unsaved.drop_batches(id, count)?,
+                _ => {}
             }
         }
         let unsaved = unsaved.filter(|it| old.filled.is_empty() || !it.bindings.is_empty());
@@ -216,12 +158,7 @@ pub(super) fn created_first(name: &str) -> Error {
     Code::RETRY.error(format!("another connection has created \"{name}\""))
 }
 
-/// Whether a definition takes effect by itself, and so cannot be part of a commit.
-fn is_instant(definition: &Definition, catalog: &Catalog) -> bool {
-    match definition {
-        Definition::CreateView { name, options, .. } => {
-            options.replaces && catalog.find_even_pending(name).is_ok()
-        }
-        other => !other.can_wait(),
-    }
+fn must_be_alone(what: &str) -> Error {
+    Code::ACTIVE_TRANSACTION
+        .error(format!("{what} cannot commit together with other statements; send it by itself"))
 }

@@ -1,19 +1,19 @@
 //! Transactions. A connection is always in one, which is implicit until BEGIN.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use tidemark_base::{CatalogVersion, Code, Error, Result};
+use tidemark_base::{Code, Error, Result};
+use tidemark_catalog::Relation;
 use tidemark_catalog::access::Privilege;
-use tidemark_catalog::{Catalog, Relation};
 use tidemark_node::Snapshot;
 
 use super::cursor::Cursor;
 use super::draft::Draft;
-use super::naming::Repeat;
+use super::repeats::Repeat;
 use super::savepoint::Savepoint;
 use super::unsaved::Unsaved;
-use super::{Connection, Settings, WARNING};
+use super::{Connection, Settings};
 use crate::statement::{Definition, Modes, Statement};
 
 pub const NO_ACTIVE_TRANSACTION: Code = Code(*b"25P01");
@@ -35,16 +35,14 @@ pub struct Transaction {
     pub has_begun: bool,
     /// The epoch that REPEATABLE READ holds, from its first read on.
     pub held: Option<Arc<Snapshot>>,
-    /// The relations that it has defined for good since, each with a version of the catalog that lacks that.
-    defined_since: HashMap<String, CatalogVersion>,
     /// Whether it has tried to write. If so, it uses up `write_id` however it ends.
     pub is_writing: bool,
+    /// Whether it could not set its name, as another was waiting for a write.
+    pub was_refused_name: bool,
     pub unsaved: Option<Unsaved>,
     /// What its writes have needed.
     pub used_privileges: Vec<(Arc<Relation>, Privilege)>,
     pub draft: Draft,
-    /// The tables of its CREATE TABLE AS that later statements have written too.
-    pub written_again: HashSet<String>,
     /// Whether its definitions wait for the commit.
     pub is_drafting: bool,
     /// Whether it has had a BEGIN. It stays so while the block commits.
@@ -56,7 +54,6 @@ pub struct Transaction {
     pub cursors: HashMap<String, Cursor>,
     /// Whether a FLUSH has followed one of its writes, and so must follow its commit too.
     pub must_flush: bool,
-    pub has_defined: bool,
     /// Whether another's write to the same rows could have it rejected.
     pub may_conflict: bool,
     /// The keyed tables in which its role may add rows but not replace them.
@@ -65,7 +62,7 @@ pub struct Transaction {
     pub repeat: Option<Repeat>,
     /// Whether its definitions and its write have taken effect.
     pub is_committed: bool,
-    settings_at_start: Settings,
+    pub settings_at_start: Settings,
     /// The settings without the effects of SET LOCAL, if it was used.
     pub lasting_settings: Option<Settings>,
 }
@@ -78,12 +75,11 @@ impl Transaction {
             read_only: settings.read_only,
             has_begun: false,
             held: None,
-            defined_since: HashMap::new(),
             is_writing: false,
+            was_refused_name: false,
             unsaved: None,
             used_privileges: Vec::new(),
             draft: Draft::default(),
-            written_again: HashSet::new(),
             is_drafting: false,
             is_explicit: false,
             is_redrafting: false,
@@ -91,7 +87,6 @@ impl Transaction {
             savepoints_made: 0,
             cursors: HashMap::new(),
             must_flush: false,
-            has_defined: false,
             may_conflict: false,
             only_adds_to: Vec::new(),
             repeat: None,
@@ -104,22 +99,6 @@ impl Transaction {
     /// Whether all its reads are at one epoch. For one that only reads, that is serializable.
     pub fn holds_epoch(&self) -> bool {
         matches!(self.isolation, "repeatable read" | "serializable")
-    }
-
-    /// Notes a definition that has taken effect before the commit.
-    pub fn note_defined(&mut self, definition: &Definition) {
-        self.has_defined = true;
-        let name = match definition {
-            Definition::CreateTable { table, .. } => &table.name,
-            Definition::CreateView { name, .. } | Definition::AddColumn { table: name, .. } => name,
-            _ => return,
-        };
-        self.defined_since.extend(self.held.iter().map(|it| (name.clone(), it.catalog.version)));
-    }
-
-    /// The names of the relations that it has defined, but too late for this catalog.
-    pub fn defined_after(&self, catalog: &Catalog) -> impl Iterator<Item = &String> {
-        self.defined_since.iter().filter(|it| catalog.version <= *it.1).map(|it| it.0)
     }
 
     pub fn set_modes(&mut self, modes: Modes) -> Result<()> {
@@ -216,6 +195,7 @@ impl Connection {
         if let Some(settings) = self.transaction.lasting_settings.take() {
             self.settings = settings;
         }
+        self.leave_name();
         self.start_next();
         Ok(())
     }
@@ -250,11 +230,8 @@ impl Connection {
 
     /// Undoes the transaction. A block stays, failed, until the client ends it.
     pub(super) fn abort(&mut self) {
+        self.naming.release();
         let transaction = &mut self.transaction;
-        if std::mem::take(&mut transaction.has_defined) {
-            let message = "the CREATE, DROP or ALTER statements that succeeded are not undone";
-            self.notices.push(WARNING.error(message));
-        }
         self.settings = transaction.settings_at_start.clone();
         if transaction.block == Block::None {
             return self.start_next();
@@ -268,7 +245,7 @@ impl Connection {
 
     fn start_next(&mut self) {
         if self.transaction.is_writing {
-            self.settings.write_id = None;
+            self.use_up_name();
         } else if self.transaction.held.is_some() {
             self.contention.forget();
         }

@@ -267,17 +267,27 @@ impl Unsaved {
         Ok(self.rows_of(table)?.count())
     }
 
-    /// Takes so many of those out, from the first on. [`Self::redirect`] must follow.
-    pub fn take_batches(&mut self, table: RelationId, count: usize) -> Result<Vec<RecordBatch>> {
+    /// Forgets so many of those, from the first on. [`Self::redirect`] must follow.
+    pub fn drop_batches(&mut self, table: RelationId, count: usize) -> Result<()> {
         if self.batches_of(table)? == count {
             self.tables.remove(&table);
             self.bindings.remove(&table);
             self.unlisted.remove(&table);
         }
         let taken = self.drafted.extract_if(.., |(target, _)| target.table.id == table).take(count);
-        let taken: Vec<_> = taken.map(|(_, rows)| rows).collect();
-        self.memory.resize(self.memory.bytes().saturating_sub(taken.iter().map(size_bytes).sum()));
-        Ok(taken)
+        let bytes = taken.map(|(_, rows)| size_bytes(&rows)).sum();
+        self.memory.resize(self.memory.bytes().saturating_sub(bytes));
+        Ok(())
+    }
+
+    /// Forgets the rows of a new table that its transaction has dropped again.
+    pub fn discard(&mut self, table: RelationId) -> Result<()> {
+        if !is_provisional(table) {
+            return Ok(());
+        }
+        let count = self.batches_of(table)?;
+        self.drop_batches(table, count)?;
+        if count == 0 { Ok(()) } else { self.redirect(&BTreeMap::new(), |_| true) }
     }
 
     /// Has what was meant for some drafted tables go to those that have taken their places, which

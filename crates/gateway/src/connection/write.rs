@@ -181,7 +181,7 @@ impl Connection {
             if !draft.is_empty() {
                 // Always the first draft: a later one may have left a TRUNCATE among the rows.
                 (self.transaction.draft, self.transaction.is_drafting) = (draft.clone(), false);
-                Box::pin(self.redraft(0)).await?;
+                Box::pin(self.redraft()).await?;
                 is_redrafted = true;
             }
         }
@@ -205,7 +205,7 @@ impl Connection {
             Ok(running) => running,
             Err(error) => {
                 Box::pin(self.unless_repeat(error)).await?;
-                return Ok(Reply::Wrote(tag_of(&prepared.plan()?.action), 0));
+                return Ok(Reply::Wrote(tag_of(&prepared.statement), 0));
             }
         };
         // Drafting again, as a start may, drops a write that has no table yet.
@@ -265,7 +265,7 @@ impl Connection {
             let error = Box::pin(self.unless_outdated(error)).await;
             Box::pin(self.unless_repeat(error)).await?;
         }
-        Ok(Reply::Wrote(tag_of(&plan.action), count))
+        Ok(Reply::Wrote(tag_of(&prepared.statement), count))
     }
 
     /// What has become of an INSERT's table since `read_epoch`, whose definitions it is bound by.
@@ -298,9 +298,6 @@ impl Connection {
     }
 
     fn bind_table(&mut self, table: &Relation, needs_width: bool) {
-        if self.transaction.draft.filled.contains_key(&table.id) {
-            self.transaction.written_again.insert(table.name.clone());
-        }
         self.transaction.unsaved.iter_mut().for_each(|unsaved| unsaved.bind(table, needs_width));
     }
 
@@ -340,9 +337,9 @@ impl Connection {
     }
 
     /// Makes the transaction one that has a write to save, even if no rows follow: its name counts.
-    fn begin_write(&mut self) -> Result<()> {
+    pub(super) fn begin_write(&mut self) -> Result<()> {
         self.transaction.check_writable()?;
-        self.check_not_in_doubt()?;
+        self.check_needs_no_name()?;
         self.transaction.has_begun = true;
         self.transaction.unsaved = Some(self.take_unsaved());
         Ok(())
@@ -409,10 +406,10 @@ impl Connection {
     }
 }
 
-fn tag_of(write: &Action) -> &'static str {
-    match write {
-        Action::Update(_) => "UPDATE",
-        Action::Delete(_) => "DELETE",
+fn tag_of(write: &Statement) -> &'static str {
+    match write.query() {
+        Some(ast::Statement::Update(_)) => "UPDATE",
+        Some(ast::Statement::Delete(_)) => "DELETE",
         _ => "INSERT 0",
     }
 }

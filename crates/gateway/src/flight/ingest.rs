@@ -10,7 +10,7 @@ use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{
     DECIMAL128_MAX_PRECISION, DECIMAL128_MAX_SCALE, DataType, Decimal128Type,
     DurationMicrosecondType, DurationNanosecondType, Field, IntervalMonthDayNano,
-    IntervalMonthDayNanoType, IntervalUnit, Schema, TimeUnit, TimestampMicrosecondType,
+    IntervalMonthDayNanoType, IntervalUnit, Schema, SchemaRef, TimeUnit, TimestampMicrosecondType,
     TimestampNanosecondType,
 };
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
@@ -45,31 +45,57 @@ pub async fn run(
     if command.temporary {
         return Err(Error::unsupported("ingest into a temporary table"));
     }
+    let stated = command.options.get("rows").map(|rows| rows.parse::<u64>()).transpose();
+    let stated =
+        stated.map_err(|_| Code::INVALID_PARAMETER.error("the option rows must be a count"))?;
     let first = batches.try_next().await?;
     let first = first.ok_or_else(|| Code::PROTOCOL_VIOLATION.error("an ingest needs a schema"))?;
     create_if_asked(call, &command, &first.schema()).await?;
     let names: Vec<_> = first.schema_ref().fields().iter().map(|it| it.name().clone()).collect();
-    let table = call.connection().table_to_write(&command.table, &names).await?;
-    let (mut batches, mut total) = (stream::iter([Ok(first)]).chain(batches), 0);
-    let schema = table.schema();
+    let table = match call.connection().table_to_write(&command.table, &names).await {
+        Ok(table) => table,
+        Err(error) => return Err(call.connection().blame_repeat(error).await),
+    };
+    let (mut batches, schema) = (stream::iter([Ok(first)]).chain(batches), table.schema());
+    let (mut total, mut messages) = (0, 0);
     while let Some(batch) = batches.try_next().await? {
-        if is_exact(&batch, &table) {
-            // The client's schema may say NOT NULL, and the next ingest's rows may join these.
-            let batch = batch_of(&schema, batch.columns().to_vec(), batch.num_rows())?;
-            total += call.connection().insert(&table, batch).await?;
-            continue;
+        let count = batch.num_rows() as u64;
+        if let Err(error) = add(call, (&table, &schema), batch, total).await {
+            Box::pin(call.connection().unless_repeat(error)).await?;
         }
-        let (target, zone) = (table.clone(), call.connection().settings().zone);
-        let is_ready = |(array, column): (&ArrayRef, &Column)| fits(array, column.data_type);
-        let is_quick = batch.columns().iter().zip(&table.columns).all(is_ready);
-        let conform = move || conform(&normalize(&batch)?, &target, zone, total);
-        let rows = if is_quick { conform() } else { offload(conform).await };
-        total += match rows {
-            Ok(rows) => call.connection().insert(&table, rows).await?,
-            Err(error) => return Err(call.connection().unless_outdated(error).await),
-        };
+        (total, messages) = (total + count, messages + 1);
     }
-    Ok(total as i64)
+    // A client whose source fails may close the stream just as one that has finished.
+    match stated {
+        Some(stated) if stated != total => Err(Code(*b"22026")
+            .error(format!("the ingest has {total} rows, but its option rows says {stated}"))),
+        None if messages == 1 => {
+            call.connection().spare_name();
+            Ok(0)
+        }
+        _ => Ok(total as i64),
+    }
+}
+
+async fn add(
+    call: &mut Call,
+    (table, schema): (&Arc<Relation>, &SchemaRef),
+    batch: RecordBatch,
+    earlier_rows: u64,
+) -> Result<u64> {
+    if is_exact(&batch, table) {
+        // The client's schema may say NOT NULL, and the next ingest's rows may join these.
+        let batch = batch_of(schema, batch.columns().to_vec(), batch.num_rows())?;
+        return call.connection().insert(table, batch).await;
+    }
+    let (target, zone) = (table.clone(), call.connection().settings().zone);
+    let is_ready = |(array, column): (&ArrayRef, &Column)| fits(array, column.data_type);
+    let is_quick = batch.columns().iter().zip(&table.columns).all(is_ready);
+    let conform = move || conform(&normalize(&batch)?, &target, zone, earlier_rows);
+    match if is_quick { conform() } else { offload(conform).await } {
+        Ok(rows) => call.connection().insert(table, rows).await,
+        Err(error) => Err(call.connection().unless_outdated(error).await),
+    }
 }
 
 async fn create_if_asked(
@@ -88,7 +114,8 @@ async fn create_if_asked(
                     outcome => return outcome,
                 }
             }
-            call.run_text(&format!("DROP TABLE IF EXISTS {}", quote(&command.table))).await?;
+            call.run_part(&format!("DROP TABLE IF EXISTS {}", quote(&command.table)), false)
+                .await?;
             ""
         }
         (TableNotExistOption::Create, TableExistsOption::Fail) => {
@@ -114,7 +141,7 @@ async fn create(
 ) -> Result<()> {
     let column = |field: &Arc<Field>| Ok(format!("{} {}", quote(field.name()), holding(field)?));
     let columns = schema.fields().iter().map(column).collect::<Result<Vec<_>>>()?.join(", ");
-    call.run_text(&format!("CREATE TABLE {guard} {} ({columns})", quote(&command.table)))
+    call.run_part(&format!("CREATE TABLE {guard} {} ({columns})", quote(&command.table)), false)
         .await
         .map(|_| ())
 }

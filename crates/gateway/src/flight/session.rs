@@ -396,6 +396,11 @@ impl Call {
 
     /// Runs a text's statements, and returns the outcome of the last.
     pub async fn run_text(&mut self, sql: &str) -> Result<Outcome> {
+        self.run_part(sql, true).await
+    }
+
+    /// The same, where `ends_call` says whether the call does nothing more.
+    pub async fn run_part(&mut self, sql: &str, ends_call: bool) -> Result<Outcome> {
         let mut statements = self.connection().parse(sql.as_bytes()).await?.into_iter();
         let mut outcome = Outcome::Count(0);
         while let Some(statement) = statements.next() {
@@ -406,7 +411,7 @@ impl Call {
                 self.keep_name(&statement)?;
                 let prepared =
                     self.interrupt.guard(self.session.connection.prepare(statement, &[])).await?;
-                self.run(&prepared, Vec::new(), statements.len() == 0).await
+                self.run(&prepared, Vec::new(), ends_call && statements.len() == 0).await
             };
             let step = step.await;
             outcome = step

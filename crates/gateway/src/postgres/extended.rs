@@ -23,6 +23,9 @@ use crate::value::{Format, excerpt};
 
 /// The most open portals on one connection.
 const MAX_PORTALS: usize = 100;
+/// The driver sends a Sync after about 255.
+const MAX_NAMED_JDBC_STATEMENTS: usize = 250;
+const JDBC: &str = "PostgreSQL JDBC Driver";
 
 /// A prepared statement, and the types of its parameters and columns as the client knows them.
 pub struct Named {
@@ -226,14 +229,12 @@ impl Client {
     async fn advance(&mut self, portal: &mut Portal, limit: u64) -> Result<Completion> {
         if let Some(parameters) = portal.parameters.take() {
             let prepared = &portal.statement.prepared;
-            let may_commit = match &*prepared.statement {
-                Statement::CopyFrom { .. } => false,
-                statement => statement.is_write() || matches!(statement, Statement::Define(_)),
-            };
-            let is_last = may_commit && self.transaction_ends_next().await?;
+            self.check_not_split(&prepared.statement, limit)?;
+            let is_last = self.is_last(&prepared.statement).await?;
             let execute = self.connection.execute(prepared, parameters, is_last);
             let output = match wait(&mut self.wire, &self.interrupt, execute).await? {
                 Reply::Rows(output) => output,
+                Reply::Done("SELECT") => return Err(self.connection.lacks_result()),
                 reply => return self.follow(reply).await,
             };
             if !types::are_alike(prepared.columns.as_deref().unwrap_or_default(), &output.columns) {
@@ -245,6 +246,37 @@ impl Client {
             Some(cursor) => self.send_rows(cursor, &portal.formats, limit).await,
             None => Err(Code::WRONG_STATE.error("the portal has already been run")),
         }
+    }
+
+    /// With autocommit on, JDBC ends the transaction within a long batch, so a name would cover only its
+    /// first part. That driver is known by its name, or else by asking a write for one row.
+    fn check_not_split(&mut self, statement: &Statement, limit: u64) -> Result<()> {
+        self.executed += 1;
+        let settings = self.connection.settings();
+        if self.executed > MAX_NAMED_JDBC_STATEMENTS
+            && settings.write_id.is_some()
+            && self.connection.block() == Block::None
+            && (limit == 1 && statement.is_write() || settings.get("application_name")? == JDBC)
+        {
+            return Err(Code(*b"25P01").error(format!(
+                "JDBC would save a batch of over {MAX_NAMED_JDBC_STATEMENTS} statements in parts, \
+                 of which write_id names only the first; call setAutoCommit(false)"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Whether an implicit transaction ends after a statement, if that matters to it.
+    async fn is_last(&mut self, statement: &Statement) -> Result<bool> {
+        let matters = match statement {
+            Statement::CopyFrom { .. } => false,
+            _ if statement.is_write() => return self.transaction_ends_next().await,
+            Statement::Define(_) | Statement::Set { is_local: true, .. } => true,
+            _ => self.connection.settings().write_id.is_some(),
+        };
+        Ok(matters
+            && self.connection.block() == Block::None
+            && (self.transaction_ends_next().await? || self.wire.has_sync()))
     }
 
     /// Whether the next message ends an implicit transaction. Waiting for it is safe: a client that

@@ -60,6 +60,8 @@ struct Client {
     /// The settings as the client was last told them.
     told: Option<Settings>,
     state: State,
+    /// How many statements the extended protocol has run since the last Sync.
+    executed: usize,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -118,7 +120,17 @@ impl Client {
         let (session, interrupt) = (connection.session(), connection.interrupt());
         wire.send(BackendKeyData::new(session.pid(), SecretKey::I32(session.secret())));
         let (statements, portals, state) = (HashMap::new(), HashMap::new(), State::Ready);
-        Self { wire, connection, interrupt, shared, statements, portals, told: None, state }
+        Self {
+            wire,
+            connection,
+            interrupt,
+            shared,
+            statements,
+            portals,
+            told: None,
+            state,
+            executed: 0,
+        }
     }
 
     /// Gives back the socket, and the error that has ended the connection.
@@ -329,7 +341,7 @@ impl Client {
         if self.connection.block() == Block::None {
             self.portals.clear();
         }
-        (self.state, self.wire.is_awaited) = (State::Ready, true);
+        (self.state, self.wire.is_awaited, self.executed) = (State::Ready, true, 0);
     }
 
     fn send_notices(&mut self) {

@@ -247,6 +247,15 @@ impl Wire {
         self.fill(1).await.map(|()| self.input[0])
     }
 
+    /// Whether a Sync has come, with nothing before it but Flush and Close.
+    pub fn has_sync(&self) -> bool {
+        let mut rest = &self.input[..];
+        while let [b'H' | b'C', a, b, c, d, ..] = *rest {
+            rest = rest[1..].get(u32::from_be_bytes([a, b, c, d]) as usize..).unwrap_or_default();
+        }
+        rest.first() == Some(&b'S')
+    }
+
     fn length_at(&mut self, offset: usize, max_bytes: usize) -> Result<usize> {
         match usize::try_from(i64::from((&self.input[offset..]).get_i32()) - 4) {
             Ok(length) if length <= max_bytes => Ok(length),

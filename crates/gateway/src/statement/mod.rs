@@ -150,7 +150,10 @@ impl Statement {
         use ast::Statement::{Delete, Insert, Update};
         match self {
             Self::Planned(statement, _) => matches!(**statement, Insert(_) | Update(_) | Delete(_)),
-            other => matches!(other, Self::CopyFrom { .. } | Self::Truncate { .. }),
+            other => matches!(
+                other,
+                Self::CopyFrom { .. } | Self::Truncate { .. } | Self::CreateTableAs(_)
+            ),
         }
     }
 

@@ -99,6 +99,25 @@ async fn a_named_copy_is_a_repeat_even_if_its_table_has_gained_a_column() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_statement_that_no_longer_fits_can_be_prepared_and_run_only_as_a_repeat() {
+    let (server, client) =
+        Server::with("CREATE TABLE t (id int); CREATE TABLE u AS SELECT 7 AS id").await;
+    let prepare = async |name: &str| {
+        client.batch_execute(&format!("SET write_id = '{name}'")).await.unwrap();
+        client.prepare_typed("INSERT INTO t SELECT * FROM u WHERE id = $1", &[Type::INT4]).await
+    };
+    assert_eq!(client.execute(&prepare("p:1").await.unwrap(), &[&7]).await.unwrap(), 1);
+    client.batch_execute("ALTER TABLE u ADD COLUMN more int").await.unwrap();
+    let misfit = prepare("p:1").await.unwrap();
+    assert_eq!(client.execute(&misfit, &[&7]).await.unwrap(), 0);
+    assert_eq!(ask(&client, "SHOW last_write_was_repeat").await, "on");
+    client.batch_execute("SET write_id = 'p:2'").await.unwrap();
+    assert_eq!(code(client.execute(&misfit, &[&7]).await.unwrap_err()), "42601");
+    assert_eq!(code(prepare("p:2").await.unwrap_err()), "42601");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_large_copy_is_saved_whole_or_not_at_all() {
     let (server, client) = Server::with("CREATE TABLE t (id int, note text)").await;
     let good: String = (0..200_000).map(|id| format!("{id},\"row\n{id}\"\n")).collect();

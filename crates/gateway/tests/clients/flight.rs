@@ -215,6 +215,40 @@ async fn an_ingest_is_told_how_many_rows_had_expired() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_ingest_that_is_seen_to_be_closed_early_leaves_nothing() {
+    let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
+    let mut client = connect(&server).await;
+    let ids = Arc::new(Int64Array::from(vec![1])) as ArrayRef;
+    let batch = RecordBatch::try_from_iter([("id", ids)]).unwrap();
+    let mut send = async |table: &str, stated: Option<&str>, batches: usize| {
+        let options = [("write_id", table)].into_iter().chain(stated.map(|it| ("rows", it)));
+        let command = CommandStatementIngest {
+            table: table.into(),
+            options: options.map(|(key, value)| (key.into(), value.into())).collect(),
+            table_definition_options: Some(TableDefinitionOptions {
+                if_not_exist: TableNotExistOption::Create.into(),
+                if_exists: TableExistsOption::Append.into(),
+            }),
+            ..Default::default()
+        };
+        let descriptor = FlightDescriptor::new_cmd(command.as_any().encode_to_vec());
+        let encoder = FlightDataEncoderBuilder::new().with_flight_descriptor(Some(descriptor));
+        let batches = stream::iter(vec![batch.clone(); batches]).map(Ok);
+        let data = encoder.with_schema(batch.schema()).build(batches);
+        let data = stream::iter(data.try_collect::<Vec<_>>().await.unwrap());
+        client.inner_mut().do_put(data).await.map(drop).map_err(|it| it.message()[..5].to_owned())
+    };
+    assert_eq!(send("t", Some("2"), 1).await, Err("22026".into()));
+    assert_eq!(send("t", Some("two"), 2).await, Err("22023".into()));
+    assert_eq!(send("t", None, 0).await, Ok(()));
+    assert_eq!(send("t", Some("2"), 2).await, Ok(()));
+    assert_eq!(ask(&sql, "FLUSH; SELECT count(*) FROM t").await, "2");
+    assert_eq!(send("new", Some("2"), 1).await, Err("22026".into()));
+    assert_eq!(ask(&sql, "SELECT * FROM new").await, "42P01");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_cancelled_ingest_saves_nothing_and_leaves_its_name_free() {
     let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
     let options = [("write_id".into(), "p:1".into())].into();

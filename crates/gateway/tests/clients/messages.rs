@@ -227,3 +227,29 @@ async fn an_update_that_is_run_again_keeps_the_truncate_of_its_pipeline() {
     rivals.shutdown().await;
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_cannot_wait_for_a_commit_needs_a_pipeline_of_its_own() {
+    let (server, client) = Server::with("").await;
+    let mut raw = Raw::connect(&server).await;
+    let alter = [bind("ALTER SYSTEM SET epoch_history = '7min'"), execute(0)].concat();
+    let replies = raw.send(&[alter.clone(), bind("SELECT nothing"), sync()]).await;
+    assert_eq!(replies, "1 2 E(25001) Z(I)");
+    assert_eq!(ask(&client, "SHOW epoch_history").await, "1min");
+    let replies = raw.send(&[alter, message(b'H', b""), message(b'C', b"P\0"), sync()]).await;
+    assert_eq!(replies, "1 2 C(ALTER SYSTEM) 3 Z(I)");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeats_query_that_was_described_is_not_passed_over() {
+    let setup = "CREATE TABLE t (a int); SET write_id = 'p:1'; INSERT INTO t VALUES (0)";
+    let (server, _client) = Server::with(setup).await;
+    let mut raw = Raw::connect(&server).await;
+    let texts = ["SET LOCAL write_id = 'p:1'", "SELECT 1 / a FROM t", "INSERT INTO t VALUES (0)"];
+    let replies = raw.send(&[query(&texts.join(";"))]).await;
+    assert_eq!(replies, "C(SET) N C(SELECT) N C(INSERT 0 1) Z(I)");
+    let pipeline = texts.map(|sql| [bind(sql), execute(0)].concat()).concat();
+    assert_eq!(raw.send(&[pipeline, sync()]).await, "1 2 C(SET) 1 2 E(55000) Z(I)");
+    server.stop().await;
+}

@@ -110,11 +110,11 @@ async fn a_new_view_is_read_only_over_the_sources_that_it_was_defined_with() {
     assert_eq!(ask(&client, "SELECT low FROM w").await, "40001");
     assert_eq!(ask(&client, "ROLLBACK").await, "");
 
-    // Its own replacement is too late for its epoch each time, so it must not be told to try again.
+    // Its own replacement would be too late for its epoch each time, so it must not be told to try again.
     assert_eq!(ask(&client, "SET default_transaction_isolation = 'repeatable read'").await, "");
     let back = SWAP.replace("high, low", "low, high");
     let text = format!("SELECT 1 FROM t WHERE low < 0; {back}; {create}; SELECT low FROM w");
-    assert_eq!(ask(&client, &text).await, "0A000");
+    assert_eq!(ask(&client, &text).await, "25001");
     server.stop().await;
 }
 

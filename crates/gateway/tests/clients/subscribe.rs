@@ -186,9 +186,9 @@ async fn a_subscription_ends_with_an_error_or_is_refused() {
 
 #[tokio::test]
 async fn a_stalled_subscriber_holds_up_nobody_and_falls_out_of_the_history() {
-    let setup = "CREATE TABLE wide (id int PRIMARY KEY, round int, pad text);
-        ALTER SYSTEM SET epoch_history = '3s'";
+    let setup = "CREATE TABLE wide (id int PRIMARY KEY, round int, pad text)";
     let (server, client) = Server::with(setup).await;
+    assert_eq!(ask(&client, "ALTER SYSTEM SET epoch_history = '3s'").await, "");
     let fill = "INSERT INTO wide SELECT i, 0, repeat('x', 2000) FROM generate_series(1, 3000) i";
     let (mut stalled, mut lively) = (
         Subscriber::start(&server, "wide").await.unwrap(),

@@ -468,8 +468,9 @@ fn scanned(context: &Arc<Context>, scan: TableScan) -> Result<Part> {
             };
             provider_as_source(Arc::new(Leaf::of(schema, estimated_rows, open)))
         }
-        Source::New(_) => {
-            provider_as_source(Arc::new(Leaf::of(schema, 0, || stream::empty().boxed())))
+        Source::New(table, rows) => {
+            let open = crate::own_rows::reader(&table, rows, &scan)?;
+            provider_as_source(Arc::new(Leaf::of(schema, estimated_rows, open)))
         }
         Source::Listed(rows) => {
             let open = move || stream::iter([Ok(rows.clone())]).boxed();

@@ -21,7 +21,7 @@ use super::{Session, Sessions};
 const SIGNALS_AT_ONCE: usize = 64;
 
 /// The columns of a result that signal the sessions whose pids the plan gives.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Signals(Vec<(FromEnd, Signal)>);
 
 /// A column's place, counted from the last, so that a `*` may come before it.

@@ -130,6 +130,18 @@ async fn a_write_in_doubt_is_not_sent_again_without_its_name() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_repeats_rows_are_not_blamed_while_its_name_cannot_be_looked_up() {
+    let cluster = Cluster::start(&[]).await;
+    let client = cluster.connect(0).await;
+    let write = |n: i32| format!("SET LOCAL write_id = 'p:1'; INSERT INTO t VALUES (1 / {n})");
+    assert_eq!(ask(&client, &format!("CREATE TABLE t (n int); {}", write(1))).await, "");
+    cluster.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGSTOP));
+    let outcome = ask(&client, &write(0)).await;
+    cluster.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGCONT));
+    assert!(["40001", "40003", "57P03"].contains(&&*outcome), "{outcome}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_write_that_takes_longer_than_the_retention_keeps_its_name() {
     let cluster = Cluster::start(&[]).await;
     let client = cluster.connect(0).await;

@@ -236,10 +236,8 @@ impl Life {
             load: None,
             script,
         };
-        life.run(
-            "ALTER SYSTEM SET epoch_interval = '100ms'; ALTER SYSTEM SET epoch_history = '1s'",
-        )
-        .await;
+        life.run("ALTER SYSTEM SET epoch_interval = '100ms'").await;
+        life.run("ALTER SYSTEM SET epoch_history = '1s'").await;
         for (name, options) in STREAMS.into_iter().zip([RETENTION, RETENTION, ""]) {
             life.run(&format!(
                 "CREATE TABLE {name} (id bigint, ts timestamptz, site int, kw bigint) {options}"

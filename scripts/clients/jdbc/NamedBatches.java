@@ -1,0 +1,34 @@
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+
+/** Sends named batches to the table `t` at $URL, each twice, and prints what came of each try. */
+public final class NamedBatches {
+  public static void main(String[] arguments) {
+    for (String option : new String[] {"", "&ApplicationName=loader"}) {
+      send(option, "short:1", 250, true);
+      send(option, "long:1", 1000, true);
+      send(option, "long:1", 1000, false);
+    }
+  }
+
+  private static void send(String option, String name, int rows, boolean autoCommit) {
+    try (Connection db = DriverManager.getConnection(System.getenv("URL") + option)) {
+      db.setAutoCommit(autoCommit);
+      db.createStatement().execute("SET write_id = '" + name + "'");
+      PreparedStatement insert = db.prepareStatement("INSERT INTO t VALUES (?)");
+      for (int n = 0; n < rows; n++) {
+        insert.setInt(1, n);
+        insert.addBatch();
+      }
+      insert.executeBatch();
+      if (!autoCommit) {
+        db.commit();
+      }
+      System.out.println("saved");
+    } catch (SQLException refusal) {
+      System.out.println(refusal.getSQLState());
+    }
+  }
+}
