@@ -457,6 +457,26 @@ impl Connection {
             return Err(Code::READ_ONLY_TRANSACTION.error(message));
         }
         let fixed = self.fixed_snapshot().await?.filter(|_| !is_truncation);
+        let snapshot = self.choose_snapshot(fixed, Some(plan)).await?;
+        Ok(if is_truncation { snapshot.with_held_rows() } else { snapshot })
+    }
+
+    /// A keyed write takes its transaction's epoch as a read does, so that it conflicts with whatever
+    /// others do to its keys from now on.
+    pub(super) async fn hold_epoch_for(&mut self, table: &Relation) -> Result<()> {
+        if self.transaction.holds_epoch() && self.transaction.held.is_none() && !table.is_stream() {
+            let fixed = Box::pin(self.fixed_snapshot()).await?;
+            Box::pin(self.choose_snapshot(fixed, None)).await?;
+        }
+        Ok(())
+    }
+
+    /// The fixed epoch, or else one that suits the plan. A transaction that is to hold one now does.
+    async fn choose_snapshot(
+        &mut self,
+        fixed: Option<Arc<Snapshot>>,
+        plan: Option<&Plan>,
+    ) -> Result<Arc<Snapshot>> {
         // Its epoch decides what it conflicts with, so a writer that keeps losing takes its turns first.
         let _turns = match fixed.is_none() && self.transaction.holds_epoch() {
             true => self.contention.take_turns(&self.shared.node).await,
@@ -465,7 +485,7 @@ impl Connection {
         let is_fixed = fixed.is_some();
         let mut snapshot = match fixed {
             Some(snapshot) => snapshot,
-            None if needs_flush(plan) => self.shared.node.flush().await?,
+            None if plan.is_some_and(needs_flush) => self.shared.node.flush().await?,
             None => {
                 let writes = self
                     .unread_writes
@@ -476,14 +496,14 @@ impl Connection {
                 snapshot
             }
         };
-        if !is_fixed {
+        if !is_fixed && let Some(plan) = plan {
             let relations = plan.reads.iter().map(|relation| relation.id);
             snapshot = self.shared.node.snapshot_with(snapshot, relations).await?;
         }
         if self.transaction.holds_epoch() && self.transaction.held.is_none() {
             self.transaction.held = Some(self.shared.node.keep(&snapshot).await?);
         }
-        Ok(if is_truncation { snapshot.with_held_rows() } else { snapshot })
+        Ok(snapshot)
     }
 }
 

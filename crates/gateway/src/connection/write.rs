@@ -61,6 +61,7 @@ impl Connection {
         if table.is_load_ledger() {
             self.authorize(|rights| rights.check_all_rows(&table)).await?;
         }
+        self.hold_epoch_for(&table).await?;
         self.bind_table(&table, columns.is_empty() || !table.is_stream());
         Ok(table)
     }
@@ -219,6 +220,7 @@ impl Connection {
         let (table, op) = match (&plan.action, snapshot.as_ref().map(|it| it.epoch)) {
             (Action::Insert(table), _) => {
                 let table = today.as_ref().unwrap_or(table);
+                self.hold_epoch_for(table).await?;
                 let read_at =
                     snapshot.as_ref().filter(|it| is_made_from_itself(&plan, table, &it.catalog));
                 let read_at =

@@ -3,6 +3,7 @@
 mod definitions;
 mod drivers;
 mod flight;
+mod held_epochs;
 mod http;
 mod limits;
 mod messages;
