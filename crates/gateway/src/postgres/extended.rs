@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
-use pgwire::api::Type;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{BindComplete, CloseComplete, ParseComplete};
 use tidemark_base::{Code, Error, Result};
@@ -31,8 +30,8 @@ const JDBC: &str = "PostgreSQL JDBC Driver";
 pub struct Named {
     prepared: Prepared,
     parameter_oids: Vec<u32>,
-    /// The parameters of type `bpchar` that keep their blanks.
-    padded: BTreeSet<usize>,
+    /// The parameters of type `bpchar` that must not end in a blank.
+    unpadded: BTreeSet<usize>,
     columns: Option<Vec<Column>>,
     _memory: Option<Kept>,
 }
@@ -101,9 +100,9 @@ impl Client {
             false => types::declared(oid as u32),
         };
         let hints = oids.iter().enumerate().map(hint).collect::<Result<Vec<_>>>()?;
-        let padded = match &mut statement {
+        let unpadded = match &mut statement {
             Statement::Planned(query, _) | Statement::Declare { query, .. } => {
-                padding::keep(query, oids)
+                padding::adapt(query, oids)
             }
             _ => BTreeSet::new(),
         };
@@ -120,7 +119,7 @@ impl Client {
         // The next statement takes the place of one without a name.
         let keep = || self.connection.keep_statement(Some(&prepared), name.len() + sql_bytes);
         let _memory = (!name.is_empty()).then(keep).transpose()?;
-        Ok(Named { prepared, parameter_oids, padded, columns, _memory })
+        Ok(Named { prepared, parameter_oids, unpadded, columns, _memory })
     }
 
     pub(super) fn bind(&mut self, mut body: Body) -> Result<()> {
@@ -161,7 +160,7 @@ impl Client {
 
     fn read_parameters(
         &self,
-        Named { prepared, parameter_oids, padded, .. }: &Named,
+        Named { prepared, parameter_oids, unpadded, .. }: &Named,
         formats: &Formats,
         values: &[Option<Bytes>],
     ) -> Result<Vec<ScalarValue>> {
@@ -174,10 +173,10 @@ impl Client {
         let read = |index: usize| {
             let (data_type, zone) = (prepared.parameters[index], self.connection.settings().zone);
             let is_list = prepared.list_parameters.contains(&index);
-            let oid =
-                if padded.contains(&index) { Type::TEXT.oid() } else { parameter_oids[index] };
+            let (value, oid) = (values[index].as_deref(), parameter_oids[index]);
             let read = if is_list { read_list } else { types::read_value };
-            read(values[index].as_deref(), formats.of(index), (oid, data_type), zone)
+            padding::check_unpadded(value.filter(|_| unpadded.contains(&index)))
+                .and_then(|()| read(value, formats.of(index), (oid, data_type), zone))
                 .map_err(|error| error.code.error(format!("parameter ${}: {error}", index + 1)))
         };
         (0..required).map(read).collect()

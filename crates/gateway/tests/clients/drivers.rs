@@ -274,25 +274,31 @@ async fn a_padded_parameter_becomes_a_text_without_its_padding() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_padded_parameter_keeps_its_padding_where_it_is_not_cast() {
-    let (server, client) = Server::with("").await;
-    let cases = [
-        ("$1 LIKE 'a %'", "true"),
-        ("$1 ~ 'a  $' AND 'a' LIKE $1", "true"),
-        ("concat($1, '|', $1 || '|')", "a  |a|"),
-        ("concat_ws($1, ($1), '|')", "a  a|"),
-        ("octet_length($1) * 10 + length($1)", "31"),
-        ("$1 = 'a ' AND 'a    ' <= $1 AND $1 <> 'a '::text", "true"),
-    ];
-    for (value, expected) in cases {
-        let sql = format!("SELECT ({value})::text");
-        let rows = client.query_typed(&sql, &[(&"a  ", Type::BPCHAR)]).await.unwrap();
-        assert_eq!(rows[0].get::<_, &str>(0), expected, "{value}");
+async fn a_padded_parameter_is_refused_where_postgres_would_keep_its_padding() {
+    let (server, client) = Server::with("CREATE TABLE t (v varchar(5), w text)").await;
+    client.batch_execute("INSERT INTO t VALUES ('a ', 'a ')").await.unwrap();
+    let answer = async |sql: &str, value: &str| match client
+        .query_typed(sql, &[(&value, Type::BPCHAR)])
+        .await
+    {
+        Ok(rows) => rows.iter().map(|row| row.get::<_, &str>(0)).collect(),
+        Err(error) => code(error),
+    };
+    for (value, if_padded, otherwise) in [
+        ("coalesce($1, '')", "0A000", "a"),
+        ("$1 LIKE 'a %'", "0A000", "false"),
+        ("concat($1, '|', $1 || '|')", "0A000", "a|a|"),
+        ("$1 = 'a ' AND 'a    ' <= $1 AND $1 <> 'a '::text", "true", "true"),
+        ("$1 IN ('a  ', 'b') AND $1 BETWEEN 'a ' AND 'b'", "true", "true"),
+        ("v = $1 AND v IN ($1, $1) AND w <> $1", "true", "true"),
+    ] {
+        let sql = format!("SELECT ({value})::text FROM t");
+        assert_eq!([answer(&sql, "a  ").await, answer(&sql, "a").await], [if_padded, otherwise]);
     }
-    let sql = "SELECT $1, $1::text WHERE $1 LIKE 'a %'";
-    let rows = client.query_typed(sql, &[(&"a  ", Type::BPCHAR)]).await.unwrap();
-    let names: Vec<_> = rows[0].columns().iter().map(|it| it.name()).collect();
-    assert_eq!((names, rows[0].get::<_, &str>(1)), (vec!["?column?", "text"], "a"));
+    assert_eq!(answer("SELECT $1", "a ").await, "0A000");
+    assert_eq!(answer("INSERT INTO t VALUES ($1, $1)", "b  ").await, "");
+    assert_eq!(answer("UPDATE t SET w = $1 WHERE v = $1", "a  ").await, "");
+    assert_eq!(ask(&client, "SELECT * FROM t ORDER BY v").await, "a |a;b|b");
     server.stop().await;
 }
 

@@ -136,6 +136,11 @@ impl Binder<'_> {
                 text(self.tables.user().ok_or_else(in_view)?)
             }
             ("pg_typeof", [value]) => text(&value.type_name()),
+            // What is compared with a `bpchar` parameter loses its padding too, unless it is a text.
+            ("pg_tidemark_beside_bpchar", [value]) if !self.for_view => match value.data_type {
+                None | Some(Varchar { .. }) => self.scalar("rtrim", args.to_vec())?,
+                Some(_) => value.clone(),
+            },
             _ => return Ok(None),
         }))
     }
