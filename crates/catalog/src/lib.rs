@@ -332,6 +332,10 @@ pub enum Op {
     /// No rows: it empties a keyed table of all that earlier writes have left. Its own write deletes
     /// the rows that it has read, whatever has become of them, and so pays for their memory.
     Truncate,
+    /// As `Upsert`, but a row that exists keeps the spelling of its key, such as `1.0` for `1.00`.
+    Merge {
+        read_at: Option<Epoch>,
+    },
 }
 
 impl Op {

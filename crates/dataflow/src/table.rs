@@ -34,6 +34,7 @@ const DELETE: i64 = 1;
 const UPSERT: i64 = 2;
 /// Its letter has no key, and goes to every partition.
 const TRUNCATE: i64 = 3;
+const MERGE: i64 = 4;
 
 /// A truncation is rejected if a partition has gained more than this since its rows were read.
 const MAX_UNLISTED_BYTES: usize = 32 << 20;
@@ -154,6 +155,7 @@ impl Table {
         let (read_at, action) = match op {
             Op::Insert | Op::Note | Op::State | Op::Arrive { .. } | Op::Commit(_) => (-1, UPSERT),
             Op::Upsert { read_at } => (read_at.map_or(-1, |epoch| epoch.0 as i64), UPSERT),
+            Op::Merge { read_at } => (read_at.map_or(-1, |epoch| epoch.0 as i64), MERGE),
             Op::Replace { read_at } => (read_at.0 as i64, REPLACE),
             Op::Delete { read_at } => (read_at.0 as i64, DELETE),
             Op::Truncate => (-1, TRUNCATE),
@@ -207,7 +209,7 @@ impl Table {
                     Some(epoch) => {
                         epoch > read_at || truncations.first().is_some_and(|it| *it < row.at)
                     }
-                    None if row.action != UPSERT => true,
+                    None if !matches!(row.action, UPSERT | MERGE) => true,
                     // It has read nothing, and only must not replace a row.
                     None if read_at == Epoch(0) => false,
                     None => graves.deleted_at(row.key) > read_at,
@@ -240,6 +242,8 @@ impl Table {
             rows.extend(others.iter().map(deletion));
             rows.sort_unstable();
         }
+        let (merged, rests) = self.respell(arrangement, &rows, truncation.is_some())?;
+        merged.into_iter().zip(rests.iter()).for_each(|(row, rest)| rows[row].rest = Some(rest));
         let lasts: Vec<&Written> =
             rows.chunk_by(|a, b| a.key == b.key).filter_map(<[_]>::last).collect();
         let keys: Vec<&[u8]> = lasts.iter().map(|row| row.key).collect();
@@ -268,6 +272,42 @@ impl Table {
         }
         arrangement.write(edits);
         Ok(Batch::new(self.0.decode_padded(&mut changes.0.slices())?, weights))
+    }
+
+    /// Finds the merges among sorted rows that are the last of their keys. Gives each a rest in which
+    /// its key is spelled as in the row that it replaces.
+    fn respell(
+        &self,
+        stored: &Arrangement,
+        rows: &[Written],
+        is_truncated: bool,
+    ) -> Result<(Vec<usize>, ByteRows)> {
+        let is_last = |at: usize| rows.get(at + 1).is_none_or(|next| next.key != rows[at].key);
+        let is_merge = |&at: &usize| rows[at].action == MERGE && is_last(at);
+        let merges: Vec<_> = (0..rows.len()).filter(is_merge).collect();
+        if merges.is_empty() {
+            return Ok(Default::default());
+        }
+        let keys: Vec<&[u8]> = merges.iter().map(|&at| rows[at].key).collect();
+        let mut values = vec![None; keys.len()];
+        if !is_truncated {
+            stored.get_many(&keys, |index, value| values[index] = Some(value.to_vec()))?;
+        }
+        let (mut spellings, mut lasts) = (Entries::default(), Entries::default());
+        for (&at, value) in merges.iter().zip(&values) {
+            let first = rows[..at].partition_point(|row| row.key < rows[at].key);
+            let before = value.as_deref().map(split).transpose()?.map(|(rest, _)| rest);
+            let spelled = rows[first..=at].iter().fold(before, |before, row| match row.action {
+                MERGE => before.or(row.rest),
+                _ => row.rest,
+            });
+            spellings.push(rows[at].key, spelled.unwrap_or_default());
+            lasts.push(rows[at].key, rows[at].rest.unwrap_or_default());
+        }
+        let spellings = self.0.decode_padded(&mut spellings.0.slices())?;
+        let mut columns = self.0.decode_padded(&mut lasts.0.slices())?;
+        self.0.keys().iter().for_each(|&key| columns[key] = spellings[key].clone());
+        Ok((merges, self.0.encode_rest(&Batch::new(columns, vec![1; keys.len()]))))
     }
 
     pub fn decode_stored(&self, keys: &ByteRows, values: &ByteRows) -> Result<Batch> {

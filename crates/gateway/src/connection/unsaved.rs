@@ -127,7 +127,7 @@ impl Unsaved {
             self.unlisted.insert(table.id);
         }
         self.tables.insert(table.id, !table.is_stream());
-        let is_small = matches!(target.op, Op::Insert | Op::Upsert { .. })
+        let is_small = matches!(target.op, Op::Insert | Op::Upsert { .. } | Op::Merge { .. })
             && size_bytes(&rows) <= MAX_SMALL_BYTES;
         match &mut self.run {
             Some((own, run))

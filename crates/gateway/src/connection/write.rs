@@ -12,6 +12,7 @@ use tidemark_catalog::{Op, Relation, TransactionId};
 use tidemark_node::{Snapshot, check_bindings};
 use tidemark_query::Action;
 use tidemark_sql::batch::size_bytes;
+use tidemark_sql::keeps_key;
 use tidemark_sql::sqlparser::ast;
 use tidemark_storage::IDENTITY_COLUMNS;
 use tokio::time::{Instant, timeout};
@@ -94,7 +95,7 @@ impl Connection {
 
     /// Adds rows that have exactly the table's columns to the transaction, and counts them.
     pub async fn insert(&mut self, table: &Arc<Relation>, rows: RecordBatch) -> Result<u64> {
-        let op = self.insertion(table, None, false);
+        let op = self.insertion(table, None, None);
         self.push(table, op, rows).await
     }
 
@@ -225,7 +226,7 @@ impl Connection {
                     snapshot.as_ref().filter(|it| is_made_from_itself(&plan, table, &it.catalog));
                 let read_at =
                     read_at.map(|it| it.epoch).filter(|_| self.settings.read_epoch.is_none());
-                (table, self.insertion(table, read_at, has_on_conflict(&prepared.statement)))
+                (table, self.insertion(table, read_at, on_conflict(&prepared.statement)))
             }
             (Action::Update(table), Some(read_at)) => (table, Op::Replace { read_at }),
             (Action::Delete(table), Some(read_at)) => (table, Op::Delete { read_at }),
@@ -275,7 +276,7 @@ impl Connection {
     async fn table_today(&self, old: &Relation, insert: &Statement) -> Result<Arc<Relation>> {
         let catalog = self.catalog().await?;
         let what = match catalog.get(old.id) {
-            Ok(table) if table.columns == old.columns || !has_on_conflict(insert) => {
+            Ok(table) if table.columns == old.columns || on_conflict(insert).is_none() => {
                 return Ok(table.clone());
             }
             Ok(_) => "has gained a column, which ON CONFLICT would empty,",
@@ -286,17 +287,25 @@ impl Connection {
 
     /// What an INSERT or COPY does with its rows. Those of a keyed table must not replace a row that
     /// is newer than what they were made from: `read_at`, or the epoch that the transaction holds.
-    fn insertion(&mut self, table: &Relation, read_at: Option<Epoch>, has_on_conflict: bool) -> Op {
+    fn insertion(
+        &mut self,
+        table: &Relation,
+        read_at: Option<Epoch>,
+        on: Option<&ast::OnInsert>,
+    ) -> Op {
         if self.only_adds_to(table) {
             // Every row that exists is newer than this.
             return Op::Upsert { read_at: Some(Epoch(0)) };
         }
         let read_at = read_at.or(self.transaction.held.as_ref().map(|held| held.epoch));
-        if table.is_stream() || read_at.is_none() && !has_on_conflict {
+        if table.is_stream() || read_at.is_none() && on.is_none() {
             return Op::Insert;
         }
         self.transaction.may_conflict |= read_at.is_some();
-        Op::Upsert { read_at }
+        match on.is_some_and(|on| keeps_key(on, table) == Ok(true)) {
+            true => Op::Merge { read_at },
+            false => Op::Upsert { read_at },
+        }
     }
 
     fn bind_table(&mut self, table: &Relation, needs_width: bool) {
@@ -425,9 +434,9 @@ fn widened(rows: RecordBatch, table: &Relation) -> Result<RecordBatch> {
     RecordBatch::try_from_iter(columns.map(|column| ("", column))).map_err(Error::internal)
 }
 
-/// Whether an INSERT says what becomes of each column of the rows that it replaces.
-fn has_on_conflict(statement: &Statement) -> bool {
-    matches!(statement.query(), Some(ast::Statement::Insert(insert)) if insert.on.is_some())
+/// What an INSERT says of each column of the rows that it replaces.
+fn on_conflict(statement: &Statement) -> Option<&ast::OnInsert> {
+    if let ast::Statement::Insert(insert) = statement.query()? { insert.on.as_ref() } else { None }
 }
 
 /// Whether it is the deletion of a TRUNCATE, which has read a later epoch than its transaction holds.

@@ -143,7 +143,7 @@ impl Span<'_> {
 fn read_at(part: &Part) -> Option<Epoch> {
     match part.op {
         Op::Replace { read_at } | Op::Delete { read_at } => Some(read_at),
-        Op::Upsert { read_at } => read_at,
+        Op::Upsert { read_at } | Op::Merge { read_at } => read_at,
         _ => None,
     }
 }

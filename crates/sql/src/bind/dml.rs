@@ -6,7 +6,8 @@ use std::sync::Arc;
 use datafusion::logical_expr::{Distinct, DistinctOn, Expr, JoinType, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{self, Expr as Sql, SetExpr, TableFactor};
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::{Column, ColumnType, Relation};
+use tidemark_catalog::ColumnType::{self, AnyNumeric, Double, Interval, Real};
+use tidemark_catalog::{Column, Kind, Relation};
 
 use super::coerce::null_of;
 use super::from::{Source, aliased};
@@ -46,9 +47,8 @@ impl Binder<'_> {
         };
         let table = self.table(name)?;
         let relation = writable(&table, name)?;
-        if insert.on.as_ref().is_some_and(|on| !replaces_row(on, &relation, table.primary_key())) {
-            let advice = "a plain INSERT replaces the whole row that has the same primary key";
-            return Err(refusal("ON CONFLICT that keeps a part of the old row", advice));
+        if let Some(on) = &insert.on {
+            keeps_key(on, &relation)?;
         }
         let listed = column_indexes(&relation, &insert.columns, Code::DUPLICATE_COLUMN)?;
         let targets = |width: usize| {
@@ -345,15 +345,33 @@ fn outputs(relation: &Relation) -> Vec<Output> {
     relation.columns.iter().map(output).collect()
 }
 
-/// Whether an ON CONFLICT asks for what INSERT does anyway: on the key, to set every other column
-/// to its `excluded` value.
-fn replaces_row(on: &ast::OnInsert, table: &Relation, key: &[usize]) -> bool {
+/// Whether an ON CONFLICT leaves a key as it was spelled, such as `1.0` for `1.00`. Otherwise it must
+/// ask for what INSERT does anyway: to set every other column to its `excluded` value.
+pub fn keeps_key(on: &ast::OnInsert, table: &Relation) -> Result<bool> {
+    let key = if let Kind::Keyed { primary_key } = &table.kind { &primary_key[..] } else { &[] };
+    let has_spellings = |column: &&usize| {
+        matches!(table.columns[**column].data_type, AnyNumeric | Interval | Real | Double)
+    };
+    let kept = kept_columns(on, table, key).filter(|it| it.iter().all(|it| key.contains(it)));
+    match kept.map(|kept| kept.iter().filter(has_spellings).count()) {
+        Some(0) => Ok(false),
+        Some(count) if count == key.iter().filter(has_spellings).count() => Ok(true),
+        _ => Err(refusal(
+            "ON CONFLICT that keeps a part of the old row",
+            "a plain INSERT replaces the whole row that has the same primary key",
+        )),
+    }
+}
+
+/// The columns that an ON CONFLICT on the key does not set, if it sets the others to their `excluded`
+/// values.
+fn kept_columns(on: &ast::OnInsert, table: &Relation, key: &[usize]) -> Option<Vec<usize>> {
     let ast::OnInsert::OnConflict(ast::OnConflict {
         conflict_target: Some(ast::ConflictTarget::Columns(target)),
         action: ast::OnConflictAction::DoUpdate(ast::DoUpdate { assignments, selection: None }),
     }) = on
     else {
-        return false;
+        return None;
     };
     let place = |name: &ast::Ident| table.columns.iter().position(|it| it.name == identifier(name));
     let copied = |assignment: &ast::Assignment| match (&assignment.target, &assignment.value) {
@@ -366,7 +384,6 @@ fn replaces_row(on: &ast::OnInsert, table: &Relation, key: &[usize]) -> bool {
     };
     let key: BTreeSet<_> = key.iter().copied().collect();
     let target: Option<BTreeSet<_>> = target.iter().map(place).collect();
-    let copied: Option<BTreeSet<_>> = assignments.iter().map(copied).collect();
-    target.as_ref() == Some(&key)
-        && copied.is_some_and(|it| it.union(&key).count() == table.columns.len())
+    let copied: BTreeSet<_> = assignments.iter().map(copied).collect::<Option<_>>()?;
+    (target? == key).then(|| (0..table.columns.len()).filter(|it| !copied.contains(it)).collect())
 }

@@ -51,6 +51,7 @@ use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::{Column, ColumnType, Kind, Relation};
 
 use self::coerce::Typed;
+pub use self::dml::keeps_key;
 pub use self::expr::column_name;
 use self::subquery::Enclosing;
 pub use self::subquery::{as_subquery, outer_references};

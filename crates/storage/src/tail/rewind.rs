@@ -143,7 +143,8 @@ impl Undo {
         parts.iter().any(|part| match part.op {
             Op::Replace { read_at }
             | Op::Delete { read_at }
-            | Op::Upsert { read_at: Some(read_at) } => {
+            | Op::Upsert { read_at: Some(read_at) }
+            | Op::Merge { read_at: Some(read_at) } => {
                 (Epoch(1)..self.resumed_at).contains(&read_at)
             }
             _ => false,
