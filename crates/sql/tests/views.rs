@@ -209,6 +209,7 @@ fn a_stored_view_keeps_sql_that_a_new_one_may_not_have() {
     for query in [
         "SELECT day + '30' AS due FROM t",
         "SELECT id, pg_typeof(sum(id)) FROM t",
+        "SELECT id > 1.5 AS n FROM t GROUP BY ROLLUP (id, id::numeric)",
         "SELECT '1' AS n FROM t GROUP BY ROLLUP (1) UNION ALL SELECT id FROM t",
     ] {
         assert!(plan_view(&catalog, query, None, Zone::UTC).is_err(), "{query}");

@@ -74,6 +74,26 @@ impl Binder<'_> {
         column.data_type == Some(AnyNumeric) || self.scale(plan, column) == Some(Modifier::Inferred)
     }
 
+    /// Whether a side of USING is a plain `numeric` in PostgreSQL, if that is known. Earlier joins have
+    /// `merged` some columns into it.
+    pub(super) fn needs_no_cast(
+        &self,
+        plan: &LogicalPlan,
+        side: &Typed,
+        merged: &[Typed],
+    ) -> Option<bool> {
+        if is_integer(side.type_or_text()) {
+            return Some(false);
+        }
+        let all = || merged.iter().chain([side]);
+        if all().any(|it| it.data_type != side.data_type || self.is_plain_numeric(plan, it)) {
+            return Some(true);
+        }
+        let is_scanned = |it: &Typed| it.expr.try_as_col().is_some_and(|it| it.relation.is_some());
+        let hides_none = |it| !self.has_merged_numerics || is_scanned(it);
+        all().all(|it| hides_none(it) && self.has_fixed_scale(plan, it)).then_some(false)
+    }
+
     fn scale(&self, plan: &LogicalPlan, column: &Typed) -> Option<Modifier> {
         let index = plan.schema().maybe_index_of_column(column.expr.try_as_col()?)?;
         matches!(column.data_type?, Numeric { .. }).then(|| self.modifier(plan, index))

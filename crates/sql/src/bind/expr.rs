@@ -36,6 +36,7 @@ impl Binder<'_> {
             if matches!(sql, Sql::Identifier(_) | Sql::CompoundIdentifier(_)) {
                 bound.expr = self.written.mentioned(bound.expr)?;
             }
+            self.written.note_spelling(&bound.expr, sql, first_part);
             self.written.note(&bound.expr, first_part);
         }
         Ok(bound)
@@ -109,7 +110,12 @@ impl Binder<'_> {
                     ast::DataType::Interval { fields, precision } => {
                         self.interval(value, *fields, *precision)
                     }
-                    _ => self.explicit_cast(value, data_type),
+                    _ => {
+                        let (from, cast) =
+                            (value.type_or_text(), self.explicit_cast(value, data_type)?);
+                        self.written.note_cast(&cast.expr, from, cast.type_or_text());
+                        Ok(cast)
+                    }
                 }
             }
             Sql::UnaryOp { op, expr } => match (op, &**expr) {

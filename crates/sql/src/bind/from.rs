@@ -370,11 +370,8 @@ impl Binder<'_> {
     ) -> Result<(Scope, Option<Expr>)> {
         let (mut merged, mut conditions) = (Vec::new(), Vec::new());
         for name in names {
-            // An earlier USING keeps a declared scale only if all its sides have that one.
-            let is_side =
-                |it: &&ScopeColumn| it.name == *name && it.visibility == Visibility::Merged;
-            let sides: Vec<_> =
-                left.columns.iter().filter(is_side).map(|it| it.value.clone()).collect();
+            let (sides, right_sides) = (merged_into(&left, name), merged_into(&right, name));
+            let mut visibility = Visibility::Plain;
             let pair =
                 vec![merge_away(&mut left, name, "left")?, merge_away(&mut right, name, "right")?];
             conditions.push(self.compare(pair[0].clone(), Operator::Eq, pair[1].clone())?.expr);
@@ -388,21 +385,29 @@ impl Binder<'_> {
                     let casts_only_left = self.has_fixed_scale(left_plan, &pair[0])
                         && (is_integer(pair[0].type_or_text()) || sides.iter().all(is_alike))
                         && self.is_plain_numeric(right_plan, &pair[1]);
+                    let is_certain = match (
+                        self.needs_no_cast(left_plan, &pair[0], &sides),
+                        self.needs_no_cast(right_plan, &pair[1], &right_sides),
+                    ) {
+                        (Some(true), _) | (_, Some(false)) => !casts_only_left,
+                        (Some(false), Some(true)) => casts_only_left,
+                        _ => false,
+                    };
                     let (mut exprs, data_type) = self.unify(pair, "JOIN/USING")?;
-                    let shows_right = kind == JoinType::Right
-                        || kind == JoinType::Inner
-                            && !self.is_lax
-                            && data_type == ColumnType::AnyNumeric
-                            && casts_only_left;
+                    let has_choice = kind == JoinType::Inner && data_type == ColumnType::AnyNumeric;
+                    if has_choice && !is_certain && !self.is_stored {
+                        visibility = Visibility::Refused;
+                    }
+                    let shows_right =
+                        kind == JoinType::Right || has_choice && !self.is_lax && casts_only_left;
                     Typed::new(exprs.remove(usize::from(shows_right)), data_type)
                 }
             };
-            merged.push(ScopeColumn {
-                table: None,
-                name: name.clone(),
-                value,
-                visibility: Visibility::Plain,
-            });
+            self.has_merged_numerics |= matches!(
+                value.data_type,
+                Some(ColumnType::AnyNumeric | ColumnType::Numeric { .. })
+            );
+            merged.push(ScopeColumn { table: None, name: name.clone(), value, visibility });
         }
         let scope =
             Scope { tables: Vec::new(), columns: Rc::new(merged) }.beside(left)?.beside(right)?;
@@ -439,6 +444,12 @@ pub(super) fn aliased(
     }
     let scope = Scope::of(&rows, alias.map(|alias| identifier(&alias.name)).or(own_name))?;
     Ok((rows.plan, scope))
+}
+
+/// The columns of a name that earlier joins have merged.
+fn merged_into(scope: &Scope, name: &str) -> Vec<Typed> {
+    let is_side = |it: &&ScopeColumn| it.name == name && it.visibility == Visibility::Merged;
+    scope.columns.iter().filter(is_side).map(|it| it.value.clone()).collect()
 }
 
 /// A column's value. From now on its bare name means the merged column.

@@ -21,6 +21,7 @@ use super::select::{Item, referenced_item};
 use super::subquery::{
     has_subquery, outer_column, outer_references, references_in, rename_outer, subquery_of,
 };
+use super::unwritten::two_spellings;
 use super::{Binder, Typed, projection};
 use crate::parse::too_deep;
 use crate::{error, external, extreme, identifier};
@@ -96,12 +97,11 @@ impl Binder<'_> {
                         |known: &Typed| has_sets && self.are_alike(&known.expr, &key.expr);
                     let known = grouping.keys.iter().position(is_alike);
                     let index = known.unwrap_or_else(|| grouping.index_of(key));
-                    // PostgreSQL keeps `x + 2` and `x + (1 + 1)` apart. Here they are one by now.
                     if has_sets
                         && self.keyed_item(sql, items, scope)?.is_none()
                         && *spellings.entry(index).or_insert_with(|| spelling(sql)) != spelling(sql)
                     {
-                        return Err(Error::unsupported("a key of grouping sets in two spellings"));
+                        return Err(two_spellings());
                     }
                     Ok(index)
                 });
@@ -249,6 +249,16 @@ impl Binder<'_> {
             let is_call = matches!(part, Expr::AggregateFunction(_));
             is_same(known, part) && (is_call || !self.written.is_made(part))
         };
+        if !self.is_stored {
+            let over_keys = |expr: &Expr, without: Option<usize>| {
+                let left_out = without.map(|index| &columns[index].0);
+                let is_other =
+                    |known: &_, part: &_| Some(known) != left_out && is_written(known, part);
+                let mut own = [expr.clone()];
+                substitute(&mut own, &columns, is_other, grouped).ok().and(own.into_iter().next())
+            };
+            self.check_no_unwritten_key(&grouping.keys, exprs, input.schema(), over_keys)?;
+        }
         for expr in exprs {
             let mut written = Vec::new();
             for (index, (known, column)) in columns.iter().enumerate() {
@@ -334,7 +344,7 @@ pub(super) fn has_computed_key(clause: &ast::GroupByExpr, scope: &Scope) -> bool
 }
 
 /// An expression's text without what cannot matter: case, quotes, parentheses and tables' names.
-fn spelling(sql: &Sql) -> String {
+pub(super) fn spelling(sql: &Sql) -> String {
     let mut text = String::new();
     for letter in sql.to_string().to_lowercase().chars().filter(|&it| it != '"') {
         let word = || text.trim_end_matches(|it: char| it.is_alphanumeric() || it == '_').len();

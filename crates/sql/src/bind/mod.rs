@@ -36,6 +36,7 @@ mod stand_in;
 mod subquery;
 mod sums;
 mod ties;
+mod unwritten;
 mod window;
 mod written;
 
@@ -210,6 +211,8 @@ struct Binder<'a> {
     has_computed_key: bool,
     /// Whether it is within a WITH query that is used several times, and so has its ties broken.
     is_in_shared_query: bool,
+    /// Whether a USING has merged numerics so far, after which a subquery may hide one of its sides.
+    has_merged_numerics: bool,
     /// For some columns, by their definitions, where their scales or lengths come from.
     declared: HashMap<Expr, declared::Modifier>,
     zone: Zone,
@@ -297,6 +300,7 @@ impl<'a> Binder<'a> {
             has_aggregates: false,
             has_computed_key: false,
             is_in_shared_query: false,
+            has_merged_numerics: false,
             declared: HashMap::new(),
             zone: zone.without_name(),
             zone_with_name: zone,

@@ -33,6 +33,18 @@ pub(super) enum Visibility {
     Hidden,
     /// Merged with another by USING, so it can be reached only through its table.
     Merged,
+    /// Made by USING of two numerics, and it is not known whose scale PostgreSQL would show.
+    Refused,
+}
+
+impl ScopeColumn {
+    fn unless_refused(&self) -> Result<&Self> {
+        if self.visibility != Visibility::Refused {
+            return Ok(self);
+        }
+        let construct = format!("the USING column \"{}\" of numbers with these scales", self.name);
+        Err(refusal(construct, "name it with one of its tables"))
+    }
 }
 
 /// Where an expression stands.
@@ -62,7 +74,7 @@ impl Scope {
         });
         match (matches.next(), matches.next()) {
             (_, Some(_)) => Err(ambiguous("column reference", name)),
-            (column, None) => Ok(column),
+            (column, None) => column.map(ScopeColumn::unless_refused).transpose(),
         }
     }
 
@@ -73,9 +85,9 @@ impl Scope {
         }
         let included = |column: &&ScopeColumn| match table {
             Some(_) => column.table.as_deref() == table && column.visibility != Visibility::Hidden,
-            None => column.visibility == Visibility::Plain,
+            None => matches!(column.visibility, Visibility::Plain | Visibility::Refused),
         };
-        Ok(self.columns.iter().filter(included).collect())
+        self.columns.iter().filter(included).map(ScopeColumn::unless_refused).collect()
     }
 
     /// This scope's columns, then another's.

@@ -5,7 +5,7 @@
 //! mention of a column gets a place of its own, which no comparison of expressions sees. By those,
 //! a part that the binder made differs from an equal one that was written.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -15,9 +15,10 @@ use datafusion::sql::sqlparser::ast::{Expr as Sql, GroupByExpr};
 use tidemark_base::Result;
 use tidemark_catalog::ColumnType::{self, AnyNumeric, Numeric};
 
+use super::grouping::spelling;
 use super::{Binder, Typed, visit};
 use crate::error;
-use crate::types::as_numeric;
+use crate::types::{Context, as_numeric, can_cast};
 
 #[derive(Default)]
 pub(super) struct Written {
@@ -25,10 +26,14 @@ pub(super) struct Written {
     notes: Option<Vec<(u64, usize)>>,
     /// The hash of each, together with the places of its columns.
     placed: HashSet<u64>,
-    /// Likewise the casts that PostgreSQL's parser adds.
+    /// Likewise the casts that PostgreSQL's parser adds. Where it may add others, [we refuse](super::unwritten).
     implied: HashSet<u64>,
     /// The hash of each cast to a `numeric(p,s)`. None is an implied one, though it may bind alike.
     sized: HashSet<u64>,
+    /// The hash of each written cast that PostgreSQL would also add by itself.
+    widening: HashSet<u64>,
+    /// For the hash of each written expression, those of its spellings.
+    spellings: HashMap<u64, HashSet<u64>>,
 }
 
 impl Written {
@@ -62,6 +67,29 @@ impl Written {
             notes.push((hash(expr), first_part));
             self.placed.insert(hash((expr, places(expr))));
         }
+    }
+
+    /// Comes before the [note](Self::note). Parentheses, and casts that change nothing, do not count.
+    pub(super) fn note_spelling(&mut self, expr: &Expr, sql: &Sql, first_part: usize) {
+        if let Some(notes) = &self.notes
+            && notes[first_part..].last().is_some_and(|last| last.0 != hash(expr))
+        {
+            self.spellings.entry(hash(expr)).or_default().insert(hash(spelling(sql)));
+        }
+    }
+
+    pub(super) fn has_two_spellings(&self, expr: &Expr) -> bool {
+        self.spellings.get(&hash(expr)).is_some_and(|all| all.len() > 1)
+    }
+
+    pub(super) fn note_cast(&mut self, cast: &Expr, from: ColumnType, to: ColumnType) {
+        if from.arrow() != to.arrow() && can_cast(from, to, Context::Implicit) {
+            self.widening.extend(self.notes.as_ref().map(|_| hash(cast)));
+        }
+    }
+
+    pub(super) fn is_widening(&self, part: &Expr) -> bool {
+        self.widening.contains(&hash(part))
     }
 
     pub(super) fn note_sized(&mut self, cast: &Expr) {

@@ -38,9 +38,11 @@ async fn grouping_sets_of_subqueries_match_postgres() {
     let mut views = Vec::new();
     for ((first, second), grouping) in iproduct!(pairs, GROUPINGS) {
         let name = format!("v{}", views.len());
+        // An expression over an uncorrelated key is refused.
+        let tested = if first == KEYS[1] { "#2" } else { "#1" };
         let query = |[first, second]: [&str; 2], from: &str| {
             format!(
-                "SELECT #1 AS p, #2 AS q, (#1) IS NULL AS r, count(*) AS n, sum(a.k) AS s \
+                "SELECT #1 AS p, #2 AS q, ({tested}) IS NULL AS r, count(*) AS n, sum(a.k) AS s \
                  FROM {from} GROUP BY {grouping}"
             )
             .replace("#1", &format!("({first})"))
