@@ -1,3 +1,4 @@
+import re
 import subprocess
 from pathlib import Path
 
@@ -37,6 +38,12 @@ def psql(url: str, *commands: str) -> list[str]:
 def test_describing(shop: str, command: str, starts: list[str]) -> None:
     lines = psql(shop, command)
     assert all(any(line.startswith(start) for line in lines) for start in starts), lines
+
+
+@pytest.mark.parametrize("command", [r"\dt+ sales", r'\dt+ "Shops"', r"\dm+", r"\l+"])
+def test_sizes_are_listed(shop: str, command: str) -> None:
+    lines = psql(shop, "FLUSH", command)
+    assert any(re.search(r"\|[1-9]\d* (bytes|kB|MB)\|", line) for line in lines), lines
 
 
 def test_a_file_is_copied_in_and_out(url: str, tmp_path: Path) -> None:

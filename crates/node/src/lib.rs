@@ -27,6 +27,7 @@ mod repair;
 mod replicas;
 mod residents;
 mod shipping;
+mod sizes;
 mod slow;
 mod status;
 mod system;
@@ -201,6 +202,7 @@ impl Node {
         node.serve_turns();
         node.serve_changes();
         node.serve_whole_reads();
+        node.serve_sizes();
         node.serve_backups();
         node.serve_exchange_stats();
         let is_member = dir.join(IDENTITY).exists();

@@ -10,9 +10,9 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
 use tidemark_base::{Error, Result, Timestamp};
 use tidemark_catalog::ColumnType::{self, BigInt, Int, Text, TimestampTz};
-use tidemark_catalog::access::{Privilege, Rights};
+use tidemark_catalog::access::{Privilege, Rights, RoleId};
 use tidemark_catalog::{Catalog, Column, Kind, Relation, UTC};
-use tidemark_node::SystemTable;
+use tidemark_node::{Node, SystemTable};
 use tidemark_sql::error;
 use tidemark_storage::{Test, Value};
 
@@ -35,6 +35,8 @@ pub(crate) enum System {
     ViewSources,
     PgTables,
     PgMatviews,
+    /// What the gateway computes `pg_table_size` and its like from.
+    Sizes,
 }
 
 /// What the reader's own transaction has defined.
@@ -80,6 +82,7 @@ impl System {
             ("pg_catalog", "pg_stat_activity") => Some(Self::Activity),
             ("pg_catalog", "pg_tables") => Some(Self::PgTables),
             ("pg_catalog", "pg_matviews") => Some(Self::PgMatviews),
+            ("pg_catalog", "pg_tidemark_sizes") => Some(Self::Sizes),
             ("pg_catalog", _) if !name.starts_with("pg_") => None,
             ("information_schema" | "pg_catalog", _) => {
                 return Err(Error::unsupported(format!("{schema}.{name}")));
@@ -89,7 +92,7 @@ impl System {
     }
 
     pub(crate) fn lists_catalog(self) -> bool {
-        !matches!(self, Self::Node(_) | Self::Queries | Self::Activity)
+        !matches!(self, Self::Node(_) | Self::Queries | Self::Activity | Self::Sizes)
     }
 
     pub(crate) fn columns(self) -> Vec<Column> {
@@ -143,6 +146,7 @@ impl System {
                 [[("view_catalog", Text), ("view_schema", Text), ("view_name", Text)], TABLE]
                     .concat()
             }
+            Self::Sizes => vec![("pg_sized_oid", BigInt), ("pg_sized_bytes", BigInt)],
             Self::PgTables => vec![("schemaname", Text), ("tablename", Text)],
             Self::PgMatviews => {
                 vec![("schemaname", Text), ("matviewname", Text), ("definition", Text)]
@@ -175,6 +179,7 @@ impl System {
             Self::Node(table) => return node.system_table(table, epochs).await,
             Self::Queries => queries(context, &rights).await,
             Self::Activity => activity::rows(&context.engine.sessions, &rights).await,
+            Self::Sizes => sizes(node, user.role, drafted).await?,
             _ if let Some(drafted) = drafted => self.describe(&drafted.catalog),
             _ => self.describe(&context.snapshot()?.catalog),
         };
@@ -215,6 +220,25 @@ impl System {
     }
 }
 
+/// A row for each relation and primary key, and one without an OID for the whole database. A key is
+/// the order of its table's rows, and takes nothing. A view's size is [concealed](conceal) here too.
+async fn sizes(node: &Node, reader: RoleId, drafted: Option<&Drafted>) -> Result<Vec<Row>> {
+    let (sizes, known) = (node.relation_sizes().await?, node.known_catalog());
+    let catalog = drafted.map_or(&*known, |own| &own.catalog);
+    let rights = catalog.rights(reader)?;
+    let row = |oid, bytes| [oid, bytes].map(|it: Option<u64>| it.map(|it| it as i64).into()).into();
+    let mut rows = vec![row(None, Some(sizes.values().sum()))];
+    for relation in catalog.live() {
+        let is_shown = !relation.is_view() || rights.check(relation, Privilege::Select).is_ok();
+        let bytes = sizes.get(&relation.id).copied().unwrap_or(0);
+        rows.push(row(Some(relation.oid()), is_shown.then_some(bytes)));
+        if matches!(relation.kind, Kind::Keyed { .. }) {
+            rows.push(row(Some(relation.oid() + 1), Some(0)));
+        }
+    }
+    Ok(rows)
+}
+
 fn texts(values: &[&str]) -> Row {
     values.iter().map(|&text| text.into()).collect()
 }
@@ -226,6 +250,11 @@ fn column_row(relation: &Relation, index: usize) -> Row {
         ColumnType::Numeric { precision, scale } => {
             [None, Some(precision.into()), Some(scale.into())]
         }
+        ColumnType::SmallInt => [None, Some(16), Some(0)],
+        ColumnType::Int => [None, Some(32), Some(0)],
+        ColumnType::BigInt => [None, Some(64), Some(0)],
+        ColumnType::Real => [None, Some(24), None],
+        ColumnType::Double => [None, Some(53), None],
         _ => [None; 3],
     };
     let type_name = column.data_type.to_string();

@@ -135,6 +135,14 @@ impl Piece {
         self.rows as u64
     }
 
+    /// What it takes on disk. A segment counts whole, with its rows that are deleted or have expired.
+    pub fn stored_bytes(&self) -> u64 {
+        match &self.contents {
+            Contents::Segment(segment) => segment.info.file_bytes(),
+            Contents::Tail(parts) => parts.iter().map(|(_, it)| it.encoded_bytes() as u64).sum(),
+        }
+    }
+
     /// Whether any row can pass the filter. Does not touch the disk.
     pub fn may_match(&self, table: &Relation, filter: &Filter) -> bool {
         match &self.contents {

@@ -1,15 +1,13 @@
 //! The catalog's functions, casts and operators, in plain SQL.
 
-use std::ops::ControlFlow;
-
 use pgwire::api::Type;
-use tidemark_base::{Error, Result};
+use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Kind, Relation};
 use tidemark_sql::sqlparser::ast::*;
 use tidemark_sql::{column_type, identifier, keywords, parse_expr, parse_table, undefined_table};
 
-use super::tables::{TYPES, keyed, oid};
-use super::{Expander, Template, bare, call_of, literal, text_of};
+use super::tables::{DATABASE_OID, TYPES, keyed, oid};
+use super::{Expander, Template, bare, call_of, column_of, literal, text_of};
 use crate::connection::Settings;
 use crate::postgres::describe;
 use crate::statement::quote;
@@ -83,7 +81,13 @@ impl Expander<'_> {
                 }
                 sql.map(|sql| Template::new(sql, [&**expr]))
             }
-            Expr::Function(_) if let Some((name, arguments)) = call_of(expr) => {
+            Expr::Function(_) if let Some((name, mut arguments)) = call_of(expr) => {
+                // These take a name or an OID in any form, and the cast does not.
+                if let [Expr::Cast { expr, data_type: DataType::Regclass, .. }] = arguments[..]
+                    && name.ends_with("_size")
+                {
+                    arguments = vec![expr];
+                }
                 self.call(&name, &arguments)?.map(|sql| Template::new(sql, arguments))
             }
             _ => None,
@@ -113,7 +117,7 @@ impl Expander<'_> {
             "regtype" if is_name => "to_regtype($1)".into(),
             "regtype" => "format_type($1, -1)".into(),
             "regclass" => {
-                let names = texts("$1", self.classes().map(|(name, oid)| (oid, shown(&name))));
+                let names = texts("$1", self.shown_classes());
                 format!("coalesce({names}, CAST($1 AS text))")
             }
             "name" | "regproc" | "\"char\"" => "CAST($1 AS text)".into(),
@@ -123,28 +127,57 @@ impl Expander<'_> {
 
     fn call(&self, name: &str, arguments: &[&Expr]) -> Result<Option<String>> {
         Ok(Some(match (name, arguments) {
-            ("pg_table_is_visible" | "pg_type_is_visible", [_]) => "true".into(),
-            ("pg_encoding_to_char", [_]) => "'UTF8'::text".into(),
+            ("pg_table_is_visible", [_]) => is_listed(self.classes().map(|(_, oid)| oid)),
+            ("pg_type_is_visible", [_]) => is_listed(TYPES.iter().map(|it| it.0.oid().into())),
+            ("pg_encoding_to_char", [number])
+                if number.to_string() == "6"
+                    || column_of(number).is_some_and(|name| name == "encoding") =>
+            {
+                "'UTF8'::text".into()
+            }
+            ("has_database_privilege", [database, privilege])
+                if column_of(database).is_some_and(|name| name == "datname")
+                    && text_of(privilege).is_some_and(|it| it.eq_ignore_ascii_case("connect")) =>
+            {
+                "true".into()
+            }
             // Pools call it, and no connection can have such a lock.
             ("pg_advisory_unlock_all", []) => "''::text".into(),
             ("pg_is_in_recovery", []) => "false".into(),
             ("obj_description" | "col_description" | "shobj_description", [_, ..])
             | ("pg_get_expr", [_, ..]) => "NULL::text".into(),
-            ("pg_size_pretty", [size]) if asks_for_size(size) => "NULL::text".into(),
+            ("pg_relation_size" | "pg_table_size" | "pg_total_relation_size", [relation]) => {
+                size_where(&format!("= {}", oid_of(relation)))
+            }
+            ("pg_indexes_size", [_]) => "0 * pg_table_size($1)".into(),
+            ("pg_database_size", [_]) => format!(
+                "CASE WHEN $1::text IN (current_database(), '{DATABASE_OID}') THEN {} ELSE {} END",
+                size_where("IS NULL"),
+                failure("no such database")
+            ),
             ("pg_size_pretty", [_]) => size_pretty(),
             ("pg_get_constraintdef", [_, ..]) => self.of_keys(|_| "PRIMARY KEY".into()),
             ("pg_get_indexdef", [_, _, _]) => {
                 format!("coalesce({}, {})", self.key_column(), self.of_keys(index))
             }
             ("pg_get_indexdef", [_]) => self.of_keys(index),
-            ("pg_get_viewdef", [_, ..]) => {
+            ("pg_get_viewdef", [named, ..]) => {
                 let query = |view: &Relation| match &view.kind {
                     Kind::View { query, .. } => Some((oid(view), query.clone())),
                     _ => None,
                 };
-                texts("$1", self.catalog.live().filter_map(|view| query(view)))
+                texts(&oid_of(named), self.catalog.live().filter_map(|view| query(view)))
             }
             ("format_type", [_, _]) => format_type(),
+            ("to_regclass", [name]) if let Some(name) = text_of(name) => {
+                match self.relation_oid(name) {
+                    Ok(oid) => oid.to_string(),
+                    Err(error) if error.code == Code::UNDEFINED_TABLE => "NULL::int".into(),
+                    // Tools ask in this way whether a catalog is there.
+                    Err(_) if name.starts_with("pg_") => "NULL::int".into(),
+                    Err(refusal) => return Err(refusal),
+                }
+            }
             ("to_regclass", [_]) => self.to_regclass(),
             ("to_regtype", [name]) if let Some(oid) = text_of(name).and_then(type_oid) => {
                 oid.to_string()
@@ -153,7 +186,10 @@ impl Expander<'_> {
                 let names = TYPES.iter().flat_map(|(of, name, _)| {
                     [of.name(), name].map(|name| (literal(name), of.oid()))
                 });
-                look_up("lower($1)", names, "int")
+                let aliases = ["int", "float", "decimal"].into_iter();
+                let aliases = aliases.filter_map(|name| Some((literal(name), type_oid(name)?)));
+                let name = r"regexp_replace(lower($1), ' *\([0-9, ]+\)', '')";
+                look_up(name, names.chain(aliases), "int")
             }
             ("current_setting", [name]) if let Some(name) = text_of(name) => {
                 format!("{}::text", literal(self.settings.get(name)?))
@@ -167,7 +203,12 @@ impl Expander<'_> {
                 let setting = |name: &str| {
                     Some((literal(&name.to_lowercase()), self.settings.get(name).ok()?.into()))
                 };
-                texts("lower($1)", Settings::names().filter_map(setting))
+                let may_lack = if arguments.len() == 2 { "$2" } else { "false" };
+                format!(
+                    "coalesce({}, CASE WHEN NOT {may_lack} THEN {}::text END)",
+                    texts("lower($1)", Settings::names().filter_map(setting)),
+                    failure("unrecognized configuration parameter")
+                )
             }
             // asyncpg sees to this before it asks about types, and it changes nothing.
             ("set_config", [name, value, _])
@@ -207,6 +248,19 @@ impl Expander<'_> {
     /// The name and OID of each relation, primary key and catalog.
     fn classes(&self) -> impl Iterator<Item = (String, u64)> {
         SCHEMAS.into_iter().flat_map(|schema| self.classes_in(schema))
+    }
+
+    fn shown_classes(&self) -> impl Iterator<Item = (u64, String)> {
+        self.classes().map(|(name, oid)| (oid, shown(&name))).chain([(0, "-".into())])
+    }
+
+    /// SQL for the OID that a `regclass` or `regtype` shows as `$1`.
+    pub(super) fn oid_of_shown(&self, of: &str) -> String {
+        if of == "regtype" {
+            return "to_regtype($1)".into();
+        }
+        let oids = self.shown_classes().map(|(oid, name)| (literal(&name), oid));
+        format!("coalesce({}, CAST($1 AS bigint))", look_up("$1", oids, "int"))
     }
 
     fn classes_in(&self, schema: &str) -> Vec<(String, u64)> {
@@ -267,15 +321,28 @@ fn type_oid(name: &str) -> Option<u32> {
     })
 }
 
-/// Whether an expression calls a function such as `pg_table_size`. Tools show those sizes as unknown.
-fn asks_for_size(expr: &Expr) -> bool {
-    let find = |part: &Expr| match call_of(part) {
-        Some((name, _)) if name.starts_with("pg_") && name.ends_with("_size") => {
-            ControlFlow::Break(())
-        }
-        _ => ControlFlow::Continue(()),
-    };
-    visit_expressions(expr, find).is_break()
+/// SQL for the OID of the relation `$1`, which may be given by its name.
+fn oid_of(relation: &Expr) -> String {
+    match text_of(relation) {
+        Some(_) => "$1::regclass".into(),
+        None => RELATION_OID.replace("$1", "$1::text"),
+    }
+}
+
+/// The size of what has an OID that passes a test.
+fn size_where(test: &str) -> String {
+    format!("(SELECT pg_sized_bytes FROM pg_catalog.pg_tidemark_sizes WHERE pg_sized_oid {test})")
+}
+
+/// SQL for a `bigint` that fails with a message about `$1`, unless that is NULL.
+fn failure(message: &str) -> String {
+    format!("CAST('{message}: ' || $1 AS bigint)")
+}
+
+/// True if `$1` is one of these OIDs, and else NULL.
+fn is_listed(oids: impl Iterator<Item = u64>) -> String {
+    let oids: Vec<_> = oids.map(|oid| oid.to_string()).collect();
+    format!("CASE WHEN $1 IN ({}) THEN true END", oids.join(", "))
 }
 
 /// `$1` bytes, in the first unit in which they round to less than 10,240.

@@ -3,13 +3,15 @@
 //! Until then it is an OID, which the engine takes for a plain number. So its type is followed here,
 //! through subqueries and through the expressions that pick one of their operands.
 
+mod order;
+
 use std::ops::ControlFlow;
 use std::rc::Rc;
 
 use tidemark_base::{Error, Result};
 use tidemark_catalog::ColumnType;
 use tidemark_sql::sqlparser::ast::*;
-use tidemark_sql::{column_name, column_type, identifier, parse_table};
+use tidemark_sql::{column_name, column_type, identifier, parse_table, refusal};
 
 use super::{Expander, Template, bare, call_of, column_of, expr_of, flow, keep_name, text_of};
 
@@ -19,10 +21,33 @@ const MOST_COLUMNS: usize = 1664;
 
 impl Expander<'_> {
     pub(super) fn show_names(&mut self, query: &mut Query) -> Result<()> {
-        let mut names =
-            Names { expander: self, named: Vec::new(), levels: Vec::new(), held: Vec::new() };
+        let mut names = Names {
+            expander: self,
+            named: Vec::new(),
+            levels: Vec::new(),
+            held: Vec::new(),
+            is_untraced: false,
+        };
         VisitMut::visit(query, &mut names).break_value().map_or(Ok(()), Err)?;
-        if has_oids(&names.columns(query)) { names.show_result(query) } else { Ok(()) }
+        if has_oids(&names.columns(query)) {
+            names.show_result(query)?;
+        }
+        let construct = "an outer query's regclass or regtype in this subquery";
+        if names.is_untraced { Err(refusal(construct, "name it with its table")) } else { Ok(()) }
+    }
+}
+
+/// How a `regclass` or `regtype` is held, and which of them it is.
+#[derive(Clone, Copy)]
+enum Form {
+    Oid(&'static str),
+    /// An OID that is cast is its name at once.
+    Name(&'static str),
+}
+
+impl Form {
+    fn oid_type(self) -> Option<&'static str> {
+        if let Self::Oid(of) = self { Some(of) } else { None }
     }
 }
 
@@ -30,13 +55,13 @@ impl Expander<'_> {
 struct Column {
     /// Absent if this stands for any number of columns that are not known.
     name: Option<String>,
-    oid_type: Option<&'static str>,
+    form: Option<Form>,
     /// The table whose columns those are, or the function that gives this one.
     table: Option<Rc<ObjectName>>,
 }
 
 fn has_oids(columns: &[Column]) -> bool {
-    columns.iter().any(|it| it.oid_type.is_some())
+    columns.iter().any(|it| matches!(it.form, Some(Form::Oid(_))))
 }
 
 #[derive(Clone)]
@@ -92,6 +117,8 @@ struct Names<'e, 'a> {
     levels: Vec<Vec<Table>>,
     /// The clauses that are taken out of the enclosing queries, to be visited in their own scopes.
     held: Vec<Held>,
+    /// Whether a column may be an outer query's OID, or else that of a table whose columns are unknown.
+    is_untraced: bool,
 }
 
 #[derive(Default)]
@@ -139,6 +166,11 @@ impl VisitorMut for Names<'_, '_> {
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
         select.from = self.held.pop().unwrap_or_default().from;
+        for NamedWindowDefinition(_, window) in &mut select.named_window {
+            if let NamedWindowExpr::WindowSpec(window) = window {
+                flow(self.sort_by_oids(&mut window.order_by))?;
+            }
+        }
         self.levels.pop();
         ControlFlow::Continue(())
     }
@@ -151,6 +183,7 @@ impl VisitorMut for Names<'_, '_> {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        flow(self.order_within(expr))?;
         let joins_texts = call_of(expr)
             .is_some_and(|(name, _)| matches!(name.as_str(), "concat" | "concat_ws" | "format"));
         flow(match expr {
@@ -182,7 +215,7 @@ impl Names<'_, '_> {
         Ok(())
     }
 
-    /// An OID that is cast is its name at once. So a name that it is compared with is spelled alike.
+    /// A name that a [`Form::Name`] is compared with is spelled alike.
     fn respell(&mut self, name: &mut Expr, compared: &Expr) -> Result<()> {
         let Expr::Cast { data_type, .. } = bare(compared) else { return Ok(()) };
         if let Some(of) = oid_type_named(data_type)
@@ -233,7 +266,7 @@ impl Names<'_, '_> {
         for (item, column) in select.projection.iter_mut().zip(left) {
             if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
                 && matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
-                && let Some(of) = column.oid_type
+                && let Some(of) = column.form.and_then(Form::oid_type)
             {
                 self.name_oid(expr, of)?;
             }
@@ -289,70 +322,32 @@ impl Names<'_, '_> {
         }
     }
 
-    /// Has rows sorted by their OIDs, unless DISTINCT or grouping sets leave only the names.
-    fn order_by_oids(&mut self, query: &mut Query) -> Result<()> {
-        let (SetExpr::Select(select), Some(OrderBy { kind: OrderByKind::Expressions(keys), .. })) =
-            (&mut *query.body, &mut query.order_by)
-        else {
-            return Ok(());
-        };
-        let (GroupByExpr::Expressions(groups, _), None | Some(Distinct::All)) =
-            (&mut select.group_by, &select.distinct)
-        else {
-            return Ok(());
-        };
-        let is_sets =
-            |it: &Expr| matches!(it, Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_));
-        if groups.iter().any(is_sets) {
-            return Ok(());
-        }
-        for OrderByExpr { expr: key, .. } in keys {
-            let items = &select.projection;
-            let value = at_place(key, items).or_else(|| with_name(key, items)).unwrap_or(key);
-            let oid = match bare(value) {
-                _ if self.oid_type(value).is_some() => value,
-                Expr::Cast { expr, data_type, .. } if oid_type_named(data_type).is_some() => expr,
-                _ => continue,
-            };
-            if !groups.is_empty() {
-                // An OID has one name, so it splits no group of a key that is either.
-                let is_it = |group: &Expr| {
-                    let item = at_place(group, items).or_else(|| with_name(group, items));
-                    [group]
-                        .into_iter()
-                        .chain(item)
-                        .any(|it| [value, oid].map(bare).contains(&bare(it)))
-                };
-                if column_of(oid).is_none() || !groups.iter().any(is_it) {
-                    continue;
-                }
-                groups.push(oid.clone());
-            }
-            *key = self.expander.fill(Template::new("$1 + 0", [oid]))?;
-        }
-        Ok(())
+    fn oid_type(&mut self, expr: &Expr) -> Option<&'static str> {
+        self.form(expr)?.oid_type()
     }
 
-    fn oid_type(&mut self, expr: &Expr) -> Option<&'static str> {
+    fn form(&mut self, expr: &Expr) -> Option<Form> {
         let operands = match (bare(expr), call_of(expr)) {
             (Expr::Identifier(name), _) => return self.find(None, name),
             (Expr::CompoundIdentifier(parts), _) => {
                 return self.find(parts.iter().rev().nth(1), parts.last()?);
             }
-            (Expr::Subquery(query), _) => return self.columns(query).first()?.oid_type,
+            (Expr::Subquery(query), _) => return self.columns(query).first()?.form,
             (Expr::Case { conditions, else_result, .. }, _) => {
                 let results = conditions.iter().map(|arm| &arm.result);
                 else_result.as_deref().into_iter().chain(results).collect()
             }
             (_, Some((name, arguments))) if PICKING.split(' ').any(|it| it == name) => arguments,
-            _ => return self.expander.oid_type(expr),
+            _ if let Some(of) = self.expander.oid_type(expr) => return Some(Form::Oid(of)),
+            (Expr::Cast { data_type, .. }, _) => return oid_type_named(data_type).map(Form::Name),
+            _ => return None,
         };
         // An `oid` and a `regclass` convert to each other, so the first that has a type decides.
-        self.oid_type(operands.into_iter().find(|it| !matches!(bare(it), Expr::Value(_)))?)
+        self.form(operands.into_iter().find(|it| !matches!(bare(it), Expr::Value(_)))?)
     }
 
     /// A column's type. The search ends at a table that may have the column.
-    fn find(&self, table: Option<&Ident>, name: &Ident) -> Option<&'static str> {
+    fn find(&mut self, table: Option<&Ident>, name: &Ident) -> Option<Form> {
         let (table, name) = (table.map(identifier), identifier(name));
         let columns = |level: usize| {
             let tables = self.levels[level].iter().filter(|it| table.is_none() || it.name == table);
@@ -361,11 +356,15 @@ impl Names<'_, '_> {
         let (level, found) = (0..self.levels.len()).rev().find_map(|level| {
             Some((level, columns(level).find(|it| it.name.as_ref() == Some(&name))?))
         })?;
-        let may_be_it = |column: &Column| {
-            column.name.is_none()
-                && column.table.as_ref().and_then(|it| self.has_column(it, &name)) != Some(false)
-        };
-        found.oid_type.filter(|_| !(level + 1..self.levels.len()).flat_map(columns).any(may_be_it))
+        let form = found.form?;
+        let nearer =
+            (level + 1..self.levels.len()).flat_map(columns).filter(|it| it.name.is_none());
+        let have_it: Vec<_> = nearer.map(|it| self.has_column(it.table.as_ref()?, &name)).collect();
+        if have_it.contains(&Some(true)) {
+            return None;
+        }
+        self.is_untraced |= have_it.contains(&None) && form.oid_type().is_some();
+        Some(form)
     }
 
     /// Whether a table has a column, if that is known.
@@ -428,7 +427,7 @@ impl Names<'_, '_> {
     }
 
     fn column(&mut self, name: String, value: &Expr) -> Column {
-        Column { name: Some(name), oid_type: self.oid_type(value), table: None }
+        Column { name: Some(name), form: self.form(value), table: None }
     }
 
     /// The tables whose columns an item stands for, if it is a `*`.
@@ -460,7 +459,7 @@ impl Names<'_, '_> {
             {
                 let own = alias.as_ref().map(|it| identifier(&it.name)).or(last_part(name));
                 let table = Some(name.clone().into());
-                let column = Column { name: own.clone(), oid_type: None, table };
+                let column = Column { name: own.clone(), form: None, table };
                 Table::new(own, vec![column].into(), alias.as_ref())
             }
             TableFactor::Table { name, alias, .. } => {

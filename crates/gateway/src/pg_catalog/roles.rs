@@ -117,7 +117,8 @@ impl Expander<'_> {
         let (access, (name, arguments)) = (&*self.catalog.access, call_of(expr)?);
         let sql = match (&*name, &arguments[..]) {
             ("pg_get_userbyid", [_]) => {
-                texts("$1", listed(access).map(|(oid, role)| (oid, role.name.clone())))
+                let names = texts("$1", listed(access).map(|(oid, it)| (oid, it.name.clone())));
+                format!("coalesce({names}, 'unknown (OID=' || $1 || ')')")
             }
             // A role's name can hold any separator, so a list is looked up rather than split.
             ("array_to_string", [list, _]) if matches!(&*column_of(list)?, "relacl" | "nspacl") => {

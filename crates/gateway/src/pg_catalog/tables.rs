@@ -13,9 +13,11 @@ use super::{Expander, literal};
 use crate::connection::Settings;
 use crate::postgres::{array_of, describe};
 
+pub const DATABASE_OID: u64 = 1;
 const PUBLIC_OID: u64 = 2200;
 const CATALOG_OID: u64 = 11;
 const BTREE_OID: u64 = 403;
+const TABLESPACE_OID: u64 = 1663;
 
 /// The types that `pg_type` lists, with their names in SQL and their sizes.
 pub const TYPES: [(Type, &str, i16); 15] = [
@@ -37,7 +39,7 @@ pub const TYPES: [(Type, &str, i16); 15] = [
 ];
 
 /// The catalogs of features that Tidemark does not have, and the columns that tools join them by.
-const EMPTY: [(&str, &str); 17] = [
+const EMPTY: [(&str, &str); 16] = [
     ("pg_attrdef", "oid adrelid adnum adbin:text"),
     ("pg_collation", "oid collname:text collnamespace"),
     ("pg_description", "objoid classoid objsubid description:text"),
@@ -52,7 +54,6 @@ const EMPTY: [(&str, &str); 17] = [
     ("pg_rewrite", "oid ev_class"),
     ("pg_sequence", "seqrelid"),
     ("pg_statistic_ext", "oid stxrelid"),
-    ("pg_tablespace", "oid spcname:text"),
     ("pg_trigger", "oid tgrelid"),
     ("pg_views", "schemaname:text viewname:text definition:text"),
 ];
@@ -103,11 +104,13 @@ impl Expander<'_> {
                 &format!(
                     "oid datname=current_database() datdba={OWNER_OID} encoding=6 datcollate='C' \
                      datctype='C' datlocprovider='c' daticulocale=NULL::text datacl=NULL::text \
-                     daticurules=NULL::text datistemplate=false datallowconn=true"
+                     daticurules=NULL::text datistemplate=false datallowconn=true \
+                     dattablespace={TABLESPACE_OID}"
                 ),
-                ["1".into()],
+                [DATABASE_OID.to_string()],
             ),
             "pg_am" => values("oid amname='btree'", [BTREE_OID.to_string()]),
+            "pg_tablespace" => values("oid spcname='pg_default'", [TABLESPACE_OID.to_string()]),
             "pg_settings" => values("name:text setting:text", self.setting_rows()),
             "pg_roles" => roles::roles(access),
             "pg_user" => roles::users(access),
