@@ -1,5 +1,5 @@
 //! `tidemark load` of files that take several transactions. Commands race, are killed and are run
-//! again, and each file grows once it is loaded.
+//! again, and each file grows once it is loaded. Some always end in half a line.
 
 use std::fs::{self, File};
 use std::io::Write as _;
@@ -41,7 +41,11 @@ impl Growing {
         let pad = "x".repeat(PAD_BYTES);
         let lines = (1..=rows).map(|n| format!("{},{},{pad}\n", self.id, self.rows + n));
         let mut file = File::options().create(true).append(true).open(&self.path)?;
-        file.write_all(lines.collect::<String>().as_bytes())?;
+        let text: String = lines.collect();
+        let (now, later) = text.split_at(text.len() - (self.id % 2) as usize * PAD_BYTES / 2);
+        // Every line ends alike, so this finishes the one that was left half-written.
+        let rest = if self.rows > 0 { later } else { "" };
+        file.write_all([rest, now].concat().as_bytes())?;
         self.rows += rows;
         Ok(())
     }
@@ -105,8 +109,10 @@ impl Files {
 async fn count(shared: &Arc<Shared>, file: &Growing, node: usize) -> Result<(), Failure> {
     let connection = Connection::open(shared, node, READ_TIMEOUT).await?;
     connection.flush().await?;
+    // A half-written row must have been put right before any later one is saved.
     let sql = format!(
-        "SELECT count(*), count(DISTINCT n), coalesce(max(n), 0) FROM history_files WHERE f = {}",
+        "SELECT count(*), least(count(DISTINCT n), min(CASE WHEN length(pad) < {PAD_BYTES} THEN n END)), \
+         coalesce(max(n), 0) FROM history_files WHERE f = {}",
         file.id
     );
     let describe = |rows: Vec<[i64; 3]>| match rows[..] {

@@ -12,15 +12,15 @@ use super::ledger::Record;
 const TEXT: char = '#';
 /// How a file of format 2 may have ended, whatever follows that line now.
 const ENDINGS: [&str; 6] = ["\n", "\r\n", "\r", "\n\n", "\r\n\r\n", "\r\r\n"];
-/// Those are tried on so many lines beyond its number of rows, for its header and titles.
-const OTHER_LINES: i64 = 32;
+/// A text's head has so many lines, which reach past any titles and header.
+const HEAD_LINES: i64 = 32;
 
 #[derive(Default)]
 pub struct Beginnings {
     /// The words for the text as it is saved and, if that differs, as UTF-8. Parquet has none.
     pub words: Vec<String>,
-    /// The lengths at which it has been compared.
-    lengths: BTreeSet<u64>,
+    /// For each of the two, its hash up to the end of each line of its head.
+    pub heads: Vec<Vec<u64>>,
     /// The hashes that were found, and whether a line ends there.
     found: HashMap<u128, bool>,
 }
@@ -41,7 +41,7 @@ impl Beginnings {
             }
         };
         let (mut of_lines, mut of_bytes) = (Xxh3::new(), (!old_rows.is_empty()).then(Xxh3::new));
-        let (mut at, mut lines, mut is_in_line) = (0, 0, false);
+        let (mut at, mut lines, mut is_in_line, mut head) = (0, 0, false, Vec::new());
         loop {
             let piece = text.fill_buf()?;
             let run = piece.iter().position(is_left_out).unwrap_or(piece.len());
@@ -54,7 +54,7 @@ impl Beginnings {
                     note(&of_lines, !is_in_line);
                 }
                 if let Some(of_bytes) = of_bytes.as_ref().filter(|_| !is_in_line)
-                    && old_rows.range(lines - OTHER_LINES..=lines).next().is_some()
+                    && old_rows.range(lines - HEAD_LINES..=lines).next().is_some()
                 {
                     for ending in ENDINGS {
                         let mut ended = of_bytes.clone();
@@ -62,10 +62,13 @@ impl Beginnings {
                         note(&ended, true);
                     }
                 }
+                if !is_in_line && lines <= HEAD_LINES {
+                    head.push(of_lines.digest());
+                }
             }
             if piece.is_empty() {
-                let words = vec![format!("{TEXT}{at}:{:032x}", of_lines.digest128())];
-                return Ok(Self { words, lengths, found });
+                let words = vec![word((at, of_lines.digest128()))];
+                return Ok(Self { words, heads: vec![head], found });
             }
             if run > 0 && !is_in_line {
                 of_lines.update(b"\n");
@@ -80,10 +83,11 @@ impl Beginnings {
         }
     }
 
-    /// Adds what the same text has shown in another encoding.
+    /// Adds what the same text has shown as UTF-8.
     pub fn and(mut self, other: Self) -> Self {
         self.words.extend(other.words);
         self.words.dedup();
+        self.heads.extend(other.heads);
         for (hash, ends_line) in other.found {
             *self.found.entry(hash).or_default() |= ends_line;
         }
@@ -94,11 +98,6 @@ impl Beginnings {
     pub fn has(&self, earlier: &Record) -> bool {
         let mut found = hashes_of(earlier).filter_map(|hash| self.found.get(&hash));
         found.any(|ends_line| *ends_line || earlier.rows_in_file > 1)
-    }
-
-    /// Whether a load began too late to be compared.
-    pub fn has_missed(&self, earlier: &Record) -> bool {
-        !self.words.is_empty() && text_of(earlier).is_some_and(|it| !self.lengths.contains(&it.0))
     }
 }
 
@@ -114,6 +113,14 @@ fn text_of(record: &Record) -> Option<(u64, u128)> {
 /// A load's texts, and those of the files that were skipped as its copies.
 fn texts_of(record: &Record) -> impl Iterator<Item = (u64, u128)> {
     record.sample.split(' ').chain(record.words_of_copies()).filter_map(parse)
+}
+
+pub fn words_of(record: &Record) -> impl Iterator<Item = String> {
+    texts_of(record).map(word)
+}
+
+fn word((length, hash): (u64, u128)) -> String {
+    format!("{TEXT}{length}:{hash:032x}")
 }
 
 fn parse(word: &str) -> Option<(u64, u128)> {

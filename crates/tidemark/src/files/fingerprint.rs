@@ -3,8 +3,9 @@
 //! Rows are hashed twice: as they are spelled, which every load has recorded, and by their values,
 //! which are the same in any format. A load is recognised by either.
 //!
-//! A load's record has a small sample of its rows, which every later load reads. Its large sample
-//! is read where the small one leaves a doubt.
+//! Only those digests ever skip a row. Samples of the rows can make a file suspect, and so refuse it.
+//! A load's record has a small one, which every later load reads. Its large sample is read where the
+//! small one leaves a doubt.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -21,6 +22,7 @@ use super::literal::Literal;
 use super::narrower::Narrower;
 use super::overlap::{BEYOND_CHANCE, Overlap};
 use super::source::Chunk;
+use super::unended::Unended;
 use super::values::Export;
 
 /// How many rows stand for any load. A file that keeps a fifth of them is noticed 999 times in 1,000.
@@ -39,6 +41,8 @@ const UNLIKELY: f64 = 0.001;
 const TWINS: char = '*';
 /// Before the hashes of a load's first and last rows, where another export would meet it.
 const END: char = '$';
+/// Before the hashes of a load's first row, however it is read, and of the head of its text.
+const FIRST: char = '<';
 /// Before the word of a sample that is the digest of the rows' values.
 const VALUES_DIGEST: char = '~';
 /// Before each word of the sample of their values.
@@ -48,9 +52,11 @@ const VALUES_WORD: char = '%';
 pub struct Fingerprint {
     pub rows: i64,
     digest: Xxh3,
+    /// The same without the last row.
+    pub digest_above_last: String,
     /// The smallest hashes of its rows, which are the same whatever the rows' order.
     sample: BTreeMap<u64, Seen>,
-    /// For the length of each earlier load, and any up to [`FIRST_ROWS`], the digest of as many of these rows.
+    /// For the length of each earlier load, one less, and [`FIRST_ROWS`], the digest of as many of these rows.
     beginnings: BTreeMap<i64, Option<String>>,
     /// Whether the first rows all differ. Rows that repeat may be alike by chance.
     opens_distinctly: bool,
@@ -58,8 +64,10 @@ pub struct Fingerprint {
     sampled: HashMap<u64, Option<i64>>,
     /// The hashes of its first and last rows.
     ends: Option<[u64; 2]>,
-    /// The last load from the same path, with its large samples.
-    last: Option<Record>,
+    /// The digests of the loads that the rows are compared with.
+    compared: HashSet<String>,
+    /// For the length of each load whose last line had no end, the row that stands there now.
+    pub in_place_of_unended: HashMap<i64, Vec<u8>>,
     /// What the large samples of earlier loads have shown, by their digests.
     overlaps: HashMap<String, Overlap>,
     /// The hash of the file itself, as a word of a sample that is no row's.
@@ -75,7 +83,6 @@ pub struct Fingerprint {
     as_first_read: Option<Box<Self>>,
     /// The same with a padded word of `--null` as a value, if an earlier release has made a load.
     with_padded_words: Option<Box<Self>>,
-    has_padded_words: bool,
 }
 
 /// The rows that have one hash.
@@ -85,7 +92,7 @@ struct Seen {
 }
 
 impl Fingerprint {
-    pub fn of(path: &Path, earlier: &[Record], last: Option<Record>) -> io::Result<Self> {
+    pub fn of(path: &Path, earlier: &[Record]) -> io::Result<Self> {
         let (mut file, mut bytes) =
             (BufReader::with_capacity(1 << 20, File::open(path)?), Xxh3::new());
         while let piece @ [_, ..] = file.fill_buf()? {
@@ -94,21 +101,21 @@ impl Fingerprint {
             file.consume(length);
         }
         let of_bytes = format!("={:032x}", bytes.digest128());
-        Ok(Self { of_bytes, ..Self::default() }.anew(earlier, last))
+        Ok(Self { of_bytes, ..Self::default() }.anew(earlier))
     }
 
     /// One of the same file that has no rows yet, and compares them with these loads.
-    pub fn anew(self, earlier: &[Record], last: Option<Record>) -> Self {
+    pub fn anew(self, earlier: &[Record]) -> Self {
         let values: Vec<_> = earlier.iter().filter_map(by_values).collect();
-        let of_values = Some(Box::new(Self::against(&values, last.as_ref().and_then(by_values))));
+        let of_values = Some(Box::new(Self::against(&values)));
         let spelled: Vec<_> =
             earlier.iter().filter(|it| by_values(it).is_none()).cloned().collect();
         let exports = Export::ALL.iter().filter(|_| !spelled.is_empty());
-        let respelled = exports.map(|_| Self::against(&spelled, None)).collect();
-        let has_first = !spelled.iter().all(Self::is_comparable);
-        let as_first_read = has_first.then(|| Box::new(Self::against(&spelled, None)));
-        let with_padded_words =
-            (!spelled.is_empty()).then(|| Box::new(Self::against(&spelled, last.clone())));
+        let respelled = exports.map(|_| Self::against(&spelled)).collect();
+        let has_first = spelled.iter().any(is_of_first_release);
+        let as_first_read = has_first.then(|| Box::new(Self::against(&spelled)));
+        let with_padded_words = (!spelled.is_empty()).then(|| Box::new(Self::against(&spelled)));
+        let unended = earlier.iter().filter(|it| Unended::of(it).is_some());
         let (of_bytes, literal) = (self.of_bytes, Literal::new(earlier));
         Self {
             of_bytes,
@@ -117,21 +124,26 @@ impl Fingerprint {
             respelled,
             as_first_read,
             with_padded_words,
-            ..Self::against(earlier, last)
+            compared: earlier.iter().map(|it| it.digest.clone()).collect(),
+            in_place_of_unended: unended.map(|it| (it.rows_in_file, Vec::new())).collect(),
+            ..Self::against(earlier)
         }
     }
 
-    fn against(earlier: &[Record], last: Option<Record>) -> Self {
-        let lengths = earlier.iter().map(|record| record.rows_in_file).chain(1..=FIRST_ROWS);
-        let beginnings = lengths.map(|rows| (rows, None)).collect();
-        let sampled = earlier.iter().chain(&last).flat_map(|it| sample_of(it).chain(ends_of(it)));
+    fn against(earlier: &[Record]) -> Self {
+        let lengths = earlier.iter().flat_map(|it| [it.rows_in_file - 1, it.rows_in_file]);
+        let beginnings = lengths.chain([FIRST_ROWS]).map(|rows| (rows, None)).collect();
+        let sampled = earlier.iter().flat_map(|it| sample_of(it).chain(ends_of(it)));
         let sampled = sampled.map(|hash| (hash, None)).collect();
-        Self { beginnings, sampled, last, ..Self::default() }
+        Self { beginnings, sampled, ..Self::default() }
     }
 
     /// Takes a line of COPY's text, and the same with one spelling for each value.
     pub fn add(&mut self, line: &[u8], values: &[u8]) {
         self.add_line(line);
+        if let Some(row) = self.in_place_of_unended.get_mut(&self.rows) {
+            *row = line.into();
+        }
         self.narrower.add(line, values);
         if let Some(of_values) = &mut self.of_values {
             of_values.add_line(values);
@@ -158,15 +170,15 @@ impl Fingerprint {
     pub fn add_with_padded_words(&mut self, chunk: &Chunk) {
         if let Some(own) = &mut self.with_padded_words {
             let other = chunk.with_padded_words();
-            self.has_padded_words |= other.is_some();
             other.as_ref().unwrap_or(chunk).rows().for_each(|line| own.add_line(line));
         }
     }
 
-    /// The rows in that reading, if they are others and such a release has made this load.
-    pub fn as_padded_for(&self, earlier: &Record) -> Option<&Self> {
-        let applies = self.has_padded_words && digest_of_values(earlier).is_none();
-        self.with_padded_words.as_deref().filter(|_| applies)
+    /// Whether these have a load's rows in that reading.
+    pub fn was_misread_by(&self, load: &Record) -> bool {
+        let old = self.with_padded_words.as_ref().filter(|it| it.digest() != self.digest());
+        digest_of_values(load).is_none()
+            && old.is_some_and(|it| it.begins_with(load) || it.is_edition_of(load))
     }
 
     fn add_line(&mut self, line: &[u8]) {
@@ -196,7 +208,8 @@ impl Fingerprint {
         format!("{:032x}", self.digest.digest128())
     }
 
-    pub fn sample(&self) -> String {
+    /// `unended` is its last line, if that has no end.
+    pub fn sample(&self, unended: Option<Unended>) -> String {
         let mut words: Vec<_> = self.words().collect();
         if let Some(of_values) = &self.of_values {
             words.push(format!("{VALUES_DIGEST}{}", of_values.digest()));
@@ -205,6 +218,10 @@ impl Fingerprint {
         }
         words.push(self.narrower.word());
         words.extend(self.literal.words());
+        words.extend(unended.map(|it| it.word()));
+        let firsts =
+            self.first_row_hashes().chain(self.text.heads.iter().flat_map(|it| it.last().copied()));
+        words.extend(firsts.unique().map(|hash| format!("{FIRST}{hash:x}")));
         words.iter().chain(&self.text.words).chain([&self.of_bytes]).join(" ")
     }
 
@@ -226,7 +243,7 @@ impl Fingerprint {
         match by_values(earlier) {
             Some(earlier) => test(of_values, &earlier),
             None => {
-                let first = self.as_first_read.as_deref().filter(|_| !Self::is_comparable(earlier));
+                let first = self.as_first_read.as_deref().filter(|_| is_of_first_release(earlier));
                 self.respelled.iter().chain(first).any(|own| test(own, earlier))
             }
         }
@@ -247,17 +264,21 @@ impl Fingerprint {
         self.opens_as(earlier) != Some(false) || self.values_pass(earlier, Self::may_open_as)
     }
 
-    /// Whether these rows may begin with those of a load that they were not compared with.
-    pub fn has_missed(&self, earlier: &Record) -> bool {
-        earlier.rows_in_file < self.rows
-            && !self.beginnings.contains_key(&earlier.rows_in_file)
-            && self.opens_as(earlier) != Some(false)
-            || self.values_pass(earlier, Self::has_missed)
+    fn first_row_hashes(&self) -> impl Iterator<Item = u64> {
+        let prints = [self].into_iter().chain(self.of_values.as_deref());
+        prints.filter_map(|it| Some(it.ends?[0])).chain(self.literal.first_row_hashes())
     }
 
-    /// Release 0.1.0 read some values in another way, and kept no hash of the file to show that.
-    pub fn is_comparable(earlier: &Record) -> bool {
-        earlier.sample.contains('=')
+    /// Whether a load began too late to be compared, and the file may begin with it in some reading.
+    /// If any late load counted, unrelated ones would have each other read their files over and over.
+    pub fn has_missed(&self, load: &Record) -> bool {
+        let is_own = |word: &str| {
+            let mut own = self.first_row_hashes().chain(self.text.heads.iter().flatten().copied());
+            own.any(|hash| u64::from_str_radix(word, 16) == Ok(hash))
+        };
+        !self.compared.contains(&load.digest)
+            && (load.words(FIRST).map(is_own).max() != Some(false)
+                || self.narrower.smaller_width_of(load).is_some())
     }
 
     /// Whether an earlier load was of this very file. Other flags or columns give it other rows.
@@ -278,11 +299,6 @@ impl Fingerprint {
 
     /// Absent if the usual one has every row.
     pub fn large_sample(&self) -> Option<String> {
-        (self.sample.len() > SAMPLE_ROWS).then(|| self.hashes(LARGE_SAMPLE_ROWS).join(" "))
-    }
-
-    /// The same for the rows' values.
-    pub fn large_sample_of_values(&self) -> Option<String> {
         let own = self.of_values.as_ref().filter(|it| it.sample.len() > SAMPLE_ROWS)?;
         let mut words = own.hashes(LARGE_SAMPLE_ROWS).map(|word| format!("{VALUES_WORD}{word}"));
         Some(format!("{VALUES_DIGEST}{} {}", own.digest(), words.join(" ")))
@@ -342,11 +358,12 @@ impl Fingerprint {
             && (earlier.digest == self.digest() || self.values_pass(earlier, Self::is_same_as))
     }
 
-    /// Whether a load's rows were spelled as these are, and meant other values, as in another zone.
+    /// Whether a load's rows were spelled as these begin, and meant other values, as in another zone.
     pub fn rereads(&self, earlier: &Record) -> bool {
-        earlier.digest == self.digest()
+        let has_rows = |own: &Self, load: &Record| own.is_same_as(load) || own.begins_with(load);
+        has_rows(self, earlier)
             && by_values(earlier).is_some()
-            && !self.values_pass(earlier, Self::is_same_as)
+            && !self.values_pass(earlier, has_rows)
     }
 
     pub fn begins_with(&self, earlier: &Record) -> bool {
@@ -354,6 +371,14 @@ impl Fingerprint {
             .get(&earlier.rows_in_file)
             .is_some_and(|it| *it == Some(earlier.digest.clone()))
             || self.values_pass(earlier, Self::begins_with)
+    }
+
+    /// Whether these rows begin with all of a load's but the last, which they have in another form.
+    pub fn may_finish(&self, load: &Record, line: &Unended) -> bool {
+        let above = self.beginnings.get(&(load.rows_in_file - 1)).and_then(Option::as_ref);
+        (load.rows_in_file == 1 || above == Some(&line.digest_above))
+            && load.rows_in_file <= self.rows
+            && !self.begins_with(load)
     }
 
     /// Whether these have too many of an earlier load's rows for that to be chance.
@@ -393,8 +418,7 @@ impl Fingerprint {
 
     /// Whether any of a load's rows is among these, but not among the first `rows`.
     pub fn adds_rows_of(&self, earlier: &Record, rows: i64) -> bool {
-        let last = self.last.as_ref().filter(|last| last.digest == earlier.digest);
-        sample_of(last.unwrap_or(earlier)).any(|hash| self.first_row(hash) > Some(rows))
+        sample_of(earlier).any(|hash| self.first_row(hash) > Some(rows))
             || self.values_pass(earlier, |own, earlier| own.adds_rows_of(earlier, rows))
     }
 
@@ -411,6 +435,11 @@ pub fn without_last_nulls(mut row: &[u8]) -> &[u8] {
         row = shorter;
     }
     row
+}
+
+/// Release 0.1.0 kept no hash of the file.
+pub fn is_of_first_release(load: &Record) -> bool {
+    !load.sample.contains('=')
 }
 
 pub fn digest_of_values(record: &Record) -> Option<&str> {

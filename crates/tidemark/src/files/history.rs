@@ -1,7 +1,12 @@
-//! How a file stands to the earlier loads into its stream. A doubt refuses it.
+//! How a file stands to the earlier loads into its stream.
+//!
+//! Rows are skipped only if the file begins with exactly those of a load. A known text or path that
+//! gives other rows is refused, and so is a file that is suspected of having some of a load's.
 
-use super::fingerprint::Fingerprint;
+use super::beginnings;
+use super::fingerprint::{Fingerprint, is_of_first_release};
 use super::ledger::{Opening, Record};
+use super::unended::Unended;
 
 pub enum Start {
     New,
@@ -9,16 +14,20 @@ pub enum Start {
     Known(String, i64),
     /// The file has grown, and so many of its first rows are saved.
     Grown(i64),
-    /// The file has none of the rows that it had, or the table keeps only one row for each key.
+    /// The same, but the last of those was read from half a line, and is to be put right.
+    Finished(i64),
+    /// The file has changed, and the table keeps only one row for each key.
     Changed,
+    /// It does not begin with the rows that its path had, of which so many are saved.
+    Replaced(i64),
     /// The file has some of the rows that it had, of which so many are saved.
     Edited(i64),
     /// Behind the rows of one load it has those of another, which came from this path.
     Joined(String),
     /// The file is as it was or has grown, and so many of its rows are saved, but with other values.
     Reread(i64),
-    /// So many rows from its path were saved by a release that read files in another way.
-    Incomparable(i64),
+    /// So many of its rows were saved by release 0.1.0, whose records outlived a truncation.
+    MaybeTruncated(i64),
     /// A load that began while the file was read may have its first rows.
     Overtaken,
 }
@@ -38,8 +47,18 @@ pub fn again(print: &Fingerprint, new: &Record, earlier: Vec<Record>, is_empty: 
     (Some(Opening { changed, ..Opening::default() }), Start::New)
 }
 
-/// Rows with a primary key cannot count twice, so the earlier loads matter only to the report.
-pub fn of_keyed(print: &Fingerprint, new: &Record, earlier: Vec<Record>) -> Decision {
+/// Rows with a primary key cannot count twice, so an earlier load matters only to the report, unless
+/// it is the one, `finished`, that has left a row with half a key.
+pub fn of_keyed(
+    print: &Fingerprint,
+    new: &Record,
+    earlier: Vec<Record>,
+    finished: Option<&str>,
+) -> Decision {
+    if let Some(load) = earlier.iter().find(|it| is_finished(it, finished)) {
+        let dropped = vec![load.digest.clone()];
+        return (Some(Opening { dropped, ..Opening::default() }), Start::Finished(0));
+    }
     if earlier.iter().any(|it| print.is_same_as(it)) {
         return (None, Start::New);
     }
@@ -47,10 +66,17 @@ pub fn of_keyed(print: &Fingerprint, new: &Record, earlier: Vec<Record>) -> Deci
     (Some(Opening::default()), if has_changed { Start::Changed } else { Start::New })
 }
 
-pub fn of_stream(print: &Fingerprint, new: &Record, all: Vec<Record>) -> Decision {
+/// `finished` is the digest of a load whose last line goes on in this file.
+pub fn of_stream(
+    print: &Fingerprint,
+    new: &Record,
+    all: Vec<Record>,
+    finished: Option<&str>,
+) -> Decision {
     let holder = |record| holder(record, &all);
     let saved = |record| holder(record).rows_saved.min(record.rows_in_file);
-    let begins = |it: &&Record| print.is_same_as(it) || print.begins_with(it);
+    let begins =
+        |it: &&Record| print.is_same_as(it) || print.begins_with(it) || is_finished(it, finished);
     // A file that goes on from what took a retired load's place is not taken to go on from that load.
     let renewals: Vec<_> = all.iter().filter(begins).filter(|it| !it.is_retired()).collect();
     let is_outdone =
@@ -58,22 +84,22 @@ pub fn of_stream(print: &Fingerprint, new: &Record, all: Vec<Record>) -> Decisio
     let earlier = || all.iter().filter(|it| !is_outdone(it));
     let same = earlier().filter(|it| print.is_same_as(it));
     if let Some(own) = same.max_by_key(|it| (it.digest == new.digest, saved(it))) {
-        return match print.rereads(own) {
-            true => (None, Start::Reread(saved(own))),
-            false => (as_copy_of(print, own), Start::Known(own.digest.clone(), saved(own))),
+        return match doubt_of(print, own, saved(own)) {
+            Some(refusal) => (None, refusal),
+            None => (as_copy_of(print, own), Start::Known(own.digest.clone(), saved(own))),
         };
     }
     // Nothing says whether all of that load's rows were deleted, or just those that were loaded again.
     if let Some(old) = all.iter().find(|it| print.is_same_as(it) && saved(it) > 0) {
         return (None, Start::Edited(saved(old)));
     }
-    let is_missed = |it: &Record| it.file == new.file && !begins(&it) && print.text.has_missed(it);
-    if earlier().any(|it| print.has_missed(it) || is_missed(it)) {
+    if earlier().any(|it| print.has_missed(it)) {
         return (None, Start::Overtaken);
     }
-    let base = earlier().filter(begins).max_by_key(|it| it.rows_in_file);
+    let base = earlier().filter(begins).max_by_key(|it| (it.rows_in_file, print.begins_with(it)));
     let unfinished = base.filter(|it| saved(it) < it.rows_in_file);
-    let (mut edited, mut joined, mut reread, mut dropped) = (None, None, None, Vec::new());
+    let (mut edited, mut reread, mut replaced) = (None, None, None);
+    let (mut joined, mut dropped) = (None, Vec::new());
     // What a shorter one shares with the base has been accepted, and is not loaded again.
     let base_rows = base.map_or(0, |it| it.rows_in_file);
     let adds_rows_of = |other: &Record| {
@@ -86,19 +112,18 @@ pub fn of_stream(print: &Fingerprint, new: &Record, all: Vec<Record>) -> Decisio
         let overlaps = is_rival
             || print.repeats(other, base_rows)
             || is_related(print, new, other) && print.shares_rows_with(other);
+        let has_path = other.file == new.file;
         // A longer one may have gone on from the base, with rows that this file has corrected.
-        let may_follow = base.is_none() || other.file == new.file || print.may_open_as(other);
+        let may_follow = base.is_none() || has_path || print.may_open_as(other);
         let is_later = other.rows_in_file > base_rows && (may_follow || is_rival);
-        let was_misread =
-            |old: &Fingerprint| is_related(old, new, other) && old.shares_rows_with(other);
         let has_text = other.rows_in_file > base_rows
             && (print.text.has(other)
                 || print.narrower.has(other)
                 || print.literal.has(other)
-                || print.as_padded_for(other).is_some_and(was_misread));
+                || print.was_misread_by(other));
         match saved(other) {
             // Its command may be alive, and stops when it finds the record gone.
-            0 if overlaps || has_text || print.has_bytes_of(other) => {
+            0 if overlaps || has_text || has_path || print.has_bytes_of(other) => {
                 dropped.push(other.digest.clone())
             }
             0 => {}
@@ -108,6 +133,7 @@ pub fn of_stream(print: &Fingerprint, new: &Record, all: Vec<Record>) -> Decisio
             _ if adds_rows_of(other) || is_rival && print.adds_rows_of(other, base_rows) => {
                 joined = Some(other);
             }
+            rows if has_path => replaced = replaced.max(Some(rows)),
             _ => {}
         }
     }
@@ -118,30 +144,62 @@ pub fn of_stream(print: &Fingerprint, new: &Record, all: Vec<Record>) -> Decisio
     if let Some(other) = joined.or_else(|| remaining.find(|it| adds_rows_of(it))) {
         return (None, Start::Joined(other.file.clone()));
     }
-    if let Some(base) = base {
+    if let Some(rows) = replaced {
+        return (None, Start::Replaced(rows));
+    }
+    let Some(base) = base else {
+        return (Some(Opening { dropped, ..Opening::default() }), Start::New);
+    };
+    let rows_saved = saved(base);
+    if let Some(refusal) = doubt_of(print, base, rows_saved) {
+        return (None, refusal);
+    }
+    let mut opening = Opening { rows_saved, dropped, ..Opening::default() };
+    if is_finished(base, finished) {
+        return in_place_of(base, new, &all, opening);
+    }
+    if unfinished.is_some() {
         // The new load takes over whatever the old one has left.
-        let changed = unfinished.map(|it| it.clone().continued_by(new)).into_iter().collect();
-        let rows_saved = saved(base);
-        return (
-            Some(Opening { rows_saved, is_copy: false, changed, dropped }),
-            Start::Grown(rows_saved),
-        );
+        opening.changed.push(Unended::close(base.clone()).continued_by(new));
+    } else if Unended::of(base).is_some() {
+        opening.changed.push(Unended::close(base.clone()));
     }
-    let of_path = || earlier().filter(|it| it.file == new.file && saved(it) > 0);
-    if let Some(rows) = of_path().map(saved).max()
-        && !of_path().any(Fingerprint::is_comparable)
-    {
-        return (None, Start::Incomparable(rows));
+    (Some(opening), Start::Grown(rows_saved))
+}
+
+/// Since the file was read, a longer one may have shown that the line was whole.
+fn is_finished(load: &Record, finished: Option<&str>) -> bool {
+    finished == Some(&load.digest) && Unended::of(load).is_some()
+}
+
+/// Why the rows of a load that the file begins with cannot be skipped.
+fn doubt_of(print: &Fingerprint, load: &Record, saved: i64) -> Option<Start> {
+    if print.rereads(load) {
+        return Some(Start::Reread(saved));
     }
-    let start = if of_path().next().is_some() { Start::Changed } else { Start::New };
-    (Some(Opening { dropped, ..Opening::default() }), start)
+    (is_of_first_release(load) && saved > 0).then_some(Start::MaybeTruncated(saved))
+}
+
+/// Takes over from a load that ended in half a line. Its record goes, which stops a command that has
+/// yet to save that row. Its text stays known.
+fn in_place_of(load: &Record, new: &Record, all: &[Record], mut opening: Opening) -> Decision {
+    let shorter = all.iter().filter(|it| it.is_continued_by(load));
+    opening.changed.extend(shorter.map(|it| it.clone().continued_by(new)));
+    opening.dropped.push(load.digest.clone());
+    if load.rows_in_file > 1 {
+        opening.words_of_copies.extend(beginnings::words_of(load));
+    }
+    let saved = opening.rows_saved;
+    (
+        Some(opening),
+        if saved < load.rows_in_file { Start::Grown(saved) } else { Start::Finished(saved) },
+    )
 }
 
 /// Notes a file that spells a load's rows otherwise, so that it is known when it gives other rows.
 fn as_copy_of(print: &Fingerprint, load: &Record) -> Option<Opening> {
     (!print.has_bytes_of(load)).then(|| {
-        let noted =
-            print.words_as_copy().fold(load.clone(), |it, word| it.with_word_of_copy(&word));
+        let noted = load.clone().with_words_of_copy(print.words_as_copy());
         Opening { is_copy: true, changed: vec![noted], ..Opening::default() }
     })
 }

@@ -3,12 +3,12 @@
 //! Every change to it is in a transaction with an UPDATE or DELETE. Of two that race, the cluster
 //! rejects one whole, so any number of commands can work on one load, however long they stall.
 //!
-//! A load also has a large sample of its values, and the last from each path one of their spelling.
-//! Those are rows of their own, under other `table_id`s, so that they are read only when needed.
+//! A load also has a large sample of its values. That is a row of its own, under another
+//! `table_id`, so that it is read only when needed.
 
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Client, Error, Row};
@@ -43,8 +43,13 @@ const DELETED: &str = "!!";
 const COPY: char = '&';
 
 impl Record {
+    /// The sample's words that have this mark, without it.
+    pub fn words(&self, mark: char) -> impl Iterator<Item = &str> {
+        self.sample.split(' ').filter_map(move |word| word.strip_prefix(mark))
+    }
+
     fn successor(&self) -> Option<&str> {
-        self.sample.split(' ').find_map(|word| word.strip_prefix(SUCCESSOR))
+        self.words(SUCCESSOR).next()
     }
 
     pub fn is_continued_by(&self, other: &Self) -> bool {
@@ -56,11 +61,12 @@ impl Record {
     }
 
     pub fn words_of_copies(&self) -> impl Iterator<Item = &str> {
-        self.sample.split(' ').filter_map(|word| word.strip_prefix(COPY))
+        self.words(COPY)
     }
 
-    pub fn with_word_of_copy(self, word: &str) -> Self {
-        Self { sample: format!("{COPY}{word} {}", self.sample), ..self }
+    pub fn with_words_of_copy(self, words: impl IntoIterator<Item = String>) -> Self {
+        let words: String = words.into_iter().map(|word| format!("{COPY}{word} ")).collect();
+        Self { sample: words + &self.sample, ..self }
     }
 
     pub fn is_retired(&self) -> bool {
@@ -83,9 +89,11 @@ pub struct Opening {
     pub rows_saved: i64,
     /// The load goes by another's record, and gets none.
     pub is_copy: bool,
+    /// What it keeps of other files that had its first rows.
+    pub words_of_copies: Vec<String>,
     /// Other records, as they are from now on.
     pub changed: Vec<Record>,
-    /// The digests of loads that have saved nothing, and now must not.
+    /// The digests of loads that must save no more, and that have no rows or leave them to this one.
     pub dropped: Vec<String>,
 }
 
@@ -126,18 +134,6 @@ impl Ledger<'_> {
         self.records(sql, [&Some(self.table.id.as_str()), &digest]).await
     }
 
-    /// The last load from a path, with its large samples, if it has any.
-    pub async fn last_of(&self, file: &str) -> Result<Option<Record>, Error> {
-        let sql = "SELECT file, digest, rows_saved, rows_in_file, sample FROM tidemark_loads \
-            WHERE table_id = $1 AND digest = $2";
-        let mut last = self.records(sql, [&Some(self.samples_id().as_str()), &Some(file)]).await?;
-        for last in &mut last {
-            let values = self.values_of(last).await?.unwrap_or_default();
-            last.sample = format!("{} {values}", last.sample);
-        }
-        Ok(last.pop())
-    }
-
     /// The large sample of a load's values, if it has one.
     pub async fn values_of(&self, load: &Record) -> Result<Option<String>, Error> {
         let sql = "SELECT digest, file, rows_saved, rows_in_file, sample FROM tidemark_loads \
@@ -167,16 +163,6 @@ impl Ledger<'_> {
         format!("{} values", self.table.id)
     }
 
-    /// Replaces the large sample of a load's path. The path takes the digest's place in the key.
-    pub async fn keep_last(&self, load: &Record, sample: String) -> Result<(), Error> {
-        let (digest, file) = (load.file.clone(), load.digest.clone());
-        self.insert(&self.samples_id(), &Record { digest, file, sample, ..*load }).await.map(drop)
-    }
-
-    fn samples_id(&self) -> String {
-        format!("{} samples", self.table.id)
-    }
-
     async fn records(&self, sql: &str, texts: [&Option<&str>; 2]) -> Result<Vec<Record>, Error> {
         let values = texts.map(|text| (text as &(dyn ToSql + Sync), Type::TEXT));
         let record = |row: &Row| {
@@ -192,13 +178,14 @@ impl Ledger<'_> {
     }
 
     /// Shows `decide` the table's records, and writes the new one if it says so.
-    /// No other load starts in between.
+    /// No other load starts in between. What `correct` does to the table commits with it.
     ///
     /// A row that does not exist cannot be guarded, so each start puts a ticket there and deletes it.
     pub async fn start<T>(
         &self,
         new: &Record,
         decide: impl Fn(Vec<Record>) -> (Option<Opening>, T),
+        correct: impl AsyncFn(&T) -> anyhow::Result<()>,
     ) -> anyhow::Result<T> {
         let ticket = "INSERT INTO tidemark_loads (table_id, digest) VALUES ($1, '')";
         self.until_committed(async || {
@@ -208,10 +195,14 @@ impl Ledger<'_> {
             if self.client.execute(DELETE, &[&self.table.id, &""]).await? == 0 {
                 return Ok(None);
             }
-            let Some(Opening { rows_saved, is_copy, mut changed, dropped }) = opening else {
+            let Some(Opening { rows_saved, is_copy, words_of_copies, mut changed, dropped }) =
+                opening
+            else {
                 return Ok(Some(outcome));
             };
-            changed.extend((!is_copy).then(|| Record { rows_saved, ..new.clone() }));
+            correct(&outcome).await?;
+            let own = Record { rows_saved, ..new.clone() }.with_words_of_copy(words_of_copies);
+            changed.extend((!is_copy).then_some(own));
             // The DELETE also guards against a command that is saving rows of those loads.
             for digest in changed.iter().map(|it| &it.digest).chain(&dropped) {
                 self.client.execute(DELETE, &[&self.table.id, digest]).await?;
@@ -236,7 +227,7 @@ impl Ledger<'_> {
         (start, end): (i64, i64),
         copy: impl AsyncFn(i64) -> Result<(), Error>,
     ) -> anyhow::Result<i64> {
-        let saved = self.until_committed(async || {
+        self.until_committed(async || {
             self.client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
             let holder = self.holder(digest).await?;
             let saved = holder.as_ref().map(|record| record.rows_saved);
@@ -245,18 +236,14 @@ impl Ledger<'_> {
                 copy(next.rows_saved).await?;
             }
             // COPY goes by name, so only now is it known which table that has reached.
-            if !self.table.is_unchanged(outside).await? {
-                // Leaves nothing to commit.
-                self.client.batch_execute("ROLLBACK; BEGIN").await?;
-                return Ok(Some(Err(self.table.overtaken())));
-            }
+            ensure!(self.table.is_unchanged(outside).await?, self.table.overtaken());
             if let Some(next) = &next {
                 self.advance(&next.digest, end).await?;
             }
             let saved = saved.filter(|saved| *saved >= start);
-            Ok(Some(saved.context("another command has started this load again")))
-        });
-        saved.await?
+            Ok(Some(saved.context("another command has started this load again")?))
+        })
+        .await
     }
 
     /// The record that counts a load's rows: its own, or that of the longer file that took it over.
@@ -289,23 +276,26 @@ impl Ledger<'_> {
     /// Runs a transaction that `attempt` begins, again if that gives `None` or meets a conflict.
     async fn until_committed<T>(
         &self,
-        attempt: impl AsyncFn() -> Result<Option<T>, Error>,
+        attempt: impl AsyncFn() -> anyhow::Result<Option<T>>,
     ) -> anyhow::Result<T> {
         let mut cause = anyhow::anyhow!("other loads keep getting in the way");
         for tries in 0..MAX_TRIES {
             let committed = match attempt().await {
-                Ok(Some(outcome)) => {
-                    self.client.batch_execute("COMMIT").await.map(|()| Some(outcome))
-                }
+                Ok(Some(outcome)) => self
+                    .client
+                    .batch_execute("COMMIT")
+                    .await
+                    .map(|()| Some(outcome))
+                    .map_err(Into::into),
                 other => other,
             };
-            match committed {
+            match committed.map_err(anyhow::Error::downcast::<Error>) {
                 Ok(Some(outcome)) => return Ok(outcome),
                 Ok(None) => {}
-                Err(error) if error.code() == Some(&SqlState::T_R_SERIALIZATION_FAILURE) => {
+                Err(Ok(error)) if error.code() == Some(&SqlState::T_R_SERIALIZATION_FAILURE) => {
                     cause = explain(error)
                 }
-                Err(error) => return Err(explain(error)),
+                Err(error) => return Err(explain(error?)),
             }
             self.client.batch_execute("ROLLBACK").await.map_err(explain)?;
             // Commands that met once would meet again if they all came back together.

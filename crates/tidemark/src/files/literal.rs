@@ -9,7 +9,7 @@ use std::collections::{HashMap, HashSet};
 
 use itertools::Itertools;
 use tidemark_sql::Zone;
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::fingerprint::{digest_of_values, without_last_nulls};
 use super::ledger::Record;
@@ -42,6 +42,7 @@ pub struct Literal {
 struct Values {
     rows: i64,
     digest: Xxh3,
+    first_row_hash: Option<u64>,
     /// For the length of each earlier load, the digest of as many of these rows.
     beginnings: HashMap<i64, String>,
     /// Whether the latest chunk has other rows in this reading than those that are loaded.
@@ -52,6 +53,7 @@ struct Values {
 impl Values {
     fn add(&mut self, values: &[u8], lengths: &HashSet<i64>) {
         self.rows += 1;
+        self.first_row_hash.get_or_insert_with(|| xxh3_64(without_last_nulls(values)));
         self.digest.update(without_last_nulls(values));
         self.digest.update(b"\n");
         if lengths.contains(&self.rows) {
@@ -108,6 +110,10 @@ impl Literal {
             let copies = earlier.words_of_copies().filter_map(|word| word.strip_prefix(mark));
             copies.chain(theirs).chain(loaded).any(|digest| digest == own)
         })
+    }
+
+    pub fn first_row_hashes(&self) -> impl Iterator<Item = u64> {
+        self.readings.iter().filter_map(|it| it.first_row_hash)
     }
 
     pub fn words(&self) -> impl Iterator<Item = String> {

@@ -26,6 +26,7 @@ use super::progress::Progress;
 use super::session::{Server, Session};
 use super::source::{self, Chunk, Findings, Format, Options, Pass};
 use super::table::Table;
+use super::unended::{FinishedLine, Unended};
 use super::values::Export;
 use super::{explain, values};
 use crate::process::{say, warn};
@@ -57,6 +58,15 @@ struct Load<'a> {
     options: &'a Options,
 }
 
+/// What the first pass has found.
+struct Checked {
+    /// The length and the hash of each.
+    chunks: Vec<(usize, u128)>,
+    /// How many rows later ones replace.
+    replaced: i64,
+    unended: Option<Unended>,
+}
+
 pub fn run(args: Args, runtime: &Runtime) -> anyhow::Result<()> {
     let session = &runtime.block_on(args.server.connect())?;
     let client = &session.client;
@@ -80,15 +90,15 @@ impl Load<'_> {
         let file = self.path.canonicalize()?.display().to_string();
         // Opening a pipe would wait for its writer.
         ensure!(self.path.metadata()?.is_file(), "this is not a regular file");
-        let (mut earlier, last) = self.earlier_loads(&file)?;
-        let mut print = Fingerprint::of(self.path, &earlier, last)?;
-        print.narrower = Narrower::new(self.table.columns.len(), &file, &earlier);
-        let (chunks, replaced) = self.check(&mut print)?;
+        let mut earlier = self.earlier_loads()?;
+        let mut print = Fingerprint::of(self.path, &earlier)?;
+        print.narrower = Narrower::new(self.table.columns.len(), &earlier);
+        let Checked { chunks, replaced, unended } = self.check(&mut print)?;
         if print.rows == 0 {
             return Ok("no rows".into());
         }
         print.text = self.beginnings(&earlier)?;
-        let (digest, sample, rows_in_file) = (print.digest(), print.sample(), print.rows);
+        let (digest, sample, rows_in_file) = (print.digest(), print.sample(unended), print.rows);
         let mut new = Record { digest, file, rows_saved: 0, rows_in_file, sample };
         let table = &self.table.name;
         let (before, remark) = loop {
@@ -97,43 +107,41 @@ impl Load<'_> {
                 let values = self.runtime.block_on(self.ledger.values_of(load));
                 values.map_err(ledger::explain)?.and_then(|values| print.compare(load, values));
             }
-            // Release 0.1.0 kept a table's loads through its truncation.
-            let may_be_gone = |it: &Record| {
-                !Fingerprint::is_comparable(it)
-                    && it.rows_saved > 0
-                    && (print.is_same_as(it) || print.begins_with(it))
-            };
-            ensure!(
-                !(may_double
-                    && earlier.iter().any(may_be_gone)
-                    && self.runtime.block_on(self.table.is_seen_empty(&self.session.client))),
-                "release 0.1.0 loaded its rows into {table}, which is empty now. Nothing is loaded; \
-                 if {table} was truncated, say --again"
-            );
+            let finished = if again { None } else { self.finished_line(&print, &new, &earlier) };
+            let of_line = finished.as_ref().map(|line| line.load.as_str());
             let is_empty = again
                 && earlier.iter().any(|it| it.file == new.file)
                 && self.runtime.block_on(self.table.is_seen_empty(&self.session.client));
             let decide = |earlier| match (again, self.table.is_keyed) {
                 (true, _) => history::again(&print, &new, earlier, is_empty),
-                (false, true) => history::of_keyed(&print, &new, earlier),
-                (false, false) => history::of_stream(&print, &new, earlier),
+                (false, true) => history::of_keyed(&print, &new, earlier, of_line),
+                (false, false) => history::of_stream(&print, &new, earlier, of_line),
             };
-            let start = self.runtime.block_on(self.ledger.start(&new, decide))?;
+            let correct = async |start: &Start| match (start, &finished) {
+                (Start::Finished(_), Some(line)) => self.put_right(line).await,
+                _ => Ok(()),
+            };
+            let start = self.runtime.block_on(self.ledger.start(&new, decide, correct))?;
             break match start {
                 Start::Overtaken => {
-                    let last;
-                    (earlier, last) = self.earlier_loads(&new.file)?;
-                    print = print.anew(&earlier, last);
-                    print.narrower = Narrower::new(self.table.columns.len(), &new.file, &earlier);
+                    earlier = self.earlier_loads()?;
+                    print = print.anew(&earlier);
+                    print.narrower = Narrower::new(self.table.columns.len(), &earlier);
                     self.read_checked(Pass::Comparing, &chunks, async |chunk| {
                         self.add_rows(&chunk, &mut print)
                     })?;
                     print.text = self.beginnings(&earlier)?;
                     continue;
                 }
-                Start::Incomparable(saved) => bail!(
-                    "release 0.1.0 loaded {saved} rows from this path into {table}, and read files in \
-                 another way, so they may be these. Nothing is loaded; if these are new, say --again"
+                Start::MaybeTruncated(saved) => bail!(
+                    "release 0.1.0 loaded {saved} of its rows into {table}, and did not record whether \
+                 that was truncated since. Nothing is loaded; if it was, say --again, or else put any \
+                 further rows in a file of their own"
+                ),
+                Start::Replaced(saved) => bail!(
+                    "{saved} other rows were loaded into {table} from this path, and these may be the \
+                 same ones, edited. Nothing is loaded; if so, delete them and say --again. If these \
+                 are new, give the file a name of its own, such as a dated one, or just say --again"
                 ),
                 Start::Edited(saved) => bail!(
                     "it has been edited since {saved} of its rows were loaded into {table}, and some \
@@ -163,10 +171,13 @@ impl Load<'_> {
                     (saved, "")
                 }
                 Start::Grown(saved) => (saved, "; the file has grown"),
+                Start::Finished(saved) => {
+                    (saved, "; a line that was loaded half-written has been put right")
+                }
             };
         };
         if !self.table.is_keyed {
-            self.runtime.block_on(self.keep_samples(&print, &new, &earlier))?;
+            self.runtime.block_on(self.keep_sample(&print, &new, &earlier))?;
         }
         let loaded = self.save(&new.digest, before, &chunks);
         let (loaded, expired) =
@@ -185,18 +196,15 @@ impl Load<'_> {
         Ok(outcome + remark)
     }
 
-    /// A file that grows keeps only the large samples of its longest edition.
-    async fn keep_samples(
+    /// A file that grows keeps only the large sample of its longest edition.
+    async fn keep_sample(
         &self,
         print: &Fingerprint,
         new: &Record,
         earlier: &[Record],
     ) -> anyhow::Result<()> {
-        if let Some(rows) = print.large_sample_of_values() {
-            self.ledger.keep_values(new, rows).await.map_err(ledger::explain)?;
-        }
         let Some(rows) = print.large_sample() else { return Ok(()) };
-        self.ledger.keep_last(new, rows).await.map_err(ledger::explain)?;
+        self.ledger.keep_values(new, rows).await.map_err(ledger::explain)?;
         let is_outgrown = |it: &&Record| {
             it.file == new.file && it.rows_in_file < new.rows_in_file && print.begins_with(it)
         };
@@ -206,10 +214,45 @@ impl Load<'_> {
         }
     }
 
-    /// All the loads into the table, and the last from this path with its large samples.
-    fn earlier_loads(&self, file: &str) -> anyhow::Result<(Vec<Record>, Option<Record>)> {
-        let both = async { Ok((self.ledger.find(None).await?, self.ledger.last_of(file).await?)) };
-        self.runtime.block_on(both).map_err(ledger::explain)
+    fn earlier_loads(&self) -> anyhow::Result<Vec<Record>> {
+        self.runtime.block_on(self.ledger.find(None)).map_err(ledger::explain)
+    }
+
+    /// The last line of an earlier load, if it goes on in this file and has left a wrong row.
+    fn finished_line(
+        &self,
+        print: &Fingerprint,
+        new: &Record,
+        earlier: &[Record],
+    ) -> Option<FinishedLine> {
+        // Half a row alone does not show that a file under another name is the same.
+        let is_known = |it: &&Record| it.rows_in_file > 1 || it.file == new.file;
+        earlier.iter().filter(is_known).filter(|it| !it.is_retired()).find_map(|load| {
+            let line = Unended::of(load).filter(|line| print.may_finish(load, line))?;
+            let mut then = Fingerprint::default().anew(std::slice::from_ref(load));
+            let mut half_row = Vec::new();
+            let recall = async |chunk: Chunk| {
+                half_row = chunk.rows().last().unwrap_or_default().into();
+                self.add_rows(&chunk, &mut then)
+            };
+            // A text that cannot be read up to there is not that load's.
+            self.read(Pass::Recalling(line.text_bytes), recall).ok()?;
+            let whole_row = print.in_place_of_unended[&load.rows_in_file].clone();
+            let line = FinishedLine { load: load.digest.clone(), half_row, whole_row };
+            let stays = !self.table.is_keyed || line.changes_key(self.table);
+            (stays && then.is_same_as(load) && !then.rereads(load)).then_some(line)
+        })
+    }
+
+    /// A table with a primary key gets the whole row with all the others.
+    async fn put_right(&self, line: &FinishedLine) -> anyhow::Result<()> {
+        let outside = self.server.connect().await?.client;
+        line.delete_half(self.table, &self.session.client).await?;
+        if !self.table.is_keyed {
+            self.copy(line.whole_row.clone().into()).await?;
+        }
+        ensure!(self.table.is_unchanged(&outside).await?, self.table.overtaken());
+        Ok(())
     }
 
     /// It is read after the rows, so that the text of a growing file has them all.
@@ -245,7 +288,11 @@ impl Load<'_> {
             print.literal.begin_chunk(chunk, table, zone)?;
             print.add_with_padded_words(chunk);
         }
+        let last_row = print.rows + chunk.lines.len() as i64;
         values::for_each_row(chunk, table, zone, None, |line, values| {
+            if print.rows + 1 == last_row {
+                print.digest_above_last = print.digest();
+            }
             print.add(line, values);
             print.literal.add(values);
             print.add_as_first_read(|| match is_csv {
@@ -255,10 +302,9 @@ impl Load<'_> {
         })
     }
 
-    /// Returns the length and the hash of each chunk, and how many rows later ones replace.
-    fn check(&self, print: &mut Fingerprint) -> anyhow::Result<(Vec<(usize, u128)>, i64)> {
+    fn check(&self, print: &mut Fingerprint) -> anyhow::Result<Checked> {
         let mut chunks = Vec::new();
-        let Findings { notes, replaced_rows } = self.read(Pass::Checking, async |chunk| {
+        let findings = self.read(Pass::Checking, async |chunk| {
             self.add_rows(&chunk, print)?;
             chunks.push((chunk.data.len(), xxh3_128(&chunk.data)));
             self.session.client.batch_execute("BEGIN").await.map_err(explain)?;
@@ -269,10 +315,12 @@ impl Load<'_> {
             }
             self.session.client.batch_execute("ROLLBACK").await.map_err(explain)
         })?;
-        for note in notes {
+        for note in findings.notes {
             warn(format_args!("{}: {note}", self.path.display()));
         }
-        Ok((chunks, replaced_rows))
+        let digest_above = print.digest_above_last.clone();
+        let unended = findings.unended_bytes.map(|text_bytes| Unended { text_bytes, digest_above });
+        Ok(Checked { chunks, replaced: findings.replaced_rows, unended })
     }
 
     /// Reads the rows that were checked. Those that have been appended since are left out.

@@ -7,7 +7,7 @@
 //! | `decoding` | text of any encoding, as UTF-8 |
 //! | `records` | the fields of CSV |
 //! | `joined_lines` | fields of CSV that may be several rows |
-//! | `writers` | whether a file is still being written |
+//! | `writers`, `unended` | a last line that may be half-written |
 //! | `local_times` | times that clocks repeat or skip |
 //! | `keys` | rows that replace one another |
 //! | `spelling` | numbers and dates as spreadsheets write them |
@@ -39,6 +39,7 @@ mod session;
 mod source;
 mod spelling;
 mod table;
+mod unended;
 mod values;
 mod writers;
 

@@ -2,7 +2,6 @@
 //! A file that is written anew in order to grow, as Parquet is, has no bytes to show that.
 
 use std::collections::{BTreeMap, HashSet};
-use std::ops::Range;
 
 use xxhash_rust::xxh3::Xxh3;
 
@@ -11,8 +10,6 @@ use super::ledger::Record;
 
 /// Before the word of a sample that says how many columns the table had.
 const WIDTH: char = '|';
-/// A load from before format 3 does not say. If it is of the same path, so many widths are tried.
-const GUESSES: usize = 8;
 
 #[derive(Default)]
 pub struct Narrower {
@@ -27,10 +24,10 @@ pub struct Narrower {
 }
 
 impl Narrower {
-    pub fn new(columns: usize, file: &str, earlier: &[Record]) -> Self {
+    pub fn new(columns: usize, earlier: &[Record]) -> Self {
         let mut own = Self { columns, ..Self::default() };
         for load in earlier {
-            for width in widths_of(load, file, columns).filter(|it| (1..columns).contains(it)) {
+            if let Some(width) = own.smaller_width_of(load) {
                 own.cuts.entry(width).or_default().1.insert(load.rows_in_file);
                 own.sought.extend(digests_of(load).map(|digest| (width, digest.to_owned())));
             }
@@ -61,6 +58,11 @@ impl Narrower {
         digests_of(earlier).any(|digest| self.found.contains(digest))
     }
 
+    /// How many columns the table had at a load, if it has gained some since.
+    pub fn smaller_width_of(&self, load: &Record) -> Option<usize> {
+        load.words(WIDTH).next()?.parse().ok().filter(|width| (1..self.columns).contains(width))
+    }
+
     pub fn word(&self) -> String {
         format!("{WIDTH}{}", self.columns)
     }
@@ -68,12 +70,4 @@ impl Narrower {
 
 fn digests_of(load: &Record) -> impl Iterator<Item = &str> {
     digest_of_values(load).into_iter().chain([load.digest.as_str()])
-}
-
-fn widths_of(load: &Record, file: &str, columns: usize) -> Range<usize> {
-    match load.sample.split(' ').find_map(|word| word.strip_prefix(WIDTH)?.parse::<u16>().ok()) {
-        Some(width) => width.into()..usize::from(width) + 1,
-        None if load.file == file => columns.saturating_sub(GUESSES)..columns,
-        None => 0..0,
-    }
 }

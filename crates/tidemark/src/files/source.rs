@@ -209,6 +209,16 @@ fn escape(value: &str, data: &mut Vec<u8>) {
     }
 }
 
+/// The value of one of a row's [`cells`], unless it is NULL.
+pub fn unescape(cell: &[u8]) -> Option<String> {
+    let plain = |part: &str| part.replace(r"\t", "\t").replace(r"\n", "\n").replace(r"\r", "\r");
+    (cell != NULL).then(|| String::from_utf8_lossy(cell).split(r"\\").map(plain).join(r"\"))
+}
+
+pub fn cells(row: &[u8]) -> impl Iterator<Item = &[u8]> {
+    row.strip_suffix(b"\n").unwrap_or(row).split(|byte| *byte == b'\t')
+}
+
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Content {
     #[default]
@@ -245,6 +255,8 @@ pub struct Findings {
     pub notes: Vec<String>,
     /// The rows that have the primary key of a later one.
     pub replaced_rows: i64,
+    /// The length of the text, if it is CSV whose last line has no end.
+    pub unended_bytes: Option<u64>,
 }
 
 /// Which of a load's readings of a file it is.
@@ -253,6 +265,8 @@ pub enum Pass {
     Checking,
     /// With the loads that began meanwhile.
     Comparing,
+    /// Of only so many bytes of its text, which is where an earlier load's ended.
+    Recalling(u64),
     /// It counts no keys.
     Loading,
 }
@@ -293,15 +307,18 @@ pub fn read(
         chunk: Chunk::default(),
         take,
     };
-    let (row_bytes, is_in_line) = (Cell::new(0), Cell::new(false));
+    let (row_bytes, read, mut unended_bytes) = (Cell::new(0), Cell::default(), None);
     let text = |file: File| {
-        let text = decoded(path, file, options);
-        Text { inner: Box::new(text), row_bytes: &row_bytes, is_in_line: &is_in_line }
+        let limit = if let Pass::Recalling(bytes) = pass { bytes } else { u64::MAX };
+        let text = decoded(path, file, options).take(limit);
+        Text { inner: Box::new(text), row_bytes: &row_bytes, read: &read }
     };
     match options.format_of(path) {
         Format::Csv => {
             delimited::read(text(file), &mut source)?;
-            let may_be_cut = pass == Pass::Checking && is_in_line.get() && !is_compressed(path);
+            let (bytes, is_in_line) = read.get();
+            unended_bytes = is_in_line.then_some(bytes);
+            let may_be_cut = pass == Pass::Checking && is_in_line && !is_compressed(path);
             if may_be_cut && writers::is_being_written(path, (&cursor).stream_position()?)? {
                 bail!(
                     "its last line has no end, and a program is still writing it, so that line \
@@ -313,7 +330,8 @@ pub fn read(
         Format::Parquet => columnar::read(file, &mut source)?,
     }
     source.hand_over()?;
-    Ok(Findings { notes: source.notes, replaced_rows: source.keys.map_or(0, Keys::replaced_rows) })
+    let replaced_rows = source.keys.map_or(0, Keys::replaced_rows);
+    Ok(Findings { notes: source.notes, replaced_rows, unended_bytes })
 }
 
 impl Source<'_> {
@@ -400,8 +418,8 @@ pub struct Text<'a> {
     inner: Box<dyn Read>,
     /// The reader of rows clears this at each row.
     pub row_bytes: &'a Cell<usize>,
-    /// Whether what has been read ends inside a line.
-    is_in_line: &'a Cell<bool>,
+    /// How many bytes have been read, and whether they end inside a line.
+    read: &'a Cell<(u64, bool)>,
 }
 
 impl Read for Text<'_> {
@@ -412,7 +430,7 @@ impl Read for Text<'_> {
         let count = self.inner.read(buffer)?;
         self.row_bytes.set(self.row_bytes.get() + count);
         if let Some(last) = buffer[..count].last() {
-            self.is_in_line.set(!matches!(last, b'\r' | b'\n'));
+            self.read.set((self.read.get().0 + count as u64, !matches!(last, b'\r' | b'\n')));
         }
         Ok(count)
     }

@@ -20,6 +20,8 @@ pub struct Column {
     pub name: String,
     pub kind: Kind,
     pub data_type: Option<ColumnType>,
+    /// The same as a cast names it.
+    pub sql_type: String,
     pub is_required: bool,
     pub is_key: bool,
 }
@@ -41,7 +43,7 @@ impl Table {
     pub async fn find(client: &Client, name: &str) -> anyhow::Result<Self> {
         let sql = "SELECT c.oid::bigint AS id, a.attname::text, a.atttypid::bigint, a.attnotnull, \
             c.relhasindex, a.atttypmod::int, a.attnum::int, k.conkey::text, \
-            (c.relfilenode - c.oid)::bigint AS truncations \
+            (c.relfilenode - c.oid)::bigint AS truncations, format_type(a.atttypid, a.atttypmod) \
             FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid \
             LEFT JOIN pg_catalog.pg_constraint k ON k.conrelid = c.oid \
             WHERE c.relname = $1 AND c.relkind = 'r' AND a.attnum > 0 ORDER BY a.attnum";
@@ -56,6 +58,7 @@ impl Table {
                     name: row.get(1),
                     kind: Kind::of(&of),
                     data_type: column_type(&of, row.get(5)),
+                    sql_type: row.get(9),
                     is_required: row.get(3),
                     is_key: key
                         .split(['{', ',', '}'])
@@ -134,7 +137,7 @@ impl Table {
     }
 }
 
-fn quote(name: &str) -> String {
+pub fn quote(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 

@@ -11,7 +11,7 @@ use tidemark_sql::Zone;
 use tidemark_sql::value::{ColumnReader, ColumnWriter, Format, MICROS_PER_SECOND, SECONDS_PER_DAY};
 
 use super::columnar;
-use super::source::Chunk;
+use super::source::{Chunk, cells};
 use super::table::{Column, Kind, Table};
 
 /// So many rows are converted at a time.
@@ -118,10 +118,6 @@ pub fn without_empty_texts(line: &[u8], table: &Table) -> Vec<u8> {
     let cells =
         cells.map(|(cell, of)| if cell.is_empty() && !of.is_required { br"\N" } else { cell });
     cells.collect::<Vec<_>>().join(&b'\t')
-}
-
-fn cells(row: &[u8]) -> impl Iterator<Item = &[u8]> {
-    row.strip_suffix(b"\n").unwrap_or(row).split(|byte| *byte == b'\t')
 }
 
 /// Gives the number from `start` on one spelling with those that are equal, such as `1.50` and

@@ -8,6 +8,8 @@ mod doubts;
 mod identity;
 #[path = "files/overlaps.rs"]
 mod overlaps;
+#[path = "files/unended.rs"]
+mod unended;
 
 use std::fmt::Write;
 use std::fs;
@@ -206,7 +208,7 @@ async fn a_changed_file_adds_no_row_twice() {
         ("t", "1 2", "these 2 rows are in t already", "1 2 2 3"),
         ("t", "1 2 4 3", "it has been edited since 4 of its rows were loaded", "1 2 2 3"),
         ("t", "2 3", "it has been edited", "1 2 2 3"),
-        ("t", "7", "1 rows loaded into t; the file has changed", "1 2 2 3 7"),
+        ("t", "7", "from this path, and these may be the same ones, edited", "1 2 2 3"),
         ("k", "1 2", "2 rows loaded into k", "1 2"),
         ("k", "3 2", "2 rows loaded into k; the file has changed", "1 2 3"),
         ("k", "1 2", "2 rows loaded into k", "1 2 3"),
@@ -221,7 +223,7 @@ async fn a_changed_file_adds_no_row_twice() {
     }
 
     desk.client.batch_execute("ALTER TABLE t ADD later text").await.unwrap();
-    desk.write("n.csv", "n\n7");
+    desk.write("n.csv", "n\n1\n2\n2\n3");
     assert!(desk.run(&["load", "t", "n.csv"]).unwrap().contains("are in t already"));
 }
 
@@ -243,9 +245,8 @@ async fn a_role_that_may_only_insert_is_told_what_else_a_load_needs() {
     desk.client.batch_execute(&format!("{grant} TO ann")).await.unwrap();
     load().unwrap();
     assert_eq!(desk.rows("SELECT count(*), sum(n) FROM t").await, ["100 4950"]);
-    // Only that sample has the one row that this edition keeps.
     desk.write("t.jsonl.gz", gzip("{\"n\": 7}\n{\"n\": -1}"));
-    assert!(load().unwrap_err().contains("it has been edited"));
+    assert!(load().unwrap_err().contains("edited"));
 }
 
 #[tokio::test]

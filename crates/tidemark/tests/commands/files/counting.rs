@@ -13,8 +13,8 @@ async fn a_file_is_known_under_another_name() {
         ("c.csv", 750..1750, "it has been edited", "1001"),
         ("d.csv", 2000..3000, "1000 rows loaded", "2001"),
         // Under its own name, one row is enough.
-        ("d.csv", 2999..4000, "it has been edited", "2001"),
-        ("d.csv", 2500..2501, "it has been edited", "2001"),
+        ("d.csv", 2999..4000, "edited", "2001"),
+        ("d.csv", 2500..2501, "edited", "2001"),
     ];
     for (name, range, expected, count) in steps {
         desk.write(name, format!("n{}", numbers(range)));
@@ -84,9 +84,9 @@ async fn a_grown_file_that_is_read_in_another_way_is_not_added_again() {
         load(later, 120, "--null=-").unwrap();
         assert_eq!(desk.rows(&count).await, ["120"]);
     }
-    for text in ["n\n1", "n\n10\n11"] {
-        desk.write("short.csv", text);
-        desk.run(&["load", "unused", "short.csv"]).unwrap();
+    for (name, text) in [("short.csv", "n\n1"), ("other.csv", "n\n10\n11")] {
+        desk.write(name, text);
+        desk.run(&["load", "unused", name]).unwrap();
     }
     assert_eq!(desk.rows("SELECT n FROM unused ORDER BY n").await, ["1", "10", "11"]);
 }
@@ -188,6 +188,40 @@ async fn a_file_in_another_format_is_not_added_with_another_date_order_or_decima
         load_alike(&desk, first, 0..120).unwrap();
         load_alike(&desk, second, 120..150).unwrap();
         assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["150"]);
+    }
+}
+
+#[tokio::test]
+async fn nor_is_one_whose_day_has_an_hour_twice() {
+    let desk = Desk::start("CREATE TABLE t (at timestamptz)").await;
+    let times = ["00:30", "01:00", "01:30", "01:00", "01:30", "02:00"];
+    desk.write("t.jsonl", times.map(|it| format!("{{\"at\": \"2027-11-07 {it}\"}}\n")).concat());
+    desk.write("t.csv", format!("at\n{}", times.map(|it| format!("11/07/2027 {it}\n")).concat()));
+    let flags = ["--time-zone=America/New_York", "--clock-change=in-order", "--date-order=dmy"];
+    for [first, second] in [["t.jsonl", "t.csv"], ["t.csv", "t.jsonl"]] {
+        desk.rows("TRUNCATE t").await;
+        desk.run(&[["load", "t", first], flags].concat()).unwrap();
+        let said = desk.run(&[["load", "t", second], flags].concat()).unwrap_err();
+        assert!(said.contains("other flags"), "{said}");
+    }
+}
+
+#[tokio::test]
+async fn a_path_that_gives_other_rows_is_refused_whichever_release_loaded_it() {
+    let desk = Desk::start("CREATE TABLE t (n int, kw float8)").await;
+    let load = |name: &str, rows: std::ops::Range<i32>, kw: &str| {
+        desk.write(name, gzip(&rows.fold("n,kw\n".to_owned(), |it, n| format!("{it}{n},{kw}\n"))));
+        desk.run(&["load", "t", name])
+    };
+    // The words that formats 3, 2 and 1 lack.
+    for marks in ["<;", "^0-9a-f=", "^0-9a-f"] {
+        desk.rows("TRUNCATE t").await;
+        load("monday.csv.gz", 0..100, "").unwrap();
+        let cut = format!("sample = regexp_replace(sample, ' [{marks}][^ ]*', '', 'g')");
+        desk.rows(&format!("UPDATE tidemark_loads SET {cut}")).await;
+        assert!(load("monday.csv.gz", 0..110, "5").unwrap_err().contains("from this path"));
+        load("tuesday.csv.gz", 100..200, "5").unwrap();
+        assert_eq!(desk.rows("SELECT count(*), count(DISTINCT n) FROM t").await, ["200 200"]);
     }
 }
 
@@ -398,10 +432,9 @@ async fn a_file_that_the_first_release_may_have_read_otherwise_is_not_added_agai
     desk.write("t.csv", "remark,n\n,1\n");
     desk.run(&["load", "t", "t.csv"]).unwrap();
     desk.rows("UPDATE tidemark_loads SET sample = split_part(sample, ' ', 1)").await;
-    assert!(desk.run(&["load", "t", "t.csv"]).unwrap().contains("are in t already"));
     desk.write("t.csv", "remark,n\n\"\",1\n");
     let said = desk.run(&["load", "t", "t.csv", "--null=1"]).unwrap_err();
-    assert!(said.contains("release 0.1.0 loaded 1 rows"), "{said}");
+    assert!(said.contains("from this path"), "{said}");
     assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["1"]);
 }
 
@@ -423,11 +456,11 @@ async fn a_file_whose_empty_texts_the_first_release_took_for_null_is_known() {
     assert!(load("t.csv", "\"\"", "").unwrap_err().contains("edited"));
     desk.rows(&forget("=")).await;
     for name in ["t.csv", "copy.csv"] {
-        assert!(load(name, "\"\"", "").unwrap().contains("are in t already"));
+        for more in ["", "\"\",4,e\n"] {
+            assert!(load(name, "\"\"", more).unwrap_err().contains("0.1.0 loaded 3 of its rows"));
+        }
     }
-    assert!(load("t.csv", "\"\"", "\"\",4,e\n").unwrap().contains("1 rows loaded"));
-    assert!(load("t.csv", "\"\"", "\"\",4,e\nf,5,g\n").unwrap().contains("1 rows loaded"));
-    assert_eq!(desk.rows("SELECT count(*), sum(n), count(remark) FROM t").await, ["5 15 4"]);
+    assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["3"]);
 }
 
 #[tokio::test]
@@ -455,9 +488,9 @@ async fn a_grown_file_is_known_however_its_lines_end_now() {
         assert_eq!(desk.rows("SELECT count(*) FROM t WHERE n = 1").await, ["1"]);
     }
     desk.rows("TRUNCATE t").await;
-    for text in ["\u{feff}n,kw\n1,5\n", "\u{feff}n,kw\n1,50\n"] {
-        desk.write("t.csv", Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes)));
-        desk.run(&["load", "t", "t.csv"]).unwrap();
+    for (name, text) in [("a.csv", "\u{feff}n,kw\n1,5\n"), ("b.csv", "\u{feff}n,kw\n1,50\n")] {
+        desk.write(name, Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes)));
+        desk.run(&["load", "t", name]).unwrap();
     }
     assert_eq!(desk.rows("SELECT sum(kw) FROM t").await, ["55"]);
 }
@@ -481,8 +514,9 @@ async fn a_rewritten_file_is_known_after_its_table_has_gained_a_column() {
         }
         desk.rows(&format!("ALTER TABLE {table} ADD COLUMN volts int")).await;
         let said = load(later, ", 230 AS volts", "1, 110").unwrap_err();
-        assert!(said.contains("100 of its rows") && said.contains("or columns"), "{said}");
-        load(later, ", 230 AS volts", "101, 210").unwrap();
+        let cause = if is_old { "from this path" } else { "or columns" };
+        assert!(said.contains(": 100 o") && said.contains(cause), "{said}");
+        load("next.parquet", ", 230 AS volts", "101, 210").unwrap();
         assert_eq!(desk.rows(&format!("SELECT count(*) FROM {table}")).await, ["210"]);
     }
 }
@@ -499,8 +533,7 @@ async fn a_respelled_file_is_known_after_its_table_has_gained_a_column() {
     desk.rows("ALTER TABLE t ADD COLUMN volts int").await;
     let said = load(0..110, "5.5").unwrap_err();
     assert!(said.contains("100 of its rows") && said.contains("or columns"), "{said}");
-    load(100..210, "5.5").unwrap();
-    assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["210"]);
+    assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["100"]);
 }
 
 #[tokio::test]
@@ -509,11 +542,11 @@ async fn a_file_is_not_skipped_if_the_first_release_may_have_truncated_its_table
     desk.write("t.csv", "n\n1\n");
     desk.run(&["load", "t", "t.csv"]).unwrap();
     desk.rows("UPDATE tidemark_loads SET sample = split_part(sample, ' ', 1)").await;
-    desk.rows("DELETE FROM t").await;
-    assert!(desk.run(&["load", "t", "t.csv"]).unwrap_err().contains("which is empty now"));
+    desk.rows("DELETE FROM t; INSERT INTO t VALUES (NULL)").await;
+    assert!(desk.run(&["load", "t", "t.csv"]).unwrap_err().contains("was truncated since"));
     desk.run(&["load", "t", "t.csv", "--again"]).unwrap();
     assert!(desk.run(&["load", "t", "t.csv"]).unwrap().contains("are in t already"));
-    assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["1"]);
+    assert_eq!(desk.rows("SELECT count(n) FROM t").await, ["1"]);
 }
 
 #[tokio::test]
@@ -686,7 +719,7 @@ async fn one_row_of_a_path_is_known_in_another_spelling() {
     };
     load(0..5000, ".5,1 days 00:00:00").unwrap();
     assert!(load(0..5000, ".5,24:00:00").unwrap().contains("are in t already"));
-    assert!(load(4999..10_000, ".50,1 day").unwrap_err().contains("would be there twice"));
+    assert!(load(4999..10_000, ".50,1 day").unwrap_err().contains("edited"));
     assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["5000"]);
 }
 

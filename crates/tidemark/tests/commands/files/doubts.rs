@@ -157,10 +157,7 @@ async fn a_load_that_took_a_padded_null_word_for_a_value_is_not_doubled() {
     {
         desk.write(file, text(rows, "-999"));
         let refusal = desk.run(&["load", "t", file, "--null=-999"]).unwrap_err();
-        assert!(
-            refusal.contains("would be there twice") && refusal.contains("--again"),
-            "{refusal}"
-        );
+        assert!(refusal.contains("Nothing is loaded") && refusal.contains("--again"), "{refusal}");
     }
     desk.write("v.csv", text(200..300, "-999"));
     desk.run(&["load", "t", "v.csv", "--null=-999"]).unwrap();

@@ -110,6 +110,48 @@ async fn loads_that_overlap_on_a_growing_file_save_each_row_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_file_is_compared_in_every_reading_with_a_load_that_began_while_it_was_checked() {
+    let desk = Desk::start("CREATE TABLE t (n int, day date, note text)").await;
+    let text =
+        |rows| (0..rows).fold("n;day;note\n".to_owned(), |it, n| format!("{it}{n};01/02/2027;ø\n"));
+    desk.write("a.csv", text(100));
+    desk.write("b.csv", text(110));
+    desk.write("b.tsv", text(110).replace(';', "\t"));
+    for longer in
+        ["load t b.tsv --date-order=mdy", "load t b.csv --date-order=dmy --encoding=latin1"]
+    {
+        desk.rows("TRUNCATE t").await;
+        let longer = desk.stall(&Vec::from_iter(longer.split(' ')), TICKET, 1).await;
+        desk.run(&["load", "t", "a.csv", "--date-order=dmy"]).unwrap();
+        assert!(longer.finish().await.unwrap_err().contains("with other flags"));
+        assert_eq!(desk.sizes().await, "100 100");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn half_a_line_is_put_right_once_whichever_command_comes_first() {
+    let desk = Desk::start(CREATE).await;
+    let (half, whole) = (&["load", "t", "half.csv"], LOAD);
+    desk.write("half.csv", "n\n1\n2");
+    desk.write("t.csv", "n\n1\n23\n4\n");
+    for (stalled, statement, nth, other, succeeds) in [
+        (&half[..], BEGIN, 2, whole, false),
+        (half, COMMIT, 2, whole, false),
+        (whole, TICKET, 1, half, true),
+        (whole, COMMIT, 1, whole, true),
+    ] {
+        desk.rows("TRUNCATE t").await;
+        if stalled == other {
+            desk.run(half).unwrap();
+        }
+        let stalled = desk.stall(stalled, statement, nth).await;
+        desk.run(other).unwrap();
+        assert_eq!(stalled.finish().await.is_ok(), succeeds, "{statement} {nth}");
+        assert_eq!(desk.rows("SELECT n FROM t ORDER BY n").await, ["1", "4", "23"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_interrupted_load_is_remembered_when_a_longer_copy_takes_over() {
     let desk = Desk::start(CREATE).await;
     desk.write_numbers("t.csv", 20, 500_000);

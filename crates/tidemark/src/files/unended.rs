@@ -1,0 +1,110 @@
+//! A last line of CSV without its end. Many finished files have one, so it is loaded. But its writer
+//! may only have paused, and then its row is put right when the file comes again.
+//!
+//! The load's record says how long its text was. So much of the later file gives that row again,
+//! and the record's digest proves it, so the ledger need hold none of the row's values.
+
+use anyhow::{Context, bail, ensure};
+use itertools::{Itertools, izip};
+use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
+use tokio_postgres::types::ToSql;
+
+use super::ledger::Record;
+use super::source::{cells, unescape};
+use super::table::{Table, quote};
+
+/// Before the word of a sample that is an [`Unended`].
+const MARK: char = ';';
+
+/// What a load records of such a line.
+pub struct Unended {
+    /// The length of the whole text, as UTF-8.
+    pub text_bytes: u64,
+    /// The digest of the rows above it.
+    pub digest_above: String,
+}
+
+impl Unended {
+    pub fn of(load: &Record) -> Option<Self> {
+        let (text_bytes, digest) = load.words(MARK).next()?.split_once(':')?;
+        Some(Self { text_bytes: text_bytes.parse().ok()?, digest_above: digest.into() })
+    }
+
+    pub fn word(&self) -> String {
+        format!("{MARK}{}:{}", self.text_bytes, self.digest_above)
+    }
+
+    /// The record of a load whose last row a longer file has shown to be whole.
+    pub fn close(load: Record) -> Record {
+        Record {
+            sample: load.sample.split(' ').filter(|it| !it.starts_with(MARK)).join(" "),
+            ..load
+        }
+    }
+}
+
+/// An earlier load's last line, which goes on in this file. Its rows are lines of COPY's text.
+pub struct FinishedLine {
+    /// The load's digest.
+    pub load: String,
+    pub half_row: Vec<u8>,
+    pub whole_row: Vec<u8>,
+}
+
+impl FinishedLine {
+    /// Whether the whole row would leave the half one in a table with a primary key.
+    pub fn changes_key(&self, table: &Table) -> bool {
+        izip!(&table.columns, cells(&self.half_row), cells(&self.whole_row))
+            .any(|(column, half, whole)| column.is_key && half != whole)
+    }
+
+    /// Deletes the half row, in the client's transaction.
+    pub async fn delete_half(&self, table: &Table, client: &Client) -> anyhow::Result<()> {
+        const CAUSE: &str = "a line of it was loaded half-written";
+        let name = &table.name;
+        match delete_one(&self.half_row, table, client).await {
+            Err(error) if error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE) => bail!(
+                "{CAUSE}. Nothing is loaded; to put that row right, this role needs \
+                 GRANT SELECT, DELETE ON {name}"
+            ),
+            // If it has expired, views still count it. If it was updated, it is still there.
+            deleted => ensure!(
+                deleted.context(CAUSE)? == 1 || table.is_keyed,
+                "{CAUSE}, and that row has since been changed or has expired, so it cannot be put \
+                 right. Nothing is loaded; put the rows that {name} lacks in a file of their own"
+            ),
+        }
+        Ok(())
+    }
+}
+
+/// Deletes one row with just these values, and counts it. Of equal rows in a stream, any will do.
+async fn delete_one(
+    row: &[u8],
+    table: &Table,
+    client: &Client,
+) -> Result<u64, tokio_postgres::Error> {
+    let (mut conditions, mut values) = (Vec::new(), Vec::new());
+    for (column, cell) in table.columns.iter().zip(cells(row)) {
+        let name = quote(&column.name);
+        conditions.push(match unescape(cell) {
+            None => format!("{name} IS NULL"),
+            Some(value) => {
+                values.push(value);
+                let value = format!("${}::text::{}", values.len(), column.sql_type);
+                // Equal values can differ, as 1.5 and 1.50 do.
+                format!("{name} = {value} AND {name}::text = {value}::text")
+            }
+        });
+    }
+    let values = values.iter().map(|it| it as &(dyn ToSql + Sync)).collect_vec();
+    let mut rows = format!("FROM {} WHERE {}", quote(&table.name), conditions.join(" AND "));
+    if !table.is_keyed {
+        const PLACE: &str = "concat_ws(' ', _region, _position, _ordinal)";
+        let first = client.query_opt(&format!("SELECT {PLACE} {rows} LIMIT 1"), &values).await?;
+        let Some(first) = first else { return Ok(0) };
+        rows += &format!(" AND {PLACE} = '{}'", first.try_get::<_, &str>(0)?);
+    }
+    client.execute(&format!("DELETE {rows}"), &values).await
+}

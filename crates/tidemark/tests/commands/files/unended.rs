@@ -1,0 +1,77 @@
+//! A last line without its end is loaded, and put right if it goes on.
+
+use super::Desk;
+
+impl Desk {
+    fn load_text(&self, name: &str, text: &str) -> Result<String, String> {
+        self.write(name, text);
+        self.run(&["load", "t", name, "--time-zone=Europe/Oslo"])
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_is_loaded_as_it_is_written_ends_as_if_it_were_loaded_once() {
+    let columns = "at timestamptz, \"a note\" varchar(9), cost numeric(4,1), unused bool, kw real";
+    let desk = Desk::start(&format!("CREATE TABLE t ({columns})")).await;
+    desk.rows("CREATE MATERIALIZED VIEW v AS SELECT count(*), sum(kw), min(kw) FROM t").await;
+    let start = "2027-01-05 10:00,\"ø'\\t\n\",1.25,";
+    // The half rows are equal to whole ones, which stay.
+    let mut text = format!("at,a note,cost,kw\n{start}\n{start}2\n{start}2\n{start}");
+    for more in ["", "2", "31.", "5", &format!("\n{start}-1"), "e-1\n"] {
+        text += more;
+        desk.load_text("t.csv", &text).unwrap();
+    }
+    assert!(desk.load_text("t.csv", &text).unwrap().contains("these 5 rows are in t already"));
+    let values = desk.rows("SELECT coalesce(kw, 0) FROM t ORDER BY 1").await;
+    assert_eq!(values, ["-0.1", "0", "2", "2", "231.5"]);
+    assert_eq!(desk.rows("TABLE v").await, ["5 235.4 -0.1"]);
+}
+
+#[tokio::test]
+async fn only_a_line_that_had_no_end_and_goes_on_is_put_right() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    let cases: [(&[_], &str); _] = [
+        (&[("a.part", "1 2", true), ("a.csv", "1 23 4", true), ("a.part", "1 2", false)], "1 4 23"),
+        (&[("a.csv", "1 2", true), ("a.csv", "1 23", true), ("b.csv", "1 24", false)], "1 23"),
+        (&[("a.csv", "2", true), ("a.csv", "23", true)], "23"),
+        (&[("a.csv", "2", true), ("b.csv", "23", true)], "2 23"),
+        (&[("a.csv", "1 2 ", true), ("a.csv", "1 23 ", false)], "1 2"),
+        (&[("a.csv", "1 2", true), ("a.csv", "1 32", false)], "1 2"),
+        (&[("a.csv", "1 2", true), ("b.csv", "1 2 3", true), ("c.csv", "1 24", false)], "1 2 3"),
+    ];
+    for (steps, expected) in cases {
+        desk.rows("TRUNCATE t").await;
+        for (name, lines, is_loaded) in steps {
+            let said = desk.load_text(name, &format!("n {lines}").replace(' ', "\n"));
+            assert_eq!(said.is_ok(), *is_loaded, "{lines}: {said:?}");
+        }
+        assert_eq!(desk.rows("SELECT n FROM t ORDER BY n").await.join(" "), expected);
+    }
+}
+
+#[tokio::test]
+async fn half_a_key_leaves_no_row_behind() {
+    let desk = Desk::start("CREATE TABLE t (id int PRIMARY KEY, kw int)").await;
+    for text in ["kw,id\n5,1\n6,2", "kw,id\n5,1\n6,23\n7,1", "kw,id\n5,1\n6,23\n7,14\n"] {
+        desk.load_text("t.csv", text).unwrap();
+    }
+    assert_eq!(desk.rows("SELECT * FROM t ORDER BY id").await, ["1 5", "14 7", "23 6"]);
+}
+
+#[tokio::test]
+async fn a_row_that_cannot_be_put_right_refuses_the_file() {
+    let desk = Desk::start("CREATE TABLE t (n int); CREATE USER ann PASSWORD 'a'").await;
+    let url = desk.cluster.nodes[0].url_for("ann", "a");
+    let load = || desk.run(&["load", "t", "t.csv", "--connect", &url]);
+    desk.load_text("t.csv", "n\n1\n2").unwrap();
+    desk.rows("GRANT INSERT ON t TO ann; GRANT ALL ON tidemark_loads TO ann").await;
+    desk.write("t.csv", "n\n1\n23\n4");
+    let refusal = load().unwrap_err();
+    assert_eq!(desk.rows("SELECT n FROM t ORDER BY n").await, ["1", "2"]);
+    desk.rows(&format!("{} TO ann", refusal.split_once("needs ").expect(&refusal).1)).await;
+    assert!(load().unwrap().contains("has been put right"));
+
+    desk.rows("UPDATE t SET n = 45 WHERE n = 4").await;
+    assert!(desk.load_text("t.csv", "n\n1\n23\n45\n").unwrap_err().contains("cannot be put right"));
+    assert_eq!(desk.rows("SELECT n FROM t ORDER BY n").await, ["1", "23", "45"]);
+}
