@@ -4,6 +4,7 @@
 use std::io::Read;
 
 use anyhow::{Context, bail, ensure};
+use itertools::Itertools;
 use tidemark_sql::Zone;
 use tidemark_sql::value::ColumnReader;
 
@@ -76,9 +77,13 @@ fn find_header(head: &[u8], table: &Table, skips_extra: bool) -> anyhow::Result<
 /// The delimiter of a file without a header, which is the one that gives its lines all the columns.
 fn find_delimiter(head: &[u8], source: &Source) -> anyhow::Result<u8> {
     let columns = source.table.columns.len();
-    let widths = |delimiter| {
+    let widths = |delimiter, may_trail: bool| {
         let mut records = Records::new(head, delimiter);
-        let next = || records.advance_to_text().ok()?.then_some(records.record.len());
+        let width = |record: &Record| {
+            let trails = record.fields().skip(columns).all(|it| it.bytes.trim_ascii().is_empty());
+            if may_trail && trails { record.len().min(columns) } else { record.len() }
+        };
+        let next = || records.advance_to_text().ok()?.then(|| width(&records.record));
         let mut widths: Vec<_> = std::iter::from_fn(next).collect();
         if head.len() as u64 == HEAD_BYTES && widths.len() > 1 {
             // The head may end inside its last line.
@@ -86,13 +91,17 @@ fn find_delimiter(head: &[u8], source: &Source) -> anyhow::Result<u8> {
         }
         widths
     };
+    let fits_first = |it: &u8, may_trail| widths(*it, may_trail).first() == Some(&columns);
+    // Rows may end with a delimiter. Without the flag that is refused, but for the right cause.
+    let may_trail =
+        source.options.skip_extra_columns || !DELIMITERS.iter().any(|it| fits_first(it, false));
     let mut fitting = DELIMITERS.to_vec();
-    fitting.retain(|it| widths(*it).first() == Some(&columns));
+    fitting.retain(|it| fits_first(it, may_trail));
     let first = *fitting.first().unwrap_or(&DELIMITERS[0]);
     if columns == 1 {
         return Ok(first);
     }
-    fitting.retain(|it| widths(*it).iter().all(|width| *width == columns));
+    fitting.retain(|it| widths(*it, may_trail).iter().all(|width| *width == columns));
     if fitting.len() > 1 && source.options.decimal == Some(DecimalMark::Comma) {
         fitting.retain(|it| *it != b',');
     }
@@ -109,8 +118,13 @@ fn find_delimiter(head: &[u8], source: &Source) -> anyhow::Result<u8> {
     }
 }
 
-/// For each field, the column that it fills. A field without a name must stay empty.
-fn read_header(header: &Record, source: &mut Source) -> anyhow::Result<Vec<Target>> {
+/// For each field, the column that it fills. A field without a name must stay empty, unless it is
+/// the index of a time series.
+fn read_header(
+    header: &Record,
+    has_times: bool,
+    source: &mut Source,
+) -> anyhow::Result<Vec<Target>> {
     let target = |name: Field| {
         let name = utf8(name.bytes)?;
         let is_exact = source.table.columns.iter().any(|column| column.name == name);
@@ -122,10 +136,30 @@ fn read_header(header: &Record, source: &mut Source) -> anyhow::Result<Vec<Targe
             },
         })
     };
-    let targets: Vec<_> = header.fields().map(target).collect::<anyhow::Result<_>>()?;
+    let mut targets: Vec<_> = header.fields().map(target).collect::<anyhow::Result<_>>()?;
+    if let Ok(column) =
+        source.table.columns.iter().positions(|it| it.kind == Kind::Date).exactly_one()
+        && targets[0] == Target::Unnamed
+        && !targets.contains(&Target::Column(column))
+        && has_times
+    {
+        targets[0] = Target::Column(column);
+        let name = &source.table.columns[column].name;
+        source.notes.push(format!("the first field has no name, and its times fill {name}"));
+    }
     let place = |it: &Target| if let Target::Column(column) = it { Some(*column) } else { None };
     source.take_header(&targets.iter().map(place).collect::<Vec<_>>())?;
     Ok(targets)
+}
+
+/// Whether a record, counted from 0, begins with a date's three numbers.
+fn begins_with_date(mut records: Records<&[u8]>, number: usize) -> bool {
+    let is_date = |field: Field| {
+        let parts = field.bytes.splitn(3, |byte| b"-./".contains(byte));
+        parts.filter(|part| part.first().is_some_and(u8::is_ascii_digit)).count() == 3
+    };
+    (0..=number).all(|_| records.advance_to_text().unwrap_or(false))
+        && records.record.fields().next().is_some_and(is_date)
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -155,7 +189,9 @@ pub fn read(mut text: Text, source: &mut Source) -> anyhow::Result<()> {
     if !options.no_header {
         (0..=titles).try_for_each(|_| records.advance_to_text().map(drop))?;
         let header = &records.record;
-        targets = read_header(header, source).context(format!("line {}", header.line))?;
+        let has_times = begins_with_date(Records::new(&head, delimiter), titles + 1);
+        targets =
+            read_header(header, has_times, source).context(format!("line {}", header.line))?;
         let has_space = |name: Field| !name.is_quoted && name.bytes.starts_with(b" ");
         is_spaced = targets.len() > 1 && header.fields().skip(1).all(has_space);
         if titles > 0 {
@@ -291,8 +327,11 @@ fn read_row(
             Target::Column(place) => *place,
             Target::Unnamed if !bytes.trim_ascii().is_empty() => {
                 let value = String::from_utf8_lossy(bytes);
-                let advice =
-                    if index < named { "; --skip-extra-columns leaves it out" } else { "" };
+                let advice = if index < named {
+                    "; name it in the header, or --skip-extra-columns leaves it out"
+                } else {
+                    ""
+                };
                 bail!("field {} belongs to no column, and holds {value:?}{advice}", index + 1)
             }
             _ => continue,

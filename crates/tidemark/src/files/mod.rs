@@ -8,7 +8,7 @@
 //! | `records` | the fields of CSV |
 //! | `joined_lines` | fields of CSV that may be several rows |
 //! | `writers`, `unended` | a last line that may be half-written |
-//! | `local_times` | times that clocks repeat or skip |
+//! | `local_times`, `in_order` | times that clocks repeat or skip |
 //! | `keys` | rows that replace one another |
 //! | `spelling` | numbers and dates as spreadsheets write them |
 //! | `values` | rows with one spelling for each value |
@@ -24,6 +24,7 @@ mod delimited;
 pub mod export;
 mod fingerprint;
 mod history;
+mod in_order;
 mod joined_lines;
 mod json;
 mod keys;

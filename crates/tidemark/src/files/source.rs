@@ -13,6 +13,7 @@ use flate2::read::MultiGzDecoder;
 use itertools::{Itertools, izip};
 use tidemark_catalog::ColumnType;
 use tidemark_sql::Zone;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::decoding::Decoded;
 use super::delimited::EmptyRows;
@@ -243,7 +244,8 @@ pub struct Source<'a> {
     ways: Vec<Option<[String; 2]>>,
     is_compared: bool,
     unit: &'static str,
-    local_times: Vec<(usize, LocalTimes)>,
+    /// Columns, each with what follows its cells and their [`two_ways`].
+    local_times: Vec<(usize, [LocalTimes; 3])>,
     keys: Option<Keys<'a>>,
     chunk: Chunk,
     take: &'a mut dyn FnMut(Chunk) -> anyhow::Result<()>,
@@ -292,7 +294,9 @@ pub fn read(
     let cells = vec![Default::default(); table.columns.len()];
     let zone = options.time_zone;
     let zoned = |at: &usize| table.columns[*at].data_type == Some(ColumnType::TimestampTz);
-    let follow = |at| Some((at, LocalTimes::new(zone, options.clock_change)?));
+    let follow = |at| {
+        LocalTimes::new(zone, options.clock_change).map(|it| (at, [it.clone(), it.clone(), it]))
+    };
     let mut source = Source {
         table,
         options,
@@ -328,6 +332,10 @@ pub fn read(
         }
         Format::Jsonl => json::read(text(file), &mut source)?,
         Format::Parquet => columnar::read(file, &mut source)?,
+    }
+    // Later passes leave out the rows that have been appended since.
+    for (column, [times, ..]) in source.local_times.iter_mut().filter(|_| pass == Pass::Checking) {
+        times.finish().with_context(|| format!("column {}", table.columns[*column].name))?;
     }
     source.hand_over()?;
     let replaced_rows = source.keys.map_or(0, Keys::replaced_rows);
@@ -367,15 +375,27 @@ impl Source<'_> {
         }
     }
 
-    pub fn end_row(&mut self, line: u64) -> anyhow::Result<()> {
-        for (column, times) in &mut self.local_times {
-            if let (Content::Value, cell) = &mut self.cells[*column] {
-                let name = &self.table.columns[*column].name;
-                times
-                    .settle(cell)
-                    .with_context(|| format!("{} {line}: column {name}", self.unit))?;
+    fn settle_times(&mut self) -> anyhow::Result<()> {
+        for (column, [times, of_ways @ ..]) in &mut self.local_times {
+            let (Content::Value, cell) = &mut self.cells[*column] else { continue };
+            let mut time = std::mem::take(cell);
+            let hash = |(content, cell): &(Content, String)| {
+                if *content == Content::Value { xxh3_64(cell.as_bytes()) } else { 0 }
+            };
+            let others = || self.cells.iter().map(hash).collect();
+            let name = &self.table.columns[*column].name;
+            times.settle(&mut time, others).with_context(|| format!("column {name}"))?;
+            for (way, times) in self.ways[*column].iter_mut().flatten().zip(of_ways) {
+                // No load was made in a reading that refuses the file.
+                _ = times.settle(way, others);
             }
+            self.cells[*column].1 = time;
         }
+        Ok(())
+    }
+
+    pub fn end_row(&mut self, line: u64) -> anyhow::Result<()> {
+        self.settle_times().with_context(|| format!("{} {line}", self.unit))?;
         if let Some(keys) = &mut self.keys {
             keys.add(self.cells.iter().map(|(_, cell)| cell.as_str()));
         }

@@ -87,6 +87,8 @@ async fn files_as_people_save_them_load_as_clean_ones_do() {
              N/A;01.02.2027;\"a,\"\"b\";"
                 .into(),
         ),
+        ("pandas.csv", CLEAN.replace("sold_on", "").into()),
+        ("resaved.csv", ";shop_name;price;\n31.01.2027;Tromsø;1234,5;\n1.2.2027;a,\"b;;".into()),
         ("us.tsv", "sold_on\tshop_name\tprice\r1/31/2027\tTromsø\t1,234.50\r2/1/2027\ta,\"b\t\r".into()),
         (
             "lines.jsonl",

@@ -30,6 +30,31 @@ async fn an_offset_counts_east_and_another_zone_is_another_reading() {
 }
 
 #[tokio::test]
+async fn readings_of_a_repeated_hour_keep_their_order_whichever_way_the_file_runs() {
+    let desk = Desk::start("CREATE TABLE t (at timestamptz, meter int, kwh int)").await;
+    let load = ["load", "t", "t.csv", "--time-zone=Europe/Oslo", "--clock-change=in-order"];
+    let steps = "SELECT DISTINCT at - kwh * interval '30 min' FROM t";
+    for (times, kwh) in [
+        ("01:00 02:00 02:00 03:00", 2),
+        ("01:00 01:30 02:00 02:30 02:00 02:30 03:00", 1),
+        ("01:00 01:30 02:00 02:30 03:00 02:30 03:00", 1),
+    ] {
+        for (meters, is_newest_first) in [(1, true), (2, false), (2, true)] {
+            let rows = itertools::iproduct!(times.split(' ').enumerate(), 0..meters);
+            let line = |((n, time), meter)| format!("2024-10-27 {time},{meter},{}\n", n * kwh);
+            let mut lines: Vec<_> = rows.map(line).collect();
+            if is_newest_first {
+                lines.reverse();
+            }
+            desk.write("t.csv", format!("at,meter,kwh\n{}", lines.concat()));
+            desk.rows("TRUNCATE t").await;
+            desk.run(&load).unwrap();
+            assert_eq!(desk.rows(steps).await, ["2024-10-26 23:00:00+00"], "{lines:?}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn int96_is_shifted_by_a_zone_only_if_its_writer_stores_local_times() {
     let desk = Desk::start("CREATE TABLE t (at timestamptz)").await;
     let cases = [
