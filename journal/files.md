@@ -52,6 +52,8 @@ So the last load from each path keeps the 65,536 smallest hashes, about 1 MB, wh
 that path reads. Under another path equal rows may be chance, as in two days' `shop, price`. The file's own
 repeats estimate that chance, so a file of unique rows is suspected from two of the 32 on, where it took 17.
 
+The sample of each path has since given way to [a stricter rule](known-files.md).
+
 ## Two backups, one place
 
 A conditional put is not in every S3-compatible store, and a lost reply makes its own retry fail. Writing a claim

@@ -1,4 +1,4 @@
-# `load` doubles a file in another date order if it has a repeated hour
+# `load` doubled a file in another date order if it has a repeated hour
 
 **Found by** an independent test of the operator's tools, run by a model.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Source::end_row` settles a local time in the cell, but not in the cell's other readings. So those hash the repeated hour unsettled.
 
-**Still open.** Settling depends on the rows before, and can refuse the file. Each reading needs a state of its own whose refusals do not count. There was no time to try that.
+**Fix.** Each reading follows the repeated hour with a state of its own, whose refusals do not count.
 
-**Test.** `scripts/bugs/open/load_doubles_other_date_order_at_clock_change.py`, an expected failure.
+**Test.** `nor_is_one_whose_day_has_an_hour_twice` (commands).

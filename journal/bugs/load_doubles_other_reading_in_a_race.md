@@ -1,4 +1,4 @@
-# Two loads at once double a file in another format, length and date order
+# Two loads at once doubled a file in another format, length and date order
 
 **Found by** an independent test of the operator's tools, run by a model.
 
@@ -6,6 +6,6 @@
 
 **Cause,** from reading the code. `Literal` has digests only for the lengths of the loads that were recorded before it began. A file is compared again with a later one only if they may have the same opening rows, or have the same path.
 
-**Still open.** Comparing again after every load that began meanwhile would have unrelated loads read their files over and over. A narrower rule needs the opening rows of each reading in the record. There was no time to try that.
+**Fix.** A record has [its first row in every reading](../known-files.md#loads-that-race), and a file that shares one is compared again.
 
-**Test.** `scripts/bugs/open/load_doubles_other_reading_in_a_race.py`, an expected failure.
+**Test.** `a_file_is_compared_in_every_reading_with_a_load_that_began_while_it_was_checked` (commands).

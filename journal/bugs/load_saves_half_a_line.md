@@ -11,6 +11,6 @@
 **Not chosen.** Leaving the line out, which would drop a row of a finished file with success. Waiting for quiet: a writer's buffer can wait for minutes.
 
 **Cost.** A writer on another machine, or of a user whose processes cannot be inspected, is seen only if it writes meanwhile. Its bytes are those of a finished file.
-[A script](../../scripts/bugs/open/load_saves_paused_half_line.py) shows that.
+That row is loaded, and [put right](../known-files.md#half-a-line) when the file comes again.
 
-**Test.** `a_line_that_is_still_being_written_is_not_saved` in `tidemark/tests/commands/files/doubts.rs`.
+**Test.** `a_line_that_is_still_being_written_is_not_saved` in `tidemark/tests/commands/files/doubts.rs`, and all of `unended.rs` beside it.

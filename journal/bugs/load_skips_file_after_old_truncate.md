@@ -1,4 +1,4 @@
-# `load` skipped a file whose table 0.1.0 had truncated (partly open)
+# `load` skipped a file whose table 0.1.0 had truncated
 
 **Found by.** An independent test of upgrades and `recover`, run by a model.
 
@@ -6,10 +6,10 @@
 
 **Cause.** Release 0.1.0 counted no truncations, so a table's loads outlived them.
 
-**Fix.** Such a file is refused while the table is empty. It is not loaded unasked, since its rows may have expired, and views would count them twice.
+**Fix.** Such a file is refused. It is not loaded unasked, since its rows may have expired, and views would count them twice.
 
-**What is left.** If the table has other rows, or the role may not read it, the file is still skipped. The changelog says to use `--again`.
+**Tried first.** Refusing it only while the table is empty. It was still skipped if the table had other rows, or the role could not read it.
 
-**Cost.** A file of 0.1.0 is also refused if all the table's rows have expired or been deleted.
+**Cost.** A file of 0.1.0 is also refused if its rows are there.
 
 **Test.** `a_file_is_not_skipped_if_the_first_release_may_have_truncated_its_table` (commands).
