@@ -8,7 +8,7 @@
 //! | `take`, `restore` | the two commands |
 
 mod manifest;
-mod place;
+pub mod place;
 pub mod restore;
 pub mod take;
 

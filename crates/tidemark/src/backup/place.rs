@@ -178,7 +178,7 @@ impl Place {
 }
 
 /// Each of the library's errors repeats those beneath it, but for the last.
-fn once(error: Error) -> anyhow::Error {
+pub fn once(error: Error) -> anyhow::Error {
     let error = anyhow::Error::from(error);
     let (text, cause) = (error.to_string(), error.root_cause().to_string());
     if text.contains(&cause) { anyhow!(text) } else { anyhow!("{text}: {cause}") }
@@ -205,7 +205,7 @@ fn create_folder(path: &std::path::Path) -> std::io::Result<()> {
 }
 
 /// Credentials, the region and the endpoint come from the usual `AWS_` variables.
-fn bucket(address: &str, may_use_role: bool) -> anyhow::Result<Arc<dyn ObjectStore>> {
+pub fn bucket(address: &str, may_use_role: bool) -> anyhow::Result<Arc<dyn ObjectStore>> {
     let (bucket, prefix) = address.split_once('/').unwrap_or((address, ""));
     ensure!(!bucket.is_empty(), "s3:// needs a bucket, as in s3://BUCKET/PREFIX");
     let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket);

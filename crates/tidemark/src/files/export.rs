@@ -1,8 +1,7 @@
 //! `tidemark export`: a query's result, at one epoch, as a file that appears whole or not at all.
 
 use std::io::{self, BufWriter, Seek, SeekFrom, Write};
-use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -23,7 +22,9 @@ use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Column, SimpleQueryMessage, SimpleQueryRow};
 
 use super::joined_lines;
+use super::location::{Credentials, Location};
 use super::session::Server;
+use super::source::Format;
 use super::table::column_type;
 use super::{explain, has_extension};
 use crate::process::say;
@@ -36,44 +37,48 @@ const ROW_GROUP_BYTES: usize = 128 << 20;
 pub struct Args {
     /// A query, or the name of a table or view
     query: String,
-    /// Its extension, .csv, .jsonl or .parquet, gives the format. A file that exists is replaced
+    /// A path, s3://BUCKET/KEY, or - for standard output. A file that exists is replaced
     file: PathBuf,
+    /// [default: by the file's extension, or csv for standard output]
+    #[arg(long, value_enum)]
+    format: Option<Format>,
     #[command(flatten)]
     server: Server,
+    #[command(flatten)]
+    credentials: Credentials,
 }
 
-pub async fn run(Args { query, file, server }: Args) -> anyhow::Result<()> {
-    let Some(format) =
-        ["csv", "jsonl", "parquet"].into_iter().find(|it| has_extension(&file, &[it]))
-    else {
-        bail!("{} must end in .csv, .jsonl or .parquet", file.display());
+pub async fn run(Args { query, file, format, server, credentials }: Args) -> anyhow::Result<()> {
+    let location = Location::of(&file, &credentials)?;
+    let format = match format {
+        Some(format) => format,
+        None if has_extension(&file, &["csv"]) || matches!(location, Location::Standard) => {
+            Format::Csv
+        }
+        None if has_extension(&file, &["jsonl"]) => Format::Jsonl,
+        None if has_extension(&file, &["parquet"]) => Format::Parquet,
+        None => bail!("{} must end in .csv, .jsonl or .parquet, or say --format", file.display()),
     };
     let query = match query.trim().trim_end_matches(';') {
         query if query.contains(char::is_whitespace) && !query.starts_with('"') => query.to_owned(),
         name => format!("SELECT * FROM {name}"),
     };
     let client = server.connect().await?.client;
-    let folder = file.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
     let cannot_write = || format!("cannot write {}", file.display());
-    // The user's umask applies to these permissions, as for any new file.
-    let new_draft = || {
-        let mut builder = tempfile::Builder::new();
-        builder.permissions(PermissionsExt::from_mode(0o666));
-        builder.tempfile_in(folder).with_context(cannot_write)
-    };
+    let new_draft = || location.draft().with_context(cannot_write);
     hold_epoch(&client, &query).await?;
     let statement = client.prepare(&query).await.map_err(explain)?;
     let result = Rows { client: &client, query: &query, columns: statement.columns() };
     ensure!(!result.columns.is_empty(), "the statement gives no rows");
     let draft = match format {
-        "csv" => result.write_csv(new_draft).await?,
-        "jsonl" => result.write_json(new_draft()?).await?,
-        _ => result.write_parquet(new_draft()?).await?,
+        Format::Csv => result.write_csv(new_draft).await?,
+        Format::Jsonl => result.write_json(new_draft()?).await?,
+        Format::Parquet => result.write_parquet(new_draft()?).await?,
     };
-    draft.as_file().sync_all().with_context(cannot_write)?;
-    draft.persist(&file).with_context(cannot_write)?;
-    tidemark_base::fs::sync_parent(&file).with_context(cannot_write)?;
-    say(format_args!("wrote {}", file.display()));
+    location.publish(draft).await.with_context(cannot_write)?;
+    if !matches!(location, Location::Standard) {
+        say(format_args!("wrote {}", file.display()));
+    }
     Ok(())
 }
 

@@ -11,7 +11,6 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
-use std::path::Path;
 
 use itertools::Itertools;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
@@ -92,9 +91,8 @@ struct Seen {
 }
 
 impl Fingerprint {
-    pub fn of(path: &Path, earlier: &[Record]) -> io::Result<Self> {
-        let (mut file, mut bytes) =
-            (BufReader::with_capacity(1 << 20, File::open(path)?), Xxh3::new());
+    pub fn of(file: File, earlier: &[Record]) -> io::Result<Self> {
+        let (mut file, mut bytes) = (BufReader::with_capacity(1 << 20, file), Xxh3::new());
         while let piece @ [_, ..] = file.fill_buf()? {
             bytes.update(piece);
             let length = piece.len();

@@ -6,9 +6,8 @@
 //! in one transaction with the load's record in the ledger, which so always says where to go on.
 //! Rows with a primary key cannot count twice, and may have been changed since, so all are sent again.
 
-use std::fs::File;
 use std::io::BufReader;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::pin::pin;
 
 use anyhow::{Context, bail, ensure};
@@ -21,6 +20,7 @@ use super::beginnings::Beginnings;
 use super::fingerprint::Fingerprint;
 use super::history::{self, Start};
 use super::ledger::{self, Ledger, Record};
+use super::location::{Credentials, Input};
 use super::narrower::Narrower;
 use super::progress::Progress;
 use super::session::{Server, Session};
@@ -35,11 +35,14 @@ use crate::process::{say, warn};
 pub struct Args {
     /// A table that exists
     table: String,
-    /// Files of CSV, JSON Lines or Parquet. The first two may be compressed, as .gz
+    /// Files of CSV, JSON Lines or Parquet. The first two may be compressed, as .gz.
+    /// Each is a path, s3://BUCKET/KEY, or - for standard input
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
     #[command(flatten)]
     server: Server,
+    #[command(flatten)]
+    credentials: Credentials,
     /// Loads all the rows, even those that were loaded into this table before
     #[arg(long)]
     again: bool,
@@ -54,7 +57,7 @@ struct Load<'a> {
     session: &'a Session,
     table: &'a Table,
     ledger: &'a Ledger<'a>,
-    path: &'a Path,
+    input: Input<'a>,
     options: &'a Options,
 }
 
@@ -77,8 +80,11 @@ pub fn run(args: Args, runtime: &Runtime) -> anyhow::Result<()> {
     runtime.block_on(ledger.create())?;
     for path in &args.files {
         let name = path.display().to_string();
+        let input = runtime
+            .block_on(Input::fetch(path, &args.credentials))
+            .with_context(|| name.clone())?;
         let (table, ledger, options) = (&table, &ledger, &args.options);
-        let load = Load { runtime, server: &args.server, session, table, ledger, path, options };
+        let load = Load { runtime, server: &args.server, session, table, ledger, input, options };
         let outcome = load.run(args.again).with_context(|| name.clone())?;
         say(format_args!("{name}: {outcome}"));
     }
@@ -87,11 +93,8 @@ pub fn run(args: Args, runtime: &Runtime) -> anyhow::Result<()> {
 
 impl Load<'_> {
     fn run(self, again: bool) -> anyhow::Result<String> {
-        let file = self.path.canonicalize()?.display().to_string();
-        // Opening a pipe would wait for its writer.
-        ensure!(self.path.metadata()?.is_file(), "this is not a regular file");
         let mut earlier = self.earlier_loads()?;
-        let mut print = Fingerprint::of(self.path, &earlier)?;
+        let mut print = Fingerprint::of(self.input.open()?, &earlier)?;
         print.narrower = Narrower::new(self.table.columns.len(), &earlier);
         let Checked { chunks, replaced, unended } = self.check(&mut print)?;
         if print.rows == 0 {
@@ -99,6 +102,8 @@ impl Load<'_> {
         }
         print.text = self.beginnings(&earlier)?;
         let (digest, sample, rows_in_file) = (print.digest(), print.sample(unended), print.rows);
+        // No two pipes are to share a path.
+        let file = self.input.known_as.clone().unwrap_or_else(|| format!("a pipe ({digest})"));
         let mut new = Record { digest, file, rows_saved: 0, rows_in_file, sample };
         let table = &self.table.name;
         let (before, remark) = loop {
@@ -257,11 +262,11 @@ impl Load<'_> {
 
     /// It is read after the rows, so that the text of a growing file has them all.
     fn beginnings(&self, earlier: &[Record]) -> anyhow::Result<Beginnings> {
-        if self.table.is_keyed || self.options.format_of(self.path) == Format::Parquet {
+        if self.table.is_keyed || self.options.format_of(self.input.path) == Format::Parquet {
             return Ok(Beginnings::default());
         }
-        let saved = Beginnings::of(source::unpacked(self.path, File::open(self.path)?), earlier)?;
-        let decoded = source::decoded(self.path, File::open(self.path)?, self.options);
+        let saved = Beginnings::of(source::unpacked(self.input.path, self.input.open()?), earlier)?;
+        let decoded = source::decoded(self.input.path, self.input.open()?, self.options);
         Ok(saved.and(Beginnings::of(BufReader::new(decoded), earlier)?))
     }
 
@@ -271,9 +276,9 @@ impl Load<'_> {
         mut take: impl AsyncFnMut(Chunk) -> anyhow::Result<()>,
     ) -> anyhow::Result<Findings> {
         let doing = if pass == Pass::Checking { "checking" } else { "loading" };
-        let progress = Progress::new(format!("{doing} {}", self.path.display()));
+        let progress = Progress::new(format!("{doing} {}", self.input.path.display()));
         let take = &mut |chunk| self.runtime.block_on(take(chunk));
-        source::read(self.path, self.table, self.options, pass, &progress, take)
+        source::read(&self.input, self.table, self.options, pass, &progress, take)
     }
 
     fn add_rows(&self, chunk: &Chunk, print: &mut Fingerprint) -> anyhow::Result<()> {
@@ -283,7 +288,7 @@ impl Load<'_> {
                 print.add_respelled(index, line)
             })?;
         }
-        let is_csv = self.options.format_of(self.path) == Format::Csv;
+        let is_csv = self.options.format_of(self.input.path) == Format::Csv;
         if !table.is_keyed {
             print.literal.begin_chunk(chunk, table, zone)?;
             print.add_with_padded_words(chunk);
@@ -316,7 +321,7 @@ impl Load<'_> {
             self.session.client.batch_execute("ROLLBACK").await.map_err(explain)
         })?;
         for note in findings.notes {
-            warn(format_args!("{}: {note}", self.path.display()));
+            warn(format_args!("{}: {note}", self.input.path.display()));
         }
         let digest_above = print.digest_above_last.clone();
         let unended = findings.unended_bytes.map(|text_bytes| Unended { text_bytes, digest_above });
@@ -399,6 +404,6 @@ impl Load<'_> {
         let rest = message.strip_prefix(&format!("COPY {}, line ", self.table.name))?;
         let (number, cause) = rest.split_once([',', ':'])?;
         let line = lines.get(number.parse::<usize>().ok()?.checked_sub(1)?)?;
-        Some(format!("{} {line}:{cause}", self.options.unit_of(self.path)))
+        Some(format!("{} {line}:{cause}", self.options.unit_of(self.input.path)))
     }
 }

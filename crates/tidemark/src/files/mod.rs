@@ -2,6 +2,7 @@
 //!
 //! | module | job |
 //! |---|---|
+//! | `location` | files, pipes and object stores |
 //! | `source` | the rows of a file, in the table's order of columns, whatever its format |
 //! | `delimited`, `json`, `columnar` | CSV, JSON Lines and Parquet |
 //! | `decoding` | text of any encoding, as UTF-8 |
@@ -32,6 +33,7 @@ mod ledger;
 mod literal;
 pub mod load;
 mod local_times;
+mod location;
 mod narrower;
 mod overlap;
 mod progress;

@@ -19,6 +19,7 @@ use super::decoding::Decoded;
 use super::delimited::EmptyRows;
 use super::keys::Keys;
 use super::local_times::{ClockChange, LocalTimes};
+use super::location::Input;
 use super::progress::Progress;
 use super::spelling::{DateOrder, DecimalMark, Reading, takes_second_way, two_ways};
 use super::table::{Kind, Table};
@@ -275,14 +276,14 @@ pub enum Pass {
 
 /// Hands each chunk to `take`.
 pub fn read(
-    path: &Path,
+    input: &Input,
     table: &Table,
     options: &Options,
     pass: Pass,
     progress: &Progress,
     take: &mut dyn FnMut(Chunk) -> anyhow::Result<()>,
 ) -> anyhow::Result<Findings> {
-    let file = File::open(path)?;
+    let (path, file) = (input.path, input.open()?);
     let (file_bytes, cursor) = (file.metadata()?.len(), file.try_clone()?);
     let is_text = options.format_of(path) != Format::Parquet;
     let take = &mut |chunk| {
@@ -323,7 +324,10 @@ pub fn read(
             let (bytes, is_in_line) = read.get();
             unended_bytes = is_in_line.then_some(bytes);
             let may_be_cut = pass == Pass::Checking && is_in_line && !is_compressed(path);
-            if may_be_cut && writers::is_being_written(path, (&cursor).stream_position()?)? {
+            if may_be_cut
+                && input.copy.is_none()
+                && writers::is_being_written(path, (&cursor).stream_position()?)?
+            {
                 bail!(
                     "its last line has no end, and a program is still writing it, so that line \
                      may be incomplete. Nothing is loaded; run it again once the line has ended"

@@ -14,7 +14,7 @@ mod unended;
 use std::fmt::Write;
 use std::fs;
 use std::io::Read;
-use std::process::{Command, Output};
+use std::process::{Command, Output, Stdio};
 
 use flate2::read::GzEncoder;
 use nix::sys::signal::Signal;
@@ -227,6 +227,26 @@ async fn a_changed_file_adds_no_row_twice() {
     desk.client.batch_execute("ALTER TABLE t ADD later text").await.unwrap();
     desk.write("n.csv", "n\n1\n2\n2\n3");
     assert!(desk.run(&["load", "t", "n.csv"]).unwrap().contains("are in t already"));
+}
+
+#[tokio::test]
+async fn rows_go_through_a_pipe_once_and_a_pipe_has_no_path() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    for (format, input, range, expected) in [
+        ("csv", "-", "1, 100", "100 rows loaded"),
+        ("parquet", "-", "1, 100", "are in t already"),
+        ("jsonl", "/dev/stdin", "1, 110", "10 rows loaded"),
+        ("csv", "-", "111, 200", "90 rows loaded"),
+    ] {
+        let query = format!("SELECT n FROM generate_series({range}) n ORDER BY n");
+        let mut export = desk.command(&["export", &query, "-", "--format", format]);
+        let mut export = export.stdout(Stdio::piped()).spawn().unwrap();
+        let mut load = desk.command(&["load", "t", input, "--format", format]);
+        let said = outcome(load.stdin(export.stdout.take().unwrap()).output().unwrap()).unwrap();
+        assert!(export.wait().unwrap().success() && said.contains(expected), "{said}");
+    }
+    assert_eq!(desk.rows("SELECT count(*), count(DISTINCT n) FROM t").await, ["200 200"]);
+    assert_eq!(desk.run(&["export", "SELECT max(n) FROM t", "-"]).unwrap(), "max\n200");
 }
 
 #[tokio::test]

@@ -1,17 +1,17 @@
-//! Backups in an object store. A stand-in on loopback speaks as much of S3 as they use.
+//! Backups and files in an object store. A stand-in on loopback speaks as much of S3 as they use.
 
 use std::collections::BTreeMap;
 use std::process::{Command, Output};
 use std::sync::{Arc, Mutex};
 
-use axum::extract::{Query, State};
+use axum::extract::{DefaultBodyLimit, Query, State};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use tokio::net::TcpListener;
 
 use crate::backups::{fails_with, sample, succeeds, text};
-use crate::harness::{Cluster, tidemark};
+use crate::harness::{Cluster, rows, tidemark};
 use crate::sampler;
 
 const KEY_ID: &str = "known";
@@ -25,6 +25,8 @@ type Parameters = BTreeMap<String, String>;
 #[derive(Default)]
 struct Bucket {
     objects: BTreeMap<String, Bytes>,
+    /// Those of the one upload in progress, by their numbers.
+    parts: BTreeMap<u32, Bytes>,
     requests: usize,
     /// So many more deletions fail.
     refused_deletes: usize,
@@ -85,6 +87,18 @@ async fn answer(
             format!("<DeleteResult><Deleted><Key>{key}</Key></Deleted></DeleteResult>")
                 .into_response()
         }
+        (Method::POST, ..) if parameters.contains_key("uploads") => {
+            "<Result><UploadId>1</UploadId></Result>".into_response()
+        }
+        (Method::PUT, ..) if parameters.contains_key("partNumber") => {
+            bucket.parts.insert(parameters["partNumber"].parse().unwrap(), body);
+            [("etag", "1")].into_response()
+        }
+        (Method::POST, _, Some(key)) => {
+            let parts = Vec::from_iter(std::mem::take(&mut bucket.parts).into_values());
+            bucket.objects.insert(key.into(), parts.concat().into());
+            "<Result><ETag>1</ETag></Result>".into_response()
+        }
         (Method::PUT, _, Some(key)) => {
             bucket.objects.insert(key.into(), body);
             [("etag", "1")].into_response()
@@ -106,6 +120,7 @@ impl Store {
         let (listener, bucket) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::default());
         let endpoint = format!("http://{}", listener.local_addr().unwrap());
         let router = axum::Router::new().fallback(answer).with_state(Arc::clone(&bucket));
+        let router = router.layer(DefaultBodyLimit::disable());
         tokio::spawn(axum::serve(listener, router).into_future());
         Self { endpoint, bucket }
     }
@@ -119,7 +134,12 @@ impl Store {
     }
 
     fn run(&self, cluster: &Cluster, name: &str, place: &str) -> Output {
-        let mut command = self.without_keys(&[name, place, "--dir", text(cluster.dir.path())]);
+        self.run_with(cluster, &[name, place])
+    }
+
+    fn run_with(&self, cluster: &Cluster, arguments: &[&str]) -> Output {
+        let mut command = self.without_keys(arguments);
+        command.args(["--dir", text(cluster.dir.path())]);
         command.envs([("AWS_ACCESS_KEY_ID", KEY_ID), ("AWS_SECRET_ACCESS_KEY", SECRET_KEY)]);
         command.output().unwrap()
     }
@@ -138,6 +158,30 @@ async fn a_backup_is_kept_in_an_object_store() {
     succeeds(store.run(&target, "restore", "s3://backups/daily/1"));
     let restored = sampler::contents(&target.connect(0).await).await;
     sampler::assert_same(&restored, &sampler::contents(&client).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn files_are_exported_to_an_object_store_and_loaded_from_it_once() {
+    let (store, cluster) = (Store::start().await, Cluster::start(&["--nodes", "1"]).await);
+    let client = cluster.connect(0).await;
+    client.batch_execute("CREATE TABLE t (n int, pad text)").await.unwrap();
+    let export = |range: &str, pad: usize, object| {
+        let query = format!("SELECT n, repeat('x', {pad}) AS pad FROM generate_series({range}) n");
+        succeeds(store.run_with(&cluster, &["export", &query, object]));
+    };
+    let load = |object| store.run_with(&cluster, &["load", "t", object]);
+    let (small, in_parts) = ("s3://backups/out/small.parquet", "s3://backups/large.csv");
+    export("1, 10", 1, small);
+    export("11, 210", 100_000, in_parts);
+    for object in [small, in_parts, small] {
+        succeeds(load(object));
+    }
+    export("301, 310", 1, small);
+    fails_with(load(small), "from this path");
+    fails_with(load("s3://backups/absent.csv"), "not found");
+    fails_with(load("s3://backups/out/"), "name one object");
+    let sizes = rows(&client, "FLUSH; SELECT count(*), sum(length(pad)) FROM t").await.unwrap();
+    assert_eq!(sizes, ["210 20000010"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
