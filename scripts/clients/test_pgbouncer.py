@@ -92,3 +92,21 @@ def test_a_block_leaves_no_name_for_the_next_client(pool: str) -> None:
         with a.transaction():
             a.execute("SET write_id = 'a:1'")
         assert b.execute("SHOW write_id").fetchall() == [("",)]
+
+
+@pytest.mark.parametrize("key", ["", "PRIMARY KEY"])
+def test_loads_share_a_pool(
+    pool: str, key: str, tmp_path: Path, request: pytest.FixtureRequest
+) -> None:
+    with connect(pool, "three") as db:
+        db.execute(f"DROP TABLE readings; CREATE TABLE readings (name text {key})".encode())
+    names = [f"{number:02}" for number in range(WRITES)]
+    for name in names:
+        (tmp_path / name).write_text(f"name\n{name}\n")
+    command = [request.config.getoption("--binary"), "load", "--connect", f"{pool} dbname=three"]
+    loads = [
+        subprocess.Popen([*command, "readings", *files], cwd=tmp_path)
+        for files in (names, names[::-1])
+    ]
+    assert [load.wait() for load in loads] == [0, 0]
+    assert saved(pool) == names

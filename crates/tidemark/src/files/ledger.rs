@@ -5,6 +5,8 @@
 //!
 //! A load also has a large sample of its values. That is a row of its own, under another
 //! `table_id`, so that it is read only when needed.
+//!
+//! No statement is prepared outside a transaction, where a pooler could run it on another connection.
 
 use std::time::Duration;
 
@@ -189,7 +191,7 @@ impl Ledger<'_> {
     ) -> anyhow::Result<T> {
         let ticket = "INSERT INTO tidemark_loads (table_id, digest) VALUES ($1, '')";
         self.until_committed(async || {
-            self.client.execute(ticket, &[&self.table.id]).await?;
+            self.client.execute_typed(ticket, &[(&self.table.id, Type::TEXT)]).await?;
             self.client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
             let (opening, outcome) = decide(self.find(None).await?);
             if self.client.execute(DELETE, &[&self.table.id, &""]).await? == 0 {
@@ -270,7 +272,16 @@ impl Ledger<'_> {
         let Record { digest, file, rows_saved, rows_in_file, sample } = record;
         let name = &self.table.name;
         let sql = "INSERT INTO tidemark_loads VALUES ($1, $2, $3, $4, $5, $6, $7)";
-        self.client.execute(sql, &[&id, digest, name, file, rows_saved, rows_in_file, sample]).await
+        let values: [(&(dyn ToSql + Sync), _); _] = [
+            (&id, Type::TEXT),
+            (digest, Type::TEXT),
+            (name, Type::TEXT),
+            (file, Type::TEXT),
+            (rows_saved, Type::INT8),
+            (rows_in_file, Type::INT8),
+            (sample, Type::TEXT),
+        ];
+        self.client.execute_typed(sql, &values).await
     }
 
     /// Runs a transaction that `attempt` begins, again if that gives `None` or meets a conflict.

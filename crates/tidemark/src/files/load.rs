@@ -361,7 +361,10 @@ impl Load<'_> {
             let lengths: Vec<_> = chunk.rows().map(<[u8]>::len).collect();
             let (data, end) = (Bytes::from(chunk.data), start + lengths.len() as i64);
             if self.table.is_keyed {
+                // COPY is prepared first, and a pooler must leave it on one connection.
+                self.session.client.batch_execute("BEGIN").await.map_err(explain)?;
                 self.copy(data).await.map_err(explain)?;
+                self.session.client.batch_execute("COMMIT").await.map_err(explain)?;
                 let is_unchanged = self.table.is_unchanged(&outside).await;
                 ensure!(is_unchanged.map_err(explain)?, self.table.overtaken());
                 loaded += end - start;
