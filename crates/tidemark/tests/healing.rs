@@ -718,7 +718,9 @@ async fn a_name_is_free_though_no_row_shows_that_its_table_is_lost() {
         format!("SET write_id = '{healthy}:2'; {create} INSERT INTO notes SELECT 1 WHERE false")
     };
     send(&cluster, 0).await;
-    cluster.connect(4).await.batch_execute(&note(1)).await.unwrap();
+    for sql in ["CREATE TABLE notes (n int)", &note(0)] {
+        cluster.connect(4).await.batch_execute(sql).await.unwrap();
+    }
     cluster.kill(&[1, 2, 3, 4, 5, 6]).await;
     let survivors = [0, 3, 4, 5, 6];
     survivors.iter().for_each(|index| cluster.restart(*index));
