@@ -409,9 +409,10 @@ impl Call {
                 self.interrupt.arm(self.session.connection.settings().statement_timeout);
                 self.open_block()?;
                 self.keep_name(&statement)?;
+                let is_last = ends_call && statement.is_last(statements.as_slice());
                 let prepared =
                     self.interrupt.guard(self.session.connection.prepare(statement, &[])).await?;
-                self.run(&prepared, Vec::new(), ends_call && statements.len() == 0).await
+                self.run(&prepared, Vec::new(), is_last).await
             };
             let step = step.await;
             outcome = step

@@ -268,8 +268,9 @@ impl Client {
             self.wire.leave_batch().await?;
         }
         while let Some(statement) = statements.next() {
-            let is_write = statement.is_write();
-            if let Err(error) = self.simple_statement(statement, statements.len() == 0).await {
+            let (is_write, is_last) =
+                (statement.is_write(), statement.is_last(statements.as_slice()));
+            if let Err(error) = self.simple_statement(statement, is_last).await {
                 self.connection
                     .note_write(is_write || statements.any(|skipped| skipped.is_write()));
                 return Err(error);

@@ -157,6 +157,15 @@ impl Statement {
         }
     }
 
+    /// Whether it is run as the last of an implicit transaction, given the rest of its text. What cannot
+    /// wait for a commit needs that, and so may be followed by COMMIT.
+    pub fn is_last(&self, rest: &[Self]) -> bool {
+        match (self, rest) {
+            (Self::Define(definition), [Self::Commit, ..]) => !definition.can_wait(),
+            _ => rest.is_empty(),
+        }
+    }
+
     /// What the query engine runs for this statement, if anything.
     pub fn query(&self) -> Option<&ast::Statement> {
         match self {
