@@ -47,6 +47,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [backfill](backfill.md) | Filling a view inside ordinary epochs |
 | [backlog](backlog.md) | Queueing a costly view's input, so that it delays only itself |
 | [windows](windows.md) | Window functions and percentiles at the cost of the rows that change |
+| [retention-length](retention-length.md) | The longest that an interval can be, and lengthening stored retentions |
 | [view-history](view-history.md) | Keeping what expired rows gave a view |
 | [aggregation](aggregation.md) | Accumulators, rollups and three forms of extremes |
 | [exact-sums](exact-sums.md) | Sums of floats that do not depend on order |

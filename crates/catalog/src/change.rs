@@ -97,13 +97,14 @@ impl Catalog {
         match change {
             Change::Create(relation) => next.create(relation)?,
             Change::Replace(view) => next.replace(view, true, &Expired::default())?,
-            Change::Redefine { view, same_as: Some(old), forgets_expired: false }
-                if self.can_keep(self.get(old)?, &view, expired) =>
-            {
-                next.keep(old, &view, expired)?
-            }
-            Change::Redefine { view, forgets_expired, .. } => {
-                next.replace(view, forgets_expired, expired)?
+            Change::Redefine { view, same_as, forgets_expired } => {
+                let view = self.with_retention_kept(view);
+                match same_as.filter(|_| !forgets_expired) {
+                    Some(old) if self.can_keep(self.get(old)?, &view, expired) => {
+                        next.keep(old, &view, expired)?
+                    }
+                    _ => next.replace(view, forgets_expired, expired)?,
+                }
             }
             Change::Drop { ids, cascade } => next.drop_all(&ids, cascade)?,
             Change::Cancel(view) if self.is_pending(view) => next.withdraw(view),

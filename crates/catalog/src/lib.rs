@@ -14,6 +14,7 @@ mod quarantine;
 mod recovering;
 mod replacing;
 mod restoring;
+mod retention;
 mod rewiring;
 mod suspension;
 #[cfg(test)]
@@ -25,7 +26,6 @@ mod versions;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow_schema::{Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
@@ -39,6 +39,7 @@ pub use cohort::{Cohort, Filling, MAX_SLOW_EPOCHS, Omission, SUSPENDED, Slice, V
 pub use filling::{Purpose, Refill};
 pub use history::{Emptying, Expired, Loss};
 pub use restoring::Origin;
+pub use retention::Retention;
 pub use suspension::Backlog;
 pub use transactions::{
     Admission, Definitions, Transaction, TransactionId, TransactionStep, Transactions, aborted,
@@ -100,7 +101,7 @@ pub struct Relation {
     /// Who asked for it. Its owner is in [`Access::grants`].
     pub creator: RoleId,
     pub time_column: Option<usize>,
-    pub retention: Option<Duration>,
+    pub retention: Option<Retention>,
     /// A view is suspended once its state is larger than this.
     pub state_limit_bytes: Option<u64>,
     /// The zone in which a view's query is read: its creator's, unless that was UTC.

@@ -17,7 +17,7 @@ impl Catalog {
         let is_read =
             || self.relations.values().filter(counts).any(|it| it.sources().contains(&old.id));
         let is_shorter = match (old.retention, new.retention) {
-            (Some(was), Some(is)) => is <= was && old.time_column == new.time_column,
+            (Some(was), Some(is)) => is.is_within(was) && old.time_column == new.time_column,
             (was, _) => was.is_none(),
         };
         (old.time_column, old.retention) == (new.time_column, new.retention)

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use super::*;
 
 /// A catalog with the streams `t` and `u`.
@@ -356,7 +358,7 @@ fn a_dropped_reader_does_not_keep_a_view_from_taking_a_retention() {
     script.create("a", &["t"], Refill::Cheap);
     script.create("b", &["a"], Refill::Cheap);
     script.drop("b", false).unwrap();
-    let (id, retention) = (script.id("a"), Some(Duration::from_secs(60)));
+    let (id, retention) = (script.id("a"), Some(Duration::from_secs(60).into()));
     let sources = [(script.0.home(id).unwrap(), script.id("t"))].into();
     let view = Relation { time_column: Some(0), retention, ..script.view("a", &["t"]) };
     let replace = Change::Redefine { view, same_as: Some(id), forgets_expired: false };
@@ -454,7 +456,7 @@ fn the_views_of_a_keyed_table_are_served_until_its_truncation_commits() {
     script.alter(Change::Create(table)).unwrap();
     script.create("a", &["t"], Refill::Dear);
     script.create("j", &["u", "k"], Refill::Dear);
-    let retention = Some(Duration::from_secs(1));
+    let retention = Some(Duration::from_secs(1).into());
     let recent = Relation { time_column: Some(0), retention, ..script.view("r", &["k"]) };
     script.alter(Change::Create(recent)).unwrap();
     script.fill(Refill::Dear);
@@ -485,7 +487,7 @@ impl Script {
     /// Adds a stream whose rows expire.
     fn create_expiring(&mut self, name: &str) {
         let table = Relation::new(name, vec![], Kind::Stream { shard_by: None });
-        let (time_column, retention) = (Some(0), Some(Duration::from_secs(1)));
+        let (time_column, retention) = (Some(0), Some(Duration::from_secs(1).into()));
         self.alter(Change::Create(Relation { time_column, retention, ..table })).unwrap();
     }
 }

@@ -3,14 +3,12 @@
 //! Replicas delete them at different moments, so whatever reads stored rows, a query or the filling
 //! of a view, hides them by its epoch's time. A row without a time never expires.
 
-use std::time::Duration;
-
 use arrow::array::{Array, AsArray, BooleanArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{cast, filter_record_batch, min};
 use arrow::datatypes::{DataType, Int64Type};
 use tidemark_base::{Error, Result, Timestamp};
-use tidemark_catalog::{ColumnType, Relation};
+use tidemark_catalog::{ColumnType, Relation, Retention};
 
 use crate::Batch;
 
@@ -30,8 +28,8 @@ impl Expiry {
         Some(Self::new(column, is_date, retention, now))
     }
 
-    pub(crate) fn new(column: usize, is_date: bool, retention: Duration, now: Timestamp) -> Self {
-        let oldest_us = now.0.saturating_sub(retention.as_micros().try_into().unwrap_or(i64::MAX));
+    pub(crate) fn new(column: usize, is_date: bool, retention: Retention, now: Timestamp) -> Self {
+        let oldest_us = retention.cutoff(now).0;
         let oldest_day = oldest_us.saturating_add(DAY_US - 1).div_euclid(DAY_US);
         Self { column, oldest_kept: if is_date { oldest_day } else { oldest_us } }
     }

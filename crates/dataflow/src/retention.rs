@@ -7,13 +7,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::Expr;
 use tidemark_base::{ArrangementId, RelationId, Result, Timestamp, codec as stored};
-use tidemark_catalog::Relation;
+use tidemark_catalog::{Relation, Retention};
 use tidemark_state::{KeyRange, Next};
 
 use crate::arrangement::{Chunk, Overlay};
@@ -39,7 +38,7 @@ const PAUSES_PER_RETENTION: u32 = 16;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Lifetime {
     pub(crate) column: usize,
-    retention: Duration,
+    retention: Retention,
 }
 
 impl Lifetime {
@@ -64,7 +63,7 @@ impl Lifetime {
     }
 
     pub(crate) fn micros(self) -> i64 {
-        self.retention.as_micros().try_into().unwrap_or(i64::MAX)
+        self.retention.length().as_micros().try_into().unwrap_or(i64::MAX)
     }
 }
 
@@ -122,7 +121,7 @@ impl Graph {
         let is_kept = |id, stream: &Relation| {
             let both = needs.get(&id).zip(Lifetime::of(stream));
             both.is_some_and(|(need, kept)| {
-                need.column == kept.column && need.retention <= kept.retention
+                need.column == kept.column && need.retention.is_within(kept.retention)
             })
         };
         let streams = self.vertices().filter_map(|(id, vertex)| match vertex {
@@ -142,7 +141,7 @@ impl Needs {
     fn add(&mut self, vertex: VertexId, need: Option<Lifetime>) {
         let known = self.0.entry(vertex).or_insert(need);
         let both = known.zip(need).filter(|(known, need)| known.column == need.column);
-        *known = both.map(|(a, b)| if a.retention < b.retention { b } else { a });
+        *known = both.map(|(a, b)| Lifetime { retention: a.retention.covering(b.retention), ..a });
     }
 }
 
@@ -251,7 +250,7 @@ impl Sweep {
         }
         overlay.arrangement(swept).write(edits);
         let quota = if expired.keys.len() * 8 > seen.keys.len() { quota * 2 } else { quota / 2 };
-        let pause = self.lifetime.retention / PAUSES_PER_RETENTION;
+        let pause = self.lifetime.retention.length() / PAUSES_PER_RETENTION;
         let pause_us =
             next.as_ref().map_or(i64::try_from(pause.as_micros()).unwrap_or(i64::MAX), |_| 0);
         let not_before = Timestamp(now.0.saturating_add(pause_us));

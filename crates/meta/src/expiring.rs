@@ -33,7 +33,7 @@ pub fn expired(
     let mut expired =
         Expired { large_views: large.map(|(id, _)| *id).collect(), ..Expired::default() };
     for source in catalog.defined() {
-        let Some(retention) = source.retention else { continue };
+        let Some(cutoff) = source.cutoff(now) else { continue };
         for (&id, cohort) in &catalog.cohorts {
             let oldest = match stats.get(&source.id) {
                 stats if cohort.tracks_oldest => {
@@ -42,7 +42,7 @@ pub fn expired(
                 _ if source.is_view() => Some(Timestamp(i64::MIN)),
                 stats => stats.and_then(|it| it.intake.oldest),
             };
-            if oldest.is_some_and(|oldest| now.since(oldest) >= retention) {
+            if oldest.is_some_and(|oldest| oldest <= cutoff) {
                 expired.sources.insert((id, source.id));
             }
             let noted = stats.get(&source.id).and_then(|it| it.oldest_in.get(&id));

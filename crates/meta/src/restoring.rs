@@ -32,7 +32,10 @@ impl MetaState {
         let is_from = |backup| old.origin.as_ref().is_some_and(|origin| origin.backup == backup);
         match step {
             Restore::Begin { origin, .. } if is_from(origin.backup) => {}
-            Restore::Begin { catalog, origin, stats, partitions } => {
+            Restore::Begin { mut catalog, origin, stats, partitions } => {
+                if !self.replays_before(4) {
+                    catalog.lengthen_old_retentions(origin.pinned_at);
+                }
                 self.adopt(old.begin_restore(&catalog, origin)?);
                 self.stats = stats;
                 if let Some(count) = partitions.filter(|it| *it != self.topology.partitions) {

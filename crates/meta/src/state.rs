@@ -204,6 +204,7 @@ impl MetaState {
             }
             Command::Begin { now, setback } => {
                 let now = self.time_of_attempt(now);
+                self.lengthen_old_retentions();
                 self.begin_trial(now);
                 let slice = self.prepare(now, setback);
                 self.hold_for_fills(now);
@@ -224,6 +225,18 @@ impl MetaState {
         let aborted = self.epochs.open_time().filter(|_| !self.replays_before(3));
         let restored = self.catalog().origin.as_ref().map(|it| it.pinned_at);
         aborted.into_iter().chain(restored).fold(self.epochs.next_time(now), Timestamp::max)
+    }
+
+    /// Lengthens the retentions of earlier formats from the last attempt on, so that no row expires
+    /// early for the time that the cluster was stopped.
+    fn lengthen_old_retentions(&mut self) {
+        if !self.replays_before(4) && self.catalog().has_old_retentions() {
+            self.roll_back_trial();
+            let restored = self.catalog().origin.as_ref().map(|it| it.pinned_at);
+            let others = self.epochs.open_time().into_iter().chain(restored);
+            let last_used = others.fold(self.epochs.current().pinned_at, Timestamp::max);
+            self.amend(|catalog, _| catalog.lengthen_old_retentions(last_used));
+        }
     }
 
     pub(crate) fn reshape(&mut self) -> &mut Topology {

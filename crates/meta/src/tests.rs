@@ -1,6 +1,7 @@
 //! The life of views, as the meta group decides it.
 
 mod history;
+mod retention;
 
 use std::time::Duration;
 
@@ -112,7 +113,7 @@ impl Script {
 
 fn table() -> Change {
     let table = Relation::new("t", vec![], Kind::Stream { shard_by: None });
-    let retention = Some(Duration::from_micros(HOUR_US as u64));
+    let retention = Some(Duration::from_micros(HOUR_US as u64).into());
     Change::Create(Relation { time_column: Some(0), retention, ..table })
 }
 

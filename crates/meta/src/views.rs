@@ -294,8 +294,8 @@ impl MetaState {
     fn cost(&self, sources: &[RelationId], now: Timestamp) -> Refill {
         let has_expired_rows = |id: &RelationId| {
             let oldest = self.stats.get(id).and_then(|stats| stats.intake.oldest);
-            let retention = self.catalog().relations[id].retention;
-            oldest.zip(retention).is_some_and(|(oldest, kept)| now.since(oldest) >= kept)
+            let cutoff = self.catalog().relations[id].cutoff(now);
+            oldest.zip(cutoff).is_some_and(|(oldest, cutoff)| oldest <= cutoff)
         };
         if sources.iter().any(has_expired_rows) {
             Refill::Partial

@@ -8,12 +8,12 @@ use std::time::Duration;
 use tidemark_base::{CatalogVersion, Code, Error, NodeId, RelationId, Result, env};
 use tidemark_catalog::access::{AccessChange, RoleId};
 use tidemark_catalog::{
-    Catalog, Change, Column, ColumnType, Emptying, Kind, Relation, Transaction,
+    Catalog, Change, Column, ColumnType, Emptying, Kind, Relation, Retention, Transaction,
 };
 use tidemark_cluster::Need;
 use tidemark_epoch::compute_off_thread;
 use tidemark_meta::{Command, Reply, Setting, awaited_history, expired};
-use tidemark_sql::{Zone, plan_view};
+use tidemark_sql::{Zone, allowing_for_zones_of_view, plan_view};
 use tidemark_views::Planner;
 
 use crate::Node;
@@ -29,7 +29,7 @@ const MAX_BINDINGS: u32 = 8;
 #[derive(Clone, Debug, Default)]
 pub struct ViewOptions {
     pub time_column: Option<String>,
-    pub retention: Option<Duration>,
+    pub retention: Option<Retention>,
     pub state_limit_bytes: Option<u64>,
     /// It takes the place of the view with its name, if there is one.
     pub replaces: bool,
@@ -55,7 +55,7 @@ impl ViewOptions {
         zone: Zone,
     ) -> Result<Relation> {
         let mut view = Planner::default().define(catalog, name, query, zone)?;
-        self.apply(&mut view).map(|()| view)
+        self.apply(&mut view).map(|()| allowing_for_zones_of_view(view, catalog, zone))
     }
 
     /// Whether replacing the view of that name would leave it as it is.

@@ -109,7 +109,7 @@ fn unexpired(view: &Relation, query: &str) -> String {
         _ => "(now() AT TIME ZONE 'UTC')",
     };
     // An interval holds no more.
-    let (name, micros) = (name.replace('"', "\"\""), retention.as_micros().min(1 << 53));
+    let (name, micros) = (name.replace('"', "\"\""), retention.length().as_micros().min(1 << 53));
     format!(
         "SELECT * FROM ({query}\n) AS kept \
          WHERE (\"{name}\" < {now} - interval '{micros} microseconds') IS NOT TRUE"

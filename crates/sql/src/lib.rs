@@ -14,6 +14,7 @@ mod memory;
 mod number;
 mod parse;
 mod regex;
+mod retention;
 mod short_circuit;
 mod types;
 pub mod value;
@@ -40,6 +41,7 @@ pub use number::NumericSum;
 pub use parse::{
     MAX_SQL_BYTES, identifier, keywords, lexer, parse, parse_expr, parse_name, parse_table,
 };
+pub use retention::{allowing_for_zone, allowing_for_zones_of_view};
 pub use short_circuit::short_circuit;
 pub use types::column_type;
 pub use value::Zone;

@@ -77,7 +77,7 @@ fn live_until(stream: &Relation, time: i64) -> Option<Timestamp> {
         ColumnType::Date => (time + 1).saturating_mul(MICROS_PER_DAY),
         _ => time,
     };
-    Some(Timestamp(micros.saturating_add(retention.as_micros().try_into().ok()?)))
+    Some(retention.live_until(Timestamp(micros)))
 }
 
 impl Reach {

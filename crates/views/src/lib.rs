@@ -239,10 +239,13 @@ impl Cache {
 
     fn graph(&mut self, catalog: &Catalog, id: CohortId) -> Result<(Arc<Graph>, Bytes)> {
         let cohort = &catalog.cohorts[&id];
+        // A graph holds its sources' retentions, which an upgrade lengthens.
+        let has_old_retentions = catalog.has_old_retentions();
         // A graph that was read after a rewiring names views that earlier epochs do not have.
         let is_alike = |planned: &&Planned| {
             planned.catalog.cohorts.get(&id).is_some_and(|known| known.rewired == cohort.rewired)
                 && planned.catalog.heir_in(id) == catalog.heir_in(id)
+                && planned.catalog.has_old_retentions() == has_old_retentions
         };
         let mut known = self.plans.iter().filter(is_alike).filter_map(|it| it.cohorts.get(&id));
         if let Some(known) = known.find(|it| cohort.graph.as_ref().is_none_or(|own| *own == it.1)) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::Relation;
+use tidemark_sql::allowing_for_zone;
 
 use super::draft::is_provisional;
 use super::{Connection, NOTICE};
@@ -65,7 +66,8 @@ impl Connection {
         self.awaits_outcome = true;
         let outcome = match definition {
             CreateTable { table, .. } => {
-                node.create_table(Relation { creator: self.user.role, ..table.clone() }).await
+                let table = allowing_for_zone(table.clone(), self.settings.zone);
+                node.create_table(Relation { creator: self.user.role, ..table }).await
             }
             CreateView { name, query, options, .. } => {
                 self.create_view(name, query, options.clone()).await

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tidemark_base::{Code, RelationId, Result, env};
 use tidemark_catalog::access::{self, Privilege, RoleId};
 use tidemark_catalog::{Catalog, Change, Definitions, Expired, Relation, overtaken};
-use tidemark_sql::Zone;
+use tidemark_sql::{Zone, allowing_for_zone};
 
 use super::{Connection, offload};
 use crate::statement::Definition::{self, *};
@@ -185,7 +185,9 @@ impl Draft {
         let (catalog, ids) = (self.over(catalog), targets.clone());
         step.authorize(&targets, &catalog)?;
         let mut change = match &step.definition {
-            CreateTable { table, .. } => Change::Create(table.clone()),
+            CreateTable { table, .. } => {
+                Change::Create(allowing_for_zone(table.clone(), step.zone))
+            }
             CreateView { name, query, options, .. } if !options.replaces || step.is_tentative => {
                 let view = options.clone().describe(&catalog, name, query, step.zone)?;
                 let (rights, mut sources) =

@@ -1,9 +1,7 @@
 //! CREATE, DROP, ALTER and TRUNCATE.
 
-use std::time::Duration;
-
 use tidemark_base::{Code, Error, NodeId, Result};
-use tidemark_catalog::{Column, ColumnType, Kind, MAX_COLUMNS, Relation};
+use tidemark_catalog::{Column, ColumnType, Kind, MAX_COLUMNS, Relation, Retention};
 use tidemark_node::{Setting, ViewOptions};
 use tidemark_sql::sqlparser::ast::{self, ColumnOption, TableConstraint};
 use tidemark_sql::{column_type, identifier, refusal};
@@ -13,7 +11,7 @@ use super::{
     Definition, Statement, column_list, planned, quote, relation_name, session, with_data,
 };
 use crate::copy::find_columns;
-use crate::value::{excerpt, parse_duration};
+use crate::value::{excerpt, parse_duration, parse_retention};
 
 pub const MAX_NAME_BYTES: usize = 63;
 const HIDDEN_COLUMNS: [&str; 3] = ["_region", "_position", "_ordinal"];
@@ -23,7 +21,7 @@ const HIDDEN_COLUMNS: [&str; 3] = ["_region", "_position", "_ordinal"];
 struct Storage {
     shard_by: Option<String>,
     time_column: Option<String>,
-    retention: Option<Duration>,
+    retention: Option<Retention>,
     state_limit_bytes: Option<u64>,
     forgets_expired: Option<bool>,
 }
@@ -281,7 +279,7 @@ fn storage(lexer: &mut Lexer) -> Result<Storage> {
             }
             "shard_by" => storage.shard_by.replace(value).is_some(),
             "time_column" => storage.time_column.replace(value).is_some(),
-            "retention" => storage.retention.replace(parse_duration(&value)?).is_some(),
+            "retention" => storage.retention.replace(parse_retention(&value)?).is_some(),
             "state_limit" => {
                 let size = value.parse::<bytesize::ByteSize>();
                 let size =

@@ -27,7 +27,7 @@ impl Script {
     fn view(&self, name: &str, source: &str) -> Relation {
         let sources = [(source.into(), self.id(source))].into();
         let view = Relation::new(name, vec![], Kind::View { query: String::new(), sources });
-        let retention = (name == "recent").then_some(Duration::from_micros(HOUR_US as u64));
+        let retention = (name == "recent").then_some(Duration::from_micros(HOUR_US as u64).into());
         Relation { time_column: retention.map(|_| 0), retention, ..view }
     }
 

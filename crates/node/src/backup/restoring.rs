@@ -109,9 +109,8 @@ impl Outline {
     fn into_step(self, carries_state: bool) -> Restore {
         let stats = if carries_state { self.stats() } else { BTreeMap::new() };
         let has_expired = |id: &RelationId| {
-            let retention = self.catalog.get(*id).ok().and_then(|stream| stream.retention);
-            !self.has_remains
-                && retention.is_some_and(|kept| self.pinned_at.since(self.oldest[id]) >= kept)
+            let cutoff = self.catalog.get(*id).ok().and_then(|it| it.cutoff(self.pinned_at));
+            !self.has_remains && cutoff.is_some_and(|cutoff| self.oldest[id] <= cutoff)
         };
         let origin = Origin {
             backup: self.id,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use arrow::datatypes::IntervalMonthDayNano;
 use bytes::{BufMut, BytesMut};
 use tidemark_base::{Code, Error, Result};
+use tidemark_catalog::Retention;
 
 use super::time::{MICROS_PER_DAY, put_clock};
 use super::{excerpt, invalid_syntax};
@@ -214,6 +215,12 @@ pub fn parse_duration(text: &str) -> Result<Duration> {
         return Err(Code::INVALID_PARAMETER.error(message));
     }
     Ok(Duration::from_micros(micros as u64))
+}
+
+/// Reads a positive interval as how long rows are kept, in UTC.
+pub fn parse_retention(text: &str) -> Result<Retention> {
+    let IntervalMonthDayNano { months, days, .. } = parse(text.trim_ascii())?;
+    Ok(Retention::of_interval(parse_duration(text)?, months, days))
 }
 
 /// Reads the constant of `SET TIME ZONE INTERVAL`, as minutes east of Greenwich.

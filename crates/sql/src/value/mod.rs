@@ -19,7 +19,7 @@ use tidemark_base::{Code, Error, Result};
 
 pub use array::{check_array_length, split_array};
 pub(crate) use interval::{ALL_FIELDS, parse_fields as parse_interval};
-pub use interval::{parse_duration, parse_zone_minutes};
+pub use interval::{parse_duration, parse_retention, parse_zone_minutes};
 pub(crate) use numeric::{NEGATIVE as NUMERIC_NEGATIVE, read_numeric};
 pub use read::{ColumnReader, is_as_if_read, read_parameter};
 pub use time::{

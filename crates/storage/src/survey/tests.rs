@@ -31,7 +31,7 @@ fn aged(count: i64, times: impl Fn(i64) -> Bounds) -> Aged {
     columns.extend((1..10).map(|at| Column::new(format!("c{at}"), ColumnType::Int, false)));
     let mut table = Relation::new("events", columns, Kind::Stream { shard_by: Some(1) });
     (table.time_column, table.retention) =
-        (Some(0), Some(Duration::from_micros(RETENTION_US as u64)));
+        (Some(0), Some(Duration::from_micros(RETENTION_US as u64).into()));
     let catalog = Catalog::default().with(Change::Create(table), |_| true).unwrap();
     let (table, dir) = (catalog.find("events").unwrap().clone(), TempDir::new().unwrap());
     let region = Region::open(dir.path(), RegionId(0), Budget::new("tests", 1 << 30)).unwrap();

@@ -38,7 +38,7 @@ fn catalog() -> Catalog {
         Column::new("id", ColumnType::BigInt, false),
     ];
     let mut events = Relation::new("events", columns, Kind::Stream { shard_by: Some(1) });
-    (events.time_column, events.retention) = (Some(0), Some(HOUR));
+    (events.time_column, events.retention) = (Some(0), Some(HOUR.into()));
     let id = vec![Column::new("id", ColumnType::BigInt, false)];
     let owners = Relation::new("owners", id, Kind::Keyed { primary_key: vec![0] });
     create(&create(&Catalog::default(), events), owners)

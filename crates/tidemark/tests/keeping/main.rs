@@ -12,5 +12,6 @@ mod heirs;
 mod large;
 mod large_catalog;
 mod lives;
+mod retention;
 mod sampler;
 mod types;

@@ -256,7 +256,7 @@ fn corrections_reach_facts_that_wait_for_a_rollup() {
         let mut world = deferral::world(seed, "", false);
         let engine = &mut world.engine;
         let view = engine.planner.define(&engine.catalog, "recent", rollup, Zone::UTC).unwrap();
-        let retention = Some(Duration::from_secs(30));
+        let retention = Some(Duration::from_secs(30).into());
         engine.create(Relation { time_column: Some(0), retention, ..view });
         world.create_view("all", rollup);
         world.create_view("reader", "SELECT bucket FROM recent WHERE team < -1");
@@ -299,7 +299,7 @@ fn a_correction_waits_for_deferred_rows_in_the_epoch_that_ends_their_deferral() 
     };
     let gets_a_retention: fn(&mut World) = |world| {
         let old = Relation::clone(world.engine.catalog.find("by_minute").unwrap());
-        let (same_as, retention) = (Some(old.id), Some(Duration::from_secs(86_400)));
+        let (same_as, retention) = (Some(old.id), Some(Duration::from_secs(86_400).into()));
         let view = Relation { time_column: Some(1), retention, ..old };
         world.engine.alter(Change::Redefine { view, same_as, forgets_expired: false });
     };

@@ -95,7 +95,7 @@ fn a_failing_view_heals_after_it_gets_a_first_or_shorter_retention() {
         put(&mut world, 2, 10, 99);
         pass(&mut world, 2);
         let old = Relation::clone(world.engine.catalog.find("v").unwrap());
-        let (same_as, view) = (Some(old.id), Relation { retention: Some(MINUTE), ..old });
+        let (same_as, view) = (Some(old.id), Relation { retention: Some(MINUTE.into()), ..old });
         world.engine.alter(Change::Redefine { view, same_as, forgets_expired: false });
         pass(&mut world, 2);
         assert_eq!(world.show("v"), DIVISION_BY_ZERO);

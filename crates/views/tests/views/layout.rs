@@ -177,7 +177,7 @@ fn a_changed_view_is_renewed_if_all_that_expired_rows_gave_it_has_expired_too() 
         let mut world = World::new(0);
         let table = "CREATE TABLE s (ts timestamptz, due timestamptz, price numeric(20,10))";
         let keeping = |relation, days: Option<u32>| {
-            let retention = days.map(|days| std::time::Duration::from_secs(86_400) * days);
+            let retention = days.map(|days| (std::time::Duration::from_secs(86_400) * days).into());
             Relation { time_column: days.and(Some(0)), retention, ..relation }
         };
         world.create_table(keeping(schema::tables(table).remove(0), Some(7)));
@@ -207,7 +207,7 @@ fn a_view_is_renewed_under_a_reader_unless_its_sweep_could_delete_a_fresh_row() 
             CREATE TABLE readings (seen timestamptz, kwh int)";
         schema::tables(tables).into_iter().for_each(|table| world.create_table(table));
         let mut catalog = world.engine.catalog;
-        let day = Some(std::time::Duration::from_secs(86_400));
+        let day = Some(std::time::Duration::from_secs(86_400).into());
         for (name, query, retention) in [("v", query, day), ("r", "SELECT sum(kwh) FROM v", None)] {
             let view = Planner::default().define(&catalog, name, query, Zone::UTC).unwrap();
             let time_column = retention.and(Some(0));

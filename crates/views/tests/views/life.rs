@@ -81,7 +81,7 @@ pub fn seeded_world_with(seed: u64, views: &[(&str, Option<u32>, &str)]) -> Worl
         let mut view =
             world.engine.planner.define(&world.engine.catalog, name, query, Zone::UTC).unwrap();
         view.time_column = view.columns.iter().position(|column| column.name == "bucket");
-        view.retention = minutes.map(|minutes| MINUTE * minutes);
+        view.retention = minutes.map(|minutes| (MINUTE * minutes).into());
         world.engine.create(view);
     }
     world

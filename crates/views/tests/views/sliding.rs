@@ -77,7 +77,7 @@ fn a_fill_that_has_fallen_behind_ends_though_every_epoch_brings_a_price() {
     let engine = &mut world.engine;
     let query = format!("{COSTS} WHERE n > 0");
     let mut view = engine.planner.define(&engine.catalog, "v", &query, engine.zone).unwrap();
-    (view.time_column, view.retention) = (Some(0), Some(Duration::from_secs(3600)));
+    (view.time_column, view.retention) = (Some(0), Some(Duration::from_secs(3600).into()));
     engine.alter(Change::Redefine { view, same_as: None, forgets_expired: false });
     start_creating(&mut world, &[]);
     for price in 2..=100 {
