@@ -166,7 +166,7 @@ impl Catalog {
         let waiting = self.waiting().into_iter();
         let waiting = waiting.filter(|id| self.unfilled.get(id) == Some(&Purpose::Resume));
         let waiting: Vec<_> = waiting.collect();
-        if self.unreviewed().any(|view| waiting.contains(&view.id)) {
+        if self.unjudged().any(|view| waiting.contains(&view.id)) {
             return false;
         }
         for view in waiting {

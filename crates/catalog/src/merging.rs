@@ -65,7 +65,7 @@ impl Catalog {
         };
         // Today's rules may refuse any other view, or give it other values.
         let are_current =
-            || views.iter().all(is_current) && !self.unreviewed().any(|it| views.contains(&it.id));
+            || views.iter().all(is_current) && !self.unjudged().any(|it| views.contains(&it.id));
         views.iter().all(|view| !self.suspended.contains_key(view))
             && (expired.is_before_format_3 || are_current())
             && self.losses(views, &BTreeSet::new(), expired).is_empty()

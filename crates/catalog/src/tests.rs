@@ -123,6 +123,15 @@ fn a_fence_covers_readers_until_it_is_accepted_or_its_view_is_filled_again() {
 }
 
 #[test]
+fn views_of_format_3_are_merged_as_that_release_merged_them() {
+    let mut script = Script::new();
+    ["a", "b"].into_iter().for_each(|name| script.create(name, &["t"], Refill::Dear));
+    script.0.relations.values_mut().for_each(|it| Arc::make_mut(it).reviewed_in = 3);
+    script.merge(Refill::Cheap);
+    assert_eq!(script.cohorts(), "ab");
+}
+
+#[test]
 fn a_drop_reaches_dependents_only_by_cascade_and_a_merge_sheds_it() {
     let mut script = Script::new();
     script.create("a", &["t"], Refill::Cheap);

@@ -96,6 +96,12 @@ impl Catalog {
         self.live().filter(|it| it.is_view() && it.awaits_review(FORMAT_VERSION))
     }
 
+    /// Those of them whose standing is too old to plan a fill by. Logged steps ask this, so its answer
+    /// must not depend on the release that replays them.
+    pub(crate) fn unjudged(&self) -> impl Iterator<Item = &Arc<Relation>> {
+        self.unreviewed().filter(|it| it.awaits_review(3))
+    }
+
     /// Takes in a report on this or an earlier version. What is stored already stays.
     pub fn record(&mut self, report: &PlanReport) {
         for (id, graph) in &report.graphs {
