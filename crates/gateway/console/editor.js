@@ -7,10 +7,9 @@ import { resultTable, table } from "./table.js";
 
 const MAX_ROWS = 1000;
 const WRITE = /^(INSERT|UPDATE|DELETE) /;
-const BEGIN = /^(BEGIN|START)/;
-/** Outside a block these wait for the commit, unless a later statement needs them. */
-const DEFINITION = /^(CREATE|ALTER|DROP|TRUNCATE|GRANT|REVOKE)/;
+const FATES = { saved: "", undone: ": rolled back, and not saved", unknown: ": may yet be saved" };
 const CANCEL_AGAIN_MS = 200;
+const DOUBLE_PRESS_MS = 500;
 
 const text = h("textarea", { "aria-label": "SQL", spellcheck: "false", rows: 9 });
 const button = h("button", { class: "primary", click }, "Run");
@@ -21,6 +20,7 @@ const output = h("div", { class: "stack" });
 let running;
 /** Each run is a connection of its own, which sees the last one's rows only after a FLUSH. */
 let hasWritten = false;
+let lastPress = { atMs: -Infinity, sql: "" };
 
 /** Leaves nothing of one role's work for the next. */
 function clear() {
@@ -37,50 +37,43 @@ events.addEventListener("locked", clear);
 text.addEventListener("keydown", (event) => {
   if (event.key !== "Enter" || !(event.ctrlKey || event.metaKey)) return;
   event.preventDefault();
-  if (!running && !event.repeat) run();
+  if (!event.repeat && !isDoublePress(event) && !running) run();
+});
+button.addEventListener("keydown", (event) => {
+  if (event.key === "Enter" && event.repeat) event.preventDefault();
 });
 
-/** A double click counts once. @param {Event} event */
+const chosen = () => text.value.slice(text.selectionStart, text.selectionEnd).trim() || text.value;
+
+/** Whether a key has just been pressed for the same text. @param {Event} event */
+function isDoublePress({ timeStamp }) {
+  const before = lastPress;
+  lastPress = { atMs: timeStamp, sql: chosen() };
+  return before.sql === lastPress.sql && timeStamp - before.atMs < DOUBLE_PRESS_MS;
+}
+
+/** A double click counts once, and so does a double press. @param {Event} event */
 function click(event) {
-  if (event instanceof MouseEvent && event.detail > 1) return;
+  const clicks = event instanceof MouseEvent ? event.detail : 0;
+  if (clicks > 1 || (clicks === 0 && isDoublePress(event))) return;
   if (running) cancel(running);
   else run();
 }
 
 /** @param {import("./session.js").Result} result */
 function shown(result) {
-  if (!result.columns.length) return h("p", { class: "card" }, result.tag);
+  const fate = FATES[result.change ?? "saved"];
+  if (!result.columns.length) return h("p", { class: "card" }, result.tag + fate);
   const rows = counted(result.rows.length, "row");
   const why = result.is_cut && result.rows.length < MAX_ROWS && "The answer has reached 8 MiB.";
   return card(result.is_cut ? `The first ${rows}` : rows, why, resultTable(result));
-}
-
-/**
- * Says of each statement that an error has taken back that it is not saved.
- * @param {import("./session.js").Answer} answer
- */
-function settled({ results, error }) {
-  if (!error) return results;
-  const tags = results.map(({ tag }) => tag);
-  const open = tags.lastIndexOf("COMMIT") + 1;
-  const fate = error.code === "40003" ? "may yet be saved" : "rolled back, and not saved";
-  return results.map((result, at) => {
-    const since = tags.slice(open, at + 1);
-    const isInBlock = BEGIN.test(since.findLast((it) => BEGIN.test(it) || it === "ROLLBACK") ?? "");
-    if (at < open || result.tag === "ROLLBACK") return result;
-    if (isInBlock || WRITE.test(result.tag)) return { ...result, tag: `${result.tag}: ${fate}` };
-    const isTableAs = result.tag.startsWith("SELECT") && !result.columns.length;
-    const isInDoubt =
-      isTableAs || DEFINITION.test(result.tag) || since.some((tag) => BEGIN.test(tag));
-    return isInDoubt ? { ...result, tag: `${result.tag}: may have been rolled back` } : result;
-  });
 }
 
 /** @param {string} message */
 const failure = (message) => h("p", { class: "error", role: "alert" }, message);
 
 async function run() {
-  const sql = text.value.slice(text.selectionStart, text.selectionEnd).trim() || text.value;
+  const sql = chosen();
   const began = performance.now();
   const own = { name: newName(), request: new AbortController(), isCancelled: false };
   /** @param {string} sql */
@@ -92,14 +85,15 @@ async function run() {
   let answer;
   try {
     const flushed = hasWritten ? await ask("FLUSH") : undefined;
-    hasWritten = false;
+    hasWritten = Boolean(flushed?.error);
     answer = flushed?.error ? flushed : await ask(sql);
   } catch {}
   if (running !== own) return;
   running = undefined;
   fill(button, "Run");
   fill(status, `Took ${duration((performance.now() - began) / 1000)}.`);
-  hasWritten = answer?.results.some(({ tag }) => WRITE.test(tag)) ?? false;
+  hasWritten ||=
+    !answer || answer.error?.code === "40003" || answer.results.some(({ tag }) => WRITE.test(tag));
   if (!answer) {
     const what = own.isCancelled ? "The cancel was not confirmed." : "The node did not answer.";
     return fill(output, failure(`${what} The statement may yet take effect.`));
@@ -108,7 +102,7 @@ async function run() {
   const late = own.isCancelled && !error ? ["It ended before it could be cancelled."] : [];
   const remarks = [...late, ...notices].map((notice) => h("p", { class: "card" }, notice));
   const problem = error && failure(`${error.code}: ${error.message}`);
-  fill(output, problem, ...remarks, ...settled(answer).map(shown));
+  fill(output, problem, ...remarks, ...answer.results.map(shown));
 }
 
 /**

@@ -3,7 +3,8 @@
 // The login is kept only in this module, so it is gone with the page.
 
 /** @typedef {{ name: string, type: string }} Column */
-/** @typedef {{ tag: string, columns: Column[], rows: (string | null)[][], is_cut: boolean }} Result */
+/** @typedef {"saved" | "undone" | "unknown"} Fate */
+/** @typedef {{ tag: string, columns: Column[], rows: (string | null)[][], is_cut: boolean, change?: Fate }} Result */
 /** @typedef {{ code: string, message: string }} Failure */
 /** @typedef {{ results: Result[], notices: string[], error: Failure | null, unix_s: number }} Answer */
 
@@ -83,7 +84,7 @@ const ask = (path, login, signal, body) =>
  * @returns {Promise<Answer>}
  */
 export async function send(sql, signal, maxRows, name = POLLING) {
-  const question = { sql, max_rows: maxRows, application_name: name };
+  const question = { sql, max_rows: maxRows, application_name: name, splits: true };
   const response = await ask("sql", authorization, signal, question);
   if (response.status === 401) logOut();
   /** @type {Answer} */

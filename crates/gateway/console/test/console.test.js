@@ -241,23 +241,102 @@ test("rows that an error took back are not reported as saved", async (context) =
   assert.deepEqual((await post(page, "FLUSH; SELECT max(n) FROM once")).results[1].rows, [["3"]]);
 });
 
-test("definitions before an error are reported neither as made nor as undone", async (context) => {
+test("definitions before an error are undone, and reported so", async (context) => {
   const page = await open(context, `${url}/#/sql`);
   await run(page, "CREATE ROLE brief");
   await run(
     page,
     "DROP ROLE brief; DROP TABLE IF EXISTS absent; CREATE TABLE kept (n int); SELECT 1 / 0",
   );
-  assert.equal(await page.getByText("may have been rolled back").count(), 3);
+  assert.equal(await page.getByText("rolled back, and not saved").count(), 3);
   assert.equal((await post(page, "DROP ROLE brief")).error, null);
   await run(page, "CREATE TABLE kept (n int); SELECT * FROM kept; SELECT 1 / 0");
-  await page.getByText("CREATE TABLE: may have been rolled back").waitFor();
-  assert.equal(await page.getByText("not saved").count(), 0);
+  await page.getByText("CREATE TABLE: rolled back").waitFor();
   await run(page, "CREATE TABLE kept AS SELECT 1 AS n; SELECT 1 / 0");
-  await page.getByText("SELECT 1: may have been rolled back").waitFor();
+  await page.getByText("SELECT 1: rolled back").waitFor();
   assert.equal((await post(page, "CREATE TABLE kept (n int)")).error, null);
   await run(page, "BEGIN; INSERT INTO kept VALUES (1); SAVEPOINT a; ROLLBACK TO a; SELECT 1 / 0");
   await page.getByText("INSERT 0 1: rolled back").waitFor();
+});
+
+test("rows that a savepoint took back are not reported as saved", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  const undone = "SAVEPOINT a; INSERT INTO kept VALUES (2), (3); SAVEPOINT b; ROLLBACK TO a";
+  await run(page, `BEGIN; INSERT INTO kept VALUES (1); ${undone}; COMMIT`);
+  assert.deepEqual(await page.getByText(/^INSERT 0/).allTextContents(), [
+    "INSERT 0 1",
+    "INSERT 0 2: rolled back, and not saved",
+  ]);
+});
+
+test("a text commits in steps only where it cannot as one", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  const alone = "ALTER SYSTEM RESET epoch_interval";
+  const sql = `INSERT INTO kept VALUES (4); ${alone}; INSERT INTO kept VALUES (5), (6); SELECT 1 / 0`;
+  assert.equal((await post(page, sql)).error.code, "25001");
+  await run(page, sql);
+  assert.deepEqual(await page.getByText(/^(INSERT 0|ALTER SYSTEM)/).allTextContents(), [
+    "INSERT 0 1",
+    "ALTER SYSTEM",
+    "INSERT 0 2: rolled back, and not saved",
+  ]);
+  assert.deepEqual((await post(page, "FLUSH; SELECT sum(n) FROM kept")).results[1].rows, [["5"]]);
+  await run(page, "CREATE TABLE made AS SELECT 41 + 1 AS n; SELECT * FROM made");
+  await card(page, "1 row").getByText("42").waitFor();
+});
+
+test("a text that is stopped after its commit is reported as saved", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  await run(page, "CREATE MATERIALIZED VIEW stopped AS SELECT * FROM once");
+  const slow = "SELECT max(a.i + b.i + c.i) FROM n a, n b, n c";
+  await page
+    .getByRole("textbox", { name: "SQL" })
+    .fill(`DROP MATERIALIZED VIEW stopped; CREATE MATERIALIZED VIEW filling AS ${slow}`);
+  await page.getByRole("button", { name: "Run" }).click();
+  while (!(await post(page, "SELECT * FROM stopped")).error) await page.waitForTimeout(50);
+  const cancel = `SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE query LIKE 'DROP%filling%'`;
+  await post(page, cancel);
+  assert.match(await page.locator("main").getByRole("alert").innerText(), /^40003: /);
+  assert.equal(await page.getByText("rolled back").count(), 0);
+  assert.equal((await post(page, "DROP MATERIALIZED VIEW filling")).error, null);
+});
+
+test("a run after a lost answer sees that write's rows", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  await run(page, "ALTER SYSTEM SET epoch_interval = '30s'; FLUSH");
+  await page.route("**/sql", async (route) => {
+    if (!route.request().postDataJSON().sql.includes("INSERT")) return route.fallback();
+    await route.fetch();
+    await route.abort();
+  });
+  await run(page, "INSERT INTO kept VALUES (7)");
+  await page.getByText("may yet take effect").waitFor();
+  await run(page, "SELECT * FROM kept WHERE n = 7");
+  const found = await card(page, "1 row").count();
+  await run(page, "ALTER SYSTEM RESET epoch_interval");
+  assert.equal(found, 1);
+});
+
+test("a key that is pressed twice, or held on the button, runs a statement once", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  await run(page, "CREATE TABLE pressed (n int)");
+  const text = page.getByRole("textbox", { name: "SQL" });
+  await text.fill("INSERT INTO pressed VALUES (1)");
+  for (const atMs of [0, 150]) {
+    await text.evaluate((element, value) => {
+      const press = new KeyboardEvent("keydown", { key: "Enter", ctrlKey: true });
+      element.dispatchEvent(Object.defineProperty(press, "timeStamp", { value }));
+    }, atMs);
+    await page.getByRole("status").getByText("Took").waitFor();
+  }
+  await text.fill("INSERT INTO pressed VALUES (10)");
+  await page.getByRole("button", { name: "Run" }).focus();
+  for (let repeat = 0; repeat < 3; repeat++) {
+    await page.keyboard.down("Enter");
+    await page.getByRole("status").getByText("Took").waitFor();
+  }
+  const { results } = await post(page, "FLUSH; SELECT sum(n) FROM pressed");
+  assert.deepEqual(results[1].rows, [["11"]]);
 });
 
 test("a result that the answer's size cut says so", async (context) => {

@@ -46,6 +46,11 @@ impl Connection {
         }
     }
 
+    /// Whether the transaction has committed, though it may still wait for its new views.
+    pub fn is_committed(&self) -> bool {
+        self.transaction.is_committed
+    }
+
     /// A table with a primary key is emptied by a DELETE, which is part of the transaction. So is a
     /// stream, if filling its views again would lose history, or cannot be done.
     pub(super) async fn truncate(

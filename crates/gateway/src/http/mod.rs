@@ -1,6 +1,7 @@
 //! The HTTP port: the console, its SQL endpoint, and monitoring.
 
 mod console;
+mod fates;
 mod guard;
 mod sql;
 

@@ -19,9 +19,10 @@ use tidemark_query::{Client, Protocol, Session};
 use tokio::time::timeout;
 
 use super::Peer;
+use super::fates::{Fate, Fates, is_change};
 use super::guard::{self, Refusal};
 use crate::Shared;
-use crate::connection::{Block, Connection, Output, Reply};
+use crate::connection::{Block, Connection, Output, Prepared, Reply};
 use crate::places::SMALL_BYTES;
 use crate::statement::Statement;
 use crate::value::{ColumnWriter, Format};
@@ -41,6 +42,9 @@ struct Question {
     /// By this the sender can find its statement in `pg_stat_activity`, and cancel it.
     #[serde(default)]
     application_name: String,
+    /// Whether to commit wherever the text cannot go on as one transaction.
+    #[serde(default)]
+    splits: bool,
     #[serde(skip)]
     memory: Option<Reservation>,
 }
@@ -63,6 +67,9 @@ struct Outcome {
     columns: Vec<Heading>,
     rows: Vec<Vec<Option<String>>>,
     is_cut: bool,
+    /// Only of a statement that writes or defines.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    change: Option<Fate>,
 }
 
 #[derive(Serialize)]
@@ -155,13 +162,25 @@ async fn answer(shared: Arc<Shared>, connection: Connection, question: Question)
         max_rows: question.max_rows.unwrap_or(DEFAULT_MAX_ROWS),
         bytes_left: MAX_ANSWER_BYTES,
         changes_left: 0,
+        splits: question.splits,
+        fates: Fates::default(),
         memory: shared.node.connection_budget().charge(0),
     };
     let mut answer = Answer::default();
     let ran = shared.closed.run_until_cancelled(run.text(&question.sql, &mut answer.results)).await;
     if let Err(error) = ran.unwrap_or_else(|| Err(crate::shutting_down())) {
         run.connection.withdraw(&error).await;
-        answer.error = Some(run.connection.fail(error).into());
+        let is_committed = run.connection.is_committed();
+        let error = run.connection.fail(error);
+        if !is_committed {
+            let is_in_doubt = error.code == Code::OUTCOME_UNKNOWN;
+            run.fates.end_transaction(if is_in_doubt { Fate::Unknown } else { Fate::Undone });
+        }
+        answer.error = Some(error.into());
+    }
+    run.fates.end_transaction(Fate::Saved);
+    for (result, fate) in run.fates.by_result() {
+        answer.results[result].change = fate;
     }
     answer.notices = run.connection.take_notices().into_iter().map(|it| it.message).collect();
     shared.metrics.rows_returned.add(answer.results.iter().map(|it| it.rows.len() as u64).sum());
@@ -175,22 +194,21 @@ struct Run {
     bytes_left: usize,
     /// How many of the later statements write or define.
     changes_left: usize,
+    splits: bool,
+    fates: Fates,
     memory: Reservation,
 }
 
 impl Run {
     async fn text(&mut self, sql: &str, results: &mut Vec<Outcome>) -> Result<()> {
         let mut statements = self.connection.parse(sql.as_bytes()).await?.into_iter();
-        let changes = |it: &Statement| {
-            it.is_write() || matches!(it, Statement::Define(_) | Statement::CreateTableAs(_))
-        };
-        self.changes_left = statements.as_slice().iter().filter(|it| changes(it)).count();
+        self.changes_left = statements.as_slice().iter().filter(|it| is_change(it)).count();
         while let Some(statement) = statements.next() {
-            self.changes_left -= usize::from(changes(&statement));
+            self.changes_left -= usize::from(is_change(&statement));
             let interrupt = self.connection.interrupt();
             interrupt.check()?;
-            results
-                .extend(interrupt.guard(self.statement(statement, statements.len() == 0)).await?);
+            let is_last = statement.is_last(statements.as_slice());
+            interrupt.guard(self.statement(statement, is_last, results)).await?;
             tokio::task::consume_budget().await;
         }
         match self.connection.block() {
@@ -201,7 +219,12 @@ impl Run {
         }
     }
 
-    async fn statement(&mut self, statement: Statement, is_last: bool) -> Result<Option<Outcome>> {
+    async fn statement(
+        &mut self,
+        statement: Statement,
+        is_last: bool,
+        results: &mut Vec<Outcome>,
+    ) -> Result<()> {
         if matches!(statement, Statement::CopyFrom { .. } | Statement::CopyTo { .. }) {
             return Err(Error::unsupported("COPY over HTTP"));
         }
@@ -209,8 +232,31 @@ impl Run {
         if !prepared.parameters.is_empty() {
             return Err(Code(*b"42P02").error("there is no parameter $1"));
         }
+        let outcome = match self.execute(&prepared, is_last).await {
+            Err(error) if self.must_split(&prepared.statement, &error) => {
+                self.connection.sync().await?;
+                self.fates.end_transaction(Fate::Saved);
+                let outcome = Box::pin(self.execute(&prepared, true)).await?;
+                outcome.map(|it| Outcome { change: Some(Fate::Saved), ..it })
+            }
+            outcome => outcome?.inspect(|_| self.fates.note(&prepared.statement, results.len())),
+        };
+        results.extend(outcome);
+        Ok(())
+    }
+
+    /// A block or a name asks for one transaction, so those are never split.
+    fn must_split(&self, statement: &Statement, error: &Error) -> bool {
+        self.splits
+            && matches!(statement, Statement::Define(_))
+            && error.code == Code::ACTIVE_TRANSACTION
+            && self.connection.block() == Block::None
+            && self.connection.settings().write_id.is_none()
+    }
+
+    async fn execute(&mut self, prepared: &Prepared, is_last: bool) -> Result<Option<Outcome>> {
         let done = |tag: String| Some(Outcome { tag, ..Outcome::default() });
-        let outcome = match self.connection.execute(&prepared, Vec::new(), is_last).await? {
+        let outcome = match self.connection.execute(prepared, Vec::new(), is_last).await? {
             Reply::Done(tag) | Reply::Forget(_, tag) => done(tag.into()),
             Reply::Wrote(tag, rows) => done(format!("{tag} {rows}")),
             Reply::Rows(output) => Some(self.rows(output).await?),
