@@ -48,6 +48,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [backlog](backlog.md) | Queueing a costly view's input, so that it delays only itself |
 | [windows](windows.md) | Window functions and percentiles at the cost of the rows that change |
 | [retention-length](retention-length.md) | The longest that an interval can be, and lengthening stored retentions |
+| [view-clock](view-clock.md) | Stopping a view's retention, instead of taking its backlog in order |
 | [view-history](view-history.md) | Keeping what expired rows gave a view |
 | [aggregation](aggregation.md) | Accumulators, rollups and three forms of extremes |
 | [exact-sums](exact-sums.md) | Sums of floats that do not depend on order |

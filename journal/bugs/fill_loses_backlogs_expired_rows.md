@@ -12,7 +12,9 @@ before its fill. A later backlog loses nothing, since the fill gets the same row
 
 Only the backlog of the view with the retention counts here. Counting a reader's own would refuse truncations beside any suspended reader, whose history is known.
 
-**What is left.** From reading, rows can also wait at the entrance of the reader's cohort, if the cohort cannot be planned. A merge allows for those, and so does a replacement without `forget_expired`. A `TRUNCATE` does not.
+**What that left.** From reading, rows can also wait at the entrance of the reader's cohort, if the cohort cannot be planned. A `TRUNCATE` did not allow for those.
+[One clock for a view](../view-clock.md) ends both cases: no row expires while any waits, so a fill gets them all. The fix above now serves only views that an upgrade found stopped,
+and for those a `TRUNCATE` counts the entrance too.
 
 **Cost.** While such a view is behind, a `TRUNCATE` is judged as if its readers had history, even if no row has expired. If the view reads the table and another, that means `55000`.
 

@@ -1,4 +1,4 @@
-# A view that is created over a bad row which then expires cannot be healed (open)
+# A view that is created over a bad row which then expires cannot be healed
 
 **Found by** an independent test of [the fix to fills' clocks](forgetful_fill_counts_late_change.md), run by a model.
 
@@ -7,7 +7,6 @@ Two of five shapes of source did so before that fix, and all five do now.
 
 **Cause.** The reader's clock runs once its own import is done. The join has yet to meet the row, so no error stops the clock, and the correction is dropped as late.
 
-**Fix.** None was tried; [a related bug's](passing_error_of_fill_counts_late_change.md) would cover it. The fix that widened it stays, as the old bug was worse:
-in the finder's load, late changes had silently counted in 871 of 2,145 groups, and now in none of 2,092. This one gives an error, in a view that has no history to lose.
+**Fix.** [One clock for a view](../view-clock.md). It stands still until an epoch has served the new view without error.
 
-**Test.** [The script](../../scripts/bugs/open/fill_meets_bad_row_after_expiry.py) is an expected failure.
+**Test.** `a_new_reader_heals_of_a_row_whose_match_its_fill_met_after_the_retention` in `views`.

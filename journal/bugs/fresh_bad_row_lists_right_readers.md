@@ -1,4 +1,4 @@
-# A fresh bad row has right readers listed as outdated (open)
+# A fresh bad row has right readers listed as outdated
 
 **Found by** an independent test of the fixes for views, run by a model.
 
@@ -6,6 +6,6 @@
 
 **Cause, from reading.** It came with the listing of readers after [a late bad row](late_bad_row_fails_view_of_lagging_reader.md). `passes_thawed` blames any error behind a union while changes are parked, whatever the rows' times.
 
-**Not tried.** The listing stays, since readers that are wrong in silence are worse.
+**Fix.** [One clock for a view](../view-clock.md). No reader can count what its view did not show, so the listing is gone.
 
-**Test.** [The script](../../scripts/bugs/open/fresh_bad_row_lists_right_readers.py) is an expected failure.
+**Test.** Every test in `keeping/late.rs` ends by checking that no view is listed.

@@ -1,4 +1,4 @@
-# A late bad row fails a view while one of its readers is behind (open)
+# A late bad row fails a view while one of its readers is behind
 
 **Found by** an independent test of the fixes for views, run by a model. The last release does not have the bug.
 
@@ -7,7 +7,7 @@ Meanwhile the clock stands still, so the readers count other late readings.
 
 **Cause.** To park late changes for the reader, the view's expired groups must go on taking them. So they take their errors too.
 
-**Not fixed, but no longer silent.** When such a group may have raised an error, the view's readers are listed as outdated, whether or not a late change follows.
+**At first only noticed.** When such a group may have raised an error, the view's readers are listed as outdated, whether or not a late change follows.
 An error that a group stores is traced to that group. One of an expression over the groups is blamed on any expired group that changed in the same epoch.
 
 **Designs not built.**
@@ -16,5 +16,6 @@ An error that a group stores is traced to that group. One of an expression over 
   Readers in different cohorts go back to different times, so one set of withheld errors would not do.
 - Parking nothing, as in the last release. A reader that meets a bad row in its backlog, after that row has expired, would again fail for good, and would have to be dropped with its history. Here deleting the row ends the failure.
 
-**Tests.** `readers_are_right_or_doubted_after_a_late_bad_row_while_one_is_suspended` in `views`, which was seen to fail.
-[The script](../../scripts/bugs/open/late_bad_row_fails_view_of_lagging_reader.py) is an expected failure.
+**Fix.** [One clock for a view](../view-clock.md). The view still shows the row, so its query does fail on that reading. A bad reading for a row that it no longer shows fails nothing.
+
+**Test.** `a_late_bad_row_fails_a_view_only_while_that_shows_its_time` in `keeping`.

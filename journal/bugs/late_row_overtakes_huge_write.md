@@ -10,9 +10,8 @@
 partitions. That queue held no time still, so a trickle of late rows could not keep the view behind, which is what had ruled out a log in order of arrival.
 It [lost its rows](huge_write_loses_late_rows.md), and was taken out again.
 
-**Still open, and noticed.** The reader is listed in `system.views.outdated`. That happens if input was taken early, and the reader then got a change to a row
-that had expired when that input came. The change may have been one that came in time, so a listed view can be right. `slow_view_counts_late_row.py` and
-`late_row_overtakes_huge_write.py` in `scripts/bugs/open/` each show a case.
+**Then only noticed.** The reader is listed in `system.views.outdated`. That happens if input was taken early, and the reader then got a change to a row
+that had expired when that input came. The change may have been one that came in time, so a listed view can be right.
 
 | case | why even a sound second queue would not mend it |
 |---|---|
@@ -21,6 +20,6 @@ that had expired when that input came. The change may have been one that came in
 | Rows that are late for one retention and not for another, or whose time does not tell | Waiting could make them late where they were in time. |
 | Two inputs that meet without a gate | Nothing can wait there. |
 
-**Cost.** Each epoch reads one more key for each retention that is read. That was not measured.
+**Fix.** [One clock for a view](../view-clock.md). No row expires while the view is behind, so the reading is not late, and its order does not matter. The reader's number is the same as before; the view now shows it too, and nothing is listed.
 
-**Tests.** `overtaking.rs` in `views`. Its last test strains sixteen shapes in every way, and demands that each reader equals an unbroken one or is named.
+**Test.** `overtaking.rs` in `views`, and the two tests `a_late_row_behind_…` in `keeping`.

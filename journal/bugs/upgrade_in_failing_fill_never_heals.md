@@ -1,4 +1,4 @@
-# A failing fill that spans an upgrade cannot be healed (open)
+# A failing fill that spans an upgrade cannot be healed
 
 **Found by** an independent test of [the fix to fills' clocks](forgetful_fill_counts_late_change.md), run by a model.
 
@@ -7,6 +7,6 @@ The view then gives `22012` for good. The build before that fix healed it; the l
 
 **Cause.** From reading: the last release stores no clock for a fill, so the new one takes the last epoch's time, which is past the row's expiry.
 
-**Fix.** None was tried. The view is new, so it can be dropped and created again.
+**Fix.** [One clock for a view](../view-clock.md). The upgrade starts such a fill again, by that clock.
 
-**Test.** None in CI, which has no binary of the last release.
+**Test.** `an_upgrade_stops_it_at_the_last_epoch_and_starts_its_fills_again` in `meta`. It was not tried with the earlier release's program.

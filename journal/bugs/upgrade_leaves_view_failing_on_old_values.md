@@ -1,4 +1,4 @@
-# A failing view with a retention is neither replaced nor renewed (open)
+# A failing view with a retention is neither replaced nor renewed (partly open)
 
 **Found by** an independent test of the fixes for views, run by a model.
 
@@ -9,6 +9,8 @@ If the view fails only by that release's values, as through a `real` in an `IN` 
 
 **Cause.** [What a failing view owes its readers](fill_loses_row_of_a_failing_view.md) counts as their history, and nothing tells whether those rows have expired.
 
-**Not fixed.** Without that rule these statements and the renewal can lose a row in silence, which is worse. A fix needs the oldest time of the rows that a view fails on.
+**Fix.** [One clock for a view](../view-clock.md). It stops when the view fails, so nothing that the view owes has expired, and a replacement takes over its time.
 
-**Test.** [The script](../../scripts/bugs/open/failing_view_cannot_be_replaced.py) shows the refused replacement, as an expected failure. The upgrade has none: it needs the last release's program, or a backup of its own.
+**Still open** for a view that already fails when it is upgraded from format 3 or earlier. Its rows have gone on expiring, and nothing stored tells the oldest time of those that it fails on.
+
+**Test.** `a_failing_view_is_replaced_and_its_readers_get_what_it_owed_them` in `keeping`.

@@ -118,7 +118,7 @@ pub struct ViewReport {
     /// Absent in a cohort that is being filled.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub backlog: Option<crate::Backlog>,
-    /// A backlog may have let it count a change that came after its row had expired.
+    /// Only format 3 sets it, and nothing reads it.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub may_count_late: bool,
 }

@@ -3,8 +3,7 @@
 //!
 //! So a stream keeps its expired rows until all its views are known to have taken them without error:
 //! while one of them fails, is behind, suspended or being filled. They are *shown*, to queries,
-//! corrections and new views, only while one fails. Then the views with a retention that it reads
-//! also pass on every change.
+//! corrections and new views, only while one fails. A view has a [clock](crate::clocks) instead.
 //!
 //! A transaction's view *starts* at the commit, however late its fill does. Its streams are held from
 //! then on, and it goes without only the rows that had been saved, and had expired, before that.
@@ -17,7 +16,7 @@ use tidemark_base::{Code, CohortId, Error, RelationId, Timestamp};
 use crate::{Catalog, Omission, Purpose, Relation, SUSPENDED};
 
 /// An epoch's errors, which include those of the views that have a backlog.
-type Errors = BTreeMap<RelationId, Error>;
+pub(crate) type Errors = BTreeMap<RelationId, Error>;
 
 impl Omission {
     fn is_within(&self, other: &Self) -> bool {
@@ -39,9 +38,10 @@ impl Catalog {
         sources
     }
 
+    /// The streams under these views that have a retention and no hold.
     fn unheld_under(&self, views: impl Iterator<Item = RelationId>) -> BTreeSet<RelationId> {
         let mut sources = self.expiring_under(views);
-        sources.retain(|id| self.relations[id].hold.is_none());
+        sources.retain(|id| self.relations[id].is_stream() && self.relations[id].hold.is_none());
         sources
     }
 
@@ -52,17 +52,21 @@ impl Catalog {
     }
 
     /// The views with errors, and the suspended ones that have a state to go on from.
-    fn stopped<'a>(&'a self, errors: &'a Errors) -> impl Iterator<Item = RelationId> {
+    pub(crate) fn stopped<'a>(&'a self, errors: &'a Errors) -> impl Iterator<Item = RelationId> {
         let paused = self.suspended.keys().filter(|id| self.home(**id).is_some());
         errors.keys().chain(paused).copied()
     }
 
-    /// The relations that need a hold and have none, given an epoch's errors.
+    /// The streams that need a hold and have none, given an epoch's errors.
     pub fn missing_holds(&self, errors: &Errors) -> BTreeSet<RelationId> {
-        let mut streams =
-            self.unheld_under(self.stopped(errors).filter(|id| self.get(*id).is_ok()));
-        streams.retain(|id| self.relations[id].is_stream());
-        &streams | &self.missing_holds_for_failures(errors)
+        self.unheld_under(self.stopped(errors).filter(|id| self.get(*id).is_ok()))
+    }
+
+    /// The views that got one too before format 4, because a reader fails.
+    pub fn missing_holds_before_format_4(&self, errors: &Errors) -> BTreeSet<RelationId> {
+        let mut views = self.expiring_under(self.failing(errors));
+        views.retain(|id| self.relations[id].is_view() && self.relations[id].hold.is_none());
+        views
     }
 
     /// Those of them that are under a view whose own query fails.
@@ -174,10 +178,7 @@ impl Catalog {
     /// The streams that have no hold, under views that have started or are being filled, and so
     /// report no errors yet.
     pub fn missing_holds_for_fills(&self) -> BTreeSet<RelationId> {
-        let mut streams =
-            self.unheld_under(self.views_in_fills().chain(self.starts.keys().copied()));
-        streams.retain(|id| self.relations[id].is_stream());
-        streams
+        self.unheld_under(self.views_in_fills().chain(self.starts.keys().copied()))
     }
 
     /// The views that may yet turn out to fail, or do, given the errors of an epoch.
@@ -205,7 +206,7 @@ impl Catalog {
         &needless(self) & &needless(ran)
     }
 
-    /// A sentence for each hold that some view still needs, in an epoch that was pinned at `now`.
+    /// A sentence for each hold or stopped clock that some view still needs, in an epoch that was pinned at `now`.
     pub fn describe_holds(&self, errors: &Errors, now: Timestamp) -> Vec<String> {
         let unproven = self.unproven(errors);
         let why = |id: &RelationId| match errors.get(id).map(|error| error.code) {
@@ -216,9 +217,13 @@ impl Catalog {
             Some(_) => "fails",
         };
         let describe = |held: &Arc<Relation>| {
-            let seconds = now.since(held.hold.as_ref()?.expired_at).as_secs();
-            let views = &self.with_dependents([held.id].into()) & &unproven;
-            let mut views = views.iter().filter(|id| **id != held.id);
+            let (since, causes) = match held.is_view() {
+                true => (held.clock.stopped_at()?, &unproven | &self.being_filled().collect()),
+                false => (held.hold.as_ref()?.expired_at, unproven.clone()),
+            };
+            let seconds = now.since(since).as_secs();
+            let views = &self.with_dependents([held.id].into()) & &causes;
+            let mut views = views.iter();
             let (first, name) = (views.next()?, &held.name);
             let more = match views.count() {
                 0 => String::new(),

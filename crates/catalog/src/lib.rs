@@ -3,6 +3,7 @@
 
 pub mod access;
 mod change;
+mod clocks;
 mod cohort;
 mod fencing;
 mod filling;
@@ -35,6 +36,7 @@ use tidemark_base::{
 
 use access::{Access, RoleId};
 pub use change::Change;
+pub use clocks::RetentionClock;
 pub use cohort::{Cohort, Filling, MAX_SLOW_EPOCHS, Omission, SUSPENDED, Slice, ViewReport};
 pub use filling::{Purpose, Refill};
 pub use history::{Emptying, Expired, Loss};
@@ -108,7 +110,7 @@ pub struct Relation {
     pub time_zone: Option<String>,
     pub dropped: bool,
     pub truncated: Option<Arc<Truncation>>,
-    /// Present while a view that rests on it fails. Of a stream, only these rows then count as expired.
+    /// Of a stream, while it is [held](holding): only these rows count as expired. Before format 4 views had one too.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub hold: Option<Arc<Omission>>,
     /// No epoch that was pinned after this has an earlier hold.
@@ -137,6 +139,9 @@ pub struct Relation {
     /// Why its rows may be wrong, while it is [fenced](fencing).
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub fence: Option<String>,
+    /// Of a view with a retention: the time by which its rows expire.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub clock: RetentionClock,
 }
 
 /// What a stream's last `TRUNCATE` removed.
@@ -249,6 +254,7 @@ impl Relation {
             was_swept_by_key: false,
             adds_up: false,
             fence: None,
+            clock: RetentionClock::Running,
         }
     }
 

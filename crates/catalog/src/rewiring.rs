@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tidemark_base::{CohortId, RelationId};
 
-use crate::{Catalog, Expired, Relation};
+use crate::{Catalog, Expired, Relation, RetentionClock};
 
 impl Catalog {
     /// Whether a view may come to have history. It then shares no operator with the views that it
@@ -62,8 +62,12 @@ impl Catalog {
             return Err(format!("{} is suspended", reader.name));
         }
         self.check_has_all_rows(source.id)?;
+        // Only in entries from before format 4.
         if source.hold.is_some() {
             return Err(format!("a view that reads {} fails", source.name));
+        }
+        if matches!(source.clock, RetentionClock::StoppedAtUpgrade(_)) {
+            return Err(format!("{} or a reader has been stopped since the upgrade", source.name));
         }
         let shares = |cohort: CohortId| {
             let cohort = &self.cohorts[&cohort];

@@ -18,7 +18,7 @@ pub struct Backlog {
     pub bytes: u64,
     /// When the oldest of its queues was started.
     pub since: Timestamp,
-    /// It is taking changes as of the times of their arrival, which may need an epoch for each time.
+    /// Only format 3 sets it: the changes were taken as of their arrival, an epoch for each time.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub is_in_order: bool,
 }

@@ -16,6 +16,7 @@ mod batch;
 mod bucket;
 mod byte_rows;
 mod choice;
+mod clocks;
 pub mod codec;
 mod column_test;
 mod comparison;

@@ -515,12 +515,10 @@ impl<'a> Lowering<'a> {
         let reprobe =
             self.push(Work::Reprobe(Arc::clone(&rollups)), vec![self.tasks[&dimension]], false);
         let gate = Gate::new(self.graph.cohort, Name::Vertex(first), reprobe, vec![layout]);
-        let feeders = vec![state(dimension)];
-        self.plan.gates.push(Gate { feeders, is_looked_into: true, ..gate });
+        self.plan.gates.push(Gate { is_looked_into: true, ..gate });
         let inputs = vec![self.tasks[&facts], reprobe];
         let probe = self.push(Work::Probe(Arc::clone(&rollups)), inputs, false);
-        let gate = Gate::new(cohort, Name::Facts(first), probe, Vec::new());
-        self.plan.gates.push(Gate { feeders: vec![state(facts)], ..gate });
+        self.plan.gates.push(Gate::new(cohort, Name::Facts(first), probe, Vec::new()));
         let mut merges = Vec::new();
         for (member, &id) in ids.iter().enumerate() {
             merges.push(self.push(
@@ -601,13 +599,18 @@ impl<'a> Lowering<'a> {
         self.ends.insert(view.id, id);
         let layout = Layout::whole(self.graph.rows(output.vertex).types.clone());
         let layouts = vec![Layout { kept: stored.mapper.reads.clone(), ..layout }];
-        let gate = Gate::new(self.graph.cohort, Name::View(view.id), id, layouts);
-        self.plan.gates.push(Gate { feeders: vec![state], ..gate });
+        self.plan.gates.push(Gate::new(self.graph.cohort, Name::View(view.id), id, layouts));
         let task = &mut self.plan.tasks[id];
         (task.types, task.placed_by, task.site) =
             (types, placed_by, Some(VIEW_SITES + u64::from(view.id.0)));
         self.plan.sweeps.entry(state).and_modify(|sweep| sweep.views.push(id));
         self.plan.expiring.extend(view.retention.map(|_| (view.id, Arc::clone(view))));
+        if let Some(time) = view.clock.stopped_at() {
+            for vertex in lifetimes(self.graph, &[(view, output)]).into_keys() {
+                let clock = self.plan.stopped_clocks.entry(state_of(self.graph.cohort, vertex));
+                clock.and_modify(|it| *it = time.min(*it)).or_insert(time);
+            }
+        }
         if self.catalog.filling(self.graph.cohort).is_none() {
             self.plan.relations.insert(view.id, (id, stored));
         }

@@ -44,8 +44,6 @@ pub(crate) enum Port {
     Queued,
     /// The tasks that have a backlog in some partition.
     Behind,
-    /// The tasks whose retention stands still, because of a backlog or an error in some partition.
-    Delayed,
     /// The gates whose work has killed a node. Partition 0 gets them.
     Fatal,
     /// The stripes of deferred rows from which a write deletes.
@@ -57,8 +55,6 @@ pub(crate) enum Port {
     Claims,
     Losses,
     Postponed,
-    /// How far some partition's backlog lets its task's time go.
-    Times,
 }
 
 impl From<Port> for Address {

@@ -35,9 +35,8 @@ pub trait Operator: Debug + Send + Sync {
         None
     }
 
-    /// An input's column, if a change to a row of it changes only rows that have its value, or NULL,
-    /// in this column of the output.
-    fn carries(&self, _input: usize, _column: usize) -> Option<usize> {
+    /// The view by whose clock it counts that.
+    fn expiring_view(&self) -> Option<RelationId> {
         None
     }
 
@@ -54,17 +53,6 @@ pub trait Operator: Debug + Send + Sync {
     /// Whether it has work to do when `now()` moves.
     fn follows_clock(&self) -> bool {
         false
-    }
-
-    /// If so, how many of the next values of `now()` after `then` surely give it none. `rows` is its
-    /// first arrangement.
-    fn idle_ticks(
-        &self,
-        _rows: &Arrangement,
-        _then: Timestamp,
-        _ticks: &[Timestamp],
-    ) -> Result<usize> {
-        Ok(0)
     }
 
     /// How its inputs are stored, if it is a join from whose state a view can be read.
@@ -122,7 +110,7 @@ pub struct Context<'a> {
     pub(crate) partitions: u32,
     pub(crate) now: Timestamp,
     pub(crate) previous_now: Option<Timestamp>,
-    /// The time by which its cohort counts retention.
+    /// The time by which the vertex counts retention.
     pub(crate) expiry_clock: Timestamp,
     /// Which of the vertex's stored rows take no more changes.
     pub(crate) expiry: Option<Expiry>,

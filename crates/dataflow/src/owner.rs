@@ -17,7 +17,8 @@ use tidemark_catalog::{SUSPENDED, ViewReport};
 use tidemark_state::{Changes, StateRead};
 
 use crate::arrangement::Overlay;
-use crate::backlog::{Clocks, Doubts, Ledger, Times};
+use crate::backlog::{Ledger, resume_format_3};
+use crate::clocks::Clocks;
 use crate::correct::{Corrections, Effects};
 use crate::deferral::{Deferring, Resident};
 use crate::intake::take_in;
@@ -82,7 +83,6 @@ impl Owner {
             tally: Tally::new(tasks),
             ledger: Ledger::default(),
             clocks: Clocks::default(),
-            times: Times::default(),
             is_behind: vec![false; tasks],
             rejected: BTreeSet::new(),
             puts_off_drains: false,
@@ -121,8 +121,6 @@ impl Owner {
                 run.tally.lose(task, fault);
             }
             run.ledger = Ledger::load(&run.step.plan, &run.overlay)?;
-            let failing = Clocks::announce(&run.step, &run.overlay, &run.ledger, &mut run.outbox)?;
-            Times::announce(&run.ledger, &failing, &mut run.outbox);
             work_off_backlogs(&run.step, &run.overlay, &mut run.ledger, &mut run.outbox)?;
             run.inbox.receive_own(&mut run.outbox, run.partition)?;
         } else {
@@ -148,7 +146,7 @@ impl Owner {
             run.ok_or_else(|| Error::internal("an epoch is finished before its last stage"))?;
         run.sweep()?;
         let plan = &run.step.plan;
-        run.ledger.save(plan, &run.overlay, &run.times, run.step.now);
+        run.ledger.save(plan, &run.overlay, run.step.now);
         let gates = run.ledger.headers.keys().map(|&id| &plan.gates[id]);
         let queues = gates.filter(|it| plan.tasks[it.task].stage == READERS).map(|it| it.queue);
         let queues = queues
@@ -166,8 +164,8 @@ impl Owner {
         let internal = run.step.internal(runs.keys());
         runs.extend(transplants);
         let rejected = run.rejected.into_iter().filter(|_| self.partition.0 == 0).collect();
-        let discarded = run.clocks.discarded.iter().map(|&id| id..id.next());
-        let dropped = run.step.dropped().into_iter().chain(discarded).collect();
+        let obsolete = run.ledger.obsolete.iter().map(|&id| id..id.next());
+        let dropped = run.step.dropped().into_iter().chain(obsolete).collect();
         Ok(Outcome {
             changes: Changes { internal, runs, dropped },
             rejected,
@@ -193,7 +191,6 @@ struct Run {
     tally: Tally,
     ledger: Ledger,
     clocks: Clocks,
-    times: Times,
     /// For each task, whether its flow may be a part of a change that partitions take in slices.
     is_behind: Vec<bool>,
     rejected: BTreeSet<WriteAt>,
@@ -227,10 +224,8 @@ impl Run {
         Corrections::admit(step, *partition, overlay, inbox, rejected)?;
         self.inbox.void(|at| self.rejected.contains(at));
         store_queued(&self.step, &self.overlay, &mut self.ledger, &mut self.inbox)?;
-        self.times = Times::set(&self.step, &mut self.inbox)?;
-        self.ledger.doubts = Doubts::load(&self.step, &self.overlay, &self.ledger, &self.times)?;
-        let backlogs = (&mut self.ledger, &self.times);
-        self.clocks = Clocks::set(&self.step, &self.overlay, backlogs, &mut self.inbox)?;
+        self.clocks = Clocks::load(&self.step, &self.overlay)?;
+        resume_format_3(&self.step, &self.overlay, &mut self.ledger, &mut self.clocks)?;
         let plan = Arc::clone(&self.step.plan);
         for (_, gate) in self.inbox.take(Port::Fatal.into()).open()? {
             for &task in &plan.gates[stored::from_slice(gate)?].delays {
@@ -255,7 +250,7 @@ impl Run {
     fn sweep(&mut self) -> Result<()> {
         let plan = Arc::clone(&self.step.plan);
         for (&state, sweep) in &plan.sweeps {
-            let clock = self.step.sweep_clock().min(self.clocks.of(&self.step, state));
+            let clock = self.clocks.of(&self.step, state);
             let deleted = sweep.run(&mut self.overlay, state, (clock, self.step.now))?;
             for &id in sweep.views.iter().filter(|_| !deleted.keys.is_empty()) {
                 let Work::View { stored, .. } = &plan.tasks[id].work else { continue };
@@ -292,8 +287,7 @@ impl Run {
         let mendings = std::mem::take(&mut overlay.corrections.sites);
         let shared =
             Mutex::new(Shared { inbox, flows, consumers, tally, mendings, ledger, is_behind });
-        let (partition, times) = (*partition, &self.times);
-        let tasks = Tasks { step, partition, overlay, rejected, clocks, times, shared };
+        let tasks = Tasks { step, partition: *partition, overlay, rejected, clocks, shared };
         step.plan.schedules[stage].run(&mut outboxes, |outbox, id| tasks.run(id, outbox))?;
         overlay.corrections.sites = tasks.shared.into_inner().mendings;
         Ok(outboxes.iter_mut().flat_map(Outbox::take_all).collect())

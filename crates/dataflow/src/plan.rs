@@ -6,11 +6,11 @@ use std::sync::{Arc, OnceLock};
 
 use datafusion::logical_expr::Expr;
 use tidemark_base::{ArrangementId, Code, CohortId, Epoch, Error, RelationId, Result, Timestamp};
-use tidemark_catalog::{Catalog, Kind, Relation, Slice};
+use tidemark_catalog::{Catalog, Kind, Relation, RetentionClock, Slice};
 use tidemark_state::{KeyRange, StateRead, Visit};
 
 use crate::aggregate::Heritage;
-use crate::backlog::{Gate, GateId, Gates, Horizon, Mode, Unplanned, horizons};
+use crate::backlog::{Gate, GateId, Gates, Mode, Unplanned};
 use crate::correct::Site;
 use crate::deferral::{Deferral, Deferred, Source};
 use crate::frame::ExprId;
@@ -76,11 +76,6 @@ pub struct Plan {
     pub(crate) replacing: BTreeMap<RelationId, RelationId>,
     /// By the task that gathers an heir's partial results.
     pub(crate) heritages: BTreeMap<TaskId, Heritage>,
-    /// When each cohort that is being filled began.
-    pub(crate) fills: BTreeMap<CohortId, Timestamp>,
-    /// The operators of those that end the retention of another cohort's view, by their first
-    /// arrangements. Each comes with the arrangement of its import.
-    pub(crate) after_imports: BTreeMap<ArrangementId, ArrangementId>,
     /// For each stored vertex whose rows expire, by its first arrangement.
     pub(crate) sweeps: BTreeMap<ArrangementId, Sweep>,
     /// The views that have a retention.
@@ -101,13 +96,11 @@ pub struct Plan {
     pub(crate) unread_calls: BTreeSet<(ArrangementId, usize)>,
     pub(crate) gates: Gates,
     pub(crate) unplanned: BTreeMap<CohortId, Unplanned>,
-    /// For each operator that drops changes to a view's expired rows, the tasks that it rests on.
-    pub(crate) expiries: BTreeMap<TaskId, Vec<TaskId>>,
-    /// For each of those, the views among these tasks that are on hold, because a reader has failed.
-    pub(crate) holds: BTreeMap<TaskId, BTreeSet<RelationId>>,
-    /// For each task that ends a view, the tasks under it that let rows expire, if there are any.
-    pub(crate) expiring_under: BTreeMap<TaskId, Vec<TaskId>>,
-    pub(crate) horizons: BTreeMap<ArrangementId, Vec<Horizon>>,
+    /// Where the [clocks](crate::clocks) of vertices stand still, by their first arrangements.
+    pub(crate) stopped_clocks: BTreeMap<ArrangementId, Timestamp>,
+    /// The operators that end the retention of a view which has stood still since an upgrade, each
+    /// with the tasks that it rests on.
+    pub(crate) stopped_at_upgrade: BTreeMap<TaskId, Vec<TaskId>>,
     pub(crate) streams: BTreeMap<RelationId, Arc<Relation>>,
     pub(crate) deferrals: Vec<Arc<Deferral>>,
     /// By the first arrangement of each of their targets.
@@ -126,8 +119,7 @@ impl Plan {
         cohorts: &[Arc<Graph>],
         unplanned: &BTreeMap<CohortId, Error>,
     ) -> Result<Self> {
-        let fills = catalog.fillings().map(|(id, filling)| (id, filling.since)).collect();
-        let mut plan = Self { graphs: cohorts.to_vec(), fills, ..Self::default() };
+        let mut plan = Self { graphs: cohorts.to_vec(), ..Self::default() };
         let rewirings =
             catalog.fillings().flat_map(|(id, _)| catalog.rewirings(catalog.members(id)));
         plan.replacing = rewirings.map(|[_, old, new]| (new, old)).collect();
@@ -143,8 +135,6 @@ impl Plan {
         plan.heritages = cohorts.iter().filter_map(|graph| Heritage::of(graph, &plan)).collect();
         plan.index();
         plan.index_gates(catalog);
-        plan.index_expiring();
-        plan.horizons = horizons(&plan);
         plan.streams =
             plan.routes.keys().map(|id| (*id, Arc::clone(&catalog.relations[id]))).collect();
         plan.index_deferrals();
@@ -218,7 +208,7 @@ impl Plan {
     }
 
     fn index_gates(&mut self, catalog: &Catalog) {
-        let mut wanted = BTreeSet::new();
+        let (mut wanted, mut timed) = (BTreeSet::new(), BTreeSet::new());
         for (id, task) in self.tasks.iter().enumerate() {
             match &task.work {
                 Work::View { id: view, .. } if !catalog.suspended.contains_key(view) => {
@@ -226,34 +216,21 @@ impl Plan {
                 }
                 // It reads the view's state, so it must be given none of the changes that led there.
                 Work::SlicedImport(_) => drop(wanted.insert(task.inputs[0])),
-                Work::Operator { operator, .. } if operator.lifetime().is_some() => {
-                    let tasks = self.upstream(id);
-                    let held = |task: &TaskId| match &self.tasks[*task].work {
-                        Work::View { id, .. } => catalog.relations[id].hold.as_ref().map(|_| *id),
-                        _ => None,
-                    };
-                    self.holds.insert(id, tasks.iter().filter_map(held).collect());
-                    self.expiries.insert(id, tasks);
-                    let input = &self.tasks[task.inputs[0]];
-                    if matches!(input.work, Work::SlicedImport(_)) {
-                        self.after_imports.insert(task.state, input.state);
+                Work::Operator { operator, .. } if let Some(named) = operator.expiring_view() => {
+                    let cohort = catalog.cohorts.get(&cohort_of(task.state));
+                    let view = &catalog.relations[&cohort.map_or(named, |it| it.source(named))];
+                    self.stopped_clocks.extend(view.clock.stopped_at().map(|it| (task.state, it)));
+                    if !view.keeps_what_it_owes() {
+                        timed.extend(self.upstream(id));
+                    }
+                    if matches!(view.clock, RetentionClock::StoppedAtUpgrade(_)) {
+                        self.stopped_at_upgrade.insert(id, self.upstream(id));
                     }
                 }
                 _ => {}
             }
         }
-        let timed: BTreeSet<_> = self.expiries.values().flatten().copied().collect();
-        let filling = timed.iter().copied().filter(|&task| self.is_filling(task)).collect();
-        self.gates.index(&self.tasks, &self.routes, &wanted, &timed, &filling);
-    }
-
-    fn index_expiring(&mut self) {
-        let expires = |task: &TaskId| {
-            self.expiries.contains_key(task) || self.sweeps.contains_key(&self.tasks[*task].state)
-        };
-        let under = |tasks: &Vec<TaskId>| Vec::from_iter(tasks.iter().copied().filter(expires));
-        let views = self.views.iter().map(|(view, tasks)| (*view, under(tasks)));
-        self.expiring_under = views.filter(|(_, tasks)| !tasks.is_empty()).collect();
+        self.gates.index(&self.tasks, &self.routes, &wanted, &timed);
     }
 
     /// Whether a view that is not suspended needs the work that a queue is for.
@@ -266,15 +243,9 @@ impl Plan {
         self.gates.iter().map(|gate| gate.queue).collect()
     }
 
-    /// Whether a task's cohort is being filled.
-    pub(crate) fn is_filling(&self, task: TaskId) -> bool {
-        self.tasks[task].cohort.is_some_and(|cohort| self.fills.contains_key(&cohort))
-    }
-
-    /// The start of a vertex's fill, if it counts retention from then until the fill ends.
-    fn clock_of_fill(&self, state: ArrangementId) -> Option<Timestamp> {
-        let start = self.fills.get(&cohort_of(state)).copied();
-        start.filter(|_| !self.after_imports.contains_key(&state))
+    /// The time that a vertex has from its views, in an epoch that was pinned at `now`.
+    pub(crate) fn clock(&self, state: ArrangementId, now: Timestamp) -> Timestamp {
+        self.stopped_clocks.get(&state).copied().unwrap_or(now)
     }
 
     /// Whether a stream's corrections cannot be taken until a view is resumed or dropped, given the
@@ -361,7 +332,7 @@ impl Plan {
             projection,
             filters,
             partitions,
-            self.expiring.get(&relation).and_then(|view| Expiry::of(view, now)),
+            self.expiring.get(&relation).and_then(|view| Expiry::of(view, view.clock.at(now))),
         )
     }
 }
@@ -450,30 +421,6 @@ impl Step {
     /// How many rows of history this epoch gives a task's cohort.
     pub(crate) fn slice_rows(&self, task: &Task) -> u64 {
         self.duties.slice.filter(|slice| Some(slice.cohort) == task.cohort).map_or(0, |it| it.rows)
-    }
-
-    /// The time by which a vertex counts retention. It stands still while the cohort is filled, so
-    /// that no row expires with only a part of its history. After an import it does so only until
-    /// that is done, which [`Clocks`](crate::backlog::Clocks) sees to.
-    pub(crate) fn expiry_clock(&self, state: ArrangementId) -> Timestamp {
-        self.plan.clock_of_fill(state).unwrap_or(self.now)
-    }
-
-    /// The same in the last epoch.
-    pub(crate) fn previous_expiry_clock(&self, state: ArrangementId) -> Timestamp {
-        let fill = self.plan.clock_of_fill(state).or(self.previous.clock_of_fill(state));
-        fill.map_or(self.previous_now, |since| self.previous_now.min(since))
-    }
-
-    /// Whether this is the first epoch in which a cohort that was filled serves its views.
-    pub(crate) fn takes_over(&self, cohort: CohortId) -> bool {
-        self.previous.fills.contains_key(&cohort) && !self.plan.fills.contains_key(&cohort)
-    }
-
-    /// The time by which expired rows are deleted. A fill may have yet to import those that were
-    /// not expired at its start.
-    pub(crate) fn sweep_clock(&self) -> Timestamp {
-        self.plan.fills.values().copied().fold(self.now, Ord::min)
     }
 
     /// If a task's source has been replaced since the last epoch: the old view and the new one.

@@ -2,7 +2,7 @@
 //! epochs, so the rows that a task has no time for go to the owners' [queues](crate::backlog). Each
 //! owner takes slices of those through the rest of a reader's work, in its first stage.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -13,7 +13,7 @@ use tidemark_catalog::Op;
 use tidemark_sql::batch::columns_bytes;
 
 use crate::arrangement::Overlay;
-use crate::backlog::{GateId, Header, Ledger, Mode, Queued, Times};
+use crate::backlog::{GateId, Header, Ledger, Mode, Queued};
 use crate::deferral::post_retractions;
 use crate::lane::{Bill, Desk, Lane, checked};
 use crate::mail::{Address, Inbox, Outbox, Port};
@@ -32,15 +32,13 @@ pub struct Reader {
     sequence: i64,
     /// The last write that was pushed, and the size of its rows so far.
     write: Option<(WriteAt, usize)>,
-    /// The streams that it has got writes for.
-    written: BTreeSet<RelationId>,
 }
 
 impl Reader {
     pub fn new(step: Arc<Step>) -> Self {
         let (outbox, history) = (Outbox::new(step.partitions), BTreeMap::new());
-        let (bill, live, written) = Default::default();
-        Self { step, outbox, bill, live, history, sequence: 0, write: None, written }
+        let (bill, live) = Default::default();
+        Self { step, outbox, bill, live, history, sequence: 0, write: None }
     }
 
     /// Takes one part of a write. Rows of a table that the plan does not know are ignored.
@@ -60,7 +58,6 @@ impl Reader {
             keyed.post((at, op), &mut self.sequence, &rows, Address::new(id, 0), &mut self.outbox);
             return Ok(());
         }
-        self.written.insert(table);
         let desk = &mut Desk { step: &self.step, outbox: &mut self.outbox, bill: &mut self.bill };
         if !guarded {
             let earlier = self.write.filter(|write| write.0 == at).map_or(0, |write| write.1);
@@ -88,7 +85,6 @@ impl Reader {
         rows: &RecordBatch,
         shares: &BTreeMap<CohortId, RecordBatch>,
     ) -> Result<()> {
-        self.written.insert(stream);
         let desk = &mut Desk { step: &self.step, outbox: &mut self.outbox, bill: &mut self.bill };
         post_retractions(desk.step, (at, stream), &Batch::inserting(rows), desk.outbox);
         desk.outbox.set_guard(Some(at));
@@ -121,7 +117,6 @@ impl Reader {
         self.history.into_values().for_each(|lane| drop(lane.finish(desk)));
         self.bill.post(&mut self.outbox);
         post_fatal(&self.step, &mut self.outbox);
-        Times::announce_writes(&self.step, &self.written, &mut self.outbox);
         Ok(self.outbox.take_all())
     }
 }

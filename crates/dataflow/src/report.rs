@@ -8,7 +8,7 @@ use tidemark_catalog::{Backlog, SUSPENDED, ViewReport};
 use tidemark_state::KeyRange;
 
 use crate::arrangement::Overlay;
-use crate::backlog::{Ledger, Mode, Unplanned};
+use crate::backlog::{Ledger, Unplanned};
 use crate::deferral::marks_of;
 use crate::import::{Import, exchange_fault};
 use crate::meter::Charge;
@@ -153,7 +153,7 @@ impl Tally {
                 is_damaged: self.lost.iter().any(|task| tasks.binary_search(task).is_ok()),
                 is_busy: !is_served && backlog.is_some(),
                 backlog: backlog.filter(|_| is_served),
-                may_count_late: is_served && ledger.doubts.concern(tasks),
+                may_count_late: false,
             });
         }
         for (&cohort, Unplanned { error, views, tasks }) in &plan.unplanned {
@@ -198,10 +198,9 @@ fn verify_deferred(
 /// All that waits for some ascending tasks.
 fn backlog_of(tasks: &[TaskId], plan: &Plan, ledger: &Ledger) -> Option<Backlog> {
     let delays = |id| plan.gates[id].delays.iter().any(|task| tasks.binary_search(task).is_ok());
-    let own = ledger.headers.iter().filter(|(id, _)| delays(**id)).map(|(id, header)| {
+    let own = ledger.headers.iter().filter(|(id, _)| delays(**id)).map(|(_, header)| {
         let (rows, bytes) = header.size();
-        let is_in_order = header.has_later() && plan.gates[*id].mode == Mode::Running;
-        Backlog { rows, bytes, since: header.since, is_in_order }
+        Backlog { rows, bytes, since: header.since, is_in_order: false }
     });
     own.reduce(Backlog::plus)
 }

@@ -19,9 +19,7 @@ use crate::arrangement::{Chunk, Overlay};
 use crate::bucket::Bucket;
 use crate::read::Store;
 use crate::task::TaskId;
-use crate::{
-    Batch, Context, Edits, Entries, Expiry, Graph, Output, Vertex, VertexId, codec, position_of,
-};
+use crate::{Context, Edits, Entries, Expiry, Graph, Output, Vertex, VertexId, codec, position_of};
 
 /// The arrangement of a vertex that holds the cursors of its others.
 const CURSORS: u64 = Context::ARRANGEMENTS as u64 - 1;
@@ -44,26 +42,6 @@ pub struct Lifetime {
 impl Lifetime {
     pub(crate) fn of(view: &Relation) -> Option<Self> {
         view.time_column.zip(view.retention).map(|(column, retention)| Self { column, retention })
-    }
-
-    /// For times of this type.
-    pub(crate) fn expiry(self, times: &DataType, now: Timestamp) -> Expiry {
-        Expiry::new(self.column, *times == DataType::Date32, self.retention, now)
-    }
-
-    /// Those of some rows that have expired by the second time, and had not by the first.
-    pub(crate) fn expired_between(
-        self,
-        rows: &Batch,
-        [from, to]: [Timestamp; 2],
-    ) -> Result<Vec<u32>> {
-        let times = &rows.columns[self.column];
-        let expired = |clock| self.expiry(times.data_type(), clock).expired(times);
-        Ok((&expired(to)? & &!&expired(from)?).set_indices_u32().collect())
-    }
-
-    pub(crate) fn micros(self) -> i64 {
-        self.retention.length().as_micros().try_into().unwrap_or(i64::MAX)
     }
 }
 
@@ -193,8 +171,8 @@ impl Sweep {
         Expiry::new(self.lifetime.column, self.is_date, self.lifetime.retention, now)
     }
 
-    pub fn retention_us(&self) -> i64 {
-        self.lifetime.micros()
+    pub fn retention(&self) -> Retention {
+        self.lifetime.retention
     }
 
     /// Deletes what has expired by `clock`, and returns those entries of the vertex's rows.

@@ -12,9 +12,9 @@ use tidemark_catalog::SUSPENDED;
 use crate::aggregate::{Audience, Combine, Gathering, Groups, Rollups, rollup};
 use crate::arrangement::Overlay;
 use crate::backlog::{
-    Clocks, Copiers, FactsGate, Ledger, Parked, Passage, Terms, Times, Untaken, Verdict,
-    combine_at_owner, thawed,
+    Copiers, FactsGate, Ledger, Passage, Terms, Untaken, Verdict, combine_at_owner,
 };
+use crate::clocks::Clocks;
 use crate::correct::{Mending, mend_top};
 use crate::mail::{Address, Inbox, Letters, Outbox, Port};
 use crate::meter::Meter;
@@ -40,7 +40,6 @@ pub(crate) struct Tasks<'a> {
     pub overlay: &'a Overlay,
     pub rejected: &'a BTreeSet<WriteAt>,
     pub clocks: &'a Clocks,
-    pub times: &'a Times,
     pub shared: Mutex<Shared<'a>>,
 }
 
@@ -147,7 +146,7 @@ impl Tasks<'_> {
         let (header, active) = (shared.ledger.headers.remove(&gate_id), shared.ledger.active);
         drop(shared);
         let (mut passage, mut output) =
-            (Passage::new((step, self.times), overlay, gate_id, header), Output::default());
+            (Passage::new(step, overlay, gate_id, header), Output::default());
         if let Some(flows) = passage.admit(flows, terms, follows_backlog, active)? {
             let outcome = step.allowance.watch(gate.queue, || work(flows, terms, outbox))?;
             match (passage.settle(terms, outcome.as_ref().err().cloned())?, outcome) {
@@ -159,7 +158,6 @@ impl Tasks<'_> {
                 _ => {}
             }
         }
-        passage.look_ahead()?;
         let is_behind = passage.is_partial();
         let Passage { header, errors, fault, .. } = passage;
         errors.into_iter().for_each(|(it, weight)| *output.errors.entry(it).or_default() += weight);
@@ -205,11 +203,6 @@ impl Tasks<'_> {
         let mut turn = Turn { id, task, context, tasks: self, outbox, flows };
         let flow = turn.run()?;
         self.overlay.write_through(task.state, &mended)?;
-        if let Some(Some(input)) = turn.flows.first()
-            && thawed::may_have_failed((step, self.clocks), task, input, &turn.context.errors)?
-        {
-            self.shared.lock().ledger.doubts.blame(&step.plan, id);
-        }
         *mending = turn.context.mending;
         if let Some(oldest) = turn.context.oldest {
             self.shared.lock().tally.oldest.insert(id, oldest);
@@ -250,9 +243,10 @@ impl Tasks<'_> {
     ) -> Result<()> {
         let untaken = self.untaken(self.step.plan.tasks[id].inputs[1]);
         let (gate_id, mut shared) = (self.step.plan.gates.of(id).start, self.shared.lock());
-        let backlogs = (shared.ledger.headers.remove(&gate_id), shared.ledger.active);
+        let header = shared.ledger.headers.remove(&gate_id);
         drop(shared);
-        let mut gate = FactsGate::new((self.step, self.times), self.overlay, gate_id, backlogs);
+        let Self { step, overlay, .. } = *self;
+        let mut gate = FactsGate { step, overlay, gate: &step.plan.gates[gate_id], header };
         rollups.probe(context, (facts, &mut gate), untaken.as_ref(), id, outbox)?;
         if let Some(header) = gate.header {
             self.shared.lock().ledger.headers.insert(gate_id, header);
@@ -354,14 +348,6 @@ impl Turn<'_, '_> {
                 let rows = |(input, types): (usize, &Vec<_>)| {
                     flow(input).map_or_else(|| Batch::empty(types), |f| f.rows().clone())
                 };
-                if let Some(Flow::Rows(changes)) = flow(0) {
-                    Parked::add((step, context.overlay), self.id, changes, context.expiry_clock)?;
-                    if let Some(lifetime) = operator.lifetime() {
-                        let doubts = &mut self.tasks.shared.lock().ledger.doubts;
-                        let times = [context.expiry_clock, self.tasks.times.of(self.id)];
-                        doubts.watch((self.id, lifetime), changes, times)?;
-                    }
-                }
                 operator.run(context, input_types.iter().enumerate().map(rows).collect())?
             }
             (Work::Arrange(rows), Some(input)) => {

@@ -96,7 +96,7 @@ impl Client {
         let replace = |kept: Kept, sql| {
             format!("CREATE OR REPLACE MATERIALIZED VIEW {} AS {sql}", kept.view())
         };
-        let kept = match self.random.u32(..10) {
+        let kept = match self.random.u32(..11) {
             0..4 => self.suspend(&connection, kept.root()).await.map(|()| kept)?,
             4..6 if kept != Kept::Rewritten => {
                 let describe = |result| Action::Resume(kept, result);
@@ -113,7 +113,8 @@ impl Client {
                 connection.statement(&format!("INSERT INTO {ASIDES} VALUES (0, NULL)")).await?;
                 connection.statement(&format!("TRUNCATE {ASIDES}")).await.map(|()| Kept::Mixed)?
             }
-            _ => return self.replace_beneath(&connection, id).await,
+            9 => return self.replace_beneath(&connection, id).await,
+            _ => return self.hold_beneath(&connection, id).await,
         };
         self.move_on().await;
         self.connect().await?.read(When::Latest, vec![kept.source()]).await.map(drop)
@@ -136,6 +137,48 @@ impl Client {
                 return result;
             }
         }
+    }
+
+    /// Sends late rows to a view with a retention while one of its readers is suspended, and afterwards.
+    async fn hold_beneath(&mut self, connection: &Connection, id: u64) -> Result<(), Failure> {
+        let [table, base, running, resting] = ["source", "base", "running", "resting"]
+            .map(|it| format!("history_{it}_{}_{id}", self.shared.run_name));
+        let (start_us, kept) = (connection.now_us(), format!("'{} s'", SHORT_RETENTION.as_secs()));
+        let late = format!(
+            "INSERT INTO {table} SELECT ts, 1 FROM {table}, generate_series(1, {DRAFTED_ROWS}) \
+             WHERE v = 0"
+        );
+        for sql in [
+            format!("CREATE TABLE {table} (ts timestamptz, v int)"),
+            format!(
+                "CREATE MATERIALIZED VIEW {base} WITH (time_column = 'ts', retention = {kept}) AS \
+                 SELECT ts, sum(v) v FROM {table} GROUP BY ts"
+            ),
+            format!("CREATE MATERIALIZED VIEW {running} AS SELECT sum(v) v FROM {base}"),
+            format!("CREATE MATERIALIZED VIEW {resting} AS SELECT v FROM {base}"),
+            format!("ALTER MATERIALIZED VIEW {resting} SUSPEND"),
+            format!("INSERT INTO {table} SELECT now() - interval {kept}, 0 FROM {running}"),
+            late.clone(),
+        ] {
+            connection.statement(&sql).await?;
+        }
+        self.move_on().await;
+        let connection = self.connect().await?;
+        let total = async |view: &str| {
+            let sql = format!("SELECT coalesce(sum(v), 0) FROM {view}");
+            Ok::<i64, Failure>(connection.rows_or_record::<1>(&sql).await?.concat().iter().sum())
+        };
+        let shown = total(&base).await?;
+        connection.statement(&format!("ALTER MATERIALIZED VIEW {resting} RESUME")).await?;
+        while total(&base).await? != 0 && self.shared.is_running() {
+            sleep(SHORT_RETENTION / 4).await;
+        }
+        if self.shared.is_running() {
+            connection.statement(&late).await?;
+            let totals = [shown, total(&running).await?, total(&resting).await?];
+            connection.record(start_us, Action::HeldBeneath(totals));
+        }
+        connection.statement(&format!("DROP TABLE IF EXISTS {table} CASCADE")).await
     }
 
     /// Replaces a view whose rows have expired, beneath one that has their sum.

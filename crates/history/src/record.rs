@@ -49,6 +49,9 @@ pub enum Action {
     /// A view with expired rows was made to double its values, and its reader had these totals
     /// before and after.
     ReplacedBeneath(Result<(), Failure>, [i64; 2]),
+    /// A view with a retention got late rows while one reader was suspended, and more after it had let
+    /// them expire. These are its total meanwhile, and each reader's in the end.
+    HeldBeneath([i64; 3]),
     /// A write by a connection that knew an earlier definition, and the prices that it left.
     Overtaken(Way, Result<(), Failure>, Vec<i64>),
     /// A block that swaps a table's rows, and each state that readers saw in turn: the count and sum

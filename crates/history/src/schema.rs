@@ -216,6 +216,11 @@ pub fn setup_sql() -> Vec<String> {
     };
     let shapes = Shape::VIEWED.into_iter().chain(Shape::TIMED).chain([Shape::Fragile]);
     sql.extend(shapes.map(|shape| create(&shape.view(), shape)));
+    // A fill would stop this view's clock. No later view takes it along if a reader comes between.
+    let fading = Shape::Fading.view();
+    sql.push(format!(
+        "CREATE MATERIALIZED VIEW IF NOT EXISTS {fading}_rows AS SELECT count(*) FROM {fading}"
+    ));
     let panel = |it: Panel| {
         let name = Shape::Metered(it, Slice::Whole).view();
         format!("CREATE MATERIALIZED VIEW IF NOT EXISTS {name} AS {}", it.sql())

@@ -1,7 +1,9 @@
-//! History that a view with a retention gives its readers while they are behind, or being filled again.
+//! History that a view of an earlier release gives its readers while they are behind, or being filled again.
 //!
-//! A fill counts retention from its start, and so may take the late changes that a served reader drops.
-//! It may take that reader's place only if no row that the reader was given has expired meanwhile. A merge
+//! None arises from a view that [keeps what it owes](tidemark_catalog::Relation::keeps_what_it_owes). So this
+//! decides only the entries of format 3, and for the views that an upgrade found stopped or has yet to renew.
+//!
+//! A fill may take a reader's place only if no row that the reader was given has expired meanwhile. A merge
 //! also gives way to its copy's history. A replacement cannot, as every later try would have that too.
 
 use std::collections::BTreeSet;
@@ -11,21 +13,21 @@ use tidemark_catalog::{Catalog, Change, Expired, Purpose};
 
 use crate::{EpochRecord, MetaState};
 
-/// The views with a retention that a view names.
+/// Those of such views with a retention that a view names.
 fn expiring_sources(catalog: &Catalog, view: RelationId) -> impl Iterator<Item = RelationId> {
     let sources = catalog.relations.get(&view).into_iter().flat_map(|view| view.sources());
     sources.filter(|id| {
-        catalog.relations.get(id).is_some_and(|it| it.is_view() && it.retention.is_some())
+        catalog
+            .relations
+            .get(id)
+            .is_some_and(|it| it.is_view() && it.retention.is_some() && !it.keeps_what_it_owes())
     })
 }
 
 /// Each cohort with each view with a retention that it reads, and that an epoch has left behind or failing.
 /// Such a view owes its readers the rows in its backlog, and those that it fails on. Nothing tells their
 /// times, so they count as history that a fill would lose.
-pub fn awaited_history(
-    catalog: &Catalog,
-    record: &EpochRecord,
-) -> BTreeSet<(CohortId, RelationId)> {
+fn awaited_history(catalog: &Catalog, record: &EpochRecord) -> BTreeSet<(CohortId, RelationId)> {
     let behind = record.backlogs.keys().copied().filter(|id| catalog.get(*id).is_ok());
     let owing: BTreeSet<_> = behind.chain(catalog.failing(&record.view_errors)).collect();
     let mut awaited = readings(catalog, catalog.with_dependents(owing.clone()));
@@ -42,6 +44,14 @@ fn lagging_readings(catalog: &Catalog, record: &EpochRecord) -> BTreeSet<(Cohort
     let is_behind = |view: &RelationId| record.backlogs.contains_key(view);
     let (behind, current): (Vec<_>, _) = catalog.live().map(|it| it.id).partition(is_behind);
     &readings(catalog, behind) - &readings(catalog, current)
+}
+
+/// Both of those.
+pub fn waiting_history(
+    catalog: &Catalog,
+    record: &EpochRecord,
+) -> BTreeSet<(CohortId, RelationId)> {
+    &awaited_history(catalog, record) | &lagging_readings(catalog, record)
 }
 
 /// The cohort of each of these views, with each view with a retention that it names.

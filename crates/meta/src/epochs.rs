@@ -202,7 +202,7 @@ pub struct RelationStats {
     /// If it has a retention: the least time among the rows that each cohort has been given of it.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub oldest_in: BTreeMap<CohortId, Timestamp>,
-    /// Some partition has reported, in the last epoch, that the view may have counted a late change.
+    /// Only format 3 sets it, and nothing reads it.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub may_count_late: bool,
 }
@@ -306,7 +306,7 @@ impl Epochs {
     /// The time for an attempt that begins `now`.
     pub(crate) fn next_time(&self, now: Timestamp) -> Timestamp {
         let current = self.current();
-        // A view that needs an epoch for each time that it has missed gains only if some repeat.
+        // In format 3 a view could need an epoch for each time that it had missed, so some repeated.
         let repeats_time = current.epoch.0.is_multiple_of(2)
             && now.0.saturating_sub(current.pinned_at.0) < LONGEST_REPEAT_US
             && current.backlogs.values().any(|it| it.is_in_order);

@@ -1,4 +1,4 @@
-//! Which cohorts have rows that have expired, and which streams must keep theirs.
+//! Which cohorts have rows that have expired, and which streams and views must keep theirs.
 //!
 //! Each commit notes the least time among the rows that each cohort was given of each source with a
 //! retention. Rows that are deleted later stay in that figure, so it errs towards keeping history.
@@ -33,6 +33,7 @@ pub fn expired(
     let mut expired =
         Expired { large_views: large.map(|(id, _)| *id).collect(), ..Expired::default() };
     for source in catalog.defined() {
+        let now = if source.keeps_what_it_owes() { source.clock.at(now) } else { now };
         let Some(cutoff) = source.cutoff(now) else { continue };
         for (&id, cohort) in &catalog.cohorts {
             let oldest = match stats.get(&source.id) {
@@ -165,16 +166,32 @@ impl MetaState {
         let (errors, Some(ran)) = (&record.view_errors, self.catalog_at(record.catalog)) else {
             return;
         };
-        let (missing, needless) = if self.replays_before(3) {
+        let (mut missing, needless) = if self.replays_before(3) {
             let idle = errors.keys().chain(catalog.suspended.keys()).chain(catalog.unfilled.keys());
             (catalog.missing_holds_for_failures(errors), catalog.holds_apart_from(idle.copied()))
         } else {
             (catalog.missing_holds(errors), catalog.needless_holds(&ran, errors))
         };
+        if self.replays_before(4) {
+            missing.extend(catalog.missing_holds_before_format_4(errors));
+        }
         if !missing.is_empty() || !needless.is_empty() {
             let ends = commit.pins.iter().map(|pin| pin.start).collect();
             let expired = Omission { expired_at: record.pinned_at, ends };
             self.amend(|catalog, _| catalog.revise_holds(&missing, &needless, expired));
+        }
+    }
+
+    /// Stops and starts the clocks of views, for an attempt that is about to begin.
+    pub(crate) fn revise_clocks(&mut self, now: Timestamp) {
+        if self.replays_before(4) {
+            return;
+        }
+        let (last, catalog) = (self.epochs.current(), self.catalog());
+        let ran = self.catalog_at(last.catalog).unwrap_or_else(|| catalog.clone());
+        let clocks = catalog.clock_changes((&ran, &last.view_errors), [last.pinned_at, now]);
+        if !clocks.is_empty() {
+            self.amend(|catalog, _| catalog.set_clocks(&clocks));
         }
     }
 

@@ -23,7 +23,7 @@ mod topology;
 mod transactions;
 mod views;
 
-pub use arising::awaited_history;
+pub use arising::waiting_history;
 pub use epochs::{
     Commit, EpochRecord, Epochs, Intake, OpenAttempt, OwnerReport, Rebase, RelationStats, Staged,
     digest,

@@ -204,10 +204,14 @@ impl MetaState {
             }
             Command::Begin { now, setback } => {
                 let now = self.time_of_attempt(now);
+                self.roll_back_trial();
                 self.lengthen_old_retentions();
+                // A trial and a fill are judged by the clocks, and may then stop more of them.
+                self.revise_clocks(now);
                 self.begin_trial(now);
                 let slice = self.prepare(now, setback);
                 self.hold_for_fills(now);
+                self.revise_clocks(now);
                 let catalog = self.catalog().version;
                 return Ok(Reply::Begun(self.epochs.begin(now, catalog, slice)));
             }

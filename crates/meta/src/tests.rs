@@ -1,5 +1,6 @@
 //! The life of views, as the meta group decides it.
 
+mod clocks;
 mod history;
 mod retention;
 
@@ -599,21 +600,6 @@ fn every_other_epoch_repeats_the_time_while_a_backlog_is_taken_in_order() {
         }
         // The first of the seven began without the backlog.
         assert_eq!(seen.len(), 1 + times);
-    }
-}
-
-#[test]
-fn a_view_is_doubted_while_any_partition_says_that_it_may_count_a_late_change() {
-    let mut script = Script::new(10);
-    let id = script.state.catalog().find("old").unwrap().id;
-    let cohort = script.state.catalog().home(id).unwrap();
-    for said in [[true, false], [false, false]] {
-        let mut commit = script.begin();
-        let report =
-            |may_count_late| ViewReport { id, cohort, may_count_late, ..Default::default() };
-        commit.owners[0].views = said.map(report).into();
-        script.commit(commit).unwrap();
-        assert_eq!(script.state.stats[&id].may_count_late, said[0]);
     }
 }
 

@@ -76,7 +76,6 @@ impl MetaState {
 
     /// Makes the attempt that is about to begin a trial, if a write is due.
     pub(crate) fn begin_trial(&mut self, now: Timestamp) {
-        self.roll_back_trial();
         let Some((id, write)) = self.transactions.due.take() else { return };
         let (catalog, views, stats) =
             (self.catalog().clone(), self.views.clone(), self.stats.clone());

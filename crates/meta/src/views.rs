@@ -86,10 +86,11 @@ impl MetaState {
         self.views.fills.iter().map(|(id, fill)| (*id, fill.progress)).collect()
     }
 
-    /// Whether the next epoch would bring a fill or a backlog forward, and so should not wait for its interval.
+    /// Whether the next epoch would bring a fill, a backlog or a stopped clock forward, and so should not wait for its interval.
     pub fn has_fill_work(&self) -> bool {
         self.views.fills.keys().any(|id| Some(*id) != self.views.stalled)
             || self.catalog().can_start_fill()
+            || self.catalog().has_clock_to_start(&self.epochs.current().view_errors)
             || self
                 .epochs
                 .current()
@@ -183,6 +184,11 @@ impl MetaState {
         });
         if !may_merge {
             self.views.unmergeable = self.catalog().version;
+            // Starting the clocks again makes another version.
+            let last = self.epochs.current();
+            if self.catalog().has_clock_to_start(&last.view_errors) {
+                self.views.postpone_merges(last.clock);
+            }
         }
         if error.is_some() {
             self.views.false_starts = 0;
@@ -346,14 +352,13 @@ impl MetaState {
         }
         let reports = || commit.owners.iter().flat_map(|owner| &owner.views);
         for stats in self.stats.values_mut() {
-            (stats.last_cpu, stats.state_bytes, stats.may_count_late) = (Duration::ZERO, 0, false);
+            (stats.last_cpu, stats.state_bytes) = (Duration::ZERO, 0);
         }
         for report in reports() {
             let stats = self.stats.entry(report.id).or_default();
             let cpu = report.cpu + report.readers_cpu;
             (stats.cpu, stats.last_cpu) = (stats.cpu + cpu, stats.last_cpu + cpu);
             stats.state_bytes += report.state_bytes;
-            stats.may_count_late |= report.may_count_late;
             if let Some(fill) = self.views.fills.get_mut(&report.cohort) {
                 *fill.view_rows.entry(report.id).or_default() += report.row_delta;
             } else if catalog.filling(report.cohort).is_none() {

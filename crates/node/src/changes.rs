@@ -60,7 +60,7 @@ struct Window {
 
 impl Window {
     fn unexpired((snapshot, view): (&Snapshot, &Relation)) -> Option<Self> {
-        let Expiry { column, oldest_kept } = Expiry::of(view, snapshot.pinned_at)?;
+        let Expiry { column, oldest_kept } = Expiry::of(view, view.clock.at(snapshot.pinned_at))?;
         Some(Self { column, from: oldest_kept, until: None })
     }
 

@@ -12,7 +12,7 @@ use tidemark_catalog::{
 };
 use tidemark_cluster::Need;
 use tidemark_epoch::compute_off_thread;
-use tidemark_meta::{Command, Reply, Setting, awaited_history, expired};
+use tidemark_meta::{Command, Reply, Setting, expired, waiting_history};
 use tidemark_sql::{Zone, allowing_for_zones_of_view, plan_view};
 use tidemark_views::Planner;
 
@@ -244,7 +244,7 @@ impl Node {
         };
         let tables = tables.iter().copied().collect();
         snapshot.catalog.emptying(&tables, forgets_expired, has_rows, &expired)?;
-        expired.sources.extend(awaited_history(&snapshot.catalog, snapshot.record()));
+        expired.sources.extend(waiting_history(&snapshot.catalog, snapshot.record()));
         snapshot.catalog.emptying(&tables, forgets_expired, has_rows, &expired).map_err(|refusal| {
             let why = "rows may have expired in a view that fails, or that has yet to catch up";
             refusal.code.error(format!("{why}, so {refusal}"))

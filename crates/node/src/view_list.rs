@@ -10,8 +10,6 @@ use tidemark_meta::{Progress, RelationStats, expired};
 
 use crate::system::{numbers, texts};
 
-const MAY_COUNT_LATE: &str = "it may have counted changes that came after their rows had expired, while a view that it reads, or a reader of that one, was behind";
-
 struct Row<'a> {
     name: &'a str,
     state: &'static str,
@@ -51,8 +49,6 @@ pub(crate) async fn views(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
             let error =
                 catalog.suspended.get(&view.id).or(current.record.view_errors.get(&view.id));
             let backlog = current.record.backlogs.get(&view.id).copied();
-            let is_doubted = stats.get(&view.id).is_some_and(|it| it.may_count_late);
-            let doubt = is_doubted.then(|| MAY_COUNT_LATE.into());
             Row {
                 backlog,
                 name: &view.name,
@@ -61,7 +57,7 @@ pub(crate) async fn views(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
                 stats: stats.get(&view.id).cloned().unwrap_or_default(),
                 cohort: catalog.home(view.id).map(|cohort| cohort.0),
                 progress: filling.and_then(|(cohort, _)| progress.get(&cohort).copied()),
-                outdated: catalog.outdated(view, &expired).or(doubt),
+                outdated: catalog.outdated(view, &expired),
             }
         })
         .collect();

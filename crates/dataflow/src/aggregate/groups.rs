@@ -348,20 +348,6 @@ impl Groups {
         Ok(columns)
     }
 
-    /// Whether one of the `suspects` may be to blame for the new ones of these errors. It is not if
-    /// the other groups have stored them all.
-    pub fn may_raise(&self, suspects: &BooleanBuffer, errors: &Errors) -> bool {
-        let mut unexplained = errors.clone();
-        for (version, _, error) in self.versions.errors() {
-            match (suspects.value(version / 2), unexplained.get_mut(error)) {
-                (true, Some(_)) => return true,
-                (false, Some(rows)) => *rows -= weight(version as u32),
-                (_, None) => {}
-            }
-        }
-        suspects.count_set_bits() > 0 && unexplained.values().any(|&rows| rows > 0)
-    }
-
     /// Raises the errors in these columns. If none is a call, those of any keys still count.
     pub fn raise(&self, columns: &[usize], errors: &mut Errors) -> Result<()> {
         let mut slots = self.schema.slots_of(columns);

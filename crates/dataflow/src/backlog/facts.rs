@@ -1,40 +1,31 @@
-//! Changes to a rollup's facts that must wait for its [time](super::Times).
+//! Draining the changes to a rollup's facts that [format 3](super::format_3) had kept waiting.
 //!
-//! Other views may share the facts, so their stored groups never wait. Instead the rollup keeps each
-//! such group *as it has met it*, and logs the later versions in order of arrival. Only a group whose
-//! change may have come too late waits: any other reaches the same readers, whenever it is taken.
+//! Other views may share the facts, so their stored groups never waited. Instead the rollup kept each
+//! such group *as it had met it*. It now goes from that version to the stored one, a slice at a time.
 //!
-//! The gate's queue is `group -> how many versions wait | the version that was met`. A group that
-//! does not exist has an empty version.
-
-use std::collections::BTreeMap;
+//! The gate's queue is `group -> how many versions waited | the version that was met`. A group that
+//! does not exist has an empty version. The gate's log has the versions in between, which are discarded.
 
 use arrow::array::ArrayRef;
-use tidemark_base::{ArrangementId, Result, Timestamp};
+use tidemark_base::{ArrangementId, Result};
 use tidemark_state::{KeyRange, Next, StateRead, Visit};
 
-use super::{Gate, GateId, Header, Mode, Queued, Times};
+use super::{Gate, Header, Mode};
 use crate::arrangement::{Chunk, Overlay, Values, scan_chunks};
-use crate::meter::Meter;
-use crate::{Batch, ByteRows, Edits, Step, codec};
+use crate::{ByteRows, Edits, Step, codec};
+
+/// So much of the log is discarded in an epoch.
+const DISCARDED_BYTES: usize = 4 << 20;
 
 /// One epoch at the gate of a rollup's probe.
 pub(crate) struct FactsGate<'a> {
-    step: &'a Step,
-    overlay: &'a Overlay,
-    gate: &'a Gate,
-    /// When an unbroken view got this epoch's facts, and up to when it may take them.
-    arrival: Timestamp,
-    due: Timestamp,
+    pub step: &'a Step,
+    pub overlay: &'a Overlay,
+    pub gate: &'a Gate,
     pub header: Option<Header>,
-    /// How many backlogs share the limits.
-    active: u32,
-    /// The groups whose changes of this epoch wait, and until when they may.
-    kept: ByteRows,
-    deadline: Timestamp,
 }
 
-/// Groups whose time has come, with the versions that the rollup had met and those that it now meets.
+/// Groups that wait no longer, with the versions that the rollup had met and those that it now meets.
 #[derive(Default)]
 pub(crate) struct DueFacts {
     pub keys: ByteRows,
@@ -42,120 +33,51 @@ pub(crate) struct DueFacts {
     pub new: ByteRows,
 }
 
-impl<'a> FactsGate<'a> {
-    pub fn new(
-        (step, times): (&'a Step, &Times),
-        overlay: &'a Overlay,
-        id: GateId,
-        (header, active): (Option<Header>, u32),
-    ) -> Self {
-        let gate = &step.plan.gates[id];
-        let arrival = times.arrival(gate.task, step.plan.tasks[gate.task].inputs[0]);
-        let (due, kept, deadline) = (times.due(id, gate), ByteRows::default(), Timestamp(i64::MAX));
-        Self { step, overlay, gate, arrival, due, header, active, kept, deadline }
-    }
-
+impl FactsGate<'_> {
     /// Whether all facts pass.
     pub fn is_open(&self) -> bool {
-        self.header.is_none() && self.arrival <= self.due
+        self.header.is_none()
     }
 
     /// Those of some changes that pass. Each is a partial result, and its group among `keys`.
-    pub fn admit(&mut self, keys: &[ArrayRef], changes: &[(u32, u32)]) -> Result<Vec<(u32, u32)>> {
+    pub fn admit(&self, keys: &[ArrayRef], changes: &[(u32, u32)]) -> Result<Vec<(u32, u32)>> {
         let groups: Vec<u32> = changes.iter().map(|change| change.1).collect();
-        let rows = Batch::new(crate::take_rows(keys, &groups), vec![1; groups.len()]);
-        let encoded = codec::encode_keys(&rows.columns, rows.len());
+        let encoded = codec::encode_keys(&crate::take_rows(keys, &groups), groups.len());
         let (distinct, places) = encoded.distinct();
-        let known = self.overlay.arrangement(self.gate.queue).values_of(&distinct.slices())?;
-        let mut waits: Vec<_> = places.iter().map(|&it| known.get(it as usize).is_some()).collect();
-        let horizons = || self.step.plan.horizons.get(&self.gate.feeders[0]).into_iter().flatten();
-        for horizon in horizons().filter(|_| self.arrival > self.due) {
-            let late = horizon.may_be_late(&rows, self.arrival)?;
-            waits.iter_mut().zip(late).for_each(|(waits, is_late)| *waits |= is_late);
-        }
-        let kept: Vec<u32> = (0..).zip(&waits).filter(|it| *it.1).map(|it| it.0).collect();
-        if !kept.is_empty() {
-            let rows = rows.take(&kept);
-            for horizon in horizons() {
-                let own = horizon.deadline((&rows, |_| true), self.arrival)?;
-                self.deadline = self.deadline.min(own);
-            }
-            kept.iter().for_each(|&row| self.kept.push(encoded.get(row as usize)));
-        }
-        Ok(changes.iter().zip(waits).filter(|it| !it.1).map(|it| *it.0).collect())
+        let waiting = self.overlay.arrangement(self.gate.queue).values_of(&distinct.slices())?;
+        let passed = changes.iter().zip(places).filter(|it| waiting.get(it.1 as usize).is_none());
+        Ok(passed.map(|it| *it.0).collect())
     }
 
-    /// Logs the changes that did not pass, and takes a slice of those that are due.
+    /// Takes a slice of the groups that wait. The backlog lasts until the log has gone too.
     pub fn settle(&mut self) -> Result<DueFacts> {
-        let added_bytes = self.log()?;
-        let Self { step, overlay, gate, due, .. } = *self;
-        let later = self.header.as_mut().map(|header| &mut header.timing.later);
-        let Some(later) = later.filter(|it| it.has_any_of(due) && step.mode(gate) == Mode::Running)
-        else {
-            return Ok(DueFacts::default());
+        let (Self { step, overlay, gate, .. }, mut facts) = (&*self, DueFacts::default());
+        let (step, overlay, gate) = (*step, *overlay, *gate);
+        let Some(header) = self.header.as_mut().filter(|_| step.mode(gate) == Mode::Running) else {
+            return Ok(facts);
         };
-        let room = Meter::for_slice(&step.allowance, self.active)
-            .room_for_slice(later.size.memory_bytes());
-        let taken = later.take((overlay, gate), due, room + 2 * added_bytes)?;
-        let mut newest = BTreeMap::<&[u8], (i64, &[u8])>::new();
-        for (key, version, _) in taken.iter() {
-            let known = newest.entry(key).or_default();
-            *known = (known.0 + 1, version);
-        }
-        let mut queue = overlay.arrangement(gate.queue);
-        let met = queue.values_of(&Vec::from_iter(newest.keys().copied()))?;
-        let (mut facts, mut edits) = (DueFacts::default(), Edits::default());
-        for (index, (key, (versions, new))) in newest.into_iter().enumerate() {
-            let mut old = met.get(index).ok_or_else(codec::malformed)?;
-            put(&mut edits, key, codec::take_varint(&mut old)? - versions, new);
+        let (mut queue, mut met, mut edits) =
+            (overlay.arrangement(gate.queue), ByteRows::default(), Edits::default());
+        let rest = queue.scan_chunk(Vec::new(), |key, value| {
             facts.keys.push(key);
+            met.push(value);
+            edits.delete(key);
+        })?;
+        queue.write(edits);
+        let ranges: Vec<_> = facts.keys.iter().map(KeyRange::prefix).collect();
+        let mut new = Values::of(ranges.len());
+        let visit: &mut Visit = &mut |at, _, value| (new.set(at, value), Next::Continue).1;
+        let stored = step.plan.tasks[step.plan.tasks[gate.task].inputs[0]].state;
+        step.plan.scan((overlay, step.partitions), stored, &ranges, visit)?;
+        for (index, mut old) in met.iter().enumerate() {
+            let _versions = codec::take_varint(&mut old)?;
             facts.old.push(old);
-            facts.new.push(new);
+            facts.new.push(new.get(index).unwrap_or_default());
         }
-        queue.write(edits);
+        if rest.is_none() {
+            header.timing.log.take((overlay, gate), DISCARDED_BYTES)?;
+        }
         Ok(facts)
-    }
-
-    /// Returns the size of what it has added.
-    fn log(&mut self) -> Result<usize> {
-        if self.kept.is_empty() {
-            return Ok(0);
-        }
-        let (Self { step, overlay, gate, .. }, keys) = (&*self, self.kept.distinct().0);
-        let ranges: Vec<_> = keys.iter().map(KeyRange::prefix).collect();
-        let versions = |state: &dyn StateRead| {
-            let mut found = Values::of(keys.len());
-            let visit: &mut Visit = &mut |at, _, value| (found.set(at, value), Next::Continue).1;
-            step.plan
-                .scan((state, step.partitions), gate.feeders[0], &ranges, visit)
-                .map(|()| found)
-        };
-        let (old, new) = (versions(overlay.committed())?, versions(*overlay)?);
-        let mut queue = overlay.arrangement(gate.queue);
-        let met = queue.values_of(&keys.slices())?;
-        let (mut queued, mut edits) = (Queued::default(), Edits::default());
-        for (index, key) in keys.iter().enumerate() {
-            match met.get(index) {
-                Some(mut met) => put(&mut edits, key, codec::take_varint(&mut met)? + 1, met),
-                None => put(&mut edits, key, 1, old.get(index).unwrap_or_default()),
-            }
-            queued.push(key, new.get(index).unwrap_or_default(), 1);
-        }
-        queue.write(edits);
-        let (place, now) = ((self.overlay, self.gate), self.step.now);
-        let later = &mut self.header.get_or_insert_with(|| Header::new(now, None)).timing.later;
-        later.add(place, [self.arrival, self.deadline], &queued)?;
-        Ok(queued.keys.size_bytes() + queued.long_rows.size_bytes())
-    }
-}
-
-fn put(edits: &mut Edits, group: &[u8], waiting: i64, met: &[u8]) {
-    match waiting {
-        0 => edits.delete(group),
-        _ => edits.put_with(group, |value| {
-            codec::put_varint(value, waiting);
-            value.extend_from_slice(met);
-        }),
     }
 }
 

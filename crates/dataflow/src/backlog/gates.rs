@@ -33,7 +33,7 @@ pub(crate) enum Name {
     Clock,
     /// The [deferred](crate::deferral) rows of a stream's vertex. They have no gate.
     Deferred(VertexId),
-    /// The facts that wait for a rollup and its siblings.
+    /// The facts that format 3 left waiting for a rollup and its siblings.
     Facts(VertexId),
 }
 
@@ -59,7 +59,7 @@ impl Name {
 pub(crate) enum Mode {
     Running,
     /// Only suspended views need it, but it goes on until it has a backlog: doing its work is no
-    /// dearer than queueing its input, or the outcome depends on when it is done.
+    /// dearer than queueing its input, or its input may be a reader's history.
     Coasting,
     Paused,
 }
@@ -70,10 +70,6 @@ pub(crate) struct Gate {
     pub task: TaskId,
     /// One for each of the task's inputs, or one for all of a union's.
     pub layouts: Vec<Layout>,
-    /// For each of those, under what name the plan has its rows' [horizons](super::horizons).
-    pub feeders: Vec<ArrangementId>,
-    /// Its task's changes pass the end of a view's retention, so it matters when they arrived.
-    pub is_timed: bool,
     /// Other tasks make up for the rows that wait here.
     pub is_looked_into: bool,
     /// The part of the task that it holds up, unless that is all of it.
@@ -95,8 +91,6 @@ impl Gate {
             queue: name.queue(cohort),
             task,
             layouts,
-            feeders: vec![name.queue(cohort)],
-            is_timed: false,
             is_looked_into: false,
             unit: None,
             delays: vec![task],
@@ -149,14 +143,13 @@ impl Gates {
     }
 
     /// Completes the gates once all tasks are known. `wanted` are the tasks that some view which is
-    /// not suspended rests on, and `timed` those whose changes pass the end of a view's retention.
+    /// not suspended rests on, and `timed` those whose changes may count as history once they are taken.
     pub fn index(
         &mut self,
         tasks: &[Task],
         routes: &BTreeMap<RelationId, Vec<TaskId>>,
         wanted: &BTreeSet<TaskId>,
         timed: &BTreeSet<TaskId>,
-        filling: &BTreeSet<TaskId>,
     ) {
         self.all.sort_by_key(|gate| gate.task);
         let first = |task| self.all.partition_point(|gate| gate.task < task);
@@ -165,15 +158,12 @@ impl Gates {
         let feeds_extremes = feeders_of_extremes(tasks);
         for gate in &mut self.all {
             let is_at_readers = tasks[gate.task].stage == READERS;
-            // No row expires in a fill, and one that took its input epoch by epoch might never end.
-            gate.is_timed = timed.contains(&gate.task) && !filling.contains(&gate.task);
             // These only pass their rows on to other gates.
             let is_exempt = matches!(tasks[gate.task].work, Work::Spool | Work::Union);
             if gate.mode == Mode::Running
                 && !is_exempt
                 && !gate.delays.iter().any(|it| wanted.contains(it))
             {
-                // A row counts as history only once it has reached the end of its retention.
                 let coasts = is_at_readers || gate.unit.is_some() || timed.contains(&gate.task);
                 gate.mode = if coasts { Mode::Coasting } else { Mode::Paused };
             }

@@ -9,10 +9,9 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{ArrangementId, CohortId, Error, Result, Timestamp, codec as stored};
 use tidemark_state::{KeyRange, Next};
 
-use super::later::Later;
+use super::format_3::{Timing, ticks_of};
 use super::queue::{Extent, Queued, Slice};
-use super::ticks::Ticks;
-use super::{Doubts, Gate, GateId, Mode, Name, Times};
+use super::{Gate, GateId, Mode, Name};
 use crate::arrangement::Overlay;
 use crate::meter::Meter;
 use crate::plan::{cohort_of, errors_of};
@@ -40,21 +39,9 @@ pub(crate) struct Header {
     pub(super) started: Option<Started>,
     /// What its slices have made.
     pub(super) made_bytes: u64,
-    /// It is stored after the rest, which is all that format 2 has.
+    /// It is stored after the rest, for as long as its log has rows.
     #[serde(skip)]
     pub(super) timing: Timing,
-}
-
-/// What a backlog knows of its [task's time](Times).
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Timing {
-    /// That time, while the task has not finished with what had arrived by then.
-    busy_at: Option<Timestamp>,
-    pub later: Later,
-    /// A row could not be computed. All input now joins the queue, so that its retraction meets it.
-    pub is_merged: bool,
-    /// If its task follows the clock, and has yet to reach the epoch's.
-    pub ticks: Option<Ticks>,
 }
 
 /// A slice that an operator has paused in. Its rows are in the arrangement after the queue.
@@ -74,12 +61,13 @@ impl Header {
 
     fn decode(bytes: &[u8]) -> Result<Self> {
         let (header, rest) = stored::split::<Self>(bytes)?;
-        // Rows of format 2 may have arrived at any time.
-        let timing = match rest {
-            [] => Timing { busy_at: Some(Timestamp(0)), ..Timing::default() },
-            _ => stored::from_slice(rest)?,
-        };
+        let timing = if rest.is_empty() { Timing::default() } else { stored::from_slice(rest)? };
         Ok(Self { timing, ..header })
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let bytes = stored::to_vec(self);
+        if self.timing.log.is_empty() { bytes } else { stored::append(bytes, &self.timing) }
     }
 
     /// For a task that has no clock, and that so many new rows were too much for.
@@ -92,31 +80,16 @@ impl Header {
     /// The rows that wait, and their size.
     pub fn size(&self) -> (u64, u64) {
         let started = self.started.as_ref().map_or_else(Extent::default, |it| it.rows);
-        let all = [self.waiting, started, self.timing.later.size];
+        let all = [self.waiting, started, self.timing.log.size];
         (all.iter().map(|it| it.rows).sum(), all.iter().map(|it| it.bytes).sum())
     }
 
-    /// Whether its task has work left of the input that had arrived by `due`.
-    pub fn is_busy(&self, gate: &Gate, due: Timestamp, now: Timestamp) -> bool {
-        let ticks = self.timing.ticks.as_ref();
+    /// Whether its task has work left.
+    pub fn is_busy(&self, gate: &Gate, now: Timestamp) -> bool {
         self.waiting.rows > 0
             || self.started.is_some()
-            || self.timing.later.has_any_of(due)
-            || ticks.is_some_and(|it| it.next_change <= due)
-            || gate.follows_clock && self.ran_at != Some(ticks.map_or(now, |it| it.reached))
-    }
-
-    /// Whether some input waits for its task's time to move.
-    pub fn has_later(&self) -> bool {
-        !self.timing.later.is_empty() || self.timing.ticks.is_some()
-    }
-
-    /// How far its task's time may go in the next epoch: as a rule, and if a view after it fails.
-    pub(super) fn latest_times(&self) -> [Timestamp; 2] {
-        let (Timing { busy_at, later, ticks, .. }, never) = (&self.timing, Timestamp(i64::MAX));
-        let ticks = ticks.as_ref().map_or([never; 2], |it| [it.deadline, it.next_change]);
-        [(later.deadline, ticks[0]), (later.first_arrival(), ticks[1])]
-            .map(|(row, tick)| busy_at.unwrap_or(row.unwrap_or(never).min(tick)))
+            || !self.timing.log.is_empty()
+            || gate.follows_clock && self.ran_at != Some(now)
     }
 
     pub fn enqueue(&mut self, overlay: &Overlay, gate: &Gate, queued: &Queued) -> Result<()> {
@@ -172,7 +145,8 @@ pub(crate) struct Ledger {
     pub unknown: Vec<ArrangementId>,
     /// Why the views behind some gates are to be suspended.
     pub faults: Vec<(GateId, Error)>,
-    pub doubts: Doubts,
+    /// Arrangements of format 3 that are to be dropped.
+    pub obsolete: Vec<ArrangementId>,
 }
 
 impl Ledger {
@@ -200,31 +174,30 @@ impl Ledger {
         // The others are of gates that no view needs any more.
         let planned =
             |(queue, header): (_, &Header)| Some((plan.gates.find(queue)?, header.clone()));
-        let headers: BTreeMap<_, _> = stored.iter().filter_map(planned).collect();
+        let mut headers: BTreeMap<_, _> = stored.iter().filter_map(planned).collect();
+        let ticked = headers.iter_mut().filter_map(|(id, it)| it.timing.ticks.take().map(|_| *id));
+        let obsolete = ticked.map(|id| ticks_of(&plan.gates[id])).collect();
         let active = headers.keys().filter(|&&id| plan.gates[id].mode == Mode::Running).count();
-        Ok(Self { stored, headers, active: active as u32, revived, unknown, ..Self::default() })
+        Ok(Self {
+            stored,
+            headers,
+            active: active as u32,
+            revived,
+            unknown,
+            obsolete,
+            faults: Vec::new(),
+        })
     }
 
     /// Stores the headers that have changed, and forgets those of the gates that have caught up.
-    pub fn save(&mut self, plan: &Plan, overlay: &Overlay, times: &Times, now: Timestamp) {
-        self.doubts.save(plan, overlay);
-        self.headers.retain(|&id, header| {
-            let gate = &plan.gates[id];
-            let is_busy = header.is_busy(gate, times.due(id, gate), now);
-            // The time of a unit's task is that of the units which are not behind.
-            let earlier = header.timing.busy_at.filter(|_| gate.unit.is_some());
-            header.timing.busy_at =
-                is_busy.then(|| earlier.unwrap_or(now).min(times.of(gate.task)));
-            header.timing.is_merged |= times.is_merged(id);
-            is_busy || header.has_later()
-        });
+    pub fn save(&mut self, plan: &Plan, overlay: &Overlay, now: Timestamp) {
+        self.headers.retain(|&id, header| header.is_busy(&plan.gates[id], now));
         let mut edits = BTreeMap::<CohortId, Edits>::new();
         for (&id, header) in &self.headers {
             let queue = plan.gates[id].queue;
             if self.stored.remove(&queue).as_ref() != Some(header) {
                 let edits = edits.entry(cohort_of(queue)).or_default();
-                let value = stored::append(stored::to_vec(header), &header.timing);
-                edits.put(&queue.0.to_be_bytes(), &value);
+                edits.put(&queue.0.to_be_bytes(), &header.encode());
             }
         }
         for queue in std::mem::take(&mut self.stored).into_keys() {

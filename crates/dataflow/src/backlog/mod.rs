@@ -11,7 +11,7 @@
 //! |---|---|---|
 //! | An owner's task that takes rows | in its own turn | [`Passage`] |
 //! | One [`Unit`] of the aggregates over an input | beside the new rows | [`Combining`] |
-//! | A rollup's probe, which never overruns | once their time has come | [`FactsGate`] |
+//! | A rollup's probe, which never overruns | only of what format 3 left | [`FactsGate`] |
 //! | A reader's task | at the owners, in stage 0 | [`reader`](crate::reader) |
 //!
 //! Invariants:
@@ -21,42 +21,31 @@
 //! 2. Partitions go at their own pace, so what follows a backlog may have two rows for a unique key.
 //!    A *strict* task, which relies on such keys, only queues until all that it follows has caught up.
 //! 3. A retraction at a reader joins the queue if its row may still be in there.
-//! 4. No row expires in a view while changes to it wait ([`Clocks`]). For its readers, rows expire
-//!    as the view catches up, between the changes that came in time and the others ([`Times`]).
+//! 4. No row of a view expires while changes wait for it or for a reader, since its
+//!    [clock](tidemark_catalog::RetentionClock) stands still. So it does not matter when they are taken.
 //! 5. A correction is judged against current extremes: it waits while their gates have a backlog. It
 //!    also waits for the queues that do not cancel single rows.
 
-mod clocks;
 mod combining;
 mod copies;
-mod doubts;
 mod facts;
+mod format_3;
 mod gates;
-mod horizons;
-mod later;
 mod ledger;
 mod packed;
-mod parked;
 mod passage;
 mod queue;
-pub(crate) mod thawed;
-mod ticks;
-mod times;
 mod units;
 mod unplanned;
 
-pub(crate) use clocks::Clocks;
 pub(crate) use combining::{Combining, combine_at_owner};
 pub(crate) use copies::{Copiers, LONG_VALUE_BYTES};
-pub(crate) use doubts::Doubts;
 pub(crate) use facts::{DueFacts, FactsGate, facts_as_met};
+pub(crate) use format_3::resume_format_3;
 pub(crate) use gates::{Gate, GateId, Gates, Mode, Name};
-pub(crate) use horizons::{Horizon, horizons};
 pub(crate) use ledger::{Header, Ledger};
-pub(crate) use parked::Parked;
 pub(crate) use passage::{Passage, Terms, Untaken, Verdict};
 pub use queue::SliceOrder;
 pub(crate) use queue::{Layout, Queued};
-pub(crate) use times::Times;
 pub(crate) use units::{Unit, units_of};
 pub(crate) use unplanned::Unplanned;

@@ -6,11 +6,10 @@ use std::sync::Arc;
 use tidemark_base::{ArrangementId, Error, Result, Timestamp};
 use tidemark_catalog::SUSPENDED;
 
-use super::later::sum_of;
+use super::format_3::sum_of;
 use super::ledger::Started;
 use super::queue::{Extent, Slice};
-use super::ticks::Ticks;
-use super::{Gate, GateId, Header, Mode, Queued, Times};
+use super::{Gate, GateId, Header, Mode, Queued};
 use crate::arrangement::Overlay;
 use crate::meter::Meter;
 use crate::task::{Flow, Flows, Work};
@@ -43,34 +42,23 @@ pub(crate) struct Passage<'a> {
     step: &'a Step,
     overlay: &'a Overlay,
     gate: &'a Gate,
-    times: &'a Times,
-    /// Input that arrived after this time waits apart.
-    due: Timestamp,
     pub header: Option<Header>,
     /// Raised by the groups that were queued as rows.
     pub errors: Errors,
     /// Why the task's views are to be suspended.
     pub fault: Option<Error>,
     given: Option<Given>,
-    /// The task's `now()` lags, and has moved in this epoch.
-    has_ticked: bool,
 }
 
 impl<'a> Passage<'a> {
-    pub fn new(
-        (step, times): (&'a Step, &'a Times),
-        overlay: &'a Overlay,
-        id: GateId,
-        header: Option<Header>,
-    ) -> Self {
-        let (gate, (errors, fault, given, has_ticked)) = (&step.plan.gates[id], Default::default());
-        let due = times.due(id, gate);
-        Self { step, overlay, gate, times, due, header, errors, fault, given, has_ticked }
+    pub fn new(step: &'a Step, overlay: &'a Overlay, id: GateId, header: Option<Header>) -> Self {
+        let (gate, (errors, fault, given)) = (&step.plan.gates[id], Default::default());
+        Self { step, overlay, gate, header, errors, fault, given }
     }
 
     /// Whether the task has given only a part of what its input so far makes.
     pub fn is_partial(&self) -> bool {
-        self.header.as_ref().is_some_and(|it| it.is_busy(self.gate, self.due, self.step.now))
+        self.header.as_ref().is_some_and(|it| it.is_busy(self.gate, self.step.now))
     }
 
     /// Takes the epoch's input, and gives what the task is to run on, if it is to run.
@@ -83,15 +71,12 @@ impl<'a> Passage<'a> {
         active: u32,
     ) -> Result<Option<Flows>> {
         let Self { step, overlay, gate, .. } = *self;
-        let mut flows = match step.released_at(gate) {
+        let flows = match step.released_at(gate) {
             Some(table) => {
                 vec![Some(Arc::new(Flow::Rows(table.all_rows(&overlay.arrangement(table.state))?)))]
             }
             None => flows,
         };
-        let whole = flows.clone();
-        self.set_aside(&mut flows, terms)?;
-        self.set_clock(terms)?;
         let must_wait = gate.is_strict && follows_backlog;
         if self.header.is_none() && step.mode(gate) != Mode::Paused && !must_wait {
             flows.iter().flatten().for_each(|flow| flow.earn(&terms.meter));
@@ -100,19 +85,18 @@ impl<'a> Passage<'a> {
             return Ok(Some(flows));
         }
         terms.meter = Meter::for_slice(&step.allowance, active);
-        whole.iter().flatten().for_each(|flow| flow.earn(&terms.meter));
+        flows.iter().flatten().for_each(|flow| flow.earn(&terms.meter));
         let queued = self.encode(&flows)?;
         let header = self.header.get_or_insert_with(|| Header::new(step.now, terms.previous_now));
         header.enqueue(overlay, gate, &queued)?;
-        header.timing.is_merged |= gate.is_timed && step.mode(gate) == Mode::Paused;
-        let later = &mut header.timing.later;
-        if later.has_any_of(self.due) {
-            let bytes = terms.meter.room_for_slice(later.size.memory_bytes());
-            let arrived = later.take((overlay, gate), self.due, bytes)?;
-            header.enqueue(overlay, gate, &arrived)?;
+        let log = &mut header.timing.log;
+        if !log.is_empty() {
+            let bytes = terms.meter.room_for_slice(log.size.memory_bytes());
+            let logged = log.take((overlay, gate), bytes)?;
+            header.enqueue(overlay, gate, &logged)?;
         }
         // A retraction may be in the queue before its row.
-        let must_wait = must_wait || header.timing.later.has_any_of(self.due);
+        let must_wait = must_wait || !header.timing.log.is_empty();
         terms.previous_now = header.ran_at;
         let given = match &header.started {
             _ if step.mode(gate) != Mode::Running => return Ok(None),
@@ -136,55 +120,6 @@ impl<'a> Passage<'a> {
         gate.layouts.iter().enumerate().map(decode).collect::<Result<_>>().map(Some)
     }
 
-    /// Takes out the input that arrived after the task's time, and stores it.
-    fn set_aside(&mut self, flows: &mut Flows, terms: &Terms) -> Result<()> {
-        let Self { step, overlay, gate, times, due, .. } = *self;
-        for (input, flow) in flows.iter_mut().enumerate() {
-            let arrival = times.arrival(gate.task, step.plan.tasks[gate.task].inputs[input]);
-            let Some(place) = self.place_of(input).filter(|_| arrival > due) else { continue };
-            let Some(flow) = flow.take() else { continue };
-            let (rows, mut queued) = (self.rows_of(place, &flow)?, Queued::default());
-            gate.layouts[place].encode(place, &rows, &mut queued);
-            let mut deadline = None;
-            for horizon in step.plan.horizons.get(&gate.feeders[place]).into_iter().flatten() {
-                // The rows of groups have only the columns that the task reads.
-                let is_there = |column| gate.layouts[place].kept.contains(&column);
-                let own = horizon.deadline((&*rows, is_there), arrival)?;
-                deadline = Some(own.min(deadline.unwrap_or(own)));
-            }
-            let new = || Header::new(step.now, terms.previous_now);
-            let later = &mut self.header.get_or_insert_with(new).timing.later;
-            later.add((overlay, gate), [arrival, deadline.unwrap_or(arrival)], &queued)?;
-        }
-        Ok(())
-    }
-
-    /// Has a task that follows the clock run at the `now()` that its time has reached.
-    fn set_clock(&mut self, terms: &mut Terms) -> Result<()> {
-        let Self { step, overlay, gate, due, .. } = *self;
-        if gate.follows_clock && due.max(step.previous_now) < step.now {
-            let new = || Header::new(step.now, terms.previous_now);
-            let ticks = &mut self.header.get_or_insert_with(new).timing.ticks;
-            ticks.get_or_insert(Ticks::after(step.previous_now));
-        }
-        let Some(header) = &mut self.header else { return Ok(()) };
-        if let Some(ticks) = &mut header.timing.ticks {
-            self.has_ticked = ticks.advance((&step.plan, overlay, gate), [step.now, due])?;
-            terms.now = ticks.reached;
-        }
-        header.timing.ticks.take_if(|it| it.reached >= step.now);
-        Ok(())
-    }
-
-    /// Finds how far the task's `now()` may move next. While its time stands still that is spared.
-    pub fn look_ahead(&mut self) -> Result<()> {
-        let is_ready = self.has_ticked && !self.is_partial();
-        match self.header.as_mut().and_then(|it| it.timing.ticks.as_mut()) {
-            Some(ticks) if is_ready => ticks.look_ahead((&self.step.plan, self.overlay, self.gate)),
-            _ => Ok(()),
-        }
-    }
-
     /// Takes note of how the task's run on what was admitted has ended.
     pub fn settle(&mut self, terms: &mut Terms, fault: Option<Error>) -> Result<Verdict> {
         let Self { step, overlay, gate, .. } = *self;
@@ -199,7 +134,6 @@ impl<'a> Passage<'a> {
         };
         self.fault = fault;
         let header = self.header.get_or_insert_with(|| Header::new(step.now, terms.previous_now));
-        header.timing.is_merged |= self.fault.is_some();
         if is_undone {
             match given {
                 Some(Given::New(_)) => header.start_small(queued.len()),
@@ -233,7 +167,7 @@ impl<'a> Passage<'a> {
         if header.made_bytes > step.allowance.limits.runaway_bytes {
             let mib = std::mem::take(&mut header.made_bytes) >> 20;
             let why = format!("catching up has made {mib} MiB of changes in one partition");
-            (self.fault, header.timing.is_merged) = (Some(SUSPENDED.error(why)), true);
+            self.fault = Some(SUSPENDED.error(why));
         }
         Ok(Verdict::Kept)
     }

@@ -5,7 +5,6 @@ use tidemark_catalog::Relation;
 
 use super::Lowering;
 use crate::backlog::{Gate, Layout, Name};
-use crate::plan::state_of;
 use crate::task::{READERS, Task, TaskId, Work};
 use crate::{Vertex, VertexId, columns_of};
 
@@ -14,8 +13,6 @@ impl Lowering<'_> {
     pub(super) fn add_gate(&mut self, id: VertexId, task: TaskId) {
         let whole = |input: &VertexId| Layout::whole(self.graph.rows(*input).types.clone());
         let mut gate = Gate::new(self.graph.cohort, Name::Vertex(id), task, Vec::new());
-        let inputs = self.graph.vertex(id).inputs().into_iter();
-        gate.feeders = inputs.map(|input| state_of(self.graph.cohort, input)).collect();
         match (self.graph.vertex(id), &self.plan.tasks[task].work) {
             _ if self.cannot_wait(id) => return,
             (Vertex::Map { input, .. }, Work::Map(mapper)) => {
@@ -26,12 +23,10 @@ impl Lowering<'_> {
                     .push(Layout { group: is_unique.then(|| keys.clone()), ..whole(input) });
                 gate.is_strict = *is_unique;
             }
-            // It never overruns, but one input may have to wait for the time of another.
             (Vertex::Union(_), _) if self.plan.tasks[task].stage != READERS => {
-                (gate.layouts, gate.feeders) =
-                    (vec![whole(&id)], vec![state_of(self.graph.cohort, id)]);
+                gate.layouts.push(whole(&id));
             }
-            // One that ends a retention never overruns. Only the changes that it has parked wait.
+            // One that ends a retention relies on no key, and so is not strict.
             (Vertex::Operator { inputs, operator }, _) if operator.lifetime().is_some() => {
                 gate.layouts.push(whole(&inputs[0]));
             }

@@ -165,15 +165,6 @@ impl Operator for Joiner {
         Ok(Shape { rows, needs: vec![Need::By(left.clone()), right], placed_by: Some(left) })
     }
 
-    fn carries(&self, input: usize, column: usize) -> Option<usize> {
-        let left_width = self.sides[LEFT].layout.types().len();
-        match (input, self.kind) {
-            (LEFT, _) => (column < left_width).then_some(column),
-            (_, JoinKind::Mark(_)) => None,
-            _ => column.checked_sub(left_width),
-        }
-    }
-
     fn run(&self, context: &mut Context, inputs: Vec<Batch>) -> Result<Batch> {
         let mut output = Vec::new();
         let mut bookmark = context.bookmark.take().map(|it| stored::from_slice(&it)).transpose()?;

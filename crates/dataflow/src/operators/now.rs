@@ -12,15 +12,12 @@ use arrow::compute::SortOptions;
 use datafusion::logical_expr::Expr;
 use tidemark_base::{Result, Timestamp};
 use tidemark_catalog::{ColumnType, UTC};
-use tidemark_state::{KeyRange, Next};
+use tidemark_state::KeyRange;
 
 use super::moments::Moments;
 use super::sorted::Sorted;
 use super::{Describe, passing, reweighted};
-use crate::{Arrangement, Batch, Context, Edits, Need, Operator, Rows, Scalar, Shape, codec};
-
-/// A filter that is behind works out its bounds for so many later times in one epoch.
-const PROBED_TICKS: usize = 24;
+use crate::{Batch, Context, Edits, Need, Operator, Rows, Scalar, Shape, codec};
 
 /// The rows that pass `conditions` at this epoch's `now()`.
 #[derive(Clone, Debug, PartialEq)]
@@ -110,31 +107,6 @@ impl Operator for Slider {
 
     fn follows_clock(&self) -> bool {
         true
-    }
-
-    fn idle_ticks(
-        &self,
-        rows: &Arrangement,
-        then: Timestamp,
-        ticks: &[Timestamp],
-    ) -> Result<usize> {
-        // Bounds that never go back have passed no row on the way, if they have none at the end.
-        let growth = if self.spec.floors.as_ref() == Some(&self.spec.bounds) { 4 } else { 1 };
-        let (before, mut idle, mut stride) = (self.bounds(then)?, 0, 1);
-        for _ in 0..PROBED_TICKS {
-            let (end, mut is_idle) = (ticks.len().min(idle + stride), true);
-            let Some(&tick) = ticks[idle..end].last() else { break };
-            rows.scan(&swept(&before, &self.bounds(tick)?), |_, _, _| {
-                is_idle = false;
-                Next::Stop
-            })?;
-            (idle, stride) = match is_idle {
-                true => (end, stride * growth),
-                false if stride > 1 => (idle, 1),
-                false => break,
-            };
-        }
-        Ok(idle)
     }
 }
 

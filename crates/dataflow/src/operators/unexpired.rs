@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use tidemark_base::{Error, Result};
+use tidemark_base::{Error, RelationId, Result};
 use tidemark_catalog::Relation;
 
 use super::Describe;
@@ -33,8 +33,8 @@ impl Operator for Unexpired {
         Ok(changes)
     }
 
-    fn carries(&self, _: usize, column: usize) -> Option<usize> {
-        Some(column)
+    fn expiring_view(&self) -> Option<RelationId> {
+        Some(self.0.id)
     }
 
     fn lifetime(&self) -> Option<Lifetime> {

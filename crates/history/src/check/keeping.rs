@@ -1,5 +1,6 @@
 //! A view is refused exactly while it is suspended, and a reader keeps its history when the view
-//! beneath it is replaced. What such views answer is judged with the other reads.
+//! beneath it is replaced. Readers count the late rows that their view shows, and no others.
+//! What such views answer is judged with the other reads.
 
 use super::definitions::span_us;
 use super::{Promise, Verdict};
@@ -48,6 +49,10 @@ pub fn check(events: &[Event], verdict: &mut Verdict) {
                     let detail = format!("{:?} at {} us", event.action, event.start_us);
                     verdict.broken(Promise::Retention, detail);
                 }
+            }
+            Action::HeldBeneath(totals) if *totals != [DRAFTED_ROWS; 3] => {
+                let detail = format!("{:?} at {} us", event.action, event.start_us);
+                verdict.broken(Promise::Retention, detail);
             }
             _ => {}
         }

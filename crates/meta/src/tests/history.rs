@@ -1,4 +1,5 @@
 //! The history that a view `recent`, which keeps an hour, gives its reader `total`.
+//! Much of it arises only in format 3, whose entries must be replayed as they were decided.
 
 use tidemark_base::CohortId;
 use tidemark_catalog::{Backlog, Standing};
@@ -6,8 +7,17 @@ use tidemark_catalog::{Backlog, Standing};
 use super::*;
 
 impl Script {
-    fn with_reader() -> Self {
+    pub(super) fn with_reader() -> Self {
+        Self::with_reader_in(None)
+    }
+
+    pub(super) fn with_reader_in_format_3() -> Self {
+        Self::with_reader_in(Some(3))
+    }
+
+    fn with_reader_in(format: Option<u8>) -> Self {
         let mut script = Self::new(1_000_000);
+        script.state.entry_format = format;
         script.alter(Change::Create(stream("other")));
         for (view, source) in [("recent", "t"), ("total", "recent")] {
             script.alter(Change::Create(script.view(view, source)));
@@ -16,19 +26,20 @@ impl Script {
         script
     }
 
-    fn id(&self, name: &str) -> RelationId {
+    pub(super) fn id(&self, name: &str) -> RelationId {
         self.state.catalog().find(name).unwrap().id
     }
 
-    fn home(&self, name: &str) -> CohortId {
+    pub(super) fn home(&self, name: &str) -> CohortId {
         self.state.catalog().home(self.id(name)).unwrap()
     }
 
-    fn view(&self, name: &str, source: &str) -> Relation {
+    pub(super) fn view(&self, name: &str, source: &str) -> Relation {
         let sources = [(source.into(), self.id(source))].into();
         let view = Relation::new(name, vec![], Kind::View { query: String::new(), sources });
         let retention = (name == "recent").then_some(Duration::from_micros(HOUR_US as u64).into());
-        Relation { time_column: retention.map(|_| 0), retention, ..view }
+        let clock = if self.state.replays_before(4) { Default::default() } else { view.clock };
+        Relation { time_column: retention.map(|_| 0), retention, clock, ..view }
     }
 
     fn try_alter(&mut self, change: Change) -> Result<(), Code> {
@@ -37,7 +48,11 @@ impl Script {
         reply.map(drop).map_err(|error| error.code)
     }
 
-    fn replace_recent(&mut self, source: &str, forgets_expired: bool) -> Result<(), Code> {
+    pub(super) fn replace_recent(
+        &mut self,
+        source: &str,
+        forgets_expired: bool,
+    ) -> Result<(), Code> {
         let view = self.view("recent", source);
         self.try_alter(Change::Redefine { view, same_as: None, forgets_expired })
     }
@@ -65,7 +80,7 @@ impl Script {
     }
 
     /// Commits an epoch in which these views fail on a row.
-    fn fail(&mut self, views: &[&str]) {
+    pub(super) fn fail(&mut self, views: &[&str]) {
         let mut commit = self.begin();
         let error = |name: &&str| (self.id(name), Code::DIVISION_BY_ZERO.error("division by zero"));
         commit.owners[0].errors = views.iter().map(error).collect();
@@ -73,7 +88,7 @@ impl Script {
     }
 
     /// Runs epochs until a cohort is being filled.
-    fn await_fill(&mut self) -> CohortId {
+    pub(super) fn await_fill(&mut self) -> CohortId {
         let filling = |_| {
             self.epoch();
             self.state.catalog().fillings().next().map(|(id, _)| id)
@@ -104,7 +119,7 @@ fn a_truncation_takes_no_history_that_a_former_source_gave() {
 #[test]
 fn a_merge_is_given_up_if_a_reader_gets_history_meanwhile() {
     for expires in [false, true] {
-        let mut script = Script::with_reader();
+        let mut script = Script::with_reader_in_format_3();
         let (home, merge) = (script.home("total"), script.await_fill());
         if expires {
             script.expire_in(home, script.id("total"));
@@ -117,7 +132,7 @@ fn a_merge_is_given_up_if_a_reader_gets_history_meanwhile() {
 #[test]
 fn a_replacement_is_tried_again_only_if_a_served_reader_gets_history_meanwhile() {
     for is_served in [true, false] {
-        let mut script = Script::with_reader();
+        let mut script = Script::with_reader_in_format_3();
         let (home, total) = (script.home("total"), script.id("total"));
         script.replace_recent("t", false).unwrap();
         let pending = |name| script.state.catalog().find_pending(name).unwrap().id;
@@ -143,7 +158,7 @@ fn a_replacement_is_tried_again_only_if_a_served_reader_gets_history_meanwhile()
 #[test]
 fn a_replacement_discards_no_backlog_that_may_hold_a_readers_history() {
     for is_suspended in [true, false] {
-        let mut script = Script::with_reader();
+        let mut script = Script::with_reader_in_format_3();
         let (id, cohort, old) = (script.id("total"), script.home("total"), script.id("recent"));
         if is_suspended {
             script.alter(Change::Pause(old));
@@ -164,7 +179,7 @@ fn a_replacement_discards_no_backlog_that_may_hold_a_readers_history() {
 
 #[test]
 fn a_reader_is_replaced_though_another_in_its_cohort_has_a_backlog() {
-    let mut script = Script::with_reader();
+    let mut script = Script::with_reader_in_format_3();
     script.alter(Change::Create(script.view("ranked", "recent")));
     (0..40).for_each(|_| _ = script.epoch());
     assert_eq!(script.home("ranked"), script.home("total"));
@@ -178,7 +193,7 @@ fn a_reader_is_replaced_though_another_in_its_cohort_has_a_backlog() {
 
 #[test]
 fn a_replacement_discards_no_backlog_that_began_before_its_fill() {
-    let mut script = Script::with_reader();
+    let mut script = Script::with_reader_in_format_3();
     let (old, mut open) = (script.id("recent"), script.begin());
     script.replace_recent("t", false).unwrap();
     let statement = script.state.catalog().replacement_of(old).unwrap();
@@ -194,7 +209,7 @@ fn a_replacement_discards_no_backlog_that_began_before_its_fill() {
 #[test]
 fn another_tables_truncation_refills_no_reader_whose_source_is_behind() {
     for (behind, is_refilled) in [(&["both"][..], true), (&["recent", "total", "both"], false)] {
-        let mut script = Script::with_reader();
+        let mut script = Script::with_reader_in_format_3();
         let sources = ["recent", "other"].map(|name| (name.into(), script.id(name))).into();
         let kind = Kind::View { query: String::new(), sources };
         script.alter(Change::Create(Relation::new("both", vec![], kind)));
@@ -213,7 +228,7 @@ fn a_truncation_is_refused_if_a_reader_gets_history_from_another_table_during_it
     for (table, forgets, is_refused) in
         [("other", false, true), ("other", true, false), ("t", false, false)]
     {
-        let mut script = Script::with_reader();
+        let mut script = Script::with_reader_in_format_3();
         let sources = ["recent", "other"].map(|name| (name.into(), script.id(name))).into();
         let kind = Kind::View { query: String::new(), sources };
         script.alter(Change::Create(Relation::new("both", vec![], kind)));
@@ -234,19 +249,19 @@ fn a_truncation_is_refused_if_a_reader_gets_history_from_another_table_during_it
 
 #[test]
 fn a_merge_waits_until_a_readers_source_has_caught_up() {
-    let mut script = Script::with_reader();
+    let mut script = Script::with_reader_in_format_3();
     assert_merge_waits(&mut script, |script| script.fall_behind(&["recent", "total"]));
 }
 
 #[test]
 fn a_merge_waits_while_rows_may_be_at_the_entrance_of_a_readers_cohort() {
-    let mut script = Script::with_reader();
+    let mut script = Script::with_reader_in_format_3();
     assert_merge_waits(&mut script, |script| script.fall_behind(&["total"]));
 }
 
 #[test]
 fn a_merge_waits_until_a_readers_source_has_healed() {
-    let mut script = Script::with_reader();
+    let mut script = Script::with_reader_in_format_3();
     assert_merge_waits(&mut script, |script| script.fail(&["recent", "total"]));
 }
 
@@ -271,7 +286,7 @@ fn a_reader_that_fails_is_replaced_unless_its_source_owes_it_a_row() {
         (&["recent", "total"], true, Ok(())),
     ] {
         for (name, source) in [("recent", "t"), ("total", "recent")] {
-            let mut script = Script::with_reader();
+            let mut script = Script::with_reader_in_format_3();
             script.fail(failing);
             let view = script.view(name, source);
             let change = Change::Redefine { view, same_as: None, forgets_expired };

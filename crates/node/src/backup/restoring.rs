@@ -332,6 +332,10 @@ impl Node {
         let need = Need { catalog: opened.version, ..Need::default() };
         let is_filled = |it: &Catalog| it.unfilled.keys().all(|view| it.is_pending(*view));
         let filled = self.await_catalog(need, is_filled).await?;
+        // Views have the backup's time until an epoch has shown that none is behind.
+        if filled.live().any(|view| view.clock.stopped_at().is_some()) {
+            self.flush().await?;
+        }
         let mut failed = catalog.unfilled.keys().filter_map(|view| filled.suspended.get(view));
         failed.next().cloned().map_or(Ok(()), Err)
     }

@@ -6,11 +6,13 @@ mod buckets;
 mod format;
 mod format_2;
 mod format_3;
+mod format_3_backlogs;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod heirs;
 mod large;
 mod large_catalog;
+mod late;
 mod lives;
 mod retention;
 mod sampler;

@@ -368,7 +368,8 @@ fn rows_that_expire_in_a_view_while_it_is_held_up_still_reach_its_readers() {
         }
         world.engine.limits = Limits::default();
         world.engine.catch_up();
-        assert_eq!(world.show("total"), "200", "{held}");
+        // Seven of the rows that are five minutes old had not expired when the clock stopped.
+        assert_eq!(world.show("total"), if held == "neither" { "200" } else { "207" }, "{held}");
     }
 }
 

@@ -11,7 +11,7 @@ use tidemark_base::{
     ArrangementId, Attempt, CohortId, Epoch, Error, Parcel, PartitionId, Position, RegionId,
     RelationId, Result, Timestamp, WriteAt,
 };
-use tidemark_catalog::{Backlog, Catalog, Change, Op, Relation, SUSPENDED, Slice};
+use tidemark_catalog::{Backlog, Catalog, Change, Op, Relation, RetentionClock, SUSPENDED, Slice};
 use tidemark_dataflow::{
     DeferralPolicy, Duties, Limits, Outcome, Owner, Plan, Reader, Resident, Step, Threads, Witness,
 };
@@ -41,8 +41,10 @@ pub struct Engine {
     pub part_rows: usize,
     /// The views that the last epoch left with a backlog, and its rows.
     pub backlogs: BTreeMap<RelationId, u64>,
-    /// The views of which it has said that they may have counted a late change.
-    pub doubted: BTreeSet<RelationId>,
+    /// The last epoch's catalog.
+    ran: Catalog,
+    /// If there are any, the views' clocks are set to these in every epoch.
+    pub imposed_clocks: BTreeMap<RelationId, RetentionClock>,
     queues: BTreeSet<ArrangementId>,
     /// Whether parcels are shuffled.
     pub is_unruly: bool,
@@ -122,7 +124,8 @@ impl Engine {
             is_strained: false,
             part_rows: 8192,
             backlogs: BTreeMap::new(),
-            doubted: BTreeSet::new(),
+            ran: Catalog::default(),
+            imposed_clocks: BTreeMap::new(),
             queues: BTreeSet::new(),
             is_unruly: true,
             errors: BTreeMap::new(),
@@ -258,11 +261,12 @@ impl Engine {
         let read_whole = self.read_whole.clone();
         let duties =
             Duties { slice, limits, queues, witness, fatal, read_whole, ..Duties::default() };
-        let plan = self.planner.plan(&self.catalog).unwrap();
-        let previous = std::mem::replace(&mut self.plan, Arc::clone(&plan));
         let (then, partitions) = (self.now, self.partitions.len() as u32);
         self.now = Timestamp(then.0 + elapsed.as_micros() as i64);
         self.epoch = self.epoch.next();
+        self.revise_clocks(then);
+        let plan = self.planner.plan(&self.catalog).unwrap();
+        let previous = std::mem::replace(&mut self.plan, Arc::clone(&plan));
         let step = Step::new(plan, previous, self.epoch, self.now, then, partitions, duties);
         self.costs = Costs::default();
         let mut parcels = self.read(&step);
@@ -283,7 +287,6 @@ impl Engine {
         assert!(parcels.is_empty(), "the last stage sends nothing");
         self.errors.clear();
         self.backlogs.clear();
-        self.doubted.clear();
         self.is_importing = false;
         let mut slowest = Duration::ZERO;
         for partition in 0..self.partitions.len() {
@@ -294,6 +297,17 @@ impl Engine {
             self.apply(partition, outcome);
         }
         self.costs.critical_path += slowest;
+    }
+
+    /// Stops and starts the views' clocks, as the meta group does when an attempt begins.
+    fn revise_clocks(&mut self, then: Timestamp) {
+        let mut clocks = self.catalog.clock_changes((&self.ran, &self.errors), [then, self.now]);
+        clocks.extend(&self.imposed_clocks);
+        if !clocks.is_empty() {
+            self.catalog = self.catalog.successor();
+            self.catalog.set_clocks(&clocks);
+        }
+        self.ran = self.catalog.clone();
     }
 
     fn begin(&mut self, step: &Arc<Step>) {
@@ -422,7 +436,6 @@ impl Engine {
             let count = self.counts.entry((report.cohort, report.id)).or_default();
             *count += report.row_delta;
             self.is_importing |= report.is_importing || report.is_busy;
-            self.doubted.extend(report.may_count_late.then_some(report.id));
             if let Some(backlog) = report.backlog {
                 *self.backlogs.entry(report.id).or_default() += backlog.rows;
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_catalog::{Change, Omission, Relation};
+use tidemark_catalog::{Change, Relation};
 
 use crate::halvard::time;
 use crate::life::{start_creating, world_with};
@@ -34,13 +34,6 @@ pub fn finish_fill(world: &mut World) {
     while world.engine.catalog.is_filling() {
         world.engine.commit(Duration::ZERO);
     }
-}
-
-/// What the meta group does once a reader of the view has failed.
-pub fn hold(world: &mut World, view: &str) {
-    let (views, expired_at) = ([world.engine.id(view)].into(), world.engine.now);
-    world.engine.catalog = world.engine.catalog.successor();
-    world.engine.catalog.revise_holds(&views, &[].into(), Omission { expired_at, ends: vec![] });
 }
 
 #[test]
@@ -116,7 +109,6 @@ fn a_new_reader_heals_of_a_row_that_expired_while_it_was_filled() {
     pass(&mut world, 9);
     finish_fill(&mut world);
     assert_eq!(world.show("v"), DIVISION_BY_ZERO);
-    hold(&mut world, "minutes");
     put(&mut world, 1, 2, 0);
     pass(&mut world, 1);
     assert_eq!(world.show("v"), "5");
@@ -127,21 +119,15 @@ fn a_reader_that_is_being_filled_does_not_thaw_its_sources_expired_rows() {
     let mut world = world_with(&[("minutes", Some(3), SUMS)]);
     world.create_view("ratio", "SELECT sum(10 / total) FROM minutes");
     put(&mut world, 1, 2, 0);
-    pass(&mut world, 1);
+    put(&mut world, 2, 5, 4);
+    pass(&mut world, 5);
     start_creating(&mut world, &[("bills".into(), "SELECT sum(total) FROM minutes".into())]);
-    while !world.engine.has_filled() {
-        world.engine.commit(Duration::ZERO);
-    }
-    pass(&mut world, 4);
-    put(&mut world, 2, 100, 0);
-    put(&mut world, 3, 0, 99);
+    put(&mut world, 3, 100, 0);
     pass(&mut world, 1);
-    assert_eq!(world.show("ratio"), DIVISION_BY_ZERO);
-    hold(&mut world, "minutes");
-    remove(&mut world, 2);
+    remove(&mut world, 1);
     pass(&mut world, 1);
     finish_fill(&mut world);
-    assert_eq!(world.show("bills"), "2");
+    assert_eq!(["bills", "ratio"].map(|it| world.show(it)), ["5", "7"]);
 }
 
 #[test]
@@ -178,10 +164,10 @@ fn a_suspended_reader_keeps_a_bucket_that_failed_its_source_and_was_mended_after
         pass(&mut world, 6);
         remove(&mut world, 2);
         pass(&mut world, 2);
-        // The source has healed, so this comes too late.
+        world.engine.catch_up();
+        // All have caught up without error, so this comes too late.
         put(&mut world, 3, 50, 1);
         pass(&mut world, 1);
-        world.engine.catch_up();
         assert_eq!(world.show("archive"), "100", "{suspended} was suspended");
     }
 }

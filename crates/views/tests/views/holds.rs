@@ -1,219 +1,138 @@
-//! A failure stops a retention's clock for as long as it lasts, and no longer for a suspension.
+//! Each reader of a view with a retention has what that view showed, whatever fails or is stopped.
 
 use std::time::Duration;
 
-use tidemark_catalog::{Change, Omission};
+use arrow::array::RecordBatch;
+use arrow::compute::filter_record_batch;
+use tidemark_base::{RelationId, Timestamp};
+use tidemark_catalog::Change;
+use tidemark_dataflow::Expiry;
 
-use crate::expiry::{put, remove};
+use crate::expiry::{pass, put, remove};
 use crate::halvard::time;
-use crate::lateness::catch_up_and_compare;
-use crate::life::seeded_world_with;
-use crate::world::World;
+use crate::lateness::SHAPES;
+use crate::life::{seeded_world_with, start_creating};
+use crate::world::{Row, World, rows_of, sorted};
 
-const MINUTE: Duration = Duration::from_secs(60);
 const BAD: i32 = 99;
 
-/// Commits epochs a minute apart, and revises the holds after each as the meta group does.
-fn pass(world: &mut World, minutes: u32) {
-    let engine = &mut world.engine;
-    for _ in 0..minutes {
-        engine.commit(MINUTE);
-        let (ran, expired_at) = (engine.catalog.clone(), engine.now);
-        let missing = ran.missing_holds(&engine.errors);
-        let needless = ran.needless_holds(&ran, &engine.errors);
-        engine.catalog = ran.successor();
-        engine.catalog.revise_holds(&missing, &needless, Omission { expired_at, ends: vec![] });
+/// What a client knows who reads `v` in every epoch.
+#[derive(Default)]
+struct Watcher {
+    clock: Timestamp,
+    /// The views that could not be read in the last epoch, and the rows of `v` unless it is one.
+    stopped: Vec<RelationId>,
+    shown: Option<Vec<RecordBatch>>,
+    expired: Vec<Row>,
+    /// Each view that copies `v`, and how many rows had expired when its fill began.
+    copies: Vec<(String, usize)>,
+}
+
+impl Watcher {
+    fn check(&mut self, world: &World, case: &str) {
+        let (engine, view) = (&world.engine, world.engine.catalog.find("v").unwrap());
+        let clock = view.clock.at(engine.now);
+        assert!(clock >= self.clock, "the clock went back: {case}");
+        if std::mem::replace(&mut self.clock, clock) < clock {
+            let expiry = Expiry::of(view, clock).unwrap();
+            // Suspending `v` gives up a reader that is being created.
+            let is_free = self.stopped.iter().all(|id| engine.catalog.was_dropped(*id));
+            assert!(is_free, "the clock moved though a view was stopped: {case}");
+            for rows in self.shown.iter().flatten() {
+                let expired = expiry.expired(rows.column(expiry.column)).unwrap();
+                self.expired
+                    .extend(rows_of(&[filter_record_batch(rows, &expired.into()).unwrap()]));
+            }
+        }
+        self.shown = engine.rows("v").ok();
+        for (name, missed) in &self.copies {
+            if let (Some(shown), Ok(rows)) = (&self.shown, engine.rows(name)) {
+                let expected = [&self.expired[*missed..], &rows_of(shown)].concat();
+                assert_eq!(sorted(rows_of(&rows)), sorted(expected), "{name} of {case}");
+            }
+        }
+        let views = engine.catalog.defined().filter(|it| it.is_view());
+        self.stopped = views.filter(|it| engine.rows(&it.name).is_err()).map(|it| it.id).collect();
     }
 }
 
-/// `v` keeps three minutes of a total, and is read by `running` and `resting`.
-fn with_readers(seed: u64, total: &str, resting: &str) -> World {
-    let query = format!("SELECT bucket, {total} AS total FROM t GROUP BY 1");
-    let mut world = seeded_world_with(seed, &[("v", Some(3), &query)]);
+#[test]
+fn each_reader_has_what_its_source_showed() {
+    let failing = [
+        "SELECT bucket, 1 AS k, sum(100 / team) AS cost FROM t GROUP BY 1",
+        "SELECT t.bucket, k, 100 * n / team AS cost FROM s JOIN t USING (k)",
+        "SELECT bucket, 1 AS k, 100 / low AS cost FROM (SELECT bucket, min(team) AS low FROM t
+         GROUP BY 1 UNION ALL SELECT ts, min(n) FROM s GROUP BY 1) parts",
+    ];
+    let mut expired_rows = 0;
+    for (query, seed) in itertools::iproduct!(failing.into_iter().chain(SHAPES), crate::seeds(2)) {
+        expired_rows += watch(seed, query);
+    }
+    assert!(expired_rows > 100, "{expired_rows}");
+}
+
+/// Gives `v` late rows and bad ones, under strain and with new readers. Returns how many rows expired.
+fn watch(seed: u64, query: &str) -> usize {
+    let mut world = seeded_world_with(seed, &[("v", Some(3), query)]);
     world.engine.shares_cohort = seed.is_multiple_of(2);
-    world.create_view("running", "SELECT sum(total) FROM v");
-    world.create_view("resting", resting);
-    world
-}
-
-fn suspend(world: &mut World, view: &str) {
-    world.engine.alter(Change::Pause(world.engine.id(view)));
-}
-
-#[test]
-fn a_view_that_has_healed_drops_late_changes_whichever_view_is_suspended() {
-    for (seed, suspended) in [(0, "resting"), (1, "resting"), (0, "v"), (1, "v")] {
-        let mut world = with_readers(seed, "sum(100 / team)", "SELECT total + 0 FROM v");
-        put(&mut world, 1, 100, 0);
-        pass(&mut world, 1);
-        suspend(&mut world, suspended);
-        // The second failure must not let out the late change that followed the first.
-        for (late, at) in [(2, 0), (3, 9)] {
-            put(&mut world, BAD, 0, at);
-            pass(&mut world, 1);
-            remove(&mut world, BAD);
-            pass(&mut world, 7);
-            put(&mut world, late, 1, 0);
-            pass(&mut world, 1);
+    world.create_view("copy", "SELECT * FROM v");
+    world.create_view("ratio", "SELECT sum(100 / cost) FROM v");
+    let copies = vec![("copy".into(), 0)];
+    let mut watcher = Watcher { shown: Some(Vec::new()), copies, ..Watcher::default() };
+    let mut random = fastrand::Rng::with_seed(seed);
+    for epoch in 0..100 {
+        let (is_calm, now) = (epoch % 20 >= 8, world.engine.now.0);
+        let mut row = || {
+            let at = time(now - random.i64(0..30) * 10_000_000);
+            [at, random.i32(0..4).into(), random.i32(1..4).into()]
+        };
+        let ([at, k, team], reading) = (row(), row());
+        world.insert("s", vec![reading.into()]);
+        let is_bad = !is_calm && random.u8(..4) == 0;
+        world.delete("t", |row| is_calm && row[1] == 0.into());
+        world.insert("t", vec![vec![k, if is_bad { 0.into() } else { team }, at]]);
+        world.engine.is_strained = !is_calm;
+        if let Some(&view) = world.engine.catalog.suspended.keys().next().filter(|_| is_calm) {
+            world.engine.alter(Change::Resume(view));
         }
-        world.engine.catch_up();
-        let readers = ["running", "resting"].map(|it| world.show(it));
-        assert_eq!(readers, ["1", "1"], "{suspended} was suspended");
-        assert_eq!(world.engine.doubted, [].into());
-    }
-}
-
-#[test]
-fn readers_of_a_view_that_fails_now_and_then_count_what_they_would_have_without_a_suspension() {
-    compare_with_unbroken("sum(100 / team)", None, ["resting", "v"]);
-}
-
-#[test]
-fn a_suspension_changes_no_count_beside_a_running_reader_that_fails_now_and_then() {
-    compare_with_unbroken("min(team)", Some("SELECT sum(100 / total) FROM v"), ["resting"; 2]);
-}
-
-/// Gives two worlds late rows and a bad one that comes and goes. One has either view `suspended`.
-fn compare_with_unbroken(total: &str, third_reader: Option<&str>, suspended: [&str; 2]) {
-    for seed in crate::seeds(8) {
-        let resting = "SELECT bucket, rank() OVER (ORDER BY total) FROM v";
-        let mut worlds = [(); 2].map(|()| with_readers(seed, total, resting));
-        if let Some(query) = third_reader {
-            for world in &mut worlds {
-                world.create_view("ratio", query);
-            }
+        let (name, creates) = (format!("copy_{epoch}"), epoch % 40 == 12);
+        if creates {
+            start_creating(&mut world, &[(name.clone(), "SELECT * FROM v".into())]);
         }
-        let (mut random, mut fails) = (fastrand::Rng::with_seed(seed), false);
-        for minute in 1..=90 {
-            let is_due = minute % 30 == 0;
-            if minute % 30 == 5 {
-                suspend(&mut worlds[1], suspended[random.usize(..2)]);
-            }
-            let (k, team) = (random.i32(0..9), random.i32(1..9));
-            let at = minute - random.i64(0..8);
-            let flips = if is_due { fails } else { random.u8(..4) == 0 };
-            for world in &mut worlds {
-                put(world, k, team, at);
-                match (flips, fails) {
-                    (true, true) => remove(world, BAD),
-                    (true, false) => put(world, BAD, 0, minute),
-                    (false, _) => {}
-                }
-                pass(world, 1);
-            }
-            fails ^= flips;
-            if is_due {
-                catch_up_and_compare(&mut worlds, &format!("seed {seed} in minute {minute}"));
-            }
-        }
+        world.engine.commit(Duration::from_secs(10 * random.u64(..6)));
+        watcher.check(&world, &format!("seed {seed} in epoch {epoch}: {query}"));
+        watcher.copies.extend(creates.then_some((name, watcher.expired.len())));
     }
+    watcher.expired.len()
 }
 
 #[test]
-fn a_suspended_reader_that_fails_gets_its_correction_and_all_are_doubted_for_a_later_change() {
-    for seed in 0..2 {
-        let mut world = with_readers(seed, "sum(team)", "SELECT 100 / total FROM v");
-        put(&mut world, 1, 0, 0);
+fn late_changes_count_until_all_run_again_whichever_view_fails_or_is_suspended() {
+    // In the first the view fails, and in the second its reader.
+    let queries = [("sum(100 / team)", "total + 0", "150"), ("min(team)", "100 / total", "100")];
+    for ((total, share, expected), suspended, seed) in
+        itertools::iproduct!(queries, ["resting", "running", "v"], 0..2)
+    {
+        let query = format!("SELECT bucket, {total} AS total FROM t GROUP BY 1");
+        let mut world = seeded_world_with(seed, &[("v", Some(3), &query)]);
+        world.engine.shares_cohort = seed == 0;
+        world.create_view("running", "SELECT * FROM v");
+        world.create_view("resting", &format!("SELECT {share} FROM v"));
+        put(&mut world, 1, 2, 0);
         pass(&mut world, 1);
-        suspend(&mut world, "resting");
-        pass(&mut world, 6);
-        put(&mut world, 1, 4, 0);
-        pass(&mut world, 2);
-        assert_eq!(world.show("running"), "4");
-        assert_eq!(world.engine.doubted, [].into());
-        put(&mut world, 2, 1, 0);
-        pass(&mut world, 1);
-        world.engine.catch_up();
-        assert_eq!(world.show("resting"), "20");
-        let readers = ["running", "resting"].map(|it| world.engine.id(it));
-        assert_eq!(world.engine.doubted, readers.into());
-    }
-}
-
-#[test]
-fn a_running_reader_that_fails_lets_in_no_row_that_expired_since_a_sibling_was_suspended() {
-    for (seed, is_late_first) in [(0, false), (1, false), (0, true), (1, true)] {
-        let mut world = with_readers(seed, "sum(team)", "SELECT total FROM v WHERE total > 0");
-        world.create_view("ratio", "SELECT sum(100 / total) FROM v");
-        suspend(&mut world, "resting");
-        put(&mut world, 1, 1, 0);
+        world.engine.alter(Change::Pause(world.engine.id(suspended)));
         pass(&mut world, 7);
-        is_late_first.then(|| put(&mut world, 2, 10, 0));
+        put(&mut world, BAD, 0, 0);
         pass(&mut world, 1);
-        put(&mut world, BAD, 0, 9);
-        pass(&mut world, 3);
-        put(&mut world, 3, 100, 0);
-        pass(&mut world, 5);
         remove(&mut world, BAD);
-        pass(&mut world, 2);
-        world.engine.catch_up();
-        assert_eq!(["running", "resting", "ratio"].map(|it| world.show(it)), ["1", "1", "100"]);
-        assert_eq!(world.engine.doubted, [].into());
-    }
-}
-
-#[test]
-fn an_error_of_a_readers_other_source_lets_out_no_late_change() {
-    for (seed, suspended) in [(0, "resting"), (1, "resting"), (0, "priced"), (1, "priced")] {
-        let mut world = with_readers(seed, "sum(team)", "SELECT total + 0 FROM v");
-        world.create_view("ratio", "SELECT sum(100 / n) AS ratio FROM s");
-        world.create_view("priced", "SELECT total, ratio FROM v, ratio");
-        suspend(&mut world, suspended);
-        put(&mut world, 1, 1, 0);
         pass(&mut world, 7);
-        put(&mut world, 2, 100, 0);
-        pass(&mut world, 1);
-        world.insert("s", vec![vec![time(world.engine.now.0), 1.into(), 0.into()]]);
-        pass(&mut world, 3);
-        world.engine.catch_up();
-        pass(&mut world, 3);
-        assert_eq!(world.show("priced"), "22012");
-        assert_eq!(["running", "resting"].map(|it| world.show(it)), ["1", "1"], "{suspended}");
-        assert_eq!(world.engine.doubted, [].into());
-    }
-}
-
-#[test]
-fn a_reader_that_fails_as_it_catches_up_is_doubted_for_a_row_that_had_expired_by_then() {
-    for seed in 0..2 {
-        let mut world = with_readers(seed, "sum(team)", "SELECT 100 / total FROM v");
-        suspend(&mut world, "resting");
-        put(&mut world, 1, 1, 0);
-        pass(&mut world, 7);
-        put(&mut world, BAD, 0, 9);
-        pass(&mut world, 1);
-        world.engine.catch_up();
-        pass(&mut world, 8);
-        // The row to blame has expired only since the failure.
-        put(&mut world, BAD, 4, 9);
-        put(&mut world, BAD + 1, 0, 10);
-        pass(&mut world, 2);
-        assert_eq!(world.engine.doubted, [].into());
         put(&mut world, 2, 1, 0);
         pass(&mut world, 1);
-        assert!(world.engine.doubted.contains(&world.engine.id("resting")));
-    }
-}
-
-#[test]
-fn readers_are_right_or_doubted_after_a_late_bad_row_while_one_is_suspended() {
-    for total in ["sum(100 / team)", "100 / min(team)"] {
-        for (seed, at) in [(0, 0), (1, 0), (0, 1), (1, 1)] {
-            let mut world = with_readers(seed, total, "SELECT total + 0 FROM v");
-            suspend(&mut world, "resting");
-            put(&mut world, 1, 100, 0);
-            pass(&mut world, 7);
-            put(&mut world, BAD, 0, at);
-            pass(&mut world, 7);
-            put(&mut world, 2, 1, 7);
-            pass(&mut world, 1);
-            remove(&mut world, BAD);
-            pass(&mut world, 1);
-            world.engine.catch_up();
-            for reader in ["running", "resting"] {
-                let is_doubted = world.engine.doubted.contains(&world.engine.id(reader));
-                assert!(is_doubted || world.show(reader) == "1", "{reader} of {total}");
-            }
-        }
+        world.engine.catch_up();
+        let shown = world.show("v");
+        put(&mut world, BAD, 0, 0);
+        pass(&mut world, 1);
+        let views = ["v", "running", "resting"].map(|it| world.show(it));
+        assert_eq!(views, ["", &shown, expected], "{suspended} was suspended: {query}");
     }
 }

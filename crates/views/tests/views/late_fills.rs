@@ -1,12 +1,12 @@
-//! A reader that is being filled, and has got its source's rows, takes the changes that a served one does.
+//! A reader that is being filled takes the changes that a served one does.
 
 use std::time::Duration;
 
 use tidemark_dataflow::Limits;
 
-use crate::expiry::{finish_fill, hold, pass, put, remove};
+use crate::expiry::{finish_fill, pass, put, remove};
 use crate::halvard::time;
-use crate::lateness::{SHAPES, little_room, with_readers};
+use crate::lateness::{SHAPES, commit_alike, little_room, with_readers};
 use crate::life::{start_creating, world_with};
 use crate::world::{START, World};
 
@@ -27,41 +27,64 @@ fn with_shared_source() -> World {
 }
 
 #[test]
-fn a_reader_that_is_being_filled_drops_a_late_change() {
-    let mut world = with_shared_source();
-    put(&mut world, 1, 1, 0);
-    pass(&mut world, 1);
-    import(&mut world, "SELECT sum(total) FROM minutes", Duration::ZERO);
-    put(&mut world, 2, 10, 0);
-    pass(&mut world, 4);
-    put(&mut world, 3, 100, 0);
-    pass(&mut world, 1);
-    finish_fill(&mut world);
-    assert_eq!(world.show("new"), "11");
+fn a_late_change_during_a_fill_reaches_the_view_and_all_its_readers() {
+    for has_imported in [false, true] {
+        let mut world = with_shared_source();
+        let query = "SELECT sum(total) FROM minutes";
+        world.create_view("served", query);
+        put(&mut world, 1, 1, 0);
+        pass(&mut world, 1);
+        match has_imported {
+            true => import(&mut world, query, Duration::ZERO),
+            false => start_creating(&mut world, &[("new".into(), query.into())]),
+        }
+        pass(&mut world, 4);
+        put(&mut world, 2, 10, 0);
+        pass(&mut world, 1);
+        assert!(world.show("minutes").ends_with(" 11"));
+        finish_fill(&mut world);
+        put(&mut world, 3, 100, 0);
+        pass(&mut world, 1);
+        assert_eq!(["minutes", "served", "new"].map(|it| world.show(it)), ["", "11", "11"]);
+    }
 }
 
 #[test]
 fn a_reader_that_fails_as_it_takes_over_gets_no_retraction_of_what_it_has_dropped() {
     let mut world = with_shared_source();
-    put(&mut world, 1, 1, 0);
-    pass(&mut world, 1);
-    import(&mut world, "SELECT sum(total), sum(10 / total) AS n FROM minutes", Duration::ZERO);
+    put(&mut world, 1, 1, 4);
     pass(&mut world, 4);
+    import(&mut world, "SELECT sum(total), sum(10 / total) AS n FROM minutes", Duration::ZERO);
     put(&mut world, 2, 100, 0);
     pass(&mut world, 1);
     put(&mut world, 3, 0, 5);
     pass(&mut world, 9);
     finish_fill(&mut world);
     assert_eq!(world.show("new"), "22012");
-    hold(&mut world, "minutes");
     (2..=3).for_each(|k| remove(&mut world, k));
     pass(&mut world, 1);
     assert_eq!(world.show("new"), "1 10");
 }
 
 #[test]
-fn a_reader_whose_fill_is_behind_takes_late_changes_only_if_it_turns_out_to_fail() {
-    for (team, expected) in [(1, "10000"), (0, "2000")] {
+fn a_new_reader_heals_of_a_row_whose_match_its_fill_met_after_the_retention() {
+    let mut world = world_with(&[("minutes", Some(3), SUMS)]);
+    put(&mut world, 1, 0, 0);
+    pass(&mut world, 1);
+    import(&mut world, "SELECT sum(n / total) FROM minutes, s", Duration::ZERO);
+    pass(&mut world, 9);
+    world.insert("s", vec![vec![time(START.0), 1.into(), 100.into()]]);
+    finish_fill(&mut world);
+    pass(&mut world, 2);
+    assert_eq!(world.show("new"), "22012");
+    put(&mut world, 1, 5, 0);
+    pass(&mut world, 1);
+    assert_eq!(world.show("new"), "20");
+}
+
+#[test]
+fn a_reader_whose_fill_is_behind_takes_late_changes_whether_or_not_it_turns_out_to_fail() {
+    for team in [1, 0] {
         let mut world = world_with(&[("minutes", Some(3), SUMS)]);
         world.insert("s", (0..100).map(|n| vec![time(START.0), 1.into(), n.into()]).collect());
         pass(&mut world, 1);
@@ -76,7 +99,7 @@ fn a_reader_whose_fill_is_behind_takes_late_changes_only_if_it_turns_out_to_fail
         pass(&mut world, 9);
         finish_fill(&mut world);
         world.engine.catch_up();
-        assert_eq!(world.show("new"), expected, "{team}");
+        assert_eq!(world.show("new"), "2000", "{team}");
     }
 }
 
@@ -92,10 +115,8 @@ fn a_reader_that_is_filled_under_strain_ends_as_one_that_was_served_all_along() 
                 // Rows expire during the import, and none of them may be left out.
                 worlds[0].engine.shares_cohort = false;
                 worlds[0].create_view("new", reader);
-                worlds[0].engine.commit(Duration::ZERO);
                 import(&mut worlds[1], reader, MINUTE / 4);
-                let elapsed = worlds[1].engine.now.since(worlds[0].engine.now);
-                worlds[0].engine.commit(elapsed);
+                worlds[0].engine.now = worlds[1].engine.now;
             }
             let (now, elapsed) = (worlds[0].engine.now.0, Duration::from_secs(random.u64(..60)));
             let mut row = || {
@@ -111,8 +132,8 @@ fn a_reader_that_is_filled_under_strain_ends_as_one_that_was_served_all_along() 
             for world in &mut worlds {
                 world.insert("s", readings.clone());
                 world.insert("t", vec![vec![k.clone(), team.clone(), at.clone()]]);
-                world.engine.commit(elapsed);
             }
+            commit_alike(&mut worlds, elapsed);
         }
         worlds[1].engine.limits = Limits::default();
         finish_fill(&mut worlds[1]);

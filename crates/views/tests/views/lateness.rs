@@ -1,11 +1,12 @@
-//! A backlog must not change what the readers of a view with a retention count.
+//! The readers of a view with a retention count by its clock, whenever and in whatever order they
+//! take its changes.
 
 use std::time::Duration;
 
-use tidemark_catalog::Change;
+use tidemark_catalog::{Change, RetentionClock};
 use tidemark_dataflow::Limits;
 
-use crate::expiry::{hold, pass, put, remove};
+use crate::expiry::{pass, put, remove};
 use crate::halvard::time;
 use crate::life::{seeded_world_with, world_with};
 use crate::world::{START, World};
@@ -57,21 +58,28 @@ pub fn with_readers(seed: u64, query: &str, has_siblings: bool) -> World {
     world
 }
 
-/// Lets the second world catch up. No row may stay queued, and every view that is not doubted must
-/// equal the first world's. Only the readers of a retention may be doubted.
+/// Commits an epoch in both worlds. The first is never behind, and its views have the second's clocks.
+pub fn commit_alike([unbroken, strained]: &mut [World; 2], elapsed: Duration) {
+    let engine = &mut strained.engine;
+    engine.commit(elapsed);
+    let views = engine.catalog.live().filter(|it| it.is_view() && it.retention.is_some());
+    unbroken.engine.imposed_clocks =
+        views.map(|it| (it.id, RetentionClock::Stopped(it.clock.at(engine.now)))).collect();
+    unbroken.engine.commit(elapsed);
+}
+
+/// Lets the second world catch up. No row may stay queued, no clock stopped, and every view must
+/// equal the first world's.
 pub fn catch_up_and_compare(worlds: &mut [World; 2], case: &str) {
     worlds[1].engine.catch_up();
-    let engine = &worlds[1].engine;
-    for view in engine.catalog.live().filter(|it| it.is_view()) {
+    let is_strained = std::mem::take(&mut worlds[1].engine.is_strained);
+    commit_alike(worlds, Duration::ZERO);
+    worlds[1].engine.is_strained = is_strained;
+    for view in worlds[1].engine.catalog.live().filter(|it| it.is_view()) {
         let name = view.name.as_str();
-        if engine.doubted.contains(&view.id) {
-            assert!(["bills", "hours", "days"].contains(&name), "{name} is doubted with {case}");
-        } else {
-            assert_eq!(worlds[1].show(name), worlds[0].show(name), "{name} of {case}");
-        }
+        assert_eq!(worlds[1].show(name), worlds[0].show(name), "{name} of {case}");
+        assert_eq!(view.clock, RetentionClock::Running, "{name} of {case}");
     }
-    // Parked changes are discarded in the epoch after their readers have caught up.
-    worlds[1].engine.catch_up();
     assert_eq!(worlds[1].engine.queued_entries(), 0, "{case}");
 }
 
@@ -103,11 +111,10 @@ fn compare_once(seed: u64, query: &str, oldest_row_s: i64, has_siblings: bool) -
         if random.u8(..16) == 0 && engine.catalog.suspended.is_empty() {
             engine.alter(Change::Pause(engine.id("v")));
         }
-        worlds.iter_mut().for_each(|world| world.engine.commit(elapsed));
+        commit_alike(&mut worlds, elapsed);
         behind += usize::from(worlds[1].engine.backlogs.contains_key(&worlds[1].engine.id("v")));
         if epoch % 20 == 0 {
             catch_up_and_compare(&mut worlds, &format!("seed {seed} in round {epoch}: {query}"));
-            assert_eq!(worlds[1].engine.doubted, [].into(), "seed {seed}: {query}");
         }
     }
     behind
@@ -166,16 +173,13 @@ fn rollups_of_the_same_facts_each_drop_what_is_late_for_them_and_delay_no_other_
                     1 => world.insert("t", vec![price.clone()]),
                     _ => world.insert("s", readings.clone()),
                 }
-                world.engine.commit(elapsed);
             }
+            commit_alike(&mut worlds, elapsed);
             behind +=
                 usize::from(worlds[1].engine.backlogs.contains_key(&worlds[1].engine.id("v")));
             let is_due = epoch % 30 == 0;
-            is_due.then(|| worlds[1].engine.catch_up());
-            for view in &["facts", "v", "w", "all", "of_v", "of_w"][..if is_due { 6 } else { 1 }] {
-                let [unbroken, got] = worlds.each_ref().map(|world| world.show(view));
-                assert_eq!(got, unbroken, "{view} of seed {seed} in round {epoch}");
-            }
+            is_due.then(|| catch_up_and_compare(&mut worlds, &format!("seed {seed} in {epoch}")));
+            assert_eq!(worlds[1].show("facts"), worlds[0].show("facts"), "seed {seed} in {epoch}");
         }
         assert!(behind > 10, "it was behind in only {behind} epochs");
     }
@@ -199,14 +203,16 @@ fn with_backlog() -> World {
 }
 
 #[test]
-fn a_price_counts_if_it_came_before_its_reading_expired_and_not_if_after() {
+fn a_price_counts_until_the_view_has_caught_up_and_let_its_reading_expire() {
     let mut world = with_backlog();
     for price in [10, 100] {
         put(&mut world, 1, price, 0);
-        pass(&mut world, 1);
+        pass(&mut world, 5);
     }
     world.engine.catch_up();
-    assert_eq!(world.show("bill"), "10");
+    put(&mut world, 1, 1000, 0);
+    pass(&mut world, 1);
+    assert_eq!(world.show("bill"), "100");
 }
 
 #[test]
@@ -241,7 +247,7 @@ fn a_view_that_fails_as_it_catches_up_takes_a_correction_that_came_late() {
 }
 
 #[test]
-fn a_view_that_fails_and_heals_as_it_catches_up_drops_what_came_late_after_that() {
+fn a_view_that_fails_and_heals_as_it_catches_up_drops_only_what_comes_after_that() {
     let query = "SELECT t.bucket, k, 100 * n / team AS cost FROM s JOIN t USING (k)";
     for seed in crate::seeds(4) {
         let mut world = seeded_world_with(seed, &[("v", Some(3), query)]);
@@ -258,7 +264,9 @@ fn a_view_that_fails_and_heals_as_it_catches_up_drops_what_came_late_after_that(
         }
         world.engine.limits = Limits::default();
         world.engine.catch_up();
-        assert_eq!(world.show("bill"), "25", "seed {seed}");
+        put(&mut world, 2, 2, 0);
+        pass(&mut world, 1);
+        assert_eq!(world.show("bill"), "125", "seed {seed}");
     }
 }
 
@@ -302,18 +310,15 @@ fn with_lagging_reader(total: i32) -> World {
 
 #[test]
 fn a_lagging_reader_heals_of_a_row_that_expired_in_its_backlog() {
-    // Unbroken, it would have failed before the late row came, and so have taken that too.
     for (is_removed_in_time, shares) in [(false, "20, 50"), (true, "50")] {
         let mut world = with_lagging_reader(0);
         assert_eq!(world.show("v"), "22012");
         pass(&mut world, 1);
-        hold(&mut world, "minutes");
         is_removed_in_time.then(|| remove(&mut world, 2));
         put(&mut world, 1, 2, 0);
         pass(&mut world, 1);
         world.engine.catch_up();
         assert_eq!(world.show("v"), shares);
-        assert_eq!(world.engine.doubted, [world.engine.id("v")].into());
         // It has healed, so this comes too late.
         remove(&mut world, 2);
         pass(&mut world, 1);
@@ -322,10 +327,10 @@ fn a_lagging_reader_heals_of_a_row_that_expired_in_its_backlog() {
 }
 
 #[test]
-fn a_lagging_reader_that_does_not_fail_gets_no_late_row_and_keeps_none() {
+fn a_lagging_reader_gets_a_late_row_that_came_meanwhile_and_keeps_none_queued() {
     let mut world = with_lagging_reader(4);
     pass(&mut world, 3);
-    assert_eq!(world.show("v"), "25");
+    assert_eq!(world.show("v"), "20, 25");
     let (_, partitions) = world.engine.state();
     let is_queue = |id: u64| id >> 63 == 0 && id & 1 << 31 != 0;
     let mut all = partitions.iter().flat_map(|it| &it.arrangements);

@@ -1,4 +1,4 @@
-//! Late rows that come after a backlog which keeps no order: they are dropped, or else noticed.
+//! Late rows that come after a backlog at the readers, and pass it: each counts once.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use tidemark_dataflow::Limits;
 use crate::engine::Engine;
 use crate::expiry::pass;
 use crate::halvard::time;
-use crate::lateness::{SHAPES, catch_up_and_compare, little_room, with_readers};
+use crate::lateness::{SHAPES, catch_up_and_compare, commit_alike, little_room, with_readers};
 use crate::life::seeded_world_with;
 use crate::world::{START, World};
 
@@ -33,12 +33,8 @@ fn write(world: &mut World, rows: i32, minute: i64, n: i32) {
     world.insert("s", (0..rows).map(row).collect());
 }
 
-fn doubted(world: &World) -> Vec<String> {
-    world.engine.doubted.iter().map(|id| world.engine.catalog.relations[id].name.clone()).collect()
-}
-
 #[test]
-fn readers_that_may_have_counted_a_late_row_behind_a_huge_write_are_named() {
+fn a_late_row_counts_while_a_huge_write_waits_and_not_afterwards() {
     for (query, seed) in itertools::iproduct!([ROWS, SUMS], crate::seeds(2)) {
         let mut world = with_bill(seed, query);
         world.engine.limits = Limits { spool_bytes: 0, write_bytes: 0, ..little_room(0) };
@@ -50,8 +46,10 @@ fn readers_that_may_have_counted_a_late_row_behind_a_huge_write_are_named() {
         write(&mut world, 1, 9, 7);
         world.engine.commit(Duration::from_secs(300));
         world.engine.catch_up();
-        assert!(["40007", "40107"].contains(&&*world.show("bill")), "seed {seed}: {query}");
-        assert_eq!(doubted(&world), ["bill", "twice"], "seed {seed}: {query}");
+        write(&mut world, 1, 0, 5000);
+        pass(&mut world, 1);
+        let bills = ["bill", "twice"].map(|it| world.show(it));
+        assert_eq!(bills, ["40107", "80214"], "seed {seed}: {query}");
     }
 }
 
@@ -62,51 +60,41 @@ fn late_rows_in_every_epoch_keep_no_view_behind() {
     write(&mut world, 1000, 0, 1);
     pass(&mut world, 1);
     world.engine.limits = Limits::default();
+    let mut expected = 1000;
     for minute in -1..3 {
         write(&mut world, 10, minute, 100);
         pass(&mut world, 1);
+        let clock = world.engine.catalog.find("v").unwrap().clock.at(world.engine.now);
+        expected += if clock.0 <= START.0 + (minute + 3) * 60_000_000 { 1000 } else { 0 };
     }
     assert_eq!((world.engine.backlogs.len(), world.engine.queued_entries()), (0, 0));
-    let bill: u64 = world.show("bill").parse().unwrap();
-    // A named reader may have counted the 40 late rows, but each only once.
-    assert!((0..=40).any(|late| bill == 1000 + late * 100), "{bill}");
-    assert!(bill == 1000 || doubted(&world) == ["bill", "twice"], "{bill}");
-}
-
-/// The views that are doubted once a slow one has been suspended for so long, and then got these rows.
-fn doubted_after(query: &str, minutes: u32, rows: i32) -> Vec<String> {
-    let mut world = with_bill(0, query);
-    world.engine.alter(Change::Pause(world.engine.id("v")));
-    world.engine.limits =
-        Limits { cpu: Duration::ZERO, cpu_per_row: Duration::ZERO, ..little_room(0) };
-    write(&mut world, 100, 0, 1);
-    pass(&mut world, minutes);
-    assert!(world.engine.backlogs.contains_key(&world.engine.id("v")));
-    world.engine.limits = Limits::default();
-    (rows > 0).then(|| write(&mut world, rows, 0, 1));
-    pass(&mut world, 1);
-    world.engine.catch_up();
-    pass(&mut world, 10);
-    doubted(&world)
+    assert_eq!(world.show("bill"), expected.to_string());
+    assert!((2000..5000).contains(&expected), "{expected}");
 }
 
 #[test]
-fn readers_that_may_have_counted_a_late_row_behind_a_slow_expression_are_named() {
+fn a_late_row_counts_while_a_slow_expression_is_behind_and_not_afterwards() {
     for query in [SLOW_ROWS, SLOW_SUMS] {
-        assert_eq!(doubted_after(query, 5, 1), ["bill", "twice"], "{query}");
-        assert_eq!(doubted_after(query, 5, 0), [""; 0], "nothing came late: {query}");
-        assert_eq!(doubted_after(query, 1, 1), [""; 0], "nothing had expired: {query}");
+        let mut world = with_bill(0, query);
+        world.engine.alter(Change::Pause(world.engine.id("v")));
+        world.engine.limits =
+            Limits { cpu: Duration::ZERO, cpu_per_row: Duration::ZERO, ..little_room(0) };
+        write(&mut world, 100, 0, 1);
+        pass(&mut world, 5);
+        assert!(world.engine.backlogs.contains_key(&world.engine.id("v")));
+        world.engine.limits = Limits::default();
+        for n in [20, 300] {
+            write(&mut world, 1, 0, n);
+            pass(&mut world, 1);
+            world.engine.catch_up();
+            assert_eq!(["bill", "twice"].map(|it| world.show(it)), ["120", "240"], "{query}");
+        }
     }
 }
 
 /// Gives two worlds the same writes, of which some are late, and strains one before each epoch. Each
-/// view must end up the same in both, or be named. Returns whether any was named.
-fn is_named_after(
-    seed: u64,
-    query: &str,
-    has_siblings: bool,
-    strain: fn(&mut Engine, usize),
-) -> bool {
+/// view must end up the same in both.
+fn compare_under(seed: u64, query: &str, has_siblings: bool, strain: fn(&mut Engine, usize)) {
     let mut worlds = [(); 2].map(|()| with_readers(seed, query, has_siblings));
     let mut random = fastrand::Rng::with_seed(seed);
     for _ in 0..16 {
@@ -120,30 +108,27 @@ fn is_named_after(
         for world in &mut worlds {
             world.insert("s", readings.clone());
             world.insert("t", vec![vec![k.clone(), team.clone(), at.clone()]]);
-            world.engine.commit(elapsed);
         }
+        commit_alike(&mut worlds, elapsed);
     }
     catch_up_and_compare(&mut worlds, &format!("seed {seed}: {query}"));
-    !worlds[1].engine.doubted.is_empty()
 }
 
 #[test]
 fn huge_writes_with_late_rows_cost_no_view_a_row() {
     let strain = |engine: &mut Engine, bytes| {
-        // One retention then decides which rows are late.
-        engine.catalog.find("hours").is_ok().then(|| engine.drop("hours"));
         engine.part_rows = 8;
         engine.limits = Limits { spool_bytes: bytes, write_bytes: bytes / 8, ..little_room(bytes) };
     };
     let queries = SHAPES[..2].iter().chain([&SHAPES[3], &ROWS, &SUMS]);
     for (query, seed, has_siblings) in itertools::iproduct!(queries, crate::seeds(4), [true, false])
     {
-        is_named_after(seed, query, has_siblings, strain);
+        compare_under(seed, query, has_siblings, strain);
     }
 }
 
 #[test]
-fn under_every_strain_a_reader_is_as_if_unbroken_or_is_named() {
+fn under_every_strain_a_reader_is_as_if_unbroken() {
     let union = format!("{ROWS} WHERE n < 3 UNION ALL {SLOW_ROWS} WHERE k < 4");
     let lookup = "SELECT x.bucket, k, cost * team AS cost FROM t JOIN
          (SELECT k, max(ts) AS bucket, sum(n) AS cost FROM s GROUP BY k) x USING (k)";
@@ -152,10 +137,7 @@ fn under_every_strain_a_reader_is_as_if_unbroken_or_is_named() {
     let strains: [fn(&mut Engine, usize); 2] =
         [|engine, _| engine.is_strained = true, |engine, dice| engine.is_strained = dice % 4 == 0];
     let runs = itertools::iproduct!(SHAPES.into_iter().chain(more), crate::seeds(1), strains);
-    for (query, seed, strain) in runs.clone() {
-        is_named_after(seed, query, true, strain);
+    for ((query, seed, strain), has_siblings) in itertools::iproduct!(runs, [true, false]) {
+        compare_under(seed, query, has_siblings, strain);
     }
-    let unnamed =
-        runs.filter(|&(query, seed, strain)| !is_named_after(seed, query, false, strain)).count();
-    assert!(unnamed > 10, "in only {unnamed} runs were all views compared");
 }

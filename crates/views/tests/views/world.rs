@@ -138,7 +138,8 @@ impl World {
                 Kind::View { query, .. } => self.expected(&relation, query, &mut contents),
                 _ => Ok(vec![batch_of(&relation, &self.tables[name])]),
             };
-            let expiry = Expiry::of(&relation, self.engine.now).filter(|_| relation.is_view());
+            let time = relation.clock.at(self.engine.now);
+            let expiry = Expiry::of(&relation, time).filter(|_| relation.is_view());
             let unexpired = |rows: RecordBatch| match expiry {
                 Some(expiry) => expiry.keep(&rows, expiry.column, rows.num_columns()),
                 None => Ok(rows),

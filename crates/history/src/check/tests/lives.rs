@@ -73,6 +73,15 @@ fn a_reader_that_loses_its_history_with_the_view_beneath_it() {
 }
 
 #[test]
+fn a_reader_that_differs_from_what_its_view_showed() {
+    let found = |totals| broken(|script| script.push(4, Action::HeldBeneath(totals)));
+    assert_eq!(found([ALL; 3]), []);
+    for totals in [[0, ALL, ALL], [ALL, ALL, 0], [ALL, 2 * ALL, ALL]] {
+        assert_eq!(found(totals), [Retention]);
+    }
+}
+
+#[test]
 fn a_write_under_a_definition_that_is_gone() {
     let found = |way, outcome, cents: &[i64]| {
         broken(|script| script.push(4, Action::Overtaken(way, outcome, cents.into())))

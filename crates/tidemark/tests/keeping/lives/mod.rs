@@ -66,9 +66,9 @@ async fn a_view_that_fails_on_an_expired_row_of_another_view_heals() {
         rows(&client, "SELECT * FROM ratio").await.err()
     })
     .await;
-    let is_gone =
-        async || (rows(&client, "SELECT sum FROM recent").await.unwrap() == ["4"]).then_some(());
-    eventually("it has expired", is_gone).await;
+    let left = "SELECT sum FROM recent WHERE ts >= now() - interval '1 hour'";
+    let is_old = async || (rows(&client, left).await.unwrap() == ["4"]).then_some(());
+    eventually("it is past the retention", is_old).await;
     run(&client, ["FLUSH", "DELETE FROM t WHERE kw = 0"]).await;
     assert_eq!(rows(&client, "SELECT * FROM ratio").await.unwrap(), ["25"]);
 }
@@ -133,15 +133,14 @@ async fn a_group_that_fails_its_view_and_expires_outlasts_a_truncation_and_a_rep
     let is_gone = async || rows(&client, left).await.unwrap().is_empty().then_some(());
     eventually("it has expired", is_gone).await;
     let replace = format!("CREATE OR REPLACE {minutes} WHERE volts >= 0 GROUP BY ts");
-    let refusal = rows(&client, &replace).await.unwrap_err();
-    assert_eq!(refusal.code().map(|it| it.code()), Some(REFUSED));
+    run(&client, [replace]).await;
     run(&client, ["INSERT INTO extra VALUES (1)", "TRUNCATE extra", "UPDATE t SET volts = 4"])
         .await;
     assert_eq!(rows(&client, "SELECT * FROM total").await.unwrap(), ["25"]);
 }
 
 #[tokio::test]
-async fn a_block_is_sent_again_if_a_view_falls_behind_after_its_truncation() {
+async fn a_block_commits_though_a_view_falls_behind_after_its_truncation() {
     let cluster = Cluster::start(&["--nodes", "1", "--partitions", "1"]).await;
     let (client, other) = (cluster.connect(0).await, cluster.connect(0).await);
     let script = format!(
@@ -161,9 +160,8 @@ async fn a_block_is_sent_again_if_a_view_falls_behind_after_its_truncation() {
     run(&client, block).await;
     let delay = ["ALTER MATERIALIZED VIEW used SUSPEND", "UPDATE tariffs SET plan = 2", "FLUSH"];
     run(&other, delay).await;
-    let error = rows(&client, "COMMIT").await.unwrap_err();
-    assert_eq!(error.code().map(|it| it.code()), Some("40001"));
-    run(&client, block.into_iter().chain(["COMMIT"])).await;
+    run(&client, ["COMMIT", "ALTER MATERIALIZED VIEW used RESUME"]).await;
+    assert_eq!(rows(&client, "SELECT * FROM sites").await.unwrap(), ["300001"]);
     assert_eq!(rows(&client, "SELECT * FROM notes").await.unwrap(), ["2"]);
 }
 

@@ -1,0 +1,138 @@
+//! The one clock of a view with a retention. Reads, readers and sweeps all count by it.
+//!
+//! It stands still while the view, or one that reads it, fails, is behind, is suspended or is being
+//! filled. So it moves only when every reader has taken every change without error, and it does not
+//! matter when, or in what order, a change is taken.
+//!
+//! Invariants: no view's clock goes back, and a view that is to replace another has that one's time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{RelationId, Timestamp};
+
+use crate::holding::Errors;
+use crate::{Catalog, Purpose, Relation};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum RetentionClock {
+    /// As formats before 4 left it. The next attempt sets it.
+    #[default]
+    Unset,
+    /// It has each epoch's time.
+    Running,
+    Stopped(Timestamp),
+    /// It has stood still since the upgrade. Readers may be owed rows that had expired by this time.
+    StoppedAtUpgrade(Timestamp),
+}
+
+impl RetentionClock {
+    pub fn stopped_at(self) -> Option<Timestamp> {
+        match self {
+            Self::Unset | Self::Running => None,
+            Self::Stopped(time) | Self::StoppedAtUpgrade(time) => Some(time),
+        }
+    }
+
+    /// Its time in an epoch that was pinned at `now`.
+    pub fn at(self, now: Timestamp) -> Timestamp {
+        self.stopped_at().unwrap_or(now)
+    }
+}
+
+impl Relation {
+    /// Whether a fill would give this view's readers all that they are owed, and all that they have of
+    /// its unexpired rows. It may not if the view is an earlier release's, and either has stood still since
+    /// the upgrade, or is to be renewed from streams that go on expiring.
+    pub fn keeps_what_it_owes(&self) -> bool {
+        matches!(self.clock, RetentionClock::Running | RetentionClock::Stopped(_))
+            && self.expires_with.is_empty()
+    }
+}
+
+impl Catalog {
+    fn expiring_views(&self) -> impl Iterator<Item = &Arc<Relation>> {
+        self.defined().filter(|it| it.is_view() && it.retention.is_some() && !self.is_restoring())
+    }
+
+    /// The view whose place this one is to take.
+    fn predecessor(&self, view: RelationId) -> Option<RelationId> {
+        self.unfilled.get(&view).and_then(Purpose::replaces)
+    }
+
+    /// The views that have started or are being filled, and those that they are to replace.
+    pub(crate) fn being_filled(&self) -> impl Iterator<Item = RelationId> {
+        let members = self.fillings().flat_map(|(id, _)| self.members(id));
+        let views = members.chain(self.starts.keys().copied());
+        views.flat_map(|view| [view].into_iter().chain(self.predecessor(view)))
+    }
+
+    /// The relations whose clocks may not start again, given an epoch's errors.
+    fn kept_still(&self, errors: &Errors) -> BTreeSet<RelationId> {
+        let waiting = self.unfilled.iter().flat_map(|(id, it)| [Some(*id), it.replaces()]);
+        self.with_sources(self.stopped(errors).chain(self.being_filled()).chain(waiting.flatten()))
+    }
+
+    /// Whether some clock that stands still waits only for more epochs.
+    pub fn has_clock_to_start(&self, errors: &Errors) -> bool {
+        let stopped = self.expiring_views().filter(|it| it.clock.stopped_at().is_some());
+        let stopped: BTreeSet<_> = stopped.map(|it| it.id).collect();
+        !stopped.is_empty() && !stopped.is_subset(&self.kept_still(errors))
+    }
+
+    /// The clocks that must change for an attempt at `now`. The last epoch ran under the catalog
+    /// `ran`, was pinned at `last`, and left these errors.
+    pub fn clock_changes(
+        &self,
+        (ran, errors): (&Self, &Errors),
+        [last, now]: [Timestamp; 2],
+    ) -> BTreeMap<RelationId, RetentionClock> {
+        if self.expiring_views().next().is_none() {
+            return BTreeMap::new();
+        }
+        let (stopped, last) = match self.origin.as_ref().filter(|_| ran.is_restoring()) {
+            // A backup does not say which views its epoch left behind or failing.
+            Some(origin) => {
+                let carried = origin.carried.keys().flat_map(|id| self.members(*id));
+                (self.with_sources(carried), origin.pinned_at)
+            }
+            None => (self.with_sources(self.stopped(errors).chain(ran.stopped(errors))), last),
+        };
+        // A view reports no errors until an epoch has served it.
+        let filled = self.with_sources(self.being_filled().chain(ran.being_filled()));
+        let kept = self.kept_still(errors);
+        let next = |view: &Relation| {
+            let stop = [(&stopped, last), (&filled, now)].into_iter();
+            match (view.clock, stop.filter(|it| it.0.contains(&view.id)).map(|it| it.1).next()) {
+                (RetentionClock::Unset, Some(_)) => RetentionClock::StoppedAtUpgrade(last),
+                (RetentionClock::Unset, None) => RetentionClock::Running,
+                (RetentionClock::Running, Some(time)) => RetentionClock::Stopped(time),
+                (_, None) if !kept.contains(&view.id) => RetentionClock::Running,
+                (clock, _) => clock,
+            }
+        };
+        let change = |view: &Arc<Relation>| {
+            let old = self.predecessor(view.id).and_then(|id| self.relations.get(&id));
+            let clock = next(old.filter(|it| it.retention.is_some()).unwrap_or(view));
+            (clock != view.clock).then_some((view.id, clock))
+        };
+        self.expiring_views().filter_map(change).collect()
+    }
+
+    /// Makes [such changes](Self::clock_changes). A fill that an earlier release began over one of
+    /// these views has counted by other times, and so starts over.
+    pub fn set_clocks(&mut self, clocks: &BTreeMap<RelationId, RetentionClock>) {
+        let is_unset = |id: &RelationId| {
+            clocks.contains_key(id) && self.relations[id].clock == RetentionClock::Unset
+        };
+        let fills = self.fillings().map(|(id, _)| id);
+        let fills = fills.filter(|id| self.with_sources(self.members(*id)).iter().any(is_unset));
+        fills.collect::<Vec<_>>().into_iter().for_each(|id| self.abandon_fill(id));
+        for (id, clock) in clocks {
+            if let Some(view) = self.relations.get_mut(id).map(Arc::make_mut) {
+                (view.clock, view.hold) = (*clock, None);
+            }
+        }
+    }
+}
