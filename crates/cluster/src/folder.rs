@@ -1,5 +1,6 @@
-//! What a node checks before it believes its folder: that the log is of this cluster, and that a
-//! replica which needs no other's vote is not a copy from before its group grew.
+//! What a node checks before it believes its folder: that the log is of this cluster, that the
+//! cluster is not made of copied folders alone, and that a replica which needs no other's vote is not
+//! from before its group grew.
 
 use std::collections::BTreeSet;
 use std::future::ready;
@@ -15,10 +16,15 @@ use tidemark_replication::{Log, Pedigree};
 use tokio::time::{sleep, timeout};
 
 use crate::joining::Identity;
-use crate::{Config, requests};
+use crate::requests;
 
 /// Why a node cannot join with its folder, though it could with an empty one.
 pub const UNTRACEABLE: &str = "this folder is from an earlier release and has lost its identity, so it may be another cluster's";
+
+/// Why a node waits before it joins.
+pub const COPIED: &str = "this node's folder is a copy, and may lack saved writes; it waits for a node \
+    that has its original folder. If the whole cluster was copied or moved, start it once with \
+    --accept-copy";
 
 /// Fellow replicas that the folder knows nothing of dial this node several times in this while.
 const LISTENING_FOR: Duration = Duration::from_secs(1);
@@ -27,19 +33,28 @@ const ASKED_OF_EACH_KIND: usize = 8;
 /// In rounds of asking.
 const COMPLAIN_EVERY: u32 = 10;
 
-/// Is answered by any node, with its own address, whether or not it has joined.
+/// Is answered by any node, whether or not it has joined.
 #[derive(Serialize, Deserialize)]
 struct FetchPedigree;
 
-requests! {
-    FetchPedigree => (String, Pedigree), 304, Control;
+#[derive(Serialize, Deserialize)]
+struct Folder {
+    address: String,
+    pedigree: Pedigree,
+    is_copy: bool,
 }
 
-pub(crate) fn serve_pedigree(config: &Config) {
+requests! {
+    FetchPedigree => Folder, 304, Control;
+}
+
+pub(crate) fn serve_pedigree(net: &Net, log: &Arc<dyn Log>, is_copy: bool) {
     // The log must close with its host, and the network may outlive that.
-    let (address, log) = (config.net.address().to_owned(), Arc::downgrade(&config.log));
-    config.net.serve(move |_, FetchPedigree| {
-        let answer = log.upgrade().map(|log| (address.clone(), Pedigree::of(&*log)));
+    let (address, log) = (net.address().to_owned(), Arc::downgrade(log));
+    net.serve(move |_, FetchPedigree| {
+        let pedigree = log.upgrade().map(|log| Pedigree::of(&*log));
+        let answer =
+            pedigree.map(|pedigree| Folder { address: address.clone(), pedigree, is_copy });
         ready(answer.ok_or_else(|| Code::SHUTTING_DOWN.error("this node is stopping")))
     });
 }
@@ -78,6 +93,44 @@ pub(crate) async fn name_cluster(log: &dyn Log, cluster: ClusterId) -> Result<()
     }
 }
 
+/// The folders of those that answer, among these nodes and the one that has last dialed this one.
+async fn ask_around(net: &Net, names: impl Iterator<Item = String>) -> Vec<(String, Folder)> {
+    let ask = |name: String| async move {
+        let answer = timeout(ANSWER_WITHIN, net.call_address(&name, FetchPedigree)).await;
+        Some((name, answer.ok()?.ok()?))
+    };
+    let asked = BTreeSet::from_iter(names.chain(net.seeker(ANSWER_WITHIN)));
+    join_all(asked.into_iter().map(ask)).await.into_iter().flatten().collect()
+}
+
+/// For a folder that is a copy, and has replicas: waits for a node that has some in an original
+/// folder, and returns its address. Copies alone would agree on a past that the cluster has left.
+pub(crate) async fn await_original(
+    net: &Net,
+    log: &dyn Log,
+    identity: Identity,
+    topology: &Topology,
+    seeds: &[String],
+) -> Option<String> {
+    Pedigree::of(log).groups().next()?;
+    let listed = topology.nodes.values().map(|node| &node.address);
+    let known = BTreeSet::from_iter(listed.chain(seeds).cloned());
+    let (mut turns, mut round) = (known.iter().cloned().cycle(), 0);
+    loop {
+        let answers = ask_around(net, turns.by_ref().take(ASKED_OF_EACH_KIND)).await;
+        let is_original =
+            |it: &Folder| !it.is_copy && it.pedigree.has_replicas_of(identity.cluster);
+        if let Some((name, _)) = answers.into_iter().find(|(_, folder)| is_original(folder)) {
+            return Some(name);
+        }
+        if round % COMPLAIN_EVERY == 0 {
+            tracing::warn!("{COPIED}");
+        }
+        round += 1;
+        sleep(LISTENING_FOR).await;
+    }
+}
+
 /// The groups that this node would lead alone, though others know that they have grown since.
 /// Those others are added to the seeds.
 ///
@@ -102,19 +155,12 @@ pub(crate) async fn find_outgrown(
     for round in 0.. {
         sleep(LISTENING_FOR).await;
         let known = awaited.iter().take(ASKED_OF_EACH_KIND).chain(&fellows).cloned();
-        let asked = BTreeSet::from_iter(known.chain(net.seeker(ANSWER_WITHIN)));
-        let ask = |name: String| async move {
-            let answer = timeout(ANSWER_WITHIN, net.call_address(&name, FetchPedigree)).await;
-            Some((name, answer.ok()?.ok()?))
-        };
         let mut is_answered = false;
-        for (name, (address, other)) in
-            join_all(asked.into_iter().map(ask)).await.into_iter().flatten()
-        {
+        for (name, Folder { address, pedigree, .. }) in ask_around(net, known).await {
             // A seed may be another name of this node.
             awaited.retain(|seed| *seed != name);
             is_answered |= address != net.address();
-            let groups = Vec::from_iter(own.outgrown_by(&other, identity.cluster));
+            let groups = Vec::from_iter(own.outgrown_by(&pedigree, identity.cluster));
             seeds.extend(Some(name).filter(|_| !groups.is_empty()));
             outgrown.extend(groups);
         }

@@ -42,7 +42,7 @@ const MIN_DEFAULT_GROUPS: u32 = 12;
 const MAX_DEFAULT_PARTITIONS: u32 = 24;
 pub const MAX_PARTITIONS: u32 = 48;
 
-/// Asks a node to found a cluster with all the waiting nodes that it can find.
+/// Asks a node to found a cluster with all the waiting nodes that it can find, and to count them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Found {
     pub regions: Option<u32>,
@@ -81,7 +81,7 @@ struct Enlist {
 }
 
 requests! {
-    Found => (), 301, Control;
+    Found => usize, 301, Control;
     Reserve => Reserved, 302, Control;
     Enlist => (), 303, Control;
 }
@@ -211,7 +211,7 @@ impl Lobby {
         done.await.map_err(|_| stale())
     }
 
-    async fn found(self: Arc<Self>, request: Found) -> Result<()> {
+    async fn found(self: Arc<Self>, request: Found) -> Result<usize> {
         for (name, value, max) in [
             ("regions", request.regions, SLOTS),
             ("partitions", request.partitions, MAX_PARTITIONS),
@@ -248,7 +248,7 @@ impl Lobby {
             .map(|node| self.net.call_address(&node.address, enlist()))
             .collect();
         let outcomes = stream::iter(calls).buffer_unordered(ENLISTED_AT_ONCE).collect::<Vec<_>>();
-        outcomes.await.into_iter().collect()
+        outcomes.await.into_iter().collect::<Result<()>>().map(|()| topology.nodes.len())
     }
 
     /// Reserves this node's seeds, in order, then itself and whoever any of them knows.

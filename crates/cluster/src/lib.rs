@@ -37,7 +37,7 @@ use tokio::sync::watch;
 
 pub use clocks::median_time;
 pub use draining::LIMPING_RESTS_FOR;
-pub use folder::UNTRACEABLE;
+pub use folder::{COPIED, UNTRACEABLE};
 pub use founding::{Found, MAX_PARTITIONS};
 pub use heartbeat::{Horizon, Known, News};
 pub use keeping::Kept;
@@ -77,6 +77,8 @@ pub struct Config {
     pub identity: Shelf,
     /// Holds the checkpoint of this node's replica of the meta group.
     pub meta: Shelf,
+    /// The log and the shelves are copies of those that this node last ran on, and may be old.
+    pub is_copy: bool,
     pub scratch_dir: std::path::PathBuf,
     /// For large proposals that other nodes are still sending.
     pub uploads: Budget,
@@ -113,12 +115,17 @@ impl Cluster {
     /// Waits until this node is part of a founded cluster, and starts its replicas and services.
     pub async fn join(config: Config) -> Result<Arc<Self>> {
         let record = NodeRecord::new(config.net.address(), &config.zone);
-        folder::serve_pedigree(&config);
+        folder::serve_pedigree(&config.net, &config.log, config.is_copy);
         let admission = joining::admission(&config, record).await?;
         let (identity, topology) = (admission.identity, admission.topology);
         let Config { net, mut seeds, log, tenant, identity: shelf, meta, .. } = config;
         founding::refuse_founding(&net);
         folder::check_cluster(&*log, identity.cluster)?;
+        // Whoever founds a cluster on copies has accepted them.
+        if config.is_copy && admission.founding.is_none() {
+            seeds.extend(folder::await_original(&net, &*log, identity, &topology, &seeds).await);
+        }
+        folder::serve_pedigree(&net, &log, false);
         let outgrown = folder::find_outgrown(&net, &*log, identity, &topology, &mut seeds).await;
         net.set_identity(identity.cluster, identity.node);
         joining::introduce_peers(&net, &topology);

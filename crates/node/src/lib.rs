@@ -29,6 +29,7 @@ mod residents;
 mod shipping;
 mod sizes;
 mod slow;
+pub mod stamp;
 mod status;
 mod system;
 mod transactions;
@@ -45,7 +46,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tidemark_base::{Budget, Code, GroupId, NodeId, Result, Shelf, codec, env, fs};
-use tidemark_cluster::{Cluster, UNTRACEABLE};
+use tidemark_cluster::{COPIED, Cluster, UNTRACEABLE};
 use tidemark_exchange::{Exchange, Limits};
 use tidemark_net::Net;
 use tidemark_replication::{DiskLog, Limits as LogLimits, STOCK_FOLDER};
@@ -99,11 +100,11 @@ pub struct Config {
     pub secret: Vec<u8>,
 }
 
-/// Founds a cluster on the node at `address` and all that it knows of.
+/// Founds a cluster on the node at `address` and all that it knows of. Returns how many those are.
 ///
 /// Nodes are numbered from 1 in the order of its join list. After `NOT_READY` or
 /// `CONNECTION_FAILURE`, try again. `WRONG_STATE` means that the cluster is already founded.
-pub async fn found(address: &str, secret: &[u8], founding: Founding) -> Result<()> {
+pub async fn found(address: &str, secret: &[u8], founding: Founding) -> Result<usize> {
     Net::client(secret).call_address(address, founding).await
 }
 
@@ -131,6 +132,8 @@ pub struct Node {
     moved_rows: AtomicU64,
     paces: Paces,
     holds: backup::Holds,
+    /// Its folder was a copy when it started.
+    is_copy: bool,
     cluster: OnceLock<Arc<Cluster>>,
     participant: OnceLock<Arc<tidemark_epoch::Participant>>,
     phase: watch::Sender<Phase>,
@@ -192,6 +195,7 @@ impl Node {
             moved_rows: AtomicU64::new(0),
             paces: Paces::default(),
             holds: Default::default(),
+            is_copy: stamp::is_copy(&dir),
             cluster: OnceLock::new(),
             participant: OnceLock::new(),
             phase: watch::Sender::new(Phase::Starting),
@@ -229,6 +233,7 @@ impl Node {
             tenant: self.replicas.clone(),
             identity: Shelf::File(dir.join(IDENTITY)),
             meta: Shelf::File(dir.join(META)),
+            is_copy: self.is_copy,
             scratch_dir: self.scratch_dir.join(ARRIVING),
             uploads: self.budgets.uploads.clone(),
             direct_nodes: tidemark_cluster::DIRECT_NODES,
@@ -245,6 +250,9 @@ impl Node {
             }
         };
         let cluster = joining.await.unwrap_or_else(|error| env::halt(error));
+        if let Err(error) = env::blocking(move || stamp::renew(&dir)).await {
+            tracing::warn!(%error, "cannot stamp the folder");
+        }
         self.cluster.get_or_init(|| cluster.clone());
         let (replicas, budgets) = (self.replicas.clone(), self.budgets.clone());
         let dataflow = Dataflow::new(
@@ -273,7 +281,8 @@ impl Node {
 
     fn cluster(&self) -> Result<&Arc<Cluster>> {
         let unfounded = "this node is waiting to hear from its cluster, or for one to be founded";
-        self.cluster.get().ok_or_else(|| Code::NOT_READY.error(unfounded))
+        let why = if self.is_copy { COPIED } else { unfounded };
+        self.cluster.get().ok_or_else(|| Code::NOT_READY.error(why))
     }
 
     /// Waits until this node belongs to a founded cluster and has seen an epoch.

@@ -48,6 +48,10 @@ impl Pedigree {
         self.generations.keys().copied()
     }
 
+    pub fn has_replicas_of(&self, cluster: ClusterId) -> bool {
+        self.cluster == Some(cluster) && !self.generations.is_empty()
+    }
+
     /// Whether all these replicas go on after an operator's word that their fellows were lost.
     pub fn is_revived(&self) -> bool {
         self.generations.values().all(|generation| *generation >= FORCED_LEAP)

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::credentials::{SecretArgs, read_secret};
 use crate::node::DEFAULT_ADDRESS;
-use crate::process::say;
+use crate::process::{say, warn};
 use crate::up::Layout;
 
 /// How long `init` waits for nodes that are still starting.
@@ -78,18 +78,24 @@ pub async fn init(args: InitArgs) -> anyhow::Result<()> {
         is_private: false,
     };
     // Only one node is asked: two founders would reserve nodes against each other.
-    found(&addresses[0], &secret, founding, INIT_PATIENCE).await?;
+    let nodes = found(&addresses[0], &secret, founding, INIT_PATIENCE).await?;
     say("founded the cluster");
+    if nodes == 1 && args.nodes.is_none() {
+        warn(
+            "the new cluster has one node. If that belongs to a cluster which it cannot reach, stop \
+             it before any client writes, and empty its folder. --nodes N founds none of fewer than N",
+        );
+    }
     Ok(())
 }
 
-/// Founds a cluster, trying again while its nodes are starting.
+/// Founds a cluster, trying again while its nodes are starting. Returns how many it has.
 pub async fn found(
     address: &str,
     secret: &[u8],
     founding: Founding,
     patience: Duration,
-) -> tidemark_base::Result<()> {
+) -> tidemark_base::Result<usize> {
     let deadline = Instant::now() + patience;
     loop {
         match tidemark_node::found(address, secret, founding.clone()).await {

@@ -6,14 +6,14 @@
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::num::NonZero;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use tidemark_base::env::STACK_BYTES;
 use tidemark_gateway::Gateway;
-use tidemark_node::Node;
+use tidemark_node::{Node, stamp};
 use tidemark_query::Engine;
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -28,8 +28,9 @@ pub const DEFAULT_SQL_PORT: u16 = 5433;
 const HANDOVER_LIMIT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
-#[command(after_help = "Each flag is also a variable, such as TIDEMARK_SECRET_FILE, and a key of \
-    the --config file, such as secret-file. A flag wins over a variable, and that over the file.")]
+#[command(after_help = "Each flag with a value is also a variable, such as TIDEMARK_SECRET_FILE, \
+    and a key of the --config file, such as secret-file. A flag wins over a variable, and that over \
+    the file.")]
 pub struct Args {
     /// A TOML file of settings, whose keys are the names of these flags
     #[arg(long, value_name = "FILE")]
@@ -37,6 +38,9 @@ pub struct Args {
     /// The folder for this node's data
     #[arg(long)]
     dir: PathBuf,
+    /// Serves from a folder that was copied, though no node has an original; only as a flag
+    #[arg(long)]
+    accept_copy: bool,
     /// Where to listen for other nodes
     #[arg(long, value_name = "ADDR", default_value = DEFAULT_ADDRESS)]
     listen: String,
@@ -81,8 +85,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // This comes before the secret is read, which may be from a pipe.
     crate::allocator::tune(memory_bytes);
     logs::start(&args.log)?;
+    let accepts_copy = args.accept_copy;
     let (node, gateway) = configure(args, memory_bytes.try_into()?)?;
     let _lock = FolderLock::take(&node.dir)?;
+    if accepts_copy {
+        accept_copy(&node.dir)?;
+    }
     process::halt_on_panics();
 
     let (own, clients) = (runtime("node", threads)?, runtime(process::CLIENT_THREADS, threads)?);
@@ -92,6 +100,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     // Everything acknowledged is on disk, and the folder must stay locked while any thread runs.
     std::process::exit(served.is_err().into())
+}
+
+/// Has a folder count as an original from now on.
+pub fn accept_copy(dir: &Path) -> anyhow::Result<()> {
+    if stamp::is_copy(dir) {
+        stamp::renew(dir).with_context(|| format!("cannot stamp {}", dir.display()))?;
+    }
+    Ok(())
 }
 
 fn runtime(name: &str, threads: usize) -> std::io::Result<Runtime> {

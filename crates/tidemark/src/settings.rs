@@ -42,7 +42,12 @@ pub fn apply(commands: Command) -> Result<Command, clap::Error> {
 /// The names of the variables that a node reads its settings from.
 pub fn variables() -> Vec<String> {
     let node = <crate::node::Args as clap::Args>::augment_args(Command::new(COMMAND));
-    node.get_arguments().filter_map(Arg::get_long).map(variable).collect()
+    lasting(&node).filter_map(Arg::get_long).map(variable).collect()
+}
+
+/// The flags that are settings. One without a value is a consent, which is meant for one start.
+fn lasting(node: &Command) -> impl Iterator<Item = &Arg> {
+    node.get_arguments().filter(|flag| flag.get_action().takes_values())
 }
 
 fn variable(flag: &str) -> String {
@@ -52,7 +57,7 @@ fn variable(flag: &str) -> String {
 /// Those that count for more come later.
 fn collect(node: &Command, file: Option<&Path>) -> anyhow::Result<Vec<Setting>> {
     let mut variables = Vec::new();
-    for flag in node.get_arguments().filter_map(Arg::get_long) {
+    for flag in lasting(node).filter_map(Arg::get_long) {
         let place = variable(flag);
         if let Some(value) = std::env::var_os(&place).filter(|value| !value.is_empty()) {
             let value = value.into_string().map_err(|_| anyhow!("{place} is not UTF-8"))?;
@@ -105,8 +110,8 @@ fn as_argument(value: Value) -> Option<String> {
 
 impl Setting {
     fn check(&self, node: &Command) -> anyhow::Result<()> {
-        let Some(flag) = node.get_arguments().find(|it| it.get_long() == Some(&self.flag)) else {
-            let keys = node.get_arguments().filter_map(Arg::get_long).filter(|it| *it != FILE_FLAG);
+        let Some(flag) = lasting(node).find(|it| it.get_long() == Some(&self.flag)) else {
+            let keys = lasting(node).filter_map(Arg::get_long).filter(|it| *it != FILE_FLAG);
             bail!("no such setting; there are {}", keys.collect::<Vec<_>>().join(", "));
         };
         let is_list = flag.get_value_delimiter().is_some();

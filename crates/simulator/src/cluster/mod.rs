@@ -89,6 +89,7 @@ impl Nodes {
         database.refuses_some_changes = self.shared.lock().refuses_some_changes;
         let database = Arc::new(database);
         let joined = Cluster::join(Config {
+            is_copy: false,
             net: net.clone(),
             zone: String::new(),
             seeds: (0..count).filter(|&other| other != node).map(address).collect(),

@@ -8,12 +8,12 @@ mod layout;
 mod ports;
 
 use std::cell::RefCell;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use tidemark_base::Code;
-use tidemark_node::{Founding, MAX_PARTITIONS};
+use tidemark_node::{Founding, MAX_PARTITIONS, stamp};
 use tokio::time::{Instant, sleep, timeout};
 
 use fleet::Fleet;
@@ -51,6 +51,9 @@ pub struct Args {
     /// The cap on each node's resident memory [default: as before, or a share of 60% of the machine's]
     #[arg(long, value_name = "SIZE", value_parser = machine::parse_memory)]
     memory: Option<u64>,
+    /// Serves from nodes' folders that were copied, though the others are empty
+    #[arg(long)]
+    accept_copy: bool,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -61,7 +64,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut claims = ports::Claims::default();
     let mut layout = Layout::open(&args.dir.canonicalize()?, &args, &mut claims)?;
     layout.create_credentials()?;
-    let fleet = RefCell::new(Fleet::start(layout.listing()?)?);
+    let nodes = layout.listing()?;
+    // A node cannot see that the whole cluster was copied, but `up` has every folder.
+    let dirs = || nodes.iter().map(|node| Path::new(&node.dir));
+    if args.accept_copy || dirs().all(stamp::is_copy) {
+        dirs().try_for_each(crate::node::accept_copy)?;
+    }
+    let fleet = RefCell::new(Fleet::start(nodes)?);
 
     // Founding needs every node, and a founded cluster a majority.
     let count = fleet.borrow().nodes.len();
@@ -105,7 +114,7 @@ async fn start(layout: &mut Layout, fleet: &RefCell<Fleet>) -> anyhow::Result<()
         match admin::found(&addresses[0], &secret, founding, FOUNDING_PATIENCE).await {
             // An earlier run was stopped between founding and noting it.
             Err(error) if error.code == Code::WRONG_STATE => {}
-            founded => founded.context("cannot found the cluster")?,
+            founded => _ = founded.context("cannot found the cluster")?,
         }
         layout.is_founded = true;
         layout.save()?;

@@ -19,7 +19,7 @@ fn set_flag(cluster: &mut Cluster, index: usize, flag: &str, value: &str) {
 }
 
 fn copy_of(cluster: &Cluster, index: usize) -> PathBuf {
-    let copy = cluster.dir.path().join("copy");
+    let copy = cluster.dir.path().join(format!("copy{index}"));
     let status = Command::new("cp").arg("-a").arg(&cluster.nodes[index].dir).arg(&copy).status();
     assert!(status.unwrap().success());
     copy
@@ -136,12 +136,13 @@ async fn init_takes_no_folder_of_format_2_among_empty_ones() {
     assert!(cluster.nodes.iter().all(|node| !node.dir.join("identity").exists()));
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_copy_from_a_cluster_of_one_catches_up_with_the_cluster_that_has_grown() {
+/// A cluster that has grown from one node, and a copy of that node's folder from before. The node is
+/// down and is its own only seed, and the others are frozen.
+async fn grown_and_frozen() -> (Cluster, PathBuf) {
     let mut cluster = Cluster::start(&[]).await;
     cluster.kill(&ALL).await;
-    let addresses = Vec::from_iter(cluster.nodes.iter().map(|node| node.address.clone()));
-    set_flag(&mut cluster, 0, "--join", &addresses[0]);
+    let own = cluster.nodes[0].address.clone();
+    set_flag(&mut cluster, 0, "--join", &own);
     start_on(&mut cluster, 0, None);
     init(&cluster).unwrap();
     run(&cluster, 0, CREATE).await;
@@ -158,14 +159,72 @@ async fn a_copy_from_a_cluster_of_one_catches_up_with_the_cluster_that_has_grown
 
     cluster.kill(&[0]).await;
     cluster.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGSTOP));
+    (cluster, copy)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_from_a_cluster_of_one_waits_while_it_is_cut_off_and_then_catches_up() {
+    let (mut cluster, copy) = grown_and_frozen().await;
+    start_on(&mut cluster, 0, Some(&copy));
+    await_log(&cluster, 0, "--accept-copy").await;
+    thaw_and_check_for_one_history(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_without_a_stamp_waits_for_its_seeds_if_it_is_from_a_cluster_of_one() {
+    let (mut cluster, copy) = grown_and_frozen().await;
+    let addresses = Vec::from_iter(cluster.nodes.iter().map(|node| node.address.clone()));
     set_flag(&mut cluster, 0, "--join", &addresses.join(","));
+    fs::remove_file(copy.join("stamp")).unwrap();
     start_on(&mut cluster, 0, Some(&copy));
     await_log(&cluster, 0, "may be an old copy").await;
+    thaw_and_check_for_one_history(&cluster).await;
+}
+
+async fn thaw_and_check_for_one_history(cluster: &Cluster) {
     cluster.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGCONT));
-    run(&cluster, 0, "INSERT INTO t VALUES (3)").await;
+    run(cluster, 0, "INSERT INTO t VALUES (3)").await;
     for index in ALL {
-        assert_eq!(run(&cluster, index, READ).await, ["1", "2", "3"]);
+        assert_eq!(run(cluster, index, READ).await, ["1", "2", "3"]);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copies_without_an_original_serve_only_once_they_are_accepted() {
+    let mut cluster = Cluster::start(&[]).await;
+    run(&cluster, 0, CREATE).await;
+    cluster.kill(&ALL).await;
+    for index in [0, 1] {
+        let copy = copy_of(&cluster, index);
+        start_on(&mut cluster, index, Some(&copy));
+    }
+    start_on(&mut cluster, 2, None);
+    eventually("status names the flag", async || {
+        let said = String::from_utf8(cluster.command(&["status"]).stderr).unwrap();
+        (said.matches("--accept-copy").count() == 2).then_some(())
+    })
+    .await;
+
+    cluster.kill(&[0]).await;
+    cluster.nodes[0].argv.push("--accept-copy".into());
+    cluster.restart(0);
+    assert_eq!(run(&cluster, 2, READ).await, ["1"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn up_opens_a_copy_of_all_its_nodes_and_they_restart_as_originals() {
+    let mut cluster = Cluster::start(&[]).await;
+    run(&cluster, 0, CREATE).await;
+    cluster.stop(Signal::SIGINT);
+    for (index, node) in cluster.nodes.iter().enumerate() {
+        let copy = copy_of(&cluster, index);
+        fs::remove_dir_all(&node.dir).unwrap();
+        fs::rename(copy, &node.dir).unwrap();
+    }
+    cluster.reopen().await;
+    cluster.kill(&ALL).await;
+    ALL.into_iter().for_each(|index| cluster.restart(index));
+    assert_eq!(run(&cluster, 0, READ).await, ["1"]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,0 +1,39 @@
+//! How a node's folder knows that it is a copy.
+//!
+//! The file `stamp` holds the time at which the file system created it. No copy of files can keep
+//! that time, whereas a rename, a new owner or another mount does. A folder without a readable
+//! stamp, or on a file system without such times, counts as an original.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
+
+use tidemark_base::{codec, fs};
+
+const FILE: &str = "stamp";
+
+fn birth_time(path: &Path) -> Option<Duration> {
+    path.metadata().ok()?.created().ok()?.duration_since(UNIX_EPOCH).ok()
+}
+
+/// Whether a folder's files were copied since a node last served from it.
+pub fn is_copy(dir: &Path) -> bool {
+    let path = dir.join(FILE);
+    let stamped = std::fs::read(&path).ok().and_then(|it| codec::decode::<Duration>(&it).ok());
+    stamped.zip(birth_time(&path)).is_some_and(|(stamped, born)| stamped != born)
+}
+
+/// Makes a folder an original. The file is new each time, so that an older stamp which is written
+/// over it does not match.
+pub fn renew(dir: &Path) -> io::Result<()> {
+    let path = dir.join(FILE);
+    let draft = path.with_added_extension("draft");
+    let mut file = File::create(&draft)?;
+    if let Some(born) = birth_time(&draft) {
+        file.write_all(&codec::encode(&born))?;
+    }
+    file.sync_all()?;
+    std::fs::rename(&draft, &path)?;
+    fs::sync_parent(&path)
+}
