@@ -36,6 +36,14 @@ impl Timestamp {
     }
 }
 
+impl std::ops::Add<Duration> for Timestamp {
+    type Output = Self;
+
+    fn add(self, span: Duration) -> Self {
+        Self(self.0.saturating_add(span.as_micros().try_into().unwrap_or(i64::MAX)))
+    }
+}
+
 /// Makes this thread a simulation's, and sets its wall clock. Seed it with [`seed_random`].
 pub fn simulate(clock: Timestamp) {
     SIMULATED_CLOCK.set(Some(clock));

@@ -21,7 +21,7 @@ use crate::{Catalog, Cohort, Omission, Purpose};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Origin {
     pub backup: BackupId,
-    /// When the backup's epoch was pinned, which is the `now()` that its view state is of.
+    /// The time by which rows had expired in the backup's epoch.
     pub pinned_at: Timestamp,
     /// The streams in which some rows had expired by then. Only view state has what those gave.
     pub incomplete: BTreeSet<RelationId>,
@@ -31,6 +31,9 @@ pub struct Origin {
     /// For each tier that has been loaded, where the regions' logs then ended.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub tier_ends: Vec<Vec<Position>>,
+    /// The `now()` that its view state is of. Before format 4 that was always `pinned_at`.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub now: Option<Timestamp>,
 }
 
 impl Catalog {

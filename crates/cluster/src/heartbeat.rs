@@ -113,7 +113,7 @@ pub(crate) struct Report {
     pub limping: bool,
     pub is_short_of_space: bool,
     pub memory_bytes: u64,
-    pub wall_clock: crate::clocks::Reading,
+    pub wall_clock: Timestamp,
     /// The oldest epoch that a read on this node still needs.
     pub oldest_held: Option<Epoch>,
 }
@@ -347,7 +347,7 @@ impl Cluster {
             limping: self.host.is_limping(),
             is_short_of_space: self.host.is_short_of_space(),
             memory_bytes: self.replicas.tenant.memory_bytes(),
-            wall_clock: self.read_clock(),
+            wall_clock: Timestamp::now(),
             oldest_held: self.lookups.oldest_held(),
         };
         let search = Search { patience, is_stubborn: true, trace: None };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_base::{Epoch, Error, GroupId, NodeId, Timestamp};
-use tidemark_meta::{MetaState, Setting, Topology};
+use tidemark_meta::{MetaState, Setting, Tenure, Topology};
 use tidemark_net::Liveness;
 use tidemark_replication::Refusal;
 use tokio::sync::Notify;
@@ -157,20 +157,18 @@ impl Cluster {
         self.as_leader(|state, roster| roster.outlook(&state.topology))
     }
 
-    /// The time of day, as most nodes have it.
-    pub fn wall_clock(&self) -> Result<Timestamp, Refusal> {
+    /// The time of day, as most nodes have it, and for how long this node has led.
+    pub fn wall_clock(&self) -> Result<(Timestamp, Tenure), Refusal> {
         let is_alone = self.host.status(GroupId::Meta).is_some_and(|it| it.members.len() == 1);
-        let own = self.read_clock();
         self.as_leader(|state, roster| {
             let timing = crate::roster::Timing {
-                own,
+                own: Timestamp::now(),
                 is_alone,
-                last_pinned: state.epochs.current().pinned_at,
+                last_pinned: state.epochs.current().now(),
                 recovered_at: state.recovering.resumed_at,
                 given_up: &state.recovering.given_up,
-                can_expire: state.catalog().defined().any(|it| it.retention.is_some()),
             };
-            roster.wall_clock(&state.topology, self.id(), timing)
+            (roster.wall_clock(&state.topology, self.id(), timing), roster.tenure())
         })
     }
 

@@ -107,7 +107,6 @@ pub struct Cluster {
     keeping: keeping::Keeping,
     uploads: proposals::Uploads,
     slow: slow::SlowLog,
-    witness: Mutex<clocks::Witness>,
     leader: Leader,
 }
 
@@ -159,7 +158,6 @@ impl Cluster {
             keeping: keeping::Keeping::default(),
             uploads: proposals::Uploads::new(config.uploads),
             slow: slow::SlowLog::default(),
-            witness: Mutex::default(),
             leader: Leader::default(),
             net,
             host,

@@ -386,8 +386,7 @@ impl Cluster {
 /// Only the wall clock counts the time that the news of an epoch took to come. So it is used where it
 /// agrees with the time for which the epoch has been known.
 fn age(record: &EpochRecord, known_for: Duration, wall_clock: Timestamp) -> Duration {
-    let counted = Timestamp(record.committed_at.0.saturating_add(known_for.as_micros() as i64));
-    Clocks::prefer(wall_clock, counted).since(record.pinned_at)
+    Clocks::prefer(wall_clock, record.committed_at + known_for).since(record.now())
 }
 
 #[cfg(test)]

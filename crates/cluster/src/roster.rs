@@ -7,12 +7,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Epoch, GroupId, Map, NodeId, Timestamp};
 use tidemark_meta::placement::Health;
-use tidemark_meta::{NodeRecord, Topology};
+use tidemark_meta::{NodeRecord, Tenure, Topology};
 use tidemark_replication::Member;
 use tokio::time::Instant;
 
 use crate::LONGEST_HOLD;
-use crate::clocks::{Clocks, Reading, TOLERANCE, after};
+use crate::clocks::Clocks;
 use crate::heartbeat::{Horizon, Led, Report};
 
 /// A node that has not reported for this long is down.
@@ -94,7 +94,7 @@ pub struct Outlook {
 /// What the time of day depends on, besides the nodes' reports.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Timing<'a> {
-    pub own: Reading,
+    pub own: Timestamp,
     /// A recovery has left this node as the meta group's only member.
     pub is_alone: bool,
     pub last_pinned: Timestamp,
@@ -102,8 +102,6 @@ pub(crate) struct Timing<'a> {
     pub recovered_at: Timestamp,
     /// The nodes that it went on without, and that have not been heard since.
     pub given_up: &'a [NodeId],
-    /// A jump ahead would delete rows, so none is followed while it is in doubt.
-    pub can_expire: bool,
 }
 
 pub(crate) struct Roster {
@@ -142,6 +140,10 @@ impl Roster {
             agreed,
             digest,
         }
+    }
+
+    pub fn tenure(&self) -> Tenure {
+        Tenure { term: self.term, elapsed: self.since.elapsed() }
     }
 
     pub fn hear(&mut self, node: NodeId, mut report: Report) {
@@ -213,18 +215,12 @@ impl Roster {
     /// A silent node has no say once the cluster has gone on without it: when it is being removed, has
     /// no replica left, has been `given_up`, or this node `is_alone`.
     pub fn wall_clock(&mut self, topology: &Topology, me: NodeId, timing: Timing) -> Timestamp {
-        let Timing { own, is_alone, last_pinned, recovered_at, given_up, can_expire } = timing;
-        let run_on = |time: Timestamp, since: Instant| after(time, since.elapsed());
-        // A clock that was before the last epoch has not jumped, but been set right.
-        let judge = |reading: Reading| match reading.without_jump() {
-            time if can_expire && after(time, TOLERANCE) >= last_pinned => time,
-            _ => reading.time,
-        };
-        let own = judge(own);
+        let Timing { own, is_alone, last_pinned, recovered_at, given_up } = timing;
+        let run_on = |time: Timestamp, since: Instant| time + since.elapsed();
         let placed = LazyCell::new(|| BTreeSet::from_iter(topology.placement.values().flatten()));
         let clock = |(node, record): (&NodeId, &NodeRecord)| {
             let report = self.reports.get(node).filter(|(at, _)| at.elapsed() < DOWN_AFTER);
-            let clock = report.map(|(at, report)| run_on(judge(report.wall_clock), *at));
+            let clock = report.map(|(at, report)| run_on(report.wall_clock, *at));
             let clock = if *node == me { Some(own) } else { clock };
             let is_awaited = || {
                 !is_alone && !record.leaving && !given_up.contains(node) && placed.contains(node)
@@ -486,31 +482,14 @@ mod tests {
     /// The time on node 1, after the next nodes have reported these clocks.
     fn time_of(roster: &mut Roster, topology: &Topology, own: i64, others: &[i64]) -> i64 {
         for (node, clock) in (1..).zip([own].iter().chain(others)) {
-            roster.hear(NodeId(node), Report { wall_clock: reading(*clock), ..Report::default() });
+            roster
+                .hear(NodeId(node), Report { wall_clock: Timestamp(*clock), ..Report::default() });
         }
         roster.wall_clock(topology, NodeId(1), timing(own)).0
     }
 
-    fn reading(time: i64) -> Reading {
-        Reading { time: Timestamp(time), jump: Duration::ZERO }
-    }
-
     fn timing(own: i64) -> Timing<'static> {
-        Timing { own: reading(own), last_pinned: Timestamp(HOUR / 2), ..Timing::default() }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_jump_of_all_clocks_is_not_followed_if_rows_would_expire() {
-        let agreed = |jump_hours: u64, can_expire| {
-            let own = Reading { jump: Duration::from_secs(3600 * jump_hours), ..reading(9 * HOUR) };
-            let mut roster = Roster::new(1, BTreeSet::new());
-            for node in [2, 3].map(NodeId) {
-                roster.hear(node, Report { wall_clock: own, ..Report::default() });
-            }
-            roster.wall_clock(&listed(3), NodeId(1), Timing { own, can_expire, ..timing(0) }).0
-        };
-        assert_eq!(agreed(8, true), HOUR);
-        assert_eq!([agreed(0, true), agreed(8, false), agreed(9, true)], [9 * HOUR; 3]);
+        Timing { own: Timestamp(own), last_pinned: Timestamp(HOUR / 2), ..Timing::default() }
     }
 
     #[tokio::test(start_paused = true)]
@@ -528,7 +507,7 @@ mod tests {
         let (given_up, topology) = ([3, 4, 5].map(NodeId), listed(5));
         let agreed = |own, other: Option<i64>| {
             let mut roster = Roster::new(1, BTreeSet::new());
-            if let Some(wall_clock) = other.map(reading) {
+            if let Some(wall_clock) = other.map(Timestamp) {
                 roster.hear(NodeId(2), Report { wall_clock, ..Report::default() });
             }
             roster.wall_clock(&topology, NodeId(1), Timing { given_up: &given_up, ..timing(own) }).0

@@ -110,6 +110,10 @@ pub struct Context<'a> {
     pub(crate) partitions: u32,
     pub(crate) now: Timestamp,
     pub(crate) previous_now: Option<Timestamp>,
+    /// No later `now()` is before this.
+    pub(crate) pinned_at: Timestamp,
+    /// The same as of its last run, if that was in the last epoch.
+    pub(crate) previous_pinned_at: Option<Timestamp>,
     /// The time by which the vertex counts retention.
     pub(crate) expiry_clock: Timestamp,
     /// Which of the vertex's stored rows take no more changes.
@@ -139,7 +143,7 @@ impl Context<'_> {
         *self.errors.entry(error).or_default() += weight;
     }
 
-    /// This epoch's `now()`. It never goes back.
+    /// This epoch's `now()`. It goes back when clocks that were ahead do.
     pub fn now(&self) -> Timestamp {
         self.now
     }

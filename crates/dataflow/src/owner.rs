@@ -146,7 +146,7 @@ impl Owner {
             run.ok_or_else(|| Error::internal("an epoch is finished before its last stage"))?;
         run.sweep()?;
         let plan = &run.step.plan;
-        run.ledger.save(plan, &run.overlay, run.step.now);
+        run.ledger.save(plan, &run.overlay, run.step.sql_now());
         let gates = run.ledger.headers.keys().map(|&id| &plan.gates[id]);
         let queues = gates.filter(|it| plan.tasks[it.task].stage == READERS).map(|it| it.queue);
         let queues = queues

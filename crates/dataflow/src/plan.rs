@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use datafusion::logical_expr::Expr;
 use tidemark_base::{ArrangementId, Code, CohortId, Epoch, Error, RelationId, Result, Timestamp};
@@ -351,6 +352,8 @@ pub struct Duties {
     pub fatal: BTreeSet<ArrangementId>,
     /// The stored vertices that are often read whole, so that deferring their rows would not pay.
     pub read_whole: BTreeSet<ArrangementId>,
+    /// By how much SQL's `now()` is ahead of the last epoch's `pinned_at`, and of this one's.
+    pub leaps: [Duration; 2],
 }
 
 /// One epoch's work.
@@ -393,6 +396,15 @@ impl Step {
             allowance,
             backlogs,
         })
+    }
+
+    /// What SQL's `now()` gives. All else goes by `now`, which is the epoch's `pinned_at`.
+    pub(crate) fn sql_now(&self) -> Timestamp {
+        self.now + self.duties.leaps[1]
+    }
+
+    pub(crate) fn previous_sql_now(&self) -> Timestamp {
+        self.previous_now + self.duties.leaps[0]
     }
 
     pub(crate) fn mode(&self, gate: &Gate) -> Mode {

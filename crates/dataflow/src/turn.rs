@@ -81,8 +81,8 @@ impl Tasks<'_> {
         drop(shared);
         let mut terms = Terms {
             meter: Meter::new(&step.allowance),
-            now: step.now,
-            previous_now: (!step.is_new(id)).then_some(revived.unwrap_or(step.previous_now)),
+            now: step.sql_now(),
+            previous_now: (!step.is_new(id)).then_some(revived.unwrap_or(step.previous_sql_now())),
             bookmark: None,
         };
         let started = terms.meter.stopwatch();
@@ -199,6 +199,9 @@ impl Tasks<'_> {
             expiry: step.plan.sweeps.get(&task.state).map(|sweep| sweep.expiry(expiry_clock)),
             oldest: None,
             previous_now: terms.previous_now,
+            pinned_at: step.now,
+            previous_pinned_at: (terms.previous_now == Some(step.previous_sql_now()))
+                .then_some(step.previous_now),
         };
         let mut turn = Turn { id, task, context, tasks: self, outbox, flows };
         let flow = turn.run()?;

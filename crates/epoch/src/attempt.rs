@@ -135,7 +135,8 @@ impl<'a> Attempt<'a> {
         };
         let owners: Vec<_> = topology.partition_ids().map(owner).collect::<Result<_, _>>()?;
         let setback = cluster.leader().trouble().map(|(error, _)| error);
-        let begin = Command::Begin { now: cluster.wall_clock().map_err(deposed)?, setback };
+        let (now, tenure) = cluster.wall_clock().map_err(deposed)?;
+        let begin = Command::Begin { now, setback, tenure: Some(tenure) };
         let Reply::Begun(open) = cluster.command_as_leader(&begin).await? else {
             return Err(Error::internal("the meta group did not issue an attempt"));
         };
@@ -150,8 +151,8 @@ impl<'a> Attempt<'a> {
         if last.staged.len() != topology.partitions as usize {
             return Err(Code::RETRY.error("a restore has changed the number of partitions"));
         }
-        let EpochRecord { attempt, epoch, catalog, pinned_at, .. } = *last;
-        let previous = OpenAttempt { attempt, epoch, catalog, pinned_at, slice: None };
+        let EpochRecord { attempt, epoch, catalog, pinned_at, skew, .. } = *last;
+        let previous = OpenAttempt { attempt, epoch, catalog, pinned_at, skew, slice: None };
         let (nodes, is_large) = (topology.nodes.len(), cluster.squads().is_some());
         let forwards = is_large || BTreeSet::from_iter(&owners).len() > FEW_NODES;
         let is_sparse = nodes > FEW_NODES && last.input_rows < FEW_ROWS * nodes as u64;
@@ -214,7 +215,7 @@ impl<'a> Attempt<'a> {
             terms,
             fed,
             owners,
-            committed_at: self.cluster.wall_clock().map_err(deposed)?,
+            committed_at: self.job.open.now() + self.began.elapsed(),
             elapsed: last_commit.elapsed(),
         };
         self.cluster.command_as_leader(&Command::Commit(commit)).await?;

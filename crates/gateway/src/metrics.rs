@@ -164,7 +164,12 @@ impl Page {
             self.put(
                 "tidemark_epoch_duration_seconds",
                 "From its pin to its commit",
-                record.committed_at.since(record.pinned_at).as_secs_f64(),
+                record.committed_at.since(record.now()).as_secs_f64(),
+            );
+            self.put(
+                "tidemark_clock_leap_seconds",
+                "How late rows expire, after an outage or a jump of the clocks",
+                record.now().since(record.pinned_at).as_secs_f64(),
             );
             self.put(
                 "tidemark_epoch_attempts",

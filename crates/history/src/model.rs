@@ -7,7 +7,7 @@ use crate::record::{Answer, Digest};
 use crate::samples::{SPAN, Samples};
 use crate::schema::{self, BULK, Change, EVENTS, NOTES, NULL, Row, Write};
 use crate::shapes::{RANKED_KEYS, Shape};
-use crate::stamps::Stamps;
+use crate::stamps::{Stamps, Times};
 
 #[derive(Clone, Copy)]
 struct Totals {
@@ -25,7 +25,7 @@ impl Default for Totals {
 
 #[derive(Default)]
 pub struct Model {
-    pub pinned_at_us: i64,
+    pub times: Times,
     /// For each stream and key.
     totals: [[Totals; schema::KEYS as usize]; 3],
     groups: BTreeMap<i64, i64>,
@@ -152,7 +152,9 @@ impl Model {
                 let column = |index: usize| accounts().map(move |row| row[index]);
                 Answer::from_iter([[column(1).sum(), column(2).sum(), column(1).min()?]])
             }
-            Shape::Clock => accounts().map(|[id, _, hits]| [self.pinned_at_us, id, hits]).collect(),
+            Shape::Clock => {
+                accounts().map(|[id, _, hits]| [self.times.pinned_us, id, hits]).collect()
+            }
             Shape::Fragile => {
                 let hits = self.accounts[0].1;
                 Answer::from_iter([[0, 6_i64.checked_div(hits % 3).unwrap_or(NULL), hits]])
@@ -170,7 +172,7 @@ impl Model {
             }]),
             _ => {
                 let samples = || self.samples.answer(shape, &self.groups);
-                let stamps = || self.stamps.answer(shape, self.pinned_at_us, &self.groups);
+                let stamps = || self.stamps.answer(shape, self.times, &self.groups);
                 return self.analysis(shape).or_else(samples).or_else(stamps);
             }
         })

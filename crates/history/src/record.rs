@@ -103,8 +103,8 @@ pub enum Action {
     Statement(String, Result<(), Failure>),
     /// Rows of `system.epoch_pins`: epoch, region, start, end.
     Pins(Vec<[i64; 4]>),
-    /// Rows of `system.epochs`: epoch, `pinned_at` in microseconds.
-    Epochs(Vec<[i64; 2]>),
+    /// Rows of `system.epochs`: epoch, and `pinned_at` and `trusted_at` in microseconds.
+    Epochs(Vec<[i64; 3]>),
     /// The last scan of the streams, and its epoch.
     Census(i64, Vec<Placed>),
     /// At least this many more rows have moved to their homes.

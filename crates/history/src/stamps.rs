@@ -1,4 +1,4 @@
-//! The stream whose rows expire, and what it and its views must hold at a `pinned_at`.
+//! The stream whose rows expire, and what it and its views must hold at an epoch's times.
 
 use std::collections::BTreeMap;
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
@@ -49,6 +49,23 @@ pub fn insert_sql(id: u64, at_us: i64, value: i64) -> String {
     )
 }
 
+/// An epoch's `now()`, and the time by which its rows expire.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Times {
+    pub pinned_us: i64,
+    pub trusted_us: i64,
+}
+
+impl Times {
+    /// The two differ only by a leap of over a minute, and only that can be taken back.
+    pub fn may_follow(self, last: Self) -> bool {
+        let is_leap = |from_us: i64, to_us: i64| to_us - from_us > 60 * SECOND_US;
+        self.trusted_us >= last.trusted_us
+            && (self.pinned_us == self.trusted_us || is_leap(self.trusted_us, self.pinned_us))
+            && (self.pinned_us >= last.pinned_us || is_leap(self.pinned_us, last.pinned_us))
+    }
+}
+
 /// The time and row of each.
 #[derive(Default)]
 pub struct Stamps(Vec<(i64, Row)>);
@@ -64,8 +81,13 @@ impl Stamps {
     }
 
     /// None for a shape that does not read this stream.
-    pub fn answer(&self, shape: Shape, now_us: i64, groups: &BTreeMap<i64, i64>) -> Option<Answer> {
-        let ago_us = |seconds| now_us - seconds * SECOND_US;
+    pub fn answer(
+        &self,
+        shape: Shape,
+        times: Times,
+        groups: &BTreeMap<i64, i64>,
+    ) -> Option<Answer> {
+        let ago_us = |seconds| times.trusted_us - seconds * SECOND_US;
         Some(match shape {
             Shape::Stamps => {
                 let live = self.0.iter().filter(|(at_us, _)| *at_us >= ago_us(RETENTION_S));
@@ -85,7 +107,9 @@ impl Stamps {
                 };
                 (0..GROUPS).filter_map(extremes).collect()
             }
-            Shape::Recent => self.totals(|at_us| (at_us > ago_us(RECENT_S)).then_some(0)),
+            Shape::Recent => {
+                self.totals(|at_us| (at_us > times.pinned_us - RECENT_S * SECOND_US).then_some(0))
+            }
             Shape::Fading => self.totals(|at_us| {
                 Some(at_us - at_us % SECOND_US).filter(|&tick_us| tick_us >= ago_us(FADING_S))
             }),

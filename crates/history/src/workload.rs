@@ -498,8 +498,8 @@ async fn count_trades(connection: &Connection) -> Result<(), Failure> {
 /// Records the epochs from `first` on, with their pins, and returns the last that has pins.
 pub async fn list_epochs(connection: &Connection, first: i64) -> Result<i64, Failure> {
     let times = format!(
-        "SELECT epoch, (extract(epoch FROM pinned_at) * 1000000)::bigint FROM system.epochs \
-         WHERE epoch >= {first}"
+        "SELECT epoch, (extract(epoch FROM pinned_at) * 1000000)::bigint, \
+         (extract(epoch FROM trusted_at) * 1000000)::bigint FROM system.epochs WHERE epoch >= {first}"
     );
     connection.observe(&times, |rows| Ok(Action::Epochs(rows))).await?;
     let pins = format!(

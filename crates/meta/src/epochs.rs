@@ -17,6 +17,7 @@ use tidemark_base::{
 };
 use tidemark_catalog::{Backlog, PlanReport, Slice, TransactionId, ViewReport};
 
+use crate::leaps::{Skew, now_of};
 use crate::listing::Listing;
 use crate::reports::{backlogs, view_errors};
 use crate::{Fed, Strays};
@@ -35,9 +36,12 @@ pub struct EpochRecord {
     pub attempt: Attempt,
     pub attempts: u32,
     pub catalog: CatalogVersion,
+    /// The time by which rows expire, which users know as `trusted_at`. It is [`Self::now`] without
+    /// any [leap](crate::leaps) of the clocks that is still in doubt.
     pub pinned_at: Timestamp,
+    /// Counted from [`Self::now`].
     pub committed_at: Timestamp,
-    /// How long the cluster has run, by monotonic clocks. Whatever expires is timed by this.
+    /// How long the cluster has run, by monotonic clocks. Names and old epochs expire by this.
     pub clock: Duration,
     pub input_rows: u64,
     pub lagging_regions: u32,
@@ -57,6 +61,8 @@ pub struct EpochRecord {
     /// The queues in which rows wait for a reader's task, or at a cohort's entrance before the end of a retention.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub queues: BTreeSet<ArrangementId>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub skew: Option<Skew>,
 }
 
 /// A partition's last committed changes: their version, and where they end in its log.
@@ -67,6 +73,11 @@ pub struct Staged {
 }
 
 impl EpochRecord {
+    /// What `now()` gives, which users know as the epoch's `pinned_at`. It can go back.
+    pub fn now(&self) -> Timestamp {
+        now_of(self.pinned_at, self.skew)
+    }
+
     pub fn covers(&self, write: WriteAt) -> bool {
         self.ends.get(write.region.index()).is_some_and(|end| write.position <= *end)
     }
@@ -89,7 +100,7 @@ impl EpochRecord {
     pub fn outline(&self) -> Self {
         let Self { epoch, attempts, pinned_at, committed_at, input_rows, lagging_regions, .. } =
             *self;
-        let rest = Self::default();
+        let rest = Self { skew: self.skew, ..Self::default() };
         Self { epoch, attempts, pinned_at, committed_at, input_rows, lagging_regions, ..rest }
     }
 
@@ -111,6 +122,15 @@ pub struct OpenAttempt {
     pub pinned_at: Timestamp,
     /// The history that it feeds to a filling cohort.
     pub slice: Option<Slice>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub skew: Option<Skew>,
+}
+
+impl OpenAttempt {
+    /// As [`EpochRecord::now`].
+    pub fn now(&self) -> Timestamp {
+        now_of(self.pinned_at, self.skew)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -317,10 +337,16 @@ impl Epochs {
         self.open.map(|open| open.pinned_at)
     }
 
+    /// The `pinned_at` and skew of the last attempt, whether or not it has committed.
+    pub(crate) fn last_time(&self) -> (Timestamp, Option<Skew>) {
+        let current = self.current();
+        self.open.map_or((current.pinned_at, current.skew), |open| (open.pinned_at, open.skew))
+    }
+
     /// Opens an attempt at the next epoch, which aborts the one that was open.
     pub(crate) fn begin(
         &mut self,
-        pinned_at: Timestamp,
+        (pinned_at, skew): (Timestamp, Option<Skew>),
         catalog: CatalogVersion,
         slice: Option<Slice>,
     ) -> OpenAttempt {
@@ -332,6 +358,7 @@ impl Epochs {
             catalog,
             pinned_at,
             slice,
+            skew,
         })
     }
 
@@ -402,6 +429,10 @@ impl Epochs {
             owner.homed.iter().for_each(|&(table, region, at)| strays.clear(table, region, at));
             owner.decided.iter().for_each(|at| _ = enacted.remove(at));
         }
+        let earliest_commit = match open.now() < last.now() {
+            true => open.now(),
+            false => open.now().max(last.committed_at),
+        };
         EpochRecord {
             enacted,
             strays,
@@ -410,7 +441,8 @@ impl Epochs {
             attempts: u32::try_from(open.attempt.0 - last.attempt.0).unwrap_or(u32::MAX),
             catalog: open.catalog,
             pinned_at: open.pinned_at,
-            committed_at: commit.committed_at.max(open.pinned_at).max(last.committed_at),
+            committed_at: commit.committed_at.max(earliest_commit),
+            skew: open.skew,
             clock: last.clock + commit.elapsed,
             input_rows: commit.intake.values().map(|intake| intake.rows).sum(),
             lagging_regions: commit.lagging_regions,
@@ -481,7 +513,7 @@ mod tests {
 
     /// Begins an attempt, and returns a right commit that takes region 0 to `end`.
     fn attempt(epochs: &mut Epochs, end: u64) -> Commit {
-        let open = epochs.begin(epochs.next_time(Timestamp(0)), CatalogVersion(0), None);
+        let open = epochs.begin((epochs.next_time(Timestamp(0)), None), CatalogVersion(0), None);
         let start = epochs.current().ends[0];
         let idle = Pin { region: RegionId(1), start: Position(0), end: Position(0) };
         let pins = vec![Pin { region: RegionId(0), start, end: Position(end) }, idle];

@@ -7,6 +7,7 @@ mod arising;
 mod epochs;
 mod expiring;
 mod fills;
+mod leaps;
 mod listing;
 mod machine;
 mod pieces;
@@ -30,6 +31,7 @@ pub use epochs::{
 };
 pub use expiring::expired;
 pub use fills::{Fed, Progress};
+pub use leaps::{Skew, Tenure};
 pub use machine::MetaMachine;
 pub use recovering::{Erased, Recover, Recovering, Recovery, RecoveryPlan};
 pub use restoring::Restore;

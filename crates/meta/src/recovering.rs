@@ -183,6 +183,7 @@ impl MetaState {
             attempt: plan.attempt,
             catalog: newest.catalog,
             pinned_at: newest.pinned_at,
+            skew: newest.skew,
             committed_at: newest.committed_at,
             clock: newest.clock,
             input_rows: 0,
@@ -239,7 +240,7 @@ mod tests {
 
         let (topology, settings) = (lost.topology.clone(), (Epoch(9), lost.settings));
         let halt = Command::Recover(Recover::Halt { id: 1, topology, settings });
-        let begin = Command::Begin { now: at, setback: None };
+        let begin = Command::Begin { now: at, setback: None, tenure: None };
         state.apply(halt.clone()).unwrap();
         assert_eq!(state.apply(begin.clone()), Err(halted()));
         assert_eq!(state.settings.get(Setting::EpochHistory).as_secs(), 77);

@@ -11,6 +11,7 @@ use tidemark_base::{
 use tidemark_catalog::{Catalog, Change, TransactionStep, Versions};
 
 use crate::epochs::LISTED_FOR;
+use crate::leaps::{Leaps, Tenure};
 use crate::pieces::{Joined, Piece, Pieces};
 use crate::recovering::{Recover, Recovering, halted};
 use crate::transactions::Transactions;
@@ -47,6 +48,9 @@ pub enum Command {
         now: Timestamp,
         /// Why this coordinator's last attempt failed, if it did.
         setback: Option<Error>,
+        /// Without it, `now` is believed.
+        #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+        tenure: Option<Tenure>,
     },
     Commit(Commit),
     /// Every region now refuses writes to these dropped tables.
@@ -61,6 +65,8 @@ pub enum Command {
     Rezone(NodeId, String),
     /// The oldest epoch that a node's open transactions read, if it has any.
     Keep(NodeId, Option<Epoch>),
+    /// An operator's word that the current epoch's `now()` is right.
+    AcceptClock,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -95,6 +101,8 @@ pub struct MetaState {
     /// Each node's last [`Command::Keep`], and the cluster's clock then.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     kept: BTreeMap<NodeId, (Epoch, Duration)>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    leaps: Leaps,
     /// The format that the entry at hand was written in.
     #[serde(skip)]
     pub(crate) entry_format: Option<u8>,
@@ -115,6 +123,7 @@ impl Default for MetaState {
             pieces: Pieces::default(),
             recovering: Recovering::default(),
             kept: BTreeMap::new(),
+            leaps: Leaps::default(),
             entry_format: None,
         }
     }
@@ -202,7 +211,14 @@ impl MetaState {
             Command::Alter { request, change } => {
                 return self.alter_once(request, change);
             }
-            Command::Begin { now, setback } => {
+            Command::AcceptClock => {
+                let current = self.epochs.current();
+                self.leaps.accept(current.now().since(current.pinned_at));
+            }
+            Command::Begin { now, setback, tenure } => {
+                let last = self.epochs.last_time();
+                let (now, skew) =
+                    tenure.map_or((now, None), |it| self.leaps.advance(last, now, it));
                 let now = self.time_of_attempt(now);
                 self.roll_back_trial();
                 self.lengthen_old_retentions();
@@ -213,7 +229,7 @@ impl MetaState {
                 self.hold_for_fills(now);
                 self.revise_clocks(now);
                 let catalog = self.catalog().version;
-                return Ok(Reply::Begun(self.epochs.begin(now, catalog, slice)));
+                return Ok(Reply::Begun(self.epochs.begin((now, skew), catalog, slice)));
             }
             Command::Commit(commit) => self.commit(&commit)?,
             Command::Fenced(tables) => self.unfenced.retain(|_, id| !tables.contains(id)),

@@ -57,7 +57,8 @@ impl Script {
     /// Begins an attempt, and returns a right commit in which each row of history takes 1 µs.
     fn begin(&mut self) -> Commit {
         let setback = Some(Code::OUT_OF_MEMORY.error("too large"));
-        let Ok(Reply::Begun(open)) = self.state.apply(Command::Begin { now: self.now, setback })
+        let Ok(Reply::Begun(open)) =
+            self.state.apply(Command::Begin { now: self.now, setback, tenure: None })
         else {
             panic!("no attempt was issued")
         };
@@ -365,6 +366,7 @@ fn an_epoch_that_began_during_a_restore_ends_no_hold() {
     source.epoch_with(source.state.catalog().find("old").unwrap().id, Code::DIVISION_BY_ZERO);
     let (catalog, backup) = (source.state.catalog().for_backup().unwrap(), Default::default());
     let origin = tidemark_catalog::Origin {
+        now: None,
         backup,
         pinned_at: source.now,
         incomplete: [].into(),

@@ -393,7 +393,7 @@ impl MetaState {
 
     fn advance_fill(&mut self, commit: &Commit, importing: &BTreeSet<CohortId>) {
         let (record, views) = (self.epochs.current(), &mut self.views);
-        let took = record.committed_at.since(record.pinned_at);
+        let took = record.committed_at.since(record.now());
         views.pace.note_backlog(commit.has_backlog);
         let Some(Slice { cohort, .. }) = views.slice.take() else {
             return views.pace.note_calm(took);

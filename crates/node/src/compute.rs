@@ -86,14 +86,18 @@ impl Dataflow {
         let planned = compute_off_thread(move || {
             let (now, plan) = (job.open.pinned_at, plans.of(&catalog)?);
             let mut queues = job.queues.clone();
-            let (previous, before) = match &previous.origin {
+            let (previous, before, last_now) = match &previous.origin {
                 // Restored cohorts are not new: they go on from the backup's epoch, with backlogs
                 // that no record lists.
                 Some(origin) if previous.is_restoring() && !catalog.is_restoring() => {
                     queues = plan.queues();
-                    (plans.planner.plan(&previous.finish_restore())?, origin.pinned_at)
+                    (
+                        plans.planner.plan(&previous.finish_restore())?,
+                        origin.pinned_at,
+                        origin.now.unwrap_or(origin.pinned_at),
+                    )
                 }
-                _ => (plans.of(&previous)?, job.previous.pinned_at),
+                _ => (plans.of(&previous)?, job.previous.pinned_at, job.previous.now()),
             };
             let failed = job.attempt().0 - job.previous.attempt.0 - 1;
             let (witness, fatal) = crashes.for_epoch(|queue| plan.is_running(queue));
@@ -105,6 +109,7 @@ impl Dataflow {
                 witness,
                 fatal,
                 read_whole,
+                leaps: [last_now.since(before), job.open.now().since(now)],
             };
             let step = Step::new(
                 plan,

@@ -6,9 +6,10 @@ use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{cast, filter_record_batch};
 use arrow::datatypes::{DataType, Int64Type};
-use tidemark_base::{CohortId, Error, Result, Timestamp, WriteAt};
+use tidemark_base::{Code, CohortId, Error, Result, Timestamp, WriteAt};
 use tidemark_catalog::{Catalog, Omission, Relation};
 use tidemark_dataflow::Expiry;
+use tidemark_meta::{EpochRecord, Skew};
 use tidemark_storage::{
     Batches, Condition, Filter, IDENTITY_COLUMNS, Piece, Test, Value, identities,
 };
@@ -60,10 +61,29 @@ impl Cutoff {
         Self::of_omission(stream, catalog.omission(cohort, stream.id)?)
     }
 
-    /// How many of a table's rows are older than its retention at `now`.
-    pub fn count_expired(table: &Relation, rows: &RecordBatch, now: Timestamp) -> Result<usize> {
-        let Some(expiry) = Expiry::of(table, now) else { return Ok(0) };
-        Ok(expiry.expired(rows.column(expiry.column))?.count_set_bits())
+    /// How many of a table's new rows have expired at an epoch. Fails if some have only because its
+    /// time is ahead of the clocks, as they would never be shown.
+    pub fn count_expired(
+        table: &Relation,
+        rows: &RecordBatch,
+        epoch: &EpochRecord,
+    ) -> Result<usize> {
+        let count = |time| -> Result<usize> {
+            let Some(expiry) = Expiry::of(table, time) else { return Ok(0) };
+            Ok(expiry.expired(rows.column(expiry.column))?.count_set_bits())
+        };
+        let expired = count(epoch.pinned_at)?;
+        match epoch.skew {
+            Some(Skew::Behind(clocks)) if count(clocks)? < expired => {
+                Err(Code::WRONG_STATE.error(format!(
+                    "rows for \"{}\" would expire at once, because now() is {} s ahead of most \
+                     nodes' clocks",
+                    table.name,
+                    epoch.pinned_at.since(clocks).as_secs()
+                )))
+            }
+            _ => Ok(expired),
+        }
     }
 
     pub(crate) fn covers(&self, time: i64, at: WriteAt) -> bool {

@@ -364,6 +364,14 @@ impl Node {
         Ok(self.cluster()?.settings().await?.get(setting))
     }
 
+    /// Lets rows expire by what the clocks show, and returns once an epoch does.
+    pub async fn accept_clock(&self) -> Result<()> {
+        // The first epoch after an outage may have yet to come.
+        self.flush().await?;
+        self.cluster()?.command(&Command::AcceptClock).await?;
+        self.flush().await.map(drop)
+    }
+
     /// Moves a node's leaderships away, and keeps them away until it restarts.
     pub async fn drain_node(&self, node: NodeId) -> Result<()> {
         self.cluster()?.drain(node).await

@@ -27,6 +27,7 @@ const CATCH_UP_WITHIN: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub struct Snapshot {
     pub epoch: Epoch,
+    /// The time by which its rows have expired.
     pub pinned_at: Timestamp,
     pub catalog: Arc<Catalog>,
     /// Whether its streams show the rows that holds keep, though no view fails.
@@ -40,6 +41,11 @@ impl Snapshot {
         let (epoch, pinned_at) = (committed.record.epoch, committed.record.pinned_at);
         let catalog = committed.catalog.clone();
         Arc::new(Self { epoch, pinned_at, catalog, shows_held_rows: false, committed, _kept: None })
+    }
+
+    /// What `now()` gives. Nothing may expire by it, as it can go back.
+    pub fn now(&self) -> Timestamp {
+        self.committed.record.now()
     }
 
     /// The same epoch as a `TRUNCATE` reads it, with every row that a later one could show.
@@ -112,12 +118,12 @@ impl Node {
         self.cluster().ok()?.newest_known()
     }
 
-    /// The newest epoch that this node has heard of, and when it was pinned. For monitoring.
-    pub fn known_epoch(&self) -> Option<(Epoch, Timestamp)> {
-        self.known().map(|known| (known.record.epoch, known.record.pinned_at))
+    /// The newest epoch that this node has heard of.
+    pub fn known_epoch(&self) -> Option<Epoch> {
+        self.known().map(|known| known.record.epoch)
     }
 
-    /// How long ago that was.
+    /// How long ago that was pinned.
     pub fn epoch_age(&self) -> Option<Duration> {
         self.cluster().ok()?.epoch_age()
     }

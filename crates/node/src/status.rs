@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Epoch, GroupId, NodeId, Result};
 use tidemark_catalog::Catalog;
 use tidemark_cluster::{GroupOverview, NodeOverview, NodeState, Overview, REMOVED, requests};
-use tidemark_meta::{EpochRecord, Topology};
+use tidemark_meta::{EpochRecord, Skew, Topology};
 use tidemark_net::Net;
 
 use crate::Node;
@@ -83,19 +83,11 @@ impl Node {
         self.ask_about_space(&mut overview.nodes).await;
         let topology = cluster.topology();
         let record = current.as_ref().map(|current| &*current.record);
-        let clock = cluster.read_clock();
         let age = cluster.epoch_age();
         let mut problems =
             problems(&overview, &topology, record.unwrap_or(&EpochRecord::default()));
         problems.extend(current.iter().flat_map(|current| catalog_problems(&current.catalog)));
-        if !clock.jump.is_zero() {
-            problems.push(format!(
-                "the clock of node {} has jumped {} s ahead: set it back, or restart the node if it \
-                 is right",
-                self.id(),
-                clock.jump.as_secs()
-            ));
-        }
+        problems.extend(record.and_then(describe_standstill));
         let overdue = cluster.news().settings.longest_interval() + LATE_AFTER;
         if overview.coordinator.is_none() {
             problems.insert(0, cluster.leaderless(GroupId::Meta).message);
@@ -122,6 +114,7 @@ impl Node {
                 .flat_map(|it| {
                     it.catalog.describe_holds(&it.record.view_errors, it.record.pinned_at)
                 })
+                .chain(record.and_then(describe_leap))
                 .collect(),
         })
     }
@@ -144,6 +137,24 @@ impl Node {
             Ok(node.cluster()?.host().is_short_of_space())
         });
     }
+}
+
+fn describe_leap(record: &EpochRecord) -> Option<String> {
+    let Skew::Ahead { now, wait } = record.skew? else { return None };
+    Some(format!(
+        "rows expire {} s late, since the cluster was down for that long or its clocks are ahead; \
+         that ends in {} s, so check now(), and set the clocks back or run ALTER SYSTEM ACCEPT CLOCK",
+        now.since(record.pinned_at).as_secs(),
+        wait.as_secs()
+    ))
+}
+
+fn describe_standstill(record: &EpochRecord) -> Option<String> {
+    let Skew::Behind(clocks) = record.skew? else { return None };
+    let seconds = record.pinned_at.since(clocks).as_secs();
+    Some(format!(
+        "most clocks are {seconds} s behind now(), which stands still until they reach it"
+    ))
 }
 
 fn is_unwell(node: &NodeOverview) -> bool {
@@ -246,6 +257,7 @@ mod tests {
         catalog.origin = Some(Arc::new(Origin {
             backup: <_>::default(),
             pinned_at: Timestamp(0),
+            now: None,
             incomplete: <_>::default(),
             carried: <_>::default(),
             tier_ends: Vec::new(),

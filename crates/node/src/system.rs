@@ -99,6 +99,7 @@ impl SystemTable {
                 ("committed_at", TimestampTz),
                 ("input_rows", BigInt),
                 ("lagging_regions", Int),
+                ("trusted_at", TimestampTz),
             ],
             Self::EpochPins => &[
                 ("epoch", BigInt),
@@ -252,10 +253,11 @@ async fn epochs(cluster: &Cluster, listed: RangeInclusive<Epoch>) -> Result<Vec<
     Ok(vec![
         numbers(rows, |record| record.epoch.0),
         numbers(rows, |record| record.attempts.into()),
-        numbers(rows, |record| record.pinned_at.0 as u64),
+        numbers(rows, |record| record.now().0 as u64),
         numbers(rows, |record| record.committed_at.0 as u64),
         numbers(rows, |record| record.input_rows),
         numbers(rows, |record| record.lagging_regions.into()),
+        numbers(rows, |record| record.pinned_at.0 as u64),
     ])
 }
 

@@ -127,7 +127,7 @@ impl Node {
             let mut awaited = Awaited::default();
             loop {
                 sleep(LOOK_EVERY).await;
-                let (Ok(cluster), Some((epoch, _))) = (self.cluster(), self.known_epoch()) else {
+                let (Ok(cluster), Some(epoch)) = (self.cluster(), self.known_epoch()) else {
                     continue;
                 };
                 let open = &self.known_catalog().transactions.open;

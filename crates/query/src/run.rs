@@ -236,7 +236,7 @@ fn arguments<'a>(
     parameters: &'a [ScalarValue],
     snapshot: Option<&Snapshot>,
 ) -> Arguments<'a> {
-    let (epoch, now) = snapshot.map(|it| (it.epoch, it.pinned_at)).unwrap_or_default();
+    let (epoch, now) = snapshot.map(|it| (it.epoch, it.now())).unwrap_or_default();
     Arguments { parameters, epoch, now, zone: prepared.zone }
 }
 

@@ -1,5 +1,7 @@
 //! `kill -9` under load loses and doubles nothing, in tables or in views.
 
+#[path = "crashes/clocks.rs"]
+mod clocks;
 #[path = "crashes/folders.rs"]
 mod folders;
 mod harness;

@@ -58,7 +58,7 @@ impl<'a> Passage<'a> {
 
     /// Whether the task has given only a part of what its input so far makes.
     pub fn is_partial(&self) -> bool {
-        self.header.as_ref().is_some_and(|it| it.is_busy(self.gate, self.step.now))
+        self.header.as_ref().is_some_and(|it| it.is_busy(self.gate, self.step.sql_now()))
     }
 
     /// Takes the epoch's input, and gives what the task is to run on, if it is to run.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidemark_base::{Result, Timestamp};
 
-/// An epoch's own time, the last epoch's, and one for a backlog's.
-const KEPT: usize = 3;
+/// An epoch's two times, the last epoch's, and one for a backlog's.
+const KEPT: usize = 5;
 
 /// A value for each of the last few times. Compiling an expression costs more than a short epoch's
 /// rows do, and all of a node's partitions ask for the same times, in two epochs.

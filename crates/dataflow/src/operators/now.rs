@@ -4,7 +4,10 @@
 //! bound moves, only the rows whose time lies between its old and new value can get another verdict,
 //! and the rows are stored by time, so only those are read. If they are too many for one epoch, it
 //! pauses at a key, and takes its input's changes after the last of them.
+//!
+//! `now()` can go back as far as the epoch's `pinned_at`, so rows are forgotten only by that.
 
+use std::iter::zip;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, TimestampMicrosecondArray};
@@ -35,11 +38,15 @@ pub struct NowFilter {
     pub is_set: bool,
 }
 
+/// The values of some expressions, or `None` for one that is NULL or fails.
+type Keys = Vec<Option<Vec<u8>>>;
+
 #[derive(Debug)]
 struct Slider {
     spec: NowFilter,
     rows: Sorted,
-    bounds: Moments<Vec<Option<Vec<u8>>>>,
+    bounds: Moments<Keys>,
+    floors: Moments<Keys>,
     conditions: Moments<Vec<Scalar>>,
 }
 
@@ -47,8 +54,8 @@ impl Describe for NowFilter {
     fn build(&self, inputs: &[Rows]) -> Result<Arc<dyn Operator>> {
         let by_time = (self.time, SortOptions { descending: false, nulls_first: false });
         let rows = Sorted::new(&inputs[0].types, &[], &[by_time], self.is_set);
-        let (bounds, conditions) = Default::default();
-        let slider = Slider { spec: self.clone(), rows, bounds, conditions };
+        let (bounds, floors, conditions) = Default::default();
+        let slider = Slider { spec: self.clone(), rows, bounds, floors, conditions };
         slider.conditions(Timestamp(0))?;
         Ok(Arc::new(slider))
     }
@@ -66,11 +73,18 @@ impl Operator for Slider {
 
     fn run(&self, context: &mut Context, mut inputs: Vec<Batch>) -> Result<Batch> {
         let (changes, now) = (inputs.remove(0), context.now());
-        let bounds = self.bounds(now)?;
-        let horizon = bounds[self.spec.bounds.len()..].iter().min();
+        let floors = self.floors(now.min(context.pinned_at))?;
+        let horizon = floors.iter().min();
         let mut output = Vec::new();
-        if let Some(then) = context.previous_now().filter(|&then| then != now) {
-            let (mut swept, meter) = (swept(&self.bounds(then)?, &bounds), context.meter);
+        if let Some(then) = context.previous_now() {
+            let last_floors = match context.previous_pinned_at {
+                Some(time) => self.floors(time)?,
+                None => Arc::new(vec![Some(Vec::new()); floors.len()]),
+            };
+            let (before, after) = (self.bounds(then)?, self.bounds(now)?);
+            let bounds = zip(&*before, &*after).filter(|_| then != now);
+            let floors = zip(&*last_floors, &*floors).filter(|(last, floor)| last != floor);
+            let (mut swept, meter) = (swept(bounds.chain(floors)), context.meter);
             if let Some(start) = context.bookmark.take() {
                 swept.retain(|range| range.reaches(&start));
                 swept.iter_mut().for_each(|it| it.start = start.clone().max(it.start.clone()));
@@ -119,17 +133,25 @@ impl Slider {
         self.conditions.at(now, || self.compile(&self.spec.conditions, now))
     }
 
-    /// Each bound and then each floor as a key, or `None` if it is NULL or fails.
-    fn bounds(&self, now: Timestamp) -> Result<Arc<Vec<Option<Vec<u8>>>>> {
+    fn bounds(&self, now: Timestamp) -> Result<Arc<Keys>> {
+        self.bounds.at(now, || self.keys(&self.spec.bounds, now))
+    }
+
+    fn floors(&self, now: Timestamp) -> Result<Arc<Keys>> {
+        match &self.spec.floors {
+            Some(floors) if *floors == self.spec.bounds => self.bounds(now),
+            Some(floors) => self.floors.at(now, || self.keys(floors, now)),
+            None => Ok(Arc::default()),
+        }
+    }
+
+    fn keys(&self, exprs: &[Expr], now: Timestamp) -> Result<Keys> {
         let key = |bound: &Scalar| {
             let value = bound.evaluate(&[], 1).values;
             (value.logical_null_count() == 0)
                 .then(|| codec::encode_keys(&[value], 1).get(0).to_vec())
         };
-        self.bounds.at(now, || {
-            let all = [&self.spec.bounds, self.spec.floors.as_deref().unwrap_or_default()].concat();
-            Ok(self.compile(&all, now)?.iter().map(key).collect())
-        })
+        Ok(self.compile(exprs, now)?.iter().map(key).collect())
     }
 }
 
@@ -143,9 +165,11 @@ fn verdicts(context: &mut Context, conditions: &[Scalar], rows: &Batch) -> Batch
 }
 
 /// The times that the bounds have moved over, ends included, as ascending ranges that do not meet.
-fn swept(before: &[Option<Vec<u8>>], after: &[Option<Vec<u8>>]) -> Vec<KeyRange> {
+fn swept<'a>(
+    bounds: impl Iterator<Item = (&'a Option<Vec<u8>>, &'a Option<Vec<u8>>)>,
+) -> Vec<KeyRange> {
     let mut moves = Vec::new();
-    for bound in before.iter().zip(after) {
+    for bound in bounds {
         match bound {
             (Some(from), Some(to)) if from != to => moves.push((from.min(to), from.max(to))),
             (Some(_), Some(_)) => {}

@@ -83,6 +83,7 @@ impl Connection {
             ResumeView(_) => node.resume_view(targets[0]).await,
             Accept { .. } => node.accept(targets[0]).await,
             SetSystem(setting, value) => node.set_setting(*setting, *value).await,
+            AcceptClock => node.accept_clock().await,
             DrainNode(id) => node.drain_node(*id).await,
             RemoveNode(id) => node.remove_node(*id).await,
             Access(command) => self.change_access(command).await,
@@ -188,7 +189,7 @@ impl Connection {
                 owned.push(check_kind(self.catalog().await?.find(table)?, false)?.clone());
             }
             Truncate { streams, .. } => ids.extend(streams),
-            SetSystem(..) | DrainNode(_) | RemoveNode(_) => {
+            SetSystem(..) | AcceptClock | DrainNode(_) | RemoveNode(_) => {
                 self.authorize(|rights| rights.check_administrator("use ALTER SYSTEM")).await?;
             }
             CreateTable { table, .. } => {

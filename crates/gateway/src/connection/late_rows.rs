@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use arrow::array::RecordBatch;
-use tidemark_base::{Code, Result, Timestamp};
+use tidemark_base::{Code, Result};
 use tidemark_catalog::Relation;
-use tidemark_node::Cutoff;
+use tidemark_node::{Cutoff, EpochRecord};
 
 use super::Notice;
 
@@ -14,9 +14,14 @@ use super::Notice;
 pub struct LateRows(BTreeMap<String, usize>);
 
 impl LateRows {
-    /// Takes rows that are inserted into a table. `now` is an epoch's, as the node's clock may be wrong.
-    pub fn count(&mut self, table: &Relation, rows: &RecordBatch, now: Timestamp) -> Result<()> {
-        let late = Cutoff::count_expired(table, rows, now)?;
+    /// Takes rows that are inserted into a table. The time is an epoch's, as the node's clock may be wrong.
+    pub fn count(
+        &mut self,
+        table: &Relation,
+        rows: &RecordBatch,
+        epoch: &EpochRecord,
+    ) -> Result<()> {
+        let late = Cutoff::count_expired(table, rows, epoch)?;
         if late > 0 {
             *self.0.entry(table.name.clone()).or_default() += late;
         }

@@ -116,8 +116,8 @@ impl Connection {
         if target.op == Op::Insert {
             self.shared.node.check_room_for_segments(&target.table)?;
             self.shared.node.check_room_for_rows(&rows)?;
-            if let Some((_, pinned_at)) = self.shared.node.known_epoch() {
-                self.late_rows.count(&target.table, &rows, pinned_at)?;
+            if let Some(epoch) = self.shared.node.known_record() {
+                self.late_rows.count(&target.table, &rows, &epoch)?;
             }
         }
         let (bytes, mut unsaved) = (size_bytes(&rows), self.take_unsaved());

@@ -373,6 +373,9 @@ fn alter_system(lexer: &mut Lexer) -> Result<Definition> {
         let before = *lexer;
         lexer.value()?.parse().map(NodeId).map_err(|_| before.unexpected())
     };
+    if lexer.words("accept clock") {
+        return Ok(Definition::AcceptClock);
+    }
     if lexer.words("drain node") {
         return node(lexer).map(Definition::DrainNode);
     }

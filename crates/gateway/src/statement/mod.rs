@@ -134,6 +134,7 @@ pub enum Definition {
     SuspendView(String),
     ResumeView(String),
     SetSystem(Setting, Duration),
+    AcceptClock,
     DrainNode(NodeId),
     RemoveNode(NodeId),
     Access(AccessCommand),
@@ -187,7 +188,9 @@ impl Definition {
         match self {
             Self::CreateView { options, .. } => !options.replaces,
             Self::Accept { .. } | Self::SuspendView(_) | Self::ResumeView(_) => false,
-            Self::SetSystem(..) | Self::DrainNode(_) | Self::RemoveNode(_) => false,
+            Self::SetSystem(..) | Self::AcceptClock | Self::DrainNode(_) | Self::RemoveNode(_) => {
+                false
+            }
             _ => true,
         }
     }
@@ -203,7 +206,9 @@ impl Definition {
             Self::Accept { is_view: false, .. } => "ALTER TABLE",
             Self::Accept { is_view: true, .. } => "ALTER MATERIALIZED VIEW",
             Self::SuspendView(_) | Self::ResumeView(_) => "ALTER MATERIALIZED VIEW",
-            Self::SetSystem(..) | Self::DrainNode(_) | Self::RemoveNode(_) => "ALTER SYSTEM",
+            Self::SetSystem(..) | Self::AcceptClock | Self::DrainNode(_) | Self::RemoveNode(_) => {
+                "ALTER SYSTEM"
+            }
             Self::Access(command) => command.tag,
         }
     }

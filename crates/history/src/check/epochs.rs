@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use super::{Promise, Verdict};
 use crate::record::{Action, Event};
+use crate::stamps::Times;
 
 /// An epoch, with its start and end positions in one region.
 type Pin = (i64, (i64, i64));
@@ -12,8 +13,7 @@ type Pin = (i64, (i64, i64));
 pub struct Pins {
     /// Each region's pins, in order.
     regions: BTreeMap<i64, Vec<Pin>>,
-    /// Each epoch's `pinned_at`.
-    pub times: BTreeMap<i64, i64>,
+    pub times: BTreeMap<i64, Times>,
 }
 
 impl Pins {
@@ -35,7 +35,8 @@ impl Pins {
                 }
             }
             if let Action::Epochs(rows) = &event.action {
-                for &[epoch, time] in rows {
+                for &[epoch, pinned_us, trusted_us] in rows {
+                    let time = Times { pinned_us, trusted_us };
                     if *times.entry(epoch).or_insert(time) != time {
                         broken(format!("epoch {epoch} has two values of pinned_at"));
                     }
@@ -45,7 +46,7 @@ impl Pins {
         for epoch in epochs.clone() {
             if !times.contains_key(&epoch) {
                 broken(format!("epoch {epoch} is not listed"));
-            } else if times.get(&(epoch - 1)) > times.get(&epoch) {
+            } else if times.get(&(epoch - 1)).is_some_and(|last| !times[&epoch].may_follow(*last)) {
                 broken(format!("pinned_at goes back in epoch {epoch}"));
             }
         }

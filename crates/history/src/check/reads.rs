@@ -128,7 +128,7 @@ pub fn check_answers(history: &History, places: &Places, pins: &Pins, verdict: &
                 check_count(attempts, count, verdict);
             }
         }
-        model.pinned_at_us = pins.times.get(&epoch).copied().unwrap_or_default();
+        model.times = pins.times.get(&epoch).copied().unwrap_or_default();
         match read {
             Some(read) => compare(read, &model, verdict),
             None if model.divides_by_zero() => {}

@@ -159,6 +159,7 @@ impl Node {
             id: BackupId(env::random()),
             epoch: snapshot.epoch,
             pinned_at: snapshot.pinned_at,
+            now: Some(snapshot.now()),
             partitions: snapshot.partitions(),
             settings: Setting::ALL.map(|it| (it.name().to_owned(), settings.get(it))).into(),
             view_rows: views.map(|(id, it)| (*id, it.view_rows)).collect(),

@@ -54,6 +54,9 @@ pub struct Outline {
     /// Whether the views' state has the extremes of the expired rows.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub has_remains: bool,
+    /// The epoch's `now()`. Before format 4 that was always `pinned_at`.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub now: Option<Timestamp>,
 }
 
 /// What one replica can turn into files. Any other of its group gives the same rows.

@@ -115,6 +115,7 @@ impl Outline {
         let origin = Origin {
             backup: self.id,
             pinned_at: self.pinned_at,
+            now: self.now,
             incomplete: self.oldest.keys().copied().filter(has_expired).collect(),
             carried: if carries_state { self.catalog.cohorts.clone() } else { BTreeMap::new() },
             is_finished: false,
@@ -398,6 +399,7 @@ mod tests {
             id,
             epoch,
             pinned_at,
+            now: None,
             partitions,
             settings,
             view_rows,

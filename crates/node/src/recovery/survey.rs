@@ -120,7 +120,7 @@ impl Node {
         let news = cluster.news();
         Ok(Stock {
             settings: (news.epoch, news.settings),
-            clock: cluster.read_clock().without_jump(),
+            clock: Timestamp::now(),
             holdings: join_all(holdings).await.into_iter().flatten().collect(),
             epoch: cluster.newest_known().map(|it| it.record.epoch).unwrap_or_default(),
             topology: Some(cluster.topology()).filter(|it| it.version > topology_version),

@@ -94,8 +94,9 @@ impl Manifest {
 
 impl fmt::Display for Manifest {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Outline { epoch, pinned_at, catalog, .. } = &self.outline;
-        let at = chrono::DateTime::from_timestamp_micros(pinned_at.0).unwrap_or_default();
+        let Outline { epoch, pinned_at, now, catalog, .. } = &self.outline;
+        let at = chrono::DateTime::from_timestamp_micros(now.unwrap_or(*pinned_at).0)
+            .unwrap_or_default();
         let views = catalog.live().filter(|relation| relation.is_view()).count();
         write!(
             f,

@@ -205,7 +205,11 @@ impl Cluster {
 
     /// Runs `up` again on the folder of a stopped cluster.
     pub async fn reopen(&mut self) {
-        self.up = Self::spawn_up(self.dir.path(), &[], &[]);
+        self.reopen_with(&[]).await;
+    }
+
+    pub async fn reopen_with(&mut self, variables: &[(&str, &str)]) {
+        self.up = Self::spawn_up(self.dir.path(), variables, &[]);
         self.await_up().await;
     }
 

@@ -24,6 +24,9 @@ pub struct Engine {
     pub planner: Planner,
     pub epoch: Epoch,
     pub now: Timestamp,
+    /// By how much SQL's `now()` is ahead of that from the next epoch on, and was in the last.
+    pub leap: Duration,
+    last_leap: Duration,
     /// Whether a new view joins the newest cohort.
     pub shares_cohort: bool,
     /// The zone of the session that creates views.
@@ -114,6 +117,8 @@ impl Engine {
             planner: Planner::default(),
             epoch: Epoch(0),
             now,
+            leap: Duration::ZERO,
+            last_leap: Duration::ZERO,
             shares_cohort: true,
             zone: Zone::UTC,
             limits: Limits { deferral, ..Limits::default() },
@@ -259,8 +264,17 @@ impl Engine {
         let (slice, queues) = (self.next_slice(), std::mem::take(&mut self.queues));
         let (witness, fatal) = (self.witness.clone(), std::mem::take(&mut self.fatal));
         let read_whole = self.read_whole.clone();
-        let duties =
-            Duties { slice, limits, queues, witness, fatal, read_whole, ..Duties::default() };
+        let leaps = [std::mem::replace(&mut self.last_leap, self.leap), self.leap];
+        let duties = Duties {
+            slice,
+            limits,
+            queues,
+            witness,
+            fatal,
+            read_whole,
+            leaps,
+            ..Duties::default()
+        };
         let (then, partitions) = (self.now, self.partitions.len() as u32);
         self.now = Timestamp(then.0 + elapsed.as_micros() as i64);
         self.epoch = self.epoch.next();

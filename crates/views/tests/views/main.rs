@@ -19,6 +19,7 @@ mod holds;
 mod late_fills;
 mod lateness;
 mod layout;
+mod leaps;
 mod lengthening;
 mod life;
 mod mixes;

@@ -195,13 +195,14 @@ impl World {
         for source in view.sources() {
             contents.0[&self.engine.catalog.get(source)?.name].1.clone()?;
         }
-        let rows = self.runtime.block_on(postgres.run(query, self.engine.now, zone))?;
+        let rows =
+            self.runtime.block_on(postgres.run(query, self.engine.now + self.engine.leap, zone))?;
         Ok(vec![batch_of(view, &rows)])
     }
 
     fn run(&self, query: &str, zone: Zone, contents: &mut Contents) -> Result<Vec<RecordBatch>> {
         let bound = tidemark_sql::bind(&tidemark_sql::parse(query)?[0], contents, &[], zone)?;
-        let (epoch, now) = (self.engine.epoch, self.engine.now);
+        let (epoch, now) = (self.engine.epoch, self.engine.now + self.engine.leap);
         let plan = Arguments { parameters: &[], epoch, now, zone }.apply(bound.plan)?;
         let plan = tidemark_views::unnest(plan)?.data;
         let rows = async { self.session.execute_logical_plan(plan).await?.collect().await };

@@ -33,7 +33,10 @@ impl Script {
         let epochs = 1..=self.epoch;
         self.push(3, Action::Census(self.epoch, self.census.clone()));
         self.push(3, Action::Pins(epochs.clone().map(|e| [e, 0, e - 1, e]).collect()));
-        self.push(3, Action::Epochs(epochs.map(|epoch| [epoch, epoch * 1000]).collect()));
+        self.push(
+            3,
+            Action::Epochs(epochs.map(|epoch| [epoch, epoch * 1000, epoch * 1000]).collect()),
+        );
         self.events
     }
 
