@@ -25,4 +25,5 @@ cluster of one that never grew and has restarted, which must serve. So it serves
 **Test.** `a_copy_from_a_cluster_of_one_catches_up_with_the_cluster_that_has_grown` in `crashes`. In `replication`,
 `a_sole_voter_that_was_outgrown_stops_at_first_contact_and_the_others_go_on` and `a_first_node_that_fetches_its_log_again_does_not_lead_alone_halfway`.
 
-[A script](../../scripts/bugs/open/copy_of_lone_node_forks.py) shows what is left.
+Since then, [a copy of files knows that it is one](../copied-folders.md), and waits. What is left takes a snapshot of a disk. The tests in `crashes` are now
+`a_copy_from_a_cluster_of_one_waits_while_it_is_cut_off_and_then_catches_up` and `a_copy_without_a_stamp_waits_for_its_seeds_if_it_is_from_a_cluster_of_one`.

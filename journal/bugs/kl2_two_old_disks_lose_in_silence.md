@@ -25,4 +25,5 @@ the log that overlaps the first, and sends a checkpoint.
 
 **Test.** `two_old_disks_stop_when_they_meet_what_they_have_lost` in `replication`. The simulator would see a false alarm as a group that does not recover.
 
-[A script](../../scripts/bugs/open/two_old_copies_go_unnoticed.py) shows what is left.
+Since then, [copies of files wait for a node with an original folder](../copied-folders.md), so two copies and an empty folder serve nothing.
+The test is `copies_without_an_original_serve_only_once_they_are_accepted` in `crashes`.

@@ -6,12 +6,10 @@
 
 **Cause.** The median of the clocks was believed, and an epoch's time never goes back.
 
-**Fix.** Each node holds its clock against its monotonic time and uptime, and reports a jump ahead of over 5 s. While anything has a retention, the jump is left out until it has lasted an hour. A node that starts has nothing to compare with, so an outage is followed at once. So is a clock that had been before the last epoch.
+**First fix.** Each node doubted a jump of its own clock for an hour. Clocks that were ahead at a start still expired rows, and a true jump left `now()` behind for that hour.
 
-**Dropped.** Holding back only deletions would keep rows that no epoch can show again. Never believing a jump would leave a paused cluster behind for good.
+**Fix.** [An epoch has two times](../clocks.md). `now()` follows the clocks, also back. Expiry leaves a leap out for a day.
 
-**Cost.** If the jump was right, as after a pause of all virtual machines, `now()` lags for an hour or until most nodes are restarted. Clocks that are wrong for longer, or when most nodes start, still expire rows: nothing inside the cluster tells that from real time.
+**Cost.** After an outage, rows expire late for a day. Clocks that are wrong for longer still expire rows: nothing inside the cluster tells that from real time.
 
-**Test.** `a_jump_ahead_is_doubted_for_an_hour_and_a_return_from_behind_is_not` and `a_jump_of_all_clocks_is_not_followed_if_rows_would_expire` (cluster).
-
-Scripts show [the loss that is left](../../scripts/bugs/open/clocks_ahead_at_start_expire_rows.py) and [the lag](../../scripts/bugs/open/true_jump_leaves_now_behind.py).
+**Tests.** `clocks_that_were_a_month_ahead_lose_no_row_of_a_table_or_view` (crashes), and `leaps` in `meta` and in `views`.

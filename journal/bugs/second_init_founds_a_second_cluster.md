@@ -21,4 +21,4 @@ was founded anew on purpose would be stopped by a forgotten old node. Three node
 
 **Test.** `init_on_an_emptied_only_seed_founds_no_second_cluster` in `crashes`.
 
-[A script](../../scripts/bugs/open/init_on_unreached_seed_founds_a_cluster.py) shows what is left.
+What is left [is not promised](../copied-folders.md#what-no-server-can-tell), and `init` warns of it.
