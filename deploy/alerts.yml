@@ -51,6 +51,12 @@ groups:
         annotations:
           summary: Over 10 GiB of changes wait for one view, and may fill the disks.
 
+      - alert: TidemarkClocksLeapt
+        expr: min by (job) (tidemark_clock_leap_seconds) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The cluster was down, or its clocks are ahead. Check them before rows expire by that.
+
       - alert: TidemarkNodeUnwell
         expr: up{job=~"tidemark.*"} == 0 or tidemark_ready == 0
         for: 5m
