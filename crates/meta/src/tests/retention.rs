@@ -51,9 +51,10 @@ fn an_old_retention_is_lengthened_from_the_time_of_its_backup() {
     let (mut state, now) = (MetaState::default(), Timestamp(pinned_at.0 + 30 * DAY_US));
     state.apply(Command::Found { topology: Topology::clone(&old.topology), at: now }).unwrap();
     let (backup, incomplete, carried, is_finished, tier_ends, stats) = Default::default();
-    let origin = Origin { backup, pinned_at, incomplete, carried, is_finished, tier_ends };
+    let origin =
+        Origin { backup, pinned_at, incomplete, carried, is_finished, tier_ends, now: None };
     let begin = Restore::Begin { catalog: catalog.into(), origin, stats, partitions: None };
     state.apply(Command::Restore(begin)).unwrap();
-    state.apply(Command::Begin { now, setback: None }).unwrap();
+    state.apply(Command::Begin { now, setback: None, tenure: None }).unwrap();
     assert_eq!(cutoffs_around(&state, pinned_at), [-361, -360, -360, -358]);
 }
