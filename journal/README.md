@@ -20,6 +20,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [upgrade-review](upgrade-review.md) | Finding the stored views that an upgrade changes, or that an earlier fault may have spoiled |
 | [transactions](transactions.md) | Definitions and rows in one step; stale gateways; names |
 | [files](files.md) | Files that come back as they went out |
+| [known-files](known-files.md) | How `load` knows a file; half a line; what no program can tell |
 
 | the cluster | the decision |
 |---|---|
