@@ -31,7 +31,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [moving-partitions](moving-partitions.md) | Which dead voter loses its vote, so that a majority always serves |
 | [healing](healing.md) | A node's identity, placement, and going on without a majority |
 | [damage](damage.md) | Replacing a damaged replica before deleting it |
-| [recovery](recovery.md) | Returning every group to one epoch after a loss of data |
+| [recovery](recovery.md) | Returning every group to one epoch after a loss of data, and fencing what cannot be known |
 | [exchange](exchange.md) | Moving blocks in bounded memory, and never twice |
 | [epoch-commit](epoch-commit.md) | Making every view's changes visible with one record |
 | [pacing](pacing.md) | How often epochs come, and how soon they resume |

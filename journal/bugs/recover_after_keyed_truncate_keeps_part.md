@@ -6,11 +6,9 @@
 
 **Cause.** Without the epochs' records, sifting gave the table up, as it could not order the truncation among the other writes.
 
-**Fix.** It does so only if another region has a surviving write to that table in the same stretch of lost records. Otherwise one log has the order.
+**First fix.** It did so only if another region had a surviving write to that table in the same stretch of lost records. That left this case.
 
-**What is left.** That case. The epochs that writes follow give the order only if they did not overlap, which nothing records, and a wrong guess would delete confirmed rows. So it was not built.
+**Fix.** A truncation is ordered like any write, by the epoch that it follows, and the table is [fenced](../recovery.md). Only a write that overlapped it in time can
+change places with it, and either order was possible for that one.
 
-**Cost.** None.
-
-**Tests.** `a_lost_write_goes_whole_though_its_table_was_truncated_in_the_lost_epochs` (healing), seen to fail without the fix.
-[A script](../../scripts/bugs/open/recover_after_keyed_truncate_keeps_part.py) shows what is left, as an expected failure.
+**Test.** `a_lost_write_goes_whole_though_its_table_was_truncated_in_the_lost_epochs` (healing) writes through three surviving regions.

@@ -11,3 +11,5 @@
 **Cost.** A sound update is taken back, and counted, if an earlier lost write of the same value overlapped a surviving one.
 
 **Test.** `a_write_that_explains_an_earlier_state_explains_no_later_one` (sifting). Only the finder's script was run without the fix.
+
+**Since then** the matching by hash is gone, with these tests. Such an update stays, and its table is [fenced](../recovery.md).

@@ -26,3 +26,5 @@ take back a sound update, which is counted and named, if the value came back thr
 
 **Tests.** `a_lost_write_that_repeats_a_value_does_not_bring_back_the_earlier_write` and
 `an_update_falls_with_a_lost_write_that_repeated_a_value` in `recovery/sifting.rs`.
+
+**Since then** the matching by hash is gone, with these tests. Such an update stays, and its table is [fenced](../recovery.md).

@@ -13,3 +13,5 @@
 **Cost.** A sound update is taken back, and counted, if a lost write of the same value overlapped the one that it read.
 
 **Test.** `a_value_that_a_key_had_twice_needs_two_surviving_writes` (sifting). Only the finder's script was run without the fix.
+
+**Since then** the matching by hash is gone, with these tests. Such an update stays, and its table is [fenced](../recovery.md).

@@ -1,17 +1,21 @@
 # `recover` cannot sift writes without the versions that they read or replaced
 
-**Found by** reading `recover`, by the model that wrote it. Another model reproduced both cases. They are open.
+**Found by** reading `recover`, by the model that wrote it. Another model reproduced both cases.
 
-**How it shows.**
+**How it showed.**
 
-- If a survivor is behind by more than `epoch_history`, [a keyed table keeps its part of lost transactions](../../scripts/bugs/open/late_recover_keeps_part_of_a_write.py): 40 rows, beside 37 in the stream. The table is named.
-- [Updates that rest on nothing lost are taken back](../../scripts/bugs/open/recover_takes_back_sound_updates.py) if their partition lost the version that they read: 7 of 60. They are counted, and can be sent again.
+- If a survivor is behind by more than `epoch_history`, a keyed table keeps its part of lost transactions: 40 rows, beside 37 in the stream. The table is named.
+- Updates that rest on nothing lost are taken back if their partition lost the version that they read: 7 of 60. They are counted, and can be sent again.
 
 **Cause.** In the first, nothing has the rows that the lost writes replaced. In the second, the survivors are the same whether or not a lost write had changed the row first. To keep
 the update would keep that write's effect, which would count twice once it is sent again.
 
-**Attempt.** Sifting now follows a key through all versions that its partition has. So an update stands if the partition shows any later change of its key, though
-it lacks the newest version or the epochs' records are lost. That does not help a partition which missed the read too, as in the script.
+**Failed attempt.** Sifting followed a key through all versions that its partition had. That did not help a partition which had missed the read too.
+
+**Fix.** No update is taken back for what it read, and in both cases the table is [fenced](../recovery.md).
+
+**Tests.** `writes_that_survive_whole_stay_in_order_and_their_tables_are_fenced` and, for a table that is stuck in another way,
+`a_table_is_fenced_if_a_flush_leaves_it_with_part_of_a_write` (healing). Outwaiting the history takes a minute, and was run by a script.
 
 **Not tried.** Both need something saved before the loss. The first needs history and unflushed writes to be kept for as long as any replica lags, which would let one dead node fill
 the others. The second needs each update to log a hash of the row that it read.

@@ -41,3 +41,8 @@ A keyed write also no longer goes on after a second without the meta group's ans
 would have to log every epoch's pin before that commits, which is one more round of replication in each epoch.
 
 **Tests.** `writes_that_overlapped_are_ordered_by_their_keys_trail` and `a_trail_shows_only_the_epochs_that_it_reaches` (sifting). Neither was run without the fix, whose functions they call.
+
+## The fence replaces the third attempt
+
+The order now comes only from the epochs that writes follow, and the table is [fenced](../recovery.md), so no guess is served.
+`a_keys_last_write_wins_though_only_the_lost_nodes_had_its_epoch` (healing) checks both.

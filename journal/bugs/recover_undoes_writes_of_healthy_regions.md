@@ -10,4 +10,4 @@
 
 **Cost.** A slow region holds updates and deletions in its tail for up to two minutes, as it did keyed inserts. A table whose later updates have been flushed is now left as it is and named, where it was taken back.
 
-**Tests.** `writes_that_survive_whole_stay_in_order_unless_they_rest_on_a_lost_one` (healing), those of `recovery/sifting.rs`, and `only_the_revoked_writes_go_and_spared_deletions_stay` (storage).
+**Tests.** `writes_that_survive_whole_stay_in_order_and_their_tables_are_fenced` (healing), those of `recovery/sifting.rs`, and `only_the_revoked_writes_go_and_spared_deletions_stay` (storage).

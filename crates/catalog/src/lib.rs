@@ -91,6 +91,9 @@ pub struct Catalog {
     /// The views of an earlier release that this one has tried to fill again.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     renewals: BTreeMap<RelationId, upgrading::Renewal>,
+    /// The version after the last recovery that found no trace of any relation or role.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub blank_at: CatalogVersion,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -346,6 +349,15 @@ pub enum Op {
 }
 
 impl Op {
+    /// The epoch whose rows it rests on.
+    pub fn read_at(self) -> Option<Epoch> {
+        match self {
+            Self::Replace { read_at } | Self::Delete { read_at } => Some(read_at),
+            Self::Upsert { read_at } | Self::Merge { read_at } => read_at,
+            _ => None,
+        }
+    }
+
     /// Whether the rows are stored where they are logged. Any other part makes its write guarded.
     pub fn adds_rows(self) -> bool {
         matches!(self, Self::Insert | Self::Arrive { .. })

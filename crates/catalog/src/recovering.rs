@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::Catalog;
+use crate::{Catalog, SUSPENDED};
 
 /// More relations, cohorts or roles than a lost stretch of the meta group's log can have made.
 const SKIPPED_IDS: u32 = 100_000;
@@ -17,5 +17,38 @@ impl Catalog {
         next.last_cohort.0 += SKIPPED_IDS;
         Arc::make_mut(&mut next.access).skip_ids(SKIPPED_IDS);
         next
+    }
+
+    /// Takes the views that waited for a `RESUME` in an earlier version, and their readers, out of a
+    /// rebuild. They have no state, and that statement fills them.
+    pub fn keep_suspensions_of(&mut self, earlier: &Self) {
+        let ends_by_itself = |id: &_| {
+            earlier.unfilled.contains_key(id) || earlier.quarantine.bystanders.contains(id)
+        };
+        // Sources come last, so that their readers' errors name them.
+        for view in earlier.suspended.keys().rev().filter(|id| !ends_by_itself(id)) {
+            self.suspend(*view, SUSPENDED.error("it was so before `tidemark recover`"));
+        }
+        self.stopped.clone_from(&earlier.stopped);
+        self.forget_unused();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Change, Kind, Relation};
+
+    #[test]
+    fn a_blank_recovery_frees_only_the_ids_of_lost_versions() {
+        let create = || Change::Create(Relation::new("t", vec![], Kind::Stream { shard_by: None }));
+        let first = Catalog::default();
+        let (lost, mut blank) = (first.altered(create()).unwrap(), first.recovered());
+        assert!(!blank.is_blank());
+        blank.blank_at = blank.version;
+        let used = blank.altered(create()).unwrap();
+        assert!(blank.is_blank() && !used.is_blank());
+        let earlier = [&first, &lost, &blank, &used];
+        assert_eq!(earlier.map(|it| used.frees_ids_of(it)), [false, true, false, false]);
     }
 }

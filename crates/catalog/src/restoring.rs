@@ -132,15 +132,23 @@ impl Catalog {
         }
     }
 
-    /// Ids are never reused, and a backup's are kept, so no relation or role may ever have been created.
+    /// Whether no relation or role is known ever to have been created.
+    pub fn is_blank(&self) -> bool {
+        let has_given_ids = self.last_relation != RelationId(0) || self.access != Arc::default();
+        let has_only_skipped_ids = self.version.era() > 0 && self.version == self.blank_at;
+        self.origin.is_none() && (!has_given_ids || has_only_skipped_ids)
+    }
+
+    /// Whether a restore may give, or has given, the ids of an earlier version to other things.
+    pub fn frees_ids_of(&self, earlier: &Self) -> bool {
+        earlier.version < self.blank_at && !earlier.is_blank()
+    }
+
+    /// Ids are never reused, and a backup's are kept, so the catalog must be blank.
     pub fn check_restorable(&self) -> Result<()> {
-        let has_had_roles = self.access != Arc::default();
-        if self.last_relation != RelationId(0) || has_had_roles || self.origin.is_some() {
+        if !self.is_blank() {
             let why = match self.is_restoring() {
                 true => "the cluster is being restored from another backup",
-                false if self.version.era() > 0 => {
-                    "the cluster has been through `recover`, and its lost nodes may have had tables"
-                }
                 false => "the cluster is not empty: it has tables or roles, or has had some",
             };
             return Err(Code::WRONG_STATE.error(format!("{why}; restore into a new cluster")));
@@ -151,7 +159,8 @@ impl Catalog {
     /// The next version, which takes a backup's rows.
     pub fn begin_restore(&self, backup: &Self, origin: Origin) -> Result<Self> {
         self.check_restorable()?;
-        let mut next = Self { version: self.version.next(), ..backup.clone() };
+        let mut next =
+            Self { version: self.version.next(), blank_at: self.blank_at, ..backup.clone() };
         for stream in next.relations.values_mut() {
             // The backup has exactly the rows that the hold kept.
             if let Some(expired_at) = stream.hold.as_ref().map(|hold| hold.expired_at) {

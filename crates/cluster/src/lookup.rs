@@ -208,6 +208,11 @@ impl Cluster {
         };
         self.lookups.keep(&record, &rows);
         let catalog = self.catalog_at(record.catalog).await?;
+        if self.newest_known().is_some_and(|known| catalog.frees_ids_of(&known.catalog)) {
+            tidemark_base::env::halt(
+                "its sessions may use tables or roles that a recovery has lost; restart it",
+            );
+        }
         let committed = Arc::new(Committed { record, catalog, rows });
         self.lookups.epochs.lock().insert(epoch, Arc::downgrade(&committed));
         self.known.send_if_modified(|known| {

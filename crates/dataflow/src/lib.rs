@@ -81,4 +81,4 @@ pub use read::Read;
 pub use reader::Reader;
 pub use retention::Lifetime;
 pub use scalar::{Evaluated, Scalar, col, columns_of, position_of, schema_of};
-pub use table::{KeyState, encode_rows as encode_keyed_rows, join as join_keyed_row, key_states};
+pub use table::{encode_rows as encode_keyed_rows, join as join_keyed_row, keys_changed_at};

@@ -14,10 +14,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use serde::{Deserialize, Serialize};
-use tidemark_base::{
-    Code, Epoch, Error, Position, RegionId, RelationId, Result, WriteAt, stable_hash,
-};
+use tidemark_base::{Epoch, Error, Position, RegionId, RelationId, Result, WriteAt};
 use tidemark_catalog::{Kind, Op, Relation};
 use tidemark_state::{KeyRange, Next, StateRead};
 
@@ -94,34 +91,19 @@ pub fn join(rest: &[u8], epoch: Epoch) -> Vec<u8> {
     [rest, &epoch.0.to_le_bytes()].concat()
 }
 
-/// What a version of a partition has of a key.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct KeyState {
-    /// An epoch that the version has taken in, and after which the key has not changed.
-    pub since: Epoch,
-    /// Of its row's rest, if it has a row.
-    pub hash: Option<u64>,
-}
-
-/// The states of some ascending keys. A version of the history may no longer date the absent ones.
-pub fn key_states(
+/// For each of some ascending keys, an epoch that a version has taken in, and after which the key
+/// has not changed.
+pub fn keys_changed_at(
     version: Arc<dyn StateRead>,
     table: RelationId,
     keys: &[&[u8]],
-) -> Result<Vec<Option<KeyState>>> {
+) -> Result<Vec<Epoch>> {
     let overlay = Overlay::new(version);
     let rows = overlay.arrangement(rows_of_table(table));
-    let graves = match Graves::near(&rows, keys) {
-        Err(error) if error.code == Code::EPOCH_TOO_OLD => None,
-        graves => Some(graves?),
-    };
-    let absent = |key| graves.as_ref().map(|it| KeyState { since: it.deleted_at(key), hash: None });
-    let mut states = Vec::from_iter(keys.iter().map(|key| Ok(absent(key))));
-    rows.get_many(keys, |index, value| {
-        let state = |(rest, since)| Some(KeyState { since, hash: Some(stable_hash(rest)) });
-        states[index] = split(value).map(state);
-    })?;
-    states.into_iter().collect()
+    let graves = Graves::near(&rows, keys)?;
+    let mut epochs = Vec::from_iter(keys.iter().map(|key| Ok(graves.deleted_at(key))));
+    rows.get_many(keys, |index, value| epochs[index] = split(value).map(|(_, epoch)| epoch))?;
+    epochs.into_iter().collect()
 }
 
 /// The key and the rest of each of some rows of a keyed table, as they are stored.

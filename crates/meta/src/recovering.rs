@@ -19,6 +19,11 @@ use crate::{EpochRecord, MetaState, Settings, Staged, Topology};
 /// More changes than a lost stretch of the log can have made to the topology.
 const SKIPPED_TOPOLOGIES: u64 = 1_000_000;
 
+/// Why a table is fenced.
+const STUCK: &str =
+    "`tidemark recover` could not take back its last changes, so it may have part of a write";
+const DOUBTED: &str = "`tidemark recover` has kept changes to it that may rest on lost writes";
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Recover {
     /// `id` is random. The rest is the newest that any node has: the settings are those of an epoch.
@@ -62,8 +67,8 @@ pub struct Recovery {
     pub forgetful_views: Vec<String>,
     /// The tables that could not return to that epoch, and may have part of a write.
     pub inconsistent_tables: Vec<String>,
-    /// The tables in which a key may have the value of an earlier write than its last.
-    pub unordered_tables: Vec<String>,
+    /// The others that cannot be known to be right. Both kinds are fenced.
+    pub doubted_tables: Vec<String>,
     /// The tables and views that keep a later definition or drop, perhaps without the rows of its transaction.
     pub redefined_tables: Vec<String>,
     /// How many tables have rows in the regions, but no definition left.
@@ -100,8 +105,8 @@ pub struct RecoveryPlan {
     pub erased: BTreeMap<WriteAt, Erased>,
     /// The tables that cannot return to `kept`, and stay as each survivor has them.
     pub stuck: BTreeSet<RelationId>,
-    /// The other tables in which nothing tells which write of some key was the last.
-    pub unordered: BTreeSet<RelationId>,
+    /// The other tables whose later changes may rest on what is lost. Both kinds are fenced.
+    pub doubted: BTreeSet<RelationId>,
     /// The tables and views that were defined or dropped after `kept`.
     pub redefined: BTreeSet<String>,
     /// The tables that some region knows to be dropped.
@@ -115,6 +120,9 @@ pub struct RecoveryPlan {
     pub now: Timestamp,
     /// The nodes that have not answered.
     pub given_up: Vec<NodeId>,
+    /// No survivor has a trace of any relation or role, so a backup can still be restored.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub is_blank: bool,
 }
 
 impl RecoveryPlan {
@@ -203,9 +211,19 @@ impl MetaState {
         for &table in plan.dropped.union(&plan.lost) {
             next = next.altered(Change::Drop { ids: vec![table], cascade: true }).unwrap_or(next);
         }
+        if !self.replays_before(4) {
+            plan.stuck.iter().for_each(|table| next.fence(*table, STUCK.into()));
+            plan.doubted.iter().for_each(|table| next.fence(*table, DOUBTED.into()));
+        }
         if plan.rebuilds_views {
             (record.view_errors, next) = self.without_views(&next);
             (record.backlogs, record.queues) = Default::default();
+            if !self.replays_before(4) {
+                next.keep_suspensions_of(&old);
+            }
+        }
+        if plan.is_blank && old.is_blank() {
+            next.blank_at = next.version;
         }
         self.epochs.start_over(record);
         self.adopt(next);

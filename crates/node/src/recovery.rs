@@ -4,6 +4,7 @@
 //!    group becomes its only member, with the halt as its first new entry.
 //! 2. The survivors are compared, and the writes that cannot stay are found (`plan`).
 //! 3. The partitions and then the regions take those back, and the meta group resumes in a new era.
+//!    It fences the tables that cannot be known to be right.
 //!
 //! Every step is harmless to repeat, so a run that fails anywhere begins again.
 
@@ -262,7 +263,7 @@ impl Node {
         (recovery.at, recovery.kept_epoch) = (plan.now, Some(plan.kept.epoch));
         recovery.revoked = (plan.revoked.len(), names(&plan.revoked_in));
         recovery.inconsistent_tables = names(&plan.stuck);
-        recovery.unordered_tables = names(&plan.unordered);
+        recovery.doubted_tables = names(&plan.doubted);
         recovery.redefined_tables = plan.redefined.iter().cloned().collect();
         recovery.lost_tables = plan.lost.len();
         recovery.narrowed_tables = names(&plan.widths.keys().copied().collect());
@@ -327,6 +328,7 @@ fn rewind(plan: &RecoveryPlan, recovery: u64, region: RegionId) -> Bytes {
         resumes_at: plan.epoch,
         erased: erased.collect(),
         dropped: plan.dropped.union(&plan.lost).copied().collect(),
+        blank_until: plan.is_blank.then(|| plan.catalog.version.next_era()),
     })
 }
 

@@ -214,6 +214,7 @@ impl Node {
             token: open.token,
             oldest_open: open.oldest,
             follows,
+            misses: std::mem::take(&mut write.misses),
             logged_at: self.log_time()?,
             name_retention,
         };

@@ -138,10 +138,6 @@ impl Ledger {
         self.attempts - self.maintained_attempts
     }
 
-    pub fn attempts_kept(&self) -> impl Iterator<Item = Attempt> {
-        self.versions.keys().copied()
-    }
-
     pub fn version_count(&self) -> usize {
         self.versions.len()
     }

@@ -157,11 +157,6 @@ impl Store {
         Ok(self.ledger.lock().at(version)?)
     }
 
-    /// The versions in a range that can be read, oldest first.
-    pub fn versions_in(&self, range: std::ops::RangeInclusive<Attempt>) -> Vec<Attempt> {
-        self.ledger.lock().attempts_kept().filter(|it| range.contains(it)).collect()
-    }
-
     /// Visits in order, from `start` on and while `visit` is true, at least the keys in which the
     /// second version differs from the first, which it was built on.
     pub fn changed_keys(

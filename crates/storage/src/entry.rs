@@ -4,6 +4,7 @@
 //! parts, if it has one. A small write is one `Write` entry. A large one is cut anywhere into
 //! `Chunk`s, which the `Write` closes: only that entry saves anything, and its position is the write's.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -70,7 +71,13 @@ pub struct Header {
     /// has lost the epochs' records orders such writes by it.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub follows: Epoch,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub misses: Misses,
 }
+
+/// The tables in which a write's statements found no row to change, each with the epoch that was
+/// read. No part shows those, and a recovery that loses the epoch may bring such a row back.
+pub type Misses = BTreeSet<(RelationId, Epoch)>;
 
 /// Marks a gateway's own retries of one write. `source` is random for each process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -234,7 +234,7 @@ impl Tail {
     ) -> Result<Outcome> {
         self.dedup.advance(header.logged_at);
         match self.dedup.is_awaited(&header) {
-            true if self.undo.has_read_before(&parts)
+            true if self.undo.has_read_before(&parts, &header.misses)
                 && self.dedup.position_of(header.token).is_none() =>
             {
                 Err(Code::RETRY.error("the cluster was recovered after the transaction had read"))
@@ -249,7 +249,7 @@ impl Tail {
             return refusal;
         }
         let mut tables = parts.iter().map(|part| &part.table).chain(&*header.tables);
-        if tables.any(|table| self.dropped.contains(table)) {
+        if header.catalog < self.undo.blank_until || tables.any(|it| self.dropped.contains(it)) {
             return Outcome::TableDropped;
         }
         let mut oldest = header.tables.iter().filter_map(|table| self.oldest_catalogs.get(table));
@@ -272,6 +272,7 @@ impl Tail {
             self.dedup.save_name(position, name, header.tables, retention);
         }
         self.dedup.save_token(header.token, position);
+        self.undo.note_misses(header.misses);
         parts.shrink_to_fit();
         self.size.add(Size::of(&parts));
         self.writes.push_back(SavedWrite {

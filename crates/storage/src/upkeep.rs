@@ -372,9 +372,16 @@ impl Region {
         let before = self.segments();
         let is_dropped = |id: &RelationId| matches!(tables.fate(*id), Fate::Dropped);
         // The dead segments of a table are its first.
-        let mut firsts = before.tables.values().filter_map(|own| own.first());
-        if !firsts.any(is_dead) && !before.expired.keys().any(is_dropped) {
+        let firsts = before.tables.values().filter_map(|own| own.first());
+        let dead = Vec::from_iter(firsts.filter(|it| is_dead(it)));
+        if dead.is_empty() && !before.expired.keys().any(is_dropped) {
             return;
+        }
+        for segment in dead {
+            if let Fate::Live(stream) = tables.fate(segment.info.table) {
+                let id = guests::host_of(stream.id).unwrap_or(stream.id);
+                self.contents.lock().tail.note_truncations(id, stream.truncations);
+            }
         }
         let mut segments = Segments::clone(&before);
         segments.purged.extend(before.tables.keys().copied().filter(is_dropped));

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::{Column, ColumnType, Op, Relation, TransactionId};
 
-use crate::entry::{Entry, Header};
+use crate::entry::{Entry, Header, Misses};
 use crate::rows::{Part, encode_parts, working_bytes};
 
 /// The most that one write may hold, once encoded. More is refused with `54000`.
@@ -110,6 +110,7 @@ impl WriteBuilder {
             parts: self.parts.into(),
             summary: self.summary,
             bindings: Bindings::new(),
+            misses: Misses::new(),
             has_waited: false,
             transaction: None,
         }
@@ -168,6 +169,7 @@ pub struct Write {
     parts: Bytes,
     summary: Summary,
     pub bindings: Bindings,
+    pub misses: Misses,
     /// Whether it has already been held back to share its costs with others.
     pub has_waited: bool,
     transaction: Option<TransactionId>,

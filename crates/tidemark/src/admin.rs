@@ -224,7 +224,7 @@ fn print_recovery(recovery: &Recovery) {
         rebuilds_views,
         forgetful_views,
         inconsistent_tables,
-        unordered_tables,
+        doubted_tables,
         redefined_tables,
         lost_tables,
         narrowed_tables,
@@ -241,8 +241,7 @@ fn print_recovery(recovery: &Recovery) {
     if *revoked > 0 {
         let whose = if revoked_in.is_empty() { "" } else { "; they were to: " };
         say(format_args!(
-            "{revoked} later writes lost a part, or rest on one that did, and are taken back with \
-             their names{whose}{}",
+            "{revoked} later writes lost a part, and are taken back with their names{whose}{}",
             revoked_in.join(", ")
         ));
     }
@@ -260,17 +259,20 @@ fn print_recovery(recovery: &Recovery) {
     }
     if !inconsistent_tables.is_empty() {
         say(format_args!(
-            "these tables could not be returned to it, and may be inconsistent, with part of a \
-             write or with rows missing or doubled: {}",
+            "these tables are fenced, since they could not be returned to it, and may be \
+             inconsistent, with part of a write or with rows missing or doubled: {}",
             inconsistent_tables.join(", ")
         ));
     }
-    if !unordered_tables.is_empty() {
+    if !doubted_tables.is_empty() {
         say(format_args!(
-            "the order of some later writes is lost, so a key that was written more than once may \
-             have an earlier value in: {}",
-            unordered_tables.join(", ")
+            "these tables are fenced, since their later changes may rest on lost writes: {}",
+            doubted_tables.join(", ")
         ));
+    }
+    if !(inconsistent_tables.is_empty() && doubted_tables.is_empty()) {
+        say("a fenced table and its views cannot be read; check or correct it after SET \
+             read_fenced = on, and then run ALTER TABLE name ACCEPT");
     }
     if !redefined_tables.is_empty() {
         say(format_args!(

@@ -214,6 +214,26 @@ fn recover(cluster: &Cluster) -> String {
     String::from_utf8(recovery.stdout).unwrap()
 }
 
+/// The SQLSTATE of a statement that must fail.
+async fn refusal(cluster: &Cluster, sql: &str) -> String {
+    let error = cluster.connect(0).await.batch_execute(sql).await.expect_err(sql);
+    error.code().unwrap().code().into()
+}
+
+/// Accepts the tables that a report calls fenced, once each has refused a read. Returns them, sorted.
+async fn accept_fenced(cluster: &Cluster, said: &str) -> Vec<String> {
+    let lists = said.lines().filter(|line| line.starts_with("these tables are fenced"));
+    let tables = lists.flat_map(|line| line.rsplit_once(": ").unwrap().1.split(", "));
+    let mut tables = Vec::from_iter(tables.map(String::from));
+    for table in &tables {
+        assert_eq!(refusal(cluster, &format!("TABLE {table}")).await, "55000");
+        let accept = format!("ALTER TABLE {table} ACCEPT");
+        cluster.connect(0).await.batch_execute(&accept).await.unwrap();
+    }
+    tables.sort();
+    tables
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restarted_survivor_that_lacks_nothing_keeps_the_history_of_views() {
     let mut cluster = Cluster::start(&[]).await;
@@ -233,7 +253,7 @@ async fn a_restarted_survivor_that_lacks_nothing_keeps_the_history_of_views() {
     cluster.restart(0);
     eventually("a login", async || harness::connect(&cluster.nodes[0].sql).await.ok()).await;
     let said = recover(&cluster);
-    assert!(!said.contains("rebuilt") && !said.contains("inconsistent"), "{said}");
+    assert!(!said.contains("rebuilt") && !said.contains("fenced"), "{said}");
     cluster.connect(0).await.batch_execute("INSERT INTO t VALUES (now())").await.unwrap();
     await_answer(&cluster, AGREE, "2 3").await;
 }
@@ -253,6 +273,26 @@ async fn a_survivor_recovers_while_the_lost_nodes_are_silent() {
     client.batch_execute("INSERT INTO t VALUES (2)").await.unwrap();
     assert_eq!(rows(&client, "SELECT x FROM t WHERE x = 2").await.unwrap(), ["2"]);
     cluster.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGKILL));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recovered_cluster_that_never_had_a_table_takes_a_backup() {
+    let (source, dir) = (Cluster::start(&["--nodes", "1"]).await, tempfile::tempdir().unwrap());
+    let (client, backup) = (source.connect(0).await, dir.path().join("backup"));
+    for sql in [
+        "CREATE TABLE t (x int PRIMARY KEY); INSERT INTO t VALUES (1), (2)",
+        "CREATE MATERIALIZED VIEW v AS SELECT count(*) AS n FROM t",
+    ] {
+        client.batch_execute(sql).await.unwrap();
+    }
+    assert!(source.command(&["backup", backup.to_str().unwrap()]).status.success());
+    let mut cluster = Cluster::start(&[]).await;
+    cluster.kill(&[1, 2]).await;
+    recover(&cluster);
+    let restore = cluster.command(&["restore", backup.to_str().unwrap()]);
+    assert!(restore.status.success(), "{restore:?}");
+    cluster.connect(0).await.batch_execute("DELETE FROM t WHERE x = 1").await.unwrap();
+    await_answer(&cluster, AGREE, "1 1").await;
 }
 
 /// Starts a cluster, runs some statements, and kills the first node, which has them all.
@@ -332,16 +372,24 @@ async fn raise_and_lose(raises: Raises) {
             client.batch_execute(&sql).await.unwrap();
         }
     };
-    let mut surviving = 0;
+    let (mut surviving, mut kept) = (0, 0);
     let (cluster, said) = recover_unevenly(&before, async |cluster| {
         let client = cluster.connect(3).await;
         if let Raises::First { first_survives } = raises {
             tills[0] = producers(cluster, |ids| ids.contains(&4) == first_survives).await.remove(0);
+        }
+        let listed = "SELECT replicas FROM system.regions ORDER BY region_id";
+        let listed = rows(&client, listed).await.unwrap();
+        let home = |till: &String| RegionId::home_of(till, listed.len() as u32).index();
+        let survives = |till: &&String| listed[home(till)].contains('4');
+        surviving = tills.iter().filter(survives).count();
+        // Each deletes the rows of the one before, in that one's region.
+        let first = rows(&client, "SELECT DISTINCT _region FROM readings").await.unwrap();
+        if listed[first[0].parse::<usize>().unwrap()].contains('4') {
+            kept = tills.iter().take_while(survives).count();
+        }
+        if raises != Raises::Last {
             raise(cluster, &tills).await;
-            let listed = "SELECT replicas FROM system.regions ORDER BY region_id";
-            let listed = rows(&client, listed).await.unwrap();
-            let home = |till: &String| RegionId::home_of(till, listed.len() as u32).index();
-            surviving = tills.iter().filter(|till| listed[home(till)].contains('4')).count() as u32;
         }
         for sql in [
             "ALTER SYSTEM SET replace_after = '2h'",
@@ -361,17 +409,15 @@ async fn raise_and_lose(raises: Raises) {
     .await;
 
     assert!(said.contains("are gone: doomed, payroll\n"), "{said}");
+    assert!(accept_fenced(&cluster, &said).await.contains(&"payroll".into()), "{said}");
     let again = recover(&cluster);
     assert!(again.contains(&said), "whoever has missed the report gets it again: {again}");
     await_answer(&cluster, "SHOW replace_after", "2h").await;
     let both = "SELECT balance, count(*) FROM accounts GROUP BY 1
         UNION ALL SELECT kw, count(*) FROM readings GROUP BY 1 ORDER BY 2";
-    // Such a first one stands unless an election or its own deletions were logged in the lost region.
-    let most = rows(&cluster.connect(0).await, "SELECT max(balance) FROM accounts").await.unwrap();
-    let kept = u32::from(raises == Raises::First { first_survives: true } && most == ["1"]);
     if raises == (Raises::First { first_survives: true }) {
         let report = said.lines().find(|line| line.contains(" later writes lost a part")).unwrap();
-        let counted: u32 = report.split(' ').next().unwrap().parse().unwrap();
+        let counted: usize = report.split(' ').next().unwrap().parse().unwrap();
         assert!(counted + kept >= surviving, "of {surviving} writes {kept} stayed: {said}");
         assert!(report.ends_with("they were to: accounts, readings"), "{said}");
     }
@@ -471,7 +517,7 @@ async fn views_are_not_rebuilt_from_a_replica_that_has_missed_the_recovery() {
         cluster.kill(&[2, 3]).await;
         cluster.restart(1);
         eventually("a login", async || harness::connect(&cluster.nodes[1].sql).await.ok()).await;
-        recover(&cluster);
+        accept_fenced(&cluster, &recover(&cluster)).await;
         let sql = "FLUSH; SELECT (SELECT n FROM total) - count(*) FROM readings";
         let read = async || rows(&cluster.connect(0).await, sql).await.ok();
         assert_eq!(eventually("the view is rebuilt", read).await, ["0"]);
@@ -491,7 +537,7 @@ async fn producers(cluster: &Cluster, is_wanted: impl Fn(&[u32]) -> bool) -> Vec
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn writes_that_survive_whole_stay_in_order_unless_they_rest_on_a_lost_one() {
+async fn writes_that_survive_whole_stay_in_order_and_their_tables_are_fenced() {
     let mut cluster =
         Cluster::start(&["--nodes", "7", "--regions", "7", "--partitions", "1"]).await;
     // The meta group is on nodes 1 to 3, and the partition on 4 to 6. Both keep their majorities.
@@ -544,11 +590,14 @@ async fn writes_that_survive_whole_stay_in_order_unless_they_rest_on_a_lost_one(
     write(&healthy[0], 20, resting).await;
     eventually("a login", async || harness::connect(&cluster.nodes[0].sql).await.ok()).await;
     let said = recover(&cluster);
-    assert!(said.contains("1 later writes") && !said.contains("inconsistent"), "{said}");
+    assert!(!said.contains("taken back") && !said.contains("inconsistent"), "{said}");
+    assert_eq!(accept_fenced(&cluster, &said).await, ["accounts", "prices", "readings"]);
 
     let all = async |sql| rows(&client, &format!("SELECT * FROM {sql} ORDER BY 1")).await.unwrap();
-    assert_eq!(all("accounts").await, ["1 7", "3 0", "4 2", "5 2"]);
-    assert_eq!([all("readings").await, all("prices").await].concat(), ["1", "20", "9"]);
+    assert_eq!(all("accounts").await, ["1 7", "3 11", "4 2", "5 2"]);
+    assert_eq!([all("readings").await, all("prices").await].concat(), ["1", "20", "1000", "9"]);
+    // The lost write lives on in the row that the last has made, which is why the table was fenced.
+    client.batch_execute("UPDATE accounts SET v = 10 WHERE id = 3").await.unwrap();
     write(&healthy[1], 3, whole[0]).await;
     write(&doomed, 1, lost).await;
     write(&healthy[0], 20, resting).await;
@@ -582,8 +631,31 @@ async fn a_keys_last_write_wins_though_only_the_lost_nodes_had_its_epoch() {
     cluster.restart(0);
     eventually("a login", async || harness::connect(&cluster.nodes[0].sql).await.ok()).await;
     let said = recover(&cluster);
+    assert_eq!(accept_fenced(&cluster, &said).await, ["latest"]);
     let values = rows(&clients[0], "SELECT v, count(*) FROM latest GROUP BY v").await.unwrap();
     assert_eq!(values, ["1 100"], "{said}");
+}
+
+/// The meta group is on nodes 1 to 3, and the partition on 4 to 6.
+const SEVEN_NODES: [&str; 6] = ["--nodes", "7", "--regions", "7", "--partitions", "1"];
+
+/// Leaves the first of those behind. Also returns a producer whose region only that one will have.
+async fn doom_a_region(before: &[&str]) -> (Cluster, String) {
+    let cluster = leave_first_behind(&SEVEN_NODES, before).await;
+    let doomed = producers(&cluster, |ids| ids.iter().all(|id| *id <= 3)).await.remove(0);
+    (cluster, doomed)
+}
+
+/// Stops all seven nodes, so that none remembers the last epochs, and recovers without the second and third.
+async fn recover_after_an_outage(cluster: &mut Cluster) -> String {
+    cluster.kill(&[1, 2, 3, 4, 5, 6]).await;
+    let survivors = [0, 3, 4, 5, 6];
+    survivors.iter().for_each(|index| cluster.restart(*index));
+    for index in survivors {
+        eventually("a login", async || harness::connect(&cluster.nodes[index].sql).await.ok())
+            .await;
+    }
+    recover(cluster)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -595,10 +667,7 @@ async fn after_an_outage_the_writes_beyond_every_known_epoch_stay_in_order_or_go
         "CREATE TABLE meters (id int)",
         "CREATE MATERIALIZED VIEW total AS SELECT sum(kw) FROM readings",
     ];
-    // The meta group is on nodes 1 to 3, and the partition on 4 to 6.
-    let arguments = ["--nodes", "7", "--regions", "7", "--partitions", "1"];
-    let mut cluster = leave_first_behind(&arguments, &before).await;
-    let doomed = &producers(&cluster, |ids| ids.iter().all(|id| *id <= 3)).await[0];
+    let (mut cluster, ref doomed) = doom_a_region(&before).await;
     let healthy = producers(&cluster, |ids| ids.iter().all(|id| *id > 2)).await;
     let (low, high) = (&healthy[0], &healthy[1]);
     let whole = [
@@ -613,8 +682,8 @@ async fn after_an_outage_the_writes_beyond_every_known_epoch_stay_in_order_or_go
         (low, "INSERT INTO bills VALUES (1)"),
     ];
     let lost = [(doomed, "INSERT INTO accounts VALUES (2, 1); INSERT INTO readings VALUES (100)")];
+    let resting = [(low, "UPDATE accounts SET v = v + 10 WHERE id = 2")];
     let broken = [
-        (low, "UPDATE accounts SET v = v + 10 WHERE id = 2"),
         (high, "UPDATE readings SET kw = 200 WHERE kw = 100"),
         (high, "INSERT INTO bills VALUES (2); INSERT INTO lines VALUES (2)"),
         (low, "UPDATE bills SET id = 3 WHERE id = 2"),
@@ -626,7 +695,7 @@ async fn after_an_outage_the_writes_beyond_every_known_epoch_stay_in_order_or_go
         let client = cluster.connect(4).await;
         client.batch_execute("CREATE TABLE lines (id int)").await.unwrap();
         client.batch_execute("ALTER TABLE meters ADD COLUMN kw int").await.unwrap();
-        let writes = || (1..).zip(whole.iter().chain(&lost).chain(&broken));
+        let writes = || (1..).zip(whole.iter().chain(&lost).chain(&resting).chain(&broken));
         // A repeat returns only once its region has logged the verdict on the first.
         for (number, (producer, sql)) in writes().chain(writes()) {
             let sql = format!("SET write_id = '{producer}:{number}'; BEGIN; {sql}; COMMIT");
@@ -644,28 +713,112 @@ async fn after_an_outage_the_writes_beyond_every_known_epoch_stay_in_order_or_go
     };
     send(&cluster).await;
     let sent = contents(&cluster).await;
-    cluster.kill(&[1, 2, 3, 4, 5, 6]).await;
-    let survivors = [0, 3, 4, 5, 6];
-    survivors.iter().for_each(|index| cluster.restart(*index));
-    for index in survivors {
-        eventually("a login", async || harness::connect(&cluster.nodes[index].sql).await.ok())
-            .await;
-    }
-
-    let said = recover(&cluster);
-    assert_eq!(contents(&cluster).await, ["1 12, 4 2", "3", "1", "1"], "{said}");
+    let said = recover_after_an_outage(&mut cluster).await;
+    assert_eq!(accept_fenced(&cluster, &said).await, ["accounts", "readings"]);
+    assert_eq!(contents(&cluster).await, ["1 12, 2 11, 4 2", "3", "1", "1"], "{said}");
     await_answer(&cluster, "SELECT * FROM total", "3").await;
-    let told = [
-        "7 later writes",
-        "to: accounts, readings, bills, meters\n",
-        "1 tables",
-        "later: meters\n",
-    ];
+    let told = ["6 later writes", "to: readings, bills, meters\n", "1 tables", "later: meters\n"];
     assert!(told.iter().all(|it| said.contains(it)), "{said}");
-    assert!(!said.contains("inconsistent") && !said.contains("the order"), "{said}");
+    assert!(!said.contains("inconsistent"), "{said}");
     send(&cluster).await;
+    // The lost insert has now come after the update of its row, which has kept its name.
+    cluster.connect(4).await.batch_execute(resting[0].1).await.unwrap();
     assert_eq!(contents(&cluster).await, sent);
     await_answer(&cluster, "SELECT (SELECT sum(id) FROM lines), * FROM total", "6 203").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_table_is_fenced_with_its_views_if_a_write_found_no_row_in_it() {
+    let before = [
+        "CREATE TABLE sites (id int PRIMARY KEY); CREATE TABLE seen (id int PRIMARY KEY, v int)",
+        "CREATE TABLE readings (kw int); CREATE TABLE journal (step int)",
+        "CREATE TABLE untouched (id int PRIMARY KEY); INSERT INTO seen VALUES (1, 0)",
+        "INSERT INTO sites VALUES (1); INSERT INTO readings VALUES (1); DELETE FROM untouched",
+        "CREATE MATERIALIZED VIEW site_count AS SELECT count(*) FROM sites",
+        "CREATE MATERIALIZED VIEW steps AS SELECT sum(step) FROM journal",
+    ];
+    let (mut cluster, ref doomed) = doom_a_region(&before).await;
+    let healthy = &producers(&cluster, |ids| ids.iter().all(|id| *id > 2)).await[0];
+    let client = cluster.connect(4).await;
+    for (step, producer) in [(1, doomed), (2, healthy)] {
+        let sql = format!(
+            "SET write_id = '{producer}:1'; BEGIN; DELETE FROM sites WHERE id = 1;
+            UPDATE seen SET v = 1 WHERE v = 0; DELETE FROM readings WHERE kw = 1;
+            INSERT INTO readings VALUES (2); INSERT INTO journal VALUES ({step}); COMMIT"
+        );
+        client.batch_execute(&sql).await.unwrap();
+    }
+    let said = recover_after_an_outage(&mut cluster).await;
+    await_answer(&cluster, "TABLE steps", "2").await;
+    for sql in ["TABLE site_count", "DELETE FROM sites", "INSERT INTO journal TABLE sites"] {
+        assert_eq!(refusal(&cluster, sql).await, "55000", "{sql}");
+    }
+    let client = cluster.connect(4).await;
+    for sql in [
+        "INSERT INTO sites VALUES (7), (8)",
+        "SET read_fenced = on",
+        "DELETE FROM sites WHERE id = 1",
+    ] {
+        client.batch_execute(sql).await.unwrap();
+    }
+    assert_eq!(accept_fenced(&cluster, &said).await, ["readings", "seen", "sites"]);
+    await_answer(&cluster, "TABLE site_count", "2").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_table_is_fenced_if_a_flush_leaves_it_with_part_of_a_write() {
+    let before = [
+        "CREATE TABLE bills (id int PRIMARY KEY)",
+        "CREATE TABLE feed (n bigint); CREATE TABLE journal (step int)",
+    ];
+    let (mut cluster, ref doomed) = doom_a_region(&before).await;
+    let healthy = &producers(&cluster, |ids| ids.iter().all(|id| *id > 3)).await[0];
+    let create = "CREATE TABLE lines (id int)";
+    let lost = format!(
+        "SET write_id = '{doomed}:1'; INSERT INTO bills VALUES (1); INSERT INTO journal VALUES (1)"
+    );
+    let many = "INSERT INTO feed SELECT n * n % 1000003 FROM generate_series(1::bigint, 1500000) n";
+    let large = format!(
+        "SET write_id = '{healthy}:1'; INSERT INTO bills VALUES (2); INSERT INTO lines VALUES (2); {many}"
+    );
+    let client = cluster.connect(4).await;
+    // So many rows are flushed at once, and a second flush shows that the first is on disk.
+    for sql in [create, &lost, &large, &format!("SET write_id = '{healthy}:2'; {many}")] {
+        client.batch_execute(sql).await.unwrap();
+        let unflushed = async || cluster.metric("tidemark_unflushed_bytes").await;
+        eventually("a flush", async || (unflushed().await < 100e3).then_some(())).await;
+    }
+    let said = recover_after_an_outage(&mut cluster).await;
+    assert_eq!(accept_fenced(&cluster, &said).await, ["bills", "feed"], "{said}");
+    cluster.connect(4).await.batch_execute(create).await.unwrap();
+    assert_eq!(refusal(&cluster, &large).await, "55000");
+    let counts = "SELECT (SELECT count(*) FROM journal), count(*) FROM feed";
+    await_answer(&cluster, counts, "0 3000000").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_suspended_view_stays_so_when_the_views_are_rebuilt() {
+    let before = [
+        "CREATE TABLE t (n int); INSERT INTO t VALUES (5)",
+        "CREATE MATERIALIZED VIEW costly AS SELECT sum(n) FROM t",
+        "CREATE MATERIALIZED VIEW reader AS SELECT sum + 1 AS more FROM costly",
+        "CREATE MATERIALIZED VIEW other AS SELECT max(n) FROM t",
+        "ALTER MATERIALIZED VIEW costly SUSPEND",
+    ];
+    let (cluster, said) = recover_unevenly(&before, async |cluster| {
+        let client = cluster.connect(3).await;
+        for sql in ["INSERT INTO t VALUES (0)", "FLUSH"] {
+            eventually(sql, async || client.batch_execute(sql).await.ok()).await;
+        }
+    })
+    .await;
+    assert!(said.contains("being rebuilt"), "{said}");
+    await_answer(&cluster, "TABLE other", "5").await;
+    let client = cluster.connect(0).await;
+    let suspended = "SELECT name FROM system.views WHERE state = 'suspended' ORDER BY 1";
+    assert_eq!(rows(&client, suspended).await.unwrap(), ["costly", "reader"]);
+    client.batch_execute("ALTER MATERIALIZED VIEW costly RESUME").await.unwrap();
+    await_answer(&cluster, "TABLE reader", "6").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -675,15 +828,13 @@ async fn a_lost_write_goes_whole_though_its_table_was_truncated_in_the_lost_epoc
         "CREATE TABLE journal (step int)",
         "INSERT INTO sites VALUES (0)",
     ];
-    let arguments = ["--nodes", "7", "--regions", "7", "--partitions", "1"];
-    let mut cluster = leave_first_behind(&arguments, &before).await;
-    let doomed = &producers(&cluster, |ids| ids.iter().all(|id| *id <= 3)).await[0];
-    let healthy = &producers(&cluster, |ids| ids.iter().all(|id| *id > 2)).await[0];
+    let (mut cluster, ref doomed) = doom_a_region(&before).await;
+    let healthy = producers(&cluster, |ids| ids.iter().all(|id| *id > 2)).await;
     let writes = [
-        (healthy, "INSERT INTO sites VALUES (1)"),
-        (healthy, "TRUNCATE sites"),
+        (&healthy[2], "INSERT INTO sites VALUES (1)"),
+        (&healthy[1], "TRUNCATE sites"),
         (doomed, "INSERT INTO sites VALUES (3)"),
-        (healthy, "INSERT INTO sites VALUES (4)"),
+        (&healthy[0], "INSERT INTO sites VALUES (4)"),
     ];
     let client = cluster.connect(4).await;
     for (step, (producer, sql)) in (1..).zip(writes) {
@@ -696,14 +847,14 @@ async fn a_lost_write_goes_whole_though_its_table_was_truncated_in_the_lost_epoc
     cluster.restart(0);
     eventually("a login", async || harness::connect(&cluster.nodes[0].sql).await.ok()).await;
     let (said, client) = (recover(&cluster), cluster.connect(4).await);
+    assert_eq!(accept_fenced(&cluster, &said).await, ["sites"]);
     assert_eq!(rows(&client, "FLUSH; SELECT * FROM sites").await.unwrap(), ["4"], "{said}");
     assert_eq!(rows(&client, "SELECT * FROM journal ORDER BY 1").await.unwrap(), ["1", "2", "4"]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_name_is_free_though_no_row_shows_that_its_table_is_lost() {
-    let arguments = ["--nodes", "7", "--regions", "7", "--partitions", "1"];
-    let mut cluster = leave_first_behind(&arguments, &[]).await;
+    let mut cluster = leave_first_behind(&SEVEN_NODES, &[]).await;
     let healthy = &producers(&cluster, |ids| ids.iter().all(|id| *id > 2)).await[0];
     let send = async |cluster: &Cluster, count: u32| {
         let client = cluster.connect(4).await;
@@ -721,14 +872,7 @@ async fn a_name_is_free_though_no_row_shows_that_its_table_is_lost() {
     for sql in ["CREATE TABLE notes (n int)", &note(0)] {
         cluster.connect(4).await.batch_execute(sql).await.unwrap();
     }
-    cluster.kill(&[1, 2, 3, 4, 5, 6]).await;
-    let survivors = [0, 3, 4, 5, 6];
-    survivors.iter().for_each(|index| cluster.restart(*index));
-    for index in survivors {
-        eventually("a login", async || harness::connect(&cluster.nodes[index].sql).await.ok())
-            .await;
-    }
-    recover(&cluster);
+    recover_after_an_outage(&mut cluster).await;
     // An error before the first write has the name looked up without any table.
     let error = cluster.connect(4).await.batch_execute(&note(2)).await.unwrap_err();
     assert_eq!(error.code().unwrap().code(), "42P07");

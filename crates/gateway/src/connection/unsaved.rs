@@ -14,7 +14,7 @@ use tidemark_base::{Code, Error, RelationId, Reservation, Result};
 use tidemark_catalog::{Catalog, Kind, Op, Relation};
 use tidemark_node::Deletions;
 use tidemark_sql::batch::size_bytes;
-use tidemark_storage::{Bindings, Write, WriteBuilder, WriteMark};
+use tidemark_storage::{Bindings, Misses, Write, WriteBuilder, WriteMark};
 
 use super::draft::{is_provisional, real_id};
 use super::parking::{Bulk, Parked};
@@ -35,6 +35,7 @@ pub struct Unsaved {
     /// The keyed tables that also lose the rows which others save until the commit.
     pub truncated: BTreeMap<RelationId, Arc<Relation>>,
     pub bindings: Bindings,
+    pub misses: Misses,
     pub deletions: Deletions,
     pub memory: Reservation,
     run: Option<(Target, Vec<RecordBatch>)>,
@@ -81,6 +82,7 @@ impl Unsaved {
             builder,
             tables,
             truncated: BTreeMap::new(),
+            misses: Misses::new(),
             bindings,
             deletions,
             memory,
@@ -350,6 +352,9 @@ impl Unsaved {
         }
         self.end_run()?;
         let mut write = std::mem::take(&mut self.builder).finish();
+        // A savepoint may have taken the statement back, and a new table had no rows to find.
+        self.misses.retain(|(table, _)| self.bindings.contains_key(table));
+        write.misses = std::mem::take(&mut self.misses);
         write.bindings = std::mem::take(&mut self.bindings);
         Ok(write)
     }

@@ -268,6 +268,9 @@ impl Connection {
             let error = Box::pin(self.unless_outdated(error)).await;
             Box::pin(self.unless_repeat(error)).await?;
         }
+        if let (0, Some(unsaved)) = (count, &mut self.transaction.unsaved) {
+            unsaved.misses.extend(op.read_at().map(|epoch| (table.id, epoch)));
+        }
         Ok(Reply::Wrote(tag_of(&prepared.statement), count))
     }
 

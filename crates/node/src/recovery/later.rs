@@ -1,6 +1,6 @@
 //! Gathering what is left of the epochs after the common one: their records, and their writes.
 //!
-//! Writes *beyond* the newest record count as one more epoch, in which their order is not known.
+//! Writes *beyond* the newest record count as one more epoch.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,11 +13,11 @@ use tidemark_base::{
 use tidemark_catalog::{Catalog, Op};
 use tidemark_cluster::requests;
 use tidemark_dataflow::encode_keyed_rows;
-use tidemark_meta::{EpochRecord, Erased, Staged};
+use tidemark_meta::{EpochRecord, Erased};
 use tidemark_storage::{Part, Salvage, SavedName, SavedWrite};
 
 use super::plan::PAGE_EPOCHS;
-use super::sifting::{Row, Write};
+use super::sifting::Write;
 use super::survey::Survey;
 use crate::Node;
 use crate::corrections::note_of;
@@ -73,7 +73,9 @@ struct Page {
 struct Listed {
     /// Without its rows of streams.
     write: SavedWrite,
+    /// These two are as in a [`Write`].
     tables: BTreeSet<RelationId>,
+    edited: BTreeSet<RelationId>,
     read_at: Epoch,
     is_settled: bool,
     has_definitions: bool,
@@ -92,8 +94,10 @@ pub(super) struct Later {
     pub writes: Vec<Write>,
     /// The tables for which `writes` is incomplete.
     pub stuck: BTreeSet<RelationId>,
-    /// The partitions' versions in each epoch whose record survives.
-    pub versions: BTreeMap<Epoch, Vec<Staged>>,
+    /// For each keyed table, the regions with writes that are left to the next epoch.
+    unpinned: BTreeMap<RelationId, BTreeSet<RegionId>>,
+    /// The last record that has been taken in.
+    noted: Epoch,
     /// The verdicts that regions may lack.
     pub rejected: BTreeSet<WriteAt>,
     pub enacted: BTreeMap<WriteAt, Epoch>,
@@ -133,19 +137,6 @@ impl Span<'_> {
                 && at.position > self.newest.cut(at.region).reach()
                 && !intents.get(&at.position).is_some_and(is_there)
     }
-
-    fn has_lost_entries_of(&self, record: &EpochRecord) -> bool {
-        let reach = |region| WriteAt { region, position: record.cut(region).reach() };
-        (0..self.regions.len() as u32).any(|region| self.is_lost(&reach(RegionId(region))))
-    }
-}
-
-fn read_at(part: &Part) -> Option<Epoch> {
-    match part.op {
-        Op::Replace { read_at } | Op::Delete { read_at } => Some(read_at),
-        Op::Upsert { read_at } | Op::Merge { read_at } => read_at,
-        _ => None,
-    }
 }
 
 impl ListWrites {
@@ -170,16 +161,21 @@ impl ListWrites {
             if tables.is_empty() && !has_definitions {
                 continue;
             }
-            let read_at = write.parts.iter().filter_map(read_at).max().unwrap_or_default();
+            let read_at =
+                write.parts.iter().filter_map(|it| it.op.read_at()).max().unwrap_or_default();
             let is_unfit = self.tables.lack_room_for(&write);
             let name = is_unfit.then(|| region.name_at(write.position)).flatten();
             bytes += name.as_ref().map_or(0, |name| name.0.len());
+            let is_edit = |part: &&Part| part.op != Op::Insert || is_keyed(part);
+            let edited = write.parts.iter().filter(is_edit).map(|part| part.table);
+            let edited = edited.filter(|table| tables.contains(table)).collect();
             write.parts.retain(|part| is_keyed(part) || part.op == Op::Note);
             bytes +=
                 size_of::<Listed>() + write.parts.iter().map(Part::encoded_bytes).sum::<usize>();
             page.writes.push(Listed {
                 write,
                 tables,
+                edited,
                 read_at,
                 is_settled,
                 has_definitions,
@@ -192,6 +188,11 @@ impl ListWrites {
 }
 
 impl Later {
+    /// The keyed tables whose writes the next epoch may order otherwise than a lost one did.
+    pub fn unordered(&self) -> impl Iterator<Item = RelationId> {
+        self.unpinned.iter().filter(|(_, regions)| regions.len() > 1).map(|(table, _)| *table)
+    }
+
     /// Lists a write as erased, unless there are too many. Its tables are then stuck.
     fn erase(&mut self, write: &Write, name: Option<SavedName>) -> bool {
         self.erased_bytes += ERASED_OVERHEAD_BYTES
@@ -213,9 +214,9 @@ impl Later {
         is_beyond: bool,
         catalog: &Catalog,
     ) -> Result<()> {
-        let Listed { write: saved, tables, read_at: newest_read, is_settled, is_unfit, .. } =
-            listed;
-        let mut write = Write { tables, follows: newest_read.max(saved.follows), ..Write::new(at) };
+        let Listed { write: saved, tables, edited, read_at, is_settled, is_unfit, .. } = listed;
+        let mut write =
+            Write { tables, edited, follows: read_at.max(saved.follows), ..Write::new(at) };
         self.unsettled.extend((!is_settled).then_some(at));
         write.is_broken = saved.guarded && (is_unfit || is_beyond && listed.has_definitions);
         write.is_void = match saved.guarded {
@@ -242,24 +243,22 @@ impl Later {
             let table = catalog.get(part.table)?;
             let is_delete = matches!(part.op, Op::Delete { .. });
             for (key, rest) in encode_keyed_rows(table, &part.decode(table)?)? {
-                let (key, rest) = ((table.id, key), (!is_delete).then_some(rest));
-                write.rows.push(Row { key, rest, read_at: read_at(part), doubted: read_at(part) });
+                write.rows.push(((table.id, key), (!is_delete).then_some(rest)));
             }
         }
         // A truncation takes its rows whatever they are.
-        write.rows.retain(|row| row.rest.is_some() || !write.truncates.contains(&row.key.0));
+        write.rows.retain(|(key, rest)| rest.is_some() || !write.truncates.contains(&key.0));
         self.writes.push(write);
         Ok(())
     }
 
-    /// Takes in the next surviving record. Returns whether it may have taken in a lost write.
-    fn note(&mut self, span: &Span, record: &EpochRecord) -> bool {
-        let previous = self.versions.last_key_value().map(|(epoch, _)| *epoch);
-        let is_undated = previous.is_some_and(|it| it.next() < record.epoch);
-        self.versions.insert(record.epoch, record.staged.clone());
+    /// Takes in the next surviving record.
+    fn note(&mut self, span: &Span, record: &EpochRecord) {
+        let previous = std::mem::replace(&mut self.noted, record.epoch);
         let undated = self.writes.iter_mut().filter(|it| it.epoch == Epoch(0));
         for write in undated.filter(|it| record.covers(it.at)) {
-            (write.epoch, write.is_undated) = (record.epoch, is_undated);
+            (write.epoch, write.is_undated) = (record.epoch, previous.next() < record.epoch);
+            write.follows = write.follows.max(previous);
         }
         // A record lists a verdict until it has pinned the entry that logs it.
         let may_lack = |at: &WriteAt| {
@@ -268,11 +267,10 @@ impl Later {
         };
         self.rejected.extend(record.rejected.iter().filter(|at| may_lack(at)));
         self.enacted.extend(record.enacted.iter().filter(|(at, _)| may_lack(at)));
-        span.has_lost_entries_of(record)
     }
 
-    /// `last_whole` is the last epoch that is known to have taken in no lost write.
-    fn mark(&mut self, span: &Span, last_whole: Epoch) {
+    /// Finds the writes that have lost their verdict or an intent.
+    fn mark(&mut self, span: &Span) {
         self.writes.retain(|write| !self.rejected.contains(&write.at));
         for write in &mut self.writes {
             let (at, newest) = (write.at, span.newest);
@@ -281,22 +279,12 @@ impl Later {
             let is_unsettled = self.unsettled.contains(&at);
             if !newest.covers(at) {
                 (write.epoch, write.is_undated) = (newest.epoch.next(), true);
+                write.follows = write.follows.max(newest.epoch);
                 self.rejected.extend(is_unsettled.then_some(at));
             }
             let is_lost = |intent: &mut WriteAt| span.lacks_intent(intent, self.deadlines[&at]);
             write.is_broken |= write.intents.extract_if(.., is_lost).count() > 0
                 || is_unsettled && (span.is_lost(&at) || write.is_undated && may_be_judged);
-            for row in &mut write.rows {
-                row.doubted.take_if(|read_at| *read_at <= last_whole);
-            }
-        }
-        // Without the records, only its own region's log tells which writes came before a truncation.
-        for write in self.writes.iter().filter(|it| it.is_undated && !it.is_broken) {
-            let is_rival = |it: &&Write| it.epoch == write.epoch && it.at.region != write.at.region;
-            let has_rival = |table: &&_| {
-                self.writes.iter().filter(is_rival).any(|it| it.tables.contains(*table))
-            };
-            self.stuck.extend(write.truncates.iter().filter(has_rival));
         }
     }
 }
@@ -318,7 +306,8 @@ impl Node {
         let mut later = Later {
             writes: Vec::new(),
             stuck: BTreeSet::new(),
-            versions: BTreeMap::new(),
+            unpinned: BTreeMap::new(),
+            noted: span.common.epoch,
             rejected: BTreeSet::new(),
             enacted: BTreeMap::new(),
             erased: BTreeMap::new(),
@@ -339,7 +328,6 @@ impl Node {
                     later.stuck.extend(page.flushed);
                     for listed in page.writes {
                         let SavedWrite { position, guarded, .. } = listed.write;
-                        // Any other is left to the next epoch.
                         if position <= end || guarded || has_lost_commits {
                             later.add(
                                 WriteAt { region, position },
@@ -347,6 +335,10 @@ impl Node {
                                 position > end,
                                 &catalog,
                             )?;
+                        } else {
+                            for table in listed.edited {
+                                later.unpinned.entry(table).or_default().insert(region);
+                            }
                         }
                     }
                 }
@@ -356,17 +348,17 @@ impl Node {
         }
 
         later.note(span, span.common);
-        let (mut last_whole, mut first) = (span.common.epoch, span.common.epoch.next());
+        let mut first = span.common.epoch.next();
         while first <= span.newest.epoch {
             let last = Epoch(first.0 + PAGE_EPOCHS - 1).min(span.current).max(first);
             let listed = self.cluster()?.listed_epochs(first..=last, true).await?;
             let unlisted = listed.is_empty().then_some(span.newest);
             for record in listed.iter().map(|it| &**it).chain(unlisted) {
-                last_whole = if later.note(span, record) { last_whole } else { record.epoch };
+                later.note(span, record);
                 first = record.epoch.next();
             }
         }
-        later.mark(span, last_whole);
+        later.mark(span);
         Ok(later)
     }
 

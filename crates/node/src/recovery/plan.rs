@@ -3,13 +3,15 @@
 //! A group *covers* an epoch if its log has all that the epoch took from it or gave it. The newest
 //! epoch that all cover is the *common* one. Of the later writes, those stay that pass `sifting`. A
 //! table is *stuck* if some group can no longer tell or take back its later changes. It then stays
-//! as each survivor has it, and the operator is told.
+//! as each survivor has it.
+//!
+//! Nothing tells what a lost write had changed. So every table is fenced in which a later write did
+//! more than add rows to a stream, and so is every stuck one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
     Attempt, Code, Epoch, GroupId, NodeId, PartitionId, Position, RegionId, RelationId, Result, env,
@@ -22,16 +24,15 @@ use tidemark_meta::{EpochRecord, RecoveryPlan, Staged};
 use tidemark_state::Tip;
 use tidemark_storage::Salvage;
 
-use super::keyed::{Look, TakeBack};
-use super::later::{Later, Span, Tables};
-use super::sifting::{Edit, Key, Sifted, Sighting, Sightings, Trails, questions};
+use super::keyed::{HasVersion, TakeBack};
+use super::later::{Span, Tables};
+use super::sifting::Sifted;
 use super::survey::{Known, Survey};
 use crate::Node;
 use crate::replicas::{Machine, Replica};
 
 /// Epoch records are fetched this many at a time, from the newest back.
 pub(super) const PAGE_EPOCHS: u64 = 128;
-const LOOKS_AT_ONCE: usize = 32;
 
 #[derive(Serialize, Deserialize)]
 struct Examine;
@@ -117,6 +118,20 @@ impl Survivors {
             && !self.replicas().any(|it| it.dropped.contains(&id))
     }
 
+    /// The tables that the regions alone show to rest on what may be lost.
+    fn doubted_after(&self, common: Epoch, catalog: &Catalog) -> BTreeSet<RelationId> {
+        let mut doubted = BTreeSet::new();
+        for Salvage { misses, companions, truncations, .. } in self.replicas() {
+            doubted.extend(misses.iter().filter(|it| *it.1 > common).map(|it| it.0));
+            // The newest may have been dropped again, and hide an older one that is lost.
+            let is_later = |id: RelationId| catalog.get(id).is_err() && !catalog.was_dropped(id);
+            doubted.extend(companions.iter().filter(|it| is_later(*it.1)).map(|it| it.0));
+            let lacks = |id, count| catalog.get(id).is_ok_and(|it| it.truncations < count);
+            doubted.extend(truncations.iter().filter(|it| lacks(*it.0, *it.1)).map(|it| it.0));
+        }
+        doubted
+    }
+
     fn stuck_after(&self, record: &EpochRecord) -> BTreeSet<RelationId> {
         let ends = self.regions.iter().zip(&record.ends);
         let replicas = ends.flat_map(|(own, end)| own.iter().map(move |it| (it, *end)));
@@ -135,17 +150,6 @@ fn redefined(earlier: &Catalog, catalog: &Catalog) -> BTreeSet<String> {
         BTreeSet::from_iter(catalog.live().map(shape))
     };
     (&shapes(earlier) ^ &shapes(catalog)).into_iter().map(|(_, name, ..)| name).collect()
-}
-
-/// Keys by their partition and table, ascending.
-type Asked = BTreeMap<(PartitionId, RelationId), BTreeSet<Vec<u8>>>;
-
-fn by_partition<'a>(keys: impl Iterator<Item = &'a Key>, partitions: u32) -> Asked {
-    let mut asked = Asked::new();
-    for (table, key) in keys {
-        asked.entry((partition_of(key, partitions), *table)).or_default().insert(key.clone());
-    }
-    asked
 }
 
 fn examine(replica: &Replica) -> Option<Finding> {
@@ -282,15 +286,9 @@ impl Node {
         let sought = Tables { keyed: keyed.clone(), lost, widths };
         let later = self.later(survey, &span, (&catalog, &sought)).await?;
         stuck.extend(&later.stuck);
-        let returning = &keyed - &stuck;
-        let (sightings, trails) =
-            match self.look(survey, &survivors, &later, (&span, &returning)).await {
-                Err(error) if error.code == Code::EPOCH_TOO_OLD => {
-                    stuck.extend(&keyed);
-                    Default::default()
-                }
-                seen => seen?,
-            };
+        if !keyed.is_subset(&stuck) && !self.can_return_to(survey, &kept).await? {
+            stuck.extend(&keyed);
+        }
 
         // What has been sifted must not be pinned again.
         let mut ends = match has_lost_commits {
@@ -321,7 +319,7 @@ impl Node {
         let mut staged: Vec<_> = survivors.partitions.iter().zip(&kept.staged).map(base).collect();
         let seen = survivors.partitions.iter().map(|own| own.tip.highest_seen);
         let attempt = seen.fold(newest.attempt, Attempt::max).next_era();
-        let sifted = Sifted::of(&later.writes, kept.epoch, &stuck, &sightings, &trails);
+        let sifted = Sifted::of(&later.writes, &stuck);
         let (returning, count) = (&keyed - &stuck, staged.len() as u32);
         let take_back = |(partition, (base, earlier)): (u32, (&Staged, &Staged))| TakeBack {
             partition: PartitionId(partition),
@@ -334,25 +332,10 @@ impl Node {
         };
         let mut requests =
             Vec::from_iter((0..).zip(staged.iter().zip(&kept.staged)).map(take_back));
-        let edits = Vec::from_iter(sifted.last_edits(newest.epoch, &sightings, &trails));
-        // No record tells whether a stuck table has these, so its rows must.
-        let is_unrecorded = |(key, edit, _): &&(&Key, Edit, bool)| {
-            !returning.contains(&key.0) && edit.write.epoch > newest.epoch
-        };
-        let unrecorded = by_partition(edits.iter().filter(is_unrecorded).map(|it| it.0), count);
-        let stored = self.trails(survey, unrecorded, &staged, None).await?;
-        let mut unordered = BTreeSet::new();
-        for (whole @ (table, key), edit, is_sure) in edits {
-            unordered.extend(returning.get(table).filter(|_| !is_sure).copied());
-            let (index, epoch) = (partition_of(key, count).index(), edit.write.epoch);
-            let is_stored = || match later.versions.get(&epoch) {
-                Some(staged) => survivors.partitions[index].has(staged[index].version),
-                None => stored[whole].iter().any(|state| state.since > edit.write.follows),
-            };
-            if returning.contains(table) || !is_stored() {
-                let value = edit.rest.map(|rest| join_keyed_row(rest, epoch));
-                requests[index].rows.entry(*table).or_default().insert(key.clone(), value);
-            }
+        for ((table, key), (write, rest)) in &sifted.rows {
+            let rows = requests[partition_of(key, count).index()].rows.entry(*table).or_default();
+            let value = rest.map(|rest| join_keyed_row(rest, write.epoch));
+            rows.insert(key.clone(), (write.follows, value));
         }
         requests.retain(|request| !request.changes_nothing());
         let call = |request: TakeBack| async move {
@@ -381,6 +364,16 @@ impl Node {
         let mut redefined = redefined(&earlier, &catalog);
         redefined
             .extend(dropped.clone().filter_map(|id| Some(catalog.get(*id).ok()?.name.clone())));
+        let mut doubted = BTreeSet::from_iter(later.unordered());
+        doubted.extend(sifted.standing.iter().flat_map(|write| &write.edited));
+        doubted.extend(survivors.doubted_after(kept.epoch, &catalog));
+        // Their definitions stay, though the rows of the same transactions may be lost.
+        doubted.extend(tables(&catalog).filter(|it| redefined.contains(&it.name)).map(|it| it.id));
+        let has_no_table = |it: &Salvage| it.dropped.is_empty() && it.widths.is_empty();
+        let is_blank = !survey.knows_definitions
+            && catalog.is_blank()
+            && sought.lost.is_empty()
+            && replicas().all(has_no_table);
         let is_silent = |node: &NodeId| !survey.nodes.contains_key(node);
         Ok(RecoveryPlan {
             epoch: replicas().map(|it| it.resumed_at).fold(newest.epoch, Epoch::max).next_era(),
@@ -398,61 +391,24 @@ impl Node {
             given_up: cluster.topology().nodes.keys().copied().filter(is_silent).collect(),
             lost: sought.lost,
             widths: sought.widths,
+            doubted: &doubted - &stuck,
+            is_blank,
             kept,
             newest,
             catalog,
             ends,
             staged,
             stuck,
-            unordered,
         })
     }
 
-    /// Asks the partitions what sifting must know of the `returning` tables. Fails with `72000` if
-    /// one has let the common epoch's version go.
-    async fn look(
-        &self,
-        survey: &Survey,
-        Survivors { partitions, .. }: &Survivors,
-        later: &Later,
-        (span, returning): (&Span<'_>, &BTreeSet<RelationId>),
-    ) -> Result<(Sightings, Trails)> {
-        let mut questions = questions(&later.writes, span.newest.epoch);
-        questions.retain(|((table, _), _)| returning.contains(table));
-        let count = partitions.len().min(span.common.staged.len()) as u32;
-        let mut asked = by_partition(questions.iter().map(|(key, _)| *key), count);
-        for (partition, table) in (0..count).zip(returning.first().into_iter().cycle()) {
-            asked.entry((PartitionId(partition), *table)).or_default();
-        }
-        // An earlier try of this recovery may have staged a version of the next era.
-        let last = Attempt(span.newest.attempt.next_era().0 - 1);
-        let trails = self.trails(survey, asked, &span.common.staged, Some(last)).await?;
-        let sight = |(key, epoch): (&Key, Epoch)| {
-            let index = partition_of(&key.1, count).index();
-            let covering = later.versions.range(epoch..).next();
-            let is_reached = covering.is_some_and(|it| partitions[index].has(it.1[index].version));
-            ((key.clone(), epoch), Sighting::of(&trails[key], epoch, is_reached))
+    /// Whether no partition has let an epoch's version go.
+    async fn can_return_to(&self, survey: &Survey, record: &EpochRecord) -> Result<bool> {
+        let ask = |(id, staged): (u32, &Staged)| {
+            let id = PartitionId(id);
+            self.net.call(survey.best(GroupId::State(id)).node, HasVersion(id, staged.version))
         };
-        Ok((questions.into_iter().map(sight).collect(), trails))
-    }
-
-    /// Some keys' states in the `first` version of each partition, and in those up to the `last`.
-    async fn trails(
-        &self,
-        survey: &Survey,
-        asked: Asked,
-        first: &[Staged],
-        last: Option<Attempt>,
-    ) -> Result<Trails> {
-        let look = |((partition, table), keys): ((PartitionId, _), BTreeSet<Vec<u8>>)| async move {
-            let (keys, first) = (Vec::from_iter(keys), first[partition.index()].version);
-            let last = last.unwrap_or(first);
-            let look = Look { partition, table, keys: keys.clone(), first, last };
-            let trails = self.net.call(survey.best(GroupId::State(partition)).node, look).await?;
-            Result::<_>::Ok(keys.into_iter().map(move |key| (table, key)).zip(trails))
-        };
-        let looks = stream::iter(Vec::from_iter(asked.into_iter().map(look)));
-        let answers: Vec<_> = looks.buffer_unordered(LOOKS_AT_ONCE).try_collect().await?;
-        Ok(answers.into_iter().flatten().collect())
+        let answers = try_join_all(Vec::from_iter((0..).zip(&record.staged).map(ask))).await?;
+        Ok(!answers.contains(&false))
     }
 }

@@ -48,6 +48,7 @@ struct Stock {
     epoch: Epoch,
     settings: (Epoch, Settings),
     clock: Timestamp,
+    knows_definitions: bool,
     /// Present if it is newer than the caller's.
     topology: Option<Arc<Topology>>,
 }
@@ -76,6 +77,8 @@ pub(super) struct Survey {
     /// The latest that any node has heard, with their epoch.
     pub settings: (Epoch, Settings),
     pub clocks: Vec<Timestamp>,
+    /// Whether some node's catalog is not blank.
+    pub knows_definitions: bool,
 }
 
 impl Survey {
@@ -121,6 +124,7 @@ impl Node {
         Ok(Stock {
             settings: (news.epoch, news.settings),
             clock: Timestamp::now(),
+            knows_definitions: !self.known_catalog().is_blank(),
             holdings: join_all(holdings).await.into_iter().flatten().collect(),
             epoch: cluster.newest_known().map(|it| it.record.epoch).unwrap_or_default(),
             topology: Some(cluster.topology()).filter(|it| it.version > topology_version),
@@ -175,6 +179,7 @@ impl Node {
                 survey.nodes.insert(node, stock.epoch);
                 holdings.extend(stock.holdings);
                 survey.clocks.push(stock.clock);
+                survey.knows_definitions |= stock.knows_definitions;
                 if stock.settings.0 > survey.settings.0 {
                     survey.settings = stock.settings;
                 }

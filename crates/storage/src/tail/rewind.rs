@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Decision, Epoch, Position, RegionId, RelationId, Timestamp};
+use tidemark_base::{CatalogVersion, Decision, Epoch, Position, RegionId, RelationId, Timestamp};
 use tidemark_catalog::Op;
 
 use super::{SavedWrite, Size, Tail};
+use crate::entry::Misses;
 use crate::guests::{IDENTITY_COLUMNS, host_of};
 use crate::names::Tables;
 use crate::region::Region;
@@ -54,6 +55,9 @@ pub struct Rewind {
     pub erased: Vec<(Position, BTreeSet<RelationId>, Option<SavedName>)>,
     /// The tables that are gone.
     pub dropped: Vec<RelationId>,
+    /// The tables of all catalogs before this one are lost, and a restore may use their ids again.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub blank_until: Option<CatalogVersion>,
 }
 
 /// What `recover` needs to know of a replica.
@@ -66,7 +70,7 @@ pub struct Salvage {
     pub applied: Position,
     /// The last guarded write that an epoch has accepted.
     pub accepted: Position,
-    /// The newest epoch that a write in the tail follows.
+    /// The newest epoch that a write in the tail follows, or that is in `misses`.
     pub follows: Epoch,
     /// If its log was cut short: the intents that it has, each with its deadline while it is open.
     pub intents: BTreeMap<Position, Option<Timestamp>>,
@@ -84,6 +88,10 @@ pub struct Salvage {
     pub final_writes: BTreeMap<RelationId, Position>,
     /// Each stream's last epoch whose deletions or moves cannot be undone.
     pub final_epochs: BTreeMap<RelationId, Epoch>,
+    /// Each table's last epoch in which a saved write has found no row to change.
+    pub misses: BTreeMap<RelationId, Epoch>,
+    /// How often each stream had been truncated when this replica last deleted segments for that.
+    pub truncations: BTreeMap<RelationId, u32>,
 }
 
 impl Salvage {
@@ -110,6 +118,13 @@ pub(super) struct Undo {
     names: VecDeque<(Position, SavedName)>,
     pub names_bytes: usize,
     companions: BTreeMap<RelationId, RelationId>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    misses: BTreeMap<RelationId, Epoch>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    truncations: BTreeMap<RelationId, u32>,
+    /// As in the last [`Rewind`] that had one.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub blank_until: CatalogVersion,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -139,16 +154,18 @@ impl Undo {
     }
 
     /// Whether a write rests on an epoch from before the last recovery, which may be a lost one.
-    pub fn has_read_before(&self, parts: &[Part]) -> bool {
-        parts.iter().any(|part| match part.op {
-            Op::Replace { read_at }
-            | Op::Delete { read_at }
-            | Op::Upsert { read_at: Some(read_at) }
-            | Op::Merge { read_at: Some(read_at) } => {
-                (Epoch(1)..self.resumed_at).contains(&read_at)
-            }
-            _ => false,
-        })
+    /// A rewind rejects the guarded writes that come during the halt, but not one with `misses` alone.
+    pub fn has_read_before(&self, parts: &[Part], misses: &Misses) -> bool {
+        let is_earlier = |read_at| (Epoch(1)..self.resumed_at).contains(&read_at);
+        misses.iter().any(|(_, read_at)| self.is_halted || is_earlier(*read_at))
+            || parts.iter().filter_map(|part| part.op.read_at()).any(is_earlier)
+    }
+
+    pub fn note_misses(&mut self, misses: Misses) {
+        for (table, read_at) in misses {
+            let last = self.misses.entry(table).or_default();
+            *last = read_at.max(*last);
+        }
     }
 
     fn finalize(&mut self, table: RelationId, position: Position) {
@@ -159,6 +176,8 @@ impl Undo {
     pub fn forget_tables(&mut self, tables: &[RelationId]) {
         self.final_writes.retain(|table, _| !tables.contains(table));
         self.companions.retain(|table, _| !tables.contains(table));
+        self.misses.retain(|table, _| !tables.contains(table));
+        self.truncations.retain(|table, _| !tables.contains(table));
     }
 
     pub fn note_name(&mut self, position: Position, name: SavedName) {
@@ -204,6 +223,11 @@ impl Tail {
         self.undo.finalize(table, position);
     }
 
+    /// Notes that the rows of a stream's truncations so far cannot return.
+    pub fn note_truncations(&mut self, stream: RelationId, count: u32) {
+        self.undo.truncations.insert(stream, count);
+    }
+
     /// Remembers a guarded write that has just been accepted.
     pub(super) fn note_accepted(&mut self, position: Position, name: Option<SavedName>) {
         let tables = self.writes[self.count_through(position) - 1].tables();
@@ -225,12 +249,14 @@ impl Tail {
     pub(super) fn rewind(&mut self, rewind: Rewind) {
         let Rewind { recovery, region, epoch, end, resumes_at, .. } = rewind;
         let Rewind { mut rejected, decision, stuck, widths, spared, revoked, .. } = rewind;
-        let Rewind { erased, dropped, .. } = rewind;
+        let Rewind { erased, dropped, blank_until, .. } = rewind;
         if !self.undo.is_halted || recovery != self.undo.recovery {
             return;
         }
         (self.undo.is_halted, self.undo.whole_through) = (false, None);
         self.undo.resumed_at = resumes_at;
+        self.undo.truncations.clear();
+        self.undo.blank_until = blank_until.unwrap_or(self.undo.blank_until);
         rejected.extend(self.unsettled.range(end.next()..).map(|(position, _)| position));
         self.settle(self.applied, &rejected);
         self.intents.rewind((epoch, &spared), &decision, &stuck);
@@ -260,6 +286,7 @@ impl Tail {
         self.drop_tables(dropped);
         for write in &mut self.writes {
             self.size.subtract(Size::of(&write.parts));
+            write.parts.retain(|_| blank_until.is_none());
             // No epoch may judge it again, for it may rest on a lost one.
             if write.position > end && std::mem::take(&mut write.guarded) {
                 write.parts.retain(|part| part.op.adds_rows() && stuck.contains(&part.table));
@@ -338,7 +365,12 @@ impl Region {
             flushed: *flushed,
             applied: *applied,
             accepted: undo.accepted.back().map(|it| it.position).unwrap_or_default(),
-            follows: writes.iter().map(|it| it.follows).max().unwrap_or_default(),
+            follows: writes
+                .iter()
+                .map(|it| it.follows)
+                .chain(undo.misses.values().copied())
+                .max()
+                .unwrap_or_default(),
             intents: undo.whole_through.map(|_| intents.deletions()).unwrap_or_default(),
             settled_widths: widest(settled.map(|part| (part.table, part.width()))),
             companions: undo.companions.clone(),
@@ -348,6 +380,8 @@ impl Region {
             resumed_at: undo.resumed_at,
             final_writes: undo.final_writes.clone(),
             final_epochs: intents.final_epochs.clone(),
+            misses: undo.misses.clone(),
+            truncations: undo.truncations.clone(),
         }
     }
 }

@@ -121,6 +121,8 @@ fn truncated_rows_are_hidden_at_once_and_deleted_once_no_epoch_has_them() {
             .unwrap();
         let rows = pairs(&replica.read(&truncated, &ID_AND_POSITION, &Filter::default()).unwrap());
         assert!(rows.into_iter().map(|(id, _)| id).eq(200..300));
+        let is_final = replica.region.salvage().truncations == [(truncated.id, 1)].into();
+        assert_eq!(is_final, kept.start > 0, "a recovery is told of rows that cannot return");
         assert!(replica.ids().into_iter().eq(kept));
     }
 }

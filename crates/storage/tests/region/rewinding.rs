@@ -122,6 +122,39 @@ fn an_erased_write_goes_with_its_name_though_a_replica_has_flushed_it() {
 }
 
 #[test]
+fn a_miss_outlasts_a_flush_and_none_slips_past_a_recovery() {
+    let mut replica = Replica::new();
+    let table = replica.table().id;
+    let miss = |replica: &mut Replica, read_at| {
+        let mut write = numbered(0..1).finish();
+        write.misses.insert((table, read_at));
+        replica.propose(&entries(&write, None, 1000 + replica.applied().0)).map_err(|it| it.code)
+    };
+    miss(&mut replica, KEPT.next()).unwrap();
+    replica.flush();
+    replica.restart();
+    let salvage = replica.region.salvage();
+    assert_eq!((salvage.misses, salvage.follows), ([(table, KEPT.next())].into(), KEPT.next()));
+
+    replica.apply(halt_entry(RECOVERY, None));
+    assert_eq!(miss(&mut replica, KEPT.next()), Err(Code::RETRY));
+    replica.rewind(replica.applied(), &[]);
+    assert_eq!(miss(&mut replica, KEPT.next()), Err(Code::RETRY));
+    miss(&mut replica, KEPT.next_era()).unwrap();
+}
+
+#[test]
+fn no_row_of_a_lost_catalog_stays_where_a_restore_may_use_its_ids() {
+    let mut replica = Replica::new();
+    replica.apply(halt_entry(RECOVERY, None));
+    replica.save(numbered(0..1), None);
+    let blank_until = Some(replica.catalog.version.next_era());
+    replica.apply(rewind_entry(Rewind { recovery: RECOVERY, blank_until, ..Rewind::default() }));
+    assert_eq!(replica.save(numbered(1..2), None), Outcome::TableDropped);
+    assert_eq!(replica.ids(), [0; 0]);
+}
+
+#[test]
 fn a_halted_region_takes_no_verdict_and_a_late_halt_changes_nothing() {
     let mut replica = Replica::new();
     replica.save(guarded(numbered(0..1)), None);
