@@ -36,6 +36,8 @@ If the name is saved, the statement is skipped. Two cases cannot simply succeed:
 - **A query that fails.** No rows would be a wrong answer, and so would the rows before the error. In a text it gets no result at all, which a client cannot take for an empty one. For that, its
   first MiB is held back. Asking about the name before each query would need no limit, but costs a round through a region's log, and misses a racing first try. A client that has been promised rows gets `55000`.
 
+The first version changed the code under a savepoint too. The history check failed at once: its clients provoke an error there, expect its code, and go on. Now only the message changes there.
+
 ## Poolers
 
 A node sees one connection. `SET write_id = 'a:1'` from one client and `INSERT` from another are the same bytes as one client's named write, which must be saved under that name.

@@ -4,6 +4,7 @@
 //! would say that the write is not saved, so the name is looked up before it is reported. A repeat then
 //! succeeds. If that would hide a missing relation or result, it gets an error which says that it is saved.
 
+use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::Relation;
@@ -50,9 +51,29 @@ impl Connection {
         Ok(())
     }
 
-    /// What a client is told of an error that its transaction cannot go on after.
+    /// What a client is told of an error that cannot be excused.
     pub async fn blame_repeat(&self, error: Error) -> Error {
-        blame(self.look_up(), error).await
+        self.blamer()(error).await
+    }
+
+    /// The same for an error that is yet to come. Under a savepoint it keeps its code, as its client
+    /// may expect that one, and go on.
+    fn blamer(&self) -> impl FnOnce(Error) -> BoxFuture<'static, Error> + use<> {
+        let (question, keeps_code) = (self.look_up(), !self.transaction.savepoints.is_empty());
+        move |error| {
+            Box::pin(async move {
+                // These have the transaction sent again in any case.
+                if !is_of_statement(&error) || matches!(&error.code.0[..2], b"40" | b"53") {
+                    return error;
+                }
+                match question.await {
+                    Ok(Some(_)) if keeps_code => error.code.error(saved_but(&error).message),
+                    Ok(Some(_)) => saved_but(error),
+                    Ok(None) => error,
+                    Err(unanswered) => unanswered,
+                }
+            })
+        }
     }
 
     /// Leaves an error of binding until a repeat's statement runs, which is when it can be excused.
@@ -109,12 +130,12 @@ impl Connection {
     }
 
     fn watch(&self, output: Output) -> Output {
-        let mut question = Some(self.look_up());
+        let mut blame = Some(self.blamer());
         let rows = output.rows.or_else(move |error| {
-            let question = question.take();
+            let blame = blame.take();
             async move {
-                let Some(question) = question else { return Err(error) };
-                Err(blame(question, error).await)
+                let Some(blame) = blame else { return Err(error) };
+                Err(blame(error).await)
             }
         });
         Output { rows: rows.boxed(), ..output }
@@ -174,18 +195,6 @@ impl Connection {
 fn is_of_statement(error: &Error) -> bool {
     !matches!(&error.code.0[..2], b"08" | b"28" | b"57")
         && ![Code::FAILED_TRANSACTION, Code::OUTCOME_UNKNOWN].contains(&error.code)
-}
-
-async fn blame(question: impl Future<Output = Result<Option<Saved>>>, error: Error) -> Error {
-    // These have the transaction sent again in any case.
-    if !is_of_statement(&error) || matches!(&error.code.0[..2], b"40" | b"53") {
-        return error;
-    }
-    match question.await {
-        Ok(Some(_)) => saved_but(error),
-        Ok(None) => error,
-        Err(unanswered) => unanswered,
-    }
 }
 
 fn saved_but(why: impl std::fmt::Display) -> Error {
