@@ -17,6 +17,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [backup](backup.md) | Rows as Parquet and views' state as stored; why restoring slept |
 | [format](format.md) | Holding the stored format still |
 | [stored-graphs](stored-graphs.md) | Format 2, and storing each cohort's graph |
+| [fences](fences.md) | Refusing doubtful rows, and proving an earlier release's views sound |
 | [upgrade-review](upgrade-review.md) | Finding the stored views that an upgrade changes, or that an earlier fault may have spoiled |
 | [transactions](transactions.md) | Definitions and rows in one step; stale gateways; names |
 | [files](files.md) | Files that come back as they went out |

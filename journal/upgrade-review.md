@@ -1,5 +1,7 @@
 # Reviewing stored views at each upgrade
 
+[Fences](fences.md) have since replaced the notices, and the lists of changed casts.
+
 ## The problem
 
 Format 3 changes what some SQL means, and mends faults that had left some views' state wrong. A stored graph goes on

@@ -7,11 +7,9 @@ over it counted 1,965 of 2,000 rows for good, and was not listed.
 
 **Cause.** The fill lacks the lost rows, and their deletions later reach the new reader. `check_has_all_rows` (`catalog/src/upgrading.rs`) guards renewals, but not `CREATE`.
 
-**Fix, in part.** A view that this release fills from such a source, directly or through other new views, is listed as outdated (`check_was_filled_whole`).
-`a_view_that_is_filled_from_one_that_may_lack_rows_is_listed` shows it. Refusing the view was rejected, since most such sources are sound.
+**Fix.** Such a source is [fenced](../fences.md), so neither it nor its readers are served, and no view is created over it. Listing the new view as outdated came first, and left it wrong:
+it counted 469 of 500 rows, and -31 once all were deleted.
 
-**Cost.** New views over a sound source of that shape are listed too, until the source is replaced together with its readers.
+**Cost.** A sound source of that shape is fenced too. Nothing stored says which rows were lost, nor [which of them each reader has](upgrade_doubles_rows_in_reader.md).
 
-**Left.** Where rows were lost, the new view is still wrong until then. Nothing stored says which rows those were, nor
-[which of them each reader has](upgrade_doubles_rows_in_reader.md). `scripts/bugs/open/new_reader_of_swept_view_is_wrong.py` shows it on a backup
-that 8ad98c4 wrote: the new view counts 469 of 500 rows, and -31 once all are deleted.
+**Test.** `fences.rs` (keeping), on a backup that 8ad98c4 wrote.

@@ -4,8 +4,8 @@
 
 **How it shows.** After a restore of that release's backup, a view's `sum` of only `-0` is `0`, and its query gives `-0`. The view is neither filled again nor listed as outdated.
 
-**Cause.** Not traced. The upgrade seems not to count such a sum as changed.
+**Cause.** A sum has a count of its `-0`s, which format 1 did not store. The graph is the same, so the review saw no change.
 
-**Not fixed.** No fix was tried.
+**Fix.** A sum of floats of format 1 is filled again if it has no history. With history the sign [cannot be told](../fences.md#what-cannot-be-told).
 
-**Test.** [The script](../../scripts/bugs/open/old_view_keeps_positive_zero.py) is an expected failure.
+**Test.** `a_sum_of_floats_of_format_1_gets_the_sign_of_its_zero` (keeping).

@@ -1,4 +1,4 @@
-# An outdated view with history gives new rows the old values (partly open)
+# An outdated view with history gives new rows the old values
 
 **Found by.** A reading of the docs' known limits, and then a run, both by a model.
 
@@ -41,7 +41,7 @@ so shares no work with the other views of its stream. A relation, a planner's re
 from 8ad98c4 on three nodes under load, once with four kills as their fills began. They matched a model then, after a `DELETE`, and after a restore.
 The first run differed, and the model was wrong: it gave the new values to rows that had arrived expired between the upgrade and the fill.
 
-**Still open:** any other view that shows its own history. `scripts/bugs/open/outdated_view_keeps_old_values.py` shows it for a maximum.
+**Any other view** that shows its own history is [fenced](../fences.md) until its owner replaces or accepts it. `heirs.rs` (keeping) shows that for a maximum.
 
 | such a view | why it has no heir |
 |---|---|
@@ -52,7 +52,7 @@ The first run differed, and the model was wrong: it gave the new values to rows 
 | Has a changed function around a changed total, as `ln(sum(kw))` under a changed filter | `pair_calls` needs an equal call or an equal expression around it, and has neither. A looser rule could give a total another's history, and was not tried. |
 | Has a `ROLLUP`, or a key of plain `numeric` | Each was seen once. The cause was not traced. |
 
-An independent test of upgrades, run by a model, found the last two rows, which the manual had called mended. Those views keep their history and are listed.
+An independent test of upgrades, run by a model, found the last two rows, which the manual had called mended. Those views keep their history and are fenced.
 
 These other designs were worked out on paper:
 

@@ -9,7 +9,7 @@ and `NOT EXISTS (...) IS NULL` as `(NOT EXISTS (...)) IS NULL`.
 
 **Fix.** That mode groups both as 0.1.0 did.
 
-**Still open.** An item such as `'a'`, with `'b'` on the next line, was a text with an alias in 0.1.0, and is one text in that mode. Such a view goes wrong in the same way. There was no time
-to try a fix. It has no script, as that needs the program of 0.1.0.
+An item such as `'a'`, with `'b'` on the next line, was a text with an alias in 0.1.0, and was one text in that mode. It now ends with its line, as
+`a_text_of_format_1_ends_with_its_line` (views) shows. Any other grouping that differs [fences its cohort](../fences.md).
 
 **Test.** `a_view_of_format_1_is_grouped_as_its_release_grouped_it` (sql). Only the finder's script was run without the fix.

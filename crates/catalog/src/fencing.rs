@@ -40,10 +40,11 @@ impl Catalog {
         }
     }
 
-    /// Lifts the fences of a cohort's views, unless an earlier release planned it.
+    /// Lifts the fences of a cohort's views, but for those that an earlier release's rules planned.
     pub(crate) fn lift_fences_of(&mut self, filled: CohortId) {
         if self.cohorts.get(&filled).is_some_and(|it| it.layout == Cohort::LAYOUT) {
-            let views: BTreeSet<_> = self.members(filled).collect();
+            let views: BTreeSet<_> =
+                self.members(filled).filter(|it| self.refusal_to_fill(*it).is_none()).collect();
             views.into_iter().for_each(|view| self.lift_fence(view));
         }
     }

@@ -559,7 +559,7 @@ fn a_changed_view_stays_under_its_reader_if_its_types_change_or_in_an_entry_of_f
 fn a_doubted_view_that_cannot_be_renewed_under_its_reader_is_listed() {
     let (script, mut history) = upgraded(Standing::Doubted);
     let view = script.0.find("a").unwrap();
-    assert_eq!(script.0.outdated(view, &history), None);
+    assert!(script.0.outdated(view, &history).unwrap().ends_with("its readers run"));
     history.large_views.insert(view.id);
     assert!(script.0.renewable(&history).is_empty());
     assert!(script.0.outdated(view, &history).unwrap().contains("a is too large"));
@@ -581,23 +581,6 @@ fn no_reader_is_rewired_from_a_view_that_may_lack_its_rows_or_filled_from_it() {
         let refusal = script.0.altered_given(replace, &history).unwrap_err();
         assert!(refusal.message.starts_with("a may lack rows"), "{refusal}");
         assert_eq!(script.0.renewable(&Expired::default()).len(), 3, "no reader has history");
-    }
-}
-
-#[test]
-fn a_view_that_is_filled_from_one_that_may_lack_rows_is_listed() {
-    for was_swept in [false, true] {
-        let (mut script, history) = upgraded(Standing::Doubted);
-        let a = script.id("a");
-        script.0.relations.entry(a).and_modify(|it| Arc::make_mut(it).was_swept_by_key = was_swept);
-        for (name, source) in [("direct", "a"), ("indirect", "direct"), ("sound", "c")] {
-            script.create(name, &[source], Refill::Dear);
-        }
-        let is_listed = |name| {
-            let notice = script.0.outdated(script.0.find(name).unwrap(), &history);
-            notice.is_some_and(|it| it.contains("a may lack rows"))
-        };
-        assert_eq!(["direct", "indirect", "sound"].map(is_listed), [was_swept, was_swept, false]);
     }
 }
 

@@ -1,9 +1,9 @@
 //! What becomes of views that an earlier release defined.
 //!
-//! Such a view goes on under its stored graph, and so computes what it always did. It is reviewed
-//! once for each format. If this release would compute it otherwise, it is replaced by its own query
-//! as soon as that loses no history, or an [heir](crate::inheriting) can take that over. Until then
-//! `system.views` names it.
+//! Such a view goes on under its stored graph. It is reviewed once for each format, and is
+//! [fenced](crate::fencing) unless that proves it sound. If this release might compute it otherwise, it
+//! is replaced by its own query as soon as that loses no history, or an [heir](crate::inheriting) can
+//! take that over. Until then `system.views` names it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,7 +24,7 @@ pub enum Standing {
     #[default]
     Unreviewed,
     Current,
-    /// Its query now means something else, and has columns of these types.
+    /// Its query may now mean something else, and has columns of these types.
     Changed(Vec<ColumnType>),
     /// Its columns take these types once the views that it reads are replaced.
     Follows(Vec<ColumnType>),
@@ -52,6 +52,9 @@ pub struct PlanReport {
     /// The views that [add up](Relation::adds_up).
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub adding_up: BTreeSet<RelationId>,
+    /// The views to fence, and why.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub fences: BTreeMap<RelationId, String>,
 }
 
 /// The attempts to renew one view.
@@ -77,7 +80,7 @@ impl Standing {
     pub fn notice(&self) -> Option<String> {
         let why = match self {
             Self::Unreviewed | Self::Current | Self::Follows(_) | Self::Doubted => return None,
-            Self::Changed(_) => "its query has other values now".into(),
+            Self::Changed(_) => "its query may have other values now".into(),
             Self::Refused(error) => format!("its query is refused now: {error}"),
         };
         Some(format!("it is computed as in the release that created it, and {why}"))
@@ -93,7 +96,8 @@ impl Relation {
 impl Catalog {
     /// The views that an earlier release defined, and no planner of this one has looked at.
     pub fn unreviewed(&self) -> impl Iterator<Item = &Arc<Relation>> {
-        self.live().filter(|it| it.is_view() && it.awaits_review(FORMAT_VERSION))
+        let old = self.defined().filter(|it| it.is_view() && it.awaits_review(FORMAT_VERSION));
+        old.filter(|it| !self.is_pending(it.id))
     }
 
     /// Those of them whose standing is too old to plan a fill by. Logged steps ask this, so its answer
@@ -116,6 +120,7 @@ impl Catalog {
                 view.expires_with = report.expires_with.get(id).cloned().unwrap_or_default();
                 view.was_swept_by_key = report.swept_by_key.contains(id);
                 view.adds_up = report.adding_up.contains(id);
+                view.fence = view.fence.take().or_else(|| report.fences.get(id).cloned());
             }
         }
     }
@@ -143,45 +148,23 @@ impl Catalog {
         self.sources_of(views).into_iter().try_for_each(|source| self.check_has_all_rows(source))
     }
 
-    /// The same for what this release has filled a view from, also through other views that it filled.
-    /// Such a source is only replaced together with its readers, so the doubt lasts as long as it does.
-    fn check_was_filled_whole(&self, view: RelationId) -> Result<(), String> {
-        let (mut seen, mut open) = (BTreeSet::new(), vec![view]);
-        while let Some(reader) = open.pop() {
-            if !self.has_old_state(reader) && seen.insert(reader) {
-                let sources =
-                    self.relations.get(&reader).map(|it| it.sources()).unwrap_or_default();
-                for source in sources.into_iter().filter(|it| self.relations.contains_key(it)) {
-                    self.check_has_all_rows(source)?;
-                    open.push(source);
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// Why a view may differ from its query, if an upgrade has left it so.
     pub fn outdated(&self, view: &Relation, expired: &Expired) -> Option<String> {
         // One without state is filled by this release's rules when it is resumed.
         self.home(view.id)?;
-        if let Err(why) = self.check_was_filled_whole(view.id) {
-            return Some(format!("its fill may have missed rows, since {why}"));
-        }
         let own = [view.id].into();
         if !self.is_doubted(view) || !self.losses(&own, &BTreeSet::new(), expired).is_empty() {
-            return view.standing.notice();
+            return view.standing.notice().or_else(|| view.fence.clone());
         }
         let affected = self.with_dependents(own);
         let staying = self.readers_to_rewire(view, view, &affected, expired);
         let obstacle = staying.and_then(|it| self.check_sources_have_all_rows(&(&affected - &it)));
         let why = match obstacle {
             Err(why) => format!("it cannot be filled again without risk, since {why}"),
-            Ok(()) => {
-                format!(
-                    "its fill has failed: {}",
-                    self.renewals.get(&view.id)?.last_error.as_ref()?
-                )
-            }
+            Ok(()) => match self.renewals.get(&view.id).and_then(|it| it.last_error.as_ref()) {
+                Some(error) => format!("its fill has failed: {error}"),
+                None => "it is filled again once it and its readers run".into(),
+            },
         };
         Some(format!("an earlier release may have left it wrong, and {why}"))
     }

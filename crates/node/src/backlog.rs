@@ -27,6 +27,7 @@ impl Node {
         snapshot: Arc<Snapshot>,
         relations: impl Iterator<Item = RelationId>,
     ) -> Result<Arc<Snapshot>> {
+        let snapshot = self.once_reviewed(snapshot).await?;
         if snapshot.record().backlogs.is_empty() {
             return Ok(snapshot);
         }

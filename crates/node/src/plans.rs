@@ -37,11 +37,9 @@ impl Plans {
     /// What an epoch under this catalog commits with its state, if anything.
     pub fn report(&self, catalog: &Catalog) -> Result<Option<PlanReport>> {
         let report = self.planner.report(catalog)?;
-        for (id, standing) in report.iter().flat_map(|report| &report.standings) {
-            if let Some(notice) = catalog.home(*id).and(standing.notice()) {
-                let view = &catalog.relations[id].name;
-                tracing::warn!(view, "{notice}; it is filled again unless that loses history");
-            }
+        for (id, reason) in report.iter().flat_map(|report| &report.fences) {
+            let view = &catalog.relations[id].name;
+            tracing::warn!(view, "fenced until it is filled again or accepted: {reason}");
         }
         Ok(report)
     }

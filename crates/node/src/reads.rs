@@ -160,7 +160,16 @@ impl Node {
         self.cluster()?.await_epoch(need, EPOCH_PATIENCE).await.map(Snapshot::of)
     }
 
-    /// The same for a transaction: it stays readable even while this node is frozen or cut off.
+    /// This epoch or a later one, such that the views of an earlier release have their fences.
+    pub(crate) async fn once_reviewed(&self, mut snapshot: Arc<Snapshot>) -> Result<Arc<Snapshot>> {
+        while snapshot.catalog.unreviewed().next().is_some() && !snapshot.catalog.is_restoring() {
+            let need = Need { catalog: snapshot.catalog.version.next(), ..Need::default() };
+            snapshot = Snapshot::of(self.cluster()?.await_epoch(need, EPOCH_PATIENCE).await?);
+        }
+        Ok(snapshot)
+    }
+
+    /// An epoch for a transaction: it stays readable even while this node is frozen or cut off.
     pub async fn keep(&self, snapshot: &Snapshot) -> Result<Arc<Snapshot>> {
         let (catalog, committed) = (snapshot.catalog.clone(), snapshot.committed.clone());
         let _kept = Some(self.cluster()?.keep(snapshot.epoch).await);

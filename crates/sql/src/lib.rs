@@ -39,7 +39,8 @@ pub use lower::{
 pub use memory::{drawing_on, limit_expressions};
 pub use number::NumericSum;
 pub use parse::{
-    MAX_SQL_BYTES, identifier, keywords, lexer, parse, parse_expr, parse_name, parse_table,
+    MAX_SQL_BYTES, identifier, is_read_as_in_format_1, keywords, lexer, parse, parse_expr,
+    parse_name, parse_table,
 };
 pub use retention::{allowing_for_zone, allowing_for_zones_of_view};
 pub use short_circuit::short_circuit;

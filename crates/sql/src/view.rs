@@ -25,6 +25,8 @@ pub struct PlannedView {
     pub plan: LogicalPlan,
     pub columns: Vec<Column>,
     pub sources: BTreeMap<String, RelationId>,
+    /// Why a new view could not have this query, which is bound as an earlier release did it.
+    pub refusal: Option<Error>,
 }
 
 impl PlannedView {
@@ -114,7 +116,8 @@ fn plan(
         return Err(Code::SYNTAX_ERROR.error("a view is defined by one query"));
     };
     let mut tables = Sources { catalog, fixed: sources, used: BTreeMap::new() };
-    let (plan, columns) = bind_view(query, &mut tables, zone, format_1, sources.is_some())?;
+    let (plan, columns, refusal) =
+        bind_view(query, &mut tables, zone, format_1, sources.is_some())?;
     if sources.is_none() {
         check_constants(&plan, query_bytes)?;
     }
@@ -124,7 +127,7 @@ fn plan(
             return Err(Code::DUPLICATE_COLUMN.error(message));
         }
     }
-    Ok(PlannedView { plan, columns, sources: tables.used })
+    Ok(PlannedView { plan, columns, sources: tables.used, refusal })
 }
 
 /// A view is admitted by the size of its SQL, and every node keeps many copies of its plan.

@@ -38,7 +38,6 @@ use bytes::Bytes;
 use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use tidemark_base::codec::FORMAT_VERSION;
 use tidemark_base::{Code, CohortId, Error, RelationId, Result, env};
 use tidemark_catalog::{Catalog, Cohort, Column, Kind, PlanReport, Relation};
 use tidemark_dataflow::{Graph, Plan};
@@ -93,10 +92,12 @@ struct Cache {
     plans: Vec<Planned>,
 }
 
+/// Each graph, and its stored form.
+type Graphs = BTreeMap<CohortId, (Arc<Graph>, Bytes)>;
+
 struct Planned {
     catalog: Catalog,
-    /// Each graph, and its stored form.
-    cohorts: BTreeMap<CohortId, (Arc<Graph>, Bytes)>,
+    cohorts: Graphs,
     plan: Arc<Plan>,
 }
 
@@ -115,19 +116,8 @@ impl Planner {
             report.graphs.extend(planned.map(|(_, stored)| (*id, stored.clone())));
         }
         if !catalog.is_restoring() && catalog.unreviewed().next().is_some() {
-            report.standings = review::review(catalog);
-            report.expires_with = review::expires_with(catalog, &report.standings);
-            report.adding_up = review::adding_up(catalog, &report.standings);
-            let mut cache = self.cache.lock();
-            let graphs = &cache.planned(catalog)?.cohorts;
-            // Without a graph it is not known, and so is assumed.
-            let is_swept_by_key = |view: &&Arc<Relation>| {
-                let graph = catalog.home(view.id).and_then(|home| graphs.get(&home));
-                view.retention.is_some() && graph.is_none_or(|it| it.0.is_swept_by_key(view))
-            };
-            report.swept_by_key =
-                catalog.unreviewed().filter(is_swept_by_key).map(|it| it.id).collect();
-            report.reviewed_in = FORMAT_VERSION;
+            let graphs = self.cache.lock().planned(catalog)?.cohorts.clone();
+            report = PlanReport { graphs: report.graphs, ..review::review(catalog, &graphs) };
         }
         Ok((report != PlanReport::default()).then_some(report))
     }

@@ -50,7 +50,15 @@ pub fn bind(catalog: &Catalog, view: &Relation, rules: Rules) -> Result<PlannedV
 }
 
 pub fn normal_form(catalog: &Catalog, view: &Relation, rules: Rules) -> Result<Normal> {
-    let planned = bind(catalog, view, rules)?;
+    normal_form_of(bind(catalog, view, rules)?, catalog, view, rules)
+}
+
+pub fn normal_form_of(
+    planned: PlannedView,
+    catalog: &Catalog,
+    view: &Relation,
+    rules: Rules,
+) -> Result<Normal> {
     // An earlier release may have given the view's columns other types.
     let plan = if rules == Rules::Current { planned.giving(&view.columns)? } else { planned.plan };
     let stands_apart = rules == Rules::Current && catalog.reads_expiring_rows(view);
@@ -58,9 +66,14 @@ pub fn normal_form(catalog: &Catalog, view: &Relation, rules: Rules) -> Result<N
 }
 
 pub fn normalize(plan: LogicalPlan, rules: Rules) -> Result<Normal> {
-    let plan = &if rules == Rules::Current { mark_constants(plan)? } else { plan };
+    normalize_by(plan, rules, rules)
+}
+
+/// Reads a plan and its subqueries by one set of rules, and rewrites it by another.
+pub fn normalize_by(plan: LogicalPlan, reading: Rules, rules: Rules) -> Result<Normal> {
+    let plan = &if reading == Rules::Current { mark_constants(plan)? } else { plan };
     let mut converter = Converter::default();
-    converter.is_format_1 = rules == Rules::Format1;
+    converter.is_format_1 = reading == Rules::Format1;
     let Query { mut tree, outputs } = converter.query(plan)?;
     let outputs = outputs.into_iter().map(isolate_time).collect();
     let mut types = converter.types;
@@ -77,7 +90,7 @@ pub fn normalize(plan: LogicalPlan, rules: Rules) -> Result<Normal> {
     Ok(Normal { query, types, rules, stands_apart: false, origins: Vec::new() })
 }
 
-fn mark_constants(plan: LogicalPlan) -> Result<LogicalPlan> {
+pub fn mark_constants(plan: LogicalPlan) -> Result<LogicalPlan> {
     let mark = |part| match part {
         Expr::Literal(value, None) => Ok(Transformed::yes(marked(value))),
         other => Ok(Transformed::no(other)),

@@ -1,51 +1,66 @@
-//! Finds the views of an earlier release that this one would compute otherwise, and those whose
-//! state that release may have spoiled.
+//! Judges the views of an earlier release. One whose state is not proved sound is fenced.
 //!
-//! A view of format 1 is planned under both releases' rules. A later cohort is planned again, and
-//! compared with its stored graph.
+//! A cohort of format 2 is planned again, and compared with its stored graph. One of
+//! [format 1](format_1) needs more.
+
+mod format_1;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{DFSchema, ScalarValue};
-use datafusion::logical_expr::{Expr, ExprSchemable};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::logical_expr::{Case, Expr, LogicalPlan};
+use tidemark_base::codec::FORMAT_VERSION;
 use tidemark_base::{CohortId, RelationId, Result, env};
-use tidemark_catalog::{Catalog, Cohort, ColumnType, Relation, Standing};
+use tidemark_catalog::{Catalog, Cohort, ColumnType, PlanReport, Relation, Standing};
 use tidemark_dataflow::{Call, Function};
+use tidemark_sql::PlannedView;
 
 use crate::cohort::Copies;
 use crate::draft::{Draft, Node};
-use crate::normal::{bind, normal_form};
-use crate::{Rules, cohort, expr, heirs, stored};
+use crate::normal::{bind, normal_form, normal_form_of};
+use crate::{Graphs, Rules, cohort, heirs, stored};
 
-pub fn review(catalog: &Catalog) -> BTreeMap<RelationId, Standing> {
-    let mut changed = views_that_may_share_wrongly(catalog);
-    let planned_earlier = |cohort: &&Cohort| (2..Cohort::LAYOUT).contains(&cohort.layout);
-    for (id, cohort) in catalog.cohorts.iter().filter(|(_, cohort)| planned_earlier(cohort)) {
-        let alike = env::contain(|| views_planned_alike(catalog, cohort)).unwrap_or_default();
-        let own = catalog.members(*id).filter(|view| catalog.home(*view) == Some(*id));
-        changed.extend(own.filter(|view| !alike.contains(view)));
+pub fn review(catalog: &Catalog, graphs: &Graphs) -> PlanReport {
+    let mut report = PlanReport { reviewed_in: FORMAT_VERSION, ..PlanReport::default() };
+    // An earlier release's fill may be under way, so a view's home is not all that counts.
+    let (mut inherited, mut unproved) = (BTreeMap::new(), BTreeSet::new());
+    for (&id, cohort) in catalog.cohorts.iter().filter(|it| it.1.layout < Cohort::LAYOUT) {
+        let prove = |graph| env::contain(|| views_with_current_values(catalog, cohort, graph)).ok();
+        let proved = graphs.get(&id).and_then(|it| prove(&it.1)).unwrap_or_default();
+        unproved.extend(catalog.members(id).filter(|view| !proved.contains(view)));
+        catalog.members(id).for_each(|view| _ = inherited.entry(view).or_insert(cohort));
     }
     // A view is younger than its sources, so it finds their new types here.
     let mut renewed = catalog.clone();
-    let mut standings = BTreeMap::new();
     for view in catalog.unreviewed() {
-        let is_changed = changed.contains(&view.id);
-        let standing = env::contain(|| standing(catalog, &renewed, view, is_changed));
+        let (cohort, is_proved) = (inherited.get(&view.id).copied(), !unproved.contains(&view.id));
+        let standing = env::contain(|| standing(catalog, &renewed, view, cohort, is_proved));
         let standing = standing.unwrap_or_else(Standing::Refused);
         if let Standing::Changed(types) | Standing::Follows(types) = &standing {
             let mut next = Relation::clone(view);
             next.columns.iter_mut().zip(types).for_each(|(it, new)| it.data_type = *new);
             renewed.relations.insert(view.id, Arc::new(next));
         }
-        standings.insert(view.id, standing);
+        // Without a graph it is not known, and so is assumed.
+        let graph = catalog.home(view.id).and_then(|home| graphs.get(&home));
+        let is_swept_by_key =
+            view.retention.is_some() && graph.is_none_or(|it| it.0.is_swept_by_key(view));
+        let fence = match is_proved && !matches!(standing, Standing::Refused(_)) {
+            true => cohort.and_then(|it| suspicion(catalog, it, view, is_swept_by_key)),
+            false => standing.notice(),
+        };
+        report.swept_by_key.extend(is_swept_by_key.then_some(view.id));
+        report.fences.extend(fence.map(|reason| (view.id, reason)));
+        report.standings.insert(view.id, standing);
     }
-    standings
+    report.expires_with = expires_with(catalog, &report.standings);
+    report.adding_up = adding_up(catalog, &report.standings);
+    report
 }
 
 /// For each changed view with a retention, the streams whose expired rows it no longer shows.
-pub fn expires_with(
+fn expires_with(
     catalog: &Catalog,
     standings: &BTreeMap<RelationId, Standing>,
 ) -> BTreeMap<RelationId, BTreeSet<RelationId>> {
@@ -60,7 +75,7 @@ pub fn expires_with(
 
 /// The changed views whose history an [heir](heirs) could take over. One with a retention drops late
 /// changes by the clock, so its groups are not the sum of the rows that it was given.
-pub fn adding_up(
+fn adding_up(
     catalog: &Catalog,
     standings: &BTreeMap<RelationId, Standing>,
 ) -> BTreeSet<RelationId> {
@@ -86,41 +101,62 @@ fn standing(
     catalog: &Catalog,
     renewed: &Catalog,
     view: &Relation,
-    is_changed: bool,
+    inherited: Option<&Cohort>,
+    is_proved: bool,
 ) -> Result<Standing> {
-    let alone = |rules| cohort::plan(&[(view, &normal_form(catalog, view, rules)?)], Copies::Kept);
     let types_in = |catalog| -> Result<Vec<ColumnType>> {
-        Ok(bind(catalog, view, Rules::Current)?.columns.iter().map(|it| it.data_type).collect())
+        let bound = bind(catalog, view, Rules::Current)?;
+        bound.refusal.map_or_else(|| Ok(bound.columns.iter().map(|it| it.data_type).collect()), Err)
     };
     let has_types = |types: &[_]| view.columns.iter().map(|column| &column.data_type).eq(types);
-    let (types, today) = (types_in(renewed)?, alone(Rules::Current)?);
-    let home = catalog.home(view.id).map(|home| &catalog.cohorts[&home]);
-    let layout = home.map(|home| home.layout);
-    let inherited = home.filter(|home| home.layout < Cohort::LAYOUT);
-    let is_changed = is_changed
-        || matches!(view.standing, Standing::Changed(_))
-        || !has_types(&types_in(catalog)?)
-        || (layout == Some(1) || view.standing == Standing::Unreviewed)
-            && alone(Rules::Format1).and_then(|it| stored::encode(&it)).ok()
-                != Some(stored::encode(&today)?)
-        || layout == Some(1) && (has_changed_cast(catalog, view) || may_list_a_case(catalog, view));
-    Ok(if is_changed {
+    let (types, normal) = (types_in(renewed)?, normal_form(catalog, view, Rules::Current)?);
+    let today = cohort::plan(&[(view, &normal)], Copies::Kept)?;
+    Ok(if !is_proved || !has_types(&types_in(catalog)?) {
         Standing::Changed(types)
     } else if !has_types(&types) {
         Standing::Follows(types)
-    } else if inherited.is_some_and(|home| may_be_spoiled(catalog, home, view, &today)) {
+    } else if inherited.is_some_and(|it| may_be_spoiled(catalog, it, view, &today)) {
         Standing::Doubted
     } else {
         Standing::Current
     })
 }
 
+/// The members of an earlier release's cohort whose graph is proved to compute their query.
+fn views_with_current_values(
+    catalog: &Catalog,
+    cohort: &Cohort,
+    graph: &[u8],
+) -> Result<BTreeSet<RelationId>> {
+    if cohort.layout > 1 {
+        let alike = |adapt| views_planned_alike(catalog, cohort, graph, adapt);
+        return Ok(&alike(Ok)? | &alike(without_guards)?);
+    }
+    let mut views = format_1::views_planned_faithfully(catalog, cohort, graph)?;
+    let is_current = |view| env::contain(|| format_1::has_current_values(catalog, view));
+    views.retain(|id| is_current(&catalog.relations[id]) == Ok(true));
+    Ok(views)
+}
+
 /// The members to which this release would give the graph that they have.
-fn views_planned_alike(catalog: &Catalog, cohort: &Cohort) -> Result<BTreeSet<RelationId>> {
-    let Some(graph) = &cohort.graph else { return Ok(cohort.views.iter().copied().collect()) };
+fn views_planned_alike(
+    catalog: &Catalog,
+    cohort: &Cohort,
+    graph: &[u8],
+    adapt: fn(LogicalPlan) -> Result<LogicalPlan>,
+) -> Result<BTreeSet<RelationId>> {
+    let adapted = |view| {
+        let bound = bind(catalog, view, Rules::Current)?;
+        normal_form_of(
+            PlannedView { plan: adapt(bound.plan)?, ..bound },
+            catalog,
+            view,
+            Rules::Current,
+        )
+    };
     let normal = |id: &RelationId| {
         let view = &*catalog.relations[id];
-        Some((view, env::contain(|| normal_form(catalog, view, Rules::Current)).ok()?))
+        Some((view, env::contain(|| adapted(view)).ok()?))
     };
     let normals: Vec<_> = cohort.views.iter().filter_map(normal).collect();
     let views: Vec<_> = normals.iter().map(|(view, normal)| (*view, normal)).collect();
@@ -131,93 +167,93 @@ fn views_planned_alike(catalog: &Catalog, cohort: &Cohort) -> Result<BTreeSet<Re
     Ok(ids.filter(|id| stored::are_alike(drafts, *id) == Ok(true)).collect())
 }
 
-/// Up to layout 2, these could be left wrong:
+/// Takes out the guards that keep an operand of AND or OR from failing where an earlier one has decided.
+/// Each release has added some, and they change no value.
+fn without_guards(plan: LogicalPlan) -> Result<LogicalPlan> {
+    fn uncast(expr: &Expr) -> &Expr {
+        if let Expr::Cast(cast) = expr { &cast.expr } else { expr }
+    }
+    let unguard = |part: Expr| {
+        if let Expr::Case(Case { expr: None, when_then_expr, else_expr: None }) = uncast(&part)
+            && let [(guard, operand)] = &when_then_expr[..]
+            && matches!(**guard, Expr::IsNotFalse(_) | Expr::IsNotTrue(_))
+        {
+            return Ok(Transformed::yes(uncast(operand).clone()));
+        }
+        Ok(Transformed::no(part))
+    };
+    rewrite(plan, |part| match &part {
+        Expr::BinaryExpr(it) if it.op.is_logic_operator() => part.map_children(unguard),
+        _ => Ok(Transformed::no(part)),
+    })
+}
+
+fn rewrite(
+    plan: LogicalPlan,
+    each_part: impl Fn(Expr) -> datafusion::common::Result<Transformed<Expr>>,
+) -> Result<LogicalPlan> {
+    let plan = plan.transform_up_with_subqueries(|node| {
+        node.map_expressions(|it| it.transform_up(&each_part))
+    });
+    Ok(plan.map_err(tidemark_sql::error)?.data)
+}
+
+/// Why a view with the right graph may still be wrong: it is in one of the cases in which formats 1
+/// and 2 were seen to spoil state, and that the catalog shows.
+fn suspicion(
+    catalog: &Catalog,
+    cohort: &Cohort,
+    view: &Relation,
+    is_swept_by_key: bool,
+) -> Option<String> {
+    let has_stopped = |source: &RelationId| {
+        expires(&catalog.relations[source])
+            && [*source, view.id].iter().any(|id| catalog.suspended.contains_key(id))
+    };
+    let exchanged = catalog.with_sources(exchanged_under(cohort, view));
+    let may_have_had_deferred_rows = exchanged.iter().any(|id| catalog.relations[id].is_stream());
+    let what = if is_swept_by_key {
+        "have deleted fresh rows from it"
+    } else if may_have_had_deferred_rows {
+        "have left it wrong when a view that it reads was replaced"
+    } else if view.sources().iter().any(has_stopped) {
+        "have let it count or miss late changes while it was suspended"
+    } else {
+        return None;
+    };
+    Some(format!("an earlier release may {what}"))
+}
+
+fn expires(relation: &Relation) -> bool {
+    relation.is_view() && relation.retention.is_some()
+}
+
+/// The views that were replaced under a reader, and their successors.
+fn exchanged_under(cohort: &Cohort, view: &Relation) -> Vec<RelationId> {
+    let own = cohort.rewired.iter().filter(|(_, new)| view.sources().contains(new));
+    own.flat_map(|(old, new)| [*old, *new]).collect()
+}
+
+/// Whether a view is worth filling again where that loses nothing. Besides the [suspected](suspicion)
+/// ones, up to layout 2 these could go wrong without a trace:
 ///
-/// - a view with a retention, which could lose a live row, and its readers;
-/// - a reader under which a view was replaced while rows waited;
+/// - a view with a retention, and its readers, by a late change;
 /// - an extreme or top of a stream, by a correction beside a change of plan;
-/// - a total of which no result is read, which could keep another view's error.
+/// - a total of which no result is read, which could keep another view's error;
+/// - in layout 1 a sum of floats, which has 0 for -0.
 fn may_be_spoiled(catalog: &Catalog, cohort: &Cohort, view: &Relation, draft: &Draft) -> bool {
-    let expires = |it: &Relation| it.is_view() && it.retention.is_some();
-    let was_rewired = |source: &RelationId| cohort.rewired.values().any(|new| new == source);
     let is_extreme = |call: &Call| matches!(call.function, Function::Min | Function::Max);
+    let adds_floats = |call: &Call| call.function == Function::Sum && call.output.is_floating();
     let is_at_risk = |node: &Node| match node {
         Node::Top(top) => draft.facts(top.input).append_only,
         Node::Aggregate(it) if it.calls.is_empty() => it.keys.is_empty(),
+        Node::Aggregate(it) if cohort.layout == 1 && it.calls.iter().any(adds_floats) => true,
         Node::Aggregate(it) => draft.facts(it.input).append_only && it.calls.iter().any(is_extreme),
         Node::Rollup(it) => it.calls.is_empty() && it.keys.is_empty(),
         _ => false,
     };
     expires(view)
-        || view.sources().iter().any(|it| expires(&catalog.relations[it]) || was_rewired(it))
+        || !exchanged_under(cohort, view).is_empty()
+        || view.sources().iter().any(|it| expires(&catalog.relations[it]))
         || draft.ids().any(|id| is_at_risk(draft.node(id)))
-}
-
-/// Some casts have other results than in format 1, though their graphs are the same.
-fn has_changed_cast(catalog: &Catalog, view: &Relation) -> bool {
-    let mut is_found = false;
-    visit_format_1(catalog, view, |part, inputs| {
-        if let Expr::ScalarFunction(call) = part
-            && let Some(function) = tidemark_sql::Function::from_udf(&call.func)
-        {
-            let argument = call.args.first().and_then(|it| it.get_type(inputs).ok());
-            is_found |= function.differs_from_format_1(argument.as_ref());
-        }
-    });
-    is_found
-}
-
-/// Format 1 took a `CASE` among the items of an IN for a constant, under the same graph. Planning
-/// can put one there in place of a subquery's column.
-fn may_list_a_case(catalog: &Catalog, view: &Relation) -> bool {
-    let (mut lists_a_column, mut has_case) = (false, false);
-    visit_format_1(catalog, view, |part, _| match part {
-        Expr::InList(test) => lists_a_column |= test.list.iter().any(Expr::any_column_refs),
-        Expr::Case(_) => has_case = true,
-        _ => {}
-    });
-    lists_a_column && has_case
-}
-
-/// Layout 1 takes a `timestamp` and a `timestamptz` constant of the same number for equal. These
-/// views have one of such a pair, in a cohort that has the other.
-fn views_that_may_share_wrongly(catalog: &Catalog) -> BTreeSet<RelationId> {
-    let mut confused = BTreeSet::new();
-    for cohort in catalog.cohorts.values().filter(|cohort| cohort.layout == 1) {
-        let times = |id: &RelationId| (*id, times_in(catalog, &catalog.relations[id]));
-        let times: Vec<_> = cohort.views.iter().map(times).collect();
-        let all: BTreeSet<_> = times.iter().flat_map(|(_, times)| times).collect();
-        let has_twin = |&(time, is_zoned): &Time| all.contains(&(time, !is_zoned));
-        confused.extend(times.iter().filter(|it| it.1.iter().any(has_twin)).map(|it| it.0));
-    }
-    confused
-}
-
-/// A constant, and whether it has a time zone.
-type Time = (Option<i64>, bool);
-
-fn times_in(catalog: &Catalog, view: &Relation) -> Vec<Time> {
-    let mut times = Vec::new();
-    visit_format_1(catalog, view, |part, _| {
-        if let Expr::Literal(ScalarValue::TimestampMicrosecond(time, zone), _) = part {
-            times.push((*time, zone.is_some()));
-        }
-    });
-    times
-}
-
-/// Visits every part of every expression of a view as format 1 bound it, with the columns that it sees.
-fn visit_format_1(catalog: &Catalog, view: &Relation, mut visit: impl FnMut(&Expr, &DFSchema)) {
-    let Ok(planned) = env::contain(|| bind(catalog, view, Rules::Format1)) else { return };
-    let _never_fails = planned.plan.apply_with_subqueries(|node| {
-        let mut inputs = DFSchema::empty();
-        node.inputs().iter().for_each(|input| inputs.merge(input.schema()));
-        node.apply_expressions(|whole| {
-            expr::any(whole, |part| {
-                visit(part, &inputs);
-                false
-            });
-            Ok(TreeNodeRecursion::Continue)
-        })
-    });
 }

@@ -172,25 +172,26 @@ pub fn bind(
     })
 }
 
+/// Also says why a stored view binds only by the rules of an earlier release, if that is so.
 pub(crate) fn bind_view(
     query: &ast::Query,
     tables: &mut dyn Tables,
     zone: Zone,
     format_1: bool,
     is_stored: bool,
-) -> Result<(LogicalPlan, Vec<Column>)> {
+) -> Result<(LogicalPlan, Vec<Column>, Option<Error>)> {
     let mut attempt = |is_lax| {
         Binder { format_1, is_stored, is_lax, ..Binder::new(tables, true, zone) }.query(query)
     };
-    let rows = match attempt(format_1) {
-        Err(_) if is_stored && !format_1 => attempt(true)?,
-        rows => rows?,
+    let (rows, refusal) = match attempt(format_1) {
+        Err(refusal) if is_stored && !format_1 => (attempt(true)?, Some(refusal)),
+        rows => (rows?, None),
     };
     if !is_stored {
         chains::check_chains(&rows.plan, true)?;
     }
     let columns = rows.columns();
-    Ok((rows.plan, columns))
+    Ok((rows.plan, columns, refusal))
 }
 
 struct Binder<'a> {

@@ -3,13 +3,14 @@
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Float64Type};
+use datafusion::logical_expr::Operator;
 use regex::{Captures, Regex};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Result};
-use tidemark_catalog::ColumnType::{Date, Interval, Real, Timestamp, TimestampTz};
+use tidemark_catalog::ColumnType::{self, AnyNumeric, Numeric};
 
 use super::patterns::expand;
-use super::{Args, Function, Kernel, finish, text, time, to_char};
+use super::{Args, Arithmetic, Function, Kernel, finish, text, time, to_char};
 use crate::Zone;
 use crate::value::{ColumnWriter, Format};
 
@@ -24,15 +25,42 @@ pub(crate) enum Former {
 }
 
 impl Function {
-    /// Whether format 1 had other results under the same name, for some arguments of this type. An
-    /// unknown type may be any.
-    pub fn differs_from_format_1(self, argument: Option<&DataType>) -> bool {
-        matches!(self.kernel, Kernel::Cast { .. })
-            && matches!(
-                (argument, self.returns),
-                (None | Some(DataType::Utf8), Date | Timestamp | TimestampTz | Interval)
-                    | (None | Some(DataType::Decimal128(..)), Real)
-            )
+    /// Whether it is known to give what it gave in format 1, for all first arguments of this type.
+    pub fn is_as_in_format_1(self, argument: Option<&DataType>) -> bool {
+        use Kernel::*;
+        match self.kernel {
+            Now | Canonical | Opaque | OnlyRow | Lower | Upper | Md5 | Escape(_) => true,
+            Arithmetic(_) | Negate | Abs | Round(_) | Math(_) | WidthBucket => true,
+            DateTrunc(_) | DateBin | Extract(..) | Shift { .. } | Difference | AddDays => true,
+            Justify | IntervalPart(_) | MakeInterval | IntervalRank | IntervalOfRank => true,
+            ScaleInterval { .. } | ToChar(_) => true,
+            Cast { .. } => argument.is_some_and(|from| is_cast_as_in_format_1(from, self.returns)),
+            _ => false,
+        }
+    }
+
+    pub fn only_rounds_a_numeric(self) -> bool {
+        matches!(self.kernel, Kernel::Round(_) | Kernel::Cast { .. } | Kernel::AnyScale { .. })
+            && matches!(self.returns, Numeric { .. } | AnyNumeric)
+    }
+
+    /// The operator that it stands for, if it does arithmetic on numerics.
+    pub fn numeric_operator(self) -> Option<Operator> {
+        use Operator::{Divide, Minus, Multiply, Plus};
+        let is_own =
+            |op: &Operator| Arithmetic::of(*op).map(Kernel::Arithmetic) == Some(self.kernel);
+        let operator = [Plus, Minus, Multiply, Divide].into_iter().find(is_own);
+        operator.filter(|_| matches!(self.returns, Numeric { .. } | AnyNumeric))
+    }
+}
+
+fn is_cast_as_in_format_1(from: &DataType, to: ColumnType) -> bool {
+    let (to, is_text) = (to.arrow(), *from == DataType::Utf8);
+    match to {
+        DataType::Float32 => from.is_integer() || from.is_floating(),
+        DataType::Utf8 => is_text || from.is_integer() || *from == DataType::Date32,
+        _ if to.is_numeric() => from.is_numeric() || *from == DataType::Boolean,
+        _ => to.is_temporal() && from.is_temporal(),
     }
 }
 

@@ -9,6 +9,7 @@
 //! dropping that tree recurses. So the height of the tree is limited as well as the nesting.
 
 mod call;
+mod format_1;
 mod from;
 mod keywords;
 pub mod lexer;
@@ -21,6 +22,7 @@ mod types;
 use datafusion::sql::sqlparser::ast::{Expr, Ident, ObjectName, Statement, TableWithJoins};
 use tidemark_base::{Code, Error, Result};
 
+pub use self::format_1::is_read_as_in_format_1;
 pub use self::keywords::keywords;
 use self::keywords::{Class, class};
 use self::lexer::{Lexer, Token};

@@ -9,7 +9,7 @@ use tidemark_base::{Error, Result};
 
 use super::call::function;
 use super::keywords::{Class, class};
-use super::lexer::Token;
+use super::lexer::{Lexer, Token};
 use super::{Parser, syntax_error};
 
 /// The functions that are called without parentheses.
@@ -211,8 +211,14 @@ impl Parser<'_> {
         if !self.is_string() {
             return Err(self.unexpected());
         }
-        self.after = self.before;
-        let string = self.after.value();
+        let string = if self.is_lax {
+            // In format 1 no string goes on in the next line.
+            let text = self.before.rest();
+            Lexer::new(&text[..text.len() - self.after.rest().len()]).value()
+        } else {
+            self.after = self.before;
+            self.after.value()
+        };
         self.advance();
         string
     }

@@ -33,7 +33,7 @@ pub struct Nodes {
 }
 
 /// `TIDEMARK_RELEASE` names the program that is to write an archive, if that is not this build.
-fn with_secret(command: &str) -> Command {
+pub fn with_secret(command: &str) -> Command {
     let mut tidemark = std::env::var_os("TIDEMARK_RELEASE").map_or_else(tidemark, Command::new);
     tidemark.arg(command).env("TIDEMARK_SECRET", SECRET);
     tidemark

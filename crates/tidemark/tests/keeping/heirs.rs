@@ -41,6 +41,8 @@ async fn write_the_archive_for_heirs() {
 
 async fn check_life(client: &Client) {
     await_upgrade(client, |view| view == "peak").await;
+    assert_eq!(answer(client, "SELECT * FROM peak").await, ["ERROR 55000"]);
+    run(client, ["ALTER MATERIALIZED VIEW peak ACCEPT"]).await;
     for (write, first_meter, peak) in [
         ("FLUSH", "1 3 1034", "1000"),
         ("INSERT INTO aging VALUES ('2200-01-01', 1, 229.9, 500)", "1 4 1534", "1000"),
@@ -57,7 +59,7 @@ async fn check_life(client: &Client) {
 }
 
 #[tokio::test]
-async fn an_heir_keeps_its_history_and_a_view_without_one_stays_as_it_was_and_is_listed() {
+async fn an_heir_keeps_its_history_and_a_view_without_one_is_fenced_until_it_is_accepted() {
     let (dir, recorded) = unpack::<Vec<String>>(ARCHIVE);
     assert_eq!(recorded, ["1 2 1030 1000", "2 1 200 1000"]);
     let cluster = Cluster::start(&["--nodes", "1", "--partitions", "2"]).await;

@@ -27,7 +27,10 @@ const MAX_LISTED_ROWS: usize = 200;
 /// These have other values now, and lose nothing when they are filled again.
 const RENEWED: [&str; 4] = ["means", "of_means", "paused", "zoned_time"];
 /// These, among others, would have other values now, but keep their history.
-const NAMED: [&str; 4] = ["late", "tick_means", "tick_ratios", "tick_squares"];
+const NAMED: [&str; 2] = ["tick_means", "tick_ratios"];
+/// These have history, and are not proved sound.
+const FENCED: [&str; 6] =
+    ["tick_hours", "tick_means", "tick_middles", "tick_ranks", "tick_ratios", "tick_tags"];
 /// These find rows by hashes and bounds, which a scan of everything does not use.
 const LOOKUPS: [&str; 7] = [
     "SELECT * FROM samples WHERE id BETWEEN 40000 AND 40040",
@@ -88,6 +91,8 @@ async fn check_life(client: &Client, bob: &str, [before, after]: &[Contents; 2])
     let named = await_upgrade(client, has_history).await;
     assert!(NAMED.iter().all(|view| named.iter().any(|it| it == view)), "{named:?}");
     assert!(!named.iter().any(|view| view == "tick_areas"), "nothing has changed for it");
+    assert_eq!(answer(client, "SELECT name FROM system.fences").await, FENCED);
+    run(client, FENCED.map(|view| format!("ALTER MATERIALIZED VIEW {view} ACCEPT"))).await;
     check(client, before).await;
     go_on(client).await;
     await_upgrade(client, has_history).await;

@@ -3,6 +3,7 @@
 mod archive;
 mod backups;
 mod buckets;
+mod fences;
 mod format;
 mod format_2;
 mod format_3;
@@ -17,3 +18,4 @@ mod lives;
 mod retention;
 mod sampler;
 mod types;
+mod under_way;

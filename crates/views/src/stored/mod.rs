@@ -25,7 +25,7 @@ use tidemark_dataflow::{
 use self::expr::{Constant, Reader, StoredExpr, Writer};
 use crate::Rules;
 use crate::draft::{Draft, Node, Spec, intern};
-use crate::expr::columns_of;
+use crate::expr::{as_column, col, replace};
 
 /// A function is stored as its place here, so new ones go last.
 const FUNCTIONS: [Function; 9] = [
@@ -240,14 +240,32 @@ fn read_order(order: Order) -> Vec<(usize, SortOptions)> {
     order.into_iter().map(key).collect()
 }
 
+/// If `input` is an aggregate, numbers its calls as these expressions use them. Returns their old places.
+fn renumber_calls<'a>(
+    draft: &Draft,
+    input: VertexId,
+    exprs: impl Iterator<Item = &'a mut Expr>,
+) -> Vec<usize> {
+    let (mut read, keys) = (Vec::new(), draft.key_count(input));
+    let has_calls = matches!(draft.node(input), Node::Aggregate(_) | Node::Rollup(_));
+    for expr in exprs.filter(|_| has_calls) {
+        let renumbered =
+            |part: &Expr| Some(col(keys + intern(&mut read, as_column(part)?.checked_sub(keys)?)));
+        *expr = replace(std::mem::take(expr), renumbered);
+    }
+    read
+}
+
 // The patterns below name every field, so that a new one cannot be left out of the stored form.
 impl Writer {
-    /// The vertices that a view rests on, from the top, with only the calls that it reads.
+    /// The vertices that a view rests on, from the top. An aggregate has only the calls that are read,
+    /// in the order of their use, since their places depend on the other views.
     fn outline(&mut self, draft: &Draft, view: RelationId) -> Result<Vec<u8>> {
         let (_, output) = draft.outputs.iter().find(|it| it.0 == view).ok_or_else(malformed)?;
-        let top = (self.exprs(&output.filter)?, self.exprs(&output.columns)?);
-        let read = columns_of(output.columns.iter().chain(&output.filter));
-        let (mut bytes, mut stack) = (codec::to_vec(&top), vec![(output.vertex, read)]);
+        let Output { vertex, mut filter, mut columns, .. } = output.clone();
+        let read = renumber_calls(draft, vertex, filter.iter_mut().chain(&mut columns));
+        let top = (self.exprs(&filter)?, self.exprs(&columns)?);
+        let (mut bytes, mut stack) = (codec::to_vec(&top), vec![(vertex, read)]);
         let mut seen = Vec::new();
         while let Some(visit) = stack.pop() {
             let (known, (vertex, read)) = (seen.len(), visit.clone());
@@ -256,17 +274,22 @@ impl Writer {
             if place < known {
                 continue;
             }
-            let mut node = draft.node(vertex).clone();
-            let mut columns = draft.key_count(vertex)..;
-            let mut is_read = || columns.next().is_some_and(|column| read.contains(&column));
+            let (mut node, mut read_below) = (draft.node(vertex).clone(), Vec::new());
             match &mut node {
-                Node::Aggregate(aggregate) => aggregate.calls.retain(|_| is_read()),
-                Node::Rollup(rollup) => rollup.calls.retain(|_| is_read()),
+                Node::Map { input, filter, columns } => {
+                    read_below = renumber_calls(draft, *input, filter.iter_mut().chain(columns));
+                }
+                Node::Aggregate(it) => {
+                    it.calls = read.iter().map(|&at| it.calls[at].clone()).collect()
+                }
+                Node::Rollup(it) => {
+                    it.calls = read.iter().map(|&at| it.calls[at].clone()).collect();
+                    it.calls.iter_mut().for_each(|it| it.call = intern(&mut read_below, it.call));
+                }
                 _ => {}
             }
             bytes = codec::append(bytes, &(self.vertex(&node)?, node.inputs().len()));
-            let inputs = node.inputs().into_iter();
-            stack.extend(inputs.map(|input| (input, draft.calls_read(vertex, input, &read))));
+            stack.extend(node.inputs().into_iter().map(|it| (it, std::mem::take(&mut read_below))));
         }
         Ok(bytes)
     }

@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use tidemark_base::{CohortId, stable_hash};
-use tidemark_catalog::{Change, Cohort, Expired, Kind, Omission, Refill, Relation, Standing};
+use tidemark_base::{CohortId, RelationId, stable_hash};
+use tidemark_catalog::{
+    Catalog, Change, Cohort, Expired, Kind, Omission, PlanReport, Refill, Relation, Standing,
+};
 use tidemark_sql::Zone;
 use tidemark_views::Planner;
 
@@ -114,19 +116,144 @@ fn a_cohort_gets_one_graph_whatever_its_planner_has_seen() {
     assert_eq!(explained(&warm), explained(&fresh));
 }
 
-/// What the review says of views that were each made in a cohort of this layout.
-fn standings(layout: u32, queries: &[&str]) -> Vec<Standing> {
+/// Views `v0`, `v1` and so on that no release has reviewed, in cohorts of this layout.
+fn inherited(layout: u32, queries: &[&str], share_a_cohort: bool) -> Catalog {
     let mut world = World::new(0);
     let tables = "CREATE TABLE s (ts timestamptz, note text, price numeric(20,10), n int)";
     schema::tables(tables).into_iter().for_each(|table| world.create_table(table));
     let mut catalog = world.engine.catalog;
     for (number, query) in queries.iter().enumerate() {
         let view = Planner::default().define(&catalog, &format!("v{number}"), query, Zone::UTC);
-        let view = Relation { reviewed_in: 0, ..view.unwrap() };
-        catalog = catalog.with(Change::Create(view), |_| false).unwrap();
+        catalog = catalog.with(Change::Create(view.unwrap()), |_| share_a_cohort).unwrap();
     }
+    catalog.relations.values_mut().for_each(|it| Arc::make_mut(it).reviewed_in = 0);
     catalog.cohorts.values_mut().for_each(|cohort| cohort.layout = layout);
-    Planner::default().report(&catalog).unwrap().unwrap().standings.into_values().collect()
+    catalog
+}
+
+fn review(catalog: &Catalog) -> PlanReport {
+    Planner::default().report(catalog).unwrap().unwrap()
+}
+
+fn standings(layout: u32, queries: &[&str]) -> Vec<Standing> {
+    review(&inherited(layout, queries, false)).standings.into_values().collect()
+}
+
+fn fenced(mut catalog: Catalog) -> String {
+    catalog.record(&review(&catalog));
+    catalog.fenced().map(|view| &view.name).join(" ")
+}
+
+fn set_query(catalog: &mut Catalog, view: &str, text: &str) {
+    let id = catalog.find(view).unwrap().id;
+    if let Kind::View { query, .. } =
+        &mut Arc::make_mut(catalog.relations.get_mut(&id).unwrap()).kind
+    {
+        *query = text.into();
+    }
+}
+
+#[test]
+fn ordinary_aggregates_and_joins_of_every_format_are_served() {
+    let queries = [
+        "SELECT date_trunc('hour', ts), count(*), sum(price), min(n), max(note) FROM s GROUP BY 1",
+        "SELECT note, sum(n::float8), avg(n::float8) FROM s WHERE n IN (1, 2) GROUP BY 1",
+        "SELECT a.n, sum(b.n * b.n) FROM s a LEFT JOIN s b USING (note) GROUP BY 1",
+        "SELECT n FROM s WHERE n IS DISTINCT FROM 1 AND n < 5",
+        "SELECT n FROM s WHERE note <> '' AND ts > '2020-01-01' AND n * 2 > 3",
+        "SELECT n FROM s WHERE NOT (NOT EXISTS (SELECT 1 FROM s o WHERE o.n = s.n))",
+        "SELECT n FROM s WHERE n = 1 OR NOT EXISTS (SELECT 1 FROM s o WHERE o.n = s.n)",
+        "SELECT CASE WHEN NOT EXISTS (SELECT 1 FROM s o WHERE o.n = s.n) THEN 1 END FROM s",
+        "SELECT count(*) FROM s WHERE note LIKE 'a%'",
+    ];
+    for layout in 1..=3 {
+        assert_eq!(fenced(inherited(layout, &queries, true)), "", "{layout}");
+    }
+}
+
+#[test]
+fn a_quotient_of_format_1_is_served_unless_more_than_its_last_digits_may_differ() {
+    for (item, is_served) in [
+        ("avg(n) FROM s", true),
+        ("round(avg(price), 2) FROM s GROUP BY note HAVING count(*) > 1", true),
+        ("coalesce(sum(price), 0), round(avg(n::float8)::numeric, 2) FROM s", true),
+        ("avg(n) * 1000000 FROM s", false),
+        ("sum(price / 3) FROM s", false),
+        ("note FROM s GROUP BY 1 HAVING avg(n) > 1", false),
+        ("avg(n) FILTER (WHERE n::real IN (229.9, 230.1)) FROM s", false),
+    ] {
+        let (catalog, query) = (inherited(1, &[], false), format!("SELECT {item}"));
+        let old = tidemark_sql::plan_view_of_format_1(&catalog, &query, None, Zone::UTC).unwrap();
+        let view = Relation::new("v", old.columns, Kind::View { query, sources: old.sources });
+        let create = Change::Create(Relation { reviewed_in: 0, ..view });
+        let mut catalog = catalog.with(create, |_| false).unwrap();
+        catalog.cohorts.values_mut().for_each(|cohort| cohort.layout = 1);
+        assert_eq!(fenced(catalog).is_empty(), is_served, "{item}");
+    }
+}
+
+#[test]
+fn a_view_is_not_fenced_for_a_neighbour_that_shares_its_groups() {
+    let queries = ["count(n) + count(ts)", "sum(n)"].map(|it| format!("SELECT {it} FROM s"));
+    let mut catalog = inherited(2, &queries.each_ref().map(String::as_str), true);
+    catalog.record(&PlanReport { graphs: review(&catalog).graphs, ..PlanReport::default() });
+    set_query(&mut catalog, "v0", "SELECT count(n) FROM s");
+    assert_eq!(fenced(catalog), "v0");
+}
+
+#[test]
+fn a_view_that_binds_only_by_earlier_rules_is_fenced() {
+    let mut catalog = inherited(2, &["SELECT ts::timestamp AS y FROM s", "SELECT n FROM s"], true);
+    set_query(&mut catalog, "v0", "SELECT ts::date + '30' AS y FROM s");
+    assert_eq!(fenced(catalog), "v0");
+}
+
+#[test]
+fn the_views_whose_state_an_earlier_upgrade_renumbered_are_fenced() {
+    let exists = "EXISTS (SELECT 1 FROM s o WHERE o.n = s.n)";
+    let [plain, meant] = [exists.into(), format!("NOT (NOT {exists})")]
+        .map(|test| format!("SELECT n FROM s WHERE {test}"));
+    // Format 2 gave the second a join of its own, as this one has.
+    let misread = format!("SELECT n FROM s WHERE NOT (NOT ({exists}))");
+    let queries =
+        ["SELECT count(*) FROM s", &plain, &misread, "SELECT sum(n) FROM s GROUP BY note"];
+    let mut catalog = inherited(1, &queries, true);
+    catalog.record(&PlanReport { graphs: review(&catalog).graphs, ..PlanReport::default() });
+    set_query(&mut catalog, "v2", &meant);
+    assert_eq!(fenced(catalog), "v2 v3");
+}
+
+#[test]
+fn a_cohort_of_format_1_is_fenced_if_that_release_parsed_one_of_its_texts_otherwise() {
+    let queries = ["SELECT count(*) FROM s", "SELECT ~n + 1 AS y FROM s"];
+    assert_eq!(fenced(inherited(1, &queries, true)), "v0 v1");
+    assert_eq!(fenced(inherited(1, &queries, false)), "v1");
+}
+
+#[test]
+fn a_text_of_format_1_ends_with_its_line() {
+    let mut catalog = inherited(1, &["SELECT 'a'\n'b' FROM s", "SELECT n FROM s"], true);
+    assert_eq!(fenced(catalog.clone()), "v0");
+    let graphs = review(&catalog).graphs;
+    set_query(&mut catalog, "v0", "SELECT 'a' AS b FROM s");
+    assert_eq!(review(&catalog).graphs, graphs);
+}
+
+#[test]
+fn a_reader_is_fenced_if_format_2_suspended_it_under_a_retention_or_rewired_it() {
+    let mut catalog = inherited(2, &["SELECT ts, sum(n) AS n FROM s GROUP BY 1"], false);
+    let source = catalog.find("v0").unwrap().id;
+    let view = Arc::make_mut(catalog.relations.get_mut(&source).unwrap());
+    (view.time_column, view.retention) =
+        (Some(0), Some(std::time::Duration::from_secs(86_400).into()));
+    let reader = Planner::default().define(&catalog, "r", "SELECT count(*) FROM v0", Zone::UTC);
+    let create = Change::Create(Relation { reviewed_in: 0, ..reader.unwrap() });
+    let mut catalog = catalog.with(create, |_| false).unwrap();
+    catalog.cohorts.values_mut().for_each(|cohort| cohort.layout = 2);
+    assert_eq!(fenced(catalog.clone()), "");
+    assert_eq!(fenced(catalog.altered(Change::Pause(source)).unwrap()), "r");
+    catalog.cohorts.last_entry().unwrap().get_mut().rewired.insert(RelationId(99), source);
+    assert_eq!(fenced(catalog), "r");
 }
 
 fn are_changed(layout: u32, queries: &[&str]) -> Vec<bool> {
@@ -151,7 +278,7 @@ fn a_view_of_format_1_with_a_case_in_a_list_is_changed() {
         "SELECT nullif(n, 0) IN (7, 8) AS y FROM s",
         "SELECT n IN (7, length(note)) AS y FROM s",
     ];
-    assert_eq!(are_changed(1, &queries), [true, true, true, false, false]);
+    assert_eq!(are_changed(1, &queries), [true, true, true, false, true]);
     assert_eq!(are_changed(2, &queries), [false; 5]);
 }
 
@@ -220,7 +347,7 @@ fn a_view_is_renewed_under_a_reader_unless_its_sweep_could_delete_a_fresh_row() 
         let sources = [(catalog.home(reader.id).unwrap(), view.id)].into();
         let history = Expired { sources, ..Expired::default() };
         assert_eq!(catalog.renewable(&history).contains(&view.id), is_renewed, "{query}");
-        assert_eq!(catalog.outdated(view, &history).is_none(), is_renewed, "{query}");
+        assert_eq!(catalog.check_unfenced(reader.id).is_ok(), is_renewed, "{query}");
     }
 }
 
