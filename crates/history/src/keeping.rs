@@ -159,6 +159,7 @@ impl Client {
             format!("ALTER MATERIALIZED VIEW {resting} SUSPEND"),
             format!("INSERT INTO {table} SELECT now() - interval {kept}, 0 FROM {running}"),
             late.clone(),
+            "FLUSH".into(),
         ] {
             connection.statement(&sql).await?;
         }

@@ -179,16 +179,17 @@ fn a_replacement_discards_no_backlog_that_may_hold_a_readers_history() {
 
 #[test]
 fn a_reader_is_replaced_though_another_in_its_cohort_has_a_backlog() {
-    let mut script = Script::with_reader_in_format_3();
-    script.alter(Change::Create(script.view("ranked", "recent")));
-    (0..40).for_each(|_| _ = script.epoch());
-    assert_eq!(script.home("ranked"), script.home("total"));
-    script.alter(Change::Pause(script.id("ranked")));
-    script.fall_behind(&["ranked"]);
-    let (view, old) = (script.view("total", "recent"), script.id("total"));
-    script.alter(Change::Redefine { view, same_as: None, forgets_expired: false });
-    script.settle();
-    assert_ne!(script.id("total"), old);
+    for mut script in [Script::with_reader(), Script::with_reader_in_format_3()] {
+        script.alter(Change::Create(script.view("ranked", "recent")));
+        (0..40).for_each(|_| _ = script.epoch());
+        assert_eq!(script.home("ranked"), script.home("total"));
+        script.alter(Change::Pause(script.id("ranked")));
+        script.fall_behind(&["ranked"]);
+        let (view, old) = (script.view("total", "recent"), script.id("total"));
+        script.alter(Change::Redefine { view, same_as: None, forgets_expired: false });
+        script.settle();
+        assert_ne!(script.id("total"), old);
+    }
 }
 
 #[test]

@@ -75,7 +75,8 @@ impl Views {
         assert_eq!(self.ask(amiss).await, "");
     }
 
-    async fn check_late_row_behind(mut self, write: &str) {
+    async fn check_late_row_behind(mut self, write: &str, all_rows: &str) {
+        self.run("CREATE MATERIALIZED VIEW counted AS SELECT count(*), sum(n) FROM v").await;
         self.suspend("v").await;
         self.add_late(1).await;
         self.run(write).await;
@@ -86,20 +87,21 @@ impl Views {
         self.add_late(100).await;
         self.run("ALTER MATERIALIZED VIEW v RESUME").await;
         self.assert_ends_with("101").await;
+        assert_eq!(self.ask("TABLE counted").await, all_rows);
     }
 }
 
 #[tokio::test]
 async fn a_late_row_behind_a_slow_expression_counts_until_the_view_has_caught_up() {
     let query = "SELECT ts, sum(n + strpos(md5(repeat('x', n)), 'x')) AS n FROM t GROUP BY 1";
-    let write = "INSERT INTO t SELECT '2200-01-01', 200000 + g FROM generate_series(1, 1500) g";
-    Views::of(query).await.check_late_row_behind(write).await;
+    let write = "INSERT INTO t SELECT '2200-01-01', 200000 + g FROM generate_series(1, 3000) g";
+    Views::of(query).await.check_late_row_behind(write, "2 604501601").await;
 }
 
 #[tokio::test]
 async fn a_late_row_behind_a_huge_write_counts_until_the_view_has_caught_up() {
     let write = "INSERT INTO t SELECT '2200-01-01', g FROM generate_series(1, 1500000) g";
-    Views::of("SELECT * FROM t").await.check_late_row_behind(write).await;
+    Views::of("SELECT * FROM t").await.check_late_row_behind(write, "1500002 1125000750101").await;
 }
 
 #[tokio::test]
