@@ -23,6 +23,8 @@ async fn write_the_archive_of_format_3s_backlogs() {
     let mut nodes = Nodes::found(dir.path()).await;
     let client = nodes.connect(HOSTS[0]).await;
     run(&client, statements(1)).await;
+    let is_behind = "SELECT backlog_rows > 8000 FROM system.views WHERE name = 'prices'";
+    assert_eq!(answer(&client, is_behind).await, ["t"]);
     let shown = async || answer(&client, "SELECT kw FROM summed").await;
     assert_eq!(shown().await, ["13", "20"]);
     eventually("the first readings expire", async || (shown().await == ["20"]).then_some(())).await;

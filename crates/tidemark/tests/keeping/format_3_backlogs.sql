@@ -8,7 +8,7 @@ CREATE TABLE tariffs (tariff int PRIMARY KEY, price int, size int);
 
 CREATE TABLE edge AS SELECT now() - interval '1 hour' + interval '20 s' AS ts;
 
-CREATE MATERIALIZED VIEW prices AS SELECT tariff, price + length(repeat('x', size)) AS price FROM tariffs;
+CREATE MATERIALIZED VIEW prices AS SELECT tariff, price + strpos(md5(repeat('x', size)), 'x') AS price FROM tariffs;
 
 CREATE MATERIALIZED VIEW joined WITH (time_column = 'ts', retention = '1 hour') AS SELECT ts, kw * price AS cost
   FROM readings JOIN prices USING (tariff);
@@ -40,7 +40,7 @@ ALTER MATERIALIZED VIEW summed_copy SUSPEND;
 
 ALTER MATERIALIZED VIEW prices SUSPEND;
 
-INSERT INTO tariffs SELECT g, 1, 1000000 + g FROM generate_series(10, 200) g;
+INSERT INTO tariffs SELECT g, 1, 200000 + g FROM generate_series(10, 9000) g;
 
 FLUSH;
 
@@ -50,15 +50,17 @@ FLUSH;
 
 -- The first readings have expired.
 
-INSERT INTO readings SELECT ts, g, 100 * g FROM edge, generate_series(1, 2) g;
+INSERT INTO readings SELECT ts, g, -100 * g FROM edge, generate_series(1, 2) g;
 
 UPDATE tariffs SET price = 5 WHERE tariff = 1;
 
-DELETE FROM readings WHERE kw IN (1, 200);
+DELETE FROM readings WHERE kw IN (1, 2);
 
 FLUSH;
 
 -- After the upgrade.
+
+DELETE FROM tariffs WHERE tariff > 100;
 
 INSERT INTO readings VALUES ('2200-01-01', 2, 1000);
 
