@@ -107,6 +107,12 @@ impl Bound {
             && self.draft == connection.transaction.draft.version()
             && self.description.as_ref().is_none_or(|(own, _)| own.shows_same_as(settings))
     }
+
+    /// Whether it must show the `pg_catalog` of an epoch that is, or is to be, fixed.
+    fn lists_fixed_catalog(&self, Connection { transaction, settings, .. }: &Connection) -> bool {
+        self.description.as_ref().is_some_and(|(_, it)| it.reads_table)
+            && (transaction.holds_epoch() || settings.read_epoch.is_some())
+    }
 }
 
 /// A statement that the engine has started.
@@ -345,7 +351,8 @@ impl Connection {
         if lists != bound.lists {
             planned = lists::spread_types(&prepared.parameters, &lists);
         }
-        let needs_epoch = bound.plan.needs_snapshot || is_guarded(&bound.plan);
+        let needs_epoch =
+            bound.plan.needs_snapshot || is_guarded(&bound.plan) || bound.lists_fixed_catalog(self);
         let snapshot = match needs_epoch {
             true => Some(self.snapshot_for(&bound.plan, prepared.is_truncation).await?),
             false => None,

@@ -33,7 +33,7 @@ pub struct Transaction {
     pub read_only: bool,
     /// Whether it has read or written, which fixes its isolation, and READ ONLY.
     pub has_begun: bool,
-    /// The epoch that REPEATABLE READ holds, from its first read on.
+    /// The epoch that REPEATABLE READ holds, from its first read, catalog query or keyed write on.
     pub held: Option<Arc<Snapshot>>,
     /// Whether it has tried to write. If so, it uses up `write_id` however it ends.
     pub is_writing: bool,

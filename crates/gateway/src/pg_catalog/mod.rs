@@ -34,6 +34,8 @@ const MAX_COPIED_BYTES: usize = 4 << 20;
 pub struct Description {
     /// The columns of its result that are the texts of arrays.
     pub array_columns: Vec<usize>,
+    /// Whether it reads a table of the catalog, and does not only call its functions.
+    pub reads_table: bool,
 }
 
 /// The error of a query of the catalog, whose tables lack some columns and give others plainer types.
@@ -55,20 +57,21 @@ pub fn expand(
     let mut named = NamedQueries::default();
     let _ = Visit::visit(query, &mut named);
     let mut expander = Expander { catalog, settings, named, has_arrays: true, copied_bytes: 0 };
-    let mut uses_catalog = visit_expressions(query, |expr| match functions::needs_catalog(expr) {
+    let calls_catalog = visit_expressions(query, |expr| match functions::needs_catalog(expr) {
         true => ControlFlow::Break(()),
         false => ControlFlow::Continue(()),
     })
     .is_break();
+    let mut reads_table = false;
     let _ = visit_relations(query, |name| {
         let own_name = name.0.last().and_then(ObjectNamePart::as_ident).map(identifier);
         match expander.catalog_table(name) {
-            Some(_) => uses_catalog = true,
+            Some(_) => reads_table = true,
             None => expander.has_arrays &= own_name.is_none_or(|it| catalog.find(&it).is_err()),
         }
         ControlFlow::<()>::Continue(())
     });
-    if !uses_catalog {
+    if !calls_catalog && !reads_table {
         return Ok(None);
     }
     expander.skip_if_empty(query)?;
@@ -77,7 +80,7 @@ pub fn expand(
     let array_columns = expander.show_arrays(query)?;
     match VisitMut::visit(query, &mut expander) {
         ControlFlow::Break(error) => Err(error),
-        ControlFlow::Continue(()) => Ok(Some(Description { array_columns })),
+        ControlFlow::Continue(()) => Ok(Some(Description { array_columns, reads_table })),
     }
 }
 
