@@ -145,6 +145,9 @@ pub struct Relation {
     /// Of a view with a retention: the time by which its rows expire.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub clock: RetentionClock,
+    /// The id that its OID follows from instead of its own, if that OID was shown before its commit.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub oid_id: Option<RelationId>,
 }
 
 /// What a stream's last `TRUNCATE` removed.
@@ -258,6 +261,7 @@ impl Relation {
             adds_up: false,
             fence: None,
             clock: RetentionClock::Running,
+            oid_id: None,
         }
     }
 

@@ -39,7 +39,7 @@ impl Relation {
     /// What `pg_class` calls it. The next number is its primary key's.
     pub fn oid(&self) -> u64 {
         // A draft's ids are the highest, and an OID has 32 bits.
-        FIRST_OID + 2 * u64::from(self.id.0 % (1 << 29))
+        FIRST_OID + 2 * u64::from(self.oid_id.unwrap_or(self.id).0 % (1 << 29))
     }
 
     pub fn is_load_ledger(&self) -> bool {

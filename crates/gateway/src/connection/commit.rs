@@ -130,7 +130,8 @@ impl Connection {
             after.rights(self.user.role)?.check(table, *privilege)?;
         }
         let unsaved = self.transaction.unsaved.as_ref();
-        if draft.steps().len() == 1 && unsaved.is_none() && draft.emptied.is_empty() {
+        let is_lone = draft.steps().len() == 1 && unsaved.is_none() && draft.emptied.is_empty();
+        if is_lone && self.transaction.oids.is_empty() {
             return Ok(None);
         }
         let emptied: BTreeSet<_> =
@@ -143,6 +144,7 @@ impl Connection {
         }
         let (draft, take_turns) = (repeated(Some(open.first_id)).await?, draft.tentative() > 0);
         let mut definitions = Definitions { emptied, take_turns, ..draft.definitions() };
+        self.transaction.oids.assign(&mut definitions.changes, open.first_id);
         definitions.changes.extend(check);
         open.prepare(definitions).await?;
         Ok(Some(Ready { open, after: draft.over(before.clone()), before }))

@@ -146,10 +146,15 @@ impl Draft {
         }
     }
 
+    /// The relations that the steps create and do not drop, oldest first.
+    pub fn created(&self) -> impl Iterator<Item = &Relation> {
+        let new = self.relations.range(RelationId(FIRST_PROVISIONAL_ID)..);
+        new.map(|(_, it)| &**it).filter(|it| !it.dropped)
+    }
+
     /// The relations of this catalog whose names the draft gives to new ones.
     pub fn rivals<'a>(&'a self, catalog: &'a Catalog) -> impl Iterator<Item = &'a Arc<Relation>> {
-        let new = self.relations.range(RelationId(FIRST_PROVISIONAL_ID)..).map(|it| it.1);
-        let names: BTreeSet<_> = new.filter(|it| !it.dropped).map(|it| &it.name).collect();
+        let names: BTreeSet<_> = self.created().map(|it| &it.name).collect();
         catalog.live().filter(move |it| names.contains(&it.name) && !self.touches(it.id))
     }
 

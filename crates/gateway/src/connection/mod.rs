@@ -24,6 +24,7 @@ mod late_rows;
 mod lists;
 mod loads;
 mod naming;
+mod oids;
 mod own_rows;
 mod parking;
 mod plain;

@@ -287,6 +287,7 @@ impl Connection {
         let (statement, Shape { hints, lists }) = (statement.clone(), shape.clone());
         let (draft, session) = (&self.transaction.draft, self.session().clone());
         let (catalog, draft) = (draft.for_queries(catalog.clone()), draft.version());
+        let catalog = self.with_lasting_oids(&statement, catalog).await?;
         let is_quick = statement.query().is_some_and(|query| binds_quickly(query, &catalog))
             && lists.is_empty();
         let bind = move || {

@@ -116,6 +116,7 @@ impl Connection {
                 _ => {}
             }
         }
+        self.transaction.oids.check_kept(&old, &self.transaction.draft)?;
         let unsaved = unsaved.filter(|it| old.filled.is_empty() || !it.bindings.is_empty());
         (self.settings.zone, self.transaction.unsaved) = (zone, unsaved);
         // A table that was empty because it was new may now be another connection's.

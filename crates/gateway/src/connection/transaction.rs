@@ -10,6 +10,7 @@ use tidemark_node::Snapshot;
 
 use super::cursor::Cursor;
 use super::draft::Draft;
+use super::oids::Oids;
 use super::repeats::Repeat;
 use super::savepoint::Savepoint;
 use super::unsaved::Unsaved;
@@ -43,6 +44,7 @@ pub struct Transaction {
     /// What its writes have needed.
     pub used_privileges: Vec<(Arc<Relation>, Privilege)>,
     pub draft: Draft,
+    pub oids: Oids,
     /// Whether its definitions wait for the commit.
     pub is_drafting: bool,
     /// Whether it has had a BEGIN. It stays so while the block commits.
@@ -80,6 +82,7 @@ impl Transaction {
             unsaved: None,
             used_privileges: Vec::new(),
             draft: Draft::default(),
+            oids: Oids::default(),
             is_drafting: false,
             is_explicit: false,
             is_redrafting: false,

@@ -47,6 +47,22 @@ pub fn excuse(error: Error) -> Error {
     }
 }
 
+/// Whether a statement may give or look up the OID of a relation.
+pub fn may_show_oids(statement: &Statement) -> bool {
+    const TABLES: &str = "pg_attribute pg_class pg_constraint pg_index";
+    let Statement::Query(query) = statement else { return false };
+    let stop_if =
+        |is_found| if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    let has_oids = |(name, _): (String, _)| TABLES.split(' ').any(|it| it == name);
+    let uses_oids = |expr: &Expr| {
+        matches!(expr, Expr::Cast { data_type: DataType::Regclass, .. })
+            || call_of(expr)
+                .is_some_and(|(name, _)| name.starts_with("pg_") || name == "to_regclass")
+    };
+    visit_relations(query, |name| stop_if(builtin_name(name).is_some_and(has_oids))).is_break()
+        || visit_expressions(query, |expr| stop_if(uses_oids(expr))).is_break()
+}
+
 /// Rewrites a query that uses `pg_catalog`, and leaves any other as it is.
 pub fn expand(
     statement: &mut Statement,

@@ -128,3 +128,24 @@ async fn a_table_is_created_with_the_columns_of_the_held_epoch() {
     assert_eq!(ask(&client, "TABLE w").await, "10|99");
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_oid_that_was_shown_lasts_or_its_transaction_fails() {
+    const OIDS: &str = "SELECT relname, oid FROM pg_class ORDER BY 1";
+    let (server, client) = Server::with("").await;
+    let other = server.connect("").await.unwrap();
+    let with_view = "INSERT INTO t VALUES (1, 1); CREATE MATERIALIZED VIEW v AS SELECT n FROM t";
+    for (before, after) in [("", ""), (with_view, ""), ("SAVEPOINT s", "ROLLBACK TO s")] {
+        let shown = ask(&client, &format!("BEGIN; {CREATE}; {before}; {OIDS}")).await;
+        assert!(shown.starts_with("t|"), "{shown}");
+        assert_eq!(ask(&other, "CREATE TABLE u (n int); COMMIT; DROP TABLE u").await, "");
+        assert_eq!(ask(&client, &format!("{after}; {OIDS}; COMMIT")).await, shown, "{before}");
+        assert_eq!(ask(&other, OIDS).await, shown, "{before}");
+        assert_eq!(ask(&other, "DROP TABLE t CASCADE").await, "");
+    }
+    let begun = format!("{CREATE}; SELECT 't'::regclass::oid > 0; BEGIN");
+    assert_eq!(ask(&client, &begun).await, "t");
+    assert_eq!(ask(&other, CREATE).await, "");
+    assert_eq!(ask(&client, "COMMIT").await, "40001");
+    server.stop().await;
+}
