@@ -42,7 +42,7 @@ def test_describing(shop: str, command: str, starts: list[str]) -> None:
 
 @pytest.mark.parametrize("command", [r"\dt+ sales", r'\dt+ "Shops"', r"\dm+", r"\l+"])
 def test_sizes_are_listed(shop: str, command: str) -> None:
-    lines = psql(shop, "FLUSH", command)
+    lines = psql(shop, """INSERT INTO "Shops" VALUES ('no', 1)""", command)
     assert any(re.search(r"\|[1-9]\d* (bytes|kB|MB)\|", line) for line in lines), lines
 
 

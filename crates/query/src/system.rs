@@ -146,7 +146,7 @@ impl System {
                 [[("view_catalog", Text), ("view_schema", Text), ("view_name", Text)], TABLE]
                     .concat()
             }
-            Self::Sizes => vec![("pg_sized_oid", BigInt), ("pg_sized_bytes", BigInt)],
+            Self::Sizes => vec![("pg_sized", Text), ("pg_sized_bytes", BigInt)],
             Self::PgTables => vec![("schemaname", Text), ("tablename", Text)],
             Self::PgMatviews => {
                 vec![("schemaname", Text), ("matviewname", Text), ("definition", Text)]
@@ -220,20 +220,29 @@ impl System {
     }
 }
 
-/// A row for each relation and primary key, and one without an OID for the whole database. A key is
-/// the order of its table's rows, and takes nothing. A view's size is [concealed](conceal) here too.
+/// A row for each OID and spelling of a relation or a primary key, and one without any for the whole
+/// database. A key is only the order of its table's rows. A view's size is [concealed](conceal) here too.
 async fn sizes(node: &Node, reader: RoleId, drafted: Option<&Drafted>) -> Result<Vec<Row>> {
     let (sizes, known) = (node.relation_sizes().await?, node.known_catalog());
     let catalog = drafted.map_or(&*known, |own| &own.catalog);
     let rights = catalog.rights(reader)?;
-    let row = |oid, bytes| [oid, bytes].map(|it: Option<u64>| it.map(|it| it as i64).into()).into();
+    let row = |key: Option<String>, bytes: Option<u64>| {
+        vec![ScalarValue::Utf8(key), bytes.map(|it| it as i64).into()]
+    };
     let mut rows = vec![row(None, Some(sizes.values().sum()))];
+    let mut add = |oid: u64, name: String, bytes| {
+        let quoted = format!("\"{}\"", name.replace('"', "\"\""));
+        let bare =
+            Some(name).filter(|it| !it.starts_with(|c: char| c == '"' || c.is_ascii_digit()));
+        let keys = [oid.to_string(), quoted].into_iter().chain(bare);
+        rows.extend(keys.map(|key| row(Some(key), bytes)));
+    };
     for relation in catalog.live() {
         let is_shown = !relation.is_view() || rights.check(relation, Privilege::Select).is_ok();
         let bytes = sizes.get(&relation.id).copied().unwrap_or(0);
-        rows.push(row(Some(relation.oid()), is_shown.then_some(bytes)));
+        add(relation.oid(), relation.name.clone(), is_shown.then_some(bytes));
         if matches!(relation.kind, Kind::Keyed { .. }) {
-            rows.push(row(Some(relation.oid() + 1), Some(0)));
+            add(relation.oid() + 1, format!("{}_pkey", relation.name), Some(0));
         }
     }
     Ok(rows)

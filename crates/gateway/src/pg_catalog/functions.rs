@@ -55,6 +55,8 @@ const SCHEMAS: [&str; 2] = ["public", "pg_catalog"];
 /// The OID that a parameter names or spells, or else an error.
 const RELATION_OID: &str = "coalesce(to_regclass($1), CAST(CAST($1 AS text) AS bigint))";
 
+const SIZES: &str = "pg_catalog.pg_tidemark_sizes";
+
 /// Whether an expression makes its query one of the catalog, even if it names none of its tables.
 pub fn needs_catalog(expr: &Expr) -> bool {
     const OTHERS: &str =
@@ -147,12 +149,12 @@ impl Expander<'_> {
             ("obj_description" | "col_description" | "shobj_description", [_, ..])
             | ("pg_get_expr", [_, ..]) => "NULL::text".into(),
             ("pg_relation_size" | "pg_table_size" | "pg_total_relation_size", [relation]) => {
-                size_where(&format!("= {}", oid_of(relation)))
+                relation_size().replace("$1", &self.constant_oid(relation)?)
             }
             ("pg_indexes_size", [_]) => "0 * pg_table_size($1)".into(),
             ("pg_database_size", [_]) => format!(
-                "CASE WHEN $1::text IN (current_database(), '{DATABASE_OID}') THEN {} ELSE {} END",
-                size_where("IS NULL"),
+                "CASE WHEN $1::text IN (current_database(), '{DATABASE_OID}') \
+                 THEN (SELECT pg_sized_bytes FROM {SIZES} WHERE pg_sized IS NULL) ELSE {} END",
                 failure("no such database")
             ),
             ("pg_size_pretty", [_]) => size_pretty(),
@@ -166,7 +168,10 @@ impl Expander<'_> {
                     Kind::View { query, .. } => Some((oid(view), query.clone())),
                     _ => None,
                 };
-                texts(&oid_of(named), self.catalog.live().filter_map(|view| query(view)))
+                texts(
+                    &self.constant_oid(named)?,
+                    self.catalog.live().filter_map(|view| query(view)),
+                )
             }
             ("format_type", [_, _]) => format_type(),
             ("to_regclass", [name]) if let Some(name) = text_of(name) => {
@@ -272,6 +277,11 @@ impl Expander<'_> {
         }
     }
 
+    /// SQL for the argument `$1`, or for its OID if it is a constant that names a relation.
+    fn constant_oid(&self, argument: &Expr) -> Result<String> {
+        text_of(argument).map_or(Ok("$1".into()), |name| Ok(self.relation_oid(name)?.to_string()))
+    }
+
     /// A constant that is cast to `regclass`.
     fn relation_oid(&self, text: &str) -> Result<u64> {
         if let Ok(oid) = text.parse::<u32>() {
@@ -321,17 +331,16 @@ fn type_oid(name: &str) -> Option<u32> {
     })
 }
 
-/// SQL for the OID of the relation `$1`, which may be given by its name.
-fn oid_of(relation: &Expr) -> String {
-    match text_of(relation) {
-        Some(_) => "$1::regclass".into(),
-        None => RELATION_OID.replace("$1", "$1::text"),
-    }
-}
-
-/// The size of what has an OID that passes a test.
-fn size_where(test: &str) -> String {
-    format!("(SELECT pg_sized_bytes FROM pg_catalog.pg_tidemark_sizes WHERE pg_sized_oid {test})")
+/// The size of the relation whose OID or name is `$1`.
+fn relation_size() -> String {
+    let name = r#"regexp_replace($1::text, '^("public"|[Pp]ublic|PUBLIC)\.', '')"#;
+    format!(
+        "(SELECT CASE WHEN count(*) > 0 THEN max(pg_sized_bytes) \
+           WHEN $1::text !~ '^[0-9]+$' THEN {} END \
+         FROM {SIZES} \
+         WHERE pg_sized = CASE WHEN strpos({name}, '\"') = 0 THEN lower({name}) ELSE {name} END)",
+        failure("no such relation")
+    )
 }
 
 /// SQL for a `bigint` that fails with a message about `$1`, unless that is NULL.

@@ -71,6 +71,7 @@ fn known_refusal(error: &tokio_postgres::Error) -> Option<&'static str> {
         "RANGE with an offset over type numeric",
         "RANGE with an offset that has more",
         "a key of grouping sets in two spellings",
+        "an expression over a key of grouping sets that",
         "IN for a row with an expression that the query groups by",
         "a window over tied rows in a correlated WITH query",
         "the query needs more than",
