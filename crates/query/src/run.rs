@@ -59,6 +59,8 @@ pub(crate) struct Context {
     /// One of this node's replicas has failed it, so the next attempt reads through tasks.
     pub(crate) shuns_own_replicas: AtomicBool,
     pub(crate) workspace: Arc<Workspace>,
+    /// The relations' sizes, which a statement may use many times and gets once.
+    pub(crate) sizes: tokio::sync::OnceCell<Vec<crate::system::Row>>,
     is_frugal: AtomicBool,
     is_on_trial: AtomicBool,
     snapshot: Option<Arc<Snapshot>>,
@@ -83,6 +85,7 @@ impl Context {
             stages,
             tally,
             shuns_own_replicas,
+            sizes: Default::default(),
             is_frugal,
             is_on_trial,
             snapshot,

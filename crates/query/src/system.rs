@@ -179,7 +179,9 @@ impl System {
             Self::Node(table) => return node.system_table(table, epochs).await,
             Self::Queries => queries(context, &rights).await,
             Self::Activity => activity::rows(&context.engine.sessions, &rights).await,
-            Self::Sizes => sizes(node, user.role, drafted).await?,
+            Self::Sizes => {
+                context.sizes.get_or_try_init(|| sizes(node, user.role, drafted)).await?.clone()
+            }
             _ if let Some(drafted) = drafted => self.describe(&drafted.catalog),
             _ => self.describe(&context.snapshot()?.catalog),
         };
