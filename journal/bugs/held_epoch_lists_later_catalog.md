@@ -13,7 +13,6 @@ the SQL and driver suites. But `tidemark load` rests on the bug. `save` in `file
 whether the table's name still means the same table. By the held epoch's catalog it would miss a table that was truncated or created again just before the `COPY`,
 and could save rows there that are counted for the old one. That was found by reading, and not reproduced.
 
-**Still open.** A fix must first give `load` another way to learn which table its `COPY` has reached, such as `to_regclass`, which looks past the snapshot in PostgreSQL too.
-It needs the count of truncations as well.
+**Fix.** `load` asks on a second connection, and that commit is applied again. See [the rule](../one-epoch.md).
 
-**Test.** [The script](../../scripts/bugs/open/held_epoch_lists_later_catalog.py) is an expected failure.
+**Test.** `held_catalog.slt`.

@@ -6,9 +6,9 @@
 
 **Cause.** A draft's relations have provisional ids. The meta group sets the real ones aside as the commit begins, when it is known how many.
 
-**Not fixed.** Making the table first would bring back [the definition that outlives a failure](needed_definition_outlives_failure.md). Setting
-each id aside at its `CREATE` would let the catalog hold ids for idle blocks, and a table that [another connection creates first](known_kw2_block_commits_in_part.md)
-would change its oid all the same. [The script](../../scripts/bugs/open/new_table_has_provisional_oid.py) is an expected failure.
+**Fix.** [An id is used up](../one-epoch.md#the-oid) when a statement first asks, and the transaction keeps it through savepoints. If another connection's table wins after that, it gets `40001`.
+
+**Test.** `an_oid_that_was_shown_lasts_or_its_transaction_fails` (gateway).
 
 **Failed attempt.** A query of `pg_catalog` had the meta group use up one id for each of the draft's tables, and a new stored field of the
 table gave it its oid from that. The script then held, and so did a plain block. But the oid still changed after a rollback to a savepoint, or

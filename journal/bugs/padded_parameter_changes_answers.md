@@ -1,4 +1,4 @@
-# A `bpchar` parameter loses its blanks where PostgreSQL keeps them (partly open)
+# A `bpchar` parameter loses its blanks where PostgreSQL keeps them
 
 **Found by** an independent test of [the fix that drops them](padded_parameter_keeps_its_blanks.md), run by a model.
 
@@ -6,12 +6,10 @@
 
 **Cause.** The blanks went when the value was read. PostgreSQL drops them only where it casts the value to text.
 
-**Fix.** A parameter that is itself the subject of a pattern, or an argument of `concat`, `concat_ws`, `format` or `octet_length`, is read whole, and its other uses are trimmed.
-A constant on the other side of a comparison is trimmed too (`postgres/padding.rs`). A statement without such a use is planned as before.
+**First fix.** The subject of a pattern and the arguments of a few functions were read whole. That missed `coalesce`, `IN` and a bare `SELECT $1`, and [renamed a column](padded_parameter_renames_column.md).
 
-**Still open.** The rewriting sees only the syntax. It misses a value that passes through `coalesce`, `CASE` or a subquery, `IN`, `BETWEEN`, `LIKE ANY`, a bare `SELECT $1`, and
-a `varchar` column whose own values end in blanks. Those take a type of its own. [A script](../../scripts/bugs/open/padded_parameter_changes_answers.py) shows it.
+**Fix.** [A padded value is refused](../rare-sql.md#the-others) unless it is only stored, compared or cast. A constant or `varchar` that it is compared with loses its blanks too.
 
-**Cost.** None for other parameters. The fix at first [renamed a column](padded_parameter_renames_column.md).
+**Cost.** That refusal. A `varchar` key that is compared with such a parameter is found by a scan.
 
-**Test.** `a_padded_parameter_keeps_its_padding_where_it_is_not_cast` (gateway).
+**Test.** `a_padded_parameter_is_refused_where_postgres_would_keep_its_padding` (gateway).

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `a_padded_parameter_keeps_its_padding_where_it_is_not_cast` (gateway). Only the finder's script was run without the fix.
+**Test.** None is left, since [no item of a result is rewritten any more](padded_parameter_changes_answers.md).

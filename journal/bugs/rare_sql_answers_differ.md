@@ -20,19 +20,8 @@
 
 **No bug.** `ON CONFLICT DO UPDATE` with one key twice takes the last, where PostgreSQL gives `21000`. The manual of the last release promises that of every `INSERT`, so it stays.
 
-**What is left.**
-
-| statement | Tidemark | PostgreSQL 15 | why |
-|---|---|---|---|
-| `id > 1.5`, `nullif` or `id::numeric(12, 2)` beside the key `id::numeric` of grouping sets; `BETWEEN` beside a key that is one of its halves | reads `id` | reads that key | The attempt that mended the other casts does not reach these. A comparison converts straight to the digits that both sides need, so the key is no part of it. A step between would change the graphs of sound views. |
-| `USING` with a view's sum, or with a `CASE`, `coalesce`, scalar subquery or `UNION` of numerics of one scale | `3` | `3.00` | Nothing says whether that scale was declared. |
-| `USING` of `3.0` and a subquery that [has merged a table's `3.00`](second_using_shows_other_scale.md) with a plain `numeric` | `3.0` | `3.00` | The subquery shows only the table's column. |
-| `ON CONFLICT DO UPDATE` of the key `1.0` by `1.00` | `1.00` | `1.0` | An upsert replaces the whole row. Tried as SQL: an `INSERT` that joins the table for its old key gets `0A000` after an earlier write in its transaction, so batches would fail. That leaves a new kind of logged write. |
-| `ORDER BY` a `regclass` with `DISTINCT`, grouping sets or a set operation; in a window or an aggregate; outside the query that casts it; under a `*`; or spelled otherwise than in `GROUP BY` | by name | by OID | Only the name is left there. The added key serves only a plain `GROUP BY`: it would change grouping sets. The rest would take a column type of its own. |
-| `to_regclass` of `information_schema.tables`, or of a name with one quoted part and capitals in the other (each seen once) | NULL | the relation | Not tried. |
-| An outer `regclass`, named without its table, in a subquery of a `system` table | a number | its name | Its columns are not known there. |
-| In a view, a limit, list or window without an order above another such window | may swap tied rows | keeps them | SQL leaves it open, and one more column would change stored graphs. |
+**The rest.** Implied casts in comparisons, `USING` with a view, the spelling of an upsert's key and the other orders of a `regclass` were left wrong. They now [have PostgreSQL's answer or are refused](../rare-sql.md).
 
 **Cost.** A query sorts up to 20,000 rows of a series, or its listed rows, below a window without keys. Views with such a `USING` or such keys count as changed at an upgrade.
 
-**Test.** The ends of `name_scopes.slt` and `listed_order.slt`. [The script](../../scripts/bugs/open/rare_sql_answers_differ.py) shows the main cases that are left.
+**Test.** `rare_sql.slt`, and the ends of `name_scopes.slt` and `listed_order.slt`.
