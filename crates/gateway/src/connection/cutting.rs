@@ -37,7 +37,9 @@ impl Connection {
         for step in self.transaction.draft.steps() {
             match &step.definition {
                 Definition::Truncate { .. } => refills = true,
-                Definition::EndTruncation(Change::CountTruncation(streams)) => {
+                Definition::EndTruncation(change)
+                    if let Change::CountTruncation(streams) = &**change =>
+                {
                     deleted.extend(streams.iter().filter(|id| after.get(**id).is_ok()));
                 }
                 _ => {}

@@ -66,7 +66,7 @@ impl Connection {
         self.awaits_outcome = true;
         let outcome = match definition {
             CreateTable { table, .. } => {
-                let table = allowing_for_zone(table.clone(), self.settings.zone);
+                let table = allowing_for_zone(Relation::clone(table), self.settings.zone);
                 node.create_table(Relation { creator: self.user.role, ..table }).await
             }
             CreateView { name, query, options, .. } => {
@@ -77,7 +77,7 @@ impl Connection {
             Truncate { streams, forgets_expired } => {
                 node.truncate(streams.clone(), *forgets_expired).await
             }
-            EndTruncation(change) => node.end_truncation(change.clone()).await,
+            EndTruncation(change) => node.end_truncation((**change).clone()).await,
             AddColumn { column, .. } => node.add_column(targets[0], column.clone()).await,
             SuspendView(_) => node.suspend_view(targets[0]).await,
             ResumeView(_) => node.resume_view(targets[0]).await,

@@ -191,7 +191,7 @@ impl Draft {
         step.authorize(&targets, &catalog)?;
         let mut change = match &step.definition {
             CreateTable { table, .. } => {
-                Change::Create(allowing_for_zone(table.clone(), step.zone))
+                Change::Create(allowing_for_zone(Relation::clone(table), step.zone))
             }
             CreateView { name, query, options, .. } if !options.replaces || step.is_tentative => {
                 let view = options.clone().describe(&catalog, name, query, step.zone)?;
@@ -205,7 +205,7 @@ impl Draft {
             Truncate { forgets_expired, .. } if !ids.iter().any(|&id| self.seals(id)) => {
                 Change::truncation(ids, *forgets_expired)
             }
-            EndTruncation(change) => change.clone(),
+            EndTruncation(change) => Change::clone(change),
             Access(command) => Change::Access(step.author, command.change.clone()),
             other => {
                 return Err(Code::NOT_SUPPORTED.error(format!(

@@ -32,7 +32,7 @@ impl Connection {
         if !catalog.has_load_ledger()
             && !self.transaction.draft.over(catalog.clone()).has_load_ledger()
         {
-            self.draft(&Definition::EndTruncation(Change::CheckNoLoads)).await?;
+            self.draft(&Definition::EndTruncation(Change::CheckNoLoads.into())).await?;
         }
         let ledger = catalog.live().find(|it| it.is_sound_load_ledger());
         let Some(ledger) = ledger.filter(|it| !self.transaction.draft.touches(it.id)) else {

@@ -119,8 +119,8 @@ impl Connection {
             let counts = streams.iter().map(|id| (*id, catalog.relations[id].truncations));
             let check =
                 Change::CheckTruncation { counts: counts.collect(), emptied: emptied.collect() };
-            self.draft(&Definition::EndTruncation(check)).await?;
-            self.draft(&Definition::EndTruncation(Change::CountTruncation(streams))).await?;
+            self.draft(&Definition::EndTruncation(check.into())).await?;
+            self.draft(&Definition::EndTruncation(Change::CountTruncation(streams).into())).await?;
         }
         Ok(())
     }
@@ -142,7 +142,8 @@ impl Connection {
         self.shared.node.emptying(&tables, forgets_expired).await?;
         self.delete_all(names, false).await?;
         // Rows go on expiring, so it is the commit that finds which views to fill again.
-        self.draft(&Definition::EndTruncation(Change::truncation(tables, forgets_expired))).await
+        self.draft(&Definition::EndTruncation(Change::truncation(tables, forgets_expired).into()))
+            .await
     }
 
     /// Truncates streams unless their rows must be deleted instead, and says which it is.

@@ -98,7 +98,7 @@ fn create_table(lexer: &mut Lexer) -> Result<Definition> {
     refuse_clause(lexer)?;
     let (columns, primary_key) = columns_and_key(body)?;
     let table = table_of(name, columns, primary_key, storage)?;
-    Ok(Definition::CreateTable { table, if_not_exists })
+    Ok(Definition::CreateTable { table: table.into(), if_not_exists })
 }
 
 fn table_of(

@@ -99,7 +99,7 @@ pub enum Statement {
 #[derive(Clone, Debug)]
 pub enum Definition {
     CreateTable {
-        table: Relation,
+        table: Box<Relation>,
         if_not_exists: bool,
     },
     CreateView {
@@ -120,7 +120,7 @@ pub enum Definition {
         forgets_expired: bool,
     },
     /// What is left to do of a TRUNCATE that deletes its tables' rows.
-    EndTruncation(Change),
+    EndTruncation(Box<Change>),
     AddColumn {
         table: String,
         column: Column,
