@@ -73,6 +73,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [postgres-semantics](postgres-semantics.md) | Our own binder on DataFusion |
 | [optimizer-rules](optimizer-rules.md) | Running only the rules that keep PostgreSQL's meaning |
 | [dialect](dialect.md) | Our own parser, and PostgreSQL's regular expressions |
+| [rare-sql](rare-sql.md) | PostgreSQL's answer or a refusal, and the sizes of relations |
 | [numerics](numerics.md) | A scale for each value, and one sum of floats |
 | [subqueries](subqueries.md) | One planner for subqueries, and what generated statements found |
 | [stopping](stopping.md) | Stopping work, and what a connection may hold |
@@ -81,6 +82,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [query-balance](query-balance.md) | Trading a scan's work, windows in ranges, and small queries beside large ones |
 | [gateway](gateway.md) | PostgreSQL's protocol and transactions in front of one write |
 | [one-commit](one-commit.md) | A transaction commits once, and its name covers all of it |
+| [one-epoch](one-epoch.md) | One epoch for a transaction, and OIDs that last |
 | [drivers](drivers.md) | Definitions in transaction blocks, and the cost of a batch |
 | [encryption](encryption.md) | TLS without certificates to manage |
 | [roles](roles.md) | When a `REVOKE` holds on every node |

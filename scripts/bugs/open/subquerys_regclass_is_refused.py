@@ -3,7 +3,7 @@
 Trigger: no fault. A distinct result is ordered by a subquery's regclass, named with its table.
 `--control` orders by its bare name.
 Expected: r.
-Comes: 42P10.
+Comes: 0A000.
 """
 
 from cases import Case, judge
