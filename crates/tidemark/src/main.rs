@@ -1,7 +1,6 @@
 //! The `tidemark` command. `docs/commands.md` is its manual.
 
 mod admin;
-mod allocator;
 mod backup;
 mod credentials;
 mod files;
@@ -17,9 +16,6 @@ mod up;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
-
-#[global_allocator]
-static ALLOCATOR: allocator::Chosen = allocator::Chosen;
 
 #[derive(Parser)]
 #[command(name = "tidemark", version, about)]

@@ -83,7 +83,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let threads = args.threads.map_or_else(machine::cores, |threads| threads.get().into());
     let memory_bytes = args.memory.unwrap_or_else(|| machine::memory_share(1));
     // This comes before the secret is read, which may be from a pipe.
-    crate::allocator::tune(memory_bytes);
+    if let Err(error) = tidemark_allocator::tune(memory_bytes) {
+        crate::process::warn(format_args!("cannot tune the allocator: {error}"));
+    }
+    std::thread::spawn(move || {
+        tidemark_allocator::keep_trimming(memory_bytes, tidemark_node::resident_bytes)
+    });
     logs::start(&args.log)?;
     let accepts_copy = args.accept_copy;
     let (node, gateway) = configure(args, memory_bytes.try_into()?)?;

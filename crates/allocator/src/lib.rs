@@ -4,6 +4,8 @@
 //! memory uses the system's, and any other uses it for the sizes that mimalloc packs worst. Both read
 //! their options only when a program starts, so a node chooses by starting the program again, in the
 //! same process. `journal/memory.md` has the figures.
+//!
+//! It is a crate of its own so that development builds optimize it, as they do not the binary.
 
 #![allow(unsafe_code)]
 
@@ -21,7 +23,6 @@ use std::time::Duration;
 use mimalloc::MiMalloc;
 use nix::libc;
 
-use crate::process::warn;
 use recent::Recent;
 
 /// Below this, what mimalloc holds in reserve would be much of a node's resident memory.
@@ -68,7 +69,10 @@ static SYSTEM_SIZES: LazyLock<Range<usize>> = LazyLock::new(|| {
     }
 });
 
-pub struct Chosen;
+struct Chosen;
+
+#[global_allocator]
+static ALLOCATOR: Chosen = Chosen;
 
 /// The system's allocator or mimalloc, by a block's size.
 struct BySize;
@@ -146,7 +150,7 @@ unsafe fn move_block(
 }
 
 /// Suits the allocator to a node's cap. If the program cannot start again, it runs on as it is.
-pub fn tune(memory_bytes: u64) {
+pub fn tune(memory_bytes: u64) -> std::io::Result<()> {
     let is_ample = memory_bytes >= AMPLE_MEMORY_BYTES;
     #[cfg(target_os = "linux")]
     let _ = nix::sys::prctl::set_thp_disable(!is_ample);
@@ -168,14 +172,13 @@ pub fn tune(memory_bytes: u64) {
     if !unset.is_empty()
         && let Ok(program) = std::env::current_exe()
     {
-        let error = Command::new(program).args(std::env::args_os().skip(1)).envs(unset).exec();
-        warn(format_args!("cannot tune the allocator: {error}"));
+        return Err(Command::new(program).args(std::env::args_os().skip(1)).envs(unset).exec());
     }
-    std::thread::spawn(move || keep_trimming(memory_bytes));
+    Ok(())
 }
 
 /// Returns the free pages in the middle of the arenas, whenever the node nears its cap.
-fn keep_trimming(memory_bytes: u64) {
+pub fn keep_trimming(memory_bytes: u64, resident_bytes: fn() -> u64) {
     let has_mimalloc = !is_system(1);
     let period = if has_mimalloc { TRIM_MIMALLOC_EVERY } else { TRIM_SYSTEM_EVERY };
     let mut room_bytes = 0;
@@ -185,7 +188,7 @@ fn keep_trimming(memory_bytes: u64) {
         if program::resident_bytes() > memory_bytes / PROGRAM_DIVISOR {
             program::release();
         }
-        room_bytes = (memory_bytes / 3 * 2).saturating_sub(tidemark_node::resident_bytes());
+        room_bytes = (memory_bytes / 3 * 2).saturating_sub(resident_bytes());
         if room_bytes == 0 {
             trim_system();
             if has_mimalloc {
