@@ -35,6 +35,8 @@ no longer tell each other about times.
   blame. So stored rows keep their cutoff while the clock stands.
 - *That most of `meta/src/arising.rs` could go.* Entries of format 3 must replay as they did, and a view that was
   stopped before the upgrade may owe expired rows. It stays for those, and decides nothing else.
+- *That an upgrade can simply pass on all parked changes.* The reader's running sibling had dropped them, so the two
+  ended with 11,111 and 10,111. An independent archive showed that. They stay parked, as they would have.
 - *That a failed merge stays failed.* It is not tried again under the same catalog, but starting the clock makes
   another version. Such a merge now waits, twice as long each time.
 
@@ -46,7 +48,7 @@ no longer tell each other about times.
 | A fill, a `TRUNCATE`, a merge | Stands from its first epoch. A replacement has the old view's time, so no history arises meanwhile. |
 | A backup and restore | A backup does not list its epoch's errors. So every clock stands at the backup's time for the first epoch. |
 | `recover` | It follows the errors of the epoch that is kept. Views that are rebuilt count as stopped. |
-| An upgrade | Stops at the last epoch if need be. Each reader keeps the earlier time that format 3 had stored for it, and takes its later input and parked changes. A fill starts over. |
+| An upgrade | Stops at the last epoch if need be. Each reader keeps the earlier time that format 3 had stored for it, and takes its later input. It takes its parked changes only if it fails. A fill starts over. |
 
 ## What it costs
 

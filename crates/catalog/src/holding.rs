@@ -18,6 +18,11 @@ use crate::{Catalog, Omission, Purpose, Relation, SUSPENDED};
 /// An epoch's errors, which include those of the views that have a backlog.
 pub(crate) type Errors = BTreeMap<RelationId, Error>;
 
+/// Whether a view's error comes from its query, and not from its being behind or suspended.
+pub fn is_of_a_row(error: &Error) -> bool {
+    ![SUSPENDED, Code::RETRY].contains(&error.code)
+}
+
 impl Omission {
     fn is_within(&self, other: &Self) -> bool {
         self.expired_at <= other.expired_at
@@ -76,8 +81,7 @@ impl Catalog {
 
     /// The views whose own query fails, or that of a view which they read.
     pub fn failing<'a>(&'a self, errors: &'a Errors) -> impl Iterator<Item = RelationId> {
-        let own =
-            errors.iter().filter(|(_, error)| ![SUSPENDED, Code::RETRY].contains(&error.code));
+        let own = errors.iter().filter(|(_, error)| is_of_a_row(error));
         own.map(|(view, _)| *view).filter(|id| self.get(*id).is_ok())
     }
 

@@ -40,6 +40,7 @@ pub use clocks::RetentionClock;
 pub use cohort::{Cohort, Filling, MAX_SLOW_EPOCHS, Omission, SUSPENDED, Slice, ViewReport};
 pub use filling::{Purpose, Refill};
 pub use history::{Emptying, Expired, Loss};
+pub use holding::is_of_a_row;
 pub use restoring::Origin;
 pub use retention::Retention;
 pub use suspension::Backlog;

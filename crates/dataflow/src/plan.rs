@@ -352,6 +352,8 @@ pub struct Duties {
     pub fatal: BTreeSet<ArrangementId>,
     /// The stored vertices that are often read whole, so that deferring their rows would not pay.
     pub read_whole: BTreeSet<ArrangementId>,
+    /// The views that the last epoch left failing by their own query.
+    pub failing: BTreeSet<RelationId>,
     /// By how much SQL's `now()` is ahead of the last epoch's `pinned_at`, and of this one's.
     pub leaps: [Duration; 2],
 }

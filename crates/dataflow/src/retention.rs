@@ -19,7 +19,9 @@ use crate::arrangement::{Chunk, Overlay};
 use crate::bucket::Bucket;
 use crate::read::Store;
 use crate::task::TaskId;
-use crate::{Context, Edits, Entries, Expiry, Graph, Output, Vertex, VertexId, codec, position_of};
+use crate::{
+    Batch, Context, Edits, Entries, Expiry, Graph, Output, Vertex, VertexId, codec, position_of,
+};
 
 /// The arrangement of a vertex that holds the cursors of its others.
 const CURSORS: u64 = Context::ARRANGEMENTS as u64 - 1;
@@ -42,6 +44,15 @@ pub struct Lifetime {
 impl Lifetime {
     pub(crate) fn of(view: &Relation) -> Option<Self> {
         view.time_column.zip(view.retention).map(|(column, retention)| Self { column, retention })
+    }
+
+    /// Those of some rows that have expired by the second time, and had not by the first.
+    pub(crate) fn expired_between(self, rows: &Batch, [from, to]: [Timestamp; 2]) -> Result<Batch> {
+        let times = &rows.columns[self.column];
+        let is_date = *times.data_type() == DataType::Date32;
+        let expired =
+            |clock| Expiry::new(self.column, is_date, self.retention, clock).expired(times);
+        Ok(rows.take(&Vec::from_iter((&expired(to)? & &!&expired(from)?).set_indices_u32())))
     }
 }
 

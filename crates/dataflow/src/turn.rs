@@ -12,7 +12,7 @@ use tidemark_catalog::SUSPENDED;
 use crate::aggregate::{Audience, Combine, Gathering, Groups, Rollups, rollup};
 use crate::arrangement::Overlay;
 use crate::backlog::{
-    Copiers, FactsGate, Ledger, Passage, Terms, Untaken, Verdict, combine_at_owner,
+    Copiers, FactsGate, Ledger, Passage, Terms, Untaken, Verdict, combine_at_owner, park,
 };
 use crate::clocks::Clocks;
 use crate::correct::{Mending, mend_top};
@@ -351,6 +351,9 @@ impl Turn<'_, '_> {
                 let rows = |(input, types): (usize, &Vec<_>)| {
                     flow(input).map_or_else(|| Batch::empty(types), |f| f.rows().clone())
                 };
+                if let Some((lifetime, changes)) = operator.lifetime().zip(flow(0)) {
+                    park(context, (self.id, lifetime), changes.rows())?;
+                }
                 operator.run(context, input_types.iter().enumerate().map(rows).collect())?
             }
             (Work::Arrange(rows), Some(input)) => {

@@ -157,8 +157,15 @@ impl<'a> Attempt<'a> {
         let forwards = is_large || BTreeSet::from_iter(&owners).len() > FEW_NODES;
         let is_sparse = nodes > FEW_NODES && last.input_rows < FEW_ROWS * nodes as u64;
         let squads = cluster.squads().or(is_sparse.then(|| nodes.isqrt() as u32));
-        let job =
-            Job { open, previous, queues: last.queues.clone(), owners, forwards, view_time_limit };
+        let job = Job {
+            open,
+            previous,
+            queues: last.queues.clone(),
+            owners,
+            forwards,
+            view_time_limit,
+            failing: last.failing().collect(),
+        };
         Ok(Self { cluster, topology, outlook, began, last, has_new_cohort, squads, is_empty, job })
     }
 

@@ -25,6 +25,9 @@ pub struct Job {
     /// Whether small parcels between the owners go through one of them.
     pub forwards: bool,
     pub view_time_limit: Duration,
+    /// The views that the last epoch left failing on a row.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub failing: BTreeSet<RelationId>,
 }
 
 impl Job {

@@ -73,6 +73,12 @@ pub struct Staged {
 }
 
 impl EpochRecord {
+    /// The views that give an error of their own or of a source, and are neither behind nor stopped.
+    pub fn failing(&self) -> impl Iterator<Item = RelationId> {
+        let errors = self.view_errors.iter();
+        errors.filter(|it| tidemark_catalog::is_of_a_row(it.1)).map(|(view, _)| *view)
+    }
+
     /// What `now()` gives, which users know as the epoch's `pinned_at`. It can go back.
     pub fn now(&self) -> Timestamp {
         now_of(self.pinned_at, self.skew)

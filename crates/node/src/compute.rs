@@ -101,6 +101,12 @@ impl Dataflow {
             };
             let failed = job.attempt().0 - job.previous.attempt.0 - 1;
             let (witness, fatal) = crashes.for_epoch(|queue| plan.is_running(queue));
+            let mut failing = job.failing.clone();
+            failing.retain(|id| {
+                catalog
+                    .get(*id)
+                    .is_ok_and(|it| !it.sources().iter().any(|it| job.failing.contains(it)))
+            });
             let duties = Duties {
                 slice: job.open.slice,
                 isolates_bugs: failed >= BUGS_ISOLATED_AFTER,
@@ -109,6 +115,7 @@ impl Dataflow {
                 witness,
                 fatal,
                 read_whole,
+                failing,
                 leaps: [last_now.since(before), job.open.now().since(now)],
             };
             let step = Step::new(

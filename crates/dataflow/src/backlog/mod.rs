@@ -41,7 +41,7 @@ mod unplanned;
 pub(crate) use combining::{Combining, combine_at_owner};
 pub(crate) use copies::{Copiers, LONG_VALUE_BYTES};
 pub(crate) use facts::{DueFacts, FactsGate, facts_as_met};
-pub(crate) use format_3::resume_format_3;
+pub(crate) use format_3::{park, resume_format_3};
 pub(crate) use gates::{Gate, GateId, Gates, Mode, Name};
 pub(crate) use ledger::{Header, Ledger};
 pub(crate) use passage::{Passage, Terms, Untaken, Verdict};

@@ -1,4 +1,5 @@
 -- Backlogs that format 3 kept in the order of their arrival. Each `_copy` must end as its source's query.
+-- `summed_copy` fails on a row of its backlog, and so needs what was parked for it.
 
 -- Definitions.
 
@@ -28,7 +29,7 @@ CREATE MATERIALIZED VIEW rolled_copy AS SELECT * FROM rolled;
 
 CREATE MATERIALIZED VIEW sliding_copy AS SELECT * FROM sliding;
 
-CREATE MATERIALIZED VIEW summed_copy AS SELECT * FROM summed;
+CREATE MATERIALIZED VIEW summed_copy AS SELECT * FROM summed WHERE 1 / (kw - 13) < 9;
 
 INSERT INTO tariffs VALUES (1, 2, 0), (2, 3, 0);
 
@@ -62,7 +63,7 @@ FLUSH;
 
 DELETE FROM tariffs WHERE tariff > 100;
 
-INSERT INTO readings VALUES ('2200-01-01', 2, 1000);
+INSERT INTO readings SELECT ts, 1, 4 FROM edge UNION ALL SELECT '2200-01-01', 2, 1000;
 
 FLUSH;
 

@@ -76,8 +76,8 @@ async fn check_life(client: &Client, url: &str, dir: &Path, recorded: Vec<String
     let readers = "SELECT kwh, (SELECT sum(kwh) FROM resting) FROM running";
     assert_eq!(
         answer(client, readers).await,
-        ["10111 11111"],
-        "a reader takes what was parked for it"
+        ["10111 10111"],
+        "a reader that does not fail drops what was parked for it"
     );
 
     load(dir, url, "first.csv", 0..500);
