@@ -137,10 +137,6 @@ impl Deferral {
     }
 }
 
-fn after(time: Timestamp, wait: Duration) -> Timestamp {
-    Timestamp(time.0.saturating_add(wait.as_micros() as i64))
-}
-
 /// The partition and stripe of each row's key.
 fn stripes_of(keys: &Batch, partitions: u32) -> impl Iterator<Item = (PartitionId, usize)> {
     // Partitions are ranges of a hash, so narrower ranges nest in them.
@@ -310,7 +306,7 @@ impl Resident {
         self.reserved = memory.try_reserve(bytes).ok().filter(|_| has_room);
         if self.reserved.is_none() {
             if !std::mem::take(&mut self.mirrors).is_empty() {
-                self.mirrorless_until = after(now, mirrors::PAUSE);
+                self.mirrorless_until = now + mirrors::PAUSE;
             }
             self.partners.get_mut().clear();
             self.queues.values_mut().for_each(|it| it.prefilter = None);

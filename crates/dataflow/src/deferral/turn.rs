@@ -16,7 +16,7 @@ use super::mirrors::{self, Needed};
 use super::queue::{Debt, Header, Hold, Stripe, Terms};
 use super::split::{Intent, Sorter, Split};
 use super::tame::is_near_limit;
-use super::{Deferral, Drain, Drained, Remembered, STRIPES, Splitter, after, stripes_of};
+use super::{Deferral, Drain, Drained, Remembered, STRIPES, Splitter, stripes_of};
 use crate::aggregate::Kept;
 use crate::arrangement::Overlay;
 use crate::backlog::Mode;
@@ -244,12 +244,10 @@ impl Queue {
                 step.plan.tasks[view].site.is_some_and(|it| sites.contains_key(&it))
             };
             let failing = deferral.targets.iter().filter(|it| it.views.iter().any(fails));
-            remembered.excluded.extend(failing.map(|it| (it.state, after(step.now, PAUSE))));
+            remembered.excluded.extend(failing.map(|it| (it.state, step.now + PAUSE)));
         }
         let without_mirrors = deferral.without_mirrors(step, overlay);
-        remembered
-            .excluded
-            .extend(without_mirrors.map(|it| (it.state, after(step.now, mirrors::PAUSE))));
+        remembered.excluded.extend(without_mirrors.map(|it| (it.state, step.now + mirrors::PAUSE)));
         let mut excluded: BTreeSet<_> =
             remembered.excluded.keys().chain(&step.duties.read_whole).copied().collect();
         for target in deferral.targets.iter().filter(|it| it.key.is_some() && it.member().is_some())
@@ -295,7 +293,7 @@ impl Queue {
         let is_early = self.header.terms.as_ref().is_some_and(is_waiting);
         self.remembered.prefilter.take_if(|it| it.terms.key == key);
         if self.deferral.keys().contains(key) {
-            let until = Timestamp((after(now, HOLD).0 / HOLD_STEP_MICROS + 1) * HOLD_STEP_MICROS);
+            let until = Timestamp(((now + HOLD).0 / HOLD_STEP_MICROS + 1) * HOLD_STEP_MICROS);
             match self.header.holds.iter_mut().find(|it| it.key == key && it.until == until) {
                 Some(hold) => hold.stripes |= stripes,
                 None => self.header.holds.push(Hold { key: key.to_vec(), stripes, until }),
@@ -352,7 +350,7 @@ impl Queue {
     /// The rows that wait are drained as they come due.
     fn pause(&mut self, step: &Step) {
         if step.duties.limits.deferral.is_selective {
-            (self.remembered.paused_until, self.remembered.strikes) = (after(step.now, PAUSE), 0);
+            (self.remembered.paused_until, self.remembered.strikes) = (step.now + PAUSE, 0);
         }
     }
 
