@@ -4,9 +4,11 @@
 //!
 //! `TIDEMARK_SEEDS=100..200` runs other seeds. A seed fixes the steps, but not their timing.
 
+mod clocks;
 mod entrances;
 mod load;
 mod model;
+mod script;
 
 use std::collections::BTreeMap;
 
@@ -17,6 +19,7 @@ use tokio::task::spawn_blocking;
 use tokio_postgres::Client;
 
 use self::model::{Model, Name, Query, RETENTION, Row, STREAMS, Shape};
+use self::script::{Script, ask};
 use crate::backups::{succeeds, text};
 use crate::harness::{Cluster, eventually, rows};
 use crate::sampler::run;
@@ -35,6 +38,11 @@ async fn views_keep_their_history_whatever_happens_to_them() {
 #[tokio::test]
 async fn views_keep_their_history_while_rows_are_deferred() {
     lives("0..1", load::live).await;
+}
+
+#[tokio::test]
+async fn each_reader_equals_what_its_source_showed_whatever_happens_to_them() {
+    lives("0..3", clocks::live).await;
 }
 
 async fn lives(usual_seeds: &str, live: fn(u64) -> Vec<&'static str>) {
@@ -186,7 +194,6 @@ async fn live(seed: u64) -> Vec<&'static str> {
 }
 
 struct Life {
-    seed: u64,
     random: Rng,
     cluster: Cluster,
     client: Client,
@@ -197,15 +204,7 @@ struct Life {
     /// Whether a [`load`] runs beside the steps.
     is_loaded: bool,
     load: Option<load::Load>,
-    script: Vec<String>,
-}
-
-impl Drop for Life {
-    fn drop(&mut self) {
-        if std::thread::panicking() {
-            eprintln!("-- seed {}\n{}", self.seed, self.script.join("\n"));
-        }
-    }
+    script: Script,
 }
 
 async fn any_cluster(random: &mut Rng) -> (Cluster, Client) {
@@ -220,9 +219,8 @@ impl Life {
     async fn begin(seed: u64, is_loaded: bool) -> Self {
         let mut random = Rng::with_seed(seed);
         let (cluster, client) = any_cluster(&mut random).await;
-        let (model, last_id, has_expired_rows, is_restored, script) = Default::default();
+        let (model, last_id, has_expired_rows, is_restored) = Default::default();
         let mut life = Self {
-            seed,
             random,
             cluster,
             client,
@@ -232,7 +230,7 @@ impl Life {
             is_restored,
             is_loaded,
             load: None,
-            script,
+            script: Script::of(seed),
         };
         life.run("ALTER SYSTEM SET epoch_interval = '100ms'").await;
         life.run("ALTER SYSTEM SET epoch_history = '1s'").await;
@@ -309,13 +307,7 @@ impl Life {
 
     /// Sorted rows, or a SQLSTATE with its message.
     async fn ask(&self, sql: &str) -> Result<Vec<String>, String> {
-        let mut found =
-            rows(&self.client, sql).await.map_err(|error| match error.as_db_error() {
-                Some(error) => format!("{}: {}", error.code().code(), error.message()),
-                None => format!("{error:?}"),
-            })?;
-        found.sort();
-        Ok(found)
+        ask(&self.client, sql).await
     }
 
     async fn run(&mut self, sql: &str) {
@@ -324,11 +316,7 @@ impl Life {
 
     /// Returns false if the statement is refused.
     async fn attempt(&mut self, sql: &str, may_be_refused: bool) -> bool {
-        self.script.push(format!("{sql};"));
-        let Err(error) = self.ask(sql).await else { return true };
-        self.script.push(format!("-- {error}"));
-        assert!(may_be_refused && error.starts_with(REFUSED), "{error}");
-        false
+        self.script.run(&self.client, sql, may_be_refused.then_some(REFUSED).as_slice()).await
     }
 
     async fn check(&self) {
@@ -559,7 +547,7 @@ impl Life {
 
     async fn restore(&mut self) -> &'static str {
         let place = TempDir::new().unwrap();
-        self.script.push("-- backup and restore".into());
+        self.script.note("backup and restore");
         succeeds(self.cluster.command(&["backup", text(place.path())]));
         self.stop_load().await;
         (self.cluster, self.client) = any_cluster(&mut self.random).await;
