@@ -50,6 +50,12 @@ no longer tell each other about times.
 | `recover` | It follows the errors of the epoch that is kept. Views that are rebuilt count as stopped. |
 | An upgrade | Stops at the last epoch if need be. Each reader keeps the earlier time that format 3 had stored for it, and takes its later input. It takes its parked changes only if it fails. A fill starts over. |
 
+## An independent test
+
+A model that had not written the rule tested it on [random lives](../docs/testing.md#views-lives), which read every epoch and know no view's clock.
+Of 12 seeds, 11 failed on 0.2.0: in four a reader differed from what its source had shown, and in seven rows expired under a stopped reader.
+All of 150 passed with this rule. They had 229 restores, 99 kills, 292 replacements and 118 truncations, and saw rows expire 2,298 times.
+
 ## What it costs
 
 - A suspension changes what readers end with: they count late rows that would have been dropped. Those are real rows, and each counts once.

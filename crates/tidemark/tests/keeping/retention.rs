@@ -1,5 +1,7 @@
 //! No row expires while it is within its retention's interval, by the calendar and its creator's zone.
 
+use tokio_postgres::Client;
+
 use crate::harness::Cluster;
 use crate::sampler::{answer, run};
 
@@ -67,4 +69,21 @@ async fn a_view_with_history_is_defined_again_from_a_zone_whose_clocks_change() 
     );
     run(&client, script.split(';')).await;
     assert_eq!(answer(&client, "SELECT n FROM recent").await, ["1"]);
+}
+
+/// Gives the tables of [an archive](crate::under_way) a row that its release would just have let expire.
+pub async fn check_stored_retentions(client: &Client) {
+    run(client, ["FLUSH"]).await;
+    let time = answer(client, "SELECT max(trusted_at) FROM system.epochs").await.remove(0);
+    for (table, shown_in, age) in [
+        ("yearly", "yearly", "360 days"),
+        ("yearly", "monthly", "90 days"),
+        ("biennial", "biennial", "720 days"),
+        ("zoneless", "zoneless", "1 day"),
+    ] {
+        let time = format!("timestamptz '{time}' - interval '{age}'");
+        run(client, [&format!("INSERT INTO {table} VALUES ({time}, 5)"), "FLUSH"]).await;
+        let found = answer(client, &format!("SELECT n FROM {shown_in} WHERE ts = {time}")).await;
+        assert_eq!(found, ["5"], "{shown_in}");
+    }
 }

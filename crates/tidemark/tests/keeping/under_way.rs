@@ -15,6 +15,7 @@ use crate::archive::{
 };
 use crate::backups::succeeds;
 use crate::harness::{Cluster, eventually, rows};
+use crate::retention::check_stored_retentions;
 use crate::sampler::{answer, run};
 
 const ARCHIVE: &str = "format-3-under-way.tar.zst";
@@ -80,6 +81,7 @@ async fn check_life(client: &Client, url: &str, dir: &Path, recorded: Vec<String
         "a reader that does not fail drops what was parked for it"
     );
 
+    check_stored_retentions(client).await;
     load(dir, url, "first.csv", 0..500);
     load(dir, url, "second.csv", 500..650);
     assert_eq!(

@@ -83,9 +83,11 @@ impl Life {
     async fn end(&mut self) {
         self.mend().await;
         self.resume_all().await;
+        let time = self.ask("SELECT max(trusted_at) FROM system.epochs").await.remove(0);
         for name in self.views.keys().copied().collect_vec() {
-            let ms = retention_ms(name).unwrap_or(i64::from(u32::MAX) * 10);
-            let overdue = format!("SELECT ts FROM {name} WHERE ts < now() - interval '{ms} ms'");
+            self.ask(&format!("SELECT count(*) FROM {name}")).await;
+            let Some(ms) = retention_ms(name) else { continue };
+            let overdue = format!("SELECT ts FROM {name} WHERE ts + interval '{ms} ms' < '{time}'");
             eventually("every clock goes on", async || {
                 self.flush().await;
                 self.ask(&overdue).await.is_empty().then_some(())
