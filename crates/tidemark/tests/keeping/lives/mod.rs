@@ -258,10 +258,25 @@ impl Life {
         for name in self.views() {
             self.resume(name).await;
         }
+        self.run_clock().await;
         self.check().await;
     }
 
     async fn step(&mut self) -> &'static str {
+        let step = self.act().await;
+        self.run_clock().await;
+        step
+    }
+
+    /// A view's clock goes on an epoch after a suspension, and a merge may stop it for a while.
+    async fn run_clock(&mut self) {
+        let Some(view) = self.model.run_clock() else { return };
+        let old = format!("SELECT ts FROM {view} WHERE ts < now() - interval '1 hour'");
+        let is_gone = async || self.ask(&old).await.unwrap().is_empty().then_some(());
+        eventually("the view lets its rows expire", is_gone).await;
+    }
+
+    async fn act(&mut self) -> &'static str {
         let (stream, view) = (self.pick(&STREAMS), self.pick(&VIEWS));
         let (expiring, site) = (self.pick(&STREAMS[..2]), self.random.i64(0..SITES));
         let exists = self.model.views.contains_key(view);
@@ -376,7 +391,7 @@ impl Life {
             "SELECT max(pinned_at) - interval '1 hour' > '{}' FROM system.epochs WHERE input_rows > 0",
             time[0]
         );
-        if self.ask(&was_late).await.unwrap() == ["t"] {
+        if !self.model.is_clock_stopped() && self.ask(&was_late).await.unwrap() == ["t"] {
             self.note_late(stream, moment);
             return "insert expired rows";
         }

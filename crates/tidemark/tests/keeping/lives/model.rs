@@ -138,6 +138,8 @@ struct Group {
 pub struct Model {
     pub tables: BTreeMap<Name, Vec<Row>>,
     pub views: BTreeMap<Name, View>,
+    /// The times that have expired in the streams, but not yet by the clock of a view with a retention.
+    held: BTreeSet<u64>,
 }
 
 impl Model {
@@ -179,7 +181,8 @@ impl Model {
             return kept.map(|(_, group)| *group).chain(self.groups(input)).collect();
         }
         let is_hidden = |row: &Row| match row.is_expired {
-            true => view.query.is_timed || view.query.shape == Shape::Fresh,
+            true if view.query.is_timed => !self.held.contains(&row.moment),
+            true => view.query.shape == Shape::Fresh,
             false => view.query.shape == Shape::Stale,
         };
         self.rows(input, |row| !view.lacks.contains(&row.id) && !is_hidden(row))
@@ -190,17 +193,38 @@ impl Model {
         self.tables[table].iter().filter(|row| is_wanted(row)).map(group).collect()
     }
 
-    /// Lets the rows of one time expire.
+    /// Lets the rows of one time expire in the streams.
     pub fn expire(&mut self, moment: u64) {
-        let timed = self.views.iter().filter(|(_, view)| view.query.is_timed);
-        let groups =
-            timed.flat_map(|(&name, _)| self.groups(name).into_iter().map(move |it| (name, it)));
-        let expiring: Vec<_> = groups.filter(|(_, group)| group.moment == moment).collect();
+        let rows = self.tables.values_mut().flatten();
+        rows.filter(|row| row.moment == moment).for_each(|row| row.is_expired = true);
+        self.held.insert(moment);
+    }
+
+    fn timed_view(&self) -> Option<Name> {
+        self.views.iter().find(|(_, view)| view.query.is_timed).map(|(name, _)| *name)
+    }
+
+    /// Whether the view with a retention, or one that reads it, is suspended.
+    pub fn is_clock_stopped(&self) -> bool {
+        let mut views = self.timed_view().into_iter().flat_map(|name| self.readers(name));
+        views.any(|name| self.is_suspended(name))
+    }
+
+    /// Lets those rows expire in that view too, unless its clock is stopped. Returns the view if they did.
+    pub fn run_clock(&mut self) -> Option<Name> {
+        if self.held.is_empty() || self.is_clock_stopped() {
+            return None;
+        }
+        let name = self.timed_view();
+        let groups = name
+            .into_iter()
+            .flat_map(|name| self.groups(name).into_iter().map(move |it| (name, it)));
+        let expiring: Vec<_> = groups.filter(|(_, it)| self.held.contains(&it.moment)).collect();
         for view in self.views.values_mut() {
             view.kept.extend(expiring.iter().filter(|(name, _)| view.query.inputs.contains(name)));
         }
-        let rows = self.tables.values_mut().flatten();
-        rows.filter(|row| row.moment == moment).for_each(|row| row.is_expired = true);
+        self.held.clear();
+        name
     }
 
     /// Whether a view has been given rows that have expired.
