@@ -1,0 +1,33 @@
+# Build time
+
+**The problem.** A one-line edit in `gateway` cost 513 CPU-seconds, and each `cargo test -p` compiled DataFusion again. A cold release build
+took 690 s and 129 CPU-minutes, and cold CI 39 minutes. A review of 0.2.0 measured the builds, and tried the first two changes below.
+The other figures are from a 32-core machine that was busy with other builds, so CPU time says more than wall time.
+
+| change | what it gains by itself |
+|---|---|
+| `gateway` is not optimized in development builds | 513 CPU-seconds for an edit became 26. |
+| The bodies of `async_trait` methods are plain functions | Type-checking `gateway` went from 90 CPU-seconds to 11, `query` from 48 to 11, and `node` from 30 to 12. |
+| `sql`, `node`, `query` and the binary are not optimized either | Not measured apart. |
+| The crate `features` | Eight commands that differed in the features of some 40 libraries now share one build. |
+| `raft-engine` and `bitpacking` without their default features | An interpreter is no longer built. Not timed. |
+| CI runs test programs side by side with nextest, and its other steps too | See below. |
+
+With all of them, changing a constant in `gateway` and linking its tests took 11.0, 10.6 and 9.8 s, and about 20 CPU-seconds.
+A larger edit there took 55 s to reach the binary. An edit in `catalog` still rebuilds nearly everything, in one to two minutes.
+
+## What went wrong
+
+- **The allocator was in the binary.** With that unoptimized, every allocation of every crate was slow. The first whole run passed, and in the next,
+  on a busier machine, six tests gave up while 150 views were created. A profile showed it. In a crate of its own the demo took 92 CPU-seconds of user time, against 116.
+- **`views` is optimized again.** It gains the demo little (87 against 92), but its tests recompute every view from nothing, and the longest took 223 s.
+  Unoptimized, its planner also overflowed a test thread's stack on 190 joins. That test now has a node's stack.
+
+## Options not taken
+
+- **`cargo hakari`** makes every crate depend on the crate of features, so `base` would wait for Arrow. Ours is a dependency of `sql` alone, and
+  `scripts/check-features` fails CI when it falls behind. The crates below `sql` still build their own few small libraries under `-p`.
+- **Cargo's own `feature-unification`** is not stable.
+- **Leaving the install check and the open bugs to releases.** They run beside other steps or take about a minute, so no check was dropped.
+- **DataFusion 56** is not tried yet. In a cold build of 390 s, `datafusion-catalog` and `datafusion` took 72 and 92 s, one after the other and mostly on one core.
+  That is the same cost of `async_trait`, which that release mends, and it is most of what is left.
