@@ -67,6 +67,7 @@ In each case two histories give the command the same bytes, flags and records, a
 | shares a few rows with a load | they were exported twice | they happened twice, as when ten of 5,000 meters stand still |
 | has a load's rows with every time an hour later | it was respelled, and given the wrong zone | it has the next hour's readings, and no value has changed |
 | is an excerpt or another spelling of a load from before format 3 | it is | that load had other rows: its record has only a digest, and hashes of 32 rows as they were spelled, none of which the file has |
+| goes on from the only line of a load, which had no end | that line was half-written | the load was `1,5`, and this file begins with `1,50` |
 
 Skipping would lose new rows for good. Refusing would stop a daily job each day. Loading keeps every row, and one that is there twice can be
 found and deleted. So these files are loaded. A table with a primary key has none of these doubts.
@@ -83,3 +84,6 @@ found and deleted. So these files are loaded. A table with a primary key has non
 
 So the direction is that of most steps so far, and the first pass, which saves nothing, refuses the file if its end shows otherwise.
 Hourly rows are halved only if no column shows the meters to be uneven between the halves.
+
+Rows that pass through the hour once, and go on, are refused: they may be of either pass. At first they were taken for the earlier one unless the hour's very end
+followed. Of 1,000 hourly files with two of seven readings missing, 53 then had a wrong instant.

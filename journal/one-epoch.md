@@ -22,7 +22,7 @@ The first read, query of a catalog table or keyed write takes the epoch, and all
 | Take it where the answer or a conflict depends on it | Taken. |
 
 `current_setting`, `to_regclass` and the like take no epoch by themselves. An earlier fix for `pg_catalog` was undone because `load` needed the current list
-inside its transaction. It now asks on a second connection.
+inside its transaction. That transaction now [holds no epoch](bugs/load_waits_for_its_own_connection.md).
 
 ## The OID
 

@@ -94,16 +94,17 @@ def test_a_block_leaves_no_name_for_the_next_client(pool: str) -> None:
         assert b.execute("SHOW write_id").fetchall() == [("",)]
 
 
+@pytest.mark.parametrize("size", ["one", "three"])
 @pytest.mark.parametrize("key", ["", "PRIMARY KEY"])
 def test_loads_share_a_pool(
-    pool: str, key: str, tmp_path: Path, request: pytest.FixtureRequest
+    pool: str, size: str, key: str, tmp_path: Path, request: pytest.FixtureRequest
 ) -> None:
     with connect(pool, "three") as db:
         db.execute(f"DROP TABLE readings; CREATE TABLE readings (name text {key})".encode())
     names = [f"{number:02}" for number in range(WRITES)]
     for name in names:
         (tmp_path / name).write_text(f"name\n{name}\n")
-    command = [request.config.getoption("--binary"), "load", "--connect", f"{pool} dbname=three"]
+    command = [request.config.getoption("--binary"), "load", "--connect", f"{pool} dbname={size}"]
     loads = [
         subprocess.Popen([*command, "readings", *files], cwd=tmp_path)
         for files in (names, names[::-1])

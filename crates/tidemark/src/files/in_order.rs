@@ -119,13 +119,14 @@ impl Order {
         Ok(night.has_turned == (night.direction < 0))
     }
 
+    /// `step_us` is 0 at the file's end, where the second pass may be yet to come.
     fn leave_night(&mut self, step_us: i64) -> anyhow::Result<()> {
         let Some(night) = self.night.take() else { return Ok(()) };
         if !self.assumed.contains(&night.direction) {
             self.assumed.push(night.direction);
         }
         ensure!(
-            night.has_turned || !night.must_turn,
+            night.has_turned || !night.must_turn && step_us == 0,
             "the times go through a repeated hour only once, which does not show which it is; {ADVICE}"
         );
         ensure!(
@@ -218,6 +219,9 @@ mod tests {
             "200 230 200 230 200",
             "200 200 100",
             "300 200 100",
+            "100 200 400",
+            "030 130 230 330",
+            "100a 200a 100b 200b 200b 300b",
             "130 200 230 300 330",
             "100 200 200 230 230 300",
             "130 200 200 230 230 330",

@@ -221,16 +221,15 @@ impl Ledger<'_> {
     /// count. Returns how many were saved before.
     ///
     /// The cluster rejects the commit if the table has been truncated or dropped, or is being so.
-    /// `outside` is another connection, which sees the current catalog while this one holds an epoch.
+    /// The transaction holds no epoch, whose catalog would hide that it was so before the COPY.
     pub async fn save(
         &self,
-        outside: &Client,
         digest: &str,
         (start, end): (i64, i64),
         copy: impl AsyncFn(i64) -> Result<(), Error>,
     ) -> anyhow::Result<i64> {
         self.until_committed(async || {
-            self.client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
+            self.client.batch_execute("BEGIN ISOLATION LEVEL READ COMMITTED").await?;
             let holder = self.holder(digest).await?;
             let saved = holder.as_ref().map(|record| record.rows_saved);
             let next = holder.filter(|it| (start..end).contains(&it.rows_saved));
@@ -238,9 +237,11 @@ impl Ledger<'_> {
                 copy(next.rows_saved).await?;
             }
             // COPY goes by name, so only now is it known which table that has reached.
-            ensure!(self.table.is_unchanged(outside).await?, self.table.overtaken());
-            if let Some(next) = &next {
-                self.advance(&next.digest, end).await?;
+            ensure!(self.table.is_unchanged(self.client).await?, self.table.overtaken());
+            if let Some(next) = &next
+                && !self.advance(next, end).await?
+            {
+                return Ok(None);
             }
             let saved = saved.filter(|saved| *saved >= start);
             Ok(Some(saved.context("another command has started this load again")?))
@@ -263,9 +264,12 @@ impl Ledger<'_> {
         Ok(holder)
     }
 
-    async fn advance(&self, digest: &str, rows_saved: i64) -> Result<u64, Error> {
-        let sql = "UPDATE tidemark_loads SET rows_saved = $3 WHERE table_id = $1 AND digest = $2";
-        self.client.execute(sql, &[&self.table.id, &digest, &rows_saved]).await
+    /// Says whether the record was still as it was read.
+    async fn advance(&self, record: &Record, end: i64) -> Result<bool, Error> {
+        let sql = "UPDATE tidemark_loads SET rows_saved = $5 \
+            WHERE table_id = $1 AND digest = $2 AND rows_saved = $3 AND sample = $4";
+        let Record { digest, rows_saved, sample, .. } = record;
+        Ok(self.client.execute(sql, &[&self.table.id, digest, rows_saved, sample, &end]).await? > 0)
     }
 
     async fn insert(&self, id: &str, record: &Record) -> Result<u64, Error> {

@@ -53,7 +53,6 @@ pub struct Args {
 /// One file on its way into the table.
 struct Load<'a> {
     runtime: &'a Runtime,
-    server: &'a Server,
     session: &'a Session,
     table: &'a Table,
     ledger: &'a Ledger<'a>,
@@ -84,7 +83,7 @@ pub fn run(args: Args, runtime: &Runtime) -> anyhow::Result<()> {
             .block_on(Input::fetch(path, &args.credentials))
             .with_context(|| name.clone())?;
         let (table, ledger, options) = (&table, &ledger, &args.options);
-        let load = Load { runtime, server: &args.server, session, table, ledger, input, options };
+        let load = Load { runtime, session, table, ledger, input, options };
         let outcome = load.run(args.again).with_context(|| name.clone())?;
         say(format_args!("{name}: {outcome}"));
     }
@@ -251,12 +250,12 @@ impl Load<'_> {
 
     /// A table with a primary key gets the whole row with all the others.
     async fn put_right(&self, line: &FinishedLine) -> anyhow::Result<()> {
-        let outside = self.server.connect().await?.client;
+        // The DELETE is of the table that the held epoch has, and cannot commit once that is gone.
+        ensure!(self.table.is_unchanged(&self.session.client).await?, self.table.overtaken());
         line.delete_half(self.table, &self.session.client).await?;
         if !self.table.is_keyed {
             self.copy(line.whole_row.clone().into()).await?;
         }
-        ensure!(self.table.is_unchanged(&outside).await?, self.table.overtaken());
         Ok(())
     }
 
@@ -356,7 +355,6 @@ impl Load<'_> {
         checked: &[(usize, u128)],
     ) -> anyhow::Result<(i64, i64)> {
         let (mut start, mut loaded, mut expired) = (0, 0, 0);
-        let outside = self.runtime.block_on(self.server.connect())?.client;
         self.read_checked(Pass::Loading, checked, async |chunk| {
             let lengths: Vec<_> = chunk.rows().map(<[u8]>::len).collect();
             let (data, end) = (Bytes::from(chunk.data), start + lengths.len() as i64);
@@ -365,7 +363,7 @@ impl Load<'_> {
                 self.session.client.batch_execute("BEGIN").await.map_err(explain)?;
                 self.copy(data).await.map_err(explain)?;
                 self.session.client.batch_execute("COMMIT").await.map_err(explain)?;
-                let is_unchanged = self.table.is_unchanged(&outside).await;
+                let is_unchanged = self.table.is_unchanged(&self.session.client).await;
                 ensure!(is_unchanged.map_err(explain)?, self.table.overtaken());
                 loaded += end - start;
             } else if saved < end {
@@ -373,7 +371,7 @@ impl Load<'_> {
                     let skipped: usize = lengths[..(from - start) as usize].iter().sum();
                     self.copy(data.slice(skipped..)).await
                 };
-                saved = self.ledger.save(&outside, digest, (start, end), copy).await?;
+                saved = self.ledger.save(digest, (start, end), copy).await?;
                 if saved < end {
                     loaded += end - saved;
                     expired += self.session.take_expired_rows();

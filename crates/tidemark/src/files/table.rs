@@ -71,8 +71,8 @@ impl Table {
         bail!("there is no table \"{name}\"; create it first")
     }
 
-    /// Whether its name still means this table, and that has not been truncated. The client must
-    /// not be in a transaction, whose catalog may be an earlier one.
+    /// Whether its name still means this table, and that has not been truncated. A transaction
+    /// that holds an epoch is told how it was then.
     pub async fn is_unchanged(&self, client: &Client) -> Result<bool, tokio_postgres::Error> {
         let sql = "SELECT oid::bigint AS id, (relfilenode - oid)::bigint AS truncations \
             FROM pg_catalog.pg_class WHERE relname = $1";

@@ -27,7 +27,6 @@ impl Desk {
         let (mut from_client, mut to_client) = listener.accept().await.unwrap().0.into_split();
         let (mut from_node, mut to_node) = TcpStream::connect(address).await.unwrap().into_split();
         tokio::spawn(async move { tokio::io::copy(&mut from_node, &mut to_client).await });
-        tokio::spawn(pass_on(listener, address.to_owned()));
         let mut buffer = vec![0; 1 << 16];
         let held = loop {
             let count = from_client.read(&mut buffer).await.unwrap();
@@ -58,14 +57,6 @@ impl Desk {
     }
 }
 
-/// A command's further connections are not stalled.
-async fn pass_on(listener: TcpListener, address: String) {
-    while let Ok((mut client, _)) = listener.accept().await {
-        let mut node = TcpStream::connect(&address).await.unwrap();
-        tokio::spawn(async move { tokio::io::copy_bidirectional(&mut client, &mut node).await });
-    }
-}
-
 impl Stalled {
     /// What the command says, on success or on failure.
     async fn finish(self) -> Result<String, String> {
@@ -87,6 +78,8 @@ const TICKET: &str = "INSERT INTO tidemark_loads (table_id, digest)";
 /// And this once for its record, and then for each part.
 const COMMIT: &str = "COMMIT";
 const BEGIN: &str = "BEGIN ISOLATION";
+/// This comes for each part that it checks, and then for each that it saves.
+const COPY: &str = "COPY \"t\"";
 
 #[tokio::test(flavor = "multi_thread")]
 async fn loads_that_overlap_on_a_growing_file_save_each_row_once() {
@@ -152,6 +145,24 @@ async fn half_a_line_is_put_right_once_whichever_command_comes_first() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn half_a_line_is_not_put_right_in_a_table_that_was_emptied_meanwhile() {
+    let desk = Desk::start(CREATE).await;
+    desk.write("half.csv", "n\n1\n2");
+    desk.write("t.csv", "n\n1\n23\n");
+    for statement in [TICKET, "SELECT concat_ws", COMMIT] {
+        for change in ["TRUNCATE t", &format!("DROP TABLE t; {CREATE}")] {
+            desk.rows("TRUNCATE t").await;
+            desk.run(&["load", "t", "half.csv"]).unwrap();
+            let load = desk.stall(LOAD, statement, 1).await;
+            desk.rows(change).await;
+            desk.rows("INSERT INTO t VALUES (2, NULL)").await;
+            let said = load.finish().await.unwrap_err();
+            assert_eq!(desk.rows("SELECT n FROM t").await, ["2"], "{statement}, {change}: {said}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_interrupted_load_is_remembered_when_a_longer_copy_takes_over() {
     let desk = Desk::start(CREATE).await;
     desk.write_numbers("t.csv", 20, 500_000);
@@ -189,6 +200,8 @@ async fn a_load_saves_nothing_into_a_table_that_was_emptied_meanwhile() {
     let changes = [
         (COMMIT, "TRUNCATE t"),
         (BEGIN, "TRUNCATE t"),
+        (COPY, "TRUNCATE t"),
+        (COPY, "DROP TABLE t; CREATE TABLE t (n int, filler text)"),
         (COMMIT, "BEGIN; TRUNCATE t; CREATE TABLE other (n int); COMMIT"),
         (BEGIN, "DROP TABLE t; CREATE TABLE t (filler text, n int)"),
         (COMMIT, "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t; TRUNCATE t"),
