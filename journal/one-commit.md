@@ -63,11 +63,18 @@ With autocommit on, the driver sends a Sync after about 255 statements. The late
 | Refuse unnamed writes after any named batch | It stops right programs of every driver. And the first part is saved under the name, so the mended program's retry loses the rest. |
 | **Refuse the first part, at its 251st statement** | Chosen. Nothing is saved, and the manual already asked for a block. |
 
-Other drivers keep a batch in one transaction, so the refusal must know this one. It asks a write for one row, and has a default `application_name`. Either will do.
-From reading, it is missed with `preferQueryMode=simple`, and for one text of hundreds of statements under another application's name.
+Other drivers keep a batch in one transaction, so the refusal must know this one. It asks a write for one row, has a default `application_name`,
+and starts a connection with its own list of settings. Any of them will do.
+
+With `preferQueryMode=simple` each statement of a batch is a transaction: a batch of 3, sent twice, left 5 rows. Refusing the first would not stop the others,
+which are already on their way. So there the `SET write_id` is refused, unless it is in a block or shares a text with its write. That also stops programs
+that name single statements in this mode. Nothing tells them from the others until it is too late.
 
 ## Flight's closed streams
 
 [A recording](bugs/flight_closed_ingest_saved_in_part.md) shows the same frames for a failed source and a finished one. Demanding a count of rows from every client but ADBC
 would refuse the standard clients of Rust, Go, Java and C++. So the count is optional, and checked if it is given. One case has a safe default: a stream
 without any batch has no rows to double, so its name is left unsaved for the retry. An ingest that creates its table now does so in its commit, where it did so first.
+
+One option is untried. The first try cannot be judged, but its retry could: if a name were kept with its write's count of rows, an ingest that repeats it with
+another count could get an error in place of success. That makes every stored name longer.

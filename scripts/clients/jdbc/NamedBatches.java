@@ -11,6 +11,15 @@ public final class NamedBatches {
       send(option, "long:1", 1000, true);
       send(option, "long:1", 1000, false);
     }
+    for (boolean autoCommit : new boolean[] {true, false, false}) {
+      send("&ApplicationName=loader&preferQueryMode=simple", "simple:1", 3, autoCommit);
+    }
+    try (Connection db = DriverManager.getConnection(System.getenv("URL") + "&ApplicationName=a")) {
+      String text = "SET LOCAL write_id = 'text:1'" + "; INSERT INTO t VALUES (0)".repeat(1000);
+      db.createStatement().execute(text);
+    } catch (SQLException refusal) {
+      System.out.println(refusal.getSQLState());
+    }
   }
 
   private static void send(String option, String name, int rows, boolean autoCommit) {

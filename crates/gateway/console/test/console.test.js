@@ -281,6 +281,8 @@ test("a text commits in steps only where it cannot as one", async (context) => {
     "INSERT 0 2: rolled back, and not saved",
   ]);
   assert.deepEqual((await post(page, "FLUSH; SELECT sum(n) FROM kept")).results[1].rows, [["5"]]);
+  await run(page, `SET LOCAL TimeZone = 'Asia/Tokyo'; ${alone}; SHOW TimeZone`);
+  assert.match(await page.locator("main").getByRole("alert").innerText(), /^25001: /);
   await run(page, "CREATE TABLE made AS SELECT 41 + 1 AS n; SELECT * FROM made");
   await card(page, "1 row").getByText("42").waitFor();
 });

@@ -88,9 +88,11 @@ impl Connection {
     pub(super) fn with_own_rows(&mut self, plan: &Arc<Plan>) -> Result<Arc<Plan>> {
         let mut plan = plan.clone();
         let Some(unsaved) = &mut self.transaction.unsaved else { return Ok(plan) };
-        for table in plan.clone().reads.iter().map(|table| table.id) {
-            if is_provisional(table) && unsaved.has_rows_of(table) {
-                plan = plan.with_rows(table, unsaved.rows_of(table)?.collect())?;
+        for table in plan.clone().reads.iter().filter(|it| is_provisional(it.id)) {
+            let is_filled = self.transaction.draft.filled.contains_key(&table.id);
+            if is_filled || unsaved.has_rows_of(table.id) {
+                self.transaction.read_own.insert(table.name.clone());
+                plan = plan.with_rows(table.id, unsaved.rows_of(table.id)?.collect())?;
             }
         }
         Ok(plan)

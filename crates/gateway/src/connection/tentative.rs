@@ -107,7 +107,14 @@ impl Connection {
             // Another connection may have created the view that it was to create or replace.
             let is_replacement = |error: &Error| error.code == Code::ACTIVE_TRANSACTION;
             drafted.map_err(|it| if is_replacement(&it) { overtaken(it) } else { it })?;
-            match (old.filled_by(index), self.transaction.draft.created_by(next), &mut unsaved) {
+            let created = self.transaction.draft.created_by(next);
+            if let Definition::CreateTable { table, .. } = &step.definition
+                && (old.created_by(index).is_some() && created.is_none())
+                && self.transaction.read_own.contains(&table.name)
+            {
+                return Err(created_first(&table.name));
+            }
+            match (old.filled_by(index), created, &mut unsaved) {
                 (Some((_, count)), Some(id), _) => {
                     _ = self.transaction.draft.filled.insert(id, count)
                 }

@@ -1,6 +1,6 @@
 //! Transactions. A connection is always in one, which is implicit until BEGIN.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use tidemark_base::{Code, Error, Result};
@@ -44,6 +44,8 @@ pub struct Transaction {
     /// What its writes have needed.
     pub used_privileges: Vec<(Arc<Relation>, Privilege)>,
     pub draft: Draft,
+    /// The new streams that it has read as it wrote them. No other connection's can take their place.
+    pub read_own: HashSet<String>,
     pub oids: Oids,
     /// Whether its definitions wait for the commit.
     pub is_drafting: bool,
@@ -82,6 +84,7 @@ impl Transaction {
             unsaved: None,
             used_privileges: Vec::new(),
             draft: Draft::default(),
+            read_own: HashSet::new(),
             oids: Oids::default(),
             is_drafting: false,
             is_explicit: false,
@@ -147,6 +150,10 @@ impl Transaction {
 }
 
 impl Connection {
+    pub fn has_local_settings(&self) -> bool {
+        self.transaction.lasting_settings.is_some()
+    }
+
     pub fn block(&self) -> Block {
         self.transaction.block
     }

@@ -245,13 +245,14 @@ impl Run {
         Ok(())
     }
 
-    /// A block or a name asks for one transaction, so those are never split.
+    /// A block, a name or a SET LOCAL asks for one transaction, so those are never split.
     fn must_split(&self, statement: &Statement, error: &Error) -> bool {
         self.splits
             && matches!(statement, Statement::Define(_))
             && error.code == Code::ACTIVE_TRANSACTION
             && self.connection.block() == Block::None
             && self.connection.settings().write_id.is_none()
+            && !self.connection.has_local_settings()
     }
 
     async fn execute(&mut self, prepared: &Prepared, is_last: bool) -> Result<Option<Outcome>> {

@@ -22,9 +22,6 @@ use crate::value::{Format, excerpt};
 
 /// The most open portals on one connection.
 const MAX_PORTALS: usize = 100;
-/// The driver sends a Sync after about 255.
-const MAX_NAMED_JDBC_STATEMENTS: usize = 250;
-const JDBC: &str = "PostgreSQL JDBC Driver";
 
 /// A prepared statement, and the types of its parameters and columns as the client knows them.
 pub struct Named {
@@ -245,24 +242,6 @@ impl Client {
             Some(cursor) => self.send_rows(cursor, &portal.formats, limit).await,
             None => Err(Code::WRONG_STATE.error("the portal has already been run")),
         }
-    }
-
-    /// With autocommit on, JDBC ends the transaction within a long batch, so a name would cover only its
-    /// first part. That driver is known by its name, or else by asking a write for one row.
-    fn check_not_split(&mut self, statement: &Statement, limit: u64) -> Result<()> {
-        self.executed += 1;
-        let settings = self.connection.settings();
-        if self.executed > MAX_NAMED_JDBC_STATEMENTS
-            && settings.write_id.is_some()
-            && self.connection.block() == Block::None
-            && (limit == 1 && statement.is_write() || settings.get("application_name")? == JDBC)
-        {
-            return Err(Code(*b"25P01").error(format!(
-                "JDBC would save a batch of over {MAX_NAMED_JDBC_STATEMENTS} statements in parts, \
-                 of which write_id names only the first; call setAutoCommit(false)"
-            )));
-        }
-        Ok(())
     }
 
     /// Whether an implicit transaction ends after a statement, if that matters to it.

@@ -5,6 +5,7 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::access::Verifier;
 use tidemark_query::{Client, Protocol};
 
+use super::jdbc;
 use super::wire::{Body, Wire, violation};
 use crate::Shared;
 use crate::accept::tls_required;
@@ -20,7 +21,7 @@ const GSS_REQUEST: i32 = 80_877_104;
 
 pub enum Request {
     Cancel { pid: i32, secret: i32 },
-    Connect(Admitted, Settings),
+    Connect { admitted: Admitted, settings: Settings, is_jdbc: bool },
 }
 
 /// Learns what a client wants. One that wants to connect has proved who it is.
@@ -70,7 +71,8 @@ pub async fn greet(wire: &mut Wire, shared: &Shared) -> Result<Request> {
     wire.send(Authentication::Ok);
     let client = Client { user, protocol: Protocol::Postgres, address };
     let (admitted, of_role) = shared.admit(client).await?;
-    Ok(Request::Connect(admitted, settings(of_role, &parameters)?))
+    let settings = settings(of_role, &parameters)?;
+    Ok(Request::Connect { admitted, settings, is_jdbc: jdbc::has_sent(&parameters) })
 }
 
 /// Gives the server's own proof, if the client's is right.

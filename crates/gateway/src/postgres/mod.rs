@@ -7,6 +7,7 @@
 mod arrays;
 mod asyncpg;
 mod extended;
+mod jdbc;
 mod login;
 mod padding;
 mod reply;
@@ -62,6 +63,7 @@ struct Client {
     state: State,
     /// How many statements the extended protocol has run since the last Sync.
     executed: usize,
+    began_as_jdbc: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -99,11 +101,11 @@ async fn serve(socket: Socket, batching: Batching, shared: Arc<Shared>) {
         Ok(Request::Cancel { pid, secret }) => {
             return shared.engine.sessions().cancel(pid, secret).await;
         }
-        Ok(Request::Connect(admitted, settings)) => {
+        Ok(Request::Connect { admitted, settings, is_jdbc }) => {
             deadline.lift();
             let connection = Connection::new(shared.clone(), admitted, settings);
             let error;
-            (wire, error) = Client::new(wire, shared, connection).serve().await;
+            (wire, error) = Client::new(wire, shared, connection, is_jdbc).serve().await;
             error
         }
         Err(error) => Some(error),
@@ -115,7 +117,12 @@ async fn serve(socket: Socket, batching: Batching, shared: Arc<Shared>) {
 }
 
 impl Client {
-    fn new(mut wire: Wire, shared: Arc<Shared>, connection: Connection) -> Self {
+    fn new(
+        mut wire: Wire,
+        shared: Arc<Shared>,
+        connection: Connection,
+        began_as_jdbc: bool,
+    ) -> Self {
         wire.max_message_bytes = wire::MAX_MESSAGE_BYTES;
         let (session, interrupt) = (connection.session(), connection.interrupt());
         wire.send(BackendKeyData::new(session.pid(), SecretKey::I32(session.secret())));
@@ -130,6 +137,7 @@ impl Client {
             told: None,
             state,
             executed: 0,
+            began_as_jdbc,
         }
     }
 
@@ -282,6 +290,9 @@ impl Client {
     }
 
     async fn simple_statement(&mut self, statement: Statement, is_last: bool) -> Result<()> {
+        if is_last {
+            self.check_last_of_text(&statement)?;
+        }
         let prepare = self.connection.prepare(statement, &[]);
         let prepared = wait(&mut self.wire, &self.interrupt, prepare).await?;
         if !prepared.parameters.is_empty() {

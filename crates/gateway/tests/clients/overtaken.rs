@@ -42,6 +42,22 @@ async fn an_overtaken_text_has_one_table_of_each_name() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_text_that_has_read_its_new_stream_does_not_commit_with_anothers() {
+    let (server, client) = Server::with("CREATE TABLE copy (n int)").await;
+    let other = server.connect("").await.unwrap();
+    for create in ["AS SELECT 1 AS n", "(n int); INSERT INTO s VALUES (1)"] {
+        let text =
+            format!("CREATE TABLE IF NOT EXISTS s {create}; INSERT INTO copy SELECT * FROM s");
+        assert_eq!(ask(&client, &format!("{text}; BEGIN")).await, "");
+        assert_eq!(ask(&other, "CREATE TABLE s AS SELECT 2 AS n").await, "");
+        assert_eq!(ask(&client, "COMMIT").await, "40001", "{create}");
+        assert_eq!(ask(&other, "FLUSH; SELECT n, (SELECT count(*) FROM copy) FROM s").await, "2|0");
+        assert_eq!(ask(&other, "DROP TABLE s").await, "");
+    }
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_block_does_not_replace_a_view_that_another_has_created_meanwhile() {
     let (server, client) = Server::with("").await;
     let other = server.connect("").await.unwrap();
