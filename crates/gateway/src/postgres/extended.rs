@@ -99,7 +99,7 @@ impl Client {
         let hints = oids.iter().enumerate().map(hint).collect::<Result<Vec<_>>>()?;
         let unpadded = match &mut statement {
             Statement::Planned(query, _) | Statement::Declare { query, .. } => {
-                padding::adapt(query, oids)
+                padding::adapt(query, oids)?
             }
             _ => BTreeSet::new(),
         };

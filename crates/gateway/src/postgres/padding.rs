@@ -2,8 +2,9 @@
 //!
 //! Such a value is read as a text without the blanks at its end. PostgreSQL does the same where it
 //! stores, compares or casts the value. Elsewhere it may keep them, so a value that has any is refused.
+//! Where the type would spread to other values, as through `coalesce`, the statement is refused.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use pgwire::api::Type;
@@ -11,34 +12,37 @@ use tidemark_base::Result;
 use tidemark_sql::sqlparser::ast::*;
 use tidemark_sql::{parse_expr, refusal};
 
+/// Functions whose result and other arguments never become a `bpchar`.
+const TEXT_FUNCTIONS: &str = "ascii btrim char_length character_length concat concat_ws date_part \
+    date_trunc format initcap left length lower lpad ltrim md5 octet_length regexp_like \
+    regexp_replace repeat replace reverse right rpad rtrim split_part starts_with string_agg \
+    strpos substr to_char to_date to_timestamp translate upper";
+
 /// Rewrites a statement whose parameters have these types. Returns those that must have no padding.
-pub fn adapt(statement: &mut Statement, oids: &[i32]) -> BTreeSet<usize> {
-    let bpchar = Type::BPCHAR.oid().cast_signed();
+pub fn adapt(statement: &mut Statement, oids: &[i32]) -> Result<BTreeSet<usize>> {
+    let (bpchar, mut unpadded) = (Type::BPCHAR.oid().cast_signed(), BTreeSet::new());
     if !oids.contains(&bpchar) {
-        return BTreeSet::new();
+        return Ok(unpadded);
     }
     let padded = |expr: &Expr| parameter(expr).filter(|&index| oids.get(index) == Some(&bpchar));
-    // How often each is used, less the uses that drop its padding.
-    let mut uses = BTreeMap::<usize, isize>::new();
-    let mut count = |expr: &Expr, by| {
-        padded(expr).into_iter().for_each(|index| *uses.entry(index).or_default() += by)
-    };
-    stored_values(statement).into_iter().for_each(|value| count(value, -1));
+    let is_padded = |expr: &Expr| padded(expr).is_some();
+    let count = |exprs: Vec<&Expr>| exprs.into_iter().filter_map(padded).count();
+    let (mut uses, mut known_uses) = (0, count(stored(statement)) + count(shown(statement)));
+    unpadded.extend(shown(statement).into_iter().filter_map(padded));
     let _ = visit_expressions_mut(statement, |expr| {
-        count(expr, 1);
-        cast_operands(expr).into_iter().for_each(|operand| count(operand, -1));
-        let mut compared = compared_operands(expr);
-        // The first is compared with each of the others.
-        if let [first, others @ ..] = &compared[..]
-            && (padded(first).is_some() || others.iter().all(|it| padded(it).is_some()))
-        {
-            compared.iter().for_each(|operand| count(operand, -1));
-            compared.retain(|operand| padded(operand).is_none());
-            compared.into_iter().for_each(compare_as_bpchar);
+        uses += usize::from(is_padded(expr));
+        known_uses += count(cast_operands(expr)) + count(text_operands(expr));
+        unpadded.extend(text_operands(expr).into_iter().filter_map(padded));
+        for operand in compared_operands(expr, is_padded) {
+            match is_padded(operand) {
+                true => known_uses += 1,
+                false => compare_as_bpchar(operand),
+            }
         }
         ControlFlow::<()>::Continue(())
     });
-    uses.into_iter().filter(|(_, count)| *count > 0).map(|(index, _)| index).collect()
+    let construct = "a bpchar in or beside coalesce, CASE, a subquery or the like";
+    (uses == known_uses).then_some(unpadded).ok_or_else(|| refusal(construct, "send it as text"))
 }
 
 pub fn check_unpadded(value: Option<&[u8]>) -> Result<()> {
@@ -61,35 +65,115 @@ fn parameter(expr: &Expr) -> Option<usize> {
     }
 }
 
-fn stored_values(statement: &Statement) -> Vec<&Expr> {
+fn stored(statement: &Statement) -> Vec<&Expr> {
     match statement {
-        Statement::Insert(Insert { source: Some(source), .. })
-            if let SetExpr::Values(values) = &*source.body =>
-        {
-            values.rows.iter().flat_map(|row| row.iter()).collect()
-        }
+        Statement::Insert(Insert { source: Some(source), .. }) => match &*source.body {
+            SetExpr::Values(values) => values.rows.iter().flat_map(|row| row.iter()).collect(),
+            body => items(body),
+        },
         Statement::Update(update) => update.assignments.iter().map(|it| &it.value).collect(),
         _ => Vec::new(),
     }
+}
+
+fn shown(statement: &Statement) -> Vec<&Expr> {
+    if let Statement::Query(query) = statement { items(&query.body) } else { Vec::new() }
+}
+
+fn items(body: &SetExpr) -> Vec<&Expr> {
+    let items = body.as_select().into_iter().flat_map(|select| &select.projection);
+    let exprs = items.filter_map(|item| match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+        _ => None,
+    });
+    exprs.collect()
 }
 
 fn cast_operands(expr: &Expr) -> Vec<&Expr> {
     match expr {
         Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => vec![left, right],
         Expr::Cast { expr, .. } | Expr::IsNull(expr) | Expr::IsNotNull(expr) => vec![expr],
+        // Several values take the type of the column.
+        Expr::InList { expr, list, .. }
+            if matches!(**expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
+                && list.len() > 1
+                && list.iter().all(|it| matches!(it, Expr::Value(_))) =>
+        {
+            list.iter().collect()
+        }
         _ => Vec::new(),
     }
 }
 
-fn compared_operands(expr: &mut Expr) -> Vec<&mut Expr> {
+/// The operands whose padding may count, but whose type goes no further.
+fn text_operands(expr: &Expr) -> Vec<&Expr> {
     use BinaryOperator::*;
     match expr {
+        Expr::Like { expr, pattern, any: false, .. }
+        | Expr::ILike { expr, pattern, any: false, .. }
+        | Expr::SimilarTo { expr, pattern, .. }
+        | Expr::Position { expr, r#in: pattern }
+        | Expr::BinaryOp {
+            left: expr,
+            op:
+                PGLikeMatch | PGILikeMatch | PGNotLikeMatch | PGNotILikeMatch | PGRegexMatch
+                | PGRegexIMatch | PGRegexNotMatch | PGRegexNotIMatch,
+            right: pattern,
+        } => vec![expr, pattern],
+        Expr::Substring { expr, .. } | Expr::Trim { expr, .. } => vec![expr],
+        Expr::Function(Function { name, args: FunctionArguments::List(list), .. })
+            if is_text_function(name) =>
+        {
+            let exprs = list.args.iter().filter_map(|argument| match argument {
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
+                _ => None,
+            });
+            exprs.collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// The operands of a test, if each of its comparisons has a `bpchar` on one side.
+fn compared_operands(expr: &mut Expr, is_padded: impl Fn(&Expr) -> bool) -> Vec<&mut Expr> {
+    use BinaryOperator::*;
+    let is_literal = |it: &Expr| matches!(it, Expr::Value(_)) && parameter(it).is_none();
+    let (is_known, operands): (_, Vec<&mut Expr>) = match expr {
         Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }
         | Expr::IsDistinctFrom(left, right)
-        | Expr::IsNotDistinctFrom(left, right) => vec![left, right],
-        Expr::Between { expr, low, high, .. } => vec![expr, low, high],
-        Expr::InList { expr, list, .. } => [&mut **expr].into_iter().chain(list).collect(),
-        _ => Vec::new(),
+        | Expr::IsNotDistinctFrom(left, right) => {
+            (is_padded(left) || is_padded(right), vec![left, right])
+        }
+        Expr::Between { expr, low, high, .. } => {
+            (is_padded(expr) || is_padded(low) && is_padded(high), vec![expr, low, high])
+        }
+        Expr::InList { expr, list, .. } => {
+            let is_known = match &list[..] {
+                [only] => is_padded(expr) || is_padded(only),
+                all => is_padded(expr) && all.iter().all(|it| is_padded(it) || is_literal(it)),
+            };
+            (is_known, [&mut **expr].into_iter().chain(list).collect())
+        }
+        _ => Default::default(),
+    };
+    if is_known && operands.iter().all(|it| has_certain_type(it)) { operands } else { Vec::new() }
+}
+
+fn is_text_function(name: &ObjectName) -> bool {
+    let name = name.to_string();
+    TEXT_FUNCTIONS.split(' ').any(|it| it.eq_ignore_ascii_case(&name))
+}
+
+/// Whether it is a `varchar` here just where it is one in PostgreSQL. Of `coalesce` that is not so.
+fn has_certain_type(expr: &Expr) -> bool {
+    match expr {
+        Expr::Nested(inner) => has_certain_type(inner),
+        Expr::Function(call) => is_text_function(&call.name),
+        Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Value(_) => true,
+        Expr::Cast { .. } | Expr::BinaryOp { .. } | Expr::Substring { .. } | Expr::Trim { .. } => {
+            true
+        }
+        _ => false,
     }
 }
 

@@ -285,17 +285,31 @@ async fn a_padded_parameter_is_refused_where_postgres_would_keep_its_padding() {
         Err(error) => code(error),
     };
     for (value, if_padded, otherwise) in [
-        ("coalesce($1, '')", "0A000", "a"),
+        ("coalesce($1, '') = v", "0A000", "0A000"),
+        ("CASE WHEN true THEN $1 END = 'a '", "0A000", "0A000"),
+        ("CASE v WHEN $1 THEN 1 END", "0A000", "0A000"),
+        ("coalesce(v, '') = $1", "0A000", "0A000"),
+        ("(SELECT $1) = v", "0A000", "0A000"),
+        ("$1 IN (SELECT v FROM t)", "0A000", "0A000"),
+        ("v BETWEEN '' AND $1", "0A000", "0A000"),
+        ("coalesce($1::text, '') = v", "false", "false"),
+        ("octet_length($1) * 10 + length($1)", "0A000", "11"),
+        ("$1 ~ 'a$' AND 'a' LIKE $1", "0A000", "true"),
+        ("v IN ($1, $1) OR v IN ($1, 'b')", "false", "false"),
         ("$1 LIKE 'a %'", "0A000", "false"),
         ("concat($1, '|', $1 || '|')", "0A000", "a|a|"),
         ("$1 = 'a ' AND 'a    ' <= $1 AND $1 <> 'a '::text", "true", "true"),
         ("$1 IN ('a  ', 'b') AND $1 BETWEEN 'a ' AND 'b'", "true", "true"),
-        ("v = $1 AND v IN ($1, $1) AND w <> $1", "true", "true"),
+        ("v = $1 AND v IN ($1) AND w <> $1", "true", "true"),
     ] {
         let sql = format!("SELECT ({value})::text FROM t");
         assert_eq!([answer(&sql, "a  ").await, answer(&sql, "a").await], [if_padded, otherwise]);
     }
-    assert_eq!(answer("SELECT $1", "a ").await, "0A000");
+    assert_eq!([answer("SELECT $1", "a ").await, answer("SELECT $1", "a").await], ["0A000", "a"]);
+    assert_eq!(answer("SELECT $1 UNION SELECT v FROM t", "a").await, "0A000");
+    assert_eq!(answer("SELECT v FROM t x WHERE x.v = $1", "a").await, "a ");
+    let hidden = "SELECT c FROM (SELECT coalesce(v, '') AS c FROM t) s WHERE c = $1";
+    assert_eq!(answer(hidden, "a").await, "0A000");
     assert_eq!(answer("INSERT INTO t VALUES ($1, $1)", "b  ").await, "");
     assert_eq!(answer("UPDATE t SET w = $1 WHERE v = $1", "a  ").await, "");
     assert_eq!(ask(&client, "SELECT * FROM t ORDER BY v").await, "a |a;b|b");

@@ -14,8 +14,10 @@ use tidemark_catalog::ColumnType::{self, *};
 use super::call::no_function;
 use super::coerce::{null_of, picked};
 use super::expr::choose;
+use super::subquery::outer_column;
 use super::{Binder, Typed, refuse};
 use crate::functions::{Former, IntervalPart, Kernel, Unit, check_template};
+use crate::refusal;
 use crate::types::{Context, can_cast, is_exact, is_float, is_integer, is_time, numeric};
 use crate::value::MICROS_PER_DAY;
 use crate::{Zone, error};
@@ -138,6 +140,12 @@ impl Binder<'_> {
             ("pg_typeof", [value]) => text(&value.type_name()),
             // What is compared with a `bpchar` parameter loses its padding too, unless it is a text.
             ("pg_tidemark_beside_bpchar", [value]) if !self.for_view => match value.data_type {
+                // It may come from a `coalesce`, whose type differs from PostgreSQL's.
+                _ if (value.expr.try_as_col().or(outer_column(&value.expr)))
+                    .is_some_and(|it| it.relation.is_none()) =>
+                {
+                    return Err(refusal("a bpchar beside a subquery's column", "send it as text"));
+                }
                 None | Some(Varchar { .. }) => self.scalar("rtrim", args.to_vec())?,
                 Some(_) => value.clone(),
             },
