@@ -11,9 +11,11 @@ use std::slice::from_ref;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema};
 use datafusion::logical_expr::{Expr, ExprSchemable};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr as Sql, UnaryOperator};
 use tidemark_base::{Error, Result};
 use tidemark_catalog::ColumnType::Boolean;
 
+use super::call::function_name;
 use super::grouping::collect;
 use super::subquery::{has_subquery, outer_column, references_in};
 use super::{Binder, Typed, visit};
@@ -50,6 +52,8 @@ impl Binder<'_> {
             let may_hide_key = |part: &Expr, read: &Expr| {
                 (is_cast || part.get_type(input).is_ok_and(|it| discriminant(&it) == kind))
                     && !self.written.is_made(part)
+                    && (is_cast || !self.written.is_implied(part))
+                    && !self.written.stay_apart(&key.expr, part)
                     && operands.is_subset(&operands_of(read))
                     && (has_subquery(read) || !has_subquery(&derived))
             };
@@ -82,6 +86,7 @@ impl Binder<'_> {
         });
         is_rewritten
             && key != other
+            && !self.written.stay_apart(&key.expr, &other.expr)
             && [key.data_type, other.data_type] == [Some(Boolean); 2]
             && operands_of(&key.expr) == operands_of(&other.expr)
     }
@@ -98,6 +103,34 @@ impl Binder<'_> {
             false => Ok(()),
         }
     }
+}
+
+/// What an expression does last, casts and NOT aside, unless PostgreSQL may make something else of it.
+pub(super) fn operation(mut sql: &Sql) -> Option<String> {
+    use BinaryOperator::*;
+    while let Sql::Nested(expr)
+    | Sql::Cast { expr, .. }
+    | Sql::UnaryOp { op: UnaryOperator::Not, expr } = sql
+    {
+        sql = expr;
+    }
+    Some(match sql {
+        // `date(ts)` is a cast.
+        Sql::Function(call) => function_name(&call.name).ok().filter(|name| name != "date")?,
+        Sql::Floor { .. } => "floor".into(),
+        Sql::Ceil { .. } => "ceil".into(),
+        Sql::Extract { .. } => "extract".into(),
+        Sql::BinaryOp { op: op @ (Plus | Minus | Multiply | Divide | Modulo), .. } => {
+            op.to_string()
+        }
+        Sql::BinaryOp { op: Eq | NotEq, .. } | Sql::InList { .. } => "=".into(),
+        Sql::BinaryOp { op: Lt | LtEq | Gt | GtEq, .. } | Sql::Between { .. } => "<".into(),
+        Sql::IsNull(_) | Sql::IsNotNull(_) => "is null".into(),
+        Sql::BinaryOp {
+            op: PGLikeMatch | PGILikeMatch | PGNotLikeMatch | PGNotILikeMatch, ..
+        } => "like".into(),
+        _ => return None,
+    })
 }
 
 fn refuse_over(which: &str) -> Error {

@@ -16,6 +16,7 @@ use tidemark_base::Result;
 use tidemark_catalog::ColumnType::{self, AnyNumeric, Numeric};
 
 use super::grouping::spelling;
+use super::unwritten::operation;
 use super::{Binder, Typed, visit};
 use crate::error;
 use crate::types::{Context, as_numeric, can_cast};
@@ -34,6 +35,8 @@ pub(super) struct Written {
     widening: HashSet<u64>,
     /// For the hash of each written expression, those of its spellings.
     spellings: HashMap<u64, HashSet<u64>>,
+    /// Likewise its [operations](operation).
+    operations: HashMap<u64, HashSet<Option<String>>>,
 }
 
 impl Written {
@@ -75,11 +78,18 @@ impl Written {
             && notes[first_part..].last().is_some_and(|last| last.0 != hash(expr))
         {
             self.spellings.entry(hash(expr)).or_default().insert(hash(spelling(sql)));
+            self.operations.entry(hash(expr)).or_default().insert(operation(sql));
         }
     }
 
     pub(super) fn has_two_spellings(&self, expr: &Expr) -> bool {
         self.spellings.get(&hash(expr)).is_some_and(|all| all.len() > 1)
+    }
+
+    /// Whether two expressions differ whatever casts PostgreSQL adds, and however it rewrites tests.
+    pub(super) fn stay_apart(&self, one: &Expr, other: &Expr) -> bool {
+        let known = |it| self.operations.get(&hash(it)).filter(|all| !all.contains(&None));
+        known(one).zip(known(other)).is_some_and(|(one, other)| one.is_disjoint(other))
     }
 
     pub(super) fn note_cast(&mut self, cast: &Expr, from: ColumnType, to: ColumnType) {
@@ -96,15 +106,18 @@ impl Written {
         self.sized.extend(self.notes.as_ref().map(|_| hash(cast)));
     }
 
+    /// Whether it is a cast that PostgreSQL's parser adds.
+    pub(super) fn is_implied(&self, part: &Expr) -> bool {
+        self.implied.contains(&hash((part, places(part)))) && !self.sized.contains(&hash(part))
+    }
+
     /// Whether only the binder has computed this from those mentions of columns.
     pub(super) fn is_made(&self, part: &Expr) -> bool {
         let places = places(part);
         if matches!(part, Expr::Alias(_) | Expr::Column(_)) || places.is_empty() {
             return false;
         }
-        let placed = hash((part, places));
-        let is_implied = self.implied.contains(&placed) && !self.sized.contains(&hash(part));
-        !is_implied && !self.placed.contains(&placed)
+        !self.is_implied(part) && !self.placed.contains(&hash((part, places)))
     }
 
     /// Whether `part` was ever written within `whole`, if that is known. Several spellings may bind alike.
