@@ -81,4 +81,7 @@ pub use read::Read;
 pub use reader::Reader;
 pub use retention::Lifetime;
 pub use scalar::{Evaluated, Scalar, col, columns_of, position_of, schema_of};
-pub use table::{encode_rows as encode_keyed_rows, join as join_keyed_row, keys_changed_at};
+pub use table::{
+    encode_rows as encode_keyed_rows, join as join_keyed_row, keys_changed_at,
+    respell as respell_keyed_row, split as split_keyed_row,
+};

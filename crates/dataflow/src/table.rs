@@ -108,21 +108,29 @@ pub fn keys_changed_at(
 
 /// The key and the rest of each of some rows of a keyed table, as they are stored.
 pub fn encode_rows(table: &Relation, rows: &RecordBatch) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
-    let Kind::Keyed { primary_key } = &table.kind else {
-        return Err(Error::internal("the table has no primary key"));
-    };
-    let (Table(layout), rows) = (Table::of(table, primary_key), Batch::inserting(rows));
+    let (Table(layout), rows) = (Table::of(table)?, Batch::inserting(rows));
     let (keys, rests) = (layout.encode_keys(&rows), layout.encode_rest(&rows));
     Ok(keys.iter().zip(rests.iter()).map(|(key, rest)| (key.to_vec(), rest.to_vec())).collect())
+}
+
+/// A row's rest, with its key spelled as in another rest.
+pub fn respell(table: &Relation, key: &[u8], rest: &[u8], spelled: &[u8]) -> Result<Vec<u8>> {
+    let (mut rows, mut spellings) = (Entries::default(), Entries::default());
+    rows.push(key, rest);
+    spellings.push(key, spelled);
+    Ok(Table::of(table)?.spelled_as(&rows, &spellings)?.get(0).to_vec())
 }
 
 #[derive(Clone, Debug)]
 pub(crate) struct Table(pub RowLayout);
 
 impl Table {
-    fn of(table: &Relation, keys: &[usize]) -> Self {
+    fn of(table: &Relation) -> Result<Self> {
+        let Kind::Keyed { primary_key } = &table.kind else {
+            return Err(Error::internal("the table has no primary key"));
+        };
         let types = Vec::from_iter(table.columns.iter().map(|column| column.data_type.arrow()));
-        Self(RowLayout::new(&types, keys))
+        Ok(Self(RowLayout::new(&types, primary_key)))
     }
 
     /// Sends a write's rows to their keys' owners. `sequence` orders the rows of one write.
@@ -286,10 +294,15 @@ impl Table {
             spellings.push(rows[at].key, spelled.unwrap_or_default());
             lasts.push(rows[at].key, rows[at].rest.unwrap_or_default());
         }
+        Ok((merges, self.spelled_as(&lasts, &spellings)?))
+    }
+
+    /// The rests of some rows, each with its key spelled as in the matching one of `spellings`.
+    fn spelled_as(&self, rows: &Entries, spellings: &Entries) -> Result<ByteRows> {
         let spellings = self.0.decode_padded(&mut spellings.0.slices())?;
-        let mut columns = self.0.decode_padded(&mut lasts.0.slices())?;
+        let mut columns = self.0.decode_padded(&mut rows.0.slices())?;
         self.0.keys().iter().for_each(|&key| columns[key] = spellings[key].clone());
-        Ok((merges, self.0.encode_rest(&Batch::new(columns, vec![1; keys.len()]))))
+        Ok(self.0.encode_rest(&Batch::new(columns, vec![1; rows.0.len()])))
     }
 
     pub fn decode_stored(&self, keys: &ByteRows, values: &ByteRows) -> Result<Batch> {

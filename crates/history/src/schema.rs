@@ -134,6 +134,11 @@ impl Write {
             Change::Increment { counter } => {
                 format!("UPDATE {} SET n = n + 1 WHERE id = {counter}", counter_table(counter))
             }
+            Change::Store { register } if self.id % 2 == 1 => format!(
+                "INSERT INTO history_registers VALUES ({register}.0, {}) \
+                 ON CONFLICT (id) DO UPDATE SET w = excluded.w",
+                self.id
+            ),
             Change::Store { register } => {
                 format!("INSERT INTO history_registers VALUES ({register}, {})", self.id)
             }
@@ -192,7 +197,7 @@ pub fn setup_sql() -> Vec<String> {
         ),
         ("history_counters_0", "(id int PRIMARY KEY, n int)", 0..COUNTERS, 2, ", 0"),
         ("history_counters_1", "(id int, n int) WITH (shard_by = 'id')", 1..COUNTERS, 2, ", 0"),
-        ("history_registers", "(id int PRIMARY KEY, w bigint)", 0..REGISTERS, 1, ", 0"),
+        ("history_registers", "(id numeric PRIMARY KEY, w bigint)", 0..REGISTERS, 1, ", 0"),
         ("history_tickets_0", "(id int PRIMARY KEY)", 0..TICKETS, 2, ""),
         ("history_tickets_1", "(id int)", 1..TICKETS, 2, ""),
     ];

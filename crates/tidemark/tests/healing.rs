@@ -636,6 +636,66 @@ async fn a_keys_last_write_wins_though_only_the_lost_nodes_had_its_epoch() {
     assert_eq!(values, ["1 100"], "{said}");
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn keys_keep_their_spellings_and_tables_their_oids_through_recovery_and_restore() {
+    const OIDS: &str = "SELECT relname, oid FROM pg_class ORDER BY oid";
+    let before = [
+        "BEGIN; CREATE TABLE rates (k numeric PRIMARY KEY, v int); TABLE pg_class; COMMIT",
+        "CREATE MATERIALIZED VIEW spelled AS SELECT k::text, v FROM rates",
+        "INSERT INTO rates VALUES (1.0, 0), (2.0, 0), (3.0, 0)",
+    ];
+    let (mut cluster, doomed) = doom_a_region(&before).await;
+    let healthy = producers(&cluster, |ids| ids.iter().all(|id| *id > 3)).await;
+    let client = cluster.connect(3).await;
+    let oids = rows(&client, OIDS).await.unwrap();
+    let write = async |producer: &str, number: u32, sql: &str| {
+        let sql = format!("SET write_id = '{producer}:{number}'; {sql}");
+        client.batch_execute(&sql).await.unwrap();
+        client.batch_execute("FLUSH").await.unwrap();
+    };
+    let merge = |zero: &str, v: u32| {
+        format!(
+            "INSERT INTO rates SELECT n + {zero}, {v} FROM generate_series(1, 4) n
+            ON CONFLICT (k) DO UPDATE SET v = excluded.v"
+        )
+    };
+    // This one is lost, so the others are applied again.
+    write(&doomed, 1, "INSERT INTO rates VALUES (9, 0)").await;
+    let plain = ["INSERT INTO rates VALUES (2, 0)", "DELETE FROM rates WHERE k = 3"];
+    for (number, sql) in (1..).zip([plain, [&merge("0.00", 1), &merge("0.000", 2)]].concat()) {
+        write(&healthy[0], number, sql).await;
+    }
+    cluster.kill(&[1, 2]).await;
+    cluster.restart(0);
+    eventually("a login", async || harness::connect(&cluster.nodes[0].sql).await.ok()).await;
+    assert_eq!(accept_fenced(&cluster, &recover(&cluster)).await, ["rates"]);
+    let check = async |cluster: &Cluster| {
+        for name in ["rates", "spelled"] {
+            let all = format!("SELECT string_agg(k::text || ':' || v, ' ' ORDER BY k) FROM {name}");
+            await_answer(cluster, &all, "1.0:2 2:2 3.00:2 4.00:2").await;
+        }
+        assert_eq!(rows(&cluster.connect(0).await, OIDS).await.unwrap(), oids);
+    };
+    check(&cluster).await;
+
+    let (mut copy, dir) = (Cluster::start(&["--nodes", "1"]).await, tempfile::tempdir().unwrap());
+    for (cluster, command) in [(&cluster, "backup"), (&copy, "restore")] {
+        let done = cluster.command(&[command, dir.path().to_str().unwrap()]);
+        assert!(done.status.success(), "{done:?}");
+    }
+    let client = copy.connect(0).await;
+    for v in [3, 2] {
+        client.batch_execute(&merge("0.0000", v)).await.unwrap();
+    }
+    copy.stop(Signal::SIGTERM);
+    copy.reopen().await;
+    let client = copy.connect(0).await;
+    client.batch_execute("FLUSH").await.unwrap();
+    check(&copy).await;
+    client.batch_execute("CREATE TABLE later (x int)").await.unwrap();
+    await_answer(&copy, "SELECT relname FROM pg_class ORDER BY oid DESC LIMIT 1", "later").await;
+}
+
 /// The meta group is on nodes 1 to 3, and the partition on 4 to 6.
 const SEVEN_NODES: [&str; 6] = ["--nodes", "7", "--regions", "7", "--partitions", "1"];
 

@@ -5,11 +5,15 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Attempt, Code, Epoch, GroupId, PartitionId, RelationId, Result, env};
+use tidemark_catalog::Relation;
 use tidemark_cluster::requests;
-use tidemark_dataflow::{keys_changed_at, rows_of_table};
+use tidemark_dataflow::{
+    join_keyed_row, keys_changed_at, respell_keyed_row, rows_of_table, split_keyed_row,
+};
 use tidemark_meta::Staged;
 use tidemark_state::{Changes, MemoryState, Overrides, StateRead, Store, difference};
 
+use super::sifting::Spelling;
 use crate::Node;
 
 /// Whether a partition can still read a version.
@@ -18,6 +22,8 @@ pub(super) struct HasVersion(pub PartitionId, pub Attempt);
 
 /// Each key with the epoch that its write follows, and its stored value unless it is deleted.
 type Rows = BTreeMap<Vec<u8>, (Epoch, Option<Vec<u8>>)>;
+/// The keys whose last writes are merges, ascending.
+type Spellings = Vec<(Vec<u8>, Spelling)>;
 
 /// Stages some keyed tables as they were in an earlier version, with some later rows, as an attempt
 /// like any other.
@@ -31,6 +37,7 @@ pub(super) struct TakeBack {
     pub returning: BTreeSet<RelationId>,
     pub emptied: BTreeSet<RelationId>,
     pub rows: BTreeMap<RelationId, Rows>,
+    pub merged: BTreeMap<RelationId, (Arc<Relation>, Spellings)>,
 }
 
 requests! {
@@ -56,6 +63,10 @@ impl TakeBack {
             };
             let (id, mut rows) =
                 (rows_of_table(table), self.rows.remove(&table).unwrap_or_default());
+            if let Some((relation, spellings)) = self.merged.get(&table) {
+                let stored = if self.returning.contains(&table) { &to } else { &base };
+                respell(relation, spellings, &**stored, &mut rows)?;
+            }
             if !self.returning.contains(&table) {
                 let keys = Vec::from_iter(rows.keys().map(Vec::as_slice));
                 let mut changed_at = keys_changed_at(base.clone(), table, &keys)?.into_iter();
@@ -66,6 +77,28 @@ impl TakeBack {
         }
         Ok(changes)
     }
+}
+
+fn respell(
+    table: &Relation,
+    spellings: &Spellings,
+    stored: &dyn StateRead,
+    rows: &mut Rows,
+) -> Result<()> {
+    let keys = Vec::from_iter(spellings.iter().map(|(key, _)| key.as_slice()));
+    let mut olds = vec![None; keys.len()];
+    stored
+        .get_many(rows_of_table(table.id), &keys, &mut |at, old| olds[at] = Some(old.to_vec()))?;
+    for ((key, spelling), old) in spellings.iter().zip(&olds) {
+        let Some((_, Some(value))) = rows.get_mut(key) else { continue };
+        let spelled = match old {
+            Some(old) if spelling.yields_to_stored => split_keyed_row(old)?.0,
+            _ => &spelling.rest,
+        };
+        let (rest, epoch) = split_keyed_row(value)?;
+        *value = join_keyed_row(&respell_keyed_row(table, key, rest, spelled)?, epoch);
+    }
+    Ok(())
 }
 
 impl Node {

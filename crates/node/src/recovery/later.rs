@@ -17,7 +17,7 @@ use tidemark_meta::{EpochRecord, Erased};
 use tidemark_storage::{Part, Salvage, SavedName, SavedWrite};
 
 use super::plan::PAGE_EPOCHS;
-use super::sifting::Write;
+use super::sifting::{Row, Write};
 use super::survey::Survey;
 use crate::Node;
 use crate::corrections::note_of;
@@ -229,7 +229,10 @@ impl Later {
             self.deadlines.insert(at, note.deadline);
         }
         for part in saved.parts.iter().filter(|part| part.op != Op::Note && !write.is_void) {
+            let is_merge = matches!(part.op, Op::Merge { .. });
             let bytes = part.plain_bytes() + part.rows as usize * ROW_OVERHEAD_BYTES;
+            // A merge is sent with the row that spells its key.
+            let bytes = if is_merge { 2 * bytes } else { bytes };
             if self.memory.bytes() / COPIES + bytes > MAX_ROWS_BYTES
                 || self.memory.try_grow(bytes * COPIES).is_err()
             {
@@ -243,11 +246,12 @@ impl Later {
             let table = catalog.get(part.table)?;
             let is_delete = matches!(part.op, Op::Delete { .. });
             for (key, rest) in encode_keyed_rows(table, &part.decode(table)?)? {
-                write.rows.push(((table.id, key), (!is_delete).then_some(rest)));
+                let rest = (!is_delete).then_some(rest);
+                write.rows.push(Row { key: (table.id, key), rest, is_merge });
             }
         }
         // A truncation takes its rows whatever they are.
-        write.rows.retain(|(key, rest)| rest.is_some() || !write.truncates.contains(&key.0));
+        write.rows.retain(|row| row.rest.is_some() || !write.truncates.contains(&row.key.0));
         self.writes.push(write);
         Ok(())
     }

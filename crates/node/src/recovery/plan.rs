@@ -329,6 +329,7 @@ impl Node {
             returning: returning.clone(),
             emptied: &sifted.emptied & &returning,
             rows: BTreeMap::new(),
+            merged: BTreeMap::new(),
         };
         let mut requests =
             Vec::from_iter((0..).zip(staged.iter().zip(&kept.staged)).map(take_back));
@@ -336,6 +337,12 @@ impl Node {
             let rows = requests[partition_of(key, count).index()].rows.entry(*table).or_default();
             let value = rest.map(|rest| join_keyed_row(rest, write.epoch));
             rows.insert(key.clone(), (write.follows, value));
+        }
+        for ((id, key), spelling) in &sifted.spellings {
+            let (merged, table) =
+                (&mut requests[partition_of(key, count).index()].merged, catalog.get(*id)?);
+            let (_, spellings) = merged.entry(*id).or_insert_with(|| (table.clone(), Vec::new()));
+            spellings.push((key.clone(), spelling.clone()));
         }
         requests.retain(|request| !request.changes_nothing());
         let call = |request: TakeBack| async move {

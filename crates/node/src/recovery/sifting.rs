@@ -11,6 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::{Deserialize, Serialize};
 use tidemark_base::{Epoch, RelationId, WriteAt};
 
 /// A keyed table, and a primary key as it is stored.
@@ -36,8 +37,23 @@ pub(super) struct Write {
     /// The writes whose rows it deletes from streams.
     pub claims: BTreeSet<WriteAt>,
     pub truncates: Vec<RelationId>,
-    /// Each key with the rest of its row, which is absent in a delete.
-    pub rows: Vec<(Key, Option<Vec<u8>>)>,
+    pub rows: Vec<Row>,
+}
+
+pub(super) struct Row {
+    pub key: Key,
+    /// Absent in a delete.
+    pub rest: Option<Vec<u8>>,
+    /// It keeps the spelling that its key has in the row that it replaces.
+    pub is_merge: bool,
+}
+
+/// How a key whose last write is a merge is spelled: as in this rest of a row.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Spelling {
+    pub rest: Vec<u8>,
+    /// All writes of the key are merges, so a stored row comes first.
+    pub yields_to_stored: bool,
 }
 
 impl Write {
@@ -69,6 +85,7 @@ pub(super) struct Sifted<'a> {
     pub emptied: BTreeSet<RelationId>,
     /// Each key's last write that stands, and the rest of its row.
     pub rows: BTreeMap<&'a Key, (&'a Write, Option<&'a [u8]>)>,
+    pub spellings: BTreeMap<&'a Key, Spelling>,
 }
 
 impl<'a> Sifted<'a> {
@@ -92,8 +109,17 @@ impl<'a> Sifted<'a> {
         for table in &write.truncates {
             self.emptied.insert(*table);
             self.rows.retain(|key, _| key.0 != *table);
+            self.spellings.retain(|key, _| key.0 != *table);
         }
-        self.rows.extend(write.rows.iter().map(|(key, rest)| (key, (write, rest.as_deref()))));
+        for Row { key, rest, is_merge } in &write.rows {
+            let before = self.rows.insert(key, (write, rest.as_deref())).map(|(_, rest)| rest);
+            let earlier = self.spellings.remove(key);
+            if *is_merge && let Some(rest) = before.unwrap_or(rest.as_deref()) {
+                let yields_to_stored = before.is_none() && !self.emptied.contains(&key.0);
+                let own = || Spelling { rest: rest.to_vec(), yields_to_stored };
+                self.spellings.insert(key, earlier.unwrap_or_else(own));
+            }
+        }
         self.standing.push(write);
     }
 }
@@ -128,7 +154,7 @@ mod tests {
         Write {
             follows: Epoch(follows),
             tables: [TABLE].into(),
-            rows: vec![((TABLE, vec![key]), Some(vec![region]))],
+            rows: vec![Row { key: (TABLE, vec![key]), rest: Some(vec![region]), is_merge: false }],
             ..Write::new(WriteAt { region: RegionId(region.into()), position: Position(1) })
         }
     }
