@@ -829,3 +829,24 @@ async fn a_write_that_is_named_only_when_it_is_prepared_is_refused() {
     assert_eq!(ask(&sql, "FLUSH; SELECT count(*) FROM t").await, "2");
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_ingest_in_repeatable_read_overwrites_no_later_change() {
+    let (server, other) = Server::with("CREATE TABLE t (id int PRIMARY KEY, v int)").await;
+    let mut client = connect(&server).await;
+    client.handshake("tidemark", "").await.unwrap();
+    let row = ["id", "v"].map(|name| (name, Arc::new(Int64Array::from(vec![1])) as ArrayRef));
+    for (changed, is_refused, rows) in [(1, true, "100;0"), (2, false, "1;100")] {
+        assert_eq!(ask(&other, "INSERT INTO t VALUES (1, 0), (2, 0)").await, "");
+        assert_eq!(run(&mut client, "BEGIN ISOLATION LEVEL REPEATABLE READ").await, "");
+        assert_eq!(ingest(&mut client, &format!("p:{changed}"), vec![row.to_vec()]).await, Ok(1));
+        assert_eq!(
+            ask(&other, &format!("UPDATE t SET v = v + 100 WHERE id = {changed}")).await,
+            ""
+        );
+        let outcome = run(&mut client, "COMMIT").await;
+        assert_eq!(outcome.contains("40001"), is_refused, "{outcome}");
+        assert_eq!(ask(&other, "SELECT v FROM t ORDER BY id").await, rows);
+    }
+    server.stop().await;
+}
