@@ -14,9 +14,9 @@ use tidemark_sql::{parse_expr, refusal};
 
 /// Functions whose result and other arguments never become a `bpchar`.
 const TEXT_FUNCTIONS: &str = "ascii btrim char_length character_length concat concat_ws date_part \
-    date_trunc format initcap left length lower lpad ltrim md5 octet_length regexp_like \
-    regexp_replace repeat replace reverse right rpad rtrim split_part starts_with string_agg \
-    strpos substr to_char to_date to_timestamp translate upper";
+    date_trunc format initcap left length like_escape lower lpad ltrim md5 octet_length position \
+    regexp_like regexp_replace repeat replace reverse right rpad rtrim similar_to_escape split_part \
+    starts_with string_agg strpos substr substring to_char to_date to_timestamp translate upper";
 
 /// Rewrites a statement whose parameters have these types. Returns those that must have no padding.
 pub fn adapt(statement: &mut Statement, oids: &[i32]) -> Result<BTreeSet<usize>> {
@@ -30,7 +30,7 @@ pub fn adapt(statement: &mut Statement, oids: &[i32]) -> Result<BTreeSet<usize>>
     let (mut uses, mut known_uses) = (0, count(stored(statement)) + count(shown(statement)));
     unpadded.extend(shown(statement).into_iter().filter_map(padded));
     let _ = visit_expressions_mut(statement, |expr| {
-        uses += usize::from(is_padded(expr));
+        uses += usize::from(matches!(expr, Expr::Value(_)) && is_padded(expr));
         known_uses += count(cast_operands(expr)) + count(text_operands(expr));
         unpadded.extend(text_operands(expr).into_iter().filter_map(padded));
         for operand in compared_operands(expr, is_padded) {
@@ -109,18 +109,13 @@ fn cast_operands(expr: &Expr) -> Vec<&Expr> {
 fn text_operands(expr: &Expr) -> Vec<&Expr> {
     use BinaryOperator::*;
     match expr {
-        Expr::Like { expr, pattern, any: false, .. }
-        | Expr::ILike { expr, pattern, any: false, .. }
-        | Expr::SimilarTo { expr, pattern, .. }
-        | Expr::Position { expr, r#in: pattern }
-        | Expr::BinaryOp {
+        Expr::BinaryOp {
             left: expr,
             op:
                 PGLikeMatch | PGILikeMatch | PGNotLikeMatch | PGNotILikeMatch | PGRegexMatch
                 | PGRegexIMatch | PGRegexNotMatch | PGRegexNotIMatch,
             right: pattern,
         } => vec![expr, pattern],
-        Expr::Substring { expr, .. } | Expr::Trim { expr, .. } => vec![expr],
         Expr::Function(Function { name, args: FunctionArguments::List(list), .. })
             if is_text_function(name) =>
         {
@@ -161,7 +156,9 @@ fn compared_operands(expr: &mut Expr, is_padded: impl Fn(&Expr) -> bool) -> Vec<
 
 fn is_text_function(name: &ObjectName) -> bool {
     let name = name.to_string();
-    TEXT_FUNCTIONS.split(' ').any(|it| it.eq_ignore_ascii_case(&name))
+    TEXT_FUNCTIONS
+        .split(' ')
+        .any(|it| it.eq_ignore_ascii_case(name.trim_start_matches("pg_catalog.")))
 }
 
 /// Whether it is a `varchar` here just where it is one in PostgreSQL. Of `coalesce` that is not so.
@@ -170,9 +167,7 @@ fn has_certain_type(expr: &Expr) -> bool {
         Expr::Nested(inner) => has_certain_type(inner),
         Expr::Function(call) => is_text_function(&call.name),
         Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Value(_) => true,
-        Expr::Cast { .. } | Expr::BinaryOp { .. } | Expr::Substring { .. } | Expr::Trim { .. } => {
-            true
-        }
+        Expr::Cast { .. } | Expr::BinaryOp { .. } => true,
         _ => false,
     }
 }

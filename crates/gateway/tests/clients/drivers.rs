@@ -296,11 +296,12 @@ async fn a_padded_parameter_is_refused_where_postgres_would_keep_its_padding() {
         ("octet_length($1) * 10 + length($1)", "0A000", "11"),
         ("$1 ~ 'a$' AND 'a' LIKE $1", "0A000", "true"),
         ("v IN ($1, $1) OR v IN ($1, 'b')", "false", "false"),
+        ("trim($1) || substring($1 FROM 1)", "0A000", "aa"),
         ("$1 LIKE 'a %'", "0A000", "false"),
         ("concat($1, '|', $1 || '|')", "0A000", "a|a|"),
         ("$1 = 'a ' AND 'a    ' <= $1 AND $1 <> 'a '::text", "true", "true"),
         ("$1 IN ('a  ', 'b') AND $1 BETWEEN 'a ' AND 'b'", "true", "true"),
-        ("v = $1 AND v IN ($1) AND w <> $1", "true", "true"),
+        ("v = ($1) AND v IN ($1) AND w <> $1", "true", "true"),
     ] {
         let sql = format!("SELECT ({value})::text FROM t");
         assert_eq!([answer(&sql, "a  ").await, answer(&sql, "a").await], [if_padded, otherwise]);

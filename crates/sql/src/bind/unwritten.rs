@@ -117,9 +117,6 @@ pub(super) fn operation(mut sql: &Sql) -> Option<String> {
     Some(match sql {
         // `date(ts)` is a cast.
         Sql::Function(call) => function_name(&call.name).ok().filter(|name| name != "date")?,
-        Sql::Floor { .. } => "floor".into(),
-        Sql::Ceil { .. } => "ceil".into(),
-        Sql::Extract { .. } => "extract".into(),
         Sql::BinaryOp { op: op @ (Plus | Minus | Multiply | Divide | Modulo), .. } => {
             op.to_string()
         }
