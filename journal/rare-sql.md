@@ -29,6 +29,9 @@ The guess was that most differences were ours. But 15 fails to make a key NULL w
 
 The refusals are many in that table because nearly all its queries have such keys, and most of them had been answered rightly. The general statement generator met none in 25 further seeds.
 
+That still refused 6 of 40 ordinary reports that had been right, such as `to_char(day, 'DD')` under `ROLLUP (date_trunc('month', day::timestamp), day)`. No cast or rewriting turns one function into another,
+or `IS NULL` into `>`. So an expression now counts only if its last operation may be the key's.
+
 The aim was to delete `bind/written.rs`. That failed: a stored view is bound again whenever it is filled, and must get the plan that it has. So the refusals apply only to new statements,
 and a stored view of such a shape reads the columns that it names, as before.
 
@@ -43,9 +46,10 @@ and a stored view of such a shape reads the columns that it names, as before.
 | Tied rows above a window without an order | SQL leaves their order open, so this is no bug. | |
 
 `Op::Merge` is an upsert in all else. Its partition decides the spelling from its stored row and the epoch's earlier rows, so a repeated attempt gives the same. Fills and backups see only the stored rows,
-and after a `TRUNCATE` there is none to keep. A write that `recover` applies again has its own spelling. The history check has no such keys, and does not cover it.
+and after a `TRUNCATE` there is none to keep. `recover` [follows the same rule](bugs/recover_respells_keys.md). Half of the history check's writes to registers are such upserts.
 
-One difference is left, since it takes the type itself. A `bpchar` that passes through `coalesce`, `CASE` or a subquery is a text here, so the last blanks of what it is then compared with count.
+A `bpchar` that passed through `coalesce`, `CASE` or a subquery still [compared as text](bugs/bpchar_compares_as_text.md). Following it takes the type itself, and giving `coalesce` of a `varchar`
+PostgreSQL's type would change the columns of stored views. So the uses that are known to be right are listed, and any other is refused.
 
 ## Sizes
 
