@@ -54,6 +54,8 @@ pub fn insert_sql(id: u64, at_us: i64, value: i64) -> String {
 pub struct Times {
     pub pinned_us: i64,
     pub trusted_us: i64,
+    /// The clock of the view with a retention.
+    pub fading_us: i64,
 }
 
 impl Times {
@@ -111,7 +113,8 @@ impl Stamps {
                 self.totals(|at_us| (at_us > times.pinned_us - RECENT_S * SECOND_US).then_some(0))
             }
             Shape::Fading => self.totals(|at_us| {
-                Some(at_us - at_us % SECOND_US).filter(|&tick_us| tick_us >= ago_us(FADING_S))
+                let cutoff_us = times.fading_us - FADING_S * SECOND_US;
+                Some(at_us - at_us % SECOND_US).filter(|&tick_us| tick_us >= cutoff_us)
             }),
             _ => return None,
         })

@@ -21,6 +21,7 @@ pub enum SystemTable {
     Regions,
     Epochs,
     EpochPins,
+    EpochErrors,
     Views,
     Fences,
     Exchange,
@@ -36,11 +37,12 @@ requests! {
 }
 
 impl SystemTable {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Nodes,
         Self::Regions,
         Self::Epochs,
         Self::EpochPins,
+        Self::EpochErrors,
         Self::Views,
         Self::Fences,
         Self::Exchange,
@@ -55,6 +57,7 @@ impl SystemTable {
             Self::Regions => "regions",
             Self::Epochs => "epochs",
             Self::EpochPins => "epoch_pins",
+            Self::EpochErrors => "epoch_errors",
             Self::Views => "views",
             Self::Fences => "fences",
             Self::Exchange => "exchange",
@@ -107,6 +110,7 @@ impl SystemTable {
                 ("start_position", BigInt),
                 ("end_position", BigInt),
             ],
+            Self::EpochErrors => &[("epoch", BigInt), ("name", Text), ("code", Text)],
             Self::Views => &[
                 ("name", Text),
                 ("epoch", BigInt),
@@ -155,7 +159,7 @@ pub(crate) fn texts<T>(rows: &[T], value: impl Fn(&T) -> Option<String>) -> Arra
 }
 
 impl Node {
-    /// The lists of epochs and of pins may leave out the epochs that are not `wanted`.
+    /// The lists of epochs, pins and errors may leave out the epochs that are not `wanted`.
     pub async fn system_table(
         &self,
         table: SystemTable,
@@ -171,6 +175,7 @@ impl Node {
             SystemTable::Fences => fences(cluster).await?,
             SystemTable::Epochs => epochs(cluster, listed).await?,
             SystemTable::EpochPins => epoch_pins(cluster, listed).await?,
+            SystemTable::EpochErrors => epoch_errors(cluster, listed).await?,
             SystemTable::Exchange => self.exchanges().await,
             SystemTable::SlowWrites | SystemTable::SlowEpochs => self.slow_steps(table).await?,
         };
@@ -271,4 +276,19 @@ async fn epoch_pins(cluster: &Cluster, listed: RangeInclusive<Epoch>) -> Result<
         })
         .collect();
     Ok((0..4).map(|column| numbers(&rows, |row| row[column])).collect())
+}
+
+/// The views that each epoch left failing or with a backlog, as far as they still exist.
+async fn epoch_errors(cluster: &Cluster, listed: RangeInclusive<Epoch>) -> Result<Vec<ArrayRef>> {
+    let records = cluster.listed_epochs(listed, true).await?;
+    let catalog = &cluster.current().await?.catalog;
+    let errors = records.iter().flat_map(|it| it.view_errors.iter().map(|error| (it.epoch, error)));
+    let rows: Vec<_> = errors
+        .filter_map(|(epoch, (view, error))| Some((epoch, catalog.get(*view).ok()?, error.code)))
+        .collect();
+    Ok(vec![
+        numbers(&rows, |(epoch, ..)| epoch.0),
+        texts(&rows, |(_, view, _)| Some(view.name.clone())),
+        texts(&rows, |(.., code)| Some(code.as_str().into())),
+    ])
 }

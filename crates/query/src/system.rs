@@ -176,6 +176,10 @@ impl System {
                 }
                 return drafted.into_iter().try_fold(views, |views, own| own.add_views(views));
             }
+            Self::Node(table @ SystemTable::EpochErrors) => {
+                rights.check_administrator("read system.epoch_errors")?;
+                return node.system_table(table, epochs).await;
+            }
             Self::Node(table) => return node.system_table(table, epochs).await,
             Self::Queries => queries(context, &rights).await,
             Self::Activity => activity::rows(&context.engine.sessions, &rights).await,

@@ -30,6 +30,7 @@ async fn check(load: &Load, partitions: Option<u32>, faults: &[Fault]) -> Report
     let binary = Path::new(env!("CARGO_BIN_EXE_tidemark"));
     let report = run_local(binary, dir.path(), load, &local).await.unwrap();
     assert!(report.violations.is_empty(), "{report}");
+    println!("{report}");
     dir.disable_cleanup(false);
     report
 }
