@@ -52,6 +52,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [backlog](backlog.md) | Queueing a costly view's input, so that it delays only itself |
 | [windows](windows.md) | Window functions and percentiles at the cost of the rows that change |
 | [retention-length](retention-length.md) | The longest that an interval can be, and lengthening stored retentions |
+| [lapsing-holds](lapsing-holds.md) | For how long an analyst's view may keep another role's rows from expiring |
 | [view-clock](view-clock.md) | Stopping a view's retention, instead of taking its backlog in order |
 | [view-history](view-history.md) | Keeping what expired rows gave a view |
 | [aggregation](aggregation.md) | Accumulators, rollups and three forms of extremes |

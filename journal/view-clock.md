@@ -47,7 +47,7 @@ no longer tell each other about times.
 | A kill | It is in the catalog. An aborted attempt decides nothing that the next would not. |
 | A fill, a `TRUNCATE`, a merge | Stands from its first epoch. A replacement has the old view's time, so no history arises meanwhile. |
 | A backup and restore | A backup does not list its epoch's errors. So every clock stands at the backup's time for the first epoch. |
-| `recover` | It follows the errors of the epoch that is kept. Views that are rebuilt count as stopped. |
+| `recover` | It follows the errors of the epoch that is kept. Views that are rebuilt count as stopped. A suspended one loses its state and stops no clock, so [the command names it](bugs/recover_does_not_name_suspended_reader.md). |
 | An upgrade | Stops at the last epoch if need be. Each reader keeps the earlier time that format 3 had stored for it, and takes its later input. It takes its parked changes only if it fails. A fill starts over. |
 
 ## An independent test
@@ -59,5 +59,11 @@ All of 150 passed with this rule. They had 229 restores, 99 kills, 292 replaceme
 ## What it costs
 
 - A suspension changes what readers end with: they count late rows that would have been dropped. Those are real rows, and each counts once.
-- Rows outlast their retention, visibly, also during a background merge. Any role that may create a reader can cause that.
+- Rows outlast their retention, visibly, also during a background merge. Any role that may create a reader can cause that, [for a while](lapsing-holds.md).
 - Each stop and start is a version of the catalog, as a stream's hold is. The benchmark's views have no retention.
+
+## In the history check
+
+The check first judged its view by the epoch's time alone, which is wrong after an epoch that leaves the view behind. Accepting any clock that
+never goes back would pass one that stands still for no reason. Reading the view at every epoch would miss those that faults hide. So
+`system.epoch_errors` lists the views that each epoch left stopped, and the check works out the one right clock from that.

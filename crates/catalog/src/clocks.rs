@@ -2,7 +2,7 @@
 //!
 //! It stands still while the view, or one that reads it, fails, is behind, is suspended or is being
 //! filled. So it moves only when every reader has taken every change without error, and it does not
-//! matter when, or in what order, a change is taken.
+//! matter when, or in what order, a change is taken. Another role's reader stops it only [for a while](crate::lapsing).
 //!
 //! Invariants: no view's clock goes back, and a view that is to replace another has that one's time.
 
@@ -71,7 +71,8 @@ impl Catalog {
     /// The relations whose clocks may not start again, given an epoch's errors.
     fn kept_still(&self, errors: &Errors) -> BTreeSet<RelationId> {
         let waiting = self.unfilled.iter().flat_map(|(id, it)| [Some(*id), it.replaces()]);
-        self.with_sources(self.stopped(errors).chain(self.being_filled()).chain(waiting.flatten()))
+        let filled = self.with_sources(self.being_filled().chain(waiting.flatten()));
+        &filled | &self.held_by(self.stopped(errors))
     }
 
     /// Whether some clock that stands still waits only for more epochs.
@@ -97,7 +98,7 @@ impl Catalog {
                 let carried = origin.carried.keys().flat_map(|id| self.members(*id));
                 (self.with_sources(carried), origin.pinned_at)
             }
-            None => (self.with_sources(self.stopped(errors).chain(ran.stopped(errors))), last),
+            None => (self.held_by(self.stopped(errors).chain(ran.stopped(errors))), last),
         };
         // A view reports no errors until an epoch has served it.
         let filled = self.with_sources(self.being_filled().chain(ran.being_filled()));

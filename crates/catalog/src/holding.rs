@@ -4,6 +4,7 @@
 //! So a stream keeps its expired rows until all its views are known to have taken them without error:
 //! while one of them fails, is behind, suspended or being filled. They are *shown*, to queries,
 //! corrections and new views, only while one fails. A view has a [clock](crate::clocks) instead.
+//! The hold of another role's view can [lapse](crate::lapsing).
 //!
 //! A transaction's view *starts* at the commit, however late its fill does. Its streams are held from
 //! then on, and it goes without only the rows that had been saved, and had expired, before that.
@@ -43,11 +44,12 @@ impl Catalog {
         sources
     }
 
-    /// The streams under these views that have a retention and no hold.
-    fn unheld_under(&self, views: impl Iterator<Item = RelationId>) -> BTreeSet<RelationId> {
-        let mut sources = self.expiring_under(views);
-        sources.retain(|id| self.relations[id].is_stream() && self.relations[id].hold.is_none());
-        sources
+    /// Those of these relations that are streams with a retention and no hold.
+    fn unheld(&self, mut relations: BTreeSet<RelationId>) -> BTreeSet<RelationId> {
+        let is_unheld =
+            |it: &Relation| it.is_stream() && it.retention.is_some() && it.hold.is_none();
+        relations.retain(|id| is_unheld(&self.relations[id]));
+        relations
     }
 
     /// The views that a statement waits to have filled. A merge's are also served, and fail there.
@@ -64,7 +66,7 @@ impl Catalog {
 
     /// The streams that need a hold and have none, given an epoch's errors.
     pub fn missing_holds(&self, errors: &Errors) -> BTreeSet<RelationId> {
-        self.unheld_under(self.stopped(errors).filter(|id| self.get(*id).is_ok()))
+        self.unheld(self.held_by(self.stopped(errors).filter(|id| self.get(*id).is_ok())))
     }
 
     /// The views that got one too before format 4, because a reader fails.
@@ -76,7 +78,7 @@ impl Catalog {
 
     /// Those of them that are under a view whose own query fails.
     pub fn missing_holds_for_failures(&self, errors: &Errors) -> BTreeSet<RelationId> {
-        self.unheld_under(self.failing(errors))
+        self.unheld(self.held_by(self.failing(errors)))
     }
 
     /// The views whose own query fails, or that of a view which they read.
@@ -85,10 +87,10 @@ impl Catalog {
         own.map(|(view, _)| *view).filter(|id| self.get(*id).is_ok())
     }
 
-    /// The relations under views that give their own errors. A suspended view gives none, though the
+    /// What is held by the views that give their own errors. A suspended view gives none, though the
     /// epoch has its last one until it gets a backlog.
     fn shown(&self, errors: &Errors) -> BTreeSet<RelationId> {
-        self.expiring_under(self.failing(errors).filter(|id| !self.suspended.contains_key(id)))
+        self.held_by(self.failing(errors).filter(|id| !self.suspended.contains_key(id)))
     }
 
     /// Whether the rows that a stream's hold keeps are shown, given an epoch's errors.
@@ -135,7 +137,7 @@ impl Catalog {
         self.cohorts.entry(cohort).and_modify(|it| it.holds = holds);
     }
 
-    fn names(&self, view: RelationId, source: RelationId) -> bool {
+    pub(crate) fn names(&self, view: RelationId, source: RelationId) -> bool {
         self.relations[&view].sources().contains(&source)
     }
 
@@ -182,15 +184,12 @@ impl Catalog {
     /// The streams that have no hold, under views that have started or are being filled, and so
     /// report no errors yet.
     pub fn missing_holds_for_fills(&self) -> BTreeSet<RelationId> {
-        self.unheld_under(self.views_in_fills().chain(self.starts.keys().copied()))
+        self.unheld(self.with_sources(self.views_in_fills().chain(self.starts.keys().copied())))
     }
 
-    /// The views that may yet turn out to fail, or do, given the errors of an epoch.
-    fn unproven(&self, errors: &Errors) -> BTreeSet<RelationId> {
-        self.stopped(errors)
-            .chain(self.unfilled.keys().chain(self.starts.keys()).copied())
-            .chain(self.views_in_fills())
-            .collect()
+    /// The views that may turn out to fail once they are filled.
+    fn unproven(&self) -> impl Iterator<Item = RelationId> {
+        self.unfilled.keys().chain(self.starts.keys()).copied().chain(self.views_in_fills())
     }
 
     /// The relations with holds, but for those under these views.
@@ -206,13 +205,13 @@ impl Catalog {
     /// The relations whose holds can end, after an epoch that ran under the catalog `ran`. Its errors
     /// say nothing of the views that it did not serve, even if this catalog does.
     pub fn needless_holds(&self, ran: &Self, errors: &Errors) -> BTreeSet<RelationId> {
-        let needless = |it: &Self| it.holds_apart_from(it.unproven(errors).into_iter());
+        let needless =
+            |it: &Self| &it.holds_apart_from(it.unproven()) - &it.held_by(it.stopped(errors));
         &needless(self) & &needless(ran)
     }
 
     /// A sentence for each hold or stopped clock that some view still needs, in an epoch that was pinned at `now`.
     pub fn describe_holds(&self, errors: &Errors, now: Timestamp) -> Vec<String> {
-        let unproven = self.unproven(errors);
         let why = |id: &RelationId| match errors.get(id).map(|error| error.code) {
             _ if self.unfilled.contains_key(id) => "is being filled",
             _ if self.suspended.contains_key(id) => "is suspended",
@@ -221,10 +220,12 @@ impl Catalog {
             Some(_) => "fails",
         };
         let describe = |held: &Arc<Relation>| {
-            let (since, causes) = match held.is_view() {
-                true => (held.clock.stopped_at()?, &unproven | &self.being_filled().collect()),
-                false => (held.hold.as_ref()?.expired_at, unproven.clone()),
+            let (since, mut causes) = match held.is_view() {
+                true => (held.clock.stopped_at()?, self.being_filled().collect()),
+                false => (held.hold.as_ref()?.expired_at, BTreeSet::new()),
             };
+            causes.extend(self.stopped(errors).filter(|view| !self.has_lapsed(held.id, *view)));
+            causes.extend(self.unproven());
             let seconds = now.since(since).as_secs();
             let views = &self.with_dependents([held.id].into()) & &causes;
             let mut views = views.iter();

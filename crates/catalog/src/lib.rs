@@ -10,6 +10,7 @@ mod filling;
 mod history;
 mod holding;
 mod inheriting;
+mod lapsing;
 mod merging;
 mod quarantine;
 mod recovering;
@@ -41,6 +42,7 @@ pub use cohort::{Cohort, Filling, MAX_SLOW_EPOCHS, Omission, SUSPENDED, Slice, V
 pub use filling::{Purpose, Refill};
 pub use history::{Emptying, Expired, Loss};
 pub use holding::is_of_a_row;
+pub use lapsing::Holders;
 pub use restoring::Origin;
 pub use retention::Retention;
 pub use suspension::Backlog;
@@ -95,6 +97,9 @@ pub struct Catalog {
     /// The version after the last recovery that found no trace of any relation or role.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub blank_at: CatalogVersion,
+    /// The stopped views whose holds on other roles' relations have [lapsed](lapsing).
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub lapsed: Holders,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

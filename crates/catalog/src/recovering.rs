@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use tidemark_base::{CohortId, RelationId};
+
 use crate::{Catalog, SUSPENDED};
 
 /// More relations, cohorts or roles than a lost stretch of the meta group's log can have made.
@@ -17,6 +19,16 @@ impl Catalog {
         next.last_cohort.0 += SKIPPED_IDS;
         Arc::make_mut(&mut next.access).skip_ids(SKIPPED_IDS);
         next
+    }
+
+    /// The cohort of each suspended view, with each source of it that has a retention. A rebuild ends
+    /// the view's backlog and its hold, so it never gets the rows that expire before its `RESUME`.
+    pub fn owed_to_suspended_views(&self) -> impl Iterator<Item = (CohortId, RelationId)> {
+        let served = self.suspended.keys().filter_map(|view| Some((view, self.home(*view)?)));
+        let readings = served.flat_map(|(view, home)| {
+            self.relations[view].sources().into_iter().map(move |source| (home, source))
+        });
+        readings.filter(|(_, source)| self.relations[source].retention.is_some())
     }
 
     /// Takes the views that waited for a `RESUME` in an earlier version, and their readers, out of a

@@ -162,6 +162,9 @@ impl MetaState {
 
     /// Starts and ends retention holds, after a commit whose epoch began at these positions.
     pub(crate) fn revise_holds(&mut self, commit: &Commit) {
+        if !self.replays_before(4) {
+            self.lapse_holds();
+        }
         let (record, catalog) = (self.epochs.current().clone(), self.catalog());
         let (errors, Some(ran)) = (&record.view_errors, self.catalog_at(record.catalog)) else {
             return;

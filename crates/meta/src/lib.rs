@@ -7,6 +7,7 @@ mod arising;
 mod epochs;
 mod expiring;
 mod fills;
+mod lapsing;
 mod leaps;
 mod listing;
 mod machine;

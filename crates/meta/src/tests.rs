@@ -2,6 +2,7 @@
 
 mod clocks;
 mod history;
+mod lapsing;
 mod retention;
 
 use std::time::Duration;

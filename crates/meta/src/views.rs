@@ -17,6 +17,7 @@ use tidemark_base::{
 use tidemark_catalog::{Catalog, MAX_SLOW_EPOCHS, Refill, SUSPENDED, Slice, ViewReport};
 
 use crate::fills::{CHEAP_ROWS, Fill, Pace, Progress};
+use crate::lapsing::HoldDeadlines;
 use crate::{Commit, MetaState, OwnerReport, Setting};
 
 /// Cohorts that no epoch has run yet are withdrawn once this many attempts in a row have failed.
@@ -54,6 +55,9 @@ pub(crate) struct Views {
     unmergeable: CatalogVersion,
     /// How many each view has had lately, and when the last one ended.
     slow_epochs: BTreeMap<RelationId, (u32, Duration)>,
+    /// For each relation that only other roles' views hold.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub hold_deadlines: BTreeMap<RelationId, HoldDeadlines>,
 }
 
 impl Views {

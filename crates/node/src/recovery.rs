@@ -278,6 +278,7 @@ impl Node {
                     expired.sources.extend(plan.catalog.cohorts.keys().map(|id| (*id, source.id)));
                 }
             }
+            expired.sources.extend(plan.catalog.owed_to_suspended_views());
             recovery.forgetful_views =
                 plan.catalog.views_with_history(&expired).map(String::from).collect();
         }

@@ -48,12 +48,14 @@ pub(crate) async fn views(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
                 catalog.fillings().find(|(id, _)| catalog.members(*id).any(|it| it == filled));
             let error =
                 catalog.suspended.get(&view.id).or(current.record.view_errors.get(&view.id));
+            let error =
+                error.map(|it| it.code.error(format!("{it}{}", catalog.describe_lapses(view.id))));
             let backlog = current.record.backlogs.get(&view.id).copied();
             Row {
                 backlog,
                 name: &view.name,
                 state: state(catalog, filled, error.is_some(), backlog.is_some()),
-                error: error.cloned().or_else(|| catalog.check_unfenced(view.id).err()),
+                error: error.or_else(|| catalog.check_unfenced(view.id).err()),
                 stats: stats.get(&view.id).cloned().unwrap_or_default(),
                 cohort: catalog.home(view.id).map(|cohort| cohort.0),
                 progress: filling.and_then(|(cohort, _)| progress.get(&cohort).copied()),

@@ -55,6 +55,12 @@ impl Catalog {
         }
     }
 
+    /// Whether a view's owner has the rights of another relation's owner.
+    pub fn owner_also_owns(&self, view: RelationId, other: &Relation) -> bool {
+        let grants = self.grants_on(&self.relations[&view].name, view);
+        grants.and_then(|it| Rights::of(self, it.owner).check_owner(other)).is_ok()
+    }
+
     fn grants_on(&self, name: &str, id: RelationId) -> Result<&Grants> {
         let grants = self.access.grants.get(name).filter(|grants| grants.since <= id);
         grants

@@ -5,7 +5,7 @@ use tidemark_catalog::RetentionClock::{self, Running, Stopped, StoppedAtUpgrade,
 use super::*;
 
 impl Script {
-    fn clock(&self) -> RetentionClock {
+    pub(super) fn clock(&self) -> RetentionClock {
         self.state.catalog().find("recent").unwrap().clock
     }
 
@@ -109,4 +109,15 @@ fn an_upgrade_stops_it_at_the_last_epoch_and_starts_its_fills_again() {
     script.begin();
     assert_eq!(script.clock(), StoppedAtUpgrade(last));
     assert!(script.state.catalog().filling(fill).is_none() && script.state.catalog().is_filling());
+}
+
+#[test]
+fn a_rebuild_costs_a_suspended_reader_the_rows_that_the_clock_has_kept_for_it() {
+    let mut script = Script::with_reader();
+    assert_eq!(script.state.catalog().owed_to_suspended_views().count(), 0);
+    script.alter(Change::Pause(script.id("total")));
+    let (catalog, mut expired) = (script.state.catalog(), script.state.expired(script.now));
+    assert!(catalog.views_with_history(&expired).all(|name| name != "total"));
+    expired.sources.extend(catalog.owed_to_suspended_views());
+    assert!(catalog.views_with_history(&expired).any(|name| name == "total"));
 }
