@@ -22,6 +22,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [transactions](transactions.md) | Definitions and rows in one step; stale gateways; names |
 | [files](files.md) | Files that come back as they went out |
 | [known-files](known-files.md) | How `load` knows a file; half a line; what no program can tell |
+| [kafka](kafka.md) | Not built yet: the client, the decoders, and where a source keeps its offsets |
 
 | the cluster | the decision |
 |---|---|
