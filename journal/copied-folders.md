@@ -13,8 +13,9 @@ node is written off, a first founding. We had concluded that none could be preve
 
 ## The rule
 
-A folder's file `stamp` holds its own birth time. If the two differ, the folder is a copy. A copy opens its replicas only once a
-node of its cluster has answered that has replicas in an original folder. It is then stamped anew.
+A folder's file `stamp` holds its own birth time. If the two differ, the folder is a copy. A copy opens its replicas only once,
+for each of its groups, a node has answered that has a replica of it in an original folder. Each answer lists the nodes that its folder knows,
+so the copy also finds groups that have moved to newer nodes. It is then stamped anew.
 
 So one old copy among sound nodes needs nothing, and a cluster that is made of copies and empty folders alone waits for
 `--accept-copy`. `up` sees all its folders, and accepts by itself if every one is a copy: that is what `cp -r` of its folder gives.
@@ -24,7 +25,7 @@ So one old copy among sound nodes needs nothing, and a cluster that is made of c
 | The inode's number | ext4 gives a freed number to the next file, and network file systems may change it at a mount. |
 | The time of the last change | `chown -R`, which container platforms run at each mount, would make every folder a copy. |
 | The folder's own birth time | It misses files that are put back into the same folder, as they are into a mount point. |
-| An original for each group | A lone old copy whose fellows have all been replaced would need an operator. |
+| Any one original | [Five nodes lost 15 of 60 saved writes](bugs/group_of_copies_goes_on.md). |
 | A setting in place of the flag | It would stay in the file, and accept every later copy. |
 | `init` requires `--nodes` | It breaks `init` as documented, and `--nodes 1` would be as blind. |
 | A mark beside the secret | That folder is read-only under the systemd unit, and a cluster that has lost every disk must be founded again. |
@@ -40,7 +41,7 @@ two histories meet.
 new cluster of one, which `init` must found. The default is as safe as that allows: the node listens for 3 s first, `init --nodes 3`
 and three seeds each rule it out and are what the manual gives, and an `init` that founds a single node without being asked for one warns.
 
-**Two old copies beside an original** that lacks their group, or its last writes, go on. Those are two forgetful disks in one group.
+**Two old copies beside an original** that lacks their group's last writes go on. Those are two forgetful disks in one group.
 
 ## Cost
 

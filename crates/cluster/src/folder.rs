@@ -1,5 +1,5 @@
-//! What a node checks before it believes its folder: that the log is of this cluster, that the
-//! cluster is not made of copied folders alone, and that a replica which needs no other's vote is not
+//! What a node checks before it believes its folder: that the log is of this cluster, that no
+//! group is made of copied folders alone, and that a replica which needs no other's vote is not
 //! from before its group grew.
 
 use std::collections::BTreeSet;
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{ClusterId, Code, GroupId, Result, codec};
+use tidemark_base::{ClusterId, Code, GroupId, Result, Shelf, codec};
 use tidemark_meta::Topology;
 use tidemark_net::Net;
 use tidemark_replication::{Log, Pedigree};
@@ -22,14 +22,16 @@ use crate::requests;
 pub const UNTRACEABLE: &str = "this folder is from an earlier release and has lost its identity, so it may be another cluster's";
 
 /// Why a node waits before it joins.
-pub const COPIED: &str = "this node's folder is a copy, and may lack saved writes; it waits for a node \
-    that has its original folder. If the whole cluster was copied or moved, start it once with \
-    --accept-copy";
+pub const COPIED: &str = "this node's folder is a copy, and may lack saved writes; it waits, in each of \
+    its groups, for a node that has its original folder. If the whole cluster was copied or moved, or \
+    a group has no such node, start it once with --accept-copy";
 
 /// Fellow replicas that the folder knows nothing of dial this node several times in this while.
 const LISTENING_FOR: Duration = Duration::from_secs(1);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const ASKED_OF_EACH_KIND: usize = 8;
+/// In one round. Its fellows may be any of hundreds of nodes.
+const ASKED_BY_A_COPY: usize = 64;
 /// In rounds of asking.
 const COMPLAIN_EVERY: u32 = 10;
 
@@ -42,19 +44,26 @@ struct Folder {
     address: String,
     pedigree: Pedigree,
     is_copy: bool,
+    /// The addresses in its saved topology.
+    nodes: Vec<String>,
 }
 
 requests! {
     FetchPedigree => Folder, 304, Control;
 }
 
-pub(crate) fn serve_pedigree(net: &Net, log: &Arc<dyn Log>, is_copy: bool) {
+fn saved_addresses(identity: &Shelf) -> Option<Vec<String>> {
+    let (_, topology): (Identity, Topology) = codec::decode(&identity.get().ok()??).ok()?;
+    Some(topology.nodes.values().map(|node| node.address.clone()).collect())
+}
+
+pub(crate) fn serve_pedigree(net: &Net, log: &Arc<dyn Log>, identity: Shelf, is_copy: bool) {
     // The log must close with its host, and the network may outlive that.
     let (address, log) = (net.address().to_owned(), Arc::downgrade(log));
     net.serve(move |_, FetchPedigree| {
         let pedigree = log.upgrade().map(|log| Pedigree::of(&*log));
-        let answer =
-            pedigree.map(|pedigree| Folder { address: address.clone(), pedigree, is_copy });
+        let (address, nodes) = (address.clone(), saved_addresses(&identity).unwrap_or_default());
+        let answer = pedigree.map(|pedigree| Folder { address, pedigree, is_copy, nodes });
         ready(answer.ok_or_else(|| Code::SHUTTING_DOWN.error("this node is stopping")))
     });
 }
@@ -103,25 +112,32 @@ async fn ask_around(net: &Net, names: impl Iterator<Item = String>) -> Vec<(Stri
     join_all(asked.into_iter().map(ask)).await.into_iter().flatten().collect()
 }
 
-/// For a folder that is a copy, and has replicas: waits for a node that has some in an original
-/// folder, and returns its address. Copies alone would agree on a past that the cluster has left.
-pub(crate) async fn await_original(
+/// For a folder that is a copy: waits until each of its groups has shown a replica in an original
+/// folder, and returns those nodes' addresses. Copies alone would agree on a past that their group has left.
+pub(crate) async fn await_originals(
     net: &Net,
     log: &dyn Log,
     identity: Identity,
     topology: &Topology,
     seeds: &[String],
-) -> Option<String> {
-    Pedigree::of(log).groups().next()?;
+) -> Vec<String> {
+    let (mut awaited, mut originals) = (BTreeSet::from_iter(Pedigree::of(log).groups()), vec![]);
     let listed = topology.nodes.values().map(|node| &node.address);
-    let known = BTreeSet::from_iter(listed.chain(seeds).cloned());
-    let (mut turns, mut round) = (known.iter().cloned().cycle(), 0);
-    loop {
-        let answers = ask_around(net, turns.by_ref().take(ASKED_OF_EACH_KIND)).await;
-        let is_original =
-            |it: &Folder| !it.is_copy && it.pedigree.has_replicas_of(identity.cluster);
-        if let Some((name, _)) = answers.into_iter().find(|(_, folder)| is_original(folder)) {
-            return Some(name);
+    let mut known = BTreeSet::from_iter(listed.chain(seeds).cloned());
+    let mut round = 0;
+    while !awaited.is_empty() {
+        let turn = known.iter().cycle().skip(round as usize * ASKED_BY_A_COPY % known.len());
+        let turn = Vec::from_iter(turn.take(ASKED_BY_A_COPY).cloned());
+        for (name, folder) in ask_around(net, turn.into_iter()).await {
+            if !folder.is_copy && folder.pedigree.has_replicas_of(identity.cluster) {
+                let shared = folder.pedigree.groups().filter(|group| awaited.remove(group)).count();
+                originals.extend((shared > 0).then_some(name));
+                // Its groups may have moved to nodes that have joined since.
+                known.extend(folder.nodes);
+            }
+        }
+        if awaited.is_empty() {
+            break;
         }
         if round % COMPLAIN_EVERY == 0 {
             tracing::warn!("{COPIED}");
@@ -129,6 +145,7 @@ pub(crate) async fn await_original(
         round += 1;
         sleep(LISTENING_FOR).await;
     }
+    originals
 }
 
 /// The groups that this node would lead alone, though others know that they have grown since.

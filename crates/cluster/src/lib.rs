@@ -114,7 +114,7 @@ impl Cluster {
     /// Waits until this node is part of a founded cluster, and starts its replicas and services.
     pub async fn join(config: Config) -> Result<Arc<Self>> {
         let record = NodeRecord::new(config.net.address(), &config.zone);
-        folder::serve_pedigree(&config.net, &config.log, config.is_copy);
+        folder::serve_pedigree(&config.net, &config.log, config.identity.clone(), config.is_copy);
         let admission = joining::admission(&config, record).await?;
         let (identity, topology) = (admission.identity, admission.topology);
         let Config { net, mut seeds, log, tenant, identity: shelf, meta, .. } = config;
@@ -122,9 +122,9 @@ impl Cluster {
         folder::check_cluster(&*log, identity.cluster)?;
         // Whoever founds a cluster on copies has accepted them.
         if config.is_copy && admission.founding.is_none() {
-            seeds.extend(folder::await_original(&net, &*log, identity, &topology, &seeds).await);
+            seeds.extend(folder::await_originals(&net, &*log, identity, &topology, &seeds).await);
         }
-        folder::serve_pedigree(&net, &log, false);
+        folder::serve_pedigree(&net, &log, shelf.clone(), false);
         let outgrown = folder::find_outgrown(&net, &*log, identity, &topology, &mut seeds).await;
         net.set_identity(identity.cluster, identity.node);
         joining::introduce_peers(&net, &topology);

@@ -212,6 +212,28 @@ async fn copies_without_an_original_serve_only_once_they_are_accepted() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_of_copies_waits_though_other_groups_have_originals() {
+    let mut cluster =
+        Cluster::start(&["--nodes", "5", "--regions", "5", "--partitions", "1"]).await;
+    run(&cluster, 0, CREATE).await;
+    // These have the meta group.
+    cluster.kill(&ALL).await;
+    for index in ALL {
+        let copy = copy_of(&cluster, index);
+        start_on(&mut cluster, index, Some(&copy));
+    }
+    // A node complains after its first round of asking, and then after each tenth.
+    for node in &cluster.nodes[..3] {
+        let complaints = || fs::read_to_string(&node.log).unwrap().matches("--accept-copy").count();
+        eventually("it goes on waiting", async || (complaints() > 1).then_some(())).await;
+    }
+    cluster.kill(&[0]).await;
+    cluster.nodes[0].argv.push("--accept-copy".into());
+    cluster.restart(0);
+    assert_eq!(run(&cluster, 2, READ).await, ["1"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn up_opens_a_copy_of_all_its_nodes_and_they_restart_as_originals() {
     let mut cluster = Cluster::start(&[]).await;
     run(&cluster, 0, CREATE).await;
