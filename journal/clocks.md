@@ -31,7 +31,7 @@ second does at that point, if its clocks are still wrong. All that is left to ch
 
 A *leap* is time that the clocks show and that no coordinator saw pass. `now()` follows it at once, and goes back if the clocks do.
 Everything else goes by a time that leaves the leap out until the cluster has run with it for a day, or until
-`ALTER SYSTEM ACCEPT CLOCK`. A step of up to a minute is believed at once, so that elections and quick restarts leave no trace. The
+`ALTER SYSTEM ACCEPT CLOCK`. A coordinator believes a step of up to 5 s at once, and in its first minute one of up to a minute, so that elections and quick restarts leave no trace. The
 day and the minute are judgements, not measurements.
 
 In the code that second time kept the name `pinned_at`, though users see it as `trusted_at`. About fifty places rest on its never
@@ -63,4 +63,4 @@ clocks, would be acknowledged and never shown. Its write is refused.
 - After an outage of over a minute, rows outlast their retention by its length, for a day. They are shown, and take disk space.
   A filter by `now()` keeps its rows that much longer too.
 - A table that is created during that day is late in the same way.
-- A jump of between 5 s and a minute used to be doubted on running nodes, and now expires rows that much early.
+- A jump of between 5 s and a minute is believed at the next election, and then expires rows that much early.

@@ -59,11 +59,12 @@ pub struct Times {
 }
 
 impl Times {
-    /// The two differ only by a leap of over a minute, and only that can be taken back.
+    /// The two differ only by a leap of over 5 s, and only one of over a minute can be taken back.
     pub fn may_follow(self, last: Self) -> bool {
         let is_leap = |from_us: i64, to_us: i64| to_us - from_us > 60 * SECOND_US;
         self.trusted_us >= last.trusted_us
-            && (self.pinned_us == self.trusted_us || is_leap(self.trusted_us, self.pinned_us))
+            && (self.pinned_us == self.trusted_us
+                || self.pinned_us - self.trusted_us > 5 * SECOND_US)
             && (self.pinned_us >= last.pinned_us || is_leap(self.pinned_us, last.pinned_us))
     }
 }

@@ -12,8 +12,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidemark_base::Timestamp;
 
-/// A step of the clocks up to this long is believed at once, so an election or a restart is no leap.
+/// A coordinator that has led for no longer than this believes a step of this length at once, so
+/// an election or a restart is no leap.
 const TOLERANCE: Duration = Duration::from_secs(60);
+/// What it believes afterwards. Sound clocks may differ by this much.
+const STEADY_TOLERANCE: Duration = Duration::from_secs(5);
 const DOUBTED_FOR: Duration = Duration::from_secs(86_400);
 
 /// What the clocks showed at an epoch, where that is far from its `pinned_at`.
@@ -66,11 +69,12 @@ impl Leaps {
             leap -= self.oldest;
             (self.oldest, self.wait) = (leap, DOUBTED_FOR);
         }
-        if leap <= TOLERANCE {
+        let believed = if tenure.elapsed > TOLERANCE { STEADY_TOLERANCE } else { TOLERANCE };
+        if leap <= believed {
             self.accept(Duration::ZERO);
             return (now, (now.since(clocks) > TOLERANCE).then_some(Skew::Behind(clocks)));
         }
-        let has_later_part = leap - self.oldest > TOLERANCE;
+        let has_later_part = leap - self.oldest > STEADY_TOLERANCE;
         let wait = self.wait + if has_later_part { DOUBTED_FOR } else { Duration::ZERO };
         (Timestamp(now.0 - leap.as_micros() as i64), Some(Skew::Ahead { now, wait }))
     }
@@ -139,6 +143,16 @@ mod tests {
         assert_eq!(life.run(9 * DAY), [9 * DAY; 2]);
         assert_eq!(life.restart_after(60), [9 * DAY + 60; 2]);
         assert_eq!(life.last.1, None);
+    }
+
+    #[test]
+    fn a_coordinator_that_has_led_for_a_while_doubts_a_step_of_seconds() {
+        let mut life = Life::default();
+        life.run(100);
+        assert_eq!(life.step(5), [105; 2]);
+        assert_eq!(life.step(30), [105, 135]);
+        assert_eq!(life.step(-30), [105, 135]);
+        assert_eq!(life.run(30), [135; 2]);
     }
 
     #[test]
