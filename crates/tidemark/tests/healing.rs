@@ -1,5 +1,7 @@
 //! A cluster restores its replicas by itself, and an operator can go on where it cannot.
 
+#[path = "healing/fences.rs"]
+mod fences;
 mod harness;
 
 use harness::load::Load;
