@@ -57,6 +57,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [view-clock](view-clock.md) | Stopping a view's retention, instead of taking its backlog in order |
 | [view-history](view-history.md) | Keeping what expired rows gave a view |
 | [aggregation](aggregation.md) | Accumulators, rollups and three forms of extremes |
+| [lost-extremes](lost-extremes.md) | Moving rows with long history, without stopping other views |
 | [exact-sums](exact-sums.md) | Sums of floats that do not depend on order |
 | [readers](readers.md) | What a row costs before the exchange |
 | [owners](owners.md) | What an epoch costs after it |

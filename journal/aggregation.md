@@ -93,7 +93,7 @@ So the next real gain is to change fewer stored rows, or to replicate them less 
 
 - A rescan reads all the facts of the group that lost its extreme, and each partition's part of the
   dimension. For a day of one kind of substation that is millions of stored rows. It is rare, since
-  the moved row must have held the extreme, and it is not measured beyond an hour of history.
+  the moved row must have held the extreme, and it [goes in slices](lost-extremes.md).
 - Kernels fail whole batches, so failing rows are found by halving. If most rows fail, that is two
   calls a row, which slows the epoch for every view.
 - An epoch's working memory follows its changes but is not reserved from a budget.

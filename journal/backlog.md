@@ -144,5 +144,4 @@ took 3.4 GB on each node meanwhile. Slices are also cautious: the wide value mov
 ## Left as it is
 
 - One row's expression, and a group that is [computed whole](windows.md), cannot be divided or interrupted. [Their memory is reserved](memory.md#a-step-that-cannot-be-divided).
-- A rollup's rescan for a lost extreme reads all the facts of that group in one epoch, though in bounded memory.
 - A correction is taken in one epoch, however large it is.

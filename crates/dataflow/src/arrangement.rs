@@ -6,11 +6,12 @@ mod mirror;
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tidemark_base::{ArrangementId, Result};
-use tidemark_state::{KeyRange, Next, Run, RunBuilder, StateRead, Visit, compare};
+use tidemark_state::{Guide, KeyRange, Next, Run, RunBuilder, Search, StateRead, Visit, compare};
 
 pub(crate) use self::chunk::{CHUNK_BYTES, Chunk, Values, get_chunks, scan_chunks};
 use self::mirror::Lagging;
@@ -175,6 +176,8 @@ pub(crate) struct Overlay {
     pub corrections: Corrections,
     pub owed: Owed,
     pub resident: Resident,
+    /// How many entries rollups' rescans have read.
+    pub rescanned: AtomicUsize,
 }
 
 /// An arrangement's edits in this epoch. Most are written once, in order, and never read back, so
@@ -211,8 +214,8 @@ impl Written {
 
 impl Overlay {
     pub(crate) fn new(state: Arc<dyn StateRead>) -> Self {
-        let (written, ahead, lagging, corrections, owed, resident) = Default::default();
-        Self { state, written, ahead, lagging, corrections, owed, resident }
+        let (written, ahead, lagging, corrections, owed, resident, rescanned) = Default::default();
+        Self { state, written, ahead, lagging, corrections, owed, resident, rescanned }
     }
 
     /// The state without this epoch's edits.
@@ -409,6 +412,21 @@ impl Arrangement<'_> {
 }
 
 impl Arrangement<'_> {
+    /// As [`Self::scan`], but it may leave out what `guide` does not want.
+    pub(crate) fn search(
+        &self,
+        ranges: &[KeyRange],
+        guide: &Guide,
+        visit: &mut Visit,
+    ) -> Result<()> {
+        let search = Search { guide: Some(guide), tests: None };
+        let stored = |visit: &mut Visit| self.state.search(self.id, ranges, search, visit);
+        match &self.written {
+            Some(written) => written.edits().scan_over(stored, ranges, visit),
+            None => stored(visit),
+        }
+    }
+
     /// Visits a bounded number of entries from `start` on, and returns the key after them.
     pub(crate) fn scan_chunk(
         &self,

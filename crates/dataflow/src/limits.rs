@@ -42,6 +42,9 @@ pub struct Limits {
     pub bytes: usize,
     /// The same for a window, which often changes all rows of a partition for one.
     pub pausing_bytes: usize,
+    /// How many stored entries work that walks through history may read, and how many more for each row.
+    pub stored_entries: usize,
+    pub stored_entries_per_row: usize,
     /// A window partition of over twice so many rows is kept in blocks of this size.
     pub window_block_rows: usize,
     pub memory: Budget,
@@ -68,6 +71,8 @@ impl Limits {
             free_growth: 4,
             bytes: MAX_BYTES.min(memory.limit_bytes() / COPIES / 2 / partitions.max(1)),
             pausing_bytes: MAX_BYTES.min(memory.limit_bytes() / COPIES / 4),
+            stored_entries: 128 << 10,
+            stored_entries_per_row: 4,
             window_block_rows: 64,
             spool_bytes: MAX_SPOOL_BYTES.min(memory.limit_bytes() / 16 * 3),
             write_bytes: MAX_WRITE_BYTES.min(memory.limit_bytes() / 32),

@@ -519,26 +519,29 @@ impl<'a> Lowering<'a> {
         let inputs = vec![self.tasks[&facts], reprobe];
         let probe = self.push(Work::Probe(Arc::clone(&rollups)), inputs, false);
         self.plan.gates.push(Gate::new(cohort, Name::Facts(first), probe, Vec::new()));
-        let mut merges = Vec::new();
         for (member, &id) in ids.iter().enumerate() {
-            merges.push(self.push(
-                Work::RollupMerge { rollups: Arc::clone(&rollups), member },
-                vec![reprobe, probe],
-                true,
-            ));
-            self.bind_groups(id, merges[member], &rollups.members[member].schema);
-        }
-        let repaired: Vec<usize> =
-            (0..ids.len()).filter(|&member| rollups.members[member].has_extremes()).collect();
-        if !repaired.is_empty() {
-            let rescan = self.push(Work::Rescan(Arc::clone(&rollups)), merges.clone(), true);
-            for member in repaired {
-                let work = Work::RollupRepair { rollups: Arc::clone(&rollups), member };
-                let repair = self.push(work, vec![merges[member], rescan], true);
-                self.bind_groups(ids[member], repair, &rollups.members[member].schema);
+            let work = Work::RollupMerge { rollups: Arc::clone(&rollups), member };
+            let merge = self.push(work, vec![reprobe, probe], true);
+            self.bind_groups(id, merge, &rollups.members[member].schema);
+            if rollups.members[member].has_extremes() {
+                self.repair((id, member), &rollups, reprobe);
             }
         }
         Ok(())
+    }
+
+    /// Follows a rollup's merge with the tasks that find the extremes which it loses.
+    fn repair(&mut self, (id, member): (VertexId, usize), rollups: &Arc<Rollups>, reprobe: TaskId) {
+        let (merge, schema) = (self.tasks[&id], &rollups.members[member].schema);
+        let lost = self.push(Work::Receive, vec![merge], true);
+        self.plan.tasks[lost].types = schema.key_types.clone();
+        let work = Work::Rescan { rollups: Arc::clone(rollups), member, reprobe };
+        let rescan = self.push(work, vec![lost], false);
+        let layouts = vec![Layout::whole(schema.key_types.clone())];
+        self.plan.gates.push(Gate::new(self.graph.cohort, Name::Lost(id), rescan, layouts));
+        let work = Work::RollupRepair { rollups: Arc::clone(rollups), member };
+        let repair = self.push(work, vec![merge, rescan], true);
+        self.bind_groups(id, repair, schema);
     }
 
     /// How a stored vertex is decoded, its key's columns, and how many of them choose the

@@ -40,6 +40,8 @@ const MAX_TENTATIVE_BYTES: usize = 64 << 20;
 const GRANT_BYTES: usize = 64 << 10;
 /// A slice of a backlog gets this fraction of the time that new rows would.
 const SLICE_CPU_DIVISOR: u32 = 2;
+/// New rows may always read this fraction of the limit on stored entries.
+const MAX_ENTRIES_DIVISOR: usize = 16;
 
 /// The cost of one expression of a task, or of the rest of that task.
 #[derive(Debug, Serialize, Deserialize)]
@@ -224,6 +226,14 @@ impl Meter {
         let room = self.allowance.limits.pausing_bytes / self.sharers.unwrap_or(1) as usize;
         made_bytes < self.free_bytes() + room
             && self.stopwatch.roughly_elapsed() < self.allowed_cpu() * 2 / 3
+    }
+
+    /// How many stored entries work on so many rows may read, if it can pause at any. It is never none.
+    /// New rows share the limit with those of the tasks before them, which have `used` some of it.
+    pub fn stored_entries(&self, rows: usize, used: usize) -> usize {
+        let Limits { stored_entries: all, stored_entries_per_row, .. } = self.allowance.limits;
+        let left = all.saturating_sub(used).max(all / MAX_ENTRIES_DIVISOR);
+        (self.sharers.map_or(left, |it| all / it as usize) + rows * stored_entries_per_row).max(1)
     }
 
     /// Does work whose [held](Self::hold) memory is free again afterwards.

@@ -8,9 +8,10 @@ use std::time::Duration;
 use datafusion::logical_expr::Expr;
 use tidemark_base::{ArrangementId, Code, CohortId, Epoch, Error, RelationId, Result, Timestamp};
 use tidemark_catalog::{Catalog, Kind, Relation, RetentionClock, Slice};
-use tidemark_state::{KeyRange, StateRead, Visit};
+use tidemark_state::{Guide, KeyRange, StateRead, Visit};
 
 use crate::aggregate::Heritage;
+use crate::arrangement::Overlay;
 use crate::backlog::{Gate, GateId, Gates, Mode, Unplanned};
 use crate::correct::Site;
 use crate::deferral::{Deferral, Deferred, Source};
@@ -306,6 +307,20 @@ impl Plan {
             }
             None => state.scan(id, ranges, visit),
         }
+    }
+
+    /// The same, but it may leave out what a guide does not want.
+    pub(crate) fn search(
+        &self,
+        (state, partitions): (&Overlay, u32),
+        id: ArrangementId,
+        (ranges, guide): (&[KeyRange], &Guide),
+        visit: &mut Visit,
+    ) -> Result<()> {
+        let stored = |visit: &mut Visit| state.arrangement(id).search(ranges, guide, visit);
+        let Some(deferred) = self.deferred.get(&id) else { return stored(visit) };
+        let source = Source { state, partitions, memory: &unlimited() };
+        deferred.edits(source, ranges)?.0.scan_over(stored, ranges, visit)
     }
 
     /// For each column by which a view or keyed table is stored, the relation's own, if it has it.

@@ -49,8 +49,10 @@ impl Task {
     /// Whether its flow may be a part of a change, given that of each task. An aggregate has one
     /// row for each key, whatever it has been given.
     pub fn passes_on(&self, is_partial: &[bool]) -> bool {
-        !matches!(self.work, Work::Send(Sender::Combine(_)) | Work::RollupMerge { .. })
-            && self.inputs.iter().any(|&input| is_partial[input])
+        !matches!(
+            self.work,
+            Work::Send(Sender::Combine(_)) | Work::RollupMerge { .. } | Work::RollupRepair { .. }
+        ) && self.inputs.iter().any(|&input| is_partial[input])
     }
 }
 
@@ -75,7 +77,7 @@ pub(crate) enum Work {
     /// Passes on rows that a reader sends as they are, unless they are too many for one epoch.
     Spool,
     Send(Sender),
-    /// Takes the rows of a [`Sender::Rows`].
+    /// Takes the rows of a [`Sender::Rows`], or a rollup's lost groups.
     Receive,
     Operator {
         operator: Arc<dyn Operator>,
@@ -98,7 +100,12 @@ pub(crate) enum Work {
         rollups: Arc<Rollups>,
         member: usize,
     },
-    Rescan(Arc<Rollups>),
+    /// Takes the keys of the groups that have lost an extreme.
+    Rescan {
+        rollups: Arc<Rollups>,
+        member: usize,
+        reprobe: TaskId,
+    },
     RollupRepair {
         rollups: Arc<Rollups>,
         member: usize,

@@ -434,26 +434,27 @@ impl Turn<'_, '_> {
                     self.outbox,
                 )?
             }
-            (Work::Rescan(rollups), _) => {
-                let requests: Vec<_> =
-                    inputs.iter().map(|&merge| self.tasks.letters(merge, 0)).collect();
-                let untaken = self.tasks.untaken(self.tasks.step.plan.tasks[inputs[0]].inputs[0]);
-                rollups.rescan(context, (&requests, untaken.as_ref()), self.id, self.outbox)?;
-                return Ok(None);
+            (Work::Rescan { rollups, member, reprobe }, Some(lost)) => {
+                let (untaken, lost) = (self.tasks.untaken(*reprobe), (*member, lost.rows()));
+                // It pauses by itself, and fewer groups at a time would only make more passes.
+                let meter = context.meter;
+                let rescan =
+                    || rollups.rescan(context, lost, untaken.as_ref(), self.id, self.outbox);
+                return meter.unavoidably(rescan).map(|()| None);
             }
             (Work::RollupRepair { rollups, member }, _) => {
-                let Some(merged) = self.flows[0].take() else { return Ok(None) };
-                let Some(Flow::Groups(mut groups)) = Arc::into_inner(merged) else {
-                    return Err(Error::internal(
-                        "a rollup's groups are shared before their repair",
-                    ));
+                let found = self.tasks.letters(inputs[1], 0);
+                let merged = match self.flows[0].take().map(Arc::into_inner) {
+                    None if found.is_empty() => return Ok(None),
+                    None => None,
+                    Some(Some(Flow::Groups(groups))) => Some(*groups),
+                    Some(_) => {
+                        return Err(Error::internal(
+                            "a rollup's groups are shared before their repair",
+                        ));
+                    }
                 };
-                rollups.members[*member].repair(
-                    context,
-                    &mut groups,
-                    &self.tasks.letters(inputs[1], *member),
-                )?;
-                *groups
+                rollups.members[*member].repair(context, merged, &found)?
             }
             _ => return Ok(None),
         };

@@ -82,7 +82,7 @@ pub(super) struct Blend {
     pub members: Vec<usize>,
     /// The facts' keys and the dimension's columns that they read.
     of_facts: Vec<usize>,
-    of_dimension: Vec<usize>,
+    pub of_dimension: Vec<usize>,
     /// The facts' accumulators that some member takes.
     slots: Vec<Slot>,
 }

@@ -275,8 +275,11 @@ impl Finisher {
                 .map(|&group| states.long(group as usize, slot).filter(|_| has_value(group)));
             return extreme::decode(&self.argument_type, is_max, rows);
         }
-        let nulls = BooleanBuffer::collect_bool(groups.len(), |row| has_value(groups[row])).into();
-        let words = groups.iter().map(|&group| states.word(group as usize, slot)).collect();
+        let words: Vec<_> = groups.iter().map(|&group| states.word(group as usize, slot)).collect();
+        // A rollup's group that waits for its rescan may have rows and no extreme.
+        let fills_word = extreme::fills_word(&self.argument_type);
+        let is_valid = |row: usize| has_value(groups[row]) && (fills_word || words[row] != 0);
+        let nulls = BooleanBuffer::collect_bool(groups.len(), is_valid).into();
         extreme::decode_words(&self.argument_type, is_max, words, nulls)
     }
 }

@@ -19,6 +19,11 @@ pub(crate) fn fits_word(data_type: &DataType) -> bool {
     matches!(Class::of(data_type), Some(Boolean | Signed(..=8) | Unsigned(_) | Float(_)))
 }
 
+/// Whether zero is the word of some value: the type's worst.
+pub(crate) fn fills_word(data_type: &DataType) -> bool {
+    data_type.primitive_width() == Some(8) && !matches!(data_type, DataType::Time64(_))
+}
+
 fn order(is_max: bool) -> [SortOptions; 1] {
     [SortOptions { descending: is_max, nulls_first: false }]
 }

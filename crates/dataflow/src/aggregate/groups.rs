@@ -155,6 +155,20 @@ impl Groups {
         Ok(groups)
     }
 
+    /// Also loads those of some keys that it lacks. Its groups have no bags, and are not saved yet.
+    pub fn including(self, context: &mut Context, keys: &ByteRows) -> Result<Self> {
+        let own = self.keys.slices();
+        if keys.iter().all(|key| own.binary_search(&key).is_ok()) {
+            return Ok(self);
+        }
+        let (keys, places) = self.keys.iter().chain(keys.iter()).collect::<ByteRows>().distinct();
+        let mut all = Self::load(context, &self.schema, keys)?;
+        for (group, place) in places[..own.len()].iter().enumerate() {
+            all.versions.copy_from(&self.versions, new(group), new(*place as usize));
+        }
+        Ok(all)
+    }
+
     #[inline]
     fn is_row(&self, version: usize) -> bool {
         self.schema.key_types.is_empty() || self.versions.has_rows(version)

@@ -11,10 +11,16 @@ use tidemark_state::{KeyRange, Next};
 use super::Rollups;
 use crate::backlog::Untaken;
 use crate::mail::Outbox;
-use crate::{Batch, ByteRows, Context};
+use crate::order::Order;
+use crate::{Batch, ByteRows, Context, codec};
 
 /// What a fact and a changed row are taken to cost. Most such pairs add to a few groups.
 const PAIR_BYTES: usize = 64;
+/// A group that they change is read, written and perhaps rescanned, so it counts as this many stored entries.
+const GROUP_ENTRIES: usize = 4;
+/// Pairs are joined in strides, each sized by the groups that those before have made. It is at most this
+/// many times as large as they were, and is left out unless it is at least that fraction.
+const STRIDE_GROWTH: usize = 8;
 
 impl Rollups {
     /// `F(old) ⋈ ΔD`, as far as there is room.
@@ -27,22 +33,56 @@ impl Rollups {
     ) -> Result<()> {
         let changes = changes.consolidated();
         let (rows, keys) = self.joinable(&changes);
-        let ranges = rows.into_iter().map(|row| (KeyRange::prefix(keys.get(row as usize)), row));
-        let mut stretch =
-            KeyRange { start: context.bookmark.take().unwrap_or_default(), end: None };
-        let ranges = within(ranges.sorted_unstable(), &stretch);
-        stretch.end = self.first_beyond_room(context, &ranges)?;
-        let ranges = within(ranges, &stretch);
-        *context.bookmark = stretch.end;
-        for (port, sign) in [1, -1].into_iter().enumerate() {
-            let has_sign = |it: &&(_, u32)| changes.weights[it.1 as usize].signum() == sign;
-            let (own, mut partials) = (ranges.iter().filter(has_sign).cloned(), self.partials());
-            self.join_stored(context, &changes, own.collect(), true, &mut |joined| {
-                self.add_to(&mut partials, joined)
-            })?;
+        let viewers = self.viewers(&changes, &keys);
+        let rows = rows.into_iter().filter(|&row| !viewers[row as usize].is_empty());
+        let ranges = rows.map(|row| (KeyRange::prefix(keys.get(row as usize)), row));
+        let ranges = ranges.sorted_unstable().collect_vec();
+        let (room, mut sides) = (
+            context.meter.stored_entries(ranges.len(), 0),
+            [1, -1].map(|sign| (sign, self.partials())),
+        );
+        let (mut next, mut pairs) = (Some(context.bookmark.take().unwrap_or_default()), 0);
+        let most_each = 1 + GROUP_ENTRIES * self.members.len();
+        let mut stride = (room / most_each).max(1);
+        while let Some(start) = next.take_if(|_| stride > pairs / STRIDE_GROWTH) {
+            let mut stretch = KeyRange { start, end: None };
+            let left = within(ranges.iter().cloned(), &stretch);
+            stretch.end = self.first_beyond_room(context, &left, stride)?;
+            let taken = within(left, &stretch);
+            for (sign, partials) in &mut sides {
+                let own =
+                    taken.iter().filter(|it| changes.weights[it.1 as usize].signum() == *sign);
+                let by_viewers = own.cloned().into_group_map_by(|it| &viewers[it.1 as usize]);
+                for (blends, own) in by_viewers.into_iter().sorted_by_key(|it| it.0) {
+                    self.join_stored(context, &changes, own, &mut |joined| {
+                        self.add_to(partials, blends.iter().copied(), joined)
+                    })?;
+                }
+            }
+            (next, pairs) = (stretch.end, pairs + stride);
+            let groups: usize = sides.iter().flat_map(|it| &it.1).map(|it| it.states.len()).sum();
+            let spent = pairs + groups * GROUP_ENTRIES;
+            stride = (room.saturating_sub(spent) * pairs / spent).min(pairs * STRIDE_GROWTH);
+        }
+        *context.bookmark = next;
+        for (port, (_, partials)) in sides.into_iter().enumerate() {
             self.send_all(partials, task, port, outbox);
         }
         Ok(())
+    }
+
+    /// For each changed row, the blends to which it is a change. An update is none in the other columns.
+    fn viewers(&self, changes: &Batch, join_keys: &ByteRows) -> Vec<Vec<usize>> {
+        let mut viewers = vec![Vec::new(); changes.len()];
+        for (number, blend) in self.blends.iter().enumerate() {
+            let read = codec::encode_values(&changes.select(&blend.of_dimension), changes.len());
+            for alike in Order::of(&join_keys.joined_with(&read)).groups() {
+                if alike.iter().map(|&row| changes.weights[row as usize]).sum::<i64>() != 0 {
+                    alike.iter().for_each(|&row| viewers[row as usize].push(number));
+                }
+            }
+        }
+        viewers
     }
 
     /// The first fact of ascending ranges for whose pairs there is no room. It is never their first.
@@ -50,14 +90,16 @@ impl Rollups {
         &self,
         context: &Context,
         ranges: &[(KeyRange, u32)],
+        most_pairs: usize,
     ) -> Result<Option<Vec<u8>>> {
         let distinct = ranges.iter().map(|(range, _)| range.clone()).dedup_with_count();
         let (partners, ranges): (Vec<usize>, Vec<KeyRange>) = distinct.unzip();
-        let (mut is_first, mut beyond) = (true, None);
+        let (mut is_first, mut pairs, mut beyond) = (true, 0, None);
         context.overlay.arrangement(self.facts.0).scan_committed(
             &ranges,
             &mut |range, key, _| {
-                if context.meter.has_room(partners[range] * PAIR_BYTES)
+                pairs += partners[range];
+                if (pairs <= most_pairs && context.meter.has_room(partners[range] * PAIR_BYTES))
                     | std::mem::take(&mut is_first)
                 {
                     return Next::Continue;

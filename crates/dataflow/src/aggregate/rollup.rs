@@ -8,8 +8,10 @@
 //! 2. *Merge*, at that owner, applies them. Counts and sums subtract, but an extreme that may have
 //!    been removed, and was not matched by an addition, is *lost*. All partitions are told.
 //!    So is one that came from facts whose own extreme a correction has removed.
-//! 3. *Rescan* reads the facts of the groups that lost one, and sends their extremes.
+//! 3. [*Rescan*](super::rescan) reads the facts of the groups that lost one, and sends their extremes.
 //! 4. *Repair* puts those in place.
+//!
+//! The reprobe and the rescan follow history, so each may take many epochs.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -17,7 +19,7 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
 use itertools::Itertools;
-use tidemark_base::{ArrangementId, Map, Result, Set};
+use tidemark_base::{ArrangementId, Result};
 use tidemark_state::KeyRange;
 
 use super::accumulate::{Partial, route_groups};
@@ -25,19 +27,20 @@ use super::blend::{Blend, Dimension, Joined, Pair};
 use super::call::compile_filter;
 use super::groups::{self, Added, Groups, Schema};
 use super::layout::{Kind, Layout, Mapping, Part, Slot};
+use super::lost::Locator;
 use super::merge::Gathered;
 use super::partners::Partners;
-use super::reprobe::{as_met, within};
+use super::reprobe::as_met;
 use super::states::States;
 use crate::arrangement::{Chunk, Overlay};
 use crate::backlog::{DueFacts, FactsGate, Untaken, facts_as_met};
-use crate::bucket::Bucket;
 use crate::frame::{ExprId, Frame, Program, Selection};
 use crate::mail::{Address, Letters, Outbox};
-use crate::{Batch, ByteRows, Context, Multiset, Rollup, codec, position_of};
+use crate::task::post_rows;
+use crate::{Batch, ByteRows, Context, Multiset, Need, Rollup, codec, position_of};
 
-/// A rescan holds about this many ranges, and this many groups.
-const RESCAN_ENTRIES: usize = 64 << 10;
+/// Stored facts are joined this many pairs at a time.
+const JOINED_PAIRS: usize = 4096;
 /// An owner remembers no more than this of one dimension.
 const MAX_PARTNERS_BYTES: usize = 16 << 20;
 
@@ -55,9 +58,9 @@ pub(crate) struct Rollups {
     pub(super) facts: (ArrangementId, Arc<Schema>),
     pub(super) dimension: (ArrangementId, Multiset),
     /// The queue of the probe's gate.
-    waiting_facts: ArrangementId,
+    pub(super) waiting_facts: ArrangementId,
     /// Over the facts' keys, then the dimension's columns.
-    program: Program,
+    pub(super) program: Program,
     pub members: Vec<Member>,
     pub(super) blends: Vec<Blend>,
 }
@@ -68,12 +71,7 @@ pub(crate) struct Member {
     pub(super) keys: Vec<ExprId>,
     /// Each distinct filter on the joined row, with the accumulators that it lets through.
     pub(super) routes: Vec<(Vec<ExprId>, Mapping)>,
-    /// The keys that the dimension's row alone decides.
-    dimension_keys: Vec<usize>,
-    /// The keys that are the facts' keys after the join key, for as long as each has one.
-    fact_keys: Vec<usize>,
-    /// A key that is a bucket of the facts' key after those.
-    time_key: Option<(usize, Bucket)>,
+    pub(super) locator: Locator,
 }
 
 /// The ports of a probe: for what is added, removed and mended.
@@ -114,7 +112,8 @@ impl Rollups {
             }
             let partials = partials[port].get_or_insert_with(|| self.partials());
             self.join_new((overlay, task), (keys, targets), untaken, &mut |dimension, pairs| {
-                self.add_to(partials, &Joined { keys, states, mapping, dimension, pairs });
+                let joined = Joined { keys, states, mapping, dimension, pairs };
+                self.add_to(partials, 0..self.blends.len(), &joined);
             })
         };
         let deferred = overlay.owed.facts.get(&self.facts.0).into_iter().flatten();
@@ -162,9 +161,14 @@ impl Rollups {
         self.members.iter().map(Member::partial).collect()
     }
 
-    pub(super) fn add_to(&self, partials: &mut [Partial], joined: &Joined) {
-        for blend in self.blends.iter().enumerate() {
-            self.add(blend, joined, |member, frame, cells| {
+    pub(super) fn add_to(
+        &self,
+        partials: &mut [Partial],
+        blends: impl Iterator<Item = usize>,
+        joined: &Joined,
+    ) {
+        for number in blends {
+            self.add((number, &self.blends[number]), joined, |member, frame, cells| {
                 self.members[member].add(frame, cells, &mut partials[member]);
             });
         }
@@ -184,7 +188,7 @@ impl Rollups {
     }
 
     /// Blends the joined rows, and gives the cells to each of the blend's members.
-    fn add(
+    pub(super) fn add(
         &self,
         (number, blend): (usize, &Blend),
         joined: &Joined,
@@ -250,114 +254,49 @@ impl Rollups {
         Ok(())
     }
 
-    /// Joins each range of facts, as the rollups have met them, with one row of `dimension`.
+    /// Joins ascending ranges of committed facts, as the rollups have met them, each with a row of `dimension`.
     pub(super) fn join_stored(
         &self,
         context: &mut Context,
         dimension: &Batch,
-        mut ranges: Vec<(KeyRange, u32)>,
-        as_committed: bool,
+        ranges: Vec<(KeyRange, u32)>,
         emit: &mut dyn FnMut(&Joined),
     ) -> Result<()> {
-        ranges.sort_unstable();
-        ranges.dedup();
         let (ranges, rows): (Vec<KeyRange>, Vec<u32>) = ranges.into_iter().unzip();
-        let (schema, overlay) = (&self.facts.1, context.overlay);
-        let state = if as_committed { overlay.committed() } else { overlay };
+        let state = context.overlay.committed();
         facts_as_met(
             (state, self.waiting_facts),
             &ranges,
             |visit| context.plan.scan((state, context.partitions), self.facts.0, &ranges, visit),
-            |Chunk { keys, values, ranges }| {
-                if keys.is_empty() {
-                    return Ok(());
-                }
-                let states = self.decode(&values)?;
-                let keys = codec::decode_keys(&schema.key_types, &mut keys.slices())?;
-                // Only the rows that these facts meet, of which each has a stretch of them.
-                let (mut met, mut pairs) = (Vec::new(), Vec::new());
-                for (&range, fact) in ranges.iter().zip(0..) {
-                    met.extend(Some(rows[range as usize]).filter(|row| met.last() != Some(row)));
-                    pairs.push(Pair { fact, state: fact, partner: met.len() as u32 - 1 });
-                }
-                let dimension = Dimension::Rows(dimension.take(&met));
-                emit(&Joined { keys: &keys, states: &states, mapping: None, dimension, pairs });
-                Ok(())
+            |chunk| {
+                let pairs = (0..).zip(chunk.ranges.iter().map(|&range| rows[range as usize]));
+                self.join_chunk(&chunk, dimension, pairs, emit)
             },
         )
     }
 
-    /// Answers each member's `requests`, from the port with each member's number.
-    pub fn rescan(
+    /// Joins pairs of a stored fact and a row of `dimension`. It is quickest if a row's are neighbours.
+    pub(super) fn join_chunk(
         &self,
-        context: &mut Context,
-        (requests, untaken): (&[Letters], Option<&Untaken>),
-        task: usize,
-        outbox: &mut Outbox,
+        facts: &Chunk,
+        dimension: &Batch,
+        all_pairs: impl Iterator<Item = (u32, u32)>,
+        emit: &mut dyn FnMut(&Joined),
     ) -> Result<()> {
-        if requests.iter().all(Letters::is_empty) {
+        let mut all_pairs = all_pairs.peekable();
+        if all_pairs.peek().is_none() {
             return Ok(());
         }
-        let (overlay, (id, dimension)) = (context.overlay, &self.dimension);
-        // Only extremes are sent, so it does no harm if some rows are joined twice.
-        let mut rescan = |rows: Batch| {
-            let versions = match untaken {
-                None => vec![(rows, KeyRange::all())],
-                Some(_) => {
-                    let keys = self.joinable(&rows).1.distinct().0;
-                    let stored = dimension.lookup(&overlay.arrangement(*id), &keys)?.0;
-                    as_met(stored, &keys, untaken)?
-                }
-            };
-            versions.iter().try_for_each(|it| self.rescan_with(context, it, requests, task, outbox))
-        };
-        let mut start = Some(Vec::new());
-        while let Some(from) = start {
-            let rows;
-            (rows, start) = dimension.chunk_from(&overlay.arrangement(*id), from)?;
-            rescan(rows)?;
-        }
-        untaken.map_or(Ok(()), |untaken| untaken.for_each_chunk(&mut rescan))
-    }
-
-    /// Joins one version of the dimension with those facts that have met it.
-    fn rescan_with(
-        &self,
-        context: &mut Context,
-        (dimension, facts): &(Batch, KeyRange),
-        requests: &[Letters],
-        task: usize,
-        outbox: &mut Outbox,
-    ) -> Result<()> {
-        let (rows, join_keys) = self.joinable(dimension);
-        let placeholders = self.facts.1.key_types.iter().map(arrow::array::new_empty_array);
-        let columns: Vec<ArrayRef> =
-            placeholders.chain(dimension.columns.iter().cloned()).collect();
-        let frame = Frame::new(&self.program, &columns, dimension.len());
-        for (index, (member, letters)) in self.members.iter().zip(requests).enumerate() {
-            let lost: Vec<&[u8]> = letters.open()?.into_iter().map(|letter| letter.0).collect();
-            if lost.is_empty() {
-                continue;
+        let states = self.decode(&facts.values)?;
+        let keys = codec::decode_keys(&self.facts.1.key_types, &mut facts.keys.slices())?;
+        while all_pairs.peek().is_some() {
+            let (mut met, mut pairs) = (Vec::new(), Vec::new());
+            for (fact, row) in all_pairs.by_ref().take(JOINED_PAIRS) {
+                met.extend(Some(row).filter(|row| met.last() != Some(row)));
+                pairs.push(Pair { fact, state: fact, partner: met.len() as u32 - 1 });
             }
-            let (mut partial, blend) = (
-                member.partial(),
-                Blend::of(index, member, (&self.program, self.facts.1.key_types.len())),
-            );
-            let wanted: Set<&[u8]> = lost.iter().copied().collect();
-            let mut send = |partial| {
-                member.send(partial, Address::new(task, index), outbox, |key| wanted.contains(key))
-            };
-            member.ranges_of(&lost, &frame, (&rows, &join_keys), &mut |ranges| {
-                self.join_stored(context, dimension, within(ranges, facts), false, &mut |joined| {
-                    self.add((0, &blend), joined, |_, at, cells| {
-                        member.add(at, cells, &mut partial)
-                    });
-                    if partial.states.len() >= RESCAN_ENTRIES {
-                        send(std::mem::replace(&mut partial, member.partial()));
-                    }
-                })
-            })?;
-            send(partial);
+            let dimension = Dimension::Rows(dimension.take(&met));
+            emit(&Joined { keys: &keys, states: &states, mapping: None, dimension, pairs });
         }
         Ok(())
     }
@@ -411,9 +350,11 @@ impl Member {
                 .into_iter()
                 .map(|(filter, pairs)| (filter, pairs.into_iter().collect()))
                 .collect(),
-            dimension_keys: (0..keys.len()).filter(is_dimensional).collect(),
-            time_key: (0..keys.len()).find_map(bucket),
-            fact_keys,
+            locator: Locator {
+                attributes: (0..keys.len()).filter(is_dimensional).collect(),
+                time_key: (0..keys.len()).find_map(bucket),
+                fact_keys,
+            },
             keys,
         })
     }
@@ -422,11 +363,11 @@ impl Member {
         self.schema.layout.parts.iter().any(|(part, _)| matches!(part.kind, Kind::Extreme { .. }))
     }
 
-    fn partial(&self) -> Partial {
+    pub(super) fn partial(&self) -> Partial {
         Partial::new(&self.schema.key_types, &self.schema.layout)
     }
 
-    fn add(&self, frame: &Frame, cells: &States, partial: &mut Partial) {
+    pub(super) fn add(&self, frame: &Frame, cells: &States, partial: &mut Partial) {
         let select = |(filter, mapping): &(Vec<ExprId>, Mapping)| {
             let contributes = |cell: usize| cells.contributes(cell, mapping);
             let mut passed = frame.select(filter);
@@ -455,12 +396,12 @@ impl Member {
         }
     }
 
-    fn send(
+    pub(super) fn send(
         &self,
         partial: Partial,
         from: Address,
         outbox: &mut Outbox,
-        is_wanted: impl Fn(&[u8]) -> bool,
+        mut is_wanted: impl FnMut(&[u8]) -> bool,
     ) {
         let Partial { grouper, states } = partial;
         let (keys, partitions) = (grouper.into_keys(), outbox.partitions());
@@ -475,55 +416,6 @@ impl Member {
                 }
             },
         );
-    }
-
-    /// Gives `take` ranges of facts, each with a row of the dimension in `frame`, that cover the
-    /// `lost` groups.
-    fn ranges_of(
-        &self,
-        lost: &[&[u8]],
-        frame: &Frame,
-        (rows, join_keys): (&[u32], &ByteRows),
-        take: &mut dyn FnMut(Vec<(KeyRange, u32)>) -> Result<()>,
-    ) -> Result<()> {
-        let lost_keys = codec::decode_keys(&self.schema.key_types, &mut lost.to_vec())?;
-        let encode = |keys: &[usize]| {
-            codec::encode_keys(
-                &keys.iter().map(|&key| Arc::clone(&lost_keys[key])).collect::<Vec<_>>(),
-                lost.len(),
-            )
-        };
-        let (attributes, prefixes) = (encode(&self.dimension_keys), encode(&self.fact_keys));
-        let times = self.time_key.map(|(key, bucket)| (encode(&[key]), bucket));
-        let mut wanted: Map<&[u8], Vec<usize>> = Map::default();
-        attributes
-            .iter()
-            .enumerate()
-            .for_each(|(group, key)| wanted.entry(key).or_default().push(group));
-
-        let all = frame.select(&[]);
-        let own = self.dimension_keys.iter().map(|&key| frame.values(self.keys[key], &all).values);
-        let own = codec::encode_keys(&own.collect::<Vec<_>>(), frame.rows);
-        let mut ranges = Vec::new();
-        for &row in rows {
-            for &group in wanted.get(own.get(row as usize)).into_iter().flatten() {
-                let prefix = [join_keys.get(row as usize), prefixes.get(group)].concat();
-                let mut range = KeyRange::prefix(&prefix);
-                if let Some((times, bucket)) = &times {
-                    let first = times.get(group).try_into().map_err(|_| codec::malformed())?;
-                    let last = codec::map_time_key(first, |start| {
-                        start.saturating_add(bucket.width_micros - 1)
-                    });
-                    range.end = KeyRange::prefix(&[&prefix[..], &last].concat()).end;
-                    range.start.extend_from_slice(&first);
-                }
-                ranges.push((range, row));
-            }
-            if ranges.len() >= RESCAN_ENTRIES {
-                take(std::mem::take(&mut ranges))?;
-            }
-        }
-        take(ranges)
     }
 
     /// Applies the probes' letters, and broadcasts from `requests` the groups that lost an extreme.
@@ -581,21 +473,29 @@ impl Member {
             }
         }
         cleared.dedup_by_key(|lost| lost.0);
-        cleared.iter().for_each(|lost| outbox.broadcast(requests, groups.keys.get(lost.0), &[]));
+        if !cleared.is_empty() {
+            let mut lost = cleared.iter().map(|lost| groups.keys.get(lost.0)).collect_vec();
+            let keys = codec::decode_keys(&self.schema.key_types, &mut lost)?;
+            post_rows(&Batch::new(keys, vec![1; lost.len()]), &Need::Everywhere, requests, outbox);
+        }
         if !self.has_extremes() {
             groups.save(&mut context.arrangement(0));
         }
         Ok(groups)
     }
 
-    /// Takes the extremes that the rescans found.
+    /// Takes the extremes that the rescans found, also for groups that lost them in earlier epochs.
     pub fn repair(
         &self,
         context: &mut Context,
-        groups: &mut Groups,
+        merged: Option<Groups>,
         found: &Letters,
-    ) -> Result<()> {
+    ) -> Result<Groups> {
         let found = Gathered::new(&self.schema.layout, found)?;
+        let mut groups = match merged {
+            Some(merged) => merged.including(context, &found.keys)?,
+            None => Groups::load(context, &self.schema, found.keys.clone())?,
+        };
         let extremes: Mapping =
             self.schema.layout.extremes().map(|(_, slot, _)| (slot, slot)).collect();
         let keys = groups.keys.slices();
@@ -604,6 +504,6 @@ impl Member {
             groups.versions.merge(groups::new(group), &found.states, from, &extremes, 1);
         }
         groups.save(&mut context.arrangement(0));
-        Ok(())
+        Ok(groups)
     }
 }

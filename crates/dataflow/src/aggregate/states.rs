@@ -228,6 +228,14 @@ impl States {
         };
     }
 
+    /// The same from other states of this layout.
+    pub fn copy_from(&mut self, source: &States, from: usize, to: usize) {
+        self.words_mut(to).0.copy_from_slice(source.words_of(from));
+        self.sums[to * self.sums_each..][..self.sums_each].copy_from_slice(source.sums_of(from));
+        self.rare.remove(&to);
+        self.rare.extend(source.rare_of(from).map(|rare| (to, rare.clone())));
+    }
+
     #[inline]
     pub fn add_fixed(&mut self, group: usize, index: usize, term: i128, weight: i64) {
         let sum = &mut self.sums[group * self.sums_each + index];

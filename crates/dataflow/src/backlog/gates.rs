@@ -35,6 +35,8 @@ pub(crate) enum Name {
     Deferred(VertexId),
     /// The facts that format 3 left waiting for a rollup and its siblings.
     Facts(VertexId),
+    /// A rollup's groups that have lost an extreme.
+    Lost(VertexId),
 }
 
 impl Name {
@@ -44,7 +46,8 @@ impl Name {
             Self::View(id) => (1, id.0.into()),
             Self::Vertex(id) => (2, id.0 as u64),
             Self::Unit(number) => (3, number as u64),
-            Self::Spool(id) => (4, id.0 as u64),
+            // No rollup is a reader's vertex.
+            Self::Spool(id) | Self::Lost(id) => (4, id.0 as u64),
             Self::Clock => (5, 0),
             Self::Deferred(id) => (6, id.0 as u64),
             Self::Facts(id) => (7, id.0 as u64),

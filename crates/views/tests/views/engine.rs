@@ -1,7 +1,9 @@
 //! The view engine in one process: readers, owners and their state, taken through epochs.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
@@ -16,7 +18,7 @@ use tidemark_dataflow::{
     DeferralPolicy, Duties, Limits, Outcome, Owner, Plan, Reader, Resident, Step, Threads, Witness,
 };
 use tidemark_sql::Zone;
-use tidemark_state::{Changes, MemoryState, StateRead, Store};
+use tidemark_state::{Changes, KeyRange, MemoryState, Next, Search, StateRead, Store, Visit};
 use tidemark_views::Planner;
 
 pub struct Engine {
@@ -94,6 +96,54 @@ pub struct Costs {
     /// The entries and bytes that were staged for each arrangement.
     pub changes: BTreeMap<ArrangementId, (usize, usize)>,
     pub views: BTreeMap<RelationId, Duration>,
+    /// The seeks of all scans, and the entries that they visited, unless the engine has stores.
+    pub scanned: Arc<AtomicUsize>,
+}
+
+/// Counts what scans cost, and follows a guide's leaps as a store does.
+struct Counted(Arc<MemoryState>, Arc<AtomicUsize>);
+
+impl StateRead for Counted {
+    fn get_many(
+        &self,
+        id: ArrangementId,
+        keys: &[&[u8]],
+        found: &mut dyn FnMut(usize, &[u8]),
+    ) -> Result<()> {
+        self.0.get_many(id, keys, found)
+    }
+
+    fn scan(&self, id: ArrangementId, ranges: &[KeyRange], visit: &mut Visit) -> Result<()> {
+        self.search(id, ranges, Search::default(), visit)
+    }
+
+    fn search(
+        &self,
+        id: ArrangementId,
+        ranges: &[KeyRange],
+        search: Search,
+        visit: &mut Visit,
+    ) -> Result<()> {
+        let (mut target, mut target_range) = (Vec::new(), None);
+        self.1.fetch_add(ranges.len(), Relaxed);
+        self.0.scan(id, ranges, &mut |range, key, value| {
+            if target_range == Some(range) && *key < *target {
+                return Next::Continue;
+            }
+            self.1.fetch_add(1, Relaxed);
+            let is_wanted = search.guide.is_none_or(|guide| guide(key, &mut target));
+            target_range = (!is_wanted).then_some(range);
+            if is_wanted { visit(range, key, value) } else { Next::Continue }
+        })
+    }
+
+    fn stored_bytes(&self, ids: Range<ArrangementId>) -> u64 {
+        self.0.stored_bytes(ids)
+    }
+
+    fn arrangements(&self) -> Result<Vec<ArrangementId>> {
+        self.0.arrangements()
+    }
 }
 
 impl Engine {
@@ -224,7 +274,13 @@ impl Engine {
         match self.random.u8(..7) {
             0 => Limits { cpu: Duration::ZERO, cpu_per_row: Duration::ZERO, ..usual },
             1 | 2 => {
-                let usual = Limits { bytes: 0, pausing_bytes: 0, ..usual };
+                let usual = Limits {
+                    bytes: 0,
+                    pausing_bytes: 0,
+                    stored_entries: free_bytes / 64,
+                    stored_entries_per_row: 0,
+                    ..usual
+                };
                 Limits { free_bytes, free_bytes_per_row: 0, free_growth: 0, ..usual }
             }
             3 => Limits { spool_bytes: free_bytes / 4, write_bytes: free_bytes / 8, ..usual },
@@ -333,7 +389,7 @@ impl Engine {
                 self.residents.remove(&partition).filter(|_| !is_new).unwrap_or_default();
             owner.begin(
                 Arc::clone(step),
-                stored.unwrap_or(Arc::clone(state) as Arc<dyn StateRead>),
+                stored.unwrap_or(Arc::new(Counted(state.clone(), self.costs.scanned.clone()))),
                 resident,
             );
             if self.puts_off_drains {

@@ -23,6 +23,7 @@ mod leaps;
 mod lengthening;
 mod life;
 mod mixes;
+mod moves;
 mod overtaking;
 mod periods;
 mod postgres;

@@ -1,0 +1,73 @@
+# Lost extremes, in slices
+
+## The problem
+
+Nine substations with 80 days of minutes changed district. In a release build of 0.2.0 an unrelated view was a minute stale, and
+the move took over 900 CPU-s. The nine held their groups' extremes, so the groups were [rescanned](aggregation.md). Counts show two causes:
+
+- A rescan sought once for each lost group and each row of the dimension in it, whether or not a fact was there. With 200 minutes
+  and 100 neighbours that was 40,709 seeks and entries, among 598 facts.
+- It had no gate. So one epoch did all of it, even for a group that has no time key and so has all of history.
+
+## What we chose
+
+**Lost groups are rows like any other.** Each rollup with extremes broadcasts their keys to a task with an ordinary
+[gate](backlog.md), and the scan pauses at a fact with a bookmark. There is no new kind of queue. Partitions go at their own pace,
+because extremes merge in any order. A group that is lost again is queued again.
+
+**The scan leaps.** It reads one range for each join key, with the guide that reads of views already use. So it passes over history
+where no group is lost, and over lost groups where there is no history.
+
+**Both walks through history stop at a count,** 131,072 entries for a partition and four for each row. The reprobe counts four more for
+each group that it changes, since later tasks pay for those and its own CPU time does not show that. A partition's rescans share the count.
+
+**An update is not joined** for the rollups that do not read the columns which it changes.
+
+| option | why not |
+|---|---|
+| Only smaller slices of the move | The product of seeks stays, and one group can still have any amount of history. |
+| Merge neighbouring ranges | Sags are scattered, so few merge. Closing the gaps reads all history for three lost minutes. |
+| Keep the old extreme until the scan ends | The owner would have to know when all partitions are done, and to store the best so far beside it. |
+| Take the extreme from the next finer rollup | Not built. No finer one need exist: Halvard has swells by area and minute, but by district only for days. Adding one changes stored graphs, needs a backfill from the facts, and costs every epoch more writes. |
+
+## Numbers
+
+Debug builds, three nodes pinned to four cores of a busy machine, Halvard's 150 views and 2,400 live rows/s. Each is one run.
+An idle dashboard is about 1 s stale there, and the nodes use over two of the cores without any move.
+
+| nine substations | done after | CPU-s | longest epoch | an unrelated view, at worst |
+|---|---|---|---|---|
+| 8 days, before | 12.6 s | 46 | 12.5 s | 13.4 s |
+| 8 days, now | 3.5 s | 11 | 1.5 s | 2.3 s |
+| 80 days, with the gate, leaps and a count of pairs | 54 s | 173 | 2.3 s | 3.3 s |
+| The same, without joining unread updates | 50 s | 163 | 2.2 s | 3.4 s |
+| 80 days, now | 45 s | 146 | 2.2 s | 3.5 s |
+
+| all 48,000 substations, over a million scattered rows | done after | CPU-s | longest epoch | an unrelated view: median, worst |
+|---|---|---|---|---|
+| With a count of pairs, and one for each rescan (two runs) | 78 and 85 s | 284 and 304 | 12 and 15 s | 9 and 10 s, 20 and 26 s |
+| Now | 135 s | 486 | 8.6 s | 5.7 s, 13 s |
+
+We first counted only pairs, taking each to change about one group. That holds for a dense history, where 1,440 minutes share a day.
+A scattered row has a group of its own in every rollup. Counting groups halves the staleness, and costs 65% more CPU. We took the freshness.
+
+## With other features
+
+The queues are view state, so kills, backups, restores, `recover`, `TRUNCATE` and fills treat them as any backlog. A view that
+waits for a rescan is behind, so [its clock stands still](view-clock.md). A correction that takes a fact's extreme loses the group in the same way.
+
+Meanwhile a group may have rows and no extreme. Later operators see NULL or, for most types of eight bytes, the type's worst value. They are
+behind too, and the value is retracted before anyone can read it.
+
+## What is left
+
+- The targets, 2 s for other views and 10 s and 60 CPU-s for the move, are not shown. No release build was measured. The profile is
+  now flat: a quarter is the rescan, and a third of that is reading the dimension again in each epoch.
+- Moving every substation still makes epochs of 8.6 s here. One is that of the update itself. We did not profile them.
+- A row that held every extreme among neighbours with full histories costs all their history, in slices. Only a finer rollup mends that.
+  An ordinary one of *n* rows holds an *n*th of the extremes, so by our estimate each extreme costs about the row's own history.
+- Deferred facts, and the dimension's waiting changes, are read beside the count. The deferral's limit and the size of the change bound them.
+- By reading, a move of over 268 million pairs in one partition meets the limit on one backlog, and needs a `RESUME`.
+- [A replacement's exchange](bugs/replacement_slows_every_epoch.md) still computes both views in one epoch. It cannot simply wait at a gate,
+  since the old view's expressions leave the plan in that epoch. An untried design: during the fill, import both views in slices into one
+  queue, the old one negated, and give that queue to the readers' gates when the new view takes over.
