@@ -118,7 +118,7 @@ pub struct ViewReport {
     /// Absent in a cohort that is being filled.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub backlog: Option<crate::Backlog>,
-    /// Only format 3 sets it, and nothing reads it.
+    /// It may have taken a change to a row that its source no longer showed, and is to be fenced.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub may_count_late: bool,
 }

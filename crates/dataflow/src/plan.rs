@@ -103,6 +103,9 @@ pub struct Plan {
     /// The operators that end the retention of a view which has stood still since an upgrade, each
     /// with the tasks that it rests on.
     pub(crate) stopped_at_upgrade: BTreeMap<TaskId, Vec<TaskId>>,
+    /// For each of those, the least time that its view still shows.
+    pub(crate) shown_since: BTreeMap<TaskId, Timestamp>,
+    pub(crate) fenced: BTreeSet<RelationId>,
     pub(crate) streams: BTreeMap<RelationId, Arc<Relation>>,
     pub(crate) deferrals: Vec<Arc<Deferral>>,
     /// By the first arrangement of each of their targets.
@@ -139,6 +142,7 @@ impl Plan {
         plan.index_gates(catalog);
         plan.streams =
             plan.routes.keys().map(|id| (*id, Arc::clone(&catalog.relations[id]))).collect();
+        plan.fenced = catalog.fenced().map(|it| it.id).collect();
         plan.index_deferrals();
         Ok(plan)
     }
@@ -225,7 +229,8 @@ impl Plan {
                     if !view.keeps_what_it_owes() {
                         timed.extend(self.upstream(id));
                     }
-                    if matches!(view.clock, RetentionClock::StoppedAtUpgrade(_)) {
+                    if let RetentionClock::StoppedAtUpgrade(time) = view.clock {
+                        self.shown_since.extend(view.cutoff(time).map(|it| (id, it)));
                         self.stopped_at_upgrade.insert(id, self.upstream(id));
                     }
                 }

@@ -112,6 +112,10 @@ impl Tally {
         }
         let (mut reports, mut view_errors) = (Vec::with_capacity(plan.views.len()), Vec::new());
         let has_errors = !(sites.is_empty() && self.faults.is_empty());
+        let late = plan.shown_since.iter().filter_map(|(task, cutoff)| {
+            self.oldest.get(task).is_some_and(|(_, time)| time < cutoff).then_some(task)
+        });
+        let late: Vec<_> = late.chain(&ledger.doubted).collect();
         for (&last, tasks) in &plan.views {
             let (&Work::View { id, ref name, ref stored, .. }, Some(cohort)) =
                 (&plan.tasks[last].work, plan.tasks[last].cohort)
@@ -123,8 +127,13 @@ impl Tally {
             let suspects = if has_errors { &tasks[..] } else { &[] };
             let errors = || suspects.iter().filter_map(|it| self.faults.get(it).or(raised(it)));
             let suspension = errors().find(|error| error.code == SUSPENDED);
-            let backlog = backlog_of(tasks, plan, ledger);
             let is_served = plan.relations.get(&id).is_some_and(|(served, _)| *served == last);
+            let may_count_late = is_served
+                && !plan.fenced.contains(&id)
+                && late.iter().any(|task| tasks.binary_search(task).is_ok());
+            // Its fence comes with the next epoch, for which its readers must wait.
+            let unfenced = Backlog { rows: 0, bytes: 0, since: step.now, is_in_order: false };
+            let backlog = backlog_of(tasks, plan, ledger).or(may_count_late.then_some(unfenced));
             if is_served {
                 // What a view that is behind has raised may be of a half-done change.
                 let behind = || backlog.map(|_| Backlog::error(name));
@@ -153,7 +162,7 @@ impl Tally {
                 is_damaged: self.lost.iter().any(|task| tasks.binary_search(task).is_ok()),
                 is_busy: !is_served && backlog.is_some(),
                 backlog: backlog.filter(|_| is_served),
-                may_count_late: false,
+                may_count_late,
             });
         }
         for (&cohort, Unplanned { error, views, tasks }) in &plan.unplanned {

@@ -228,7 +228,7 @@ pub struct RelationStats {
     /// If it has a retention: the least time among the rows that each cohort has been given of it.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub oldest_in: BTreeMap<CohortId, Timestamp>,
-    /// Only format 3 sets it, and nothing reads it.
+    /// Some partition has reported, in the last epoch, that the view may have counted a late change.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub may_count_late: bool,
 }

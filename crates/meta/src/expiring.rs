@@ -185,6 +185,17 @@ impl MetaState {
         }
     }
 
+    /// Fences the views that an earlier release's backlog has given a late change.
+    pub(crate) fn fence_late_readers(&mut self) {
+        const WHY: &str = "an earlier release's backlog may have given it changes to rows that \
+            had expired from the view that it reads";
+        let late: Vec<_> =
+            self.stats.iter().filter(|it| it.1.may_count_late).map(|it| *it.0).collect();
+        if !late.is_empty() && !self.replays_before(4) {
+            self.amend(|catalog, _| late.iter().for_each(|id| catalog.fence(*id, WHY.into())));
+        }
+    }
+
     /// Stops and starts the clocks of views, for an attempt that is about to begin.
     pub(crate) fn revise_clocks(&mut self, now: Timestamp) {
         if self.replays_before(4) {

@@ -222,6 +222,7 @@ impl MetaState {
                 let now = self.time_of_attempt(now);
                 self.roll_back_trial();
                 self.lengthen_old_retentions();
+                self.fence_late_readers();
                 // A trial and a fill are judged by the clocks, and may then stop more of them.
                 self.revise_clocks(now);
                 self.begin_trial(now);

@@ -356,13 +356,14 @@ impl MetaState {
         }
         let reports = || commit.owners.iter().flat_map(|owner| &owner.views);
         for stats in self.stats.values_mut() {
-            (stats.last_cpu, stats.state_bytes) = (Duration::ZERO, 0);
+            (stats.last_cpu, stats.state_bytes, stats.may_count_late) = (Duration::ZERO, 0, false);
         }
         for report in reports() {
             let stats = self.stats.entry(report.id).or_default();
             let cpu = report.cpu + report.readers_cpu;
             (stats.cpu, stats.last_cpu) = (stats.cpu + cpu, stats.last_cpu + cpu);
             stats.state_bytes += report.state_bytes;
+            stats.may_count_late |= report.may_count_late;
             if let Some(fill) = self.views.fills.get_mut(&report.cohort) {
                 *fill.view_rows.entry(report.id).or_default() += report.row_delta;
             } else if catalog.filling(report.cohort).is_none() {

@@ -4,6 +4,7 @@
 //! The operator that ends a retention had a time of its own, and *parked* the changes that it dropped
 //! while a reader was behind. It keeps that time, and goes on parking, until its view's clock starts again.
 //! Its other readers have dropped those changes, so it passes them on only if a reader fails and may need one.
+//! A reader is fenced if it gets a change to a row that its source no longer shows.
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{ArrangementId, Result, Timestamp, codec as stored};
@@ -19,6 +20,8 @@ use crate::{Batch, Context, Edits, Lifetime, Step, codec};
 
 /// In the first arrangement of the operator that ends a retention.
 const PARKED_KEY: &[u8] = b"parked";
+/// The entry there that says that the operator may have passed on a late change.
+const DOUBT: (&[u8], &[u8]) = (b"doubt", &[1]);
 
 /// Where an operator had stopped the vertices before it: those of other cohorts, and those of its own.
 type Times = [Timestamp; 2];
@@ -67,6 +70,17 @@ impl Parked {
         }
         overlay.arrangement(operator).write(edits);
     }
+}
+
+fn take_doubt(overlay: &Overlay, operator: ArrangementId) -> Result<bool> {
+    let (mut own, mut is_doubted) = (overlay.arrangement(operator), false);
+    own.get_many(&[DOUBT.0], |_, it| is_doubted = it == DOUBT.1)?;
+    if is_doubted {
+        let mut edits = Edits::default();
+        edits.delete(DOUBT.0);
+        own.write(edits);
+    }
+    Ok(is_doubted)
 }
 
 fn log_of(gate: &Gate) -> ArrangementId {
@@ -180,6 +194,7 @@ pub(crate) fn resume_format_3(
     ledger.obsolete.extend(started.map(log_of));
     for (&operator, upstream) in &plan.stopped_at_upgrade {
         let state = plan.tasks[operator].state;
+        ledger.doubted.extend(take_doubt(overlay, state)?.then_some(operator));
         let mut failing = step.duties.failing.iter().filter_map(|view| plan.relations.get(view));
         let fails = failing.any(|(last, _)| plan.views[last].contains(&operator));
         let mut parked = Parked::load(overlay, state)?;

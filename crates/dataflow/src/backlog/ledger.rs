@@ -15,6 +15,7 @@ use super::{Gate, GateId, Mode, Name};
 use crate::arrangement::Overlay;
 use crate::meter::Meter;
 use crate::plan::{cohort_of, errors_of};
+use crate::task::TaskId;
 use crate::{Edits, Plan, codec};
 
 /// The first slice after a task was only suspended, and after it has overrun.
@@ -147,6 +148,8 @@ pub(crate) struct Ledger {
     pub faults: Vec<(GateId, Error)>,
     /// Arrangements of format 3 that are to be dropped.
     pub obsolete: Vec<ArrangementId>,
+    /// The operators that format 3 had marked as having passed on a late change.
+    pub doubted: Vec<TaskId>,
 }
 
 impl Ledger {
@@ -179,6 +182,7 @@ impl Ledger {
         let obsolete = ticked.map(|id| ticks_of(&plan.gates[id])).collect();
         let active = headers.keys().filter(|&&id| plan.gates[id].mode == Mode::Running).count();
         Ok(Self {
+            doubted: Vec::new(),
             stored,
             headers,
             active: active as u32,

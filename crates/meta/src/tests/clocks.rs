@@ -121,3 +121,18 @@ fn a_rebuild_costs_a_suspended_reader_the_rows_that_the_clock_has_kept_for_it() 
     expired.sources.extend(catalog.owed_to_suspended_views());
     assert!(catalog.views_with_history(&expired).any(|name| name == "total"));
 }
+
+#[test]
+fn a_reader_that_format_3_had_marked_for_a_late_change_is_fenced_once() {
+    let mut script = Script::with_reader_in_format_3();
+    let (id, cohort, mut commit) = (script.id("total"), script.home("total"), script.begin());
+    commit.owners[0].views =
+        vec![ViewReport { id, cohort, may_count_late: true, ..Default::default() }];
+    script.commit(commit).unwrap();
+    script.state.entry_format = None;
+    script.epoch();
+    assert!(script.state.catalog().check_unfenced(id).is_err());
+    script.alter(Change::Accept(id));
+    script.epoch();
+    assert!(script.state.catalog().check_unfenced(id).is_ok());
+}

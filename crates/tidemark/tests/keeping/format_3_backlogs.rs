@@ -48,7 +48,10 @@ async fn check_life(client: &Client, readings: Vec<String>) {
     }
     run(client, ["INSERT INTO readings SELECT ts, 1, 7 FROM edge"]).await;
     for (view, expected) in VIEWS.into_iter().zip(expected) {
-        assert_eq!(answer(client, &format!("TABLE {view}_copy")).await, expected, "{view}");
+        let read = format!("TABLE {view}_copy");
+        assert_eq!(answer(client, &read).await, ["ERROR 55000"], "{view} never showed these rows");
+        run(client, [format!("ALTER MATERIALIZED VIEW {view}_copy ACCEPT")]).await;
+        assert_eq!(answer(client, &read).await, expected, "{view}");
     }
 }
 

@@ -24,7 +24,8 @@ const FILL: &str = "CREATE MATERIALIZED VIEW filled AS SELECT sum(kwh) AS kwh FR
 const SETTLED: &str = "SELECT (SELECT sum(n) FROM yearly), (SELECT sum(n) FROM biennial),
     (SELECT sum(n) FROM monthly), (SELECT sum(n) FROM zoneless), (SELECT sum(n) FROM zoneless_hours),
     (SELECT count(*) FROM loaded), all_years.*, running.* FROM all_years, running";
-const UNSETTLED: &str = "SELECT name, state FROM system.views WHERE state <> 'running'";
+const UNSETTLED: &str =
+    "SELECT name, state FROM system.views WHERE state NOT IN ('running', 'fenced')";
 
 fn statements(number: usize) -> impl Iterator<Item = &'static str> {
     section(include_str!("under_way.sql"), number)
@@ -67,8 +68,9 @@ async fn check_life(client: &Client, url: &str, dir: &Path, recorded: Vec<String
     let has_caught_up = async || (rows(client, UNSETTLED).await.ok()?.len() == 1).then_some(());
     eventually("the work is done", has_caught_up).await;
     assert_eq!(answer(client, SETTLED).await, recorded);
-    assert_eq!(answer(client, "SELECT count(*) FROM system.fences").await, ["0"]);
-    // The last change came once its row was older than the retention, while the view was behind.
+    assert_eq!(answer(client, "SELECT name FROM system.fences").await, ["of_slow"]);
+    // It has taken changes to a row that had expired from `slow` while that was behind.
+    run(client, ["ALTER MATERIALIZED VIEW of_slow ACCEPT"]).await;
     let total = answer(client, "SELECT * FROM of_slow").await;
     assert!(total == ["30000011"] || total == ["30000111"], "{total:?}");
 
