@@ -15,6 +15,7 @@ const CACHED_PLANS: usize = 4;
 pub(crate) struct Plans {
     pub planner: Planner,
     cached: Mutex<BTreeMap<CatalogVersion, Arc<Plan>>>,
+    last_fenced: Mutex<Option<Arc<Catalog>>>,
 }
 
 impl Plans {
@@ -32,6 +33,17 @@ impl Plans {
             cached.pop_first();
         }
         Ok(cached.entry(catalog.version).or_insert(plan).clone())
+    }
+
+    /// A catalog from before an upgrade, with the fences that a review of it sets.
+    pub fn fenced(&self, catalog: &Catalog) -> Result<Arc<Catalog>> {
+        let mut last = self.last_fenced.lock();
+        if let Some(known) = last.clone().filter(|it| it.version == catalog.version) {
+            return Ok(known);
+        }
+        let (report, mut fenced) = (self.planner.report(catalog)?, catalog.clone());
+        report.into_iter().flat_map(|it| it.fences).for_each(|(id, why)| fenced.fence(id, why));
+        Ok(last.insert(Arc::new(fenced)).clone())
     }
 
     /// What an epoch under this catalog commits with its state, if anything.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidemark_base::{
     ArrangementId, Code, Epoch, Error, GroupId, NodeId, PartitionId, Position, RegionId,
-    RelationId, Result, Timestamp, WriteAt,
+    RelationId, Result, Timestamp, WriteAt, env,
 };
 use tidemark_catalog::{Catalog, Relation};
 use tidemark_cluster::{Committed, Kept, Need, News};
@@ -176,9 +176,16 @@ impl Node {
         Ok(Arc::new(Snapshot { catalog, committed, _kept, ..*snapshot }))
     }
 
-    /// An epoch of the history.
+    /// An epoch of the history. One from before an upgrade gets its fences here.
     pub async fn snapshot_at(&self, epoch: Epoch) -> Result<Arc<Snapshot>> {
-        self.cluster()?.historic(epoch).await.map(Snapshot::of)
+        let snapshot = Snapshot::of(self.cluster()?.historic(epoch).await?);
+        if snapshot.catalog.unreviewed().next().is_none() {
+            return Ok(snapshot);
+        }
+        let (plans, unreviewed) = (self.plans.clone(), snapshot.catalog.clone());
+        let catalog = env::blocking(move || plans.fenced(&unreviewed)).await?;
+        let committed = snapshot.committed.clone();
+        Ok(Arc::new(Snapshot { catalog, committed, _kept: None, ..*snapshot }))
     }
 
     /// An epoch that another node holds a snapshot of, for a query's fragments.

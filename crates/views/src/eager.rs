@@ -15,8 +15,7 @@ use crate::calls::{call, count, ignores_repeats};
 use crate::deferred::{failure_of, raise};
 use crate::expr::{
     can_fail, case, col, comparison, is_blurred_as_key, is_float, is_strict, is_time_bucket,
-    join_key, may_fail, never_fails, or_else, replace, tells_zeros_apart, uses_any, uses_now,
-    uses_only,
+    join_key, never_fails, or_else, replace, tells_zeros_apart, uses_any, uses_now, uses_only,
 };
 use crate::now::Comparisons;
 use crate::pushdown::take;
@@ -87,8 +86,7 @@ fn path_to_stream(tree: &Tree) -> Option<Vec<usize>> {
 /// The lower aggregate, as it is being worked out.
 struct Lower<'a> {
     types: &'a mut Types,
-    /// Whether failures must be kept from the rows that go no further.
-    defers: bool,
+    rules: Rules,
     /// The columns of its input.
     own: Ids,
     /// Whether an outer join above it may pad its columns with NULL.
@@ -98,8 +96,8 @@ struct Lower<'a> {
 }
 
 impl<'a> Lower<'a> {
-    fn over(input: &Tree, is_padded: bool, types: &'a mut Types, defers: bool) -> Self {
-        Self { types, defers, own: input.columns(), is_padded, keys: Vec::new(), calls: Vec::new() }
+    fn over(input: &Tree, is_padded: bool, types: &'a mut Types, rules: Rules) -> Self {
+        Self { types, rules, own: input.columns(), is_padded, keys: Vec::new(), calls: Vec::new() }
     }
 
     /// Whether the expression can be computed below, with the same result as above.
@@ -128,7 +126,7 @@ impl<'a> Lower<'a> {
     }
 
     fn defers(&self, expr: &Expr) -> bool {
-        self.defers && may_fail(expr, self.types)
+        self.rules.defers(expr, self.types)
     }
 
     /// A key that fails only where it is read.
@@ -204,7 +202,7 @@ impl<'a> Lower<'a> {
             let counted = Call { function: Function::Count, output: DataType::Int64, ..whole };
             let rows = self.split(counted, is_unrounded, upper)?;
             // A mean starts from 0, so it is never -0.
-            let sum = if self.defers { sum + lit(0.0) } else { sum };
+            let sum = if self.rules == Rules::Format1 { sum } else { sum + lit(0.0) };
             let mean = sum / cast(rows.clone(), DataType::Float64);
             let null = self.types.null(&mean).ok()?;
             return Some(case(vec![(rows.gt(lit(0i64)), mean)], null));
@@ -225,7 +223,7 @@ impl<'a> Lower<'a> {
         let mut argument;
         if is_below || is_count {
             whole.filter = take(&mut filter, |term| self.can_compute(term));
-            let is_text = is_unrounded && may_not_fit(&whole, self.types);
+            let is_text = is_unrounded && may_not_fit(&whole, self.types, self.rules);
             if is_text {
                 whole.output = DataType::Utf8;
             }
@@ -251,7 +249,8 @@ impl<'a> Lower<'a> {
     /// Whether a group could have rows that the operators above it tell apart.
     fn has_blurred_keys(&self, above: &[&Op]) -> bool {
         let mut exprs = above.iter().flat_map(|op| op.exprs());
-        let shows_sign = self.defers && exprs.any(|expr| tells_zeros_apart(expr, self.types));
+        let shows_sign =
+            self.rules != Rules::Format1 && exprs.any(|expr| tells_zeros_apart(expr, self.types));
         let is_blurred =
             |key| is_blurred_as_key(key, self.types) || shows_sign && is_float(key, self.types);
         self.keys.iter().any(|(_, key)| is_blurred(key))
@@ -266,7 +265,7 @@ impl<'a> Lower<'a> {
 
 /// Splits an aggregate in two, with the lower one at the end of `path`, if its calls allow it.
 fn split_at(tree: Tree, path: &[usize], types: &mut Types, rules: Rules) -> Result<Option<Tree>> {
-    split_with(tree, path, types, rules, rules == Rules::Current)
+    split_with(tree, path, types, rules, rules != Rules::Format1)
 }
 
 /// With `is_unrounded`, the lower sums that [`may_not_fit`] their type keep all their bits for the upper ones.
@@ -279,7 +278,8 @@ fn split_with(
 ) -> Result<Option<Tree>> {
     let mut tree = whole.clone();
     let Op::Aggregate { mut keys, calls } = tree.op else { return Ok(None) };
-    let is_unrounded = is_unrounded && calls.iter().any(|(_, call)| may_not_fit(call, types));
+    let is_unrounded =
+        is_unrounded && calls.iter().any(|(_, call)| may_not_fit(call, types, rules));
     let mut input = tree.inputs.remove(0);
     let (mut leaf, mut is_padded, mut is_inner) = (&whole.inputs[0], false, true);
     let mut above = vec![&whole.op];
@@ -291,7 +291,7 @@ fn split_with(
         }
         leaf = &leaf.inputs[side];
     }
-    let mut lower = Lower::over(leaf, is_padded, types, rules == Rules::Current);
+    let mut lower = Lower::over(leaf, is_padded, types, rules);
     let mut may_use_extreme = is_inner && calls.is_empty();
     let mut place = &mut input;
     for &side in path {
@@ -318,7 +318,9 @@ fn split_with(
         return Ok(None);
     }
     // A sum that is rounded below a join would overflow for a group that the join drops.
-    let rounds_above = is_unrounded && above.iter().any(|op| matches!(op, Op::Join { .. }));
+    let rounds_above = is_unrounded
+        && rules == Rules::Current
+        && above.iter().any(|op| matches!(op, Op::Join { .. }));
     *place = lower.finish(std::mem::replace(place, Tree::unit()));
     if rounds_above || !has_lone_rows(&input, &keys, &upper) {
         return Ok(Some(Op::Aggregate { keys, calls: upper }.over(input).map(results)));
@@ -332,10 +334,11 @@ fn split_with(
 }
 
 /// Whether a call's total can be more exact, or greater, than its type holds.
-fn may_not_fit(call: &Call, types: &Types) -> bool {
+fn may_not_fit(call: &Call, types: &Types, rules: Rules) -> bool {
     let adds_up = matches!(call.function, Function::Sum | Function::Avg);
-    adds_up && matches!(call.output, DataType::Float64 | DataType::Binary)
-        || adds_wide_decimals(call, types)
+    let may_overflow =
+        adds_up && call.output == DataType::Binary || adds_wide_decimals(call, types);
+    adds_up && call.output == DataType::Float64 || may_overflow && rules == Rules::Current
 }
 
 pub fn adds_wide_decimals(call: &Call, types: &Types) -> bool {
@@ -363,7 +366,7 @@ fn rollup(tree: &Tree, types: &mut Types, rules: Rules) -> Result<Option<Tree>> 
     else {
         return Ok(None);
     };
-    let mut lower = Lower::over(stream, false, types, rules == Rules::Current);
+    let mut lower = Lower::over(stream, false, types, rules);
     let (own, theirs) = (lower.own.clone(), dimension.columns());
     let (mut joined_on, mut filter) = (Vec::new(), Vec::new());
     for term in on {
@@ -393,7 +396,7 @@ fn rollup(tree: &Tree, types: &mut Types, rules: Rules) -> Result<Option<Tree>> 
     for (_, key) in &mut keys {
         // A group's errors pass through the join with its totals. That serves for a whole key, which
         // every joined row needs, but not for a part that a condition may reject as NULL.
-        let is_whole = rules == Rules::Current && uses_any(key, &own) && lower.can_compute(key);
+        let is_whole = rules != Rules::Format1 && uses_any(key, &own) && lower.can_compute(key);
         match is_whole.then(|| lower.key(key)).flatten() {
             Some(column) => *key = column,
             None => lower.rekey(key),

@@ -58,6 +58,8 @@ const CACHED_PLANS: usize = 8;
 enum Rules {
     /// Those of release 0.1.0, faults included.
     Format1,
+    /// Today's, but a total may overflow below a join that drops it. Only reviews plan by these.
+    Format2,
     Current,
 }
 
@@ -75,7 +77,7 @@ impl Rules {
 
     /// Whether the expression's failure must be kept from rows that the query would discard first.
     fn defers(self, expr: &Expr, types: &Types) -> bool {
-        self == Self::Current && expr::may_fail(expr, types)
+        self != Self::Format1 && expr::may_fail(expr, types)
     }
 }
 

@@ -44,7 +44,7 @@ pub fn bind(catalog: &Catalog, view: &Relation, rules: Rules) -> Result<PlannedV
     let zone = view.time_zone.as_deref().map_or(Ok(Zone::UTC), Zone::parse)?;
     let plan = match rules {
         Rules::Format1 => tidemark_sql::plan_view_of_format_1,
-        Rules::Current => tidemark_sql::plan_view,
+        Rules::Format2 | Rules::Current => tidemark_sql::plan_view,
     };
     plan(&catalog.as_seen_by(view), query, Some(sources), zone)
 }
@@ -60,8 +60,8 @@ pub fn normal_form_of(
     rules: Rules,
 ) -> Result<Normal> {
     // An earlier release may have given the view's columns other types.
-    let plan = if rules == Rules::Current { planned.giving(&view.columns)? } else { planned.plan };
-    let stands_apart = rules == Rules::Current && catalog.reads_expiring_rows(view);
+    let plan = if rules != Rules::Format1 { planned.giving(&view.columns)? } else { planned.plan };
+    let stands_apart = rules != Rules::Format1 && catalog.reads_expiring_rows(view);
     Ok(Normal { stands_apart, origins: origins(catalog, view), ..normalize(plan, rules)? })
 }
 
@@ -71,7 +71,7 @@ pub fn normalize(plan: LogicalPlan, rules: Rules) -> Result<Normal> {
 
 /// Reads a plan and its subqueries by one set of rules, and rewrites it by another.
 pub fn normalize_by(plan: LogicalPlan, reading: Rules, rules: Rules) -> Result<Normal> {
-    let plan = &if reading == Rules::Current { mark_constants(plan)? } else { plan };
+    let plan = &if reading != Rules::Format1 { mark_constants(plan)? } else { plan };
     let mut converter = Converter::default();
     converter.is_format_1 = reading == Rules::Format1;
     let Query { mut tree, outputs } = converter.query(plan)?;

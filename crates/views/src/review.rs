@@ -129,8 +129,12 @@ fn views_with_current_values(
     graph: &[u8],
 ) -> Result<BTreeSet<RelationId>> {
     if cohort.layout > 1 {
-        let alike = |adapt| views_planned_alike(catalog, cohort, graph, adapt);
-        return Ok(&alike(Ok)? | &alike(without_guards)?);
+        let mut views = BTreeSet::new();
+        for rules in [Rules::Format2, Rules::Current] {
+            views.extend(views_planned_alike(catalog, cohort, graph, rules, Ok)?);
+            views.extend(views_planned_alike(catalog, cohort, graph, rules, without_guards)?);
+        }
+        return Ok(views);
     }
     let mut views = format_1::views_planned_faithfully(catalog, cohort, graph)?;
     let is_current = |view| env::contain(|| format_1::has_current_values(catalog, view));
@@ -138,21 +142,17 @@ fn views_with_current_values(
     Ok(views)
 }
 
-/// The members to which this release would give the graph that they have.
+/// The members to which these rules give the graph that they have.
 fn views_planned_alike(
     catalog: &Catalog,
     cohort: &Cohort,
     graph: &[u8],
+    rules: Rules,
     adapt: fn(LogicalPlan) -> Result<LogicalPlan>,
 ) -> Result<BTreeSet<RelationId>> {
     let adapted = |view| {
         let bound = bind(catalog, view, Rules::Current)?;
-        normal_form_of(
-            PlannedView { plan: adapt(bound.plan)?, ..bound },
-            catalog,
-            view,
-            Rules::Current,
-        )
+        normal_form_of(PlannedView { plan: adapt(bound.plan)?, ..bound }, catalog, view, rules)
     };
     let normal = |id: &RelationId| {
         let view = &*catalog.relations[id];

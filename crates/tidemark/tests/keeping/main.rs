@@ -18,5 +18,6 @@ mod late;
 mod lives;
 mod retention;
 mod sampler;
+mod totals;
 mod types;
 mod under_way;

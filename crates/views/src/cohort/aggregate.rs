@@ -150,7 +150,7 @@ impl Builder<'_> {
         let operands = canonical(operands.collect());
         let types = &self.draft.facts(rows.vertex).types;
         let is_blurred = operands.iter().any(|key| is_blurred_as_key(key, types))
-            || self.rules == Rules::Current && keys.iter().any(|key| tells_zeros_apart(key, types));
+            || self.rules != Rules::Format1 && keys.iter().any(|key| tells_zeros_apart(key, types));
         if operands == canonical(keys.to_vec()) || is_blurred {
             return None;
         }
