@@ -46,7 +46,10 @@ pub use retention::{allowing_for_zone, allowing_for_zones_of_view};
 pub use short_circuit::short_circuit;
 pub use types::column_type;
 pub use value::Zone;
-pub use view::{PlannedView, RelationSource, marked, plan_view, plan_view_of_format_1};
+pub use view::{
+    PlannedView, RelationSource, marked, plan_view, plan_view_of_format_1,
+    plan_view_with_common_scales,
+};
 
 /// What a connection can set that changes the meaning of its SQL.
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast::Statement;
 use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::{Catalog, Column, Relation};
 
-use crate::bind::{Table, Tables, bind_view, undefined_table};
+use crate::bind::{Reading, Table, Tables, bind_view, undefined_table};
 use crate::{Zone, converted, error};
 
 /// How much text a new view's plan may have beyond four times its SQL.
@@ -86,7 +86,7 @@ pub fn plan_view(
     sources: Option<&BTreeMap<String, RelationId>>,
     zone: Zone,
 ) -> Result<PlannedView> {
-    plan(catalog, query, sources, zone, false)
+    plan(catalog, query, sources, zone, Reading::Current)
 }
 
 /// The plan that a view of format 1 has its state from.
@@ -96,7 +96,17 @@ pub fn plan_view_of_format_1(
     sources: Option<&BTreeMap<String, RelationId>>,
     zone: Zone,
 ) -> Result<PlannedView> {
-    plan(catalog, query, sources, zone, true)
+    plan(catalog, query, sources, zone, Reading::Format1)
+}
+
+/// A plan with today's values, in which numerics that meet take one scale if that rounds none of them.
+pub fn plan_view_with_common_scales(
+    catalog: &Catalog,
+    query: &str,
+    sources: Option<&BTreeMap<String, RelationId>>,
+    zone: Zone,
+) -> Result<PlannedView> {
+    plan(catalog, query, sources, zone, Reading::CommonScales)
 }
 
 fn plan(
@@ -104,8 +114,9 @@ fn plan(
     query: &str,
     sources: Option<&BTreeMap<String, RelationId>>,
     zone: Zone,
-    format_1: bool,
+    reading: Reading,
 ) -> Result<PlannedView> {
+    let format_1 = reading == Reading::Format1;
     let query_bytes = query.len();
     let statements = match crate::parse(query) {
         Ok(statements) if !format_1 => statements,
@@ -116,8 +127,7 @@ fn plan(
         return Err(Code::SYNTAX_ERROR.error("a view is defined by one query"));
     };
     let mut tables = Sources { catalog, fixed: sources, used: BTreeMap::new() };
-    let (plan, columns, refusal) =
-        bind_view(query, &mut tables, zone, format_1, sources.is_some())?;
+    let (plan, columns, refusal) = bind_view(query, &mut tables, zone, reading, sources.is_some())?;
     if sources.is_none() {
         check_constants(&plan, query_bytes)?;
     }

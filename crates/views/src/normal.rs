@@ -1,11 +1,12 @@
 //! A view's normal form: the rewrites that depend on nothing but the view itself, in order.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
-use tidemark_base::{Error, Result};
+use tidemark_base::{Error, RelationId, Result};
 use tidemark_catalog::{Catalog, Kind, Relation};
 use tidemark_sql::{PlannedView, Zone, marked};
 
@@ -38,14 +39,21 @@ pub fn origins(catalog: &Catalog, view: &Relation) -> Vec<Arc<Relation>> {
 
 /// The query of a view that exists, over its sources as they were when it was defined.
 pub fn bind(catalog: &Catalog, view: &Relation, rules: Rules) -> Result<PlannedView> {
+    match rules {
+        Rules::Format1 => bind_by(catalog, view, tidemark_sql::plan_view_of_format_1),
+        Rules::Format2 | Rules::Current => bind_by(catalog, view, tidemark_sql::plan_view),
+    }
+}
+
+pub fn bind_by(
+    catalog: &Catalog,
+    view: &Relation,
+    plan: impl Fn(&Catalog, &str, Option<&BTreeMap<String, RelationId>>, Zone) -> Result<PlannedView>,
+) -> Result<PlannedView> {
     let Kind::View { query, sources } = &view.kind else {
         return Err(Error::internal(format!("{} is in a cohort but is no view", view.name)));
     };
     let zone = view.time_zone.as_deref().map_or(Ok(Zone::UTC), Zone::parse)?;
-    let plan = match rules {
-        Rules::Format1 => tidemark_sql::plan_view_of_format_1,
-        Rules::Format2 | Rules::Current => tidemark_sql::plan_view,
-    };
     plan(&catalog.as_seen_by(view), query, Some(sources), zone)
 }
 

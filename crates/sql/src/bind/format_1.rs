@@ -10,7 +10,7 @@ use tidemark_catalog::ColumnType::{self, *};
 
 use super::{Binder, Typed};
 use crate::functions::{Arithmetic, Former, Kernel, Math};
-use crate::types::{MAX_DIGITS, digits, numeric};
+use crate::types::{MAX_DIGITS, digits, numeric, operand_type};
 use crate::value::interval_format_1;
 
 const QUOTIENT_SCALE: u8 = 16;
@@ -45,6 +45,7 @@ impl Binder<'_> {
             (Some(AnyNumeric), Some(a), Some(b)) if self.format_1 => {
                 Some(numeric(a.0.max(b.0), a.1.max(b.1)))
             }
+            (Some(AnyNumeric), ..) if self.shares_scales => operand_type(a, b),
             _ => common,
         }
     }

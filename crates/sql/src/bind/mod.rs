@@ -177,11 +177,13 @@ pub(crate) fn bind_view(
     query: &ast::Query,
     tables: &mut dyn Tables,
     zone: Zone,
-    format_1: bool,
+    reading: Reading,
     is_stored: bool,
 ) -> Result<(LogicalPlan, Vec<Column>, Option<Error>)> {
+    let (format_1, shares_scales) = (reading == Reading::Format1, reading == Reading::CommonScales);
     let mut attempt = |is_lax| {
-        Binder { format_1, is_stored, is_lax, ..Binder::new(tables, true, zone) }.query(query)
+        Binder { format_1, shares_scales, is_stored, is_lax, ..Binder::new(tables, true, zone) }
+            .query(query)
     };
     let (rows, refusal) = match attempt(format_1) {
         Err(refusal) if is_stored && !format_1 => (attempt(true)?, Some(refusal)),
@@ -194,12 +196,23 @@ pub(crate) fn bind_view(
     Ok((rows.plan, columns, refusal))
 }
 
+/// The rules by which a view's query is bound.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Reading {
+    Current,
+    Format1,
+    /// Today's, for a comparison with format 1, in which each column had one scale.
+    CommonScales,
+}
+
 struct Binder<'a> {
     tables: &'a mut dyn Tables,
     /// A view keeps plain operators, and may use nothing that varies within an epoch.
     for_view: bool,
     /// It makes the plan that a view of format 1 has its state from.
     format_1: bool,
+    /// Numerics that meet take one scale if that rounds none of them.
+    shares_scales: bool,
     /// The view exists, so the limits that are newer than some views do not apply.
     is_stored: bool,
     /// The view exists, and has SQL that PostgreSQL refuses. That keeps the meaning that it had.
@@ -295,6 +308,7 @@ impl<'a> Binder<'a> {
             tables,
             for_view,
             format_1: false,
+            shares_scales: false,
             is_stored: false,
             is_lax: false,
             is_deducing: false,

@@ -14,12 +14,12 @@ use itertools::Itertools;
 use tidemark_base::{RelationId, Result};
 use tidemark_catalog::{Catalog, Cohort, ColumnType, Kind, Relation};
 use tidemark_dataflow::VertexId;
-use tidemark_sql::{Function, is_read_as_in_format_1};
+use tidemark_sql::{Function, is_read_as_in_format_1, plan_view_with_common_scales};
 
 use super::{rewrite, without_guards};
 use crate::cohort::Copies;
 use crate::draft::Draft;
-use crate::normal::{Normal, bind, mark_constants, normalize, normalize_by};
+use crate::normal::{Normal, bind, bind_by, mark_constants, normalize, normalize_by};
 use crate::{Rules, cohort, expr, stored};
 
 /// The members that run under the graph which made their state, and whose constants it has not mixed up.
@@ -67,7 +67,8 @@ fn places(draft: &Draft, view: RelationId) -> BTreeSet<(usize, usize)> {
 /// Whether a view's values are those of its query today. Its numerics may be rounded to their columns'
 /// types, and it may fail on a row that a later release would have discarded first.
 pub fn has_current_values(catalog: &Catalog, view: &Relation) -> Result<bool> {
-    let [old, new] = [Rules::Format1, Rules::Current].map(|rules| bind(catalog, view, rules));
+    let old = bind(catalog, view, Rules::Format1);
+    let new = bind_by(catalog, view, plan_view_with_common_scales);
     let (old, new) = (comparable(old?.plan)?, comparable(new?.plan)?);
     if !has_only_unchanged_operations(&old) {
         return Ok(false);
