@@ -82,6 +82,9 @@ async fn check_life(client: &Client, bob: &str, recorded: Contents) {
         ["5 111 110"]
     );
     // It fails on a row of its backlog, until it is given the change that was parked.
+    let fences = async || rows(client, "SELECT 1 FROM system.fences WHERE name = 'shares'").await;
+    eventually("that fences it", async || fences().await.ok()?.pop()).await;
+    run(client, ["ALTER MATERIALIZED VIEW shares ACCEPT"]).await;
     let shares = async || rows(client, "SELECT * FROM shares ORDER BY id").await.ok();
     assert_eq!(eventually("the view heals", shares).await, ["1 25", "2 50"]);
     format_2::go_on(client).await;

@@ -177,7 +177,7 @@ fn a_quotient_of_format_1_is_served_unless_more_than_its_last_digits_may_differ(
         ("avg(n) FROM s", true),
         ("round(avg(price), 2) FROM s GROUP BY note HAVING count(*) > 1", true),
         ("coalesce(sum(price), 0), round(avg(n::float8)::numeric, 2) FROM s", true),
-        ("sum(coalesce(price, 0)), sum(CASE WHEN n > 1 THEN price ELSE 0 END) FROM s", true),
+        ("sum(coalesce(price, 0)) AS a, sum(CASE WHEN n > 1 THEN price ELSE 0 END) FROM s", true),
         ("max(coalesce(price, 0)::text) FROM s", false),
         ("max(concat(note, coalesce(price, 0))) FROM s", false),
         ("max(scale(coalesce(price, 0))) FROM s", false),
