@@ -23,7 +23,7 @@ A relation has an optional reason. Reads, subscriptions and new views ask for it
 | `TRUNCATE` | A table's stays, or readers would see it half reloaded. |
 | Backup, restore, `recover` | It is in the catalog, and stays. |
 
-An epoch from before the upgrade still reads as it did then. The review runs once for each format, so the next one must remember what was accepted.
+An epoch from before the upgrade is reviewed when `read_epoch` names it. The review runs once for each format, so the next one must remember what was accepted.
 
 ## What is sound
 
@@ -48,17 +48,33 @@ Views that were fenced, when each release's program had made them in one cluster
 |---|---|---|---|
 | Halvard's 150 | 1, 2, 3 | 0 | 0 |
 | 89 ordinary aggregates and joins | 1 | 13 | 0 |
-| The same | 2 | 2 | 2, sums of plain `numeric` under an outer join, which format 3 changed |
+| The same | 2 | 2 | 0 |
+| 55 more with history, from an independent test by a model | 1 | 3 | 1, with `HAVING avg(n) > 1`, which compares a rounded value |
+| The same | 2 | 7 | 0 |
 | The 192 shapes of the planner's tests | 1 | 5 | 4 |
 | The same | 2 | 11 | 2 |
 | The same | 3 | | 0 |
 
-The needless fences had four causes, which the comparison now overlooks:
+The needless fences had six causes, which the comparison now overlooks:
 
 - A changed neighbour moved the calls of a shared aggregate. Calls are now numbered in the order of their use.
 - Later releases guard the operands of `AND` and `OR`, and put off failures. The old graph may fail where the new one does not, but gives no other value.
 - 0.1.0 gave a fixed scale to `avg(n)` or `coalesce(sum(price), 0)`. If nothing is computed from the rounded value, it is the query's value in the column's type.
 - `NOT EXISTS` is one node or two.
+- Format 2 gave a total its type below an outer join or a subquery, where it could overflow for a dropped key. It is rounded once either way. The review plans both forms.
+- 0.1.0 gave `CASE WHEN ok THEN price ELSE 0 END` one scale. The review binds today's query so too, where that rounds nothing.
+
+## Late changes from format 3's backlogs
+
+[An upgrade takes such a backlog whole](view-clock.md), so a reader could differ from its source and its siblings in silence. Format 3's own mark on such readers was dropped too.
+
+| option | why |
+|---|---|
+| Keep format 3's order of arrival for draining | That is the 1,400 lines that the one clock deleted, with their five wrong answers. |
+| Fence every reader of a view whose clock stops at the upgrade | One suspended reader would fence its sound siblings. |
+| Fence a reader when it takes a change to a row that its source no longer shows, or has format 3's mark | Taken. A change that came in time and expired while it waited fences too, since nothing tells it from a late one. |
+
+The fence comes an epoch after the change, so the reader counts as behind in that one.
 
 ## What cannot be told
 

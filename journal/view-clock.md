@@ -48,7 +48,7 @@ no longer tell each other about times.
 | A fill, a `TRUNCATE`, a merge | Stands from its first epoch. A replacement has the old view's time, so no history arises meanwhile. |
 | A backup and restore | A backup does not list its epoch's errors. So every clock stands at the backup's time for the first epoch. |
 | `recover` | It follows the errors of the epoch that is kept. Views that are rebuilt count as stopped. A suspended one loses its state and stops no clock, so [the command names it](bugs/recover_does_not_name_suspended_reader.md). |
-| An upgrade | Stops at the last epoch if need be. Each reader keeps the earlier time that format 3 had stored for it, and takes its later input. It takes its parked changes only if it fails. A fill starts over. |
+| An upgrade | Stops at the last epoch if need be. Each reader keeps the earlier time that format 3 had stored for it, and takes its later input. It takes its parked changes only if it fails. It is [fenced](fences.md#late-changes-from-format-3s-backlogs) if any of those is to an expired row. A fill starts over. |
 
 ## An independent test
 
