@@ -218,6 +218,43 @@ async fn a_load_saves_nothing_into_a_table_that_was_emptied_meanwhile() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_part_is_saved_once_or_not_at_all_whichever_of_its_statements_is_overtaken() {
+    let desk = Desk::start(CREATE).await;
+    desk.write_numbers("t.csv", 10, 0);
+    desk.write_numbers("longer.csv", 12, 0);
+    let recreate = format!("DROP TABLE t; {CREATE}");
+    // Under a view with another table's history, a TRUNCATE runs as a DELETE.
+    let as_delete = [
+        "CREATE TABLE old (at date, n int) WITH (time_column = 'at', retention = '1 day');
+        CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM (SELECT n FROM t UNION ALL SELECT n FROM old) x",
+        "INSERT INTO old VALUES ('1970-01-01', 100)",
+        "TRUNCATE t",
+    ];
+    let rivals: [(&[&str], _, _); _] = [
+        (&[], "t.csv", "10 10"),
+        (&[], "longer.csv", "12 12"),
+        (&["TRUNCATE t"], "t.csv", "10 10"),
+        (&[&recreate], "t.csv", "10 10"),
+        (&as_delete, "t.csv", "10 10"),
+    ];
+    let (check, update) = ("pg_class WHERE relname = $1", "UPDATE tidemark_loads");
+    for (statement, nth) in [(COPY, 2), (check, 1), (update, 1), (COMMIT, 2)] {
+        for (changes, file, sizes) in rivals {
+            let load = desk.stall(LOAD, statement, nth).await;
+            for change in changes {
+                desk.rows(change).await;
+            }
+            desk.run(&["load", "t", file]).unwrap();
+            let said = load.finish().await;
+            let case = format!("{statement}, {changes:?}, {file}: {said:?}");
+            assert_eq!(said.is_ok(), changes.is_empty(), "{case}");
+            assert_eq!(desk.sizes().await, sizes, "{case}");
+            desk.rows(&format!("DROP TABLE IF EXISTS t, old CASCADE; {CREATE}")).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_export_has_the_columns_of_the_epoch_that_its_rows_are_from() {
     let view = |columns| format!("MATERIALIZED VIEW v AS SELECT {columns} FROM k");
     let table = "CREATE TABLE k (low int PRIMARY KEY, high int); INSERT INTO k VALUES (1, 9)";
