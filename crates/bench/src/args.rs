@@ -79,7 +79,8 @@ pub enum After {
     Review(ReviewArgs),
 }
 
-/// Runs the Halvard workload, measures it and checks its answers. Exits with 0 if the run is valid.
+/// Runs the Halvard workload, measures it and checks its answers. Exits with 0 if the run is valid
+/// and no dashboard was over 10 s stale.
 #[derive(Clone, Debug, clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
 #[command(group = clap::ArgGroup::new("running").conflicts_with_all(["nodes", "regions", "memory", "dir", "fault"]))]

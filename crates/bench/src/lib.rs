@@ -50,7 +50,7 @@ use crate::team::{Share, Team};
 /// The demo offers no more than this, so that a small machine stays responsive.
 const DEMO_ROWS_PER_CORE_S: u64 = 6_250;
 
-/// Runs `tidemark bench`. The exit code is success if the run is valid.
+/// Runs `tidemark bench`. The exit code is success if the run has passed.
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     if let Some(After::Review(review)) = &args.after {
         _ = write!(std::io::stdout(), "{}", review.run()?);
@@ -91,7 +91,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
             .context("writing the report")?;
     }
     report.draw(&args.review)?;
-    Ok(exit_code(report.valid))
+    Ok(exit_code(report.passed))
 }
 
 /// Runs `tidemark demo`. The exit code is success if every view matches the input.

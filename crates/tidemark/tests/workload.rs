@@ -67,7 +67,9 @@ impl Bench {
         assert_eq!(report["views_checked"], 150);
         assert!(report["dashboard_totals_checked"].as_u64() > Some(0));
         assert!(report["analyst_answers_checked"].as_u64() >= Some(6));
-        assert_eq!(report["valid"], status.success());
+        let is_fresh = report["freshness_max_s"].as_f64() <= Some(10.0);
+        assert_eq!(status.success(), report["valid"] == true && is_fresh);
+        assert_eq!(report["passed"], status.success());
         report
     }
 }
@@ -79,6 +81,20 @@ async fn a_short_run_is_valid() {
     let report = bench.finish().await;
     assert_eq!(report["valid"], true);
     assert_eq!(report["rows_saved"], report["rows_offered"]);
+}
+
+#[tokio::test]
+async fn a_run_whose_dashboards_are_over_ten_seconds_stale_fails() {
+    let _turn = TURN.lock().await;
+    let cluster = Cluster::start(&["--nodes", "1"]).await;
+    let flags = ["--seconds", "19", "--no-changes", "--connect", &cluster.nodes[0].psql];
+    let (sql, mut bench) = (cluster.connect(0).await, Bench::start(&flags).await);
+    sql.batch_execute("ALTER SYSTEM SET epoch_interval = '12s'").await.unwrap();
+    sleep(Duration::from_secs(13)).await;
+    sql.batch_execute("ALTER SYSTEM RESET epoch_interval").await.unwrap();
+    bench.await_line("Checking").await;
+    bench.await_line("FAILED: freshness reached").await;
+    assert_eq!(bench.finish().await["passed"], false);
 }
 
 #[tokio::test]

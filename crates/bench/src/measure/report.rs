@@ -1,4 +1,4 @@
-//! The figures of a run, and the rules that make it valid.
+//! The figures of a run, and the rules by which it is valid and passes.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -17,6 +17,8 @@ use crate::fault::Dealt;
 use crate::load::{Asked, Failures, Load, Record};
 use crate::workload::{self, Query};
 
+/// The customer's limit, which holds for every dashboard at every moment, faults or not.
+const MAX_FRESHNESS_S: f64 = 10.0;
 const MIN_SAVED_IN_TIME: f64 = 0.99;
 const MAX_ANALYST_ERROR_RATE: f64 = 0.01;
 /// A query that runs this near to a fault may fail because of it.
@@ -25,6 +27,8 @@ const MAX_LINES_OF_A_KIND: usize = 10;
 
 #[derive(Serialize)]
 pub struct Report {
+    /// It is valid, and no dashboard was too stale.
+    pub passed: bool,
     pub valid: bool,
     pub problems: Vec<String>,
     pub wrong_answers: u64,
@@ -110,6 +114,7 @@ impl Report {
         let seconds = clock::seconds(record.last_saved.max(load.end) - load.start);
         let findings = std::mem::take(&mut *load.bench.findings.lock());
         let mut report = Self {
+            passed: false,
             valid: false,
             problems: findings.problems,
             wrong_answers: findings.wrong_answers,
@@ -210,6 +215,11 @@ impl Report {
         self.problems.extend(rules.into_iter().filter(|(broken, _)| *broken).map(|(_, why)| why));
         self.problems.extend(self.fault.as_ref().and_then(Recovery::shortfall));
         self.valid = self.problems.is_empty();
+        self.passed = self.valid && !self.was_too_stale();
+    }
+
+    fn was_too_stale(&self) -> bool {
+        self.freshness_max_s > Some(MAX_FRESHNESS_S)
     }
 }
 
@@ -351,6 +361,15 @@ impl fmt::Display for Report {
         for (kind, Failures { count, first }) in &self.failures {
             writeln!(f, "failed      {count} x {kind}, first: {first}")?;
         }
-        write!(f, "{}{}", self.complaints(), if self.valid { "valid" } else { "NOT VALID" })
+        let validity = if self.valid { "valid" } else { "NOT VALID" };
+        f.write_str(&self.complaints())?;
+        if !self.was_too_stale() {
+            return f.write_str(validity);
+        }
+        let worst = duration(self.freshness_max_s);
+        write!(
+            f,
+            "FAILED: freshness reached {worst}, and the limit is {MAX_FRESHNESS_S} s ({validity})"
+        )
     }
 }
