@@ -76,5 +76,23 @@ that name single statements in this mode. Nothing tells them from the others unt
 would refuse the standard clients of Rust, Go, Java and C++. So the count is optional, and checked if it is given. One case has a safe default: a stream
 without any batch has no rows to double, so its name is left unsaved for the retry. An ingest that creates its table now does so in its commit, where it did so first.
 
-One option is untried. The first try cannot be judged, but its retry could: if a name were kept with its write's count of rows, an ingest that repeats it with
-another count could get an error in place of success. That makes every stored name longer.
+The first try cannot be judged, but its retry can: one with more rows than the first shows that rows are missing. It used to succeed, and now gets `22026`.
+For that the count must be kept with the name, although a producer's names are one range. The sizes are the region's own estimates. Nothing was timed.
+
+| where the count is | verdict |
+|---|---|
+| With every name | No ranges are left. The fleet's 48,000 writes a second are 173 million names an hour, at about 160 bytes each. |
+| With each producer's latest name | A retry that comes after the next write is missed. Random names are each a producer, so this map would need its own spill, expiry, backup and undo. |
+| In a second name | It takes 800 bytes a write, and must be saved, revoked and backed up in step with the first. |
+| In a new field beside the name's tables | Every write and name pays a byte, and three stored tuples need a migration. |
+| **At the end of the name's list of tables, only if the ingest may have been cut short** | Chosen. Other writes store the same bytes as before. |
+
+An ingest is known to be whole if it states `rows`, is in a transaction, or comes from ADBC. Any other named one costs what a random name does: 144 bytes and its text, until it spills.
+Such names are kept whole. Among the ranges, each distinct count would cost 800 bytes, and every look-up would walk them all.
+
+The list already goes wherever the name does. So the count survives a kill, a spill, a move and `recover`, and ends with the name at expiry, `DROP` or `TRUNCATE`. Fills do not meet it.
+A backup has it in a column. Two places had to learn that a name which `recover` revoked can be saved again with another count. A backup leaves out later names whatever their counts,
+or it would keep the revoked one and drop the write after a restore. And a region then knows both counts and goes by the higher, which may miss a loss but accuses no true repeat.
+
+The first version gave `55000` with `this write_id was saved`. The manual tells programs to take just that for success, which would have hidden the loss again.
+A repeat with fewer rows succeeds, as nothing is missing. So does one by SQL or in a transaction, whose rows need not be those of one ingest.

@@ -19,5 +19,7 @@ nothing, and would double the rows of an honest repeat that is batched or ordere
 or a closing message would refuse every standard client.
 
 **What is done.** It is not promised. An ingest may state its `rows`, and one that ends before its first batch leaves its name unsaved.
+A retry with more rows [gets an error](../one-commit.md#flights-closed-streams) that says how many are saved.
 
-**Test.** `an_ingest_that_is_seen_to_be_closed_early_leaves_nothing`.
+**Tests.** `an_ingest_that_is_seen_to_be_closed_early_leaves_nothing`, `a_retry_with_more_rows_than_a_closed_ingest_is_told_so` and
+`an_ingests_count_outlasts_a_kill_and_a_restore`.

@@ -30,7 +30,7 @@ use tidemark_cluster::{Need, requests};
 use tidemark_meta::{Command, EpochRecord, Recover as Step, Recovering, Recovery, RecoveryPlan};
 use tidemark_net::Net;
 use tidemark_replication::{Extent, Refusal, Revival};
-use tidemark_storage::{Rewind, halt_entry, rewind_entry};
+use tidemark_storage::{Rewind, Tables, halt_entry, rewind_entry};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::stalls::keep_noting_stalls;
@@ -314,7 +314,11 @@ fn rewind(plan: &RecoveryPlan, recovery: u64, region: RegionId) -> Bytes {
         |all: &BTreeSet<WriteAt>| all.range(own.clone()).map(|at| at.position).collect();
     let enacted = plan.enacted.range(own.clone()).map(|(at, epoch)| (at.position, *epoch));
     let erased = plan.erased.range(own.clone());
-    let erased = erased.map(|(at, (tables, name))| (at.position, tables.clone(), name.clone()));
+    let erased = erased.map(|(at, (tables, name))| {
+        let name =
+            name.clone().map(|(name, own, kept)| (name, Tables::new(own.to_vec(), None), kept));
+        (at.position, tables.clone(), name)
+    });
     rewind_entry(Rewind {
         recovery,
         region,

@@ -15,8 +15,8 @@ use tidemark_cluster::{Need, Subject, Trace, Unanswered};
 use tidemark_meta::Setting;
 use tidemark_net::Pace;
 use tidemark_storage::{
-    Bindings, Header, NAME_SLACK, Outcome, Token, Write, find_name_entry, lower_retention_entry,
-    producer_of, raise_retention_entry, rechecked_entry,
+    Bindings, Header, NAME_SLACK, Outcome, Tables, Token, Write, find_name_entry,
+    lower_retention_entry, producer_of, raise_retention_entry, rechecked_entry,
 };
 use tokio::time::{Instant, sleep};
 
@@ -37,6 +37,8 @@ pub struct Saved {
     pub at: WriteAt,
     /// Another write had saved its name, so it has changed nothing.
     pub is_repeat: bool,
+    /// That other write's [`Write::unsure_rows`].
+    pub first_rows: Option<u32>,
     pub pace: Pace,
 }
 
@@ -210,7 +212,7 @@ impl Node {
         let header = Header {
             name,
             catalog: self.check_terms(terms).await?,
-            tables: bindings.keys().copied().collect(),
+            tables: Tables::new(bindings.keys().copied(), write.unsure_rows),
             token: open.token,
             oldest_open: open.oldest,
             follows,
@@ -267,7 +269,7 @@ impl Node {
     pub async fn find_repeat(&self, name: &str, bindings: &Bindings) -> Result<Option<Saved>> {
         // No write has had this id, so the region lists the name's tables. They may all be lost.
         let tables = bindings.keys().copied().chain([RelationId(u32::MAX)]);
-        let question = find_name_entry(name, tables.collect());
+        let question = find_name_entry(name, Tables::new(tables, None));
         let (region, terms) =
             (self.region_of(producer_of(name))?, Terms { bindings, transaction: None });
         let repeat = self.append(region, vec![question], Pace::Prompt, terms, None).await?;
@@ -335,10 +337,15 @@ impl Node {
             let applied = applied.map_err(|why| {
                 Unanswered { in_doubt: why.in_doubt || is_retry, ..why }.of_write()
             })?;
-            let saved = |position, is_repeat| {
-                Ok(Some(Saved { at: WriteAt { region, position }, is_repeat, pace }))
+            let (outcome, first_rows) = match Outcome::decode(&applied.reply).map_err(in_doubt)? {
+                Outcome::Counted { duplicate, rows } => (*duplicate, Some(rows)),
+                outcome => (outcome, None),
             };
-            match Outcome::decode(&applied.reply).map_err(in_doubt)? {
+            let saved = |position, is_repeat| {
+                Ok(Some(Saved { at: WriteAt { region, position }, is_repeat, first_rows, pace }))
+            };
+            match outcome {
+                Outcome::Counted { .. } => return Err(Error::internal("a name has two counts")),
                 Outcome::Saved(position) => return saved(position, false),
                 Outcome::NameIsFree => return Ok(None),
                 Outcome::Duplicate => return saved(applied.position, true),

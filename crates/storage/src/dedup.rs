@@ -17,7 +17,8 @@ use tidemark_base::{Map, Position, Result, Timestamp};
 
 use crate::entry::{Header, Token};
 use crate::name_file::{NameFile, NameRecord};
-use crate::names::{Names, SavedNames, Tables, split};
+use crate::name_tables::Tables;
+use crate::names::{Names, SavedNames, split};
 use crate::tokens::Tokens;
 
 /// This much of a region's names is part of the region's own size, and never worth a file.
@@ -122,7 +123,8 @@ impl NamesThrough {
         self.unsettled.iter().cloned().try_for_each(visit)
     }
 
-    /// Visits what is left of some names without the later ones.
+    /// Visits what is left of some names without the later ones. Counts of rows are not compared, as
+    /// a revoked name may have been saved again with another.
     fn visit_earlier(
         &self,
         names: SavedNames,
@@ -130,12 +132,13 @@ impl NamesThrough {
     ) -> Result<()> {
         let later = self.later.get(&names.stem).map_or(&[][..], Vec::as_slice);
         let Some((mut first, last)) = names.numbers else {
-            let is_later = later.contains(&(None, names.tables.clone()));
+            let is_later =
+                later.iter().any(|(number, tables)| number.is_none() && **tables == *names.tables);
             return if is_later { Ok(()) } else { visit(names) };
         };
         let later = &later[later.partition_point(|(number, _)| *number < Some(first))..];
         let later = later.iter().take_while(|(number, _)| *number <= Some(last));
-        for gap in later.filter(|(_, tables)| *tables == names.tables).filter_map(|it| it.0) {
+        for gap in later.filter(|(_, tables)| **tables == *names.tables).filter_map(|it| it.0) {
             if first < gap {
                 visit(SavedNames { numbers: Some((first, gap - 1)), ..names.clone() })?;
             }
@@ -231,7 +234,7 @@ impl Dedup {
             return Vec::new();
         }
         let in_memory = self.names.iter().chain(self.frozen.iter());
-        let mut found: Vec<_> = in_memory.flat_map(|it| it.find(name)).map(Tables::from).collect();
+        let mut found: Vec<_> = in_memory.flat_map(|it| it.find(name)).collect();
         let kept = filed.into_iter().filter(|record| record.expires_us >= self.expired_before_us());
         found.extend(kept.map(|record| record.tables));
         found
@@ -444,7 +447,7 @@ mod tests {
                 let name = (format!("p{stem}"), number.map(|it| first + it), RelationId(table));
                 if saved.insert(name.clone()) {
                     let text = name.1.map_or(name.0.clone(), |it| format!("{}:{it}", name.0));
-                    dedup.save_name(Position(at), text, [name.2].into(), HOUR);
+                    dedup.save_name(Position(at), text, Tables::new([name.2], (at % 3 == 0).then_some(7)), HOUR);
                     expected.extend((at <= end).then_some(name));
                 }
                 if at == frozen_at {
@@ -462,6 +465,19 @@ mod tests {
             found.sort();
             expected.sort();
             prop_assert_eq!(found, expected);
+        }
+    }
+
+    #[test]
+    fn a_revoked_name_is_left_out_though_it_is_saved_later_with_another_count() {
+        for name in ["p", "p:1"] {
+            let (mut dedup, of) =
+                (Dedup::default(), |rows| Tables::new([RelationId(1)], Some(rows)));
+            dedup.save_name(Position(1), name.into(), of(1), HOUR);
+            dedup.revoke_name(name.into(), of(1), HOUR);
+            dedup.watch(Position(2));
+            dedup.save_name(Position(3), name.into(), of(2), HOUR);
+            dedup.names_through(Position(2)).unwrap().visit(|it| panic!("{it:?}")).unwrap();
         }
     }
 

@@ -14,7 +14,8 @@ use tidemark_base::{
 };
 
 use crate::intents::Intent;
-use crate::names::{SavedNames, Tables};
+use crate::name_tables::Tables;
+use crate::names::SavedNames;
 use crate::tail::Rewind;
 
 /// The longest name of a write.
@@ -118,6 +119,8 @@ pub enum Outcome {
     Outdated,
     /// No write has the name that was asked about.
     NameIsFree,
+    /// One of the two kinds of duplicate, where the name was saved with a count of rows.
+    Counted { duplicate: Box<Outcome>, rows: u32 },
 }
 
 impl Outcome {

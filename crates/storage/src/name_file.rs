@@ -18,7 +18,8 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Budget, Reservation, Result, codec, stable_hash};
 
 use crate::file::OwnedFile;
-use crate::names::{SavedNames, Tables, split};
+use crate::name_tables::Tables;
+use crate::names::{SavedNames, split};
 use crate::segment::filter_place;
 
 pub const EXTENSION: &str = "names";

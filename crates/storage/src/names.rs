@@ -1,16 +1,16 @@
 //! A set of write names, each with the tables that its write was for.
 //!
-//! A producer that numbers its writes costs one range, however many it has saved.
+//! A producer that numbers its writes costs one range, however many it has saved. Names with
+//! a count of rows would seldom share a range, so each is kept whole, like one without a number.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Map, RelationId, Set};
+use tidemark_base::{Map, Set};
 
-/// Ascending. Empty where they are not known, as for the names of format 1.
-pub type Tables = Arc<[RelationId]>;
+use crate::name_tables::Tables;
+
 /// The first and last number of each range.
 type Ranges = BTreeMap<u64, u64>;
 
@@ -92,24 +92,27 @@ fn add_range(ranges: &mut Ranges, (mut first, mut last): (u64, u64)) {
 
 impl Names {
     /// The tables of each write that has saved the name.
-    pub fn find<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a [RelationId]> {
+    pub fn find<'a>(&'a self, name: &'a str) -> impl Iterator<Item = Tables> {
         let (stem, number) = split(name);
         let has = move |ranges: &Ranges| number.and_then(|it| range_of(ranges, it)).is_some();
-        let (is_bare, other) = match number {
-            Some(_) => (self.bare_numbered.get(stem).is_some_and(has), None),
-            None => (self.bare_others.contains(name), self.others.get(name)),
+        let is_bare = match number {
+            Some(_) => self.bare_numbered.get(stem).is_some_and(has),
+            None => self.bare_others.contains(name),
         };
+        let other = self.others.get(name);
         let numbered = self.numbered.get(stem).into_iter().flatten();
         let numbered = numbered.filter(move |(_, ranges)| has(ranges)).map(|(tables, _)| tables);
         let reused = other.and_then(|_| self.reused.get(name)).into_iter().flatten();
-        numbered
-            .chain(other)
-            .chain(reused)
-            .map(|tables| &**tables)
-            .chain(is_bare.then_some(&[][..]))
+        numbered.chain(other).chain(reused).cloned().chain(is_bare.then(Tables::default))
     }
 
     pub fn insert(&mut self, SavedNames { stem, numbers, tables, .. }: SavedNames) {
+        let (stem, numbers) = match numbers {
+            Some((only, last)) if only == last && tables.rows().is_some() => {
+                (format!("{stem}:{only}"), None)
+            }
+            _ => (stem, numbers),
+        };
         let Some(numbers) = numbers else {
             self.memory_bytes += NAME_BYTES + stem.len();
             match self.others.get(&stem) {
@@ -165,7 +168,9 @@ impl Names {
         let ranges = bare.chain(numbered).flat_map(move |(stem, tables, ranges)| {
             ranges.iter().map(move |(first, last)| saved(stem, Some((*first, *last)), tables))
         });
-        let others = self.unnumbered().map(move |(name, tables)| saved(name, None, Some(tables)));
+        let others = self
+            .unnumbered()
+            .map(move |(name, tables)| SavedNames::of(name, tables.clone(), retention));
         ranges.chain(others).chain(self.bare_others.iter().map(move |name| saved(name, None, None)))
     }
 }

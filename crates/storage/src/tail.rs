@@ -10,6 +10,7 @@
 
 mod rewind;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -26,7 +27,8 @@ use crate::dedup::{Dedup, NamesThrough};
 use crate::entry::{Entry, Header, Outcome, Token};
 use crate::intents::Intents;
 use crate::name_file::NameRecord;
-use crate::names::{SavedNames, Tables};
+use crate::name_tables::Tables;
+use crate::names::SavedNames;
 use crate::rows::Part;
 use crate::segment::WriteSpan;
 
@@ -304,11 +306,17 @@ impl Tail {
         let is_alike =
             |own: &Tables| own.is_empty() || tables.iter().all(|table| own.contains(table));
         let saved = self.dedup.find_name(name, filed).into_iter().filter(is_left);
-        if let Some(own) = saved.min_by_key(|own| (!is_alike(own), own.clone())) {
-            return Some(if is_alike(&own) {
+        // A name that was revoked and saved again has both counts. The higher accuses no true repeat.
+        let rank = |own: &Tables| (!is_alike(own), own.to_vec(), own.rows().map(Reverse));
+        if let Some(own) = saved.min_by_key(rank) {
+            let duplicate = if is_alike(&own) {
                 Outcome::Duplicate
             } else {
                 Outcome::DuplicateFor(own.to_vec())
+            };
+            return Some(match own.rows() {
+                Some(rows) => Outcome::Counted { duplicate: duplicate.into(), rows },
+                None => duplicate,
             });
         }
         self.unsettled

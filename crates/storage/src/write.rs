@@ -112,6 +112,7 @@ impl WriteBuilder {
             bindings: Bindings::new(),
             misses: Misses::new(),
             has_waited: false,
+            unsure_rows: None,
             transaction: None,
         }
     }
@@ -172,6 +173,8 @@ pub struct Write {
     pub misses: Misses,
     /// Whether it has already been held back to share its costs with others.
     pub has_waited: bool,
+    /// How many rows its client sent, if it may have meant to send more. They are kept with its name.
+    pub unsure_rows: Option<u32>,
     transaction: Option<TransactionId>,
 }
 

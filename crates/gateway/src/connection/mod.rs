@@ -64,6 +64,7 @@ use contention::Contention;
 pub use lists::{find as list_parameters, list};
 pub use parking::Parking;
 pub use plan::Prepared;
+pub use repeats::WRONG_ROW_COUNT;
 pub use settings::{ISOLATION_LEVELS, Settings, is_utf8};
 pub use transaction::Block;
 use transaction::Transaction;

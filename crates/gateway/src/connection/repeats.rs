@@ -3,6 +3,7 @@
 //! Its statements run against what the first try has changed, and may fail for that. Such an error
 //! would say that the write is not saved, so the name is looked up before it is reported. A repeat then
 //! succeeds. If that would hide a missing relation or result, it gets an error which says that it is saved.
+//! So does a Flight ingest which shows that its first try was cut short.
 
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -20,6 +21,8 @@ use crate::value::excerpt;
 /// How much of a named text's query is computed before any is sent, so that it can still be passed over.
 const HELD_BACK_BYTES: usize = 1 << 20;
 
+pub const WRONG_ROW_COUNT: Code = Code(*b"22026");
+
 /// What has shown that a transaction's name is saved.
 #[derive(Clone)]
 pub struct Repeat {
@@ -28,7 +31,20 @@ pub struct Repeat {
     excused: Error,
 }
 
+#[derive(Clone, Copy)]
+pub struct Ingest {
+    pub rows: u32,
+    /// Whether its client is known to have sent all that it meant to.
+    pub is_whole: bool,
+}
+
 impl Connection {
+    /// In a block it is the commit which says that all has been sent.
+    pub fn note_ingest(&mut self, rows: u64, is_whole: bool) {
+        let ingest = Ingest { rows: rows.try_into().unwrap_or(u32::MAX), is_whole };
+        self.transaction.ingest = (self.block() == Block::None).then_some(ingest);
+    }
+
     /// What saving the transaction would return, if it is a repeat.
     fn look_up(&self) -> impl Future<Output = Result<Option<Saved>>> + use<> {
         let (node, name) = (self.shared.node.clone(), self.write_name());
@@ -173,11 +189,19 @@ impl Connection {
         if self.transaction.unsaved.take().is_none() {
             return Err(excused);
         }
-        self.note_saved(saved);
-        Ok(())
+        self.note_saved(saved)
     }
 
-    pub(super) fn note_saved(&mut self, saved @ Saved { at, is_repeat, .. }: Saved) {
+    pub(super) fn note_saved(&mut self, saved @ Saved { at, is_repeat, .. }: Saved) -> Result<()> {
+        if let Some((first, Ingest { rows, .. })) = saved.first_rows.zip(self.transaction.ingest)
+            && first < rows
+        {
+            self.naming.in_doubt = None;
+            return Err(WRONG_ROW_COUNT.error(format!(
+                "rows are missing: this ingest has {rows}, but the one that saved its write_id ended \
+                 after {first}; this one has changed nothing, so send the rest under another name"
+            )));
+        }
         let newest = self.unread_writes.entry(at.region).or_default();
         *newest = at.position.max(*newest);
         (self.last_write, self.naming.in_doubt) = (Some(saved), None);
@@ -188,6 +212,7 @@ impl Connection {
                 format!("write_id {name} was saved before, so this write changed nothing");
             self.notices.push(NOTICE.error(message));
         }
+        Ok(())
     }
 }
 

@@ -11,7 +11,7 @@ use tidemark_node::Snapshot;
 use super::cursor::Cursor;
 use super::draft::Draft;
 use super::oids::Oids;
-use super::repeats::Repeat;
+use super::repeats::{Ingest, Repeat};
 use super::savepoint::Savepoint;
 use super::unsaved::Unsaved;
 use super::{Connection, Settings};
@@ -64,6 +64,8 @@ pub struct Transaction {
     pub only_adds_to: Vec<Arc<Relation>>,
     /// Present once its name has turned out to be saved, so that nothing of it will be.
     pub repeat: Option<Repeat>,
+    /// Present if it is nothing but a Flight ingest.
+    pub ingest: Option<Ingest>,
     /// Whether its definitions and its write have taken effect.
     pub is_committed: bool,
     pub settings_at_start: Settings,
@@ -96,6 +98,7 @@ impl Transaction {
             may_conflict: false,
             only_adds_to: Vec::new(),
             repeat: None,
+            ingest: None,
             is_committed: false,
             settings_at_start: settings.clone(),
             lasting_settings: None,

@@ -381,6 +381,7 @@ impl Connection {
         let (mut write, name) = (unsaved.finish()?, self.write_name().filter(|_| is_write));
         // Left set, a name that is saved would drop the next write, whatever brought these rows.
         self.note_write(name.is_some());
+        let unsure = self.transaction.ingest.filter(|it| name.is_some() && !it.is_whole);
         let (rows, Unsaved { tables, deletions, mut memory, .. }) = (write.rows(), unsaved);
         if let Some(definitions) = definitions {
             write = write.committing(definitions)?;
@@ -401,6 +402,7 @@ impl Connection {
         let contended = tables.iter().filter(|(_, is_keyed)| **is_keyed || !deletions.is_empty());
         let contended: Vec<_> = contended.map(|(table, _)| *table).collect();
         (self.awaits_outcome, write.has_waited) = (true, self.has_waited);
+        write.unsure_rows = unsure.map(|it| it.rows);
         let outcome = match deletions.is_empty() {
             true => node.save(write, name, &self.producer).await,
             false => node.save_correction(write, deletions, name, &self.producer).await,
@@ -412,7 +414,7 @@ impl Connection {
         }
         let saved = outcome.map_err(|error| self.blame_rights(error))?;
         if is_write {
-            self.note_saved(saved);
+            self.note_saved(saved)?;
             self.shared.metrics.writes.add(1);
             self.shared.metrics.rows_written.add(rows);
         }

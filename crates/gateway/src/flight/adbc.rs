@@ -14,7 +14,7 @@ use arrow_flight::sql::{CommandGetSqlInfo, SqlInfo};
 use tokio::time::Instant;
 use tonic::codegen::http::header::{AUTHORIZATION, USER_AGENT};
 use tonic::codegen::http::request::Parts;
-use tonic::codegen::http::{HeaderMap, HeaderValue};
+use tonic::codegen::http::{HeaderMap, HeaderName, HeaderValue};
 use tonic::metadata::MetadataMap;
 
 const DRIVER: &[u8] = b"ADBC Flight SQL Driver";
@@ -23,10 +23,17 @@ const MARK: &[u8] = b"Told";
 /// The driver misses about one mark in fifty.
 const ANSWERS: usize = 6;
 
+fn begins(call: &HeaderMap, name: HeaderName, start: &[u8]) -> bool {
+    call.get(name).is_some_and(|it| it.as_bytes().starts_with(start))
+}
+
+pub fn is_driver(call: &HeaderMap) -> bool {
+    begins(call, USER_AGENT, DRIVER)
+}
+
 /// Whether a call is the driver's, and has no token to show that it has reached a node.
 fn needs_mark(call: &HeaderMap) -> bool {
-    let begins = |name, start| call.get(name).is_some_and(|it| it.as_bytes().starts_with(start));
-    begins(USER_AGENT, DRIVER) && !begins(AUTHORIZATION, b"Bearer ")
+    is_driver(call) && !begins(call, AUTHORIZATION, b"Bearer ")
 }
 
 /// The headers that give a call's authorization back with the mark.

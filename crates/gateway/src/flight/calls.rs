@@ -97,8 +97,9 @@ pub fn ingest(
     Box::pin(async move {
         Receipt::of(&request).map_err(status)?.note_ingest();
         let mut call = Call::begin(&request).await?;
+        let is_adbc = super::adbc::is_driver(request.metadata().as_ref());
         let (interrupt, batches) = (call.interrupt.clone(), incoming(request)?);
-        let outcome = interrupt.guard(ingest::run(&mut call, command, batches)).await;
+        let outcome = interrupt.guard(ingest::run(&mut call, command, batches, is_adbc)).await;
         call.end(outcome).await
     })
 }

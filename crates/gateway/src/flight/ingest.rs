@@ -23,7 +23,7 @@ use tidemark_sql::batch::{batch_of, nulls};
 use super::batches::Incoming;
 use super::metadata::check_catalog;
 use super::session::Call;
-use crate::connection::offload;
+use crate::connection::{WRONG_ROW_COUNT, offload};
 use crate::copy::find_columns;
 use crate::statement::{check_schema, quote};
 use crate::value::{
@@ -34,6 +34,7 @@ pub async fn run(
     call: &mut Call,
     command: CommandStatementIngest,
     mut batches: Incoming,
+    is_adbc: bool,
 ) -> Result<i64> {
     let named = command.options.get("write_id").map_or(Ok(()), |name| call.overrule_header(name));
     call.connection().note_write(true);
@@ -65,9 +66,10 @@ pub async fn run(
         }
         (total, messages) = (total + count, messages + 1);
     }
-    // A client whose source fails may close the stream just as one that has finished.
+    // A client whose source fails may close the stream just as one that has finished. ADBC cancels.
+    call.connection().note_ingest(total, is_adbc || stated.is_some());
     match stated {
-        Some(stated) if stated != total => Err(Code(*b"22026")
+        Some(stated) if stated != total => Err(WRONG_ROW_COUNT
             .error(format!("the ingest has {total} rows, but its option rows says {stated}"))),
         None if messages == 1 => {
             call.connection().spare_name();

@@ -249,6 +249,53 @@ async fn an_ingest_that_is_seen_to_be_closed_early_leaves_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_retry_with_more_rows_than_a_closed_ingest_is_told_so() {
+    let tables = "CREATE TABLE t (id smallint); CREATE TABLE keyed (id bigint PRIMARY KEY)";
+    let (server, sql) = Server::with(tables).await;
+    let mut client = connect(&server).await;
+    let mut send = async |table: &str, number: u32, states_rows: bool, ids: &[i64]| {
+        let stated = states_rows.then(|| ("rows".into(), ids.len().to_string()));
+        let command = CommandStatementIngest {
+            table: table.into(),
+            options: stated
+                .into_iter()
+                .chain([("write_id".into(), format!("{table}:{number}"))])
+                .collect(),
+            table_definition_options: Some(TableDefinitionOptions {
+                if_not_exist: TableNotExistOption::Create.into(),
+                if_exists: TableExistsOption::Append.into(),
+            }),
+            ..Default::default()
+        };
+        let ids = Arc::new(Int64Array::from(ids.to_vec())) as ArrayRef;
+        let batches = stream::iter([Ok(RecordBatch::try_from_iter([("id", ids)]).unwrap())]);
+        client.execute_ingest(command, batches).await.map(drop).map_err(|it| it.to_string())
+    };
+    let is_told =
+        |outcome: Result<(), String>| outcome.unwrap_err().contains("22026: rows are missing");
+    for table in ["t", "keyed", "new"] {
+        assert_eq!(send(table, 1, false, &[1, 2]).await, Ok(()));
+        assert!(is_told(send(table, 1, false, &[1, 2, 3]).await));
+        assert_eq!(send(table, 2, true, &[4]).await, Ok(()));
+        assert!(is_told(send(table, 1, true, &[1, 2, 3]).await));
+        // True repeats, one that is cut short itself, and one of an ingest that was known to be whole.
+        assert_eq!(send(table, 1, false, &[1, 2]).await, Ok(()));
+        assert_eq!(send(table, 1, false, &[1]).await, Ok(()));
+        assert_eq!(send(table, 2, false, &[4, 5]).await, Ok(()));
+        let ids = format!("FLUSH; SELECT id FROM {table} ORDER BY id");
+        assert_eq!(ask(&sql, &ids).await, "1;2;4");
+    }
+    // A repeat's wrong value is excused, but not its count.
+    assert!(is_told(send("t", 1, false, &[1, 2, 99_999]).await));
+    sql.batch_execute("SET write_id = 't:1'; INSERT INTO t VALUES (1), (2), (3)").await.unwrap();
+    assert_eq!(ask(&sql, "SELECT count(*) FROM t").await, "3");
+    sql.batch_execute("DROP TABLE t").await.unwrap();
+    assert_eq!(send("t", 1, false, &[7, 8, 9]).await, Ok(()));
+    assert_eq!(ask(&sql, "FLUSH; SELECT id FROM t ORDER BY id").await, "7;8;9");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_cancelled_ingest_saves_nothing_and_leaves_its_name_free() {
     let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
     let options = [("write_id".into(), "p:1".into())].into();

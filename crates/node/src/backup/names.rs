@@ -11,7 +11,7 @@ use tidemark_base::{Error, GroupId, RegionId, RelationId, Result};
 use tidemark_catalog::Catalog;
 use tidemark_cluster::Unanswered;
 use tidemark_storage::{
-    NAME_SLACK, NamesThrough, SavedNames, adopt_names_entry, drop_tables_entry,
+    NAME_SLACK, NamesThrough, SavedNames, Tables, adopt_names_entry, drop_tables_entry,
 };
 
 use crate::Node;
@@ -49,24 +49,32 @@ fn to_rows(names: &[SavedNames]) -> Result<RecordBatch> {
         ("last", numbers(|it| Some(it.numbers?.1))),
         ("tables", Arc::new(ListArray::from_iter_primitive::<UInt32Type, _, _>(tables))),
         ("retention_us", numbers(|it| it.retention.as_micros().try_into().ok())),
+        ("rows", numbers(|it| it.tables.rows().map(u64::from))),
     ])
     .map_err(Error::internal)
 }
 
 /// `None` if the rows are not as [`to_rows`] makes them.
 pub fn from_rows(rows: &RecordBatch) -> Option<Vec<SavedNames>> {
-    let [stems, first, last, tables, retention] = rows.columns() else { return None };
+    let [stems, first, last, tables, retention, counts @ ..] = rows.columns() else { return None };
+    let counts = match counts {
+        // Before format 4.
+        [] => UInt64Array::new_null(rows.num_rows()),
+        [counts] => counts.as_primitive_opt::<UInt64Type>()?.clone(),
+        _ => return None,
+    };
     let [first, last, retention] =
         [first, last, retention].map(|it| it.as_primitive_opt::<UInt64Type>());
     let (stems, tables) = (stems.as_string_opt::<i32>()?, tables.as_list_opt::<i32>()?);
-    let columns = itertools::izip!(stems, first?, last?, tables.iter(), retention?);
-    let names = columns.map(|(stem, first, last, tables, retention)| {
+    let columns = itertools::izip!(stems, first?, last?, tables.iter(), retention?, &counts);
+    let names = columns.map(|(stem, first, last, tables, retention, count)| {
+        let count = count.map(u32::try_from).transpose().ok()?;
         let tables = tables?;
         let tables = tables.as_primitive_opt::<UInt32Type>()?.values();
         Some(SavedNames {
             stem: stem?.into(),
             numbers: first.zip(last),
-            tables: tables.iter().map(|id| RelationId(*id)).collect(),
+            tables: Tables::new(tables.iter().map(|id| RelationId(*id)), count),
             retention: Duration::from_micros(retention?),
         })
     });

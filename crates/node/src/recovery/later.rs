@@ -195,6 +195,7 @@ impl Later {
 
     /// Lists a write as erased, unless there are too many. Its tables are then stuck.
     fn erase(&mut self, write: &Write, name: Option<SavedName>) -> bool {
+        let name = name.map(|(name, tables, kept)| (name, (*tables).into(), kept));
         self.erased_bytes += ERASED_OVERHEAD_BYTES
             + ERASED_BYTES_PER_TABLE * write.tables.len()
             + name.as_ref().map_or(0, |name| name.0.len());

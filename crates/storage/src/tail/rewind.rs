@@ -14,7 +14,7 @@ use tidemark_catalog::Op;
 use super::{SavedWrite, Size, Tail};
 use crate::entry::Misses;
 use crate::guests::{IDENTITY_COLUMNS, host_of};
-use crate::names::Tables;
+use crate::name_tables::Tables;
 use crate::region::Region;
 use crate::rows::Part;
 

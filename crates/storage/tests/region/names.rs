@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tidemark_base::Code;
 use tidemark_storage::{
-    SavedNames, lower_retention_entry, raise_retention_entry, watch_names_entry,
+    SavedNames, Tables, lower_retention_entry, raise_retention_entry, watch_names_entry,
 };
 
 use super::*;
@@ -77,6 +77,33 @@ fn names_that_spill_last_through_restarts_and_transfers_until_they_expire() {
     replica.flush();
     assert!(replica.files("names").is_empty());
     assert!((0..100).all(|index| replica.takes(&name(index), 4800)));
+}
+
+#[test]
+fn a_count_of_rows_stays_with_its_name_in_memory_and_in_files() {
+    let mut replica = Replica::small();
+    let send = |replica: &mut Replica, rows: u32| {
+        let (sequence, tables) =
+            (replica.log.len() as u64, Tables::new([replica.table().id], Some(rows)));
+        let header = Header { tables, ..header(Some(&name(rows.into())), sequence, sequence, 1) };
+        replica.propose(&WriteBuilder::new().finish().entries(&header)).unwrap()
+    };
+    for rows in 0..2100 {
+        assert!(matches!(send(&mut replica, rows), Outcome::Saved(_)));
+        if rows == 2000 {
+            replica
+                .region
+                .maintain(replica.applied(), &replica.catalog, pinned(Timestamp(0)))
+                .unwrap();
+        }
+    }
+    replica.flush();
+    replica.restart();
+    assert!(!replica.files("names").is_empty());
+    for rows in 0..2100 {
+        let duplicate = Outcome::Duplicate.into();
+        assert_eq!(send(&mut replica, rows), Outcome::Counted { duplicate, rows });
+    }
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod format_3_backlogs;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod heirs;
+mod ingests;
 mod lapsing;
 mod large;
 mod large_catalog;
