@@ -344,7 +344,15 @@ impl Replica {
         // While a change is pending, there may be voters that this leader does not ask.
         is_confirmed
             && follower.acknowledged >= probation.position
-            && !self.raft().has_pending_conf()
+            && !self.has_pending_change(leader)
+    }
+
+    /// Whether the log has a membership that is not in effect yet. The library suspects one in every
+    /// entry of an earlier term, while the store may not have been given the leader's own yet.
+    fn has_pending_change(&self, leader: &Leader) -> bool {
+        let own = Some(self.raft().pending_conf_index).filter(|&it| it > leader.began);
+        let last = own.max(self.node.store().shape.changes.last().copied());
+        last.is_some_and(|position| position > self.membership.position)
     }
 
     fn send_heartbeats(&mut self, context: &mut Context) {

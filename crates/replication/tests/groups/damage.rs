@@ -50,19 +50,16 @@ async fn a_damaged_replica_does_not_lead_until_it_is_rebuilt() {
 /// Nothing commits without the empty replica, and only the sound one can fill it.
 #[tokio::test(start_paused = true)]
 async fn a_damaged_leader_makes_way_after_all_restart_and_one_is_empty() {
-    for empty in [2, 3] {
-        let mut rig = Rig::found(3).await;
+    for (empty, is_changing) in [(2, false), (3, false), (2, true), (3, true)] {
+        let mut rig = Rig::found(4).await;
         rig.checkpoint().await;
-        // No disk says that this is committed, so no probation ends before the next commit.
         rig.write(1).await;
         rig.settle().await;
-        for node in 1..=3 {
-            rig.kill(node).await;
+        if is_changing {
+            // So no probation ends before the next commit.
+            rig.leave_a_change_pending().await;
         }
-        for node in 1..=3 {
-            let disk = if node == empty { Disk::empty() } else { rig.disks[&node].copy() };
-            rig.start_with(node, disk).await;
-        }
+        rig.restart_all_and_empty(empty).await;
         let leader = loop {
             match (1..=3).find_map(|node| rig.status(node).leader) {
                 Some(leader) => break leader.0,

@@ -109,6 +109,42 @@ async fn an_empty_voter_gets_a_checkpoint_that_is_past_the_stored_commit() {
     rig.settle().await;
 }
 
+/// All restart after a write that no disk knows as committed. Node 3 is empty, and gets no copy yet.
+async fn restart_all_before_a_long_copy(is_changing: bool) -> Rig {
+    let mut rig = Rig::found(4).await;
+    rig.checkpoint().await;
+    rig.write(1).await;
+    rig.settle().await;
+    if is_changing {
+        rig.leave_a_change_pending().await;
+    }
+    rig.restart_all_and_empty(3).await;
+    set_busy(&rig, true);
+    pass(5.0).await;
+    rig
+}
+
+fn set_busy(rig: &Rig, is_busy: bool) {
+    [1, 2].into_iter().for_each(|node| *rig.lister(node).unwrap().is_busy.lock() = is_busy);
+}
+
+#[tokio::test(start_paused = true)]
+async fn all_restart_and_two_serve_while_the_empty_one_is_copied() {
+    let mut rig = restart_all_before_a_long_copy(false).await;
+    assert_eq!([1, 2, 3].map(|node| rig.status(node).on_probation), [false, false, true]);
+    rig.write(3).await;
+    set_busy(&rig, false);
+    rig.settle().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_probation_ends_while_an_earlier_terms_change_of_members_is_pending() {
+    let rig = restart_all_before_a_long_copy(true).await;
+    assert_eq!([1, 2, 3].map(|node| rig.status(node).on_probation), [false, true, true]);
+    set_busy(&rig, false);
+    rig.settle().await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_old_disk_cannot_elect_a_replica_that_never_restarted() {
     let mut rig = Rig::found(3).await;

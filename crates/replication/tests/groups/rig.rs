@@ -23,6 +23,8 @@ pub struct Lister {
     is_rotten: Mutex<bool>,
     /// It cannot apply entries until it is restored.
     pub is_jammed: Mutex<bool>,
+    /// It hands out no checkpoint, which stands for a copy that takes long.
+    pub is_busy: Mutex<bool>,
 }
 
 impl Lister {
@@ -63,6 +65,9 @@ impl StateMachine for Lister {
     }
 
     fn checkpoint(&self) -> Result<Checkpoint> {
+        if *self.is_busy.lock() {
+            return Err(Code::RETRY.error("busy"));
+        }
         let (position, entries) = self.live.lock().clone();
         let manifest = codec::encode(&entries).slice(usize::from(*self.is_rotten.lock())..);
         *self.saved.lock() = (position, entries);
@@ -178,6 +183,24 @@ impl Rig {
     pub async fn kill(&mut self, node: u32) {
         self.network.kill(&address(node));
         self.hosts.remove(&node).unwrap().shutdown().await;
+    }
+
+    /// Kills every node, and starts the first three again, one of them on an empty disk.
+    pub async fn restart_all_and_empty(&mut self, empty: u32) {
+        for node in Vec::from_iter(self.hosts.keys().copied()) {
+            self.kill(node).await;
+        }
+        for node in 1..=3 {
+            let disk = if node == empty { Disk::empty() } else { self.disks[&node].copy() };
+            self.start_with(node, disk).await;
+        }
+    }
+
+    /// Has node 1 log that node 4 joins, which the hung disks of the others keep from committing.
+    pub async fn leave_a_change_pending(&self) {
+        [2, 3].iter().for_each(|node| self.disks[node].log.set_hung(true));
+        self.set_target(&[1, 2, 3, 4]);
+        pass(0.3).await;
     }
 
     /// Cuts a node off from all others, both ways.
