@@ -34,9 +34,10 @@ A lapse takes no state. Only a reader that may miss a view's changes is fenced. 
 | A merge, or a replacement | What a fenced reader may have missed counts as history, so neither fills it again unasked. |
 | A backup and restore | The fence comes back. The deadlines start afresh. |
 | `recover` | Both stay as the meta group's survivor has them. |
+| A new owner | A view that gains the rights of the source's owner [holds again](bugs/lapsed_hold_outlasts_new_owner.md), from then on. |
 | An upgrade | The time counts from the first epoch of format 4. Earlier entries replay without lapses. |
 
-A restore with lapsed holds was tried once, and has no test. `recover` and upgrades were not tried with one.
+An independent test tried a restore, `recover` and an upgrade with such holds. No test in CI does.
 
 ## What is left
 

@@ -35,16 +35,17 @@ impl HoldDeadlines {
 }
 
 impl MetaState {
-    /// Lets overdue holds lapse after a commit. A view that has run again may hold again.
+    /// Lets overdue holds lapse after a commit. A view may hold again once it has run, or is the owner's.
     pub(crate) fn lapse_holds(&mut self) {
         let (record, catalog) = (self.epochs.current().clone(), self.catalog().clone());
         let mut earlier = std::mem::take(&mut self.views.hold_deadlines);
         let mut all_lapsed = Holders::new();
         for (id, views) in catalog.holders(&record.view_errors) {
             let source = &catalog.relations[&id];
-            let (mut lapsed, holding): (BTreeSet<_>, _) =
-                views.into_iter().partition(|view| catalog.has_lapsed(id, *view));
             let is_foreign = |view: &RelationId| !catalog.owner_also_owns(*view, source);
+            let (mut lapsed, holding): (BTreeSet<_>, _) = views
+                .into_iter()
+                .partition(|view| catalog.has_lapsed(id, *view) && is_foreign(view));
             if let Some(retention) = source.retention.filter(|_| holding.iter().all(is_foreign)) {
                 let last = record.clock + retention.length().min(LONGEST_FOREIGN_HOLD);
                 let mut deadlines =

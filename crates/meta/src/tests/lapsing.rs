@@ -8,15 +8,19 @@ use super::*;
 impl Script {
     fn with_analyst_owning(views: &[&str]) -> Self {
         let mut script = Self::with_reader();
-        script.state.amend(|catalog, _| {
-            let grants = &mut std::sync::Arc::make_mut(&mut catalog.access).grants;
-            views.iter().for_each(|view| grants.get_mut(*view).unwrap().owner = RoleId(77));
-        });
+        script.give(views, RoleId(77));
         // Its views now have history, so no merge holds anything.
         let mut commit = script.begin();
         write(&mut commit, 1, Timestamp(0));
         script.commit(commit).unwrap();
         script
+    }
+
+    fn give(&mut self, views: &[&str], owner: RoleId) {
+        self.state.amend(|catalog, _| {
+            let grants = &mut std::sync::Arc::make_mut(&mut catalog.access).grants;
+            views.iter().for_each(|view| grants.get_mut(*view).unwrap().owner = owner);
+        });
     }
 
     /// Commits an epoch that takes this long, and leaves these views with an error.
@@ -86,4 +90,15 @@ fn a_reader_is_fenced_before_a_clock_moves_past_its_backlog() {
         let expired = script.state.expired(script.now);
         assert!(script.state.catalog().views_with_history(&expired).any(|it| it == "total"));
     }
+}
+
+#[test]
+fn a_lapsed_view_holds_again_once_it_is_given_to_the_owner() {
+    let mut script = Script::with_analyst_owning(&["total"]);
+    assert_eq!(script.minutes_held_by(&["total"]), 31);
+    script.stop_for(1, &["total"], Code::DIVISION_BY_ZERO);
+    assert_eq!(script.clock(), Running);
+    script.give(&["total"], script.state.catalog().access.grants["t"].owner);
+    assert_eq!(script.minutes_held_by(&["total"]), 100);
+    assert_ne!(script.clock(), Running);
 }

@@ -24,23 +24,24 @@ async fn await_empty(client: &Client, relation: &str) {
 async fn a_stream_expires_under_views_that_then_fail_or_are_right() {
     let (cluster, client) = start(&format!(
         "CREATE TABLE t (ts timestamptz, n int) WITH ({KEEP});
-         CREATE MATERIALIZED VIEW ratio AS SELECT sum(1 / n) FROM t;
+         GRANT SELECT ON t TO analyst;
+         GRANT CREATE ON SCHEMA public TO analyst;
          CREATE MATERIALIZED VIEW share AS SELECT 100 / sum(n), count(*) FROM t;
          CREATE MATERIALIZED VIEW copied AS SELECT n FROM t;
-         ALTER MATERIALIZED VIEW ratio OWNER TO analyst;
          ALTER MATERIALIZED VIEW share OWNER TO analyst;
          ALTER MATERIALIZED VIEW copied OWNER TO analyst;
-         ALTER MATERIALIZED VIEW copied SUSPEND;
-         INSERT INTO t VALUES (now(), 0)"
+         ALTER MATERIALIZED VIEW copied SUSPEND"
     ))
     .await;
+    run(&client, [&*format!("ALTER ROLE analyst LOGIN PASSWORD '{}'", cluster.password())]).await;
+    let analyst = connect(&cluster.nodes[0].sql.replacen("tidemark", "analyst", 1)).await.unwrap();
+    run(&analyst, ["CREATE MATERIALIZED VIEW ratio AS SELECT sum(1 / n) FROM t"]).await;
+    run(&client, ["INSERT INTO t VALUES (now(), 0)"]).await;
     await_empty(&client, "t").await;
     let told = answer(&client, "SELECT error FROM system.views WHERE name = 'ratio'").await;
     assert!(told[0].ends_with("it no longer keeps the rows of t from expiring"), "{told:?}");
     let codes = "SELECT DISTINCT code FROM system.epoch_errors WHERE name = 'ratio' AND code < '4'";
     assert_eq!(answer(&client, codes).await, ["22012"]);
-    run(&client, [&*format!("ALTER ROLE analyst LOGIN PASSWORD '{}'", cluster.password())]).await;
-    let analyst = connect(&cluster.nodes[0].sql.replacen("tidemark", "analyst", 1)).await.unwrap();
     assert_eq!(answer(&analyst, codes).await, ["ERROR 42501"]);
     run(&client, ["INSERT INTO t VALUES (now(), 5)", "ALTER MATERIALIZED VIEW copied RESUME"])
         .await;
