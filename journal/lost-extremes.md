@@ -6,7 +6,7 @@ Nine substations with 80 days of minutes changed district. In a release build of
 the move took over 900 CPU-s. The nine held their groups' extremes, so the groups were [rescanned](aggregation.md). Counts show two causes:
 
 - A rescan sought once for each lost group and each row of the dimension in it, whether or not a fact was there. With 200 minutes
-  and 100 neighbours that was 40,709 seeks and entries, among 598 facts.
+  and 100 neighbours that was 40,709 seeks and entries, for 598 rows.
 - It had no gate. So one epoch did all of it, even for a group that has no time key and so has all of history.
 
 ## What we chose
@@ -39,9 +39,12 @@ An idle dashboard is about 1 s stale there, and the nodes use over two of the co
 |---|---|---|---|---|
 | 8 days, before | 12.6 s | 46 | 12.5 s | 13.4 s |
 | 8 days, now | 3.5 s | 11 | 1.5 s | 2.3 s |
+| 80 days, before | stopped after 420 s | | | |
 | 80 days, with the gate, leaps and a count of pairs | 54 s | 173 | 2.3 s | 3.3 s |
 | The same, without joining unread updates | 50 s | 163 | 2.2 s | 3.4 s |
 | 80 days, now | 45 s | 146 | 2.2 s | 3.5 s |
+
+One substation with 80 days takes longer than it did: 6.6 s and 18 CPU-s, against 4.9 s and 13. An unrelated view is 1.5 s stale, against 2.9 s.
 
 | all 48,000 substations, over a million scattered rows | done after | CPU-s | longest epoch | an unrelated view: median, worst |
 |---|---|---|---|---|

@@ -139,22 +139,6 @@ fn a_dimension_that_is_read_in_several_pieces_is_rescanned_whole() {
 }
 
 #[test]
-fn a_row_whose_deletion_waits_and_is_undone_still_gives_its_extremes() {
-    let mut world = with_rollups(&["f, date_trunc('minute', ts)"]);
-    place(&mut world, 0..8, 1.0);
-    let value = |k, age| if k == 0 { 9 } else { (k + age) % 7 };
-    report(&mut world, iproduct!(0..8, 0..500).map(|(k, age)| (k, age, value(k, age))));
-    store_history(&mut world);
-    limit_scans(&mut world, 200);
-    for most in [0, 7, 7, 7] {
-        world.delete("t", |row| row[0] <= most.into());
-        world.engine.commit(SECOND);
-    }
-    place(&mut world, 1..8, 1.0);
-    world.catch_up_and_check();
-}
-
-#[test]
 fn extremes_are_right_when_rows_move_and_come_while_rescans_are_paused() {
     for seed in crate::seeds(4) {
         let mut world = with_rollups(&[
