@@ -51,15 +51,7 @@ async fn a_damaged_replica_does_not_lead_until_it_is_rebuilt() {
 #[tokio::test(start_paused = true)]
 async fn a_damaged_leader_makes_way_after_all_restart_and_one_is_empty() {
     for (empty, is_changing) in [(2, false), (3, false), (2, true), (3, true)] {
-        let mut rig = Rig::found(4).await;
-        rig.checkpoint().await;
-        rig.write(1).await;
-        rig.settle().await;
-        if is_changing {
-            // So no probation ends before the next commit.
-            rig.leave_a_change_pending().await;
-        }
-        rig.restart_all_and_empty(empty).await;
+        let mut rig = Rig::after_outage(empty, is_changing).await;
         let leader = loop {
             match (1..=3).find_map(|node| rig.status(node).leader) {
                 Some(leader) => break leader.0,

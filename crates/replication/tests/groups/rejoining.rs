@@ -111,14 +111,7 @@ async fn an_empty_voter_gets_a_checkpoint_that_is_past_the_stored_commit() {
 
 /// All restart after a write that no disk knows as committed. Node 3 is empty, and gets no copy yet.
 async fn restart_all_before_a_long_copy(is_changing: bool) -> Rig {
-    let mut rig = Rig::found(4).await;
-    rig.checkpoint().await;
-    rig.write(1).await;
-    rig.settle().await;
-    if is_changing {
-        rig.leave_a_change_pending().await;
-    }
-    rig.restart_all_and_empty(3).await;
+    let rig = Rig::after_outage(3, is_changing).await;
     set_busy(&rig, true);
     pass(5.0).await;
     rig

@@ -185,22 +185,26 @@ impl Rig {
         self.hosts.remove(&node).unwrap().shutdown().await;
     }
 
-    /// Kills every node, and starts the first three again, one of them on an empty disk.
-    pub async fn restart_all_and_empty(&mut self, empty: u32) {
-        for node in Vec::from_iter(self.hosts.keys().copied()) {
-            self.kill(node).await;
+    /// Three nodes that have all restarted after a write, one of them on an empty disk. If the group
+    /// `is_changing`, only node 1 has logged that node 4 joins, so no probation ends before a commit.
+    pub async fn after_outage(empty: u32, is_changing: bool) -> Self {
+        let mut rig = Self::found(4).await;
+        rig.checkpoint().await;
+        rig.write(1).await;
+        rig.settle().await;
+        if is_changing {
+            [2, 3].iter().for_each(|node| rig.disks[node].log.set_hung(true));
+            rig.set_target(&[1, 2, 3, 4]);
+            pass(0.3).await;
+        }
+        for node in 1..=4 {
+            rig.kill(node).await;
         }
         for node in 1..=3 {
-            let disk = if node == empty { Disk::empty() } else { self.disks[&node].copy() };
-            self.start_with(node, disk).await;
+            let disk = if node == empty { Disk::empty() } else { rig.disks[&node].copy() };
+            rig.start_with(node, disk).await;
         }
-    }
-
-    /// Has node 1 log that node 4 joins, which the hung disks of the others keep from committing.
-    pub async fn leave_a_change_pending(&self) {
-        [2, 3].iter().for_each(|node| self.disks[node].log.set_hung(true));
-        self.set_target(&[1, 2, 3, 4]);
-        pass(0.3).await;
+        rig
     }
 
     /// Cuts a node off from all others, both ways.
