@@ -43,7 +43,7 @@ pub use parse::{
     parse_name, parse_table,
 };
 pub use retention::{allowing_for_zone, allowing_for_zones_of_view};
-pub use short_circuit::short_circuit;
+pub use short_circuit::{can_fail, short_circuit};
 pub use types::column_type;
 pub use value::Zone;
 pub use view::{

@@ -43,7 +43,7 @@ pub fn short_circuit(expr: Expr, schema: &DFSchema, is_filter: bool) -> Result<T
 }
 
 /// Any call can fail, but for those that only pass a value on.
-fn can_fail(node: &Expr) -> bool {
+pub fn can_fail(node: &Expr) -> bool {
     match node {
         Expr::BinaryExpr(binary) => Arithmetic::of(binary.op).is_some(),
         Expr::ScalarFunction(_) => Function::of(node).is_none_or(|function| {

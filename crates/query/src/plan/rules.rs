@@ -1,6 +1,7 @@
 //! The optimizer rules that run. One of DataFusion's is listed only if it is known to keep
 //! PostgreSQL's meaning, or has a guard that makes it so.
 
+mod copying;
 mod forgetting;
 
 use std::sync::Arc;
@@ -44,6 +45,7 @@ use datafusion::physical_plan::projection::{
 use tidemark_base::stop;
 use tidemark_sql::{canonical, external, folded};
 
+use self::copying::without_failing_copies;
 use super::simplify::Simplify;
 
 const MAX_REGROUPED_JOINS: usize = 64;
@@ -61,7 +63,10 @@ pub(crate) fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
         Arc::new(PropagateEmptyRelation::new()),
         Arc::new(Guarded(EliminateOuterJoin::new(), unless_fenced)),
         Arc::new(PushDownLimit::new()),
-        Arc::new(Guarded(PushDownFilter::new(), with_one_spelling)),
+        Arc::new(Guarded(
+            Guarded(PushDownFilter::new(), without_failing_copies),
+            with_one_spelling,
+        )),
         Arc::new(SingleDistinctToGroupBy::new()),
         Arc::new(OptimizeProjections::new()),
     ];
