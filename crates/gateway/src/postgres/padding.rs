@@ -33,10 +33,13 @@ pub fn adapt(statement: &mut Statement, oids: &[i32]) -> Result<BTreeSet<usize>>
         uses += usize::from(matches!(expr, Expr::Value(_)) && is_padded(expr));
         known_uses += count(cast_operands(expr)) + count(text_operands(expr));
         unpadded.extend(text_operands(expr).into_iter().filter_map(padded));
-        for operand in compared_operands(expr, is_padded) {
+        let compared = compared_operands(expr, is_padded);
+        let bpchars: Vec<_> =
+            compared.iter().filter(|it| is_padded(it)).map(|it| (**it).clone()).collect();
+        for operand in compared {
             match is_padded(operand) {
                 true => known_uses += 1,
-                false => compare_as_bpchar(operand),
+                false => compare_as_bpchar(operand, &bpchars),
             }
         }
         ControlFlow::<()>::Continue(())
@@ -173,12 +176,15 @@ fn has_certain_type(expr: &Expr) -> bool {
 }
 
 /// Only the binder knows whether the operand is of a type that becomes a `bpchar` too.
-fn compare_as_bpchar(operand: &mut Expr) {
+fn compare_as_bpchar(operand: &mut Expr, bpchars: &[Expr]) {
     if let Ok(Expr::Function(mut call)) = parse_expr("pg_tidemark_beside_bpchar()")
         && let FunctionArguments::List(list) = &mut call.args
     {
         let own = std::mem::replace(operand, Expr::value(Value::Null));
-        list.args.push(FunctionArg::Unnamed(FunctionArgExpr::Expr(own)));
+        // A constant's type is certain, and a list may have many.
+        let bpchars = if matches!(own, Expr::Value(_)) { &[] } else { bpchars };
+        let args = [own].into_iter().chain(bpchars.iter().cloned());
+        list.args.extend(args.map(|it| FunctionArg::Unnamed(FunctionArgExpr::Expr(it))));
         *operand = Expr::Function(call);
     }
 }

@@ -318,6 +318,35 @@ async fn a_padded_parameter_is_refused_where_postgres_would_keep_its_padding() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_bpchar_is_refused_where_the_type_of_a_computed_column_would_decide() {
+    let tables = "CREATE TABLE t (v varchar(5), w text); CREATE TABLE u (v varchar(9))";
+    let (server, client) = Server::with(tables).await;
+    for sql in [
+        "CREATE MATERIALIZED VIEW m AS SELECT coalesce(v, '') AS v, nullif(v, '') AS n FROM t",
+        "INSERT INTO t VALUES ('a ', 'a '), ('b', 'b'); INSERT INTO u VALUES ('a '), ('b')",
+        "FLUSH",
+    ] {
+        client.batch_execute(sql).await.unwrap();
+    }
+    for (rows, expected) in [
+        ("m WHERE v = $1", ["0A000", "1"]),
+        ("m WHERE n = $1", ["0A000", "1"]),
+        ("m WHERE v <= $1", ["0A000", "2"]),
+        ("t JOIN u USING (v) WHERE v = $1", ["0A000", "1"]),
+        ("t FULL JOIN u USING (v) WHERE v = $1", ["0A000", "1"]),
+        ("m FULL JOIN u USING (v) WHERE v = $1", ["0A000", "1"]),
+        ("t JOIN m ON m.v = t.v WHERE w = $1", ["0", "1"]),
+    ] {
+        let sql = format!("SELECT count(*)::text FROM {rows}");
+        for (value, expected) in ["a", "b "].into_iter().zip(expected) {
+            let rows = client.query_typed(&sql, &[(&value, Type::BPCHAR)]).await;
+            assert_eq!(rows.map_or_else(code, |rows| rows[0].get(0)), expected, "{sql}");
+        }
+    }
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_update_does_not_fail_on_a_value_that_its_transaction_has_replaced() {
     let (server, client) =
         Server::with("CREATE TABLE t (id int PRIMARY KEY, v int NOT NULL)").await;
