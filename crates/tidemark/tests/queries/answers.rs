@@ -81,6 +81,16 @@ async fn a_guarded_subquery_keeps_the_key_of_its_join() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_a_condition_that_cannot_fail_is_copied_across_a_join() {
+    let cluster = Cluster::start(&["--nodes", "1"]).await;
+    let client = cluster.connect(0).await;
+    client.batch_execute("CREATE TABLE t AS SELECT generate_series(1, 9) AS k").await.unwrap();
+    let sql = "EXPLAIN SELECT * FROM t JOIN t u ON u.k = t.k WHERE 100 / t.k > 7 AND t.k > 3";
+    let plan = rows(&client, sql).await.unwrap().join("\n");
+    assert!(plan.contains("Filter: u.k > Int32(3)\n"), "{plan}");
+}
+
 async fn texts(client: &Client, sql: &str, values: &[&(dyn ToSql + Sync)]) -> String {
     let found = client.query(sql, values).await.unwrap();
     let text = |row: &tokio_postgres::Row| row.get::<_, Option<String>>(0).unwrap_or("NULL".into());
