@@ -3,6 +3,7 @@
 //!
 //! It also has the records of two loads, retentions in years and months, and a `timestamp` time column.
 
+use std::collections::HashSet;
 use std::fs;
 use std::path::Path;
 use std::time::Duration;
@@ -64,9 +65,20 @@ async fn write_the_archive_with_work_under_way() {
     pack(dir.path(), ARCHIVE);
 }
 
+/// The work takes a minute of CPU time, so patience is for each step to a state not seen before.
+async fn await_work(client: &Client) {
+    let progress = UNSETTLED.replacen("state", "state, backlog_rows, backfilled_rows", 1);
+    let mut seen = HashSet::new();
+    loop {
+        let step = async || rows(client, &progress).await.ok().filter(|it| seen.insert(it.clone()));
+        if eventually("the work goes on", step).await.len() == 1 {
+            return;
+        }
+    }
+}
+
 async fn check_life(client: &Client, url: &str, dir: &Path, recorded: Vec<String>) {
-    let has_caught_up = async || (rows(client, UNSETTLED).await.ok()?.len() == 1).then_some(());
-    eventually("the work is done", has_caught_up).await;
+    await_work(client).await;
     assert_eq!(answer(client, SETTLED).await, recorded);
     assert_eq!(answer(client, "SELECT name FROM system.fences").await, ["of_slow"]);
     // It has taken changes to a row that had expired from `slow` while that was behind.
