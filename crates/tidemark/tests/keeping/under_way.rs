@@ -20,6 +20,7 @@ use crate::retention::check_stored_retentions;
 use crate::sampler::{answer, run};
 
 const ARCHIVE: &str = "format-3-under-way.tar.zst";
+const MAX_STEPS: usize = 5000;
 const FILL: &str = "CREATE MATERIALIZED VIEW filled AS SELECT sum(kwh) AS kwh FROM
     (SELECT kwh FROM recent UNION ALL SELECT strpos(md5(repeat('x', size)), 'x') FROM ballast) AS parts";
 const SETTLED: &str = "SELECT (SELECT sum(n) FROM yearly), (SELECT sum(n) FROM biennial),
@@ -69,12 +70,13 @@ async fn write_the_archive_with_work_under_way() {
 async fn await_work(client: &Client) {
     let progress = UNSETTLED.replacen("state", "state, backlog_rows, backfilled_rows", 1);
     let mut seen = HashSet::new();
-    loop {
+    for _ in 0..MAX_STEPS {
         let step = async || rows(client, &progress).await.ok().filter(|it| seen.insert(it.clone()));
         if eventually("the work goes on", step).await.len() == 1 {
             return;
         }
     }
+    panic!("the work does not end");
 }
 
 async fn check_life(client: &Client, url: &str, dir: &Path, recorded: Vec<String>) {
