@@ -32,7 +32,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [clocks](clocks.md) | Two times for an epoch, since an outage and wrong clocks look alike |
 | [moving-partitions](moving-partitions.md) | Which dead voter loses its vote, so that a majority always serves |
 | [healing](healing.md) | A node's identity, placement, and going on without a majority |
-| [full-disks](full-disks.md) | Epochs that need no room, so that `DROP` and expiry can make some |
+| [full-disks](full-disks.md) | Epochs that need no room, so that `DROP` and expiry can make some: built, and taken back |
 | [damage](damage.md) | Replacing a damaged replica before deleting it |
 | [recovery](recovery.md) | Returning every group to one epoch after a loss of data, and fencing what cannot be known |
 | [exchange](exchange.md) | Moving blocks in bounded memory, and never twice |

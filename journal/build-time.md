@@ -16,6 +16,10 @@ The other figures are from a 32-core machine that was busy with other builds, so
 With all of them, changing a constant in `gateway` and linking its tests took 11.0, 10.6 and 9.8 s, and about 20 CPU-seconds.
 A larger edit there took 55 s to reach the binary. An edit in `catalog` still rebuilds nearly everything, in one to two minutes.
 
+A cold run of CI took 911 s, of which the build took 431 beside another build. Its system packages and crates were already downloaded.
+
+**A cold release build gained little.** On a quiet machine, one run each, 0.2.0 took 594 s and 111 CPU-minutes, and this 494 s and 104. The aim was half.
+
 ## What went wrong
 
 - **The allocator was in the binary.** With that unoptimized, every allocation of every crate was slow. The first whole run passed, and in the next,

@@ -64,3 +64,15 @@ One run's p99 lies far outside it, and we did not look for the cause. Three runs
 | 1b2ee10 | 5.41, 5.09, 5.36 | 97.7, 93.1, 97.2 | 176, 174, 200 |
 
 All 22 answers were right in each run. The median time and CPU are 2% higher, within the earlier commit's range. Only query 16 was slower by over 6% in every run.
+
+## The fixes after 0.2.0
+
+`tidemark bench --profile dense --seconds 45` on a quiet 32-core AMD EPYC, alternating, with the rules for late changes, `recover`, texts, clocks and retentions in.
+
+| run | 0.2.0: p99, worst | CPU | with the fixes: p99, worst | CPU |
+|---|---|---|---|---|
+| 1 | 0.95 s, 1.14 s | 4.18 | 3.37 s, 3.82 s | 3.80 |
+| 2 | 3.00 s, 3.30 s | 3.39 | 0.52 s, 0.67 s | 3.83 |
+| 3 | 5.01 s, 5.45 s; not valid, as its backlog of writes grew | 3.28 | 0.75 s, 0.98 s | 3.69 |
+
+The ranges overlap, so this shows no difference. The median CPU for a million rows is 12% higher, which longer runs should check.

@@ -1,5 +1,9 @@
 # Epochs on full disks
 
+**This was built in `4340817c`, and taken back.** Its own test on real disks failed in the first whole run of CI: with all 100 views behind, `DROP` got `40003`,
+"cannot stage changes: the disks that hold state-3 are nearly full", and the nodes had no byte left to flush. The cause is not known. A second reader also found
+its tests weaker than the three scripts that they replaced: none had 1,000 regions, or deferred rows on real nodes. The rest of this page describes that commit.
+
 ## The problem
 
 Only an epoch makes room: it commits a `DROP`, and moves the time by which rows expire. With under a quarter of the free-space limit left, a

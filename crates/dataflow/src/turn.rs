@@ -199,7 +199,6 @@ impl Tasks<'_> {
             expiry: step.plan.sweeps.get(&task.state).map(|sweep| sweep.expiry(expiry_clock)),
             oldest: None,
             previous_now: terms.previous_now,
-            lacks_room: step.duties.lacks_room,
             pinned_at: step.now,
             previous_pinned_at: (terms.previous_now == Some(step.previous_sql_now()))
                 .then_some(step.previous_now),

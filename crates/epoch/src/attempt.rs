@@ -8,7 +8,7 @@ use futures::channel::oneshot;
 use futures::future::{BoxFuture, try_join, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
-use tidemark_base::{Code, Error, GroupId, NodeId, PartitionId, RegionId};
+use tidemark_base::{Code, Error, GroupId, NodeId, PartitionId, Pin, RegionId};
 use tidemark_cluster::{Cluster, Outlook, Subject, Trace};
 use tidemark_meta::{
     Command, Commit, EpochRecord, OpenAttempt, OwnerReport, Reply, Setting, Topology,
@@ -51,26 +51,6 @@ pub struct Summary {
     pub has_rows: bool,
     pub has_backlog: bool,
     pub is_lagging: bool,
-}
-
-/// What an attempt goes without, so that it needs less room.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Saving {
-    Nothing,
-    Rows,
-    /// Also what the passing of time, backlogs and fills would change of views.
-    RowsAndViews,
-}
-
-impl Saving {
-    /// What is left to try if this has found the disks full.
-    pub fn more(self) -> Option<Self> {
-        match self {
-            Self::Nothing => Some(Self::Rows),
-            Self::Rows => Some(Self::RowsAndViews),
-            Self::RowsAndViews => None,
-        }
-    }
 }
 
 pub struct Attempt<'a> {
@@ -142,7 +122,7 @@ impl<'a> Attempt<'a> {
         cluster: &'a Cluster,
         suspects: &Suspects,
         laggards: &Laggards,
-        saving: Saving,
+        is_empty: bool,
     ) -> Result<Self, Error> {
         let (began, outlook) = (Instant::now(), cluster.outlook().map_err(deposed)?);
         let topology = cluster.read_as_leader(|state| state.topology.clone()).map_err(deposed)?;
@@ -185,9 +165,7 @@ impl<'a> Attempt<'a> {
             forwards,
             view_time_limit,
             failing: last.failing().collect(),
-            lacks_room: saving == Saving::RowsAndViews,
         };
-        let is_empty = saving != Saving::Nothing;
         Ok(Self { cluster, topology, outlook, began, last, has_new_cohort, squads, is_empty, job })
     }
 
@@ -229,7 +207,6 @@ impl<'a> Attempt<'a> {
         trace.begin("commit", Some(me));
         let staged = started.elapsed();
         let Reading { mut pins, settled, intake, fed, has_backlog, due, terms } = all;
-        pins.retain(|pin| pin.start != pin.end);
         pins.sort();
         let OpenAttempt { epoch, attempt, .. } = self.job.open;
         let rows: u64 = intake.values().map(|intake| intake.rows).sum();
@@ -321,7 +298,7 @@ impl<'a> Attempt<'a> {
             let mut nodes = suspects.rank(topology, outlook, GroupId::Region(region));
             nodes.retain(|node| !self.is_empty && !readings.failed.contains(node));
             if nodes.is_empty() {
-                self.leave_out(readings, readings.cause.clone())?;
+                self.leave_out(region, readings, readings.cause.clone())?;
             } else {
                 sources.push(Source { region, start: self.last.ends[region.index()], nodes });
             }
@@ -349,8 +326,8 @@ impl<'a> Attempt<'a> {
         timing.note("combine", node, *combining);
         timing.note("send", node, *sending);
         let pinned: BTreeSet<_> = reply.reading.pins.iter().map(|pin| pin.region).collect();
-        for _ in regions.iter().filter(|region| !pinned.contains(region)) {
-            self.leave_out(readings, reply.cause.clone())?;
+        for region in regions.into_iter().filter(|region| !pinned.contains(region)) {
+            self.leave_out(region, readings, reply.cause.clone())?;
         }
         readings.tasks.push(task);
         readings.all.merge(reply.reading);
@@ -358,11 +335,18 @@ impl<'a> Attempt<'a> {
         Ok(())
     }
 
-    /// Counts a region that no replica can read as lagging, so that the others go on.
-    fn leave_out(&self, readings: &mut Readings, cause: Option<Error>) -> Result<(), Error> {
+    /// Pins a region that no replica can read with an empty range, so that the others go on.
+    fn leave_out(
+        &self,
+        region: RegionId,
+        readings: &mut Readings,
+        cause: Option<Error>,
+    ) -> Result<(), Error> {
         if let Some(bug) = cause.filter(|_| self.has_new_cohort) {
             return Err(bug);
         }
+        let start = self.last.ends[region.index()];
+        readings.all.pins.push(Pin { region, start, end: start });
         readings.lagging += 1;
         Ok(())
     }

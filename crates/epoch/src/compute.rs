@@ -28,9 +28,6 @@ pub struct Job {
     /// The views that the last epoch left failing on a row.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub failing: BTreeSet<RelationId>,
-    /// Even an attempt without rows has found the disks full, so views put off all that they can.
-    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
-    pub lacks_room: bool,
 }
 
 impl Job {

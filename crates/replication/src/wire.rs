@@ -158,7 +158,7 @@ pub(crate) fn is_membership(entry: &Entry) -> bool {
 }
 
 impl Envelope {
-    pub fn entries(&self) -> &[WireEntry] {
+    fn entries(&self) -> &[WireEntry] {
         match &self.body {
             Body::Append { entries, .. } => entries,
             _ => &[],

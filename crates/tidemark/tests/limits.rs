@@ -427,49 +427,6 @@ async fn a_drop_commits_while_saved_rows_wait_for_room() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "it mounts small disks, which takes root"]
-async fn drop_and_expiry_free_room_while_views_of_now_have_none() {
-    let (cluster, disks) = start_on_small_disks().await;
-    let client = cluster.connect(0).await;
-    // A thousand rows leave the views each second, and so many views make a commit of over 4 KiB.
-    let view = |n| format!("CREATE MATERIALIZED VIEW v{n} AS SELECT * FROM live WHERE ts > now();");
-    for sql in [
-        "CREATE TABLE old (x int); CREATE TABLE live (ts timestamptz, pad text PRIMARY KEY)",
-        "CREATE TABLE brief (ts timestamptz) WITH (time_column = 'ts', retention = '1 second')",
-        "ALTER SYSTEM SET epoch_history = '10min'",
-        &String::from_iter((0..100).map(view)),
-        "INSERT INTO brief SELECT now() FROM generate_series(1, 2200000)",
-    ] {
-        client.batch_execute(sql).await.unwrap();
-    }
-    let are_flushed = || cluster.nodes.iter().all(|node| !segments(&node.dir).is_empty());
-    eventually("the rows are in segments", async || are_flushed().then_some(())).await;
-    let live = "INSERT INTO live SELECT now() + g * interval '1 millisecond', md5(g::text)
-        FROM generate_series(1, 200000) g";
-    for sql in [live, "FLUSH", "SELECT count(*) FROM v7"] {
-        client.batch_execute(sql).await.unwrap();
-    }
-    let behind = "SELECT count(*) FROM system.views WHERE state = 'catching_up'";
-    let stay_full = || disks.iter().for_each(|disk| disk.fill_but_for(6));
-    eventually("the views are behind", async || {
-        stay_full();
-        rows(&client, behind).await.ok().filter(|count| *count == ["100"])
-    })
-    .await;
-    client.batch_execute("DROP TABLE old").await.unwrap();
-    // Until now, readable epochs have kept the expired rows.
-    client.batch_execute("ALTER SYSTEM SET epoch_history = '1s'").await.unwrap();
-    eventually("the expired segments are deleted", async || {
-        stay_full();
-        cluster.nodes.iter().all(|node| segments(&node.dir).is_empty()).then_some(())
-    })
-    .await;
-    disks.iter().for_each(Disk::free);
-    let is_right = "SELECT (SELECT count(*) FROM v7) = count(*) FROM live WHERE ts > now()";
-    assert_eq!(rows(&client, is_right).await.unwrap(), ["t"]);
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "it mounts small disks, which takes root"]
 async fn a_drop_frees_its_segments_on_disks_without_a_free_byte() {
     let (cluster, disks) = start_on_small_disks().await;
     let client = cluster.connect(0).await;

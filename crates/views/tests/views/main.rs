@@ -12,7 +12,6 @@ mod corrections;
 mod deferral;
 mod engine;
 mod expiry;
-mod full_disks;
 mod generator;
 mod halvard;
 mod heirs;
