@@ -1,8 +1,8 @@
 """Runs the scripts that show the open bugs, as expected failures.
 
 A script ends with a line that begins with BUG, or with HOLDS if its bug did not show. Several are
-races, so either is accepted. The run fails if the README does not list a script among its known
-issues, if no bug shows, or if over a tenth of the scripts give no verdict: then the lab is broken.
+races, so either is accepted. The run fails if docs/known-issues.md does not list a script,
+if no bug shows, or if over a tenth of the scripts give no verdict: then the lab is broken.
 
 Needs root, iproute2, nftables, e2fsprogs, openssl and faketime.
 """
@@ -56,10 +56,10 @@ def judge(script: Path, arguments: list[str]) -> str:
 
 
 def check_known_issues(scripts: list[Path]) -> None:
-    readme = (HERE.parents[1] / "README.md").read_text()
-    listed = set(re.findall(r"scripts/bugs/open/(\w+)\.py", readme))
+    page = (HERE.parents[1] / "docs/known-issues.md").read_text()
+    listed = set(re.findall(r"scripts/bugs/open/(\w+)\.py", page))
     if unmatched := listed ^ {script.stem for script in scripts}:
-        sys.exit(f"the README's known issues and the scripts differ in {sorted(unmatched)}")
+        sys.exit(f"docs/known-issues.md and the scripts differ in {sorted(unmatched)}")
 
 
 def main() -> None:
