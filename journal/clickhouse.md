@@ -95,7 +95,7 @@ of rows, since one producer's writes become visible in order, so it need not tru
 The speed work carried over to it: 0.67 of the CPU, and 0.57 with a single view, against 0.60 on the
 benchmark. On a shared machine, `49ccb4c` took 4.80 and 4.69 CPU-seconds for a million rows and `9b86f2a` 3.15 and 3.25,
 or 3.95 and 2.25 with one view, all at a p99 freshness of 1.0 to 1.1 s. On the quiet machines some writes stall for seconds,
-which was [the client falling behind](log-files.md#stalls). [The current figures](../docs/performance.md#the-second-workload) are from those.
+which was [the client falling behind](log-files.md#stalls). [The current figures](earlier-figures.md#the-second-workload) are from those.
 
 ## A mistake
 

@@ -244,7 +244,7 @@ It found three faults in the new code, none of which lost or changed a row:
 
 The first idea for the second was to give the views history before the clients start. That would have hidden it, and the third too.
 
-At `e3f4d97`, which has these fixes, 20 more runs kept every promise. Their figures are in [the manual](../docs/testing.md#figures).
+At `e3f4d97`, which has these fixes, 20 more runs kept every promise. Their figures are in [the manual](earlier-figures.md#the-history-check).
 
 ## Deferred rows
 
@@ -299,3 +299,22 @@ These runs of `scripts/lab-history` are of a release build of `76f32f3`, on 32 c
 A development build of `e26f901` has the two fixes, and reaches a peer through a third node. Every promise held in all 16 faults on five nodes,
 in 27 faults of damaged, empty and older disks, and with `--fresh` in 8 cut links and in all 11 faults. In those two the longest outage was 4.4 s.
 The test program took 261 s on two cores that it shared with other work.
+
+## Known faults of other engines
+
+Each of these has shipped in a system like this one.
+
+| fault | test |
+|---|---|
+| A start position that does not advance; equal writes taken for retries | `equal_writes_each_count_once` (views), `each_clause_of_the_rule_refuses` (meta) |
+| A range's end is off by one | `a_pin_is_capped_and_never_returns_less_than_its_range`, `slices_of_segments_and_of_the_tail_give_each_row_once` (storage) |
+| A retry after a lost reply doubles a view | `write_names.slt`; the load of `crashes.rs` sends every fifth write again |
+| Writes are lost while a view is replaced | `views_are_replaced_truncated_and_dropped_under_load` (crashes) |
+| A sum never returns to NULL; a float sum drifts | `a_sum_returns_to_null_and_a_float_sum_does_not_drift` (views) |
+| A deposed coordinator commits | `a_superseded_attempt_is_refused_and_a_repeat_is_harmless` (meta); the simulator's stale commits |
+| Epochs slower than their interval lag without bound | `epochs_that_outlast_their_interval_widen_and_do_not_queue` (crashes) |
+| A backfill never catches up | `a_fill_ends_however_slow_its_epochs_are`, `a_view_whose_plan_or_history_fails_every_attempt_is_given_up_and_says_why` (meta) |
+| One view's overflow stops all | `an_overflow_stops_only_its_view_and_heals` (views), `view_life.slt` |
+| A view cannot be dropped while epochs fail | `a_view_can_be_dropped_while_it_fails_every_attempt` (meta), `a_bug_in_an_operator_can_be_laid_on_its_views_alone` (dataflow) |
+| A gap after only the coordinator restarts | the simulator's crashes; `killing_each_node_in_turn_loses_and_doubles_nothing`, `a_fill_and_a_replacement_survive_the_death_of_every_node` (crashes) |
+| Compaction breaks the chain of changes | `scans_that_race_flushes_and_merges_see_each_row_once`, `a_scan_sees_exactly_the_writes_up_to_its_end` (storage) |

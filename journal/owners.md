@@ -168,4 +168,4 @@ Memory rose by about 25 MiB from the tenth minute to the thirtieth, and then not
 the files is history and what it pins, so the state itself reached only about twice the cap. Parquet
 files stayed at under 2 MiB each: their number for each GB did not fall. Only three flushes fit in a segment
 on such a node, and a merge had to triple its largest input, which takes three equal ones. A merge that fills a segment
-is the last for its rows, so it may now gain less. [Performance](../docs/performance.md#an-hour) has the checked hour that followed.
+is the last for its rows, so it may now gain less. [Performance](earlier-figures.md#an-hour) has the checked hour that followed.

@@ -1,6 +1,6 @@
 # Even work: slow nodes, the gateway, and small queries beside large ones
 
-[The manual](../docs/queries.md#figures) has the current figures.
+[The manual](earlier-figures.md#queries) has the current figures.
 
 ## A scan ends with its slowest node
 

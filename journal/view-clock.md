@@ -52,7 +52,7 @@ no longer tell each other about times.
 
 ## An independent test
 
-A model that had not written the rule tested it on [random lives](../docs/testing.md#views-lives), which read every epoch and know no view's clock.
+A model that had not written the rule tested it on [random lives](../docs/testing.md#views), which read every epoch and know no view's clock.
 Of 12 seeds, 11 failed on 0.2.0: in four a reader differed from what its source had shown, and in seven rows expired under a stopped reader.
 All of 150 passed with this rule. They had 229 restores, 99 kills, 292 replacements and 118 truncations, and saw rows expire 2,298 times.
 

@@ -1,0 +1,410 @@
+# Figures of earlier builds
+
+The manual has [the current figures](../docs/performance.md). These are earlier ones, each with its commit, command and machine.
+
+These are release builds at default settings. Each section names its commit. Three nodes and the load generator share one 32-core
+AMD EPYC virtual machine, which ran nothing else. Every write is synced to three replicas. **CPU** is CPU-seconds for a million rows, over all
+nodes, background work and reads included. [The benchmark](../docs/benchmark.md) defines the rest. Every run was valid unless it says so, and none is left out.
+
+## Release 0.2.0
+
+`tidemark bench --profile dense --seconds 300`: 3,000,000 rows/s by binary `COPY`, 150 views, 150 dashboards and 40 analysts.
+Three runs of each commit alternated. A time limit stopped the three that are not shown during their final check, so they have no report.
+One of those, of `8ad98c4`, was at least 5.5 s behind.
+
+| | `0cf217b`, two runs | `8ad98c4`, before the fixes, one run |
+|---|---|---|
+| Freshness p50, s | 0.39, 0.50 | 0.22 |
+| Freshness p99, s | **4.19, 7.75** | 2.31 |
+| Freshness, worst, s | **5.31, 9.20** | 3.14 |
+| Write acknowledged, p99, s | 1.11, 1.84 | 0.59 |
+| CPU | 3.31, 3.37 | 3.57 |
+| Largest node's peak memory, GiB | 4.9, 4.9 | 6.9 |
+| Disk of all nodes at the peak, GiB | 53, 53 | 39 |
+
+The views stayed within the dashboards' 10 s, with little to spare and no fault. The nodes share one disk, which at times took over a second to sync.
+[The journal](cost-of-fixes.md) has all six runs, and shorter ones with rolling restarts.
+
+## Against the targets
+
+**From here on, all figures are from before the fixes of 0.2.0.** This table is of `b4644d4`. Release 0.1.0 is `c57336d`.
+
+| measure | target | measured | |
+|---|---|---|---|
+| Freshness at 3,000,000 rows/s: p99; worst | 250 ms; 1 s | 0.36 and 0.46 s; 0.98 and 1.30 s | **missed** |
+| CPU of three replicas, over ClickHouse's for one | 0.5 | 2.56 | **missed** |
+| Worst freshness with a node killed; frozen for 30 s | 1.5 s; 3 s | 1.29 s; 3.19 s | met; **missed** |
+| Highest valid rate | 15,000,000 rows/s | 9,000,000 is not valid. No rate between that and 3,000,000 was tried. | **missed** |
+| A dashboard's read of up to 1,000 rows, p99 | 10 ms | 14 to 24 ms | **missed** |
+| `--mixed` and `--corrections`: CPU; p99 | 1.5 times; twice | 1.23 and 1.08 times; 1.18 and 1.12 times | met |
+| Largest node's memory | 4 GiB | 6.6 and 6.5 GiB | **missed** |
+| Stored bytes a row, one replica | 8.8 | 8.79 | met |
+| The second workload: p99; CPU over 0.1.0's | 500 ms; 0.5 | 0.23 s; 1.7 | met; **missed** |
+| The third workload | No slower than 0.1.0 | Seven times as fresh, for twice the CPU | **CPU missed** |
+
+## Short epochs against 0.1.0
+
+`tidemark bench --profile dense --seconds N` at `b4644d4`. The runs of 30 s alternated with those of release 0.1.0.
+About ten epochs a second made views about four times as fresh, for 1.6 times the CPU.
+`ALTER SYSTEM SET epoch_interval = '1s'` gave back about the old freshness and cost.
+
+| | two runs of 300 s | three runs of 30 s | 0.1.0, three runs of 30 s |
+|---|---|---|---|
+| Freshness p50, s | 0.16, 0.19 | 0.20, 0.20, 0.24 | 0.92, 0.87, 0.91 |
+| Freshness p99, s | 0.36, 0.46 | 0.40, 0.38, 0.45 | 1.54, 1.44, 1.49 |
+| Freshness, worst, s | 0.98, 1.30 | 0.52, 0.47, 0.52 | 1.61, 1.62, 1.64 |
+| Write acknowledged, p99, ms | 70, 86 | 76, 82, 94 | 125, 113, 168 |
+| A read of up to 1,000 rows, p99, ms | 14, 18 | 23, 21, 24 | 87, 73, 59 |
+| CPU | 4.20, 4.54 | 3.89, 3.88, 4.21 | 2.53, 2.24, 2.41 |
+| Largest node's peak memory, GiB | 6.6, 6.5 | 3.4, 3.4, 3.4 | 3.4, 3.4, 3.4 |
+
+Compare only equal lengths. In the long runs an epoch took 78 and 93 ms at the median, and 186 and 226 ms at the 99th percentile. Their worst freshness was
+in the first seconds, when every group is new. [The journal](short-epochs.md) says where the CPU goes.
+
+## Variations
+
+Each line is one run of `b4644d4`.
+
+| `--profile dense` with | length | freshness p99 | worst | CPU |
+|---|---|---|---|---|
+| `--epoch-interval 1s` | 30 s | 1.56 s | 1.84 s | 2.49 |
+| `--mixed` (10.9 bytes a row) | 30 s | 0.48 s | 0.55 s | 4.79 |
+| `--corrections` | 30 s | 0.45 s | 0.60 s | 4.20 |
+| `--rate 9000000`, **not valid**: the views fell further and further behind | 20 s | 3.80 s | 3.87 s | 1.77 |
+| `--fault kill --fault-seconds 12` | 30 s | 1.06 s | 1.29 s | 4.15 |
+| `--fault freeze --fault-seconds 30` | 45 s | 2.32 s | 3.19 s | 3.96 |
+
+The faults hit the coordinator.
+
+## An hour
+
+`scripts/soak target/release/tidemark DIR` runs the 150 views for an hour at 12,000 rows/s, on three nodes with
+`--memory 400MiB` and 15 s of `epoch_history`. This is one run of `b781f13`, an engine with one epoch a second, with its data on a disk, on a shared
+machine at a load of 50 to 140. It was valid: all 12.4 million rows of the views were right, and no epoch was retried.
+
+| minute | 10 | 20 | 30 | 40 | 50 | 60 |
+|---|---|---|---|---|---|---|
+| Largest node's resident memory, MiB | 273 | 264 | 265 | 253 | 263 | 266 |
+| Freshness p99 of the last ten minutes, s | 1.17 | 1.27 | 1.25 | 1.31 | 1.31 | 1.30 |
+| View state on each node, MiB | 281 | 426 | 605 | 744 | 885 | 1,036 |
+| Its files with history: MiB | 1,410 | 1,496 | 1,732 | 1,782 | 1,964 | 2,253 |
+| files for a GiB | 66 | 69 | 72 | 75 | 72 | 70 |
+| Parquet: MiB | 72 | 148 | 223 | 297 | 375 | 450 |
+| files for a GiB | 668 | 554 | 523 | 510 | 494 | 455 |
+
+Memory peaked at 300 MiB, and the worst freshness was 1.98 s. View state reached 2.6 times the cap. A node this
+small makes segments of about 2 MiB, at 11.1 bytes a row. No run of an hour was made at the dense rate, which
+would fill 285 GB.
+
+## Against ClickHouse
+
+[`scripts/compare-clickhouse --seconds 30`](../docs/clickhouse.md) at `b4644d4`: 131 views, no readers, and the same rows.
+
+| | CPU in three runs | median | lag, s | stored bytes a row |
+|---|---|---|---|---|
+| Tidemark, three replicas | 3.10, 3.04, 3.16 | 3.10 | p99: 0.40, 0.87, 0.89 | 8.79 to 8.80 |
+| ClickHouse 26.12, one replica, cascaded by hand | 1.20, 1.21, 1.32 | 1.21 | worst: 2.22, 2.76, 2.86 | 13.5 as timed; 8.88 with its smallest codecs |
+
+The ratio is **2.56**. The two do [different work](../docs/clickhouse.md#what-differs): for one thing, ClickHouse gets one insert a second. With one epoch a second too,
+one run gave 1.83 against 1.29, a ratio of 1.43.
+
+## The second workload
+
+```sh
+scripts/second-workload                  # 16 views
+scripts/second-workload --single-view
+```
+
+It shows whether a gain is general. 24 producers send a web access log, 500,000 rows/s over Flight SQL,
+with 13 columns of which 8 are text. [The views](../scripts/measure/requests.sql) have text keys, time
+buckets from 7 seconds to a month, and filters that share little. One dashboard measures freshness, and
+a joined table changes every 2 s. At the end DuckDB runs the same SQL over the same rows, and every row
+of every view must agree. `--binary` names the build to drive, which can be any since 0.1.0.
+
+| `--seconds 20`, one run each | CPU | freshness p99 | slowest write |
+|---|---|---|---|
+| `b4644d4` | 6.56 | 0.23 s | 0.09 s |
+| Release 0.1.0 | 3.91 | 1.11 s | 0.06 s |
+
+The script makes its rows before the clock starts, since [a client that is late](log-files.md#stalls) looks like a stalled write.
+
+## The third workload
+
+`scripts/third-workload` sends card payments at 50,000 rows/s. Its keys seldom repeat, and [its eight views](../scripts/measure/payments.sql)
+are mostly joins and windows. DuckDB checks every row.
+
+| `--seconds 20`, one run each | CPU | freshness p99 |
+|---|---|---|
+| `b4644d4` | 58.0 | 0.16 s |
+| Release 0.1.0 | 28.2 | 1.12 s |
+
+## Queries
+
+| measure | target | measured | |
+|---|---|---|---|
+| TPC-H's time over DataFusion's | 1.25 | 0.50 | met |
+| Its speed over datafusion-distributed's | ahead, aiming at 2 | 2.3 | met |
+| TPC-H with `--memory 1GiB` | 22 right | 22 | met |
+| TPC-H with a node killed in each query | none wrong, 90% succeed | 22 right | met |
+| Scans from 3 to 24 machines | 70% of linear | 65 to 84% if long, 49 to 64% if short | **met by one of four** |
+| One substation's hour in a billion rows, p95 | 50 ms | 34 ms | met |
+| Freshness p99 beside 400 busy analysts | 3 s | 2.1, 1.9 and 5.5 s | **met in two runs of three** |
+| 500 senders and a frozen receiver | right, bounded, none resent | right and bounded with up to 484; 1 or 2 blocks resent | **missed** |
+
+### TPC-H
+
+This and the next are of a release build of `a04633d`, alone on a 32-core AMD EPYC virtual machine.
+
+```sh
+scripts/tpch --scale 10 --away --memory 16GiB 1GiB
+scripts/tpch --scale 10 --away --memory 16GiB --rivals --runs 1 --settle 5 --kill
+```
+
+The script checks every answer against DuckDB's. Tidemark runs as three nodes and reads its own
+segments, and the others read the Parquet files that it was loaded from. So not all of a difference is
+the engine's. `--away` keeps rows out of their homes, so no join is co-located. A query's time is the
+median of three runs.
+
+| scale 10 | right | seconds for all 22 | CPU-seconds | a node's peak |
+|---|---|---|---|---|
+| Tidemark, `--memory 16GiB` | 22 | 5.2 | 94 | 1,977 MiB |
+| Tidemark, `--memory 1GiB` | 22 | 13.8 | 108 | 310 MiB |
+| DataFusion 55.0, one process | 22 | 10.4 | | |
+| datafusion-distributed 4, three workers, 11 partitions a task | 22 | 11.9 | | |
+| the same, 32 partitions | 22 | 15.0 | | |
+| DuckDB 2.0.1 | 22 | 5.8 | | |
+| chdb (ClickHouse 26.12) | 22 | 6.4 | | |
+
+| ms | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Tidemark | 403 | 159 | 210 | 135 | 236 | 97 | 208 | 224 | 556 | 316 | 81 |
+| DataFusion | 332 | 162 | 294 | 135 | 515 | 119 | 753 | 669 | 1,033 | 553 | 159 |
+| distributed, 11 | 368 | 226 | 435 | 190 | 727 | 146 | 968 | 849 | 1,222 | 622 | 191 |
+
+| ms | 12 | 13 | 14 | 15 | 16 | 17 | 18 | 19 | 20 | 21 | 22 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Tidemark | 214 | 361 | 122 | 173 | 146 | 137 | 508 | 232 | 146 | 399 | 92 |
+| DataFusion | 212 | 271 | 176 | 326 | 138 | 1,018 | 1,355 | 288 | 369 | 1,389 | 92 |
+| distributed, 11 | 267 | 282 | 227 | 376 | 161 | 1,043 | 1,326 | 275 | 400 | 1,493 | 132 |
+
+The second command kills a node other than the gateway halfway through each query.
+
+With the fixes of 0.2.0, `1b2ee10` took 5.1 to 5.4 s at `--memory 16GiB` in [three runs](cost-of-fixes.md#tpc-h).
+
+### 400 busy analysts
+
+`tidemark bench --profile dense --analysts 400 --think 0 --seconds 120`, at 3 million rows a second on
+three nodes. Each run was valid, and none of its 15,000 or so queries failed. The last two are of
+`4ad9eeb`, on another machine of the same kind.
+
+| | `a04633d` | `4ad9eeb` | `4ad9eeb`, `--seed 2` |
+|---|---|---|---|
+| Freshness: p50, p99, worst | 1.23, 5.46, 6.13 s | 1.14, 2.11, 2.59 s | 1.17, 1.91, 2.65 s |
+| p99 of a write; of a dashboard's read | 1.15 s; 79 ms | 225; 150 ms | 209; 97 ms |
+| p95 of a lookup; a district's query; a scan | 0.18, 1.95, 106 s | 0.36, 1.94, 95 s | 0.25, 1.99, 91 s |
+| The longest query | 118 s | 109 s | 100 s |
+
+Scans are served in order, but they wait for minutes. We have not found what stalled writes in the first run.
+
+### On separate machines
+
+These are two-core AMD EPYC virtual machines with one node each, at `2a55859`. Their speed varies by
+up to a factor of two, and their network is a tunnel that uses their own cores.
+
+`scripts/scan-scaling MILLIONS URL...` times two scans and checks their answers. A figure is the median
+of seven runs, and a range is over two such sets on 3 machines and three on 24.
+
+| | rows | 3 machines | 24 machines | share of linear |
+|---|---|---|---|---|
+| A filtered sum | 2.4 billion | 2.69 to 2.77 s | 412 to 439 ms | 77 to 84% |
+| 10,000 groups | 2.4 billion | 5.06 to 5.15 s | 847 to 975 ms | 65 to 76% |
+| A filtered sum | 300 million | 369 to 381 ms | 75 to 82 ms | 56 to 63% |
+| 10,000 groups | 300 million | 635 to 723 ms | 140 to 163 ms | 49 to 64% |
+
+The aim of 70% is met by the long sum. The long grouping met it in one set of three, and scans of a
+tenth of a second miss it.
+
+One substation's load curve for the hour, out of 1.03 billion readings on 24 machines, took 22 and 24 ms
+at the median and 34 ms at the 95th percentile, in two passes over 300 substations. The slowest of each
+took 0.52 s. The rows were not at home, so each lookup asked nearly every region.
+
+```sh
+tidemark bench --profile dense --rate 285000 --writes-per-second 0.2 --preload 1h --seconds 5 \
+  --no-readers --views grid_load_by_minute --connect-file nodes.txt
+scripts/time-lookups URL
+```
+
+### A frozen gateway
+
+`scripts/frozen-gateway` has every node send a sorted join's rows of 200 bytes to one gateway, stops
+that for 30 s on the way, and checks each row. These runs are on 528 nodes with `--memory 1GiB`, 22 on
+each of those machines. The script did not yet keep its rows at home, so some nodes took over others' work.
+
+| million rows | result | senders with an open channel | the gateway's peak memory | blocks sent | sent again |
+|---|---|---|---|---|---|
+| 4 | right | 484 | 237 MiB | 52,180 | 2 |
+| 4 | right | 398 | 222 MiB | 52,094 | 2 |
+| 8 | right | 384 | 243 MiB | 104,125 | 1 |
+
+That is short of 500 senders, and of resending nothing. The counts include the blocks of epochs, and
+we do not know which kind was sent again. No block arrived twice.
+
+## Reads of views
+
+Three nodes with `--memory 8GiB` on one 32-core AMD EPYC virtual machine, which other work kept at a load average of 15 to 130.
+Times are medians of seven runs after the first, and include a Python client. Each answer is checked against a full scan.
+
+```sh
+scripts/view-reads last-hour 1 4 40
+scripts/view-reads other-columns 2 20
+scripts/with-postgres --tcp scripts/view-reads points 100
+```
+
+| a view of 200 sites by minute | 1 day | 4 days | 40 days |
+|---|---|---|---|
+| The last hour, 12,000 rows | 25 ms | 17 ms | 19 ms |
+| Its sum for each minute | 28 ms | 53 ms | 9 ms |
+| `kw > 100000` | 2 ms | 2 ms | 7 ms |
+
+| a keyed table | 2 million rows | 20 million |
+|---|---|---|
+| One value of a text | 2 ms | 52 ms |
+| Three values of an integer | 6 ms | 105 ms |
+| Bounds on a scattered `real` or `numeric` | 2 ms | 8 and 29 ms |
+| Bounds on a time that rises with the key | 3 ms | 7 ms |
+| The first read of each | 140 to 175 ms | 2.9 to 7.5 s, as a full scan took in the same minute |
+
+Point reads **miss their aim** of PostgreSQL's rate. These are the least and most of three runs of 2 s with 50 connections, on a view of 100,000 rows.
+Servers and client ran under `chrt -r 1`, to keep the other work out.
+
+| reads a second | Tidemark, three nodes | PostgreSQL, one server |
+|---|---|---|
+| Prepared | 48,000 to 49,000 | 125,000 to 137,000 |
+| Simple queries | 40,000 to 43,000 | 125,000 to 134,000 |
+
+## Drivers
+
+| ms, Tidemark / PostgreSQL | read 1 | write 1 | batch | bulk | read all |
+|---|---|---|---|---|---|
+| psql |  |  |  | 272 / 650 | 206 / 315 |
+| psycopg | 1.70 / 0.15 | 1.80 / 0.57 | 293 / 372 | 1,439 / 1,373 | 529 / 588 |
+| pandas | 14 / 5.04 | 14 / 6.45 | 519 / 466 |  | 2,125 / 1,976 |
+| JDBC | 1.57 / 0.22 | 1.67 / 0.38 | 307 / 197 | 209 / 574 | 455 / 553 |
+| node-postgres | 3.13 / 0.29 | 2.96 / 0.88 | 401 / 187 | 292 / 707 | 1,319 / 1,325 |
+| ADBC | 7.46 | 4.52 | 185 | 103 | 76 |
+
+These are from `scripts/time-clients --runs 5`: one connection, three nodes against one unreplicated
+PostgreSQL 15, all syncing to one disk. The machine, a 32-core AMD EPYC, was busy with other work, so
+compare within a cell. `read 1` is by key and `write 1` is to a stream. A batch is 20,000 rows by the
+driver's batch call, or for node-postgres by `INSERT`s of 1,000. `bulk` (`COPY`, or Flight's ingest) and
+`read all` are 500,000 rows.
+
+Single rows are the miss: a read takes 3 to 11 times as long as in PostgreSQL, and a write 2 to 4
+times, as each waits for a majority. Catalog queries slow down with the catalog: with 10,000 columns,
+`\d NAME` takes about a second.
+
+## Work beyond the memory cap
+
+One run of a release build at default settings, under cgroup v1, with several cases at once on a shared machine of 32 cores. Its load average was 60 to 170.
+The limits on a view's work are in CPU time, so that stretches stalls. At these sizes no node was killed, and none passed its cap, but [a larger `slow-readers` does](#at-ten-times-the-size). Bold figures miss their aim.
+
+| case | work | `--memory`, MiB | outcome | peak, MiB | stall, s |
+|---|---|---|---|---|---|
+| `wide-update` | 1 KB of new text joins 1M rows | 1,024 | right | 305 | 0.5 |
+| `many-to-many` | 50,000 rows join 50,000 on 100 keys | 1,024 | right | 326 | 1.5 |
+| `wide-value` | 20,000 rows join a value of 120 kB | 512 | right | 227 | 0.5 |
+| `wide-restart` | A view of 400 MB of 100 kB values, and a restart | 1,024 | right | 180 | 0.9 |
+| `leaving-now` | 20M rows leave a `now()` view | 1,024 | right | 406 | 2.5 |
+| `slow-expression` | 20,000 rows through a slow expression | 1,024 | right | 208 | 2.5 |
+| `slow-aggregate` | The same, in a sum | 1,024 | right | 205 | **4.1** |
+| `one-copy` | A `COPY` of 10M rows under a filter | 1,024 | right | 273 | 2.2 |
+| `new-price` | A price that joins 20M rows, with `--short-history` | 1,024 | right | 373 | 1.4 |
+| `large-pattern` | A pattern of 6 MB | 1,024 | `54000` | 123 | 0.1 |
+| `pattern-per-row` | 8,192 different patterns | 1,024 | right | 145 | 0.4 |
+| `wide-expression` | 8,192 results of 100 kB | 512 | `53200` | 158 | 0.2 |
+| `wide-replace` | A `replace` that gives 5 GB | 1,024 | `53200` | 172 | 0.2 |
+| `running-string-agg` | A running `string_agg` of 12,000 rows | 1,024 | `53200` | 180 | 0.2 |
+| `chained-ctes` | 14 CTEs, each with a `CASE` | 1,024 | right | 113 | 0.2 |
+| `prepared-statements` | 600 of 500 kB | 512 | 14 are kept, then `53200` | 131 | 0.2 |
+| `write-names` | 1.6M random names, a restart, and repeats | 256 | right | 162 | 1.7 |
+| `many-tables` | 2,000 tables of one row, and a restart | 1,024 | right | 180 | 0.8 |
+| `many-copies` | 1,000 clients, each in the middle of a `COPY` | 256 | 682 connect, and 682 are saved | 177 | 0.3 |
+| `large-messages` | 40 statements of 20 MB at once | 256 | `53200` or `54000` | 93 | 0.2 |
+| `wide-scan` | 1 GB of 1 MB values is scanned, sent and sorted | 256 | right, and `53200` for the sort | 121 | 0.3 |
+| `wide-query` | 2,000 values of 100 kB through a filter and each kind of join | 256 | right | 118 | 0.2 |
+| `many-groups` | One write of 10M rows, each a group | 1,024 | right | 324 | 1.1 |
+| `packed-write` | One write of 2 GB that compresses to nothing, into a view | 256 | right | 223 | 2.9 |
+| `huge-delete` | One `DELETE` of 5M rows of a view | 1,024 | right | 351 | 0.9 |
+| `wide-delete` | One `DELETE` of 200 MB that two views keep | 256 | `53200` | 123 | 0.5 |
+| `replaced-view` | A view of 900,000 rows is replaced under a reader | 1,024 | right | 192 | 0.8 |
+| `dropped-tables` | A table of 1,600 columns is made and dropped 2,000 times | 256 | 195 are made, then `53200` | 121 | 0.3 |
+| `window-partition` | A window partition of 3M rows, and then a row before them all | 1,024 | right | 511 | **5.3** |
+| `median-group` | The median of 3M rows | 1,024 | right | 217 | 1.4 |
+| `wide-row` | Three texts of 60 MB for each row of a view | 256 | suspended, for memory | 99 | 0.2 |
+| `lost-extreme` | The greatest value leaves a group of 2M joined rows | 1,024 | right | 408 | 1.2 |
+| `slow-readers` | 200 clients ask for 100 MB each, and wait before they read | 256 | 150 get their rows, and the others `53200` | 145 | 0.4 |
+| `wide-tables` | 200 tables of 1,600 columns, each with a row | 256 | 40 are made, then `53200` | 127 | 0.2 |
+| `many-views` | 100 views with a join | 256 | right | 125 | 0.6 |
+| `many-segments` | 200,000 rows of 1,600 columns. Run with `315140e1` | 256 | 74,200 are made, then `53200` | 180 | 0.3 |
+| `together` | Wide rows, new groups, deletions, a sort, a scan and long messages, all at once | 256 | right | 222 | **3.1** |
+| `wide-views` | Equal values of 100 kB go into six views. Run with 800 MB, four times its size | 256 | right | 139 | **9.2** |
+| `wide-fill` | A view of one group is filled from 400 MB of 100 kB values in a keyed table | 256 | right | 119 | 0.7 |
+
+Load alone does not explain the stall of `packed-write`: with `8ced390` at a load average of 11 to 14, it was 3.5 s.
+
+### At ten times the size
+
+One run of a release build of `315140e1`, with `--scale 10 --jobs 3 --short-history`, at a load average of 7 to 104.
+
+| outcome | cases |
+|---|---|
+| **A node was killed** | `slow-readers`, with 2,000 clients, at 293 MiB of 256. That is [a known issue](../docs/known-issues.md). |
+| Right and within the cap, but **stalled** | `median-group` for 6.8 s, and `lost-extreme` for 9.1 s |
+| **Failed** on a refusal that the case does not expect | `replaced-view`, whose 9M rows are [too many to exchange](../docs/view-history.md#replacing) |
+| Passed with the right answer | `chained-ctes`, `pattern-per-row`, `wide-query`, `wide-fill`, `wide-restart`, `wide-update`, `slow-expression`, `slow-aggregate`, and `wide-value` after a `RESUME` |
+| Passed by refusing or suspending what does not fit | `large-pattern`, `wide-expression`, `wide-replace`, `running-string-agg`, `prepared-statements`, `many-copies`, `large-messages`, `wide-row`, `wide-tables`, `dropped-tables`, `many-views`, `many-segments`, `wide-scan` (its sort), `packed-write`, `one-copy`, `huge-delete` |
+| Skipped for lack of disk | `together`, `many-groups`, `window-partition` |
+| Had not ended after 17 minutes, and were within the cap until then | `many-tables`, `write-names` |
+
+The other cases were not run at this size with that build. `many-to-many` then needs 13 GB of disk, `leaving-now` 30 GB and `new-price` 120 GB.
+With an earlier build, `wide-delete` peaked at 168 MiB, and took eight minutes: equal values all go to one partition, a few in each epoch.
+
+## The history check
+
+All are of a development build of commit `e3f4d97`, on virtual machines of four cores. Every promise held in each run. The test program
+takes 124 s on two cores.
+
+| | local faults | separate machines |
+|---|---|---|
+| Runs | 16 of `--seconds 90 --bulk-rate 20000`, with seeds 7010 to 7017 and 7110 to 7117 | Four of `--connect --seconds 85 --bulk-rate 20000`: seeds 7208 and 7209 with `--timed`, and 7308 and 7309 |
+| Nodes | 3 to 5, of 256 MiB or 1 GiB | 3 and 5, of 2 GiB, joined by tunnels |
+| Faults | 225 | 16 |
+| Acknowledged writes; their rows | 73,216; 39 million | 19,482; 5 million |
+| Attempts in doubt | 7,078 | 1,561 |
+| Writes sent again without their name after `40003`, and refused | 1,673 | 403 |
+| Reads; those that were epochs sent to subscribers | 118,895; 44,100 | 34,662; 10,996 |
+| Reads or writes that failed with `53200` | 10 | 0 |
+| Corrections that matched rows | 4,429 | 1,272 |
+| Views created; replacements; suspensions | 100; 154; 339 | 24; 30; 77 |
+| Writes that a definition overtook | 489 | 113 |
+| Blocks that swapped a table's rows | 113 | 26 |
+| Revocations | 747 | 196 |
+| Loads that finished; that were killed or failed | 359; 708 | 98; 108 |
+| Backups; those restored; writes then sent again | 424; 32; 800 | 57; 4; 100 |
+
+On separate machines, one node after another was cut off for 8 to 14 s, five times with no calm between. Later one node lost
+power for 3 s, then all did, and then all did and one disk was emptied. Times vary with the machines and their tunnels.
+
+| | three nodes | five nodes |
+|---|---|---|
+| From a cut or its move, until a majority had each taken a write, flushed and answered | 1.4 to 1.9 s | 1.5 to 2.1 s |
+| Until a subscriber on the node that was cut off got its error, at most | 8.0 s | 8.0 s |
+| The longest time with no new epoch, when all lost power for 3 s and one disk was emptied | 7.8 s | 7.2 s |
+
+When a local pause moved, the node that woke served within 2.1 s. [The journal](history-check.md#strict-errors-and-faults-on-one-machine) has the runs of `scripts/lab-history`.
+
+## Corrections
+
+This is of a build with one epoch a second. `tidemark bench --profile dense --corrections --seconds 45 --preload 3min --preload-one-in 100` is valid
+at 3.0 million rows a second, for 1.82 CPU-seconds a million rows. That was one run on a 32-core AMD EPYC at a
+load average of 63, where freshness was 2.2 s at the median and 6.5 s at the 99th percentile.
