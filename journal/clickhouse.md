@@ -101,3 +101,15 @@ which was [the client falling behind](log-files.md#stalls). [The current figures
 
 To save time, two checkouts once shared a target folder. Cargo took the second for already built, and we
 were about to measure the baseline twice. Only a flag that the old binary lacked gave it away.
+
+## How ClickHouse's side is tuned
+
+[The cascade](../scripts/measure/cascade.py) passes over the rows four times: three aggregates into
+`Null` tables, and one filter for rare rows. These feed about 40 `AggregatingMergeTree` tables, coarse
+from fine, and views with the same keys share one. Keys are narrowed, aggregates are compiled, merges
+take ten parts or more, views' parts are not compressed, and the allocator uses huge pages.
+
+The table of readings is ordered by substation and time. In the timed run it has codecs that are cheap
+to write. For stored size, the first run's rows are then copied, sorted and untimed, into a table with
+the smallest codecs that we found among those that are not experimental. ClickHouse thus gets its best
+on each measure, from two different tables, where Tidemark's two figures are from one.

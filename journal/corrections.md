@@ -102,3 +102,13 @@ We planted three bugs.
 The simulator runs the intents and the epochs' records. Claims, scans and the rewriting of segments
 are left to the tests of views and storage, and to a test that kills real nodes. We also ran that
 test's workload once for 460 s, through ten kills and three wiped disks, and it found nothing.
+
+## Where each step is
+
+| step | where |
+|---|---|
+| Each region that holds the rows logs an *intent*, which does nothing yet. A move also logs the rows in their homes, hidden. | `node/corrections` |
+| One write carries the old and new rows and names the intents. | |
+| Its epoch rejects it if another has claimed one of its rows, and postpones it if a view needs a scan. | `dataflow/correct` |
+| The record of the epoch that accepts it lists the intents as enacted, until each region has logged that. | `meta`, `base/intents.rs` |
+| An intent that is not enacted by its deadline, a minute or two later, is dropped. | `storage/intents.rs` |

@@ -408,3 +408,58 @@ When a local pause moved, the node that woke served within 2.1 s. [The journal](
 This is of a build with one epoch a second. `tidemark bench --profile dense --corrections --seconds 45 --preload 3min --preload-one-in 100` is valid
 at 3.0 million rows a second, for 1.82 CPU-seconds a million rows. That was one run on a 32-core AMD EPYC at a
 load average of 63, where freshness was 2.2 s at the median and 6.5 s at the 99th percentile.
+
+## Cost of a changed row
+
+`scripts/operator-costs` keeps one view on one node, and replaces 20,000 scattered rows an epoch in a table
+with ten rows to a group (or appends them to a stream). A figure is the node's whole CPU time for a changed
+row, **the write included**, so compare it with the first two lines. Each is the least of three runs of a
+release build on a 32-core AMD EPYC at a load average near 60, where single runs differed by about 1 µs.
+
+| view | µs at 200,000 rows | at 2,000,000 rows |
+|---|---|---|
+| no view: the write to a keyed table | 2.6 | 2.6 |
+| no view: the write to a stream | 0.5 | 0.5 |
+| filter and expressions | 2.5 | 3.1 |
+| count, sum, avg | 2.4 | 3.4 |
+| variance | 2.5 | 4.2 |
+| min, max | 5.0 | 7.2 |
+| count(DISTINCT) | 3.8 | 5.4 |
+| ROLLUP of two keys | 3.0 | 5.0 |
+| percentile | 7.7 | 10.2 |
+| inner join | 4.9 | 6.5 |
+| full join with a condition | 4.5 | 7.1 |
+| NOT EXISTS | 2.4 | 3.5 |
+| correlated scalar subquery | 7.2 | 12.0 |
+| EXCEPT | 5.6 | 7.4 |
+| ORDER BY with LIMIT | 2.4 | 3.5 |
+| DISTINCT ON | 5.0 | 8.8 |
+| window function | 15.9 | 25.4 |
+| comparison with now() | 3.3 | 4.2 |
+| stream: count, sum, min, max | 1.2 | 1.6 |
+| stream: aggregate over a join | 1.2 | 2.3 |
+| stream: latest row | 1.1 | 1.8 |
+
+Ten times the state costs up to twice as much. In the smaller table more of an epoch's changes share a
+group. A percentile or a window function computes a group of ten rows whole.
+
+## Backfills
+
+A join and aggregate over 321 million readings was created in 23 s, during `tidemark bench --profile
+dense` at 3 million rows a second on twelve four-core virtual machines. The other 150 views' p99
+freshness was 1.73 s meanwhile, and 1.72 s before.
+
+On a shared 32-core machine at a load average near 40, with three nodes and their data in memory,
+one run each:
+
+| case | result |
+|---|---|
+| `SELECT *` over 10.5 million readings, with `--memory 512MiB` and no other load | Created in 4.4 s. No node passed 237 MiB. |
+| Halvard's 150 views, one after another, over 10.5 million readings and no other load | Created in 51 s, and one cohort 8 s later. |
+
+`CREATE` takes longer the more views there are, since each node plans them again: about 0.4 ms of CPU for each
+view, measured up to 300.
+
+In one run, 4.8 million expired rows
+were gone 20 s after they expired, and their state fell from 106 to 14 MB within 50 s,
+where it stayed while the cluster was idle.

@@ -275,7 +275,7 @@ draws a few views, and changes which are deferred from epoch to epoch. Before th
 ## Strict errors, and faults on one machine
 
 The check allowed `53100`, `53200`, `53300` and `XX001` at any time, and `55000` for any `CREATE` after any other had been in doubt. Errors of
-logins, of preparing a statement and of some clients' own queries were not recorded at all. [The manual](../docs/testing.md#which-errors-pass) has what passes now.
+logins, of preparing a statement and of some clients' own queries were not recorded at all. [The manual](../crates/history/README.md#which-errors-pass) has what passes now.
 
 | problem | choice |
 |---|---|

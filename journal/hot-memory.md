@@ -83,3 +83,10 @@ The aims were 300 ns a row for writes and 60 for the store. **Both are missed,**
 
 The logs took 290 MB a second on three nodes, in a run whose epochs were over a second long. Rows are 100 of that, and by arithmetic the queue of deferred rows is 120.
 Checkpoints write nearly all of that queue again. They could leave it out only by keeping a minute of it in memory, which is 2.4 GB a node.
+
+## Which allocator a node uses
+
+With 8 GiB of `--memory` or more, a node uses mimalloc, and the system's allocator for blocks of 10 to
+512 KiB. Each thread keeps up to 2 MiB of the blocks that it freed last. The node keeps freed memory until it passes two thirds of its cap. With less, it uses only the system's,
+which is slower but tighter, and turns off huge pages. `TIDEMARK_ALLOCATOR=system`, `mimalloc` or `both` overrides that.
+[Operations](../docs/operations.md#memory) says how memory is shared out.

@@ -87,3 +87,16 @@ Hourly rows are halved only if no column shows the meters to be uneven between t
 
 Rows that pass through the hour once, and go on, are refused: they may be of either pass. At first they were taken for the earlier one unless the hour's very end
 followed. Of 1,000 hourly files with two of seven readings missing, 53 then had a wrong instant.
+
+## When a file under a new name is suspected
+
+It is refused if it has any of these:
+
+- The load's first 32 rows, if those all differ.
+- 32 of its rows in a row at its beginning or end, as when two exports meet.
+- About a fifth of the shorter file's rows, and at least two. If both have under 32 rows, it takes over half.
+- All its rows under another `--null`, `--date-order` or `--decimal`, in any format.
+
+The shared rows must be clearly more than chance would give, going by how often rows repeat within each of the two. These rules see 65,536 sampled
+rows of the longer file, so an excerpt of ten million rows needs about a thousand to be noticed. Of the loads that are much longer than a file, it is compared with the
+100 longest in this way. Others are known by 32 sampled rows. So are loads from before format 3, and only in their own spelling or that of `export`.
