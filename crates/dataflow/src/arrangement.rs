@@ -16,10 +16,10 @@ use tidemark_state::{Guide, KeyRange, Next, Run, RunBuilder, Search, StateRead, 
 pub(crate) use self::chunk::{CHUNK_BYTES, Chunk, Values, get_chunks, scan_chunks};
 use self::mirror::Lagging;
 pub(crate) use self::mirror::Mirror;
-use crate::byte_rows::ByteRows;
 use crate::correct::Corrections;
 use crate::deferral::{Owed, Resident};
-use crate::order::Order;
+use crate::row::byte_rows::ByteRows;
+use crate::row::order::Order;
 
 /// Puts and deletes, in any order. The last one for a key wins.
 #[derive(Clone, Debug, Default)]
@@ -439,7 +439,7 @@ impl Arrangement<'_> {
                 next = Some(key.to_vec());
                 return Next::Stop;
             }
-            bytes += key.len() + value.len() + crate::limits::ROW_OVERHEAD_BYTES;
+            bytes += key.len() + value.len() + crate::row::limits::ROW_OVERHEAD_BYTES;
             visit(key, value);
             Next::Continue
         })?;

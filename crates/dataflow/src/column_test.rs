@@ -6,9 +6,9 @@ use tidemark_state::{Reading, Visit, Wanted};
 
 use crate::aggregate::groups;
 use crate::arrangement::{Chunk, scan_chunks};
-use crate::codec;
-use crate::conditions::Limits;
 use crate::read::{Store, Stored};
+use crate::row::codec;
+use crate::row::conditions::Limits;
 use crate::task::Flow;
 
 #[derive(Debug)]

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidemark_base::{RelationId, Result};
 
 use crate::aggregate::Combine;
-use crate::frame::ExprId;
+use crate::row::frame::ExprId;
 use crate::{Aggregate, Graph, Output, Vertex, VertexId, columns_of};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

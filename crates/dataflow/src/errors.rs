@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tidemark_base::{Error, Result, codec as stored};
 use tidemark_state::{KeyRange, Next};
 
-use crate::mail::{Address, Letters, Outbox};
+use crate::row::mail::{Address, Letters, Outbox};
 use crate::{Arrangement, ByteRows, add_weights, codec};
 
 /// Changes to the number of rows that raise each error.

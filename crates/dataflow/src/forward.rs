@@ -10,7 +10,7 @@
 //! No result depends on where a row is combined, so each reader chooses for itself, and may keep any
 //! row. Rows of guarded writes are never forwarded.
 //!
-//! A letter's value is a [packed](crate::packed) chunk of the columns that the plan reads. Its key
+//! A letter's value is a [packed](crate::row::packed) chunk of the columns that the plan reads. Its key
 //! says by which columns the rows were placed, how many there are and what they take when decoded.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,10 +24,10 @@ use tidemark_base::{PartitionId, Result, codec as stored};
 use tidemark_sql::batch::columns_bytes;
 
 use crate::aggregate::Combine;
-use crate::grouper::Grouper;
-use crate::mail::{Address, Letters, Outbox};
-use crate::order::sort_by_number;
-use crate::packed::{Packed, pack};
+use crate::row::grouper::Grouper;
+use crate::row::mail::{Address, Letters, Outbox};
+use crate::row::order::sort_by_number;
+use crate::row::packed::{Packed, pack};
 use crate::task::{BATCH_ROWS, Sender, TaskId, Work};
 use crate::{Batch, Plan, Step, codec, take_rows};
 

@@ -13,10 +13,10 @@ use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_state::{KeyRange, Next, Visit};
 
 use crate::arrangement::Overlay;
-use crate::cpu::Stopwatch;
-use crate::limits::ROW_OVERHEAD_BYTES;
 use crate::map::Mapper;
 use crate::read::{Store, Stored};
+use crate::row::cpu::Stopwatch;
+use crate::row::limits::ROW_OVERHEAD_BYTES;
 use crate::task::Flow;
 use crate::{
     Arrangement, Batch, ByteRows, Context, Edits, Errors, Graph, Output, Step, codec, col,

@@ -11,8 +11,8 @@ use crate::arrangement::Overlay;
 use crate::deferral::{Deferring, Drain, Drained, Splitters};
 use crate::forward::{self, Forwarded};
 use crate::lane::{Bill, Desk, Lane};
-use crate::mail::{Address, Inbox, Outbox};
 use crate::reader::post_fatal;
+use crate::row::mail::{Address, Inbox, Outbox};
 use crate::schedule::side_by_side;
 use crate::{Step, Threads};
 

@@ -10,13 +10,13 @@ use tidemark_base::{CohortId, Error, PartitionId, RelationId, Result, codec as s
 use tidemark_sql::batch::columns_bytes;
 
 use crate::backlog::{Combining, Copiers, GateId, Mode, Queued};
-use crate::cpu::Stopwatch;
 use crate::deferral::Splitter;
 use crate::forward::Forwarder;
-use crate::limits::ROW_OVERHEAD_BYTES;
-use crate::mail::{Address, Outbox, Port};
 use crate::map::Mapper;
-use crate::meter::Meter;
+use crate::row::cpu::Stopwatch;
+use crate::row::limits::ROW_OVERHEAD_BYTES;
+use crate::row::mail::{Address, Outbox, Port};
+use crate::row::meter::Meter;
 use crate::task::{BATCH_ROWS, FAILURES, Sender, TaskId, Work, post_rows};
 use crate::{Batch, Errors, Step, codec, errors};
 

@@ -17,13 +17,13 @@ use tidemark_catalog::{Catalog, Relation};
 use crate::aggregate::{Combine, Merge, Rollups, Schema};
 use crate::backlog::{Gate, Layout, Name, units_of};
 use crate::demand::{Consumer, Consumers, Demand};
-use crate::frame::ExprId;
 use crate::import::Import;
 use crate::map::Mapper;
 use crate::pairs::Pairs;
 use crate::plan::{Plan, errors_of, state_of};
 use crate::read::{Store, Stored};
 use crate::retention::{Lifetime, Sweep, lifetimes};
+use crate::row::frame::ExprId;
 use crate::task::{READERS, Sender, Task, TaskId, Work};
 use crate::top::Ranking;
 use crate::{

@@ -9,10 +9,10 @@ use tidemark_base::Result;
 
 use crate::aggregate::{Groups, Interest, Schema, groups};
 use crate::deferral::is_tame;
-use crate::frame::{ExprId, Frame, Program, keep_least, take_columns};
 use crate::lower::only_compares;
-use crate::meter::Meter;
-use crate::scalar::{columns_of, schema_at};
+use crate::row::frame::{ExprId, Frame, Program, keep_least, take_columns};
+use crate::row::meter::Meter;
+use crate::row::scalar::{columns_of, schema_at};
 use crate::{Batch, Errors, position_of};
 
 #[derive(Clone, Debug)]

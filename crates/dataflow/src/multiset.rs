@@ -8,8 +8,8 @@ use tidemark_base::Result;
 use tidemark_state::{KeyRange, Next, RunBuilder};
 
 use crate::arrangement::Arrangement;
-use crate::byte_rows::append;
-use crate::order::Order;
+use crate::row::byte_rows::append;
+use crate::row::order::Order;
 use crate::{Batch, ByteRows, Expiry, codec};
 
 /// Splits rows into a key and the rest: every column that the key does not give back exactly.

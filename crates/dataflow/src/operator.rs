@@ -9,8 +9,8 @@ use tidemark_base::{ArrangementId, Error, PartitionId, RelationId, Result, Times
 use crate::arrangement::{Arrangement, Overlay};
 use crate::backlog::SliceOrder;
 use crate::correct::Mending;
-use crate::meter::Meter;
 use crate::operators::Origin;
+use crate::row::meter::Meter;
 use crate::{Batch, Expiry, Lifetime, Rows, Sides, codec};
 
 /// An incremental operator. All that it remembers is in its arrangements, or in its inputs' origins.

@@ -9,7 +9,7 @@ use tidemark_base::{ArrangementId, Result};
 use tidemark_state::{KeyRange, Next, StateRead};
 
 use crate::arrangement::Chunk;
-use crate::byte_rows::{append, compare};
+use crate::row::byte_rows::{append, compare};
 use crate::{Arrangement, Batch, ByteRows, Edits, Multiset, Vertex, codec};
 
 /// The size of an encoded timestamp.

@@ -15,12 +15,12 @@ use tidemark_state::{Guide, KeyRange, Measure, Next, Search, Sketches, StateRead
 use crate::aggregate::{Groups, Schema};
 use crate::arrangement::{CHUNK_BYTES, Chunk, get_chunks, scan_chunks};
 use crate::column_test::ColumnTest;
-use crate::conditions::Limits;
 use crate::deferral::{Deferred, Source};
-use crate::limits::unlimited;
 use crate::map::Mapper;
 use crate::pairs::{GetMany, Pairs};
-use crate::skip::SkipScan;
+use crate::row::conditions::Limits;
+use crate::row::limits::unlimited;
+use crate::row::skip::SkipScan;
 use crate::table::Table;
 use crate::task::{BATCH_ROWS, Flow};
 use crate::top::Ranking;

@@ -16,8 +16,8 @@ use crate::arrangement::Overlay;
 use crate::backlog::{GateId, Header, Ledger, Mode, Queued};
 use crate::deferral::post_retractions;
 use crate::lane::{Bill, Desk, Lane, checked};
-use crate::mail::{Address, Inbox, Outbox, Port};
-use crate::meter::Meter;
+use crate::row::mail::{Address, Inbox, Outbox, Port};
+use crate::row::meter::Meter;
 use crate::task::{BATCH_ROWS, READERS, Work};
 use crate::{Batch, Step, codec};
 

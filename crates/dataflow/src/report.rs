@@ -11,8 +11,8 @@ use crate::arrangement::Overlay;
 use crate::backlog::{Ledger, Unplanned};
 use crate::deferral::marks_of;
 use crate::import::{Import, exchange_fault};
-use crate::meter::Charge;
 use crate::plan::errors_of;
+use crate::row::meter::Charge;
 use crate::task::{Task, TaskId, Work};
 use crate::{Plan, Step, errors};
 

@@ -16,8 +16,8 @@ use tidemark_catalog::{Relation, Retention};
 use tidemark_state::{KeyRange, Next};
 
 use crate::arrangement::{Chunk, Overlay};
-use crate::bucket::Bucket;
 use crate::read::Store;
+use crate::row::bucket::Bucket;
 use crate::task::TaskId;
 use crate::{
     Batch, Context, Edits, Entries, Expiry, Graph, Output, Vertex, VertexId, codec, position_of,

@@ -11,9 +11,9 @@ use arrow::array::{Array, ArrayRef};
 use arrow::compute::SortOptions;
 
 use crate::aggregate::{Feeds, Grouped, extreme, route_groups};
-use crate::frame::{ExprId, Program, Selection};
-use crate::grouper::{KeyId, Numbering};
-use crate::mail::{Address, Outbox};
+use crate::row::frame::{ExprId, Program, Selection};
+use crate::row::grouper::{KeyId, Numbering};
+use crate::row::mail::{Address, Outbox};
 use crate::top::{Chains, Ranking};
 use crate::{Batch, codec, take_rows};
 

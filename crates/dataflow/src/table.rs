@@ -20,9 +20,9 @@ use tidemark_state::{KeyRange, Next, StateRead};
 
 use self::graves::Graves;
 use crate::arrangement::Overlay;
-use crate::codec::{self, put_varint, take_varint};
-use crate::limits::ROW_OVERHEAD_BYTES;
-use crate::mail::{Address, Letters, Outbox};
+use crate::row::codec::{self, put_varint, take_varint};
+use crate::row::limits::ROW_OVERHEAD_BYTES;
+use crate::row::mail::{Address, Letters, Outbox};
 use crate::{Arrangement, Batch, ByteRows, Edits, Entries, RowLayout, rows_of_table};
 
 /// What a row does, as its letter has it.
@@ -320,7 +320,7 @@ mod tests {
     use tidemark_state::{Changes, MemoryState};
 
     use super::*;
-    use crate::mail::Inbox;
+    use crate::row::mail::Inbox;
 
     /// Takes in parts, each with its write's position. Gives the rejected positions, and the keys
     /// that went and came.

@@ -7,10 +7,10 @@ use tidemark_base::{ArrangementId, CohortId, PartitionId, RelationId, Result};
 
 use crate::aggregate::{Combine, Gathering, Groups, Interest, Layout, Merge, Rollups};
 use crate::import::Import;
-use crate::mail::{Address, Letters, Outbox};
 use crate::map::Mapper;
-use crate::meter::Meter;
 use crate::read::Stored;
+use crate::row::mail::{Address, Letters, Outbox};
+use crate::row::meter::Meter;
 use crate::table::Table;
 use crate::top::Ranking;
 use crate::{Batch, Errors, Multiset, Need, Operator, codec};

@@ -10,9 +10,9 @@ use arrow::datatypes::{DataType, Float64Type};
 use tidemark_base::Result;
 use tidemark_state::RunBuilder;
 
-use crate::mail::Letters;
 use crate::multiset::assemble;
-use crate::order::Order;
+use crate::row::mail::Letters;
+use crate::row::order::Order;
 use crate::{Arrangement, Batch, ByteRows, Entries, Top, codec};
 
 #[derive(Debug)]

@@ -15,9 +15,9 @@ use tidemark_catalog::Catalog;
 use tidemark_state::{KeyRange, Next, Run, RunBuilder, StateRead};
 
 use crate::Step;
-use crate::codec::malformed;
-use crate::mail::{Inbox, Outbox, Port};
 use crate::plan::{PIECES, TABLE_BIT, cohort_of};
+use crate::row::codec::malformed;
+use crate::row::mail::{Inbox, Outbox, Port};
 
 const PIECE_BYTES: usize = if cfg!(test) { 4 } else { 4 << 20 };
 

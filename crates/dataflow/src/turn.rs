@@ -16,10 +16,10 @@ use crate::backlog::{
 };
 use crate::clocks::Clocks;
 use crate::correct::{Mending, mend_top};
-use crate::mail::{Address, Inbox, Letters, Outbox, Port};
-use crate::meter::Meter;
 use crate::plan::errors_of;
 use crate::report::Tally;
+use crate::row::mail::{Address, Inbox, Letters, Outbox, Port};
+use crate::row::meter::Meter;
 use crate::task::{BATCH_ROWS, Flow, Flows, Sender, Task, TaskId, Work, post_rows, receive_rows};
 use crate::{Batch, Context, Errors, Step, errors};
 

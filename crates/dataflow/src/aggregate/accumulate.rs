@@ -8,8 +8,8 @@ use tidemark_base::{Error, PartitionId};
 
 use super::layout::Layout;
 use super::states::States;
-use crate::frame::{ExprId, Frame, Selection, keep_least};
-use crate::grouper::Grouper;
+use crate::row::frame::{ExprId, Frame, Selection, keep_least};
+use crate::row::grouper::Grouper;
 use crate::{codec, take_rows};
 
 /// Groups and their accumulators, on the way to the groups' owners.

@@ -5,7 +5,7 @@
 
 use tidemark_base::Result;
 
-use crate::codec::{PRESENT, put_bytes, put_varint, take_bytes, take_varint};
+use crate::row::codec::{PRESENT, put_bytes, put_varint, take_bytes, take_varint};
 
 /// A bag is refilled to this many values, and cut back to it when it holds twice as many.
 pub(super) const BAG_VALUES: usize = 8;

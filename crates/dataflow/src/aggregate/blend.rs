@@ -13,8 +13,8 @@ use super::layout::{Layout, Mapping, Slot};
 use super::partners::Partners;
 use super::rollup::Member;
 use super::states::States;
-use crate::frame::Program;
-use crate::grouper::Grouper;
+use crate::row::frame::Program;
+use crate::row::grouper::Grouper;
 use crate::{Batch, codec, take_rows};
 
 /// Facts paired with dimension rows.

@@ -14,7 +14,7 @@ use super::exact::{self, overflow};
 use super::extreme;
 use super::layout::{Kind, Layout, Part, Slot, Term};
 use super::states::States;
-use crate::frame::{ExprId, Program};
+use crate::row::frame::{ExprId, Program};
 use crate::{Call, Evaluated, Function, position_of};
 
 /// The greatest sums to which deferred rows are safely added.

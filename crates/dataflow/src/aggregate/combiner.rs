@@ -20,11 +20,11 @@ use super::layout::{Layout, Mapping, Part, Slot};
 use super::merge::Audience;
 use super::states::States;
 use super::tally::{Candidates, Tally};
-use crate::codec;
-use crate::dictionary::Dictionary;
-use crate::frame::{ExprId, Frame};
-use crate::grouper::{KeyId, Numbered, Numbering};
-use crate::mail::{Address, Outbox};
+use crate::row::codec;
+use crate::row::dictionary::Dictionary;
+use crate::row::frame::{ExprId, Frame};
+use crate::row::grouper::{KeyId, Numbered, Numbering};
+use crate::row::mail::{Address, Outbox};
 use crate::shortlist::Shortlist;
 
 /// A smaller batch says too little about cardinalities.

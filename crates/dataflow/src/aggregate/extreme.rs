@@ -12,7 +12,7 @@ use multiversion::multiversion;
 use tidemark_base::Result;
 
 use crate::ByteRows;
-use crate::codec::{self, Class, float_order, natives};
+use crate::row::codec::{self, Class, float_order, natives};
 
 pub(crate) fn fits_word(data_type: &DataType) -> bool {
     use Class::*;

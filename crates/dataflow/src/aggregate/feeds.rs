@@ -13,8 +13,8 @@ use super::accumulate::number_wanted;
 use super::extreme;
 use super::lanes::Terms;
 use super::layout::Term;
-use crate::frame::{ExprId, Frame, Selection};
-use crate::grouper::{KeyId, Numbered, Numbering, Numbers};
+use crate::row::frame::{ExprId, Frame, Selection};
+use crate::row::grouper::{KeyId, Numbered, Numbering, Numbers};
 
 /// Keys are numbered for all rows, so that others can share them, once one in this many is wanted.
 const WORTH_SHARING: usize = 4;

@@ -14,7 +14,7 @@ use super::interest::Interest;
 use super::layout::{Layout, Mapping, Slot};
 use super::states::States;
 use crate::arrangement::Values;
-use crate::byte_rows::append;
+use crate::row::byte_rows::append;
 use crate::{Arrangement, ByteRows, Context, Errors, codec, take_rows};
 
 /// The share of this many first groups that is kept says how much room the others need.

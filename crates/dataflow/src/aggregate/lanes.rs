@@ -12,7 +12,7 @@ use super::exact::lanes::{LANE_BITS, MAX_SHIFT};
 use super::exact::{self, FRACTION_BITS, NEGATIVE_ZERO_BITS, Wide, power_of_two};
 use super::layout::{Slot, Term};
 use super::states::States;
-use crate::codec::natives;
+use crate::row::codec::natives;
 
 /// Lanes cannot overflow while the magnitudes of their rows' weights add up to no more.
 pub(super) const MAX_LOAD: u64 = 1 << (62 - LANE_BITS);

@@ -1,6 +1,6 @@
 //! Calls, taken apart into the accumulators that a group keeps.
 
-use crate::frame::ExprId;
+use crate::row::frame::ExprId;
 
 /// What is added up for each row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use tidemark_state::KeyRange;
 
-use crate::bucket::Bucket;
+use crate::row::bucket::Bucket;
 use crate::{Batch, ByteRows, codec};
 
 const TIME_KEY_BYTES: usize = 9;

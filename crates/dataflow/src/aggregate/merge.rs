@@ -10,12 +10,12 @@ use super::interest::Interest;
 use super::layout::{Layout, Mapping};
 use super::ordered;
 use super::states::States;
-use crate::bucket::Bucket;
-use crate::byte_rows::{append, same};
 use crate::correct::mend_groups;
 use crate::deferral::note_near_limit;
-use crate::mail::Letters;
-use crate::order::Order;
+use crate::row::bucket::Bucket;
+use crate::row::byte_rows::{append, same};
+use crate::row::mail::Letters;
+use crate::row::order::Order;
 use crate::task::TaskId;
 use crate::{ByteRows, Context, codec};
 

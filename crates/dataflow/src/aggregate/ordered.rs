@@ -17,7 +17,7 @@ use super::bag::{BAG_VALUES, Bag, Value, Word};
 use super::groups::{self, Groups};
 use super::layout::Slot;
 use crate::arrangement::Values;
-use crate::codec::{malformed, put_bytes, take_bytes, take_varint};
+use crate::row::codec::{malformed, put_bytes, take_bytes, take_varint};
 use crate::{ByteRows, Context, Edits, add_weights};
 
 /// Format 1 kept a group's bags here. They move when the group next changes.

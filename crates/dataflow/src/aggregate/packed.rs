@@ -16,7 +16,7 @@ use tidemark_base::{Result, codec as stored};
 use super::exact::FRACTION_BITS;
 use super::layout::{Layout, Slot};
 use super::states::{Rare, States};
-use crate::codec::malformed;
+use crate::row::codec::malformed;
 
 /// The size of a count and of an extreme, for each code. Zero takes no bytes.
 const COUNT_BYTES: [usize; 4] = [0, 1, 3, 8];
@@ -267,7 +267,7 @@ mod tests {
 
     use super::*;
     use crate::aggregate::exact;
-    use crate::codec::float_order;
+    use crate::row::codec::float_order;
 
     fn word() -> impl Strategy<Value = u64> {
         let decimal = (any::<i32>(), 0..32).prop_map(|(n, shift)| f64::from(n >> shift) / SCALE);

@@ -9,7 +9,7 @@ use tidemark_base::Result;
 
 use super::Rollups;
 use super::blend::{Kinds, Pair};
-use crate::grouper::Grouper;
+use crate::row::grouper::Grouper;
 use crate::{Arrangement, codec, take_rows};
 
 /// About what a key and a row take.

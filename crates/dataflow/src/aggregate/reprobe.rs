@@ -10,8 +10,8 @@ use tidemark_state::{KeyRange, Next};
 
 use super::Rollups;
 use crate::backlog::Untaken;
-use crate::mail::Outbox;
-use crate::order::Order;
+use crate::row::mail::Outbox;
+use crate::row::order::Order;
 use crate::{Batch, ByteRows, Context, codec};
 
 /// What a fact and a changed row are taken to cost. Most such pairs add to a few groups.

@@ -26,8 +26,8 @@ use super::reprobe::{as_met, within};
 use super::rollup::{Member, Rollups};
 use crate::arrangement::Chunk;
 use crate::backlog::{Untaken, facts_as_met};
-use crate::frame::Frame;
-use crate::mail::{Address, Outbox};
+use crate::row::frame::Frame;
+use crate::row::mail::{Address, Outbox};
 use crate::{Batch, ByteRows, Context, codec};
 
 /// A rescan holds no more than this many join keys at a time, and about this many groups.

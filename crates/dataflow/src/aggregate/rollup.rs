@@ -34,8 +34,8 @@ use super::reprobe::as_met;
 use super::states::States;
 use crate::arrangement::{Chunk, Overlay};
 use crate::backlog::{DueFacts, FactsGate, Untaken, facts_as_met};
-use crate::frame::{ExprId, Frame, Program, Selection};
-use crate::mail::{Address, Letters, Outbox};
+use crate::row::frame::{ExprId, Frame, Program, Selection};
+use crate::row::mail::{Address, Letters, Outbox};
 use crate::task::post_rows;
 use crate::{Batch, ByteRows, Context, Multiset, Need, Rollup, codec, position_of};
 

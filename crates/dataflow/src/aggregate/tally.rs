@@ -20,9 +20,9 @@ use super::feeds::{Feed, Feeds, Grouped};
 use super::lanes::{Lanes, MAX_LOAD, Scale, Terms};
 use super::layout::{Kind, Layout, Part, Slot};
 use super::states::{Rare, States};
-use crate::frame::Selection;
-use crate::grouper::KeyId;
-use crate::order::sort_by_number;
+use crate::row::frame::Selection;
+use crate::row::grouper::KeyId;
+use crate::row::order::sort_by_number;
 use crate::{ByteRows, codec};
 
 /// Columns are drained this many groups at a time, so that those groups' states stay in cache.

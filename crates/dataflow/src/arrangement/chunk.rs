@@ -5,7 +5,7 @@ use std::ops::Range;
 use tidemark_base::Result;
 use tidemark_state::{Next, Visit};
 
-use crate::byte_rows::{ByteRows, append};
+use crate::row::byte_rows::{ByteRows, append};
 
 const CHUNK_ENTRIES: usize = 4096;
 const FIRST_CHUNK_KEYS: usize = 64;

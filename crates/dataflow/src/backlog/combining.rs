@@ -9,9 +9,9 @@ use super::{GateId, Gates, Header, Mode, Queued, Unit};
 use crate::aggregate::{Combine, Combiner};
 use crate::arrangement::Overlay;
 use crate::deferral::Splitter;
-use crate::frame::{ExprId, Frame};
-use crate::mail::Outbox;
-use crate::meter::Meter;
+use crate::row::frame::{ExprId, Frame};
+use crate::row::mail::Outbox;
+use crate::row::meter::Meter;
 use crate::task::{BATCH_ROWS, TaskId};
 use crate::{Batch, Step};
 

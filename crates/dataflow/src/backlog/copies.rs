@@ -11,9 +11,9 @@ use arrow::datatypes::DataType;
 
 use super::Gate;
 use crate::aggregate::{Combine, Kind};
-use crate::frame::{ExprId, Frame, Selection};
-use crate::limits::Allowance;
-use crate::meter::Meter;
+use crate::row::frame::{ExprId, Frame, Selection};
+use crate::row::limits::Allowance;
+use crate::row::meter::Meter;
 use crate::task::{Sender, Task, TaskId, Work};
 use crate::{Batch, Errors, Step};
 

@@ -13,8 +13,8 @@ use super::format_3::{Timing, ticks_of};
 use super::queue::{Extent, Queued, Slice};
 use super::{Gate, GateId, Mode, Name};
 use crate::arrangement::Overlay;
-use crate::meter::Meter;
 use crate::plan::{cohort_of, errors_of};
+use crate::row::meter::Meter;
 use crate::task::TaskId;
 use crate::{Edits, Plan, codec};
 

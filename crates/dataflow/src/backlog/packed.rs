@@ -1,4 +1,4 @@
-//! A stream's rows with their weights, as a [packed](crate::packed) chunk whose first column those are.
+//! A stream's rows with their weights, as a [packed](crate::row::packed) chunk whose first column those are.
 //!
 //! A write may decode to a thousand times its size. In this form it waits in about the memory and
 //! disk that it came in.
@@ -11,13 +11,13 @@ use tidemark_base::Result;
 use tidemark_catalog::ColumnType;
 
 use crate::Batch;
-use crate::packed::Packed;
+use crate::row::packed::Packed;
 
 pub(super) fn pack(types: &[ColumnType], rows: &Batch) -> Vec<u8> {
     let (weights, mut chunk): (ArrayRef, _) =
         (Arc::new(Int64Array::from(rows.weights.clone())), Vec::new());
     let columns = rows.columns.iter().cloned().zip(types.iter().copied());
-    crate::packed::pack(
+    crate::row::packed::pack(
         rows.len(),
         [(weights, ColumnType::BigInt)].into_iter().chain(columns),
         &mut chunk,

@@ -11,7 +11,7 @@ use super::ledger::Started;
 use super::queue::{Extent, Slice};
 use super::{Gate, GateId, Header, Mode, Queued};
 use crate::arrangement::Overlay;
-use crate::meter::Meter;
+use crate::row::meter::Meter;
 use crate::task::{Flow, Flows, Work};
 use crate::{Batch, ByteRows, Errors, Step};
 

@@ -19,9 +19,9 @@ use tidemark_state::{KeyRange, Next, RunBuilder};
 
 use super::packed;
 use crate::arrangement::Overlay;
-use crate::limits::ROW_OVERHEAD_BYTES;
-use crate::meter::Meter;
-use crate::order::Order;
+use crate::row::limits::ROW_OVERHEAD_BYTES;
+use crate::row::meter::Meter;
+use crate::row::order::Order;
 use crate::{Arrangement, Batch, ByteRows, Edits, RowLayout, codec};
 
 const LONGEST_KEY_ROW_BYTES: usize = 128;

@@ -10,10 +10,10 @@ use datafusion::logical_expr::Expr;
 use tidemark_base::{Map, Result};
 
 use crate::aggregate::{Combine, Use};
-use crate::bucket::Bucket;
 use crate::demand::{Consumer, Consumers, Demand};
-use crate::frame::{ExprId, Frame};
 use crate::lower::only_compares;
+use crate::row::bucket::Bucket;
+use crate::row::frame::{ExprId, Frame};
 use crate::{Function, Graph, Vertex, VertexId};
 
 #[derive(Debug, Default)]

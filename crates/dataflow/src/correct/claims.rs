@@ -11,7 +11,7 @@ use tidemark_base::{Ordinals, Result, Timestamp, WriteAt, codec as stored};
 use tidemark_state::{KeyRange, Next};
 
 use super::{Note, Port};
-use crate::mail::{Letters, Outbox};
+use crate::row::mail::{Letters, Outbox};
 use crate::{Arrangement, Edits, codec};
 
 /// A correction that read longer ago than this is rejected. It is also a generation's length.

@@ -16,9 +16,9 @@ use tidemark_catalog::Relation;
 
 use super::best::Best;
 use crate::aggregate::{Schema, Slot, States, extreme};
-use crate::frame::{ExprId, Frame, Program};
 use crate::map::Mapper;
 use crate::plan::{Plan, state_of};
+use crate::row::frame::{ExprId, Frame, Program};
 use crate::task::Work;
 use crate::top::Ranking;
 use crate::{

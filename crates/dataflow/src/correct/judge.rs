@@ -17,8 +17,8 @@ use super::contest::{Site, Tally};
 use super::watch::{self, GroupId, MARKER, Mending, Replacement, Watch, Watched};
 use super::{Effects, Loss, Objection, Port, Submission};
 use crate::arrangement::Overlay;
-use crate::mail::{Inbox, Outbox};
 use crate::plan::{CLAIMS, WATCHES};
+use crate::row::mail::{Inbox, Outbox};
 use crate::{Edits, Step};
 
 /// A writer that has not come back by then has to start its rescan again.

@@ -45,8 +45,8 @@ pub use remains::Summarizer;
 pub use rescan::{Age, Findings, Inquiry, KeyValues, Postponement, Rescan};
 pub(crate) use watch::{Mending, mend_groups, mend_top};
 
-use crate::mail::{Outbox, Port};
 use crate::plan::cohort_of;
+use crate::row::mail::{Outbox, Port};
 use crate::schedule::side_by_side;
 use crate::{Batch, Step, codec};
 

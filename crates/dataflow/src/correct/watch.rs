@@ -15,7 +15,7 @@ use super::best::Best;
 use super::contest::{Form, Site, best_in};
 use crate::aggregate::groups::{self, Added};
 use crate::aggregate::{Groups, States};
-use crate::mail::Letters;
+use crate::row::mail::Letters;
 use crate::{Batch, Context, Edits, Entries, codec};
 
 /// A watch that is not a group's, and says only that its correction is postponed.

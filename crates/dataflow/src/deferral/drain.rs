@@ -12,8 +12,8 @@ use super::split::Split;
 use super::{Deferral, STRIPES};
 use crate::ByteRows;
 use crate::aggregate::{Combiner, Scope};
-use crate::frame::Frame;
-use crate::mail::Outbox;
+use crate::row::frame::Frame;
+use crate::row::mail::Outbox;
 use crate::task::{BATCH_ROWS, TaskId};
 
 /// The work on one stripe that is due.

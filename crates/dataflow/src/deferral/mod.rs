@@ -54,7 +54,7 @@ use tidemark_catalog::Relation;
 use crate::aggregate::{Combine, Interest, Kind as PartKind, Partners, Slot, Term};
 use crate::arrangement::Mirror;
 use crate::backlog::Name;
-use crate::frame::ExprId;
+use crate::row::frame::ExprId;
 use crate::task::{Sender, TaskId, Work};
 use crate::{Batch, Plan, VertexId, codec};
 

@@ -11,8 +11,8 @@ use itertools::Itertools;
 use super::queue::Terms;
 use super::{Deferral, Kind, stripes_of};
 use crate::aggregate::{Feeds, Kind as PartKind, Memory, Slot};
-use crate::frame::{ExprId, Frame, Selection};
-use crate::grouper::{KeyId, Numbered};
+use crate::row::frame::{ExprId, Frame, Selection};
+use crate::row::grouper::{KeyId, Numbered};
 use crate::{Batch, take_rows};
 
 /// Stands in place of the stripe of a row that must not wait.

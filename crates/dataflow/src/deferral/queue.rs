@@ -4,7 +4,7 @@
 //! HEADER               -> header
 //! stripe | chunk number -> chunk
 //! ```
-//! A *chunk* is what one epoch added to one stripe. It has the terms' columns, [packed](crate::packed).
+//! A *chunk* is what one epoch added to one stripe. It has the terms' columns, [packed](crate::row::packed).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use tidemark_state::{RunBuilder, StateRead};
 use super::STRIPES;
 use super::split::Split;
 use crate::aggregate::{Interest, Slot};
-use crate::packed::{Packed, pack};
+use crate::row::packed::{Packed, pack};
 use crate::task::BATCH_ROWS;
 use crate::{ByteRows, codec};
 

@@ -16,10 +16,10 @@ use super::queue::{Chunks, Header, Terms};
 use super::{Deferral, Kind, STRIPES, Target, stripes_of};
 use crate::aggregate::{Combiner, Kept, Schema, States};
 use crate::arrangement::edits_of;
-use crate::frame::{Frame, take_columns};
-use crate::grouper::Grouper;
-use crate::mail::{Address, Inbox, Outbox};
-use crate::order::Order;
+use crate::row::frame::{Frame, take_columns};
+use crate::row::grouper::Grouper;
+use crate::row::mail::{Address, Inbox, Outbox};
+use crate::row::order::Order;
 use crate::{Arrangement, Batch, ByteRows, Edits, codec};
 
 /// One target of a deferral.

@@ -16,10 +16,10 @@ use super::queue::{Debt, Terms};
 use super::tame::are_moderate;
 use super::{Deferral, Kind, STRIPES, Target};
 use crate::aggregate::{Combiner, Kept};
-use crate::batch::joined;
-use crate::frame::{ExprId, Frame, Selection};
-use crate::mail::Outbox;
-use crate::order::sort_by_number;
+use crate::row::batch::joined;
+use crate::row::frame::{ExprId, Frame, Selection};
+use crate::row::mail::Outbox;
+use crate::row::order::sort_by_number;
 use crate::{Batch, Expiry, Step, take_rows};
 
 /// A target is worth deferring if one row in this many reaches it, and fewer than that are paid at once.

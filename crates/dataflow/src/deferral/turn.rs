@@ -22,8 +22,8 @@ use crate::arrangement::Overlay;
 use crate::backlog::Mode;
 
 use crate::lane::Bill;
-use crate::mail::{Inbox, Outbox, Port};
 use crate::plan::{cohort_of, errors_of};
+use crate::row::mail::{Inbox, Outbox, Port};
 use crate::task::{BATCH_ROWS, TaskId, Work};
 use crate::{Batch, ByteRows, Step, errors};
 

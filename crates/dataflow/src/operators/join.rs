@@ -24,9 +24,9 @@ use tidemark_catalog::SUSPENDED;
 use tidemark_state::{KeyRange, Next};
 
 use super::{Describe, READ_BYTES_PER_MADE, ROW_OVERHEAD_BYTES, passing, reweighted};
-use crate::byte_rows::{append, same};
-use crate::order::Order;
 use crate::pairs::{HALF_DONE, note_half_done};
+use crate::row::byte_rows::{append, same};
+use crate::row::order::Order;
 use crate::{
     Arrangement, Batch, ByteRows, Context, Edits, Entries, Multiset, Need, Operator, RowLayout,
     Rows, Scalar, Shape, Sides, codec, take_rows,

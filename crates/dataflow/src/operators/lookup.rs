@@ -12,7 +12,7 @@ use tidemark_base::Result;
 
 use super::origin::Version;
 use super::{Describe, Origin};
-use crate::byte_rows::same;
+use crate::row::byte_rows::same;
 use crate::{Batch, Context, Need, Operator, Rows, Shape, codec, take_rows};
 
 /// The left columns, then the right ones. NULL joins nothing.

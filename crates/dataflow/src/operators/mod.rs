@@ -26,7 +26,7 @@ pub use top_n::TopN;
 pub use unexpired::Unexpired;
 pub use window::Window;
 
-use crate::limits::ROW_OVERHEAD_BYTES;
+use crate::row::limits::ROW_OVERHEAD_BYTES;
 use crate::{Batch, Context, Operator, Rows, Scalar, take_rows};
 
 /// Rows that are only read are held far fewer times than those that are passed on.

@@ -10,8 +10,8 @@ use tidemark_base::Result;
 use tidemark_state::{KeyRange, Next};
 
 use super::{READ_BYTES_PER_MADE, ROW_OVERHEAD_BYTES};
-use crate::meter::Meter;
-use crate::order::Order;
+use crate::row::meter::Meter;
+use crate::row::order::Order;
 use crate::{Arrangement, Batch, ByteRows, Edits, Entries, add_weights, codec};
 
 const ASCENDING: SortOptions = SortOptions { descending: false, nulls_first: false };

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Error, Result, codec as stored};
 
 use super::{Describe, Origin, reweighted};
-use crate::byte_rows::{compare, same};
+use crate::row::byte_rows::{compare, same};
 use crate::{Batch, ByteRows, Context, Edits, Need, Operator, Rows, Scalar, Shape, codec};
 
 /// One change pays for a scan of this much, which is about one entry.

@@ -26,7 +26,7 @@ use tidemark_sql::{Phase, external};
 
 use super::frames::Frames;
 use super::{Computed, is_plain, values_of, whole};
-use crate::codec;
+use crate::row::codec;
 
 /// Some bytes for each call. They are empty, or missing, if it has no state or has seen no row.
 pub(super) type States = Vec<Vec<u8>>;

@@ -42,7 +42,7 @@ proptest! {
         let keys = encode_ordered(&columns, &order, rows.len() - 1);
         let sorts = columns.iter().zip(order).map(|(c, o)| SortColumn { values: c.clone(), options: Some(o) });
         let comparator = LexicographicalComparator::try_new(&sorts.collect::<Vec<_>>()).unwrap();
-        for (a, b) in crate::order::Order::of(&keys).rows.windows(2).map(|pair| (pair[0] as usize, pair[1] as usize)) {
+        for (a, b) in crate::row::order::Order::of(&keys).rows.windows(2).map(|pair| (pair[0] as usize, pair[1] as usize)) {
             prop_assert!(comparator.compare(a, b).is_le());
         }
         prop_assert_eq!(decode_ordered(&types, &order, &mut keys.slices()).unwrap(), columns);

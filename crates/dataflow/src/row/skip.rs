@@ -7,7 +7,7 @@ use arrow::datatypes::DataType;
 use tidemark_base::{ArrangementId, Result};
 use tidemark_state::{KeyRange, Next, StateRead};
 
-use crate::codec;
+use crate::row::codec;
 
 /// It sorts after the first byte of any column.
 const AFTER_ALL: u8 = u8::MAX;

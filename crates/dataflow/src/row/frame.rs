@@ -16,7 +16,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, lit};
 use tidemark_base::{Error, Map, Result};
 
-use crate::meter::Meter;
+use crate::row::meter::Meter;
 use crate::{Evaluated, Scalar};
 
 /// An expression of a [`Program`].

@@ -15,10 +15,10 @@ use tidemark_base::{Error, Result, Timestamp, env};
 use tidemark_sql::batch::batch_of;
 
 use crate::backlog::LONG_VALUE_BYTES;
-use crate::batch::joined;
-use crate::bucket::Bucket;
-use crate::choice::Choice;
-use crate::comparison::Comparison;
+use crate::row::batch::joined;
+use crate::row::bucket::Bucket;
+use crate::row::choice::Choice;
+use crate::row::comparison::Comparison;
 
 /// A longer chain of AND or OR is evaluated as a balanced tree.
 const MAX_CHAIN: usize = 64;

@@ -2,7 +2,7 @@
 
 pub use tidemark_state::{compare, same};
 
-use crate::order::Order;
+use crate::row::order::Order;
 
 /// A list of byte strings.
 #[derive(Clone, Debug, Default)]

@@ -24,7 +24,7 @@ use tidemark_base::{Code, Error, PartitionId, Result, stable_hash};
 use tidemark_sql::canonical_numerics;
 
 pub use self::varint::{put_bytes, put_varint, take_bytes, take_varint};
-pub use crate::byte_rows::{ByteRows, compare, same};
+pub use crate::row::byte_rows::{ByteRows, compare, same};
 
 const NULL_FIRST: u8 = 0;
 pub(crate) const PRESENT: u8 = 1;

@@ -9,8 +9,8 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use tidemark_base::Map;
 
-use crate::byte_rows::same;
-use crate::codec::{self, Class, float_order, natives};
+use crate::row::byte_rows::same;
+use crate::row::codec::{self, Class, float_order, natives};
 use crate::{Batch, ByteRows, take_rows};
 
 /// Stands where there is no number.

@@ -7,8 +7,8 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::Expr;
 
-use crate::codec::{natives, primitive};
-use crate::comparison::Comparison;
+use crate::row::codec::{natives, primitive};
+use crate::row::comparison::Comparison;
 use crate::{Evaluated, position_of};
 
 #[derive(Clone, Debug)]

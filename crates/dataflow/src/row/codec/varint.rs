@@ -3,7 +3,7 @@
 use tidemark_base::Result;
 
 use super::malformed;
-use crate::byte_rows::append;
+use crate::row::byte_rows::append;
 
 /// Appends a signed number, in fewer bytes the nearer it is to zero.
 #[inline]

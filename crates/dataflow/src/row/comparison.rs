@@ -12,8 +12,8 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use multiversion::multiversion;
 
-use crate::codec::natives;
 use crate::position_of;
+use crate::row::codec::natives;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Comparison {

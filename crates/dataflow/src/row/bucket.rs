@@ -9,8 +9,8 @@ use tidemark_base::Result;
 use tidemark_catalog::UTC;
 use tidemark_sql::value::{MICROS, MICROS_PER_DAY, MICROS_PER_SECOND, timestamp_out_of_range};
 
-use crate::codec::{natives, primitive};
 use crate::position_of;
+use crate::row::codec::{natives, primitive};
 
 /// 1970 began on a Thursday, and weeks begin on Mondays.
 const FIRST_MONMICROS_PER_DAY: i64 = 4 * MICROS_PER_DAY;

@@ -7,7 +7,7 @@ use arrow::compute::{concat, take};
 use arrow::datatypes::DataType;
 use tidemark_base::Map;
 
-use crate::codec;
+use crate::row::codec;
 
 const WIDE_ROW_BYTES: usize = 1 << 10;
 

@@ -8,8 +8,8 @@ use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit};
 use itertools::Itertools;
 use tidemark_state::KeyRange;
 
-use crate::codec;
-use crate::skip::Stretches;
+use crate::row::codec;
+use crate::row::skip::Stretches;
 
 /// Every row that passes the conditions is within these limits. Others may be too.
 #[derive(Default)]

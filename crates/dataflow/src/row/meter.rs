@@ -19,10 +19,10 @@ use tidemark_catalog::SUSPENDED;
 use tidemark_sql::batch::columns_bytes;
 use tidemark_sql::repeats::{Tally, tallying};
 
-use crate::batch::joined;
-use crate::cpu::Stopwatch;
-use crate::frame::ExprId;
-use crate::limits::{Allowance, COPIES, LONG_COPIES};
+use crate::row::batch::joined;
+use crate::row::cpu::Stopwatch;
+use crate::row::frame::ExprId;
+use crate::row::limits::{Allowance, COPIES, LONG_COPIES};
 use crate::task::TaskId;
 use crate::{Batch, Evaluated, Limits, Scalar};
 

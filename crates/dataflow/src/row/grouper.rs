@@ -10,7 +10,7 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use tidemark_base::Map;
 
-use crate::dictionary::{Dictionary, NONE};
+use crate::row::dictionary::{Dictionary, NONE};
 use crate::take_rows;
 
 /// The most slots that pairs have for each number on their larger side.
@@ -222,7 +222,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::codec::encode_keys;
+    use crate::row::codec::encode_keys;
 
     type Row = (Option<i32>, Option<String>, Option<i16>, Option<usize>, Option<i128>);
 

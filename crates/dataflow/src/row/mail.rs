@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use tidemark_base::{Map, Parcel, PartitionId, Position, RegionId, Result, WriteAt};
 
-use crate::codec::{malformed, put_bytes, put_varint, take_bytes, take_varint};
+use crate::row::codec::{malformed, put_bytes, put_varint, take_bytes, take_varint};
 
 /// A parcel is closed once it is this large.
 const FULL_PARCEL_BYTES: usize = 1 << 20;

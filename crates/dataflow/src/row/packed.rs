@@ -10,7 +10,7 @@ use tidemark_base::Result;
 use tidemark_catalog::ColumnType;
 use tidemark_storage::column;
 
-use crate::codec;
+use crate::row::codec;
 
 /// Appends a chunk of so many rows.
 pub(crate) fn pack(
