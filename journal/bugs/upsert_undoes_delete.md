@@ -8,7 +8,7 @@ between. Both committed, and the money existed twice.
 **Cause.** A deleted key left no trace, so the epoch could not tell a key that was deleted since the read from one
 that never existed.
 
-**Fix.** Each partition keeps 65,536 *graves* for each keyed table (`dataflow/src/table/graves.rs`). A grave has the
+**Fix.** Each partition keeps 65,536 *graves* for each keyed table (`dataflow/src/operators/table/graves.rs`). A grave has the
 hash and epoch of the last key deleted there, and the latest epoch of all the others. A guarded upsert of an absent
 key is rejected if its grave may have it from after the read. A role with only `INSERT` has read nothing, and is
 exempt.

@@ -24,7 +24,7 @@ use tidemark_catalog::SUSPENDED;
 use tidemark_state::{KeyRange, Next};
 
 use super::{Describe, READ_BYTES_PER_MADE, ROW_OVERHEAD_BYTES, passing, reweighted};
-use crate::pairs::{HALF_DONE, note_half_done};
+use crate::operators::pairs::{HALF_DONE, note_half_done};
 use crate::row::byte_rows::{append, same};
 use crate::row::order::Order;
 use crate::{

@@ -1,12 +1,22 @@
 //! Operators that run at the owners, over rows of plain values.
 
+pub(crate) mod aggregate;
+pub(crate) mod arrangement;
+pub(crate) mod errors;
 mod join;
 mod lookup;
+pub(crate) mod map;
 mod moments;
+pub(crate) mod multiset;
 mod now;
+pub(crate) mod operator;
 mod origin;
+pub(crate) mod pairs;
+pub(crate) mod shortlist;
 mod sorted;
+pub(crate) mod table;
 mod threshold;
+pub(crate) mod top;
 mod top_n;
 mod unexpired;
 mod window;

@@ -11,10 +11,10 @@
 use tidemark_base::{ArrangementId, Result};
 use tidemark_state::KeyRange;
 
-use crate::arrangement::{Chunk, get_chunks, scan_chunks};
-use crate::map::Mapper;
-use crate::read::Store;
-use crate::task::Flow;
+use crate::operators::arrangement::{Chunk, get_chunks, scan_chunks};
+use crate::operators::map::Mapper;
+use crate::plan::task::Flow;
+use crate::runtime::read::Store;
 use crate::{Batch, ByteRows, Context, Errors};
 
 #[derive(Debug)]

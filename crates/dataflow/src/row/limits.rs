@@ -1,4 +1,4 @@
-//! How much one task may do in one epoch before it leaves the rest to its [backlog](crate::backlog).
+//! How much one task may do in one epoch before it leaves the rest to its [backlog](crate::runtime::backlog).
 //!
 //! Work in proportion to a task's input is free, since the epoch's width bounds that. The limits are
 //! on what goes beyond: a slow expression, or a row that becomes many.

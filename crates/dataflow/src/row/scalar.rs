@@ -14,11 +14,11 @@ use itertools::Itertools;
 use tidemark_base::{Error, Result, Timestamp, env};
 use tidemark_sql::batch::batch_of;
 
-use crate::backlog::LONG_VALUE_BYTES;
 use crate::row::batch::joined;
 use crate::row::bucket::Bucket;
 use crate::row::choice::Choice;
 use crate::row::comparison::Comparison;
+use crate::runtime::backlog::LONG_VALUE_BYTES;
 
 /// A longer chain of AND or OR is evaluated as a balanced tree.
 const MAX_CHAIN: usize = 64;
@@ -115,7 +115,7 @@ impl Scalar {
             bucket,
             comparison,
             handles_text,
-            is_lazy: handles_text && !crate::lower::only_compares(expr),
+            is_lazy: handles_text && !crate::plan::lower::only_compares(expr),
             long_constant_bytes: long_constant_bytes(expr),
         })
     }

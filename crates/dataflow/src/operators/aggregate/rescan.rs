@@ -1,0 +1,284 @@
+//! Finding the extremes that a rollup's groups have lost, among one partition's facts.
+//!
+//! That can be any amount of work, so the groups wait at a gate like any other input, and the scan can
+//! pause at a fact. Each partition goes at its own pace, and sends what it finds in each epoch.
+//!
+//! Invariants, for a group that some partition has yet to scan:
+//!
+//! 1. Its stored extreme is absent, or is that of a row which it has now. Facts are joined with the
+//!    dimension as they have met it, and what is found is applied in the same epoch.
+//! 2. That extreme is at least as good as all that was scanned or added since it was last lost. If it is
+//!    lost again, the group is queued again, and gets a whole scan of its own.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
+
+use arrow::array::{ArrayRef, new_empty_array};
+use itertools::Itertools;
+use tidemark_base::{Result, Set};
+use tidemark_state::{KeyRange, Next, Visit};
+
+use super::accumulate::Partial;
+use super::blend::Blend;
+use super::lost::{Series, Spans};
+use super::reprobe::{as_met, within};
+use super::rollup::{Member, Rollups};
+use crate::operators::arrangement::Chunk;
+use crate::row::frame::Frame;
+use crate::row::mail::{Address, Outbox};
+use crate::runtime::backlog::{Untaken, facts_as_met};
+use crate::{Batch, ByteRows, Context, codec};
+
+/// A rescan holds no more than this many join keys at a time, and about this many groups.
+const HELD_ENTRIES: usize = 64 << 10;
+/// A seek costs about as much as reading this many facts.
+const SEEK_ENTRIES: usize = 4;
+
+/// Where a rescan goes on.
+#[derive(Default)]
+struct Place {
+    /// No earlier join key is left.
+    join_key: Vec<u8>,
+    /// Nor is any earlier fact.
+    fact: Vec<u8>,
+}
+
+impl Place {
+    fn decode(mut bookmark: &[u8]) -> Result<Self> {
+        let join_key = codec::take_bytes(&mut bookmark)?.to_vec();
+        Ok(Self { join_key, fact: bookmark.to_vec() })
+    }
+
+    fn encode(self) -> Vec<u8> {
+        let mut bookmark = Vec::new();
+        codec::put_bytes(&mut bookmark, &self.join_key);
+        bookmark.extend(self.fact);
+        bookmark
+    }
+}
+
+/// A join key whose facts may be in a lost group.
+#[derive(Default)]
+struct Candidate {
+    join_key: Vec<u8>,
+    series: Vec<Series>,
+    /// Its rows that have those attributes, in each version of the dimension.
+    rows: [Vec<u32>; 2],
+}
+
+/// One epoch of one rollup's rescan.
+struct Rescan<'a> {
+    rollups: &'a Rollups,
+    member: &'a Member,
+    blend: Blend,
+    context: &'a Context<'a>,
+    untaken: Option<&'a Untaken<'a>>,
+    spans: Spans,
+    /// How many more entries it may read.
+    room: Cell<usize>,
+}
+
+impl Rollups {
+    /// Sends the extremes of one member's `lost` groups to their owners, as far as there is room.
+    pub fn rescan(
+        &self,
+        context: &mut Context,
+        (index, lost): (usize, &Batch),
+        untaken: Option<&Untaken>,
+        task: usize,
+        outbox: &mut Outbox,
+    ) -> Result<()> {
+        let bookmark = context.bookmark.take();
+        let mut place = Some(bookmark.map_or(Ok(Place::default()), |it| Place::decode(&it))?);
+        let (member, rescanned) = (&self.members[index], &context.overlay.rescanned);
+        let room = context.meter.stored_entries(lost.len(), rescanned.load(Relaxed));
+        let rescan = Rescan {
+            rollups: self,
+            member,
+            blend: Blend::of(index, member, (&self.program, self.facts.1.key_types.len())),
+            context,
+            untaken,
+            spans: Spans::new(&member.locator, lost),
+            room: room.into(),
+        };
+        let keys = codec::encode_keys(&lost.columns, lost.len());
+        let (mut wanted, mut partial) = (None::<Set<&[u8]>>, member.partial());
+        let mut send = |partial| {
+            member.send(partial, Address::new(task, 0), outbox, |key| {
+                wanted.get_or_insert_with(|| keys.iter().collect()).contains(key)
+            })
+        };
+        while let Some(from) = place.take_if(|_| rescan.room.get() > 0) {
+            let (join_keys, rest) = rescan.join_keys_from(&from.join_key)?;
+            let (id, dimension) = &self.dimension;
+            let stored = dimension.lookup(&context.overlay.arrangement(*id), &join_keys)?.0;
+            let versions = as_met(stored, &join_keys, untaken)?;
+            let candidates = rescan.candidates(&versions);
+            let pause = rescan.scan(&candidates, &from.fact, |chunk| {
+                rescan.add((&chunk, &candidates), &versions, &mut partial)?;
+                if partial.states.len() >= HELD_ENTRIES {
+                    send(std::mem::replace(&mut partial, member.partial()));
+                }
+                Ok(())
+            })?;
+            rescan.spend(rest.as_ref().map_or(0, |rest| rest.1));
+            place = pause.or(rest.map(|(join_key, _)| Place { join_key, fact: Vec::new() }));
+        }
+        send(partial);
+        rescanned.fetch_add(room - rescan.room.get(), Relaxed);
+        *context.bookmark = place.map(Place::encode);
+        Ok(())
+    }
+}
+
+/// The first join key that is left, and how many rows of the dimension were read before it.
+type Rest = Option<(Vec<u8>, usize)>;
+
+impl Rescan<'_> {
+    fn spend(&self, entries: usize) {
+        self.room.set(self.room.get().saturating_sub(entries));
+    }
+
+    /// Visits the rows of the dimension that have the attributes of a lost group, with their join keys.
+    fn for_each_match(&self, dimension: &Batch, mut visit: impl FnMut(u32, &[u8], Series)) {
+        let (Self { rollups, member, .. }, count) = (self, dimension.len());
+        let placeholders = rollups.facts.1.key_types.iter().map(new_empty_array);
+        let columns: Vec<ArrayRef> = placeholders.chain(dimension.columns.clone()).collect();
+        let frame = Frame::new(&rollups.program, &columns, count);
+        let all = frame.select(&[]);
+        let attribute = |&key: &usize| frame.values(member.keys[key], &all).values;
+        let attributes = member.locator.attributes.iter().map(attribute).collect_vec();
+        let attributes = codec::encode_keys(&attributes, count);
+        let (rows, join_keys) = rollups.joinable(dimension);
+        for row in rows {
+            if let Some(series) = self.spans.series(attributes.get(row as usize)) {
+                visit(row, join_keys.get(row as usize), series);
+            }
+        }
+    }
+
+    /// The next join keys, ascending, that have such a row: stored, or among the changes that wait.
+    fn join_keys_from(&self, start: &[u8]) -> Result<(ByteRows, Rest)> {
+        let (id, dimension) = &self.rollups.dimension;
+        let (stored, more) =
+            dimension.chunk_from(&self.context.overlay.arrangement(*id), start.to_vec())?;
+        let after = |join_key: &[u8]| KeyRange::prefix(join_key).end;
+        let end = more.and_then(|_| after(self.rollups.joinable(&stored).1.iter().next_back()?));
+        let (mut range, mut keys) = (KeyRange { start: start.to_vec(), end }, BTreeSet::new());
+        let mut note = |rows: &Batch| {
+            self.for_each_match(rows, |_, key, _| {
+                if key >= start && range.reaches(key) {
+                    keys.insert(key.to_vec());
+                }
+                if keys.len() > HELD_ENTRIES.min(self.room.get()) {
+                    range.end = keys.pop_last();
+                }
+            })
+        };
+        note(&stored);
+        if let Some(untaken) = self.untaken {
+            untaken.for_each_chunk(&mut |rows| (note(&rows), Ok(())).1)?;
+        }
+        Ok((keys.iter().map(Vec::as_slice).collect(), range.end.map(|end| (end, stored.len()))))
+    }
+
+    /// In the order of their join keys.
+    fn candidates(&self, versions: &[(Batch, KeyRange)]) -> Vec<Candidate> {
+        let mut all = BTreeMap::<Vec<u8>, Candidate>::new();
+        for (version, (rows, _)) in versions.iter().enumerate() {
+            self.for_each_match(rows, |row, join_key, series| {
+                let candidate = all.entry(join_key.to_vec()).or_default();
+                candidate.rows[version].push(row);
+                candidate.series.push(series);
+            });
+        }
+        let finish = |(join_key, Candidate { series, rows, .. })| Candidate {
+            join_key,
+            series: series.into_iter().unique().collect(),
+            rows,
+        };
+        all.into_iter().map(finish).collect()
+    }
+
+    /// Gives `take` at least the candidates' facts that lie in their spans, from `start` on. Says where
+    /// it has paused, if it has. That is always further on.
+    fn scan(
+        &self,
+        candidates: &[Candidate],
+        start: &[u8],
+        mut take: impl FnMut(Chunk) -> Result<()>,
+    ) -> Result<Option<Place>> {
+        let hulls = candidates.iter().map(|it| self.hull(it)).zip(0..);
+        let (ranges, owners): (Vec<_>, Vec<_>) =
+            within(hulls, &KeyRange { start: start.to_vec(), end: None }).into_iter().unzip();
+        let Context { plan, overlay, partitions, .. } = *self.context;
+        let guide = |key: &[u8], target: &mut Vec<u8>| self.guide(candidates, key, target);
+        let mut pause = None;
+        let stored = |visit: &mut Visit| {
+            let id = self.rollups.facts.0;
+            plan.search((overlay, partitions), id, (&ranges, &guide), &mut |range, key, value| {
+                let Candidate { join_key, rows, .. } = &candidates[owners[range] as usize];
+                if self.room.get() == 0 && key > start {
+                    pause = Some(Place { join_key: join_key.clone(), fact: key.to_vec() });
+                    return Next::Stop;
+                }
+                self.spend(rows[0].len().max(rows[1].len()));
+                visit(range, key, value)
+            })
+        };
+        facts_as_met((overlay, self.rollups.waiting_facts), &ranges, stored, |mut chunk| {
+            chunk.ranges.iter_mut().for_each(|range| *range = owners[*range as usize]);
+            take(chunk)
+        })?;
+        Ok(pause)
+    }
+
+    fn hull(&self, candidate: &Candidate) -> KeyRange {
+        let hulls = candidate.series.iter().map(|it| self.spans.hull(it, &candidate.join_key));
+        let cover = |a: KeyRange, b: KeyRange| KeyRange {
+            start: a.start.min(b.start),
+            end: a.end.zip(b.end).map(|(a, b)| a.max(b)),
+        };
+        hulls.reduce(cover).expect("a candidate has a series")
+    }
+
+    /// A [`Guide`](tidemark_state::Guide) to the spans. Without room it wants any key, to pause at.
+    fn guide(&self, candidates: &[Candidate], key: &[u8], target: &mut Vec<u8>) -> bool {
+        let after = candidates.partition_point(|it| *it.join_key <= *key);
+        let Candidate { join_key, series, .. } = &candidates[after - 1];
+        let tail = &key[join_key.len()..];
+        let next = series.iter().filter_map(|it| self.spans.next(it, tail)).min();
+        let Some(next) = next.filter(|next| *next != tail && self.room.get() > 0) else {
+            return true;
+        };
+        self.spend(SEEK_ENTRIES.max(series.len()));
+        target.clone_from(join_key);
+        target.extend_from_slice(next);
+        false
+    }
+
+    /// Joins facts, whose ranges are their candidates, with the version that each has met.
+    fn add(
+        &self,
+        (chunk, candidates): (&Chunk, &[Candidate]),
+        versions: &[(Batch, KeyRange)],
+        partial: &mut Partial,
+    ) -> Result<()> {
+        let Self { rollups, member, blend, .. } = self;
+        for (version, (dimension, range)) in versions.iter().enumerate() {
+            let has_met = |key: &[u8]| *key >= *range.start && range.reaches(key);
+            let facts = chunk.keys.iter().positions(has_met).collect_vec();
+            let pairs =
+                facts.chunk_by(|a, b| chunk.ranges[*a] == chunk.ranges[*b]).flat_map(|own| {
+                    let rows = &candidates[chunk.ranges[own[0]] as usize].rows[version];
+                    rows.iter()
+                        .flat_map(move |&row| own.iter().map(move |&fact| (fact as u32, row)))
+                });
+            rollups.join_chunk(chunk, dimension, pairs, &mut |joined| {
+                rollups.add((0, blend), joined, |_, at, cells| member.add(at, cells, partial));
+            })?;
+        }
+        Ok(())
+    }
+}

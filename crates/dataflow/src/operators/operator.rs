@@ -1,0 +1,160 @@
+//! What an operator that runs at the owners provides, and what it is given.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use tidemark_base::{ArrangementId, Error, PartitionId, RelationId, Result, Timestamp};
+
+use crate::operators::Origin;
+use crate::operators::arrangement::{Arrangement, Overlay};
+use crate::row::meter::Meter;
+use crate::runtime::backlog::SliceOrder;
+use crate::runtime::correct::Mending;
+use crate::{Batch, Expiry, Lifetime, Rows, Sides, codec};
+
+/// An incremental operator. All that it remembers is in its arrangements, or in its inputs' origins.
+pub trait Operator: Debug + Send + Sync {
+    /// Checks the inputs, and describes the operator over them.
+    fn shape(&self, inputs: &[Rows]) -> Result<Shape>;
+
+    /// Turns the changes of its inputs into the changes of its output.
+    ///
+    /// It runs once an epoch in every partition, even if nothing changed, with that partition's
+    /// changes, or a slice of them if it is behind: one batch an input, in no order and not
+    /// consolidated. The result must not depend on that order. A row's failure goes to
+    /// [`Context::raise`]. An `Err` with the code `SUSPENDED` suspends its views, and any other fails
+    /// the whole attempt, so it is only for state that cannot be read.
+    ///
+    /// Work that its input does not bound asks the context's meter. Once that has stopped it, it
+    /// returns anything, and all that it did is undone.
+    fn run(&self, context: &mut Context, inputs: Vec<Batch>) -> Result<Batch>;
+
+    /// For how long it needs the changes to an input's row, unless that is for ever.
+    fn lifetime(&self) -> Option<Lifetime> {
+        None
+    }
+
+    /// The view by whose clock it counts that.
+    fn expiring_view(&self) -> Option<RelationId> {
+        None
+    }
+
+    /// The columns of an input for which all changes with the same values must come in one slice.
+    fn indivisible_by(&self, _input: usize) -> Option<Vec<usize>> {
+        None
+    }
+
+    /// The order in which it takes slices at the least cost, if there is one.
+    fn slice_order(&self) -> Option<SliceOrder> {
+        None
+    }
+
+    /// Whether it has work to do when `now()` moves.
+    fn follows_clock(&self) -> bool {
+        false
+    }
+
+    /// How its inputs are stored, if it is a join from whose state a view can be read.
+    fn sides(&self) -> Option<Sides> {
+        None
+    }
+
+    /// Whether it looks rows up in its inputs' [origins](Origin). Then it has no backlog.
+    fn reads_origins(&self) -> bool {
+        false
+    }
+
+    /// If so, the operator that reads these, one for each input.
+    fn with_origins(&self, _origins: Vec<Origin>) -> Option<Arc<dyn Operator>> {
+        None
+    }
+}
+
+/// What the plan needs to know of an operator.
+#[derive(Clone, Debug)]
+pub struct Shape {
+    /// The output's rows.
+    pub rows: Rows,
+    /// Where each input's rows must be.
+    pub needs: Vec<Need>,
+    /// Output columns by which the output is already placed, as [`Need::By`] would place it.
+    pub placed_by: Option<Vec<usize>>,
+}
+
+/// Where an input's rows must be. An exchange is added only if they are not there already.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Need {
+    /// In any one partition. A row and its retraction arrive in the same one.
+    Anywhere,
+    /// In the partition that owns the key made of these columns. Keys of the same types meet, and
+    /// no columns means all rows in one partition.
+    By(Vec<usize>),
+    /// In every partition.
+    Everywhere,
+}
+
+/// One vertex's view of one partition during one epoch.
+pub struct Context<'a> {
+    pub(crate) overlay: &'a Overlay,
+    pub(crate) plan: &'a crate::Plan,
+    /// The vertex's groups that corrections watch or mend.
+    pub(crate) mending: Option<Mending>,
+    pub(crate) meter: &'a Meter,
+    /// Where the operator paused in these same inputs. If it leaves one here, it is run on them
+    /// again, at the same `now()`, and is given nothing else until it has finished.
+    pub(crate) bookmark: &'a mut Option<Vec<u8>>,
+    pub(crate) first_arrangement: ArrangementId,
+    pub(crate) errors: BTreeMap<Error, i64>,
+    pub(crate) partition: PartitionId,
+    pub(crate) partitions: u32,
+    pub(crate) now: Timestamp,
+    pub(crate) previous_now: Option<Timestamp>,
+    /// No later `now()` is before this.
+    pub(crate) pinned_at: Timestamp,
+    /// The same as of its last run, if that was in the last epoch.
+    pub(crate) previous_pinned_at: Option<Timestamp>,
+    /// The time by which the vertex counts retention.
+    pub(crate) expiry_clock: Timestamp,
+    /// Which of the vertex's stored rows take no more changes.
+    pub(crate) expiry: Option<Expiry>,
+    /// The least time among the changes that it has taken from a view with a retention.
+    pub(crate) oldest: Option<(RelationId, Timestamp)>,
+}
+
+impl Context<'_> {
+    /// How many arrangements a vertex has.
+    pub const ARRANGEMENTS: u8 = 8;
+
+    /// One of this vertex's arrangements, numbered from zero. Each starts empty.
+    pub fn arrangement(&mut self, number: u8) -> Arrangement<'_> {
+        assert!(number < Self::ARRANGEMENTS);
+        self.overlay.arrangement(ArrangementId(self.first_arrangement.0 + u64::from(number)))
+    }
+
+    /// The stored form of its first arrangement, if that is a mirror's and lags.
+    pub(crate) fn lagging(&self) -> Option<Arrangement<'_>> {
+        self.overlay.lagging(self.first_arrangement)
+    }
+
+    /// Adds `weight` rows that fail with `error`. Their retraction must raise the same error with
+    /// the opposite weight, in the same partition.
+    pub fn raise(&mut self, error: Error, weight: i64) {
+        *self.errors.entry(error).or_default() += weight;
+    }
+
+    /// This epoch's `now()`. It goes back when clocks that were ahead do.
+    pub fn now(&self) -> Timestamp {
+        self.now
+    }
+
+    /// The `now()` of its last run, or `None` in its first.
+    pub fn previous_now(&self) -> Option<Timestamp> {
+        self.previous_now
+    }
+
+    /// Whether this partition owns the key.
+    pub fn owns(&self, key: &[u8]) -> bool {
+        codec::partition_of(key, self.partitions) == self.partition
+    }
+}

@@ -1,0 +1,392 @@
+//! The logic of one cohort's views: what is computed, and nothing of where or when.
+//!
+//! Each vertex stands for a multiset of rows with positional columns, and each epoch it passes on
+//! its changes. Expressions name their input's columns with [`col`](crate::col), have their types
+//! coerced already, and never call `now()`. A *filter* is a list of conditions that must all be
+//! true. A condition's failure counts only if no other condition rejects the row.
+//!
+//! An error is weighted data, so it goes away with the row that raised it. It belongs to the vertex
+//! that raised it, and fails every view downstream of that vertex. An aggregate raises none itself:
+//! it keeps them inside the call that failed, and they are raised by whatever reads that call's
+//! column, before any filter. So views that share an aggregate do not share their errors.
+//!
+//! [`Plan`](crate::Plan) works out exchanges and stages, and skips what no live view needs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::compute::SortOptions;
+use arrow::datatypes::DataType;
+use datafusion::logical_expr::Expr;
+use tidemark_base::{CohortId, Error, RelationId, Result};
+use tidemark_catalog::Relation;
+
+use crate::operators::aggregate;
+use crate::operators::map::Mapper;
+use crate::{Batch, Operator, Scalar, codec};
+
+/// A vertex of one graph. Its inputs have lower ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct VertexId(pub usize);
+
+/// What a vertex computes. The last four kinds are *stored*: a view can be read from their state.
+/// A planner may hold its operators in a form of its own, `O`.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Vertex<O = Arc<dyn Operator>> {
+    /// A stream, a keyed table, or a view whose operators are not shared, with the relation's columns.
+    Source(Arc<Relation>),
+    /// Constant rows.
+    Values(Batch),
+    /// `columns` of the rows that pass `filter`. Over a stream it runs at the readers. Over an
+    /// aggregate it finishes only the calls that it reads, and passes on nothing for a group whose
+    /// result stays the same.
+    Map {
+        input: VertexId,
+        filter: Vec<Expr>,
+        columns: Vec<Expr>,
+    },
+    /// All rows of inputs that have the same types.
+    Union(Vec<VertexId>),
+    /// An operator that runs at the owners.
+    Operator {
+        inputs: Vec<VertexId>,
+        operator: O,
+    },
+    Aggregate(Aggregate),
+    Rollup(Rollup),
+    Top(Top),
+    /// The input's rows, stored in the order of the columns `keys` and partitioned by the first
+    /// `partition_keys` of them.
+    Arrange {
+        input: VertexId,
+        keys: Vec<usize>,
+        partition_keys: usize,
+        /// Whether no two rows ever have the same `keys`.
+        is_unique: bool,
+    },
+}
+
+/// GROUP BY. Its columns are the keys, then the calls.
+///
+/// A group exists while it has a row that passes some call's filter (any row, if there are no
+/// calls). With no keys, the one group always exists. Aggregates with the same `input` share their
+/// expressions and partial results, so filters and arguments belong here and not in a map below.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Aggregate {
+    pub input: VertexId,
+    /// In stored order. Put a time bucket last: then coarser buckets derive from finer ones.
+    pub keys: Vec<Expr>,
+    /// How many leading keys choose the partition. Zero puts all groups in one.
+    pub partition_keys: usize,
+    pub calls: Vec<Call>,
+}
+
+/// One aggregate function. Equal parts of calls, such as a sum and an average's sum, are kept once.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Call {
+    pub function: Function,
+    /// Absent only in `count(*)`.
+    pub argument: Option<Expr>,
+    pub filter: Vec<Expr>,
+    /// The result's type.
+    pub output: DataType,
+}
+
+/// `Sum` takes integers, decimals, floats and intervals, and `Avg` and the variances floats. `Min`
+/// and `Max` take any type, so they also serve `bool_and` and `bool_or`. A `Sum` of floats or
+/// decimals whose output is text neither rounds nor overflows, and another `Sum` takes that text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Function {
+    Count,
+    Sum,
+    Avg,
+    Min,
+    Max,
+    VarPop,
+    VarSamp,
+    StddevPop,
+    StddevSamp,
+}
+
+/// GROUP BY over an inner join, computed from an aggregate below the join. Its columns are the
+/// keys, then the calls, and its groups exist as an [`Aggregate`]'s do.
+///
+/// While the dimension stays the same, only this epoch's partial results pass through. A changed
+/// dimension row moves its join key's stored groups, found by a prefix scan of `facts`.
+///
+/// `keys` and the calls' filters see the keys of `facts`, then the columns of `dimension`. Keys may
+/// be coarser than those of `facts`, so one aggregate by minute can serve hours and days too. That
+/// is much the cheapest: each stored group of `facts` that changes is replicated every epoch.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Rollup {
+    /// An aggregate over append-only input, whose partition keys are the join key.
+    pub facts: VertexId,
+    /// An [`Vertex::Arrange`] whose keys, all partition keys, are the join key, of the same types.
+    /// It may have any number of rows for a key. NULL joins nothing.
+    pub dimension: VertexId,
+    pub keys: Vec<Expr>,
+    pub partition_keys: usize,
+    pub calls: Vec<RollupCall>,
+}
+
+/// A call of the aggregate below, over the joined rows that also pass `filter`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct RollupCall {
+    /// A position among the calls of `facts`.
+    pub call: usize,
+    pub filter: Vec<Expr>,
+}
+
+/// The first `limit` rows for each key of an append-only input, with the input's columns. It keeps
+/// only those rows, and readers send only theirs. Ties are broken by the other columns.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Top {
+    pub input: VertexId,
+    pub keys: Vec<usize>,
+    pub partition_keys: usize,
+    pub order: Vec<(usize, SortOptions)>,
+    /// From 1 to [`Top::MAX_LIMIT`].
+    pub limit: usize,
+}
+
+impl Top {
+    /// A key's rows are stored as one value, which is rewritten whenever it changes.
+    pub const MAX_LIMIT: usize = 128;
+}
+
+/// A view: `columns` of the rows of a stored vertex that pass `filter`, worked out when it is read.
+/// A join that has [`Operator::sides`] counts as stored.
+///
+/// Reads are pruned by conditions on those `columns` that are plainly the vertex's keys. A view
+/// that would return few of the stored rows is better given an index, or a map and an
+/// arrangement of its own.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Output {
+    pub vertex: VertexId,
+    pub filter: Vec<Expr>,
+    /// Of exactly the view's types.
+    pub columns: Vec<Expr>,
+    /// An [`Vertex::Arrange`] of the keys of just those rows that pass, by which a read finds them.
+    pub index: Option<VertexId>,
+}
+
+impl Output {
+    /// The vertex that rests on all others that the view needs.
+    pub fn last_vertex(&self) -> VertexId {
+        self.index.unwrap_or(self.vertex)
+    }
+}
+
+/// What a filling cohort needs for one of its views to take over the history of the one that it replaces.
+/// Both are read from aggregates over a stream, whose keys are stored and spread alike.
+#[derive(Clone, Debug)]
+pub struct Bequest {
+    pub new: RelationId,
+    pub old: RelationId,
+    /// Their aggregates.
+    pub heir: VertexId,
+    pub from: (CohortId, VertexId),
+    /// An aggregate with the old one's keys, and those of its calls that are in `calls`, in that order.
+    pub copy: VertexId,
+    /// For each call of the new aggregate, the old one's that it goes on from. None is an extreme.
+    pub calls: BTreeMap<usize, usize>,
+}
+
+/// What is known of a vertex's rows.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Rows {
+    pub types: Vec<DataType>,
+    /// They are a stream's, at the readers. Only a [correction](crate::runtime::correct) retracts one.
+    pub append_only: bool,
+}
+
+/// One cohort's vertices and views. Its state's layout depends on nothing else.
+#[derive(Clone, Debug)]
+pub struct Graph {
+    pub(crate) cohort: CohortId,
+    pub(crate) vertices: Vec<(Vertex, Rows)>,
+    pub(crate) outputs: BTreeMap<RelationId, Output>,
+    /// Its maps and its views' last expressions. They are compiled once, for all the plans that
+    /// the graph comes to be in.
+    pub(crate) maps: BTreeMap<VertexId, Mapper>,
+    pub(crate) endings: BTreeMap<RelationId, Mapper>,
+    pub(crate) bequest: Option<Bequest>,
+}
+
+impl Graph {
+    pub fn new(cohort: CohortId) -> Self {
+        let (vertices, outputs, maps, endings) = Default::default();
+        Self { cohort, vertices, outputs, maps, endings, bequest: None }
+    }
+
+    pub fn with_bequest(self, bequest: Bequest) -> Self {
+        Self { bequest: Some(bequest), ..self }
+    }
+
+    /// Checks a vertex and adds it. Refuses, with `0A000`, what cannot be kept.
+    pub fn add(&mut self, vertex: Vertex) -> Result<VertexId> {
+        let map = match &vertex {
+            Vertex::Map { input, filter, columns } => {
+                Some(Mapper::new(&self.rows(*input).types, filter, columns)?)
+            }
+            _ => None,
+        };
+        let rows = self.check(&vertex, map.as_ref())?;
+        rows.types.iter().try_for_each(codec::check_type)?;
+        self.maps.extend(map.map(|map| (VertexId(self.vertices.len()), map)));
+        self.vertices.push((vertex, rows));
+        Ok(VertexId(self.vertices.len() - 1))
+    }
+
+    /// Says how a view is read. Within the graph, other views use it through a map of their own.
+    pub fn publish(&mut self, view: RelationId, output: Output) -> Result<()> {
+        let is_readable = match self.vertex(output.vertex) {
+            Vertex::Operator { operator, .. } => operator.sides().is_some(),
+            vertex => vertex.is_stored(),
+        };
+        require(is_readable, "a view is read from a stored vertex")?;
+        let types = &self.rows(output.vertex).types;
+        self.endings.insert(view, Mapper::new(types, &output.filter, &output.columns)?);
+        self.outputs.insert(view, output);
+        Ok(())
+    }
+
+    /// The [copy](Bequest::copy) that a view needs, if it is an heir.
+    pub(crate) fn copy_for(&self, view: RelationId) -> Option<VertexId> {
+        self.bequest.as_ref().filter(|it| it.new == view).map(|it| it.copy)
+    }
+
+    pub fn vertex(&self, id: VertexId) -> &Vertex {
+        &self.vertices[id.0].0
+    }
+
+    pub fn rows(&self, id: VertexId) -> &Rows {
+        &self.vertices[id.0].1
+    }
+
+    pub fn vertices(&self) -> impl Iterator<Item = (VertexId, &Vertex)> {
+        self.vertices.iter().enumerate().map(|(id, (vertex, _))| (VertexId(id), vertex))
+    }
+
+    pub fn outputs(&self) -> &BTreeMap<RelationId, Output> {
+        &self.outputs
+    }
+
+    fn check(&self, vertex: &Vertex, map: Option<&Mapper>) -> Result<Rows> {
+        let inputs: Vec<Rows> = vertex.inputs().iter().map(|&id| self.rows(id).clone()).collect();
+        let append_only = inputs.iter().all(|input| input.append_only);
+        let (types, append_only) = match vertex {
+            Vertex::Source(relation) => (
+                relation.columns.iter().map(|c| c.data_type.arrow()).collect(),
+                relation.is_stream(),
+            ),
+            Vertex::Values(rows) => (rows.types(), false),
+            Vertex::Map { .. } => (map.expect("it is compiled").types(), append_only),
+            Vertex::Union(_) => {
+                let alike = inputs.windows(2).all(|pair| pair[0].types == pair[1].types);
+                require(alike && !inputs.is_empty(), "a union's inputs have the same types")?;
+                (inputs[0].types.clone(), append_only)
+            }
+            Vertex::Operator { operator, .. } => return Ok(operator.shape(&inputs)?.rows),
+            Vertex::Aggregate(aggregate) => (aggregate.check(&inputs[0])?, false),
+            Vertex::Rollup(rollup) => (self.check_rollup(rollup)?, false),
+            Vertex::Top(top) => {
+                require(append_only, "a top's input is append-only")?;
+                require((1..=Top::MAX_LIMIT).contains(&top.limit), "a top's limit is in range")?;
+                require(top.partition_keys <= top.keys.len(), "partition keys are keys")?;
+                (inputs[0].types.clone(), false)
+            }
+            Vertex::Arrange { keys, partition_keys, .. } => {
+                require(*partition_keys <= keys.len(), "partition keys are keys")?;
+                (inputs[0].types.clone(), false)
+            }
+        };
+        Ok(Rows { types, append_only })
+    }
+
+    fn check_rollup(&self, rollup: &Rollup) -> Result<Vec<DataType>> {
+        let (Vertex::Aggregate(facts), Vertex::Arrange { keys, partition_keys, .. }) =
+            (self.vertex(rollup.facts), self.vertex(rollup.dimension))
+        else {
+            return Err(Error::internal("a rollup joins an aggregate to an arrangement"));
+        };
+        let fact_types = &self.rows(rollup.facts).types[..facts.keys.len()];
+        let dimension_types = &self.rows(rollup.dimension).types;
+        let join_types = keys.iter().map(|&key| &dimension_types[key]);
+        require(self.rows(facts.input).append_only, "a rollup's facts are append-only")?;
+        require(
+            keys.len() == *partition_keys && join_types.eq(&fact_types[..facts.partition_keys]),
+            "both sides of a rollup are partitioned by the join key",
+        )?;
+        require(rollup.partition_keys <= rollup.keys.len(), "partition keys are keys")?;
+        let joined = [fact_types, dimension_types].concat();
+        let mut types = types_of(&rollup.keys, &joined)?;
+        for call in &rollup.calls {
+            types_of(&call.filter, &joined)?;
+            types.push(facts.calls[call.call].output.clone());
+        }
+        Ok(types)
+    }
+}
+
+impl<O> Vertex<O> {
+    /// The same vertex, unless it is an operator: that becomes what `build` makes of it.
+    pub fn built(self, build: impl FnOnce(Vec<VertexId>, O) -> Result<Vertex>) -> Result<Vertex> {
+        Ok(match self {
+            Self::Operator { inputs, operator } => build(inputs, operator)?,
+            Self::Source(relation) => Vertex::Source(relation),
+            Self::Values(rows) => Vertex::Values(rows),
+            Self::Map { input, filter, columns } => Vertex::Map { input, filter, columns },
+            Self::Union(inputs) => Vertex::Union(inputs),
+            Self::Aggregate(aggregate) => Vertex::Aggregate(aggregate),
+            Self::Rollup(rollup) => Vertex::Rollup(rollup),
+            Self::Top(top) => Vertex::Top(top),
+            Self::Arrange { input, keys, partition_keys, is_unique } => {
+                Vertex::Arrange { input, keys, partition_keys, is_unique }
+            }
+        })
+    }
+
+    pub fn is_stored(&self) -> bool {
+        matches!(self, Self::Aggregate(_) | Self::Rollup(_) | Self::Top(_) | Self::Arrange { .. })
+    }
+
+    pub fn inputs(&self) -> Vec<VertexId> {
+        match self {
+            Self::Source(_) | Self::Values(_) => Vec::new(),
+            Self::Map { input, .. }
+            | Self::Arrange { input, .. }
+            | Self::Aggregate(Aggregate { input, .. })
+            | Self::Top(Top { input, .. }) => vec![*input],
+            Self::Union(inputs) | Self::Operator { inputs, .. } => inputs.clone(),
+            Self::Rollup(rollup) => vec![rollup.facts, rollup.dimension],
+        }
+    }
+}
+
+impl Aggregate {
+    fn check(&self, input: &Rows) -> Result<Vec<DataType>> {
+        require(self.partition_keys <= self.keys.len(), "partition keys are keys")?;
+        let mut types = types_of(&self.keys, &input.types)?;
+        for call in &self.calls {
+            types_of(&call.filter, &input.types)?;
+            let argument = types_of(call.argument.as_slice(), &input.types)?.pop();
+            if call.function != Function::Count {
+                argument.iter().try_for_each(codec::check_type)?;
+            }
+            aggregate::kinds(call.function, &argument.unwrap_or(DataType::Null), &call.output)?;
+            types.push(call.output.clone());
+        }
+        Ok(types)
+    }
+}
+
+fn types_of(exprs: &[Expr], input: &[DataType]) -> Result<Vec<DataType>> {
+    exprs.iter().map(|expr| Ok(Scalar::new(expr, input)?.data_type().clone())).collect()
+}
+
+fn require(holds: bool, rule: &str) -> Result<()> {
+    holds
+        .then_some(())
+        .ok_or_else(|| Error::internal(format!("a view's plan breaks a rule: {rule}")))
+}

@@ -1,0 +1,101 @@
+//! Where a cohort's tasks get the gates at which their input can [wait](crate::runtime::backlog).
+
+use tidemark_base::RelationId;
+use tidemark_catalog::Relation;
+
+use super::Lowering;
+use crate::plan::task::{READERS, Task, TaskId, Work};
+use crate::runtime::backlog::{Gate, Layout, Name};
+use crate::{Vertex, VertexId, columns_of};
+
+impl Lowering<'_> {
+    /// Gives a vertex's task a gate, if rows can wait for it.
+    pub(super) fn add_gate(&mut self, id: VertexId, task: TaskId) {
+        let whole = |input: &VertexId| Layout::whole(self.graph.rows(*input).types.clone());
+        let mut gate = Gate::new(self.graph.cohort, Name::Vertex(id), task, Vec::new());
+        match (self.graph.vertex(id), &self.plan.tasks[task].work) {
+            _ if self.cannot_wait(id) => return,
+            (Vertex::Map { input, .. }, Work::Map(mapper)) => {
+                gate.layouts.push(Layout { kept: mapper.reads.clone(), ..whole(input) });
+            }
+            (Vertex::Arrange { input, keys, is_unique, .. }, _) => {
+                gate.layouts
+                    .push(Layout { group: is_unique.then(|| keys.clone()), ..whole(input) });
+                gate.is_strict = *is_unique;
+            }
+            (Vertex::Union(_), _) if self.plan.tasks[task].stage != READERS => {
+                gate.layouts.push(whole(&id));
+            }
+            // One that ends a retention relies on no key, and so is not strict.
+            (Vertex::Operator { inputs, operator }, _) if operator.lifetime().is_some() => {
+                gate.layouts.push(whole(&inputs[0]));
+            }
+            (Vertex::Operator { inputs, operator }, _) => {
+                let layout = |(at, input)| Layout {
+                    group: operator.indivisible_by(at),
+                    order: operator.slice_order(),
+                    ..whole(input)
+                };
+                gate.layouts = inputs.iter().enumerate().map(layout).collect();
+                (gate.is_strict, gate.follows_clock) = (true, operator.follows_clock());
+            }
+            _ => return,
+        }
+        self.plan.gates.push(gate);
+    }
+
+    /// The one task through which the cohort takes the changes of a table or another's view.
+    pub(super) fn changes_of(&mut self, id: RelationId, source: TaskId) -> TaskId {
+        if !self.sources.contains_key(&id) {
+            let task = self.push(Work::Union, vec![source], false);
+            self.plan.tasks[task].types = self.plan.tasks[source].types.clone();
+            let gate = Gate::of_source(self.graph.cohort, &self.catalog.relations[&id], task);
+            self.sources.insert(id, gate);
+        }
+        self.sources[&id].task
+    }
+
+    /// A task whose flow is a stream's rows, with the columns that `stream` has.
+    pub(super) fn stream(&mut self, stream: &Relation) -> TaskId {
+        // A route's first task has all of the stream's columns, and a view may know fewer.
+        let (first, columns) = (self.plan.tasks.len(), &self.catalog.relations[&stream.id].columns);
+        let types: Vec<_> = columns.iter().map(|it| it.data_type.arrow()).collect();
+        if columns.len() > stream.columns.len() {
+            let whole = self.push(Work::Stream(stream.id), Vec::new(), false);
+            self.plan.tasks[whole].types = types;
+        }
+        let task = self.push(Work::Stream(stream.id), Vec::new(), false);
+        let gate = Gate::of_source(self.graph.cohort, &self.catalog.relations[&stream.id], first);
+        self.sources.entry(stream.id).or_insert(gate).delays.push(task);
+        task
+    }
+
+    /// The one task through which the rows of a reader's vertex are sent, wherever they are needed.
+    pub(super) fn spool(&mut self, input: TaskId) -> TaskId {
+        let is_spool = |task: &Task| matches!(task.work, Work::Spool) && task.inputs == [input];
+        if let Some(known) = self.plan.tasks.iter().rposition(is_spool) {
+            return known;
+        }
+        let vertex =
+            self.tasks.iter().find(|(_, task)| **task == input).expect("it is a vertex's").0;
+        let layout = Layout::whole(self.plan.tasks[input].types.clone());
+        let (name, layouts) = (Name::Spool(*vertex), vec![Layout { is_chunked: true, ..layout }]);
+        let task = self.push(Work::Spool, vec![input], false);
+        self.plan.gates.push(Gate::new(self.graph.cohort, name, task, layouts));
+        task
+    }
+
+    /// How rows wait for the aggregates over `input`: with what any of them reads, live or not.
+    pub(super) fn aggregated_columns(&self, input: VertexId) -> Layout {
+        let mut exprs = Vec::new();
+        for (_, vertex) in self.graph.vertices() {
+            if let Vertex::Aggregate(it) = vertex
+                && it.input == input
+            {
+                exprs.extend(&it.keys);
+                exprs.extend(it.calls.iter().flat_map(|it| it.filter.iter().chain(&it.argument)));
+            }
+        }
+        Layout { kept: columns_of(exprs), ..Layout::whole(self.graph.rows(input).types.clone()) }
+    }
+}

@@ -1,0 +1,106 @@
+//! Turning rows that are owed into letters for their targets.
+
+use std::sync::Arc;
+
+use arrow::array::ArrayRef;
+use itertools::Itertools;
+use tidemark_base::Result;
+use tidemark_state::StateRead;
+
+use super::queue::{Chunks, Stripe, Terms, in_place};
+use super::split::Split;
+use super::{Deferral, STRIPES};
+use crate::ByteRows;
+use crate::operators::aggregate::{Combiner, Scope};
+use crate::plan::task::{BATCH_ROWS, TaskId};
+use crate::row::frame::Frame;
+use crate::row::mail::Outbox;
+
+/// The work on one stripe that is due.
+pub(crate) struct Drain {
+    pub(super) deferral: Arc<Deferral>,
+    pub(super) terms: Arc<Terms>,
+    pub(super) number: usize,
+    pub(super) stripe: Stripe,
+}
+
+pub(crate) struct Drained {
+    /// Those of its chunks.
+    pub(super) keys: ByteRows,
+    /// How many groups its rows had, as the mean of the targets.
+    pub(super) groups: usize,
+}
+
+impl Drain {
+    pub fn task(&self) -> TaskId {
+        self.deferral.task
+    }
+
+    pub fn rows(&self) -> usize {
+        self.stripe.rows as usize
+    }
+
+    pub fn run(&self, committed: &dyn StateRead, outbox: &mut Outbox) -> Result<Drained> {
+        let Self { deferral, terms, .. } = self;
+        let mut feed = Feed::new(deferral, deferral.owed_scope(terms), outbox);
+        let chunks = Chunks::load(committed, deferral.queue, (self.number, &self.stripe))?;
+        chunks.for_each((terms, &terms.reads()), |columns, rows| {
+            feed.push(&columns, rows);
+            Ok(())
+        })?;
+        let groups = feed.combiner.mean_groups();
+        feed.finish();
+        Ok(Drained { keys: chunks.keys, groups })
+    }
+}
+
+impl Split {
+    /// Sends the prompt rows to all the owed targets, and the records to their extremes.
+    pub(super) fn send_news(&self, deferral: &Deferral, outbox: &mut Outbox) {
+        let (terms, first) = (&self.terms, self.starts[STRIPES]);
+        let prompt = self.columns.iter().map(|it| it.slice(first, it.len() - first)).collect_vec();
+        let mut send = |columns: &[ArrayRef], scope: fn(&Deferral, &Terms) -> Scope| {
+            let (rows, reads) = (columns[0].len(), terms.reads());
+            if rows == 0 {
+                return;
+            }
+            let mut feed = Feed::new(deferral, scope(deferral, terms), outbox);
+            for start in (0..rows).step_by(BATCH_ROWS) {
+                let count = BATCH_ROWS.min(rows - start);
+                feed.push(
+                    &in_place(&reads, columns.iter().map(|it| it.slice(start, count))),
+                    count,
+                );
+            }
+            feed.finish();
+        };
+        send(&prompt, Deferral::owed_scope);
+        send(&self.records, Deferral::record_scope);
+    }
+}
+
+/// A combiner for rows whose expressions are known not to fail.
+struct Feed<'a> {
+    deferral: &'a Deferral,
+    combiner: Combiner,
+    outbox: &'a mut Outbox,
+}
+
+impl<'a> Feed<'a> {
+    fn new(deferral: &'a Deferral, scope: Scope, outbox: &'a mut Outbox) -> Self {
+        Self {
+            deferral,
+            combiner: Combiner::within(&deferral.combine, deferral.task, scope),
+            outbox,
+        }
+    }
+
+    fn push(&mut self, columns: &[ArrayRef], rows: usize) {
+        let frame = Frame::new(&self.deferral.combine.program, columns, rows);
+        self.combiner.push(&frame, &vec![1; rows], self.outbox);
+    }
+
+    fn finish(mut self) {
+        self.combiner.flush(self.outbox);
+    }
+}

@@ -1,0 +1,230 @@
+//! Tells which of a stream's rows could change what later tasks see of the owed aggregates.
+//!
+//! It never reads stored state. It remembers the best that it has itself let through for each
+//! group, so what it forgets only makes more rows prompt. It holds while every row that it let
+//! through is committed and none is retracted.
+
+use std::rc::Rc;
+
+use itertools::Itertools;
+
+use super::queue::Terms;
+use super::{Deferral, Kind, stripes_of};
+use crate::operators::aggregate::{Feeds, Kind as PartKind, Memory, Slot};
+use crate::row::frame::{ExprId, Frame, Selection};
+use crate::row::grouper::{KeyId, Numbered};
+use crate::{Batch, take_rows};
+
+/// Stands in place of the stripe of a row that must not wait.
+pub(super) const PROMPT: u8 = super::STRIPES as u8;
+/// Groups that are seldom met are forgotten when their number has doubled, and grown by this much.
+const SPARE_GROUPS: usize = 8 << 10;
+
+pub(super) struct Prefilter {
+    pub terms: Terms,
+    memory: Memory,
+    key: KeyId,
+    /// For each value of the key: its stripe, and the last epoch that had it.
+    keys: Vec<(u8, u8)>,
+    epoch: u8,
+    /// How many values of the key this epoch has had.
+    pub epoch_keys: usize,
+
+    watched: Vec<Watched>,
+    max_groups: usize,
+}
+
+/// One aggregate's groups.
+struct Watched {
+    key: KeyId,
+    /// How many rows each group has had lately.
+    rows: Vec<u8>,
+    bests: Vec<Best>,
+}
+
+/// An extreme, or with no direction, whether there is any row.
+struct Best {
+    filter: Vec<ExprId>,
+    argument: Option<ExprId>,
+    is_max: Option<bool>,
+    /// For each group, the least word that is news.
+    bars: Vec<u64>,
+}
+
+/// The rows that are a group's first, and those that beat its best.
+#[derive(Default)]
+struct News {
+    firsts: Vec<u32>,
+    records: Vec<u32>,
+}
+
+impl Prefilter {
+    pub fn new(deferral: &Deferral, terms: &Terms) -> Self {
+        let (combine, mut memory) = (&deferral.combine, Memory::default());
+        let mut number =
+            |exprs: &[ExprId]| memory.numbering.key(exprs, &combine.program.types_of(exprs));
+        let (mut key, mut watched) = (0, Vec::new());
+        for target in deferral.targets.iter().filter(|it| terms.owes(it.state)) {
+            let keys = match target.kind {
+                Kind::Member(member) => combine.members[member].keys.all(),
+                Kind::Top(top) => combine.tops[top].keys(),
+            };
+            key = number(&keys[..terms.key.len()]);
+            let Kind::Member(member) = target.kind else { continue };
+            let (layout, followed) = (&combine.members[member].schema.layout, &target.followed);
+            let paid = terms.debt(target.state).map_or(&[][..], |debt| &debt.paid);
+            // A row that is an extreme's first is also the first of its count.
+            let implied = layout.extremes().filter(|it| followed.slots.contains(&it.1));
+            let (implied, mut bests): (Vec<Slot>, _) =
+                (implied.map(|it| it.2).collect(), Vec::new());
+            for (part, slot) in &layout.parts {
+                let (filter, argument) = (part.filter.clone(), part.argument);
+                let is_max = match (part.kind, followed.slots.contains(slot)) {
+                    (PartKind::Extreme { is_max, .. }, true) => Some(is_max),
+                    _ if paid.contains(slot) => continue,
+                    _ if followed.signs.contains(slot) && !implied.contains(slot) => None,
+                    _ => continue,
+                };
+                bests.push(Best { filter, argument, is_max, bars: Vec::new() });
+            }
+            if !bests.is_empty() {
+                watched.push(Watched { key: number(&keys), rows: Vec::new(), bests });
+            }
+        }
+        Self {
+            terms: terms.clone(),
+            memory,
+            key,
+            keys: Vec::new(),
+            epoch: 0,
+            epoch_keys: 0,
+
+            watched,
+            max_groups: SPARE_GROUPS,
+        }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        let cells = self.watched.iter().map(|it| it.rows.len() * (1 + 8 * it.bests.len()));
+        self.memory.numbering.size_bytes() + cells.sum::<usize>()
+    }
+
+    pub fn start_epoch(&mut self, deferral: &Deferral) {
+        if self.groups() > self.max_groups {
+            self.forget_rare_groups(deferral);
+        }
+        (self.epoch, self.epoch_keys) = (self.epoch % u8::MAX + 1, 0);
+    }
+
+    fn groups(&self) -> usize {
+        self.keys.len() + self.watched.iter().map(|it| it.rows.len()).sum::<usize>()
+    }
+
+    /// Late rows and past time buckets leave groups that are not met again.
+    fn forget_rare_groups(&mut self, deferral: &Deferral) {
+        let mut kept = Self::new(deferral, &self.terms);
+        for (old, new) in self.watched.iter().zip(&mut kept.watched) {
+            let busy =
+                (0..).zip(&old.rows).filter(|(_, rows)| **rows > 1).map(|it| it.0).collect_vec();
+            let columns = take_rows(&self.memory.numbering.columns(old.key), &busy);
+            let numbering = &mut kept.memory.numbering;
+            let groups = numbering.assign(new.key, &columns, busy.len(), &mut Numbered::default());
+            let count = numbering.len(new.key);
+            new.rows.resize(count, 0);
+            for (old, new) in old.bests.iter().zip(&mut new.bests) {
+                new.bars.resize(count, 0);
+                for (&from, &to) in busy.iter().zip(groups.iter()) {
+                    new.bars[to as usize] = old.bars[from as usize];
+                }
+            }
+        }
+        kept.max_groups = 2 * kept.groups() + SPARE_GROUPS;
+        *self = kept;
+    }
+
+    /// Each row's stripe or `PROMPT`, and the rows that beat an extreme. None of the owed targets'
+    /// expressions may fail.
+    pub fn screen(
+        &mut self,
+        frame: &Frame,
+        weights: &[i64],
+        partitions: u32,
+    ) -> (Vec<u8>, Vec<u32>) {
+        let mut feeds = Feeds::new(frame, weights, &mut self.memory);
+        let keys = feeds.group(self.key, &frame.select(&[])).groups;
+        let mut news = News::default();
+        self.watched.iter_mut().for_each(|watched| watched.screen(&mut feeds, &mut news));
+        drop(feeds);
+        self.place_new_keys(partitions);
+        let (known, epoch, mut new_keys) = (&mut self.keys[..], self.epoch, 0);
+        let stripe = |&key: &u32| {
+            let (stripe, last) = &mut known[key as usize];
+            new_keys += usize::from(std::mem::replace(last, epoch) != epoch);
+            *stripe
+        };
+        let mut stripes: Vec<u8> = keys.iter().map(stripe).collect();
+        self.epoch_keys += new_keys;
+        news.firsts.into_iter().for_each(|row| stripes[row as usize] = PROMPT);
+        (stripes, news.records)
+    }
+
+    fn place_new_keys(&mut self, partitions: u32) {
+        let (known, numbering) = (self.keys.len(), &mut self.memory.numbering);
+        if let new @ 1.. = numbering.len(self.key) - known {
+            let columns =
+                numbering.columns(self.key).iter().map(|it| it.slice(known, new)).collect();
+            let keys = Batch::new(columns, vec![1; new]);
+            self.keys.extend(stripes_of(&keys, partitions).map(|(_, stripe)| (stripe as u8, 0)));
+        }
+    }
+}
+
+impl Watched {
+    fn screen(&mut self, feeds: &mut Feeds, news: &mut News) {
+        let own = self.bests.iter().map(|it| feeds.feed(&it.filter, it.argument)).collect_vec();
+        let wanted = Selection::union(feeds.frame.rows, own.iter().map(|feed| &*feed.rows));
+        if wanted.count() == 0 {
+            return;
+        }
+        let grouped = feeds.group(self.key, &wanted);
+        let groups = &grouped.groups[..];
+        self.rows.resize(grouped.count, 0);
+        let rows = &mut self.rows[..];
+        let mut count = |group: u32| rows[group as usize] = rows[group as usize].saturating_add(1);
+        match wanted.is_all() {
+            true => groups.iter().copied().for_each(count),
+            false => wanted.rows().iter().for_each(|&row| count(groups[row as usize])),
+        }
+        for (best, feed) in self.bests.iter_mut().zip(own) {
+            best.bars.resize(grouped.count, 0);
+            let words: Option<Rc<Vec<u64>>> =
+                best.is_max.zip(feed.values).map(|(is_max, values)| feeds.words(&values, is_max));
+            match words {
+                Some(words) => raise(&mut best.bars, groups, &feed.rows, |row| words[row], news),
+                None => raise(&mut best.bars, groups, &feed.rows, |_| 0, news),
+            }
+        }
+    }
+}
+
+/// Lists the chosen rows whose words reach their group's bar, and raises it above them.
+#[inline(never)]
+fn raise(
+    bars: &mut [u64],
+    groups: &[u32],
+    chosen: &Selection,
+    word: impl Fn(usize) -> u64,
+    news: &mut News,
+) {
+    let mut offer = |row: usize, group: u32| {
+        let (bar, word) = (&mut bars[group as usize], word(row));
+        if word >= *bar && chosen.mask().value(row) {
+            if *bar == 0 { &mut news.firsts } else { &mut news.records }.push(row as u32);
+            *bar = word.saturating_add(1);
+        }
+    };
+    match chosen.is_dense() {
+        true => groups.iter().enumerate().for_each(|(row, &group)| offer(row, group)),
+        false => chosen.rows().iter().for_each(|&row| offer(row as usize, groups[row as usize])),
+    }
+}

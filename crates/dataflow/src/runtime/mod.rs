@@ -1,0 +1,20 @@
+//! Taking a plan through an epoch, and reading its views back from state.
+
+pub(crate) mod backlog;
+pub(crate) mod clocks;
+pub(crate) mod column_test;
+pub mod correct;
+pub(crate) mod deferral;
+pub(crate) mod diff;
+pub(crate) mod forward;
+pub(crate) mod import;
+pub(crate) mod intake;
+pub(crate) mod lane;
+pub(crate) mod owner;
+pub(crate) mod read;
+pub(crate) mod reader;
+pub(crate) mod report;
+pub(crate) mod retention;
+pub(crate) mod schedule;
+pub mod transplant;
+pub(crate) mod turn;

@@ -1,0 +1,297 @@
+//! An owner's part of an epoch: it runs one partition's tasks, a stage at a time.
+//!
+//! Stage 0 combines the rows that readers forwarded. It also judges guarded writes, and tells
+//! every partition which are rejected. Stage 1 discards what those sent, and from there on each
+//! stage runs its tasks, each after its inputs. A letter to the owner's own partition is delivered at once, so a
+//! task whose rows are already in place costs no stage.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidemark_base::{
+    ArrangementId, Error, Parcel, PartitionId, RelationId, Result, WriteAt, codec as stored,
+};
+use tidemark_catalog::{SUSPENDED, ViewReport};
+use tidemark_state::{Changes, StateRead};
+
+use crate::operators::arrangement::Overlay;
+use crate::operators::errors;
+use crate::plan::task::{FAILURES, Flows, READERS, Work};
+use crate::row::mail::{Address, Inbox, Outbox, Port};
+use crate::runtime::backlog::{Ledger, resume_format_3};
+use crate::runtime::clocks::Clocks;
+use crate::runtime::correct::{Corrections, Effects};
+use crate::runtime::deferral::{Deferring, Resident};
+use crate::runtime::intake::take_in;
+use crate::runtime::reader::{store_queued, work_off_backlogs};
+use crate::runtime::report::Tally;
+use crate::runtime::turn::{Shared, Tasks, store_errors};
+use crate::{Errors, Step};
+
+/// What an epoch did to one partition.
+#[derive(Default)]
+pub struct Outcome {
+    pub changes: Changes,
+    /// All of the epoch's rejected writes in partition 0, and none in the others.
+    pub rejected: Vec<WriteAt>,
+    pub effects: Effects,
+    pub views: Vec<ViewReport>,
+    /// All partitions' together are the views that are now in error.
+    pub errors: Vec<(RelationId, Error)>,
+    /// The queues in which rows wait for a reader's task, or are deferred. The next epoch's readers
+    /// must know them.
+    pub queues: Vec<ArrangementId>,
+    /// For the next epoch, if this one commits.
+    pub resident: Resident,
+}
+
+/// Runs one partition's epochs. It needs nothing but the stored state, so any replica can take over.
+pub struct Owner {
+    partition: PartitionId,
+    threads: Threads,
+    run: Option<Run>,
+}
+
+/// How many threads run one stage's tasks.
+#[derive(Clone, Copy, Debug)]
+pub struct Threads {
+    pub most: usize,
+    /// Starting one has a cost, so each must have this much of letters to work on.
+    pub bytes_each: usize,
+    /// The same for the rows of the first stage.
+    pub rows_each: usize,
+}
+
+impl Owner {
+    pub fn new(partition: PartitionId, threads: Threads) -> Self {
+        Self { partition, threads, run: None }
+    }
+
+    /// Starts an epoch over the partition's last committed state. `resident` is empty, or what the
+    /// very attempt that committed it left.
+    pub fn begin(&mut self, step: Arc<Step>, state: Arc<dyn StateRead>, resident: Resident) {
+        let (tasks, mut overlay) = (step.plan.tasks.len(), Overlay::new(state));
+        overlay.resident = if step.keeps_plan() { resident } else { resident.for_another_plan() };
+        self.run = Some(Run {
+            partition: self.partition,
+            overlay,
+            inbox: Inbox::default(),
+            outbox: Outbox::new(step.partitions),
+            flows: vec![None; tasks],
+            consumers: step.plan.consumers.clone(),
+            tally: Tally::new(tasks),
+            ledger: Ledger::default(),
+            clocks: Clocks::default(),
+            is_behind: vec![false; tasks],
+            rejected: BTreeSet::new(),
+            puts_off_drains: false,
+            next_stage: 0,
+            step,
+        });
+    }
+
+    /// Has the epoch that was begun drain only the deferred rows that may not wait, so that it needs
+    /// little room. It is for an epoch without rows, since nothing then bounds the queues.
+    pub fn put_off_drains(&mut self) {
+        if let Some(run) = &mut self.run {
+            run.puts_off_drains = true;
+        }
+    }
+
+    /// Stage 0 takes the readers' parcels, and each later one those that the stage before returned,
+    /// in any order. The last returns none.
+    pub fn run_stage(&mut self, stage: usize, inputs: Vec<Bytes>) -> Result<Vec<Parcel>> {
+        let run =
+            self.run.as_mut().filter(|run| run.next_stage == stage && stage < run.step.stages());
+        let run = run.ok_or_else(|| Error::internal(format!("stage {stage} is out of turn")))?;
+        inputs.iter().try_for_each(|parcel| run.inbox.receive(parcel))?;
+        let mut parcels = Vec::new();
+        if stage == READERS {
+            let mut deferring = Deferring::open(&run.step, &mut run.overlay, &mut run.inbox)?;
+            deferring.puts_off_drains = run.puts_off_drains;
+            run.judge(&deferring.early)?;
+            let (place, state) =
+                ((&*run.step, run.partition, self.threads), (&mut run.overlay, deferring));
+            take_in(place, state, &mut run.inbox, &mut run.outbox)?;
+            for (task, fault) in std::mem::take(&mut run.overlay.owed.faults) {
+                run.tally.suspend(task, fault);
+            }
+            for (task, fault) in std::mem::take(&mut run.overlay.owed.losses) {
+                run.tally.lose(task, fault);
+            }
+            run.ledger = Ledger::load(&run.step.plan, &run.overlay)?;
+            work_off_backlogs(&run.step, &run.overlay, &mut run.ledger, &mut run.outbox)?;
+            run.inbox.receive_own(&mut run.outbox, run.partition)?;
+        } else {
+            if stage == READERS + 1 {
+                run.admit()?;
+            }
+            parcels = run.run_tasks(stage, self.threads)?;
+        }
+        run.next_stage += 1;
+        parcels.extend(run.outbox.take_all());
+        Ok(parcels)
+    }
+
+    /// Edits that the outcome will probably have as they are, once those that have not been given yet
+    /// take `min_bytes`.
+    pub fn runs_ahead(&mut self, min_bytes: usize) -> BTreeMap<ArrangementId, tidemark_state::Run> {
+        self.run.as_mut().map(|run| run.overlay.runs_ahead(min_bytes)).unwrap_or_default()
+    }
+
+    pub fn finish(&mut self) -> Result<Outcome> {
+        let run = self.run.take().filter(|run| run.next_stage == run.step.stages());
+        let mut run =
+            run.ok_or_else(|| Error::internal("an epoch is finished before its last stage"))?;
+        run.sweep()?;
+        let plan = &run.step.plan;
+        run.ledger.save(plan, &run.overlay, run.step.sql_now());
+        let gates = run.ledger.headers.keys().map(|&id| &plan.gates[id]);
+        let queues = gates.filter(|it| plan.tasks[it.task].stage == READERS).map(|it| it.queue);
+        let queues = queues
+            .chain(run.ledger.unknown.iter().chain(&run.overlay.owed.active).copied())
+            .collect();
+        let (views, errors) = run.tally.reports(&run.step, &mut run.overlay, &run.ledger)?;
+        let effects = Corrections::finish(&mut run.overlay);
+        let mut resident = std::mem::take(&mut run.overlay.resident);
+        let transplants =
+            crate::runtime::transplant::receive(&mut run.inbox, run.overlay.committed())?;
+        resident.mirrors = run.overlay.settle_mirrors();
+        resident.mirrors.retain(|_, _| transplants.is_empty());
+        let mut runs = run.overlay.finish();
+        resident.partners.get_mut().retain(|_, (dimension, _)| !runs.contains_key(dimension));
+        resident.settle(&run.step.duties.limits.memory, run.step.now);
+        let internal = run.step.internal(runs.keys());
+        runs.extend(transplants);
+        let rejected = run.rejected.into_iter().filter(|_| self.partition.0 == 0).collect();
+        let obsolete = run.ledger.obsolete.iter().map(|&id| id..id.next());
+        let dropped = run.step.dropped().into_iter().chain(obsolete).collect();
+        Ok(Outcome {
+            changes: Changes { internal, runs, dropped },
+            rejected,
+            effects,
+            views,
+            errors,
+            queues,
+            resident,
+        })
+    }
+}
+
+/// One epoch in one partition.
+struct Run {
+    step: Arc<Step>,
+    partition: PartitionId,
+    overlay: Overlay,
+    inbox: Inbox,
+    outbox: Outbox,
+    /// Each task's flow, unless it is empty or all of its `consumers` have run.
+    flows: Flows,
+    consumers: Vec<u32>,
+    tally: Tally,
+    ledger: Ledger,
+    clocks: Clocks,
+    /// For each task, whether its flow may be a part of a change that partitions take in slices.
+    is_behind: Vec<bool>,
+    rejected: BTreeSet<WriteAt>,
+    puts_off_drains: bool,
+    next_stage: usize,
+}
+
+impl Run {
+    /// The corrections that are `early` must wait for deferred rows.
+    fn judge(&mut self, early: &BTreeSet<WriteAt>) -> Result<()> {
+        for (id, task) in self.step.plan.tasks.iter().enumerate() {
+            let Work::Table(table) = &task.work else { break };
+            let letters = self.inbox.peek(Address::new(id, 0));
+            table.judge(&self.overlay.arrangement(task.state), &letters, &mut self.rejected)?;
+        }
+        let mail = (&mut self.inbox, &mut self.outbox);
+        Corrections::judge(&self.step, &mut self.overlay, mail, (early, &mut self.rejected))?;
+        // Tables come first in a plan, so any rejection can be sent in the name of the first task.
+        for at in &self.rejected {
+            self.outbox.broadcast(Port::Rejections.into(), &stored::to_vec(at), &[]);
+        }
+        Ok(())
+    }
+
+    /// Learns all the rejections, and takes in the readers' charges, and their errors for the other writes.
+    fn admit(&mut self) -> Result<()> {
+        for (at, _) in self.inbox.take(Port::Rejections.into()).open()? {
+            self.rejected.insert(stored::from_slice(at)?);
+        }
+        let Self { step, partition, overlay, inbox, rejected, .. } = self;
+        Corrections::admit(step, *partition, overlay, inbox, rejected)?;
+        self.inbox.void(|at| self.rejected.contains(at));
+        store_queued(&self.step, &self.overlay, &mut self.ledger, &mut self.inbox)?;
+        self.clocks = Clocks::load(&self.step, &self.overlay)?;
+        resume_format_3(&self.step, &self.overlay, &mut self.ledger, &mut self.clocks)?;
+        let plan = Arc::clone(&self.step.plan);
+        for (_, gate) in self.inbox.take(Port::Fatal.into()).open()? {
+            for &task in &plan.gates[stored::from_slice(gate)?].delays {
+                self.tally
+                    .suspend(task, SUSPENDED.error("a node keeps dying while it computes it"));
+            }
+        }
+        for (_, charges) in self.inbox.take(Port::Bills.into()).open()? {
+            self.tally.charge_reader(&plan, stored::from_slice(charges)?);
+        }
+        for &id in
+            plan.stages[READERS].iter().filter(|&&id| matches!(plan.tasks[id].work, Work::Map(_)))
+        {
+            let mut raised = Errors::new();
+            errors::receive(&self.inbox.take(Address::new(id, FAILURES)), &mut raised)?;
+            store_errors(&self.overlay, &plan.tasks[id], &raised)?;
+        }
+        Ok(())
+    }
+
+    /// Deletes expired rows, and takes them and their errors off their views' counts.
+    fn sweep(&mut self) -> Result<()> {
+        let plan = Arc::clone(&self.step.plan);
+        for (&state, sweep) in &plan.sweeps {
+            let clock = self.clocks.of(&self.step, state);
+            let deleted = sweep.run(&mut self.overlay, state, (clock, self.step.now))?;
+            for &id in sweep.views.iter().filter(|_| !deleted.keys.is_empty()) {
+                let Work::View { stored, .. } = &plan.tasks[id].work else { continue };
+                let mut errors = Errors::new();
+                let columns = stored.mapper.computed_columns();
+                let rows = stored.decode(deleted.clone(), &columns, &mut errors)?;
+                self.tally.row_deltas[id] -= rows.weights.iter().sum::<i64>();
+                errors.values_mut().for_each(|weight| *weight = -*weight);
+                store_errors(&self.overlay, &plan.tasks[id], &errors)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Learns which tasks of earlier stages have a backlog in other partitions.
+    fn hear_of_backlogs(&mut self) -> Result<()> {
+        let letters = self.inbox.take(Port::Behind.into());
+        for (_, task) in letters.open()? {
+            self.is_behind[stored::from_slice::<usize>(task)?] = true;
+        }
+        for (id, task) in self.step.plan.tasks.iter().enumerate().filter(|_| !letters.is_empty()) {
+            self.is_behind[id] |= task.passes_on(&self.is_behind);
+        }
+        Ok(())
+    }
+
+    /// Returns the parcels for other partitions.
+    fn run_tasks(&mut self, stage: usize, threads: Threads) -> Result<Vec<Parcel>> {
+        self.hear_of_backlogs()?;
+        let Self { step, partition, overlay, inbox, flows, consumers, tally, rejected, .. } = self;
+        let (ledger, is_behind, clocks) = (&mut self.ledger, &mut self.is_behind, &self.clocks);
+        let count = (inbox.size_bytes() / threads.bytes_each).min(threads.most).max(1);
+        let mut outboxes = Vec::from_iter((0..count).map(|_| Outbox::new(step.partitions)));
+        let mendings = std::mem::take(&mut overlay.corrections.sites);
+        let shared =
+            Mutex::new(Shared { inbox, flows, consumers, tally, mendings, ledger, is_behind });
+        let tasks = Tasks { step, partition: *partition, overlay, rejected, clocks, shared };
+        step.plan.schedules[stage].run(&mut outboxes, |outbox, id| tasks.run(id, outbox))?;
+        overlay.corrections.sites = tasks.shared.into_inner().mendings;
+        Ok(outboxes.iter_mut().flat_map(Outbox::take_all).collect())
+    }
+}

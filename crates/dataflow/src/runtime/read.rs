@@ -1,0 +1,413 @@
+//! Reading a view or a keyed table from one version of state.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{DataType, SchemaRef};
+use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::utils::split_conjunction;
+use itertools::Itertools;
+use tidemark_base::{ArrangementId, Budget, Error, PartitionId, RelationId, Result};
+use tidemark_sql::batch::{batch_of, size_bytes};
+use tidemark_state::{Guide, KeyRange, Measure, Next, Search, Sketches, StateRead, Test, Visit};
+
+use crate::operators::aggregate::{Groups, Schema};
+use crate::operators::arrangement::{CHUNK_BYTES, Chunk, get_chunks, scan_chunks};
+use crate::operators::map::Mapper;
+use crate::operators::pairs::{GetMany, Pairs};
+use crate::operators::table::Table;
+use crate::operators::top::Ranking;
+use crate::plan::task::{BATCH_ROWS, Flow};
+use crate::row::conditions::Limits;
+use crate::row::limits::unlimited;
+use crate::row::skip::SkipScan;
+use crate::runtime::column_test::ColumnTest;
+use crate::runtime::deferral::{Deferred, Source};
+use crate::{Arrangement, Batch, Entries, Errors, Expiry, Multiset, codec};
+
+/// A read scans at most this many ranges. Conditions that would make more are left to a skip scan.
+const MAX_RANGES: usize = 4096;
+/// So much needs no reservation on its way to a client.
+const FEW_BYTES: usize = 32 << 10;
+/// Each takes a sketch, and the first ones mostly leave little for more to rule out.
+const MAX_TESTS: usize = 3;
+/// In less state than this, even a skip scan that passes nothing is quick.
+const MIN_SKETCHED_BYTES: u64 = 1 << 20;
+
+/// Where a relation's rows are kept, and how they are made from what is there.
+#[derive(Debug)]
+pub(crate) struct Stored {
+    pub state: ArrangementId,
+    /// Where the keys of just the entries that give rows are listed.
+    pub index: Option<ArrangementId>,
+    /// Present if the entries are a join's left side. They are decoded once they are completed.
+    pub pairs: Option<Pairs>,
+    pub store: Store,
+    /// The columns of the stored vertex that its keys begin with.
+    pub keys: Vec<usize>,
+    pub key_types: Vec<DataType>,
+    pub partition_keys: usize,
+    pub mapper: Mapper,
+    pub schema: SchemaRef,
+}
+
+#[derive(Debug)]
+pub(crate) enum Store {
+    Table(Table),
+    Rows(Multiset),
+    Top(Ranking),
+    Groups(Arc<Schema>),
+}
+
+impl Store {
+    pub fn decode(&self, Chunk { keys, values, .. }: Chunk) -> Result<Flow> {
+        Ok(match self {
+            Store::Table(table) => Flow::Rows(table.decode_stored(&keys, &values)?),
+            Store::Rows(rows) => Flow::Rows(rows.decode(&Entries(keys.joined_with(&values)))?),
+            Store::Top(ranking) => Flow::Rows(ranking.decode_stored(&keys, &values)?),
+            Store::Groups(schema) => Flow::Groups(Box::new(Groups::decode(schema, keys, &values)?)),
+        })
+    }
+}
+
+impl Stored {
+    pub fn decode(&self, chunk: Chunk, columns: &[usize], errors: &mut Errors) -> Result<Batch> {
+        let flow = match &self.pairs {
+            Some(pairs) => Flow::Rows(pairs.decode(chunk)?),
+            None => self.store.decode(chunk)?,
+        };
+        flow.map(&self.mapper, columns, errors, None)
+    }
+
+    /// All that a read needs.
+    pub fn arrangements(&self) -> Vec<ArrangementId> {
+        [self.state]
+            .into_iter()
+            .chain(self.index)
+            .chain(self.pairs.as_ref().map(Pairs::right_state))
+            .collect()
+    }
+
+    /// All of a partition's rows, without those that fail.
+    pub fn all_rows(&self, arrangement: &Arrangement) -> Result<Batch> {
+        self.scan(arrangement, |visit| arrangement.scan(&[KeyRange::all()], visit))
+    }
+
+    /// The least error that a scan's entries raise.
+    pub fn first_error(
+        &self,
+        scan: impl FnOnce(&mut Visit) -> Result<()>,
+    ) -> Result<Option<Error>> {
+        let (columns, mut errors) = (self.mapper.computed_columns(), Errors::new());
+        scan_chunks(scan, |chunk| self.decode(chunk, &columns, &mut errors).map(|_| true))?;
+        Ok(errors.into_keys().next())
+    }
+
+    /// The rows of a scan of its arrangement in an epoch, without those that fail.
+    pub fn scan(
+        &self,
+        arrangement: &Arrangement,
+        scan: impl FnOnce(&mut Visit) -> Result<()>,
+    ) -> Result<Batch> {
+        let mut batches = Vec::new();
+        self.scan_while(arrangement, scan, |rows| (batches.push(rows), true).1)?;
+        Ok(Batch::concat(&self.mapper.types(), batches))
+    }
+
+    /// The same, some at a time, for as long as `take` wants more.
+    pub fn scan_while(
+        &self,
+        arrangement: &Arrangement,
+        scan: impl FnOnce(&mut Visit) -> Result<()>,
+        mut take: impl FnMut(Batch) -> bool,
+    ) -> Result<()> {
+        let columns = self.mapper.all_columns();
+        scan_chunks(scan, |mut chunk| {
+            if let Some(pairs) = &self.pairs {
+                let get: &GetMany = &|id, keys, found| arrangement.beside(id).get_many(keys, found);
+                chunk = pairs.complete(&chunk, (get, false))?;
+            }
+            Ok(take(self.decode(chunk, &columns, &mut Errors::new())?))
+        })
+    }
+
+    /// Gives `take` the entries that a read decodes, for those that it has scanned.
+    fn resolve(
+        &self,
+        state: &dyn StateRead,
+        scanned: Chunk,
+        take: &mut dyn FnMut(Chunk) -> Result<bool>,
+    ) -> Result<bool> {
+        let get: &GetMany = &|id, keys, found| state.get_many(id, keys, found);
+        match (&self.pairs, self.index) {
+            (Some(pairs), _) => take(pairs.complete(&scanned, (get, true))?),
+            (_, Some(_)) => {
+                get_chunks(&scanned.keys.slices(), |keys, found| get(self.state, keys, found), take)
+            }
+            _ => take(scanned),
+        }
+    }
+
+    /// The view's column that is this one of its keys.
+    pub fn key_column(&self, place: usize) -> Option<usize> {
+        Some(self.mapper.follow(&[*self.keys.get(place)?])?[0])
+    }
+
+    fn limits_of_key(&self, place: usize, conditions: &[&Expr]) -> Limits {
+        let field = self.key_column(place).map(|column| self.schema.field(column));
+        field.map(|field| Limits::of(field, conditions)).unwrap_or_default()
+    }
+
+    /// The tests that should rule out the most, if entries can be judged alone and in any order.
+    fn tests(&self, relation: RelationId, conditions: &[&Expr]) -> Vec<ColumnTest> {
+        if self.index.is_some() || self.pairs.is_some() || conditions.is_empty() {
+            return Vec::new();
+        }
+        let fields = self.schema.fields().iter().enumerate();
+        let tests = fields
+            .filter_map(|(at, field)| ColumnTest::new(relation, at, Limits::of(field, conditions)));
+        tests.sorted_by_key(ColumnTest::looseness).take(MAX_TESTS).collect()
+    }
+}
+
+/// A prepared read of one relation.
+#[derive(Debug)]
+pub struct Read {
+    stored: Arc<Stored>,
+    /// Followed by the time column, if rows expire.
+    projection: Vec<usize>,
+    expiry: Option<Expiry>,
+    schema: SchemaRef,
+    /// Ascending and disjoint.
+    ranges: Vec<KeyRange>,
+    fixes_keys: bool,
+    skip: Option<SkipScan>,
+    tests: Vec<ColumnTest>,
+    sketches: Option<Arc<Sketches>>,
+    partitions: Vec<PartitionId>,
+    /// With the number of all partitions.
+    deferred: Option<(Deferred, u32)>,
+    memory: Budget,
+}
+
+impl Read {
+    pub(crate) fn new(
+        (relation, stored, deferred): (RelationId, &Arc<Stored>, Option<&Deferred>),
+        projection: &[usize],
+        filters: &[Expr],
+        partitions: u32,
+        expiry: Option<Expiry>,
+    ) -> Result<Self> {
+        let conditions: Vec<&Expr> = filters.iter().flat_map(split_conjunction).collect();
+        let mut prefixes = vec![Vec::new()];
+        let mut owners = (0..partitions).map(PartitionId).collect();
+        let (mut known, mut limits) = (0, stored.limits_of_key(0, &conditions));
+        loop {
+            if known == stored.partition_keys {
+                owners = prefixes
+                    .iter()
+                    .map(|key| codec::partition_of(key, partitions))
+                    .sorted()
+                    .dedup()
+                    .collect();
+            }
+            let Some(values) = limits.values.take_if(|it| it.len() * prefixes.len() <= MAX_RANGES)
+            else {
+                break;
+            };
+            prefixes = prefixes
+                .iter()
+                .cartesian_product(values)
+                .map(|(prefix, value)| [&prefix[..], &value].concat())
+                .collect();
+            known += 1;
+            limits = stored.limits_of_key(known, &conditions);
+        }
+        let ranges = prefixes.iter().map(|prefix| limits.range(prefix));
+        let ranges = ranges.filter(|range| range.reaches(&range.start)).collect_vec();
+        // The ranges leave only the later columns to a skip scan, and a list too long for them.
+        let first_left = known + usize::from(limits.values.is_none());
+        let wanted = (0..stored.keys.len()).map(|place| {
+            (place >= first_left).then(|| stored.limits_of_key(place, &conditions).stretches())?
+        });
+        let is_whole = ranges == [KeyRange::all()];
+        Ok(Self {
+            stored: Arc::clone(stored),
+            projection: projection.iter().copied().chain(expiry.map(|it| it.column)).collect(),
+            expiry: expiry.map(|expiry| Expiry { column: projection.len(), ..expiry }),
+            schema: Arc::new(stored.schema.project(projection).map_err(Error::internal)?),
+            ranges,
+            fixes_keys: known > 0,
+            skip: SkipScan::new(&stored.key_types, wanted.collect()),
+            tests: if is_whole { stored.tests(relation, &conditions) } else { Vec::new() },
+            sketches: None,
+            partitions: owners,
+            memory: unlimited(),
+            deferred: deferred.map(|it| (it.clone(), partitions)),
+        })
+    }
+
+    /// Has the deferred rows that it combines reserve from a budget.
+    #[must_use]
+    pub fn within(self, memory: Budget) -> Self {
+        Self { memory, ..self }
+    }
+
+    /// Lets it make and use sketches, after which its rows come in no order.
+    #[must_use]
+    pub fn with_sketches(self, sketches: Arc<Sketches>) -> Self {
+        Self { sketches: Some(sketches), ..self }
+    }
+
+    /// The partitions that may hold wanted rows.
+    pub fn partitions(&self) -> Vec<PartitionId> {
+        self.partitions.clone()
+    }
+
+    /// Where the rows are stored, if this read has to combine all that waits in one of these queues.
+    pub fn whole_deferred(&self, queues: &BTreeSet<ArrangementId>) -> Option<ArrangementId> {
+        let is_whole = self.deferred.as_ref().is_some_and(|it| it.0.is_whole(&self.ranges, queues));
+        is_whole.then_some(self.stored.state)
+    }
+
+    /// Whether it has a value for the first key, and so reads a few stretches of entries.
+    pub fn fixes_keys(&self) -> bool {
+        self.fixes_keys
+    }
+
+    /// Whether it may pass over any number of entries between those that it gives.
+    pub fn skips(&self) -> bool {
+        self.skip.is_some()
+    }
+
+    /// Whether it needs no disk, no slow expression, and no rows that wait in one of these queues.
+    pub fn is_at_hand(&self, state: &dyn StateRead, queues: &BTreeSet<ArrangementId>) -> bool {
+        self.stored.mapper.is_tame
+            && self.deferred.as_ref().is_none_or(|(it, _)| !queues.contains(&it.queue()))
+            && self.stored.arrangements().into_iter().all(|id| state.is_in_memory(id))
+    }
+
+    /// The rows of some partitions, unless those have over `limit` entries or rows, or wide ones.
+    pub fn few_rows(
+        &self,
+        states: &[Arc<dyn StateRead>],
+        limit: usize,
+    ) -> Result<Option<Vec<RecordBatch>>> {
+        let (mut batches, mut entries, mut bytes, mut rows) = (Vec::new(), 0, 0, 0);
+        for state in states {
+            let mut chunk = Chunk::default();
+            self.scan(&**state, &mut |_, key, value| {
+                (entries, bytes) = (entries + 1, bytes + key.len() + value.len());
+                if entries > limit || bytes > FEW_BYTES {
+                    return Next::Stop;
+                }
+                chunk.keys.push(key);
+                chunk.values.push(value);
+                Next::Continue
+            })?;
+            let mut keep = |batch: RecordBatch| {
+                rows += batch.num_rows();
+                batches.push(batch);
+                rows <= limit
+            };
+            let mut take = |chunk| self.emit(chunk, &mut keep);
+            if entries > limit
+                || bytes > FEW_BYTES
+                || !(chunk.keys.is_empty() || self.stored.resolve(&**state, chunk, &mut take)?)
+            {
+                return Ok(None);
+            }
+        }
+        let bytes: usize = batches.iter().map(size_bytes).sum();
+        Ok(Some(batches).filter(|_| bytes <= 2 * FEW_BYTES))
+    }
+
+    /// Gives one partition's rows to `emit`, until it returns false.
+    pub fn rows(
+        &self,
+        state: &dyn StateRead,
+        emit: &mut dyn FnMut(RecordBatch) -> bool,
+    ) -> Result<()> {
+        let mut take = |chunk| self.emit(chunk, emit);
+        scan_chunks(|visit| self.scan(state, visit), |it| self.stored.resolve(state, it, &mut take))
+    }
+
+    /// Decodes entries, and returns whether `emit` wants more.
+    fn emit(&self, chunk: Chunk, emit: &mut dyn FnMut(RecordBatch) -> bool) -> Result<bool> {
+        let entries = chunk.keys.iter().zip(chunk.values.iter());
+        let widest_bytes = entries.map(|(key, value)| key.len() + value.len()).max();
+        let mut errors = Errors::new();
+        let mut rows = self.stored.decode(chunk, &self.projection, &mut errors)?;
+        if let Some((error, _)) = errors.pop_first() {
+            return Err(error);
+        }
+        if let Some(expiry) = self.expiry {
+            rows = expiry.unexpired(&rows)?;
+            rows.columns.pop();
+        }
+        if rows.weights.iter().all(|&weight| weight == 1) {
+            return Ok(rows.is_empty() || emit(self.record_batch(rows)?));
+        }
+        let copies =
+            rows.weights.iter().zip(0..).flat_map(|(&weight, row)| (0..weight).map(move |_| row));
+        let batch_rows = CHUNK_BYTES / widest_bytes.unwrap_or(0).max(1);
+        for copies in &copies.chunks(batch_rows.clamp(1, BATCH_ROWS)) {
+            if !emit(self.record_batch(rows.take(&copies.collect::<Vec<u32>>()))?) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn scan(&self, state: &dyn StateRead, visit: &mut Visit) -> Result<()> {
+        let deferred = self.deferred.as_ref().filter(|_| self.stored.index.is_none());
+        let Some((deferred, partitions)) = deferred else { return self.search(state, visit) };
+        let source = Source { state, partitions: *partitions, memory: &self.memory };
+        let (edits, _reserved) = deferred.edits(source, &self.ranges)?;
+        if self.tests.is_empty() || edits.is_empty() {
+            return edits.scan_over(|visit| self.search(state, visit), &self.ranges, visit);
+        }
+        // A sketch knows only what is stored, so every edited entry is a candidate.
+        let mut next = Next::Continue;
+        self.search(state, &mut |range, key, value| {
+            if edits.get(key).is_none() {
+                next = visit(range, key, value);
+            }
+            next
+        })?;
+        match next {
+            Next::Continue => edits.scan_over(|_| Ok(()), &self.ranges, visit),
+            _ => Ok(()),
+        }
+    }
+
+    /// Visits the stored entries that may be wanted.
+    fn search(&self, state: &dyn StateRead, visit: &mut Visit) -> Result<()> {
+        let (stored, id) = (&*self.stored, self.stored.index.unwrap_or(self.stored.state));
+        let mut sketches = self.sketches.as_deref().filter(|_| !self.tests.is_empty());
+        if let (Some(skip), Some(_)) = (&self.skip, sketches)
+            && (state.stored_bytes(id..id.next()) < MIN_SKETCHED_BYTES || skip.pays(state, id)?)
+        {
+            sketches = None;
+        }
+        let measures = self.tests.iter().map(|test| -> Box<Measure> {
+            Box::new(move |scan, readings| test.measure(stored, scan, readings))
+        });
+        let measures = measures.collect_vec();
+        let tests = self.tests.iter().zip(&measures);
+        let tests = tests.map(|(it, measure)| Test { name: it.name, measure, wanted: &it.wanted });
+        let tests = tests.collect_vec();
+        let guide = self
+            .skip
+            .as_ref()
+            .map(|skip| -> Box<Guide> { Box::new(move |key, target| skip.guide(key, target)) });
+        let search = Search { guide: guide.as_deref(), tests: sketches.map(|it| (it, &tests[..])) };
+        state.search(id, &self.ranges, search, visit)
+    }
+
+    fn record_batch(&self, rows: Batch) -> Result<RecordBatch> {
+        let count = rows.len();
+        batch_of(&self.schema, rows.columns, count)
+    }
+}

@@ -1,0 +1,226 @@
+//! What an owner tells the meta group of each view: its rows, its cost and its errors.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidemark_base::{CohortId, Error, RelationId, Result, Set, Timestamp};
+use tidemark_catalog::{Backlog, SUSPENDED, ViewReport};
+use tidemark_state::KeyRange;
+
+use crate::operators::arrangement::Overlay;
+use crate::operators::errors;
+use crate::plan::errors_of;
+use crate::plan::task::{Task, TaskId, Work};
+use crate::row::meter::Charge;
+use crate::runtime::backlog::{Ledger, Unplanned};
+use crate::runtime::deferral::marks_of;
+use crate::runtime::import::{Import, exchange_fault};
+use crate::{Plan, Step};
+
+type ViewErrors = Vec<(RelationId, Error)>;
+
+/// What each task did in one epoch and partition.
+pub(crate) struct Tally {
+    /// In nanoseconds, which add and divide far quicker than durations.
+    spent: Vec<u64>,
+    /// The same for each reader whose charges this partition was sent.
+    spent_by_readers: Vec<Vec<u64>>,
+    /// Of the tasks that end a view.
+    pub row_deltas: Vec<i64>,
+    /// Of the tasks that took changes from a view with a retention: that view, and the least time.
+    pub oldest: BTreeMap<TaskId, (RelationId, Timestamp)>,
+    /// Why the views that rest on a task are suspended.
+    faults: BTreeMap<TaskId, Error>,
+    /// The tasks that failed and have no queue, so that this attempt must not commit.
+    lost: BTreeSet<TaskId>,
+}
+
+impl Tally {
+    pub fn new(tasks: usize) -> Self {
+        Self {
+            spent: vec![0; tasks],
+            row_deltas: vec![0; tasks],
+            spent_by_readers: Vec::new(),
+            oldest: BTreeMap::new(),
+            faults: BTreeMap::new(),
+            lost: BTreeSet::new(),
+        }
+    }
+
+    pub fn charge(&mut self, plan: &Plan, charges: Vec<Charge>) {
+        share_out(plan, charges, &mut self.spent);
+    }
+
+    /// Takes in all of one reader's charges.
+    pub fn charge_reader(&mut self, plan: &Plan, charges: Vec<Charge>) {
+        let mut spent = vec![0; self.spent.len()];
+        share_out(plan, charges, &mut spent);
+        self.spent_by_readers.push(spent);
+    }
+
+    /// Suspends the views that rest on a task whose input has been queued.
+    pub fn suspend(&mut self, task: TaskId, why: Error) {
+        self.faults.insert(task, why);
+    }
+
+    /// The same for a task whose input is gone.
+    pub fn lose(&mut self, task: TaskId, why: Error) {
+        self.suspend(task, why);
+        self.lost.insert(task);
+    }
+
+    /// A report for each view, and for each readable one that rests on a task with errors, the
+    /// earliest such task's.
+    pub fn reports(
+        mut self,
+        step: &Step,
+        overlay: &mut Overlay,
+        ledger: &Ledger,
+    ) -> Result<(Vec<ViewReport>, ViewErrors)> {
+        let plan = &*step.plan;
+        for (gate, why) in &ledger.faults {
+            plan.gates[*gate].delays.iter().for_each(|&task| self.suspend(task, why.clone()));
+        }
+        let mut sites = BTreeMap::new();
+        for &cohort in &plan.cohorts {
+            let errors = errors::first_of_each_site(&overlay.arrangement(errors_of(cohort)))?;
+            sites.extend(errors.into_iter().map(|(site, it)| ((Some(cohort), Some(site)), it)));
+        }
+        verify_deferred(step, overlay, &mut sites)?;
+        let mut importing = Vec::new();
+        for task in plan.tasks.iter().filter(|task| matches!(task.work, Work::SlicedImport(_))) {
+            let is_source_behind =
+                plan.gates.of(task.inputs[0]).any(|it| ledger.headers.contains_key(&it));
+            if is_source_behind || !Import::is_done(&overlay.arrangement(task.state))? {
+                importing.push(task.cohort);
+            }
+        }
+        for (&task, heritage) in &plan.heritages {
+            if !Import::is_done(&overlay.arrangement(heritage.cursor))? {
+                importing.push(plan.tasks[task].cohort);
+            }
+        }
+        // Several tasks may work on one vertex. A keyed table's state is its own.
+        let mut counted = Set::with_capacity_and_hasher(plan.tasks.len(), Default::default());
+        let size = |task: &Task| match task.cohort.is_some() && counted.insert(task.state) {
+            true => overlay.stored_bytes(task.state),
+            false => 0,
+        };
+        let mut sizes: Vec<_> = plan.tasks.iter().map(size).collect();
+        for by_task in self.spent_by_readers.iter_mut().chain([&mut self.spent, &mut sizes]) {
+            let shared = by_task.iter_mut().zip(&plan.sharers).filter(|(_, views)| **views > 1);
+            shared.for_each(|(amount, views)| *amount /= u64::from(*views));
+        }
+        let (mut reports, mut view_errors) = (Vec::with_capacity(plan.views.len()), Vec::new());
+        let has_errors = !(sites.is_empty() && self.faults.is_empty());
+        let late = plan.shown_since.iter().filter_map(|(task, cutoff)| {
+            self.oldest.get(task).is_some_and(|(_, time)| time < cutoff).then_some(task)
+        });
+        let late: Vec<_> = late.chain(&ledger.doubted).collect();
+        for (&last, tasks) in &plan.views {
+            let (&Work::View { id, ref name, ref stored, .. }, Some(cohort)) =
+                (&plan.tasks[last].work, plan.tasks[last].cohort)
+            else {
+                continue;
+            };
+            let raised =
+                |task: &TaskId| sites.get(&(plan.tasks[*task].cohort, plan.tasks[*task].site));
+            let suspects = if has_errors { &tasks[..] } else { &[] };
+            let errors = || suspects.iter().filter_map(|it| self.faults.get(it).or(raised(it)));
+            let suspension = errors().find(|error| error.code == SUSPENDED);
+            let is_served = plan.relations.get(&id).is_some_and(|(served, _)| *served == last);
+            let may_count_late = is_served
+                && !plan.fenced.contains(&id)
+                && late.iter().any(|task| tasks.binary_search(task).is_ok());
+            // Its fence comes with the next epoch, for which its readers must wait.
+            let unfenced = Backlog { rows: 0, bytes: 0, since: step.now, is_in_order: false };
+            let backlog = backlog_of(tasks, plan, ledger).or(may_count_late.then_some(unfenced));
+            if is_served {
+                // What a view that is behind has raised may be of a half-done change.
+                let behind = || backlog.map(|_| Backlog::error(name));
+                let error =
+                    suspension.cloned().or_else(behind).or_else(|| errors().next().cloned());
+                view_errors.extend(error.map(|error| (id, error)));
+            }
+            let too_large = exchange_fault((step, overlay), (id, name, stored))?;
+            let share = |by_task: &Vec<u64>| tasks.iter().map(|&task| by_task[task]).sum::<u64>();
+            let time = |spent| Duration::from_nanos(share(spent));
+            let by_readers: Vec<_> = self.spent_by_readers.iter().map(time).collect();
+            let is_own =
+                |task: &TaskId| plan.tasks[*task].cohort == Some(cohort) && tasks.contains(task);
+            let oldest = self.oldest.iter().filter(|(task, _)| is_own(task));
+            reports.push(ViewReport {
+                id,
+                cohort,
+                row_delta: self.row_deltas[last],
+                cpu: time(&self.spent),
+                readers_cpu: by_readers.iter().sum(),
+                slowest_reader: by_readers.into_iter().max().unwrap_or_default(),
+                state_bytes: share(&sizes),
+                is_importing: importing.contains(&Some(cohort)) || too_large.is_some(),
+                oldest: oldest.map(|(_, oldest)| *oldest).collect(),
+                suspension: suspension.cloned().or(too_large),
+                is_damaged: self.lost.iter().any(|task| tasks.binary_search(task).is_ok()),
+                is_busy: !is_served && backlog.is_some(),
+                backlog: backlog.filter(|_| is_served),
+                may_count_late,
+            });
+        }
+        for (&cohort, Unplanned { error, views, tasks }) in &plan.unplanned {
+            let (suspension, backlog) = (Some(error.clone()), backlog_of(tasks, plan, ledger));
+            let report = ViewReport {
+                cohort,
+                suspension,
+                backlog,
+                is_importing: true,
+                ..Default::default()
+            };
+            reports.extend(views.iter().map(|&id| ViewReport { id, ..report.clone() }));
+            view_errors.extend(views.iter().map(|&id| (id, error.clone())));
+        }
+        Ok((reports, view_errors))
+    }
+}
+
+/// Groups that lack deferred rows may raise errors that they would not with them. In the epoch in which
+/// one comes near its limit, it may also be the other way round.
+fn verify_deferred(
+    step: &Step,
+    overlay: &Overlay,
+    sites: &mut BTreeMap<(Option<CohortId>, Option<u64>), Error>,
+) -> Result<()> {
+    for task in step.plan.views.keys().map(|&id| &step.plan.tasks[id]) {
+        if let Work::View { stored, .. } = &task.work
+            && overlay.owed.targets.contains(&stored.state)
+            && (sites.remove(&(task.cohort, task.site)).is_some()
+                || marks_of(overlay, stored.state).is_edited())
+        {
+            let all = [KeyRange::all()];
+            let error = stored.first_error(|it| {
+                step.plan.scan((overlay, step.partitions), stored.state, &all, it)
+            })?;
+            sites.extend(error.map(|error| ((task.cohort, task.site), error)));
+        }
+    }
+    Ok(())
+}
+
+/// All that waits for some ascending tasks.
+fn backlog_of(tasks: &[TaskId], plan: &Plan, ledger: &Ledger) -> Option<Backlog> {
+    let delays = |id| plan.gates[id].delays.iter().any(|task| tasks.binary_search(task).is_ok());
+    let own = ledger.headers.iter().filter(|(id, _)| delays(**id)).map(|(_, header)| {
+        let (rows, bytes) = header.size();
+        Backlog { rows, bytes, since: header.since, is_in_order: false }
+    });
+    own.reduce(Backlog::plus)
+}
+
+/// Lays each charge on the tasks that read its expression, or else on its own.
+fn share_out(plan: &Plan, charges: Vec<Charge>, spent: &mut [u64]) {
+    for charge in charges {
+        let payers = charge.expr.and_then(|expr| plan.payers.get(&(charge.task, expr)));
+        let payers = payers.map_or(std::slice::from_ref(&charge.task), Vec::as_slice);
+        let each = charge.spent.as_nanos() as u64 / payers.len().max(1) as u64;
+        payers.iter().for_each(|&payer| spent[payer] += each);
+    }
+}

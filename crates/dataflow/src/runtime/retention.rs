@@ -1,0 +1,266 @@
+//! Retention on views: which stored rows no view will show again, and freeing them.
+//!
+//! Readers hide a view's expired rows by their epoch's time. A stored vertex has a [`Lifetime`] if
+//! all that rests on it are views with a retention, and one of its columns is their time column or
+//! a finer time that it is bucketed from. Its expired rows are *frozen*: a change to one is dropped,
+//! so a late row never starts a group again from nothing. A [`Sweep`] then deletes them at leisure.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use arrow::array::ArrayRef;
+use arrow::datatypes::DataType;
+use datafusion::logical_expr::Expr;
+use tidemark_base::{ArrangementId, RelationId, Result, Timestamp, codec as stored};
+use tidemark_catalog::{Relation, Retention};
+use tidemark_state::{KeyRange, Next};
+
+use crate::operators::arrangement::{Chunk, Overlay};
+use crate::plan::task::TaskId;
+use crate::row::bucket::Bucket;
+use crate::runtime::read::Store;
+use crate::{
+    Batch, Context, Edits, Entries, Expiry, Graph, Output, Vertex, VertexId, codec, position_of,
+};
+
+/// The arrangement of a vertex that holds the cursors of its others.
+const CURSORS: u64 = Context::ARRANGEMENTS as u64 - 1;
+/// An aggregate's groups, and the two arrangements of its ordered extremes, begin with its keys.
+const GROUP_ARRANGEMENTS: u8 = 3;
+/// How many entries of one arrangement an epoch looks at. It is more while many are expired.
+const MIN_QUOTA: usize = 4 << 10;
+const MAX_QUOTA: usize = 512 << 10;
+const MAX_SWEPT_BYTES: usize = 16 << 20;
+/// After a whole pass, the next waits for this fraction of the retention.
+const PAUSES_PER_RETENTION: u32 = 16;
+
+/// No view needs a row whose time in `column` is older than `retention`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Lifetime {
+    pub(crate) column: usize,
+    retention: Retention,
+}
+
+impl Lifetime {
+    pub(crate) fn of(view: &Relation) -> Option<Self> {
+        view.time_column.zip(view.retention).map(|(column, retention)| Self { column, retention })
+    }
+
+    /// Those of some rows that have expired by the second time, and had not by the first.
+    pub(crate) fn expired_between(self, rows: &Batch, [from, to]: [Timestamp; 2]) -> Result<Batch> {
+        let times = &rows.columns[self.column];
+        let is_date = *times.data_type() == DataType::Date32;
+        let expired =
+            |clock| Expiry::new(self.column, is_date, self.retention, clock).expired(times);
+        Ok(rows.take(&Vec::from_iter((&expired(to)? & &!&expired(from)?).set_indices_u32())))
+    }
+}
+
+/// Of the vertices that some views rest on, those whose rows are not needed for ever.
+pub(crate) fn lifetimes(
+    graph: &Graph,
+    views: &[(&Arc<Relation>, &Output)],
+) -> BTreeMap<VertexId, Lifetime> {
+    let mut needs = Needs::default();
+    for (view, output) in views {
+        let need = below(graph, Lifetime::of(view), &output.columns, output.vertex);
+        needs.add(output.vertex, need);
+        // An index has the vertex's keys, in their places.
+        if let Some(index) = output.index {
+            needs.add(index, need.filter(|need| need.column < graph.rows(index).types.len()));
+        }
+    }
+    for id in (0..graph.vertices.len()).rev().map(VertexId) {
+        let Some(&own) = needs.0.get(&id) else { continue };
+        match graph.vertex(id) {
+            Vertex::Map { input, columns, .. } => {
+                needs.add(*input, below(graph, own, columns, *input))
+            }
+            Vertex::Aggregate(it) => needs.add(it.input, below(graph, own, &it.keys, it.input)),
+            Vertex::Rollup(it) => {
+                let Vertex::Aggregate(facts) = graph.vertex(it.facts) else { continue };
+                let need = below(graph, own, &it.keys, it.facts);
+                needs.add(it.facts, need.filter(|need| need.column < facts.keys.len()));
+                needs.add(it.dimension, None);
+            }
+            vertex @ (Vertex::Arrange { .. } | Vertex::Union(_)) => {
+                vertex.inputs().into_iter().for_each(|input| needs.add(input, own));
+            }
+            Vertex::Operator { inputs, operator } => {
+                inputs.iter().for_each(|&input| needs.add(input, operator.lifetime()));
+            }
+            vertex => vertex.inputs().into_iter().for_each(|input| needs.add(input, None)),
+        }
+    }
+    needs.0.into_iter().filter_map(|(id, need)| Some((id, need?))).collect()
+}
+
+impl Graph {
+    /// Whether a view's expired rows are deleted by keys that a fresh row can have too.
+    pub fn is_swept_by_key(&self, view: &Arc<Relation>) -> bool {
+        lifetimes(self, &[(view, &self.outputs[&view.id])]).iter().any(|(id, need)| {
+            matches!(self.vertex(*id), Vertex::Arrange { keys, is_unique: true, .. }
+                if !keys.contains(&need.column))
+        })
+    }
+
+    /// The streams whose expired rows reach only those of a view's rows that have expired too.
+    pub fn expires_with(&self, view: &Arc<Relation>) -> BTreeSet<RelationId> {
+        let needs = lifetimes(self, &[(view, &self.outputs[&view.id])]);
+        let is_kept = |id, stream: &Relation| {
+            let both = needs.get(&id).zip(Lifetime::of(stream));
+            both.is_some_and(|(need, kept)| {
+                need.column == kept.column && need.retention.is_within(kept.retention)
+            })
+        };
+        let streams = self.vertices().filter_map(|(id, vertex)| match vertex {
+            Vertex::Source(it) if it.is_stream() => Some((it.id, is_kept(id, it))),
+            _ => None,
+        });
+        let (kept, others): (Vec<_>, Vec<_>) = streams.partition(|it| it.1);
+        kept.into_iter().map(|it| it.0).filter(|id| !others.contains(&(*id, false))).collect()
+    }
+}
+
+/// `None` is for ever.
+#[derive(Default)]
+struct Needs(BTreeMap<VertexId, Option<Lifetime>>);
+
+impl Needs {
+    fn add(&mut self, vertex: VertexId, need: Option<Lifetime>) {
+        let known = self.0.entry(vertex).or_insert(need);
+        let both = known.zip(need).filter(|(known, need)| known.column == need.column);
+        *known = both.map(|(a, b)| Lifetime { retention: a.retention.covering(b.retention), ..a });
+    }
+}
+
+/// The same need of `input`, from which `columns` are made. A bucket starts no later than its rows,
+/// so an expired row belongs to an expired bucket.
+fn below(
+    graph: &Graph,
+    need: Option<Lifetime>,
+    columns: &[Expr],
+    input: VertexId,
+) -> Option<Lifetime> {
+    let (need, types) = (need?, &graph.rows(input).types);
+    let time = columns.get(need.column)?;
+    let column = position_of(time).or_else(|| Some(Bucket::of(time, types)?.column))?;
+    Some(Lifetime { column, ..need })
+}
+
+/// Deletes the expired rows of one stored vertex, a stretch of keys an epoch.
+#[derive(Debug)]
+pub(crate) struct Sweep {
+    store: Store,
+    lifetime: Lifetime,
+    is_date: bool,
+    /// The tasks of the views that are read from the vertex.
+    pub views: Vec<TaskId>,
+}
+
+/// Where a sweep goes on, when, and how far.
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+struct Cursor {
+    key: Vec<u8>,
+    not_before: Timestamp,
+    quota: usize,
+}
+
+impl Sweep {
+    /// `None` if the vertex cannot let rows go: a group lives on unless its time is among its keys.
+    pub fn new(graph: &Graph, vertex: VertexId, store: Store, lifetime: Lifetime) -> Option<Self> {
+        let can_expire = match &store {
+            Store::Groups(schema) => lifetime.column < schema.key_types.len(),
+            Store::Rows(_) => true,
+            Store::Table(_) | Store::Top(_) => false,
+        };
+        let is_date = graph.rows(vertex).types[lifetime.column] == DataType::Date32;
+        can_expire.then_some(Self { store, lifetime, is_date, views: Vec::new() })
+    }
+
+    pub fn expiry(&self, now: Timestamp) -> Expiry {
+        Expiry::new(self.lifetime.column, self.is_date, self.lifetime.retention, now)
+    }
+
+    pub fn retention(&self) -> Retention {
+        self.lifetime.retention
+    }
+
+    /// Deletes what has expired by `clock`, and returns those entries of the vertex's rows.
+    pub fn run(
+        &self,
+        overlay: &mut Overlay,
+        state: ArrangementId,
+        (clock, now): (Timestamp, Timestamp),
+    ) -> Result<Chunk> {
+        if matches!(self.store, Store::Groups(_)) {
+            (1..GROUP_ARRANGEMENTS)
+                .try_for_each(|it| self.sweep(overlay, state, it, (clock, now)).map(drop))?;
+        }
+        self.sweep(overlay, state, 0, (clock, now))
+    }
+
+    fn sweep(
+        &self,
+        overlay: &mut Overlay,
+        state: ArrangementId,
+        number: u8,
+        (clock, now): (Timestamp, Timestamp),
+    ) -> Result<Chunk> {
+        let (swept, cursors) =
+            (ArrangementId(state.0 + u64::from(number)), ArrangementId(state.0 + CURSORS));
+        let mut cursor = Ok(Cursor::default());
+        overlay
+            .arrangement(cursors)
+            .get_many(&[&[number]], |_, it| cursor = stored::from_slice(it))?;
+        let Cursor { key: start, not_before, quota } = cursor?;
+        if now < not_before {
+            return Ok(Chunk::default());
+        }
+        // This epoch may have put a fresh row under the key of an expired one.
+        let (quota, mut seen, mut next) =
+            (quota.clamp(MIN_QUOTA, MAX_QUOTA), Chunk::default(), None);
+        overlay.arrangement(swept).scan(&[KeyRange { start, end: None }], |_, key, value| {
+            if seen.keys.len() == quota
+                || seen.keys.size_bytes() + seen.values.size_bytes() > MAX_SWEPT_BYTES
+            {
+                next = Some(key.to_vec());
+                return Next::Stop;
+            }
+            seen.keys.push(key);
+            seen.values.push(value);
+            Next::Continue
+        })?;
+        let (mut expired, mut edits) = (Chunk::default(), Edits::default());
+        for row in self.expiry(clock).expired(&self.times(&seen)?)?.set_indices() {
+            expired.keys.push(seen.keys.get(row));
+            expired.values.push(seen.values.get(row));
+            edits.delete(seen.keys.get(row));
+        }
+        overlay.arrangement(swept).write(edits);
+        let quota = if expired.keys.len() * 8 > seen.keys.len() { quota * 2 } else { quota / 2 };
+        let pause = self.lifetime.retention.length() / PAUSES_PER_RETENTION;
+        let pause_us =
+            next.as_ref().map_or(i64::try_from(pause.as_micros()).unwrap_or(i64::MAX), |_| 0);
+        let not_before = Timestamp(now.0.saturating_add(pause_us));
+        let mut edits = Edits::default();
+        edits.put(
+            &[number],
+            &stored::to_vec(&Cursor { key: next.unwrap_or_default(), not_before, quota }),
+        );
+        overlay.arrangement(cursors).write(edits);
+        Ok(expired)
+    }
+
+    fn times(&self, Chunk { keys, values, .. }: &Chunk) -> Result<ArrayRef> {
+        let column = self.lifetime.column;
+        let mut columns = match &self.store {
+            Store::Groups(schema) => {
+                codec::decode_keys(&schema.key_types[..=column], &mut keys.slices())?
+            }
+            Store::Rows(rows) => rows.decode(&Entries(keys.joined_with(values)))?.columns,
+            Store::Table(_) | Store::Top(_) => unreachable!("they have no sweep"),
+        };
+        Ok(columns.swap_remove(column))
+    }
+}
