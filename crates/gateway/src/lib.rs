@@ -7,7 +7,6 @@ mod accept;
 mod admission;
 mod batching;
 mod connection;
-mod copy;
 mod flight;
 mod freshness;
 mod http;

@@ -15,13 +15,13 @@ use parking_lot::Mutex;
 use tidemark_base::{Code, Epoch, Error, Reservation, Result};
 use tidemark_catalog::access::{Privilege, Rights, User};
 use tidemark_catalog::{Column, ColumnType, Relation};
+use tidemark_ingest::copy::{Encoder, Options};
 use tidemark_node::{Changes, Node, Snapshot};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Shared;
 use crate::connection::offload;
-use crate::copy::{Encoder, Options};
 use crate::postgres::{COPY_DATA, put_message};
 use crate::value::{ColumnWriter, Zone};
 

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::Relation;
+use tidemark_ingest::rows::find_columns;
 use tidemark_sql::allowing_for_zone;
 
 use super::draft::is_provisional;
 use super::{Connection, NOTICE};
-use crate::copy::find_columns;
 use crate::lease::announce;
 use crate::statement::Definition::{self, *};
 use crate::statement::Needless;

@@ -52,12 +52,12 @@ use tidemark_base::stop::RaiseOnDrop;
 use tidemark_base::{Code, Epoch, Error, Position, RegionId, Result, Stop};
 use tidemark_catalog::Column;
 use tidemark_catalog::access::User;
+use tidemark_ingest::copy::{Decoder, Options};
 use tidemark_node::Saved;
 use tidemark_query::Rows;
 
 use crate::Shared;
 use crate::admission::Admitted;
-use crate::copy::{Decoder, Options};
 use crate::statement::{self, Statement};
 use crate::subscription::Subscription;
 use contention::Contention;
@@ -65,7 +65,7 @@ pub use lists::{find as list_parameters, list};
 pub use parking::Parking;
 pub use plan::Prepared;
 pub use repeats::WRONG_ROW_COUNT;
-pub use settings::{ISOLATION_LEVELS, Settings, is_utf8};
+pub use settings::{ISOLATION_LEVELS, Settings};
 pub use transaction::Block;
 use transaction::Transaction;
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Code, Epoch, Error, Result};
+use tidemark_ingest::copy::is_utf8;
 use tidemark_node::Setting;
 use tidemark_storage::MAX_NAME_BYTES;
 
@@ -228,12 +229,6 @@ pub fn invalid_value(name: &str, value: &str) -> Error {
 
 pub fn isolation_level(text: &str) -> Option<&'static str> {
     ISOLATION_LEVELS.into_iter().find(|level| level.eq_ignore_ascii_case(text))
-}
-
-/// Whether bytes in this encoding can be taken as they come. `SQL_ASCII` asks for no conversion.
-pub fn is_utf8(encoding: &str) -> bool {
-    let encoding = encoding.trim_matches('\'');
-    ["UTF8", "UTF-8", "UNICODE", "SQL_ASCII"].iter().any(|name| name.eq_ignore_ascii_case(encoding))
 }
 
 /// The order of day and month does not matter, as dates that depend on it are refused.

@@ -122,7 +122,7 @@ impl Unsaved {
 
     pub fn push(&mut self, target: Target, rows: RecordBatch) -> Result<()> {
         let table = &target.table;
-        WriteBuilder::check(table, &rows)?;
+        tidemark_ingest::rows::check(table, &rows)?;
         if target.is_by_key {
             self.list_keys(table, &rows)?;
         } else {

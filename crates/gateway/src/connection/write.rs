@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{RecordBatch, new_null_array};
+use arrow::array::RecordBatch;
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
 use tidemark_base::{Code, Epoch, Error, Result, env};
 use tidemark_catalog::access::Privilege;
 use tidemark_catalog::{Op, Relation, TransactionId};
+use tidemark_ingest::copy::Decoder;
+use tidemark_ingest::rows::{find_columns, widened};
 use tidemark_node::{Snapshot, check_bindings};
 use tidemark_query::Action;
 use tidemark_sql::batch::size_bytes;
@@ -21,7 +23,6 @@ use super::own_rows::is_by_key;
 use super::plan::{Running, is_made_from_itself};
 use super::unsaved::{Target, Unsaved};
 use super::{Block, Connection, Prepared, Reply, WARNING, offload};
-use crate::copy::{Decoder, find_columns};
 use crate::statement::Statement;
 
 /// More than this is decoded and encoded off the threads that serve sockets.
@@ -428,15 +429,6 @@ fn tag_of(write: &Statement) -> &'static str {
         Some(ast::Statement::Delete(_)) => "DELETE",
         _ => "INSERT 0",
     }
-}
-
-/// The rows with NULL in the columns that their table has gained.
-fn widened(rows: RecordBatch, table: &Relation) -> Result<RecordBatch> {
-    let gained = table.columns.iter().skip(rows.num_columns());
-    let nulls = gained.map(|column| new_null_array(&column.data_type.arrow(), rows.num_rows()));
-    let columns = rows.columns().iter().cloned().chain(nulls);
-    // A NULL that the table forbids has its own error.
-    RecordBatch::try_from_iter(columns.map(|column| ("", column))).map_err(Error::internal)
 }
 
 /// What an INSERT says of each column of the rows that it replaces.

@@ -12,6 +12,7 @@ use datafusion::common::ScalarValue;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Column, ColumnType};
+use tidemark_ingest::arrays::{check_parameters, normalize};
 use tidemark_node::Saved;
 use tidemark_query::{Kept, Rows, Working};
 use tidemark_sql::batch::size_bytes;
@@ -19,7 +20,6 @@ use tokio::sync::OwnedMutexGuard;
 use tonic::{Request, Status};
 
 use super::batches::Incoming;
-use super::ingest::{check_parameters, normalize};
 use super::receipt::Receipt;
 use super::socket::Peer;
 use super::status;

@@ -9,13 +9,13 @@ use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
 use tidemark_base::{Code, Error, Result};
+use tidemark_ingest::copy::{Decoder, Encoder, Options};
 
 use super::extended::no_such_statement;
 use super::types::Formats;
 use super::wire::{COPY_DATA, violation};
 use super::{Client, wait};
 use crate::connection::{Output, Reply};
-use crate::copy::{Decoder, Encoder, Options};
 use crate::subscription::Subscription;
 use crate::value::{ColumnWriter, Format, excerpt};
 

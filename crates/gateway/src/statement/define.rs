@@ -2,6 +2,7 @@
 
 use tidemark_base::{Code, Error, NodeId, Result};
 use tidemark_catalog::{Column, ColumnType, Kind, MAX_COLUMNS, Relation, Retention};
+use tidemark_ingest::rows::find_columns;
 use tidemark_node::{Setting, ViewOptions};
 use tidemark_sql::sqlparser::ast::{self, ColumnOption, TableConstraint};
 use tidemark_sql::{column_type, identifier, refusal};
@@ -10,7 +11,6 @@ use super::lexer::{Lexer, Token};
 use super::{
     Definition, Statement, column_list, planned, quote, relation_name, session, with_data,
 };
-use crate::copy::find_columns;
 use crate::value::{excerpt, parse_duration, parse_retention};
 
 pub const MAX_NAME_BYTES: usize = 63;

@@ -14,17 +14,16 @@ use std::time::Duration;
 
 use tidemark_base::{Code, Epoch, Error, NodeId, RelationId, Reservation, Result};
 use tidemark_catalog::{Change, Column, Relation};
+use tidemark_ingest::copy::{Options, read_options};
 use tidemark_node::{Setting, ViewOptions};
 use tidemark_sql::sqlparser::ast;
 use tidemark_sql::{MAX_SQL_BYTES, lexer, refusal};
 
-use crate::copy::{Columns, Options};
 pub use access::AccessCommand;
 pub use define::TableAs;
-pub use lexer::unescape;
+pub use lexer::quote;
 use lexer::{Lexer, Token};
 pub use needless::Needless;
-pub use tidemark_catalog::MAX_COLUMNS;
 
 /// The most statements in one text.
 pub const MAX_STATEMENTS: usize = 100_000;
@@ -363,7 +362,7 @@ fn copy(lexer: &mut Lexer) -> Result<Statement> {
     } else {
         let (table, columns) = (relation_name(lexer)?, column_list(lexer)?);
         if lexer.words("from") {
-            let options = copy_options(lexer, true)?;
+            let options = read_options(lexer, true)?;
             return Ok(Statement::CopyFrom { table, columns, options });
         }
         let columns: Vec<_> = columns.iter().map(|name| quote(name)).collect();
@@ -374,7 +373,7 @@ fn copy(lexer: &mut Lexer) -> Result<Statement> {
         return Err(Error::unsupported("COPY of a statement that is not a query"));
     }
     lexer.expect_words("to")?;
-    Ok(Statement::CopyTo { query, options: copy_options(lexer, false)?, subscription })
+    Ok(Statement::CopyTo { query, options: read_options(lexer, false)?, subscription })
 }
 
 /// Reads `SUBSCRIBE [TO] view [AFTER EPOCH n]`, if that is what follows.
@@ -392,56 +391,6 @@ fn subscribe(lexer: &mut Lexer) -> Result<Option<(String, Option<Epoch>)>> {
     if lexer.is_at_end() { Ok(Some((view, after))) } else { Err(lexer.unexpected()) }
 }
 
-/// Reads from `STDIN` or `STDOUT` on.
-fn copy_options(lexer: &mut Lexer, is_input: bool) -> Result<Arc<Options>> {
-    if !lexer.words("stdin") && !lexer.words("stdout") {
-        let message = "COPY with a file or program on the server is not supported; \
-            use STDIN or STDOUT, as psql's \\copy does";
-        return Err(Code::NOT_SUPPORTED.error(message));
-    }
-    lexer.words("with");
-    let mut given = Vec::new();
-    if lexer.peek() == Token::Symbol(b'(') {
-        given = lexer.group(|lexer| {
-            let name = lexer.name()?;
-            let argument = match lexer.peek() {
-                Token::Symbol(b',' | b')') => Columns::NONE,
-                Token::Symbol(b'(') => Columns::Listed(lexer.group(Lexer::value)?),
-                _ if lexer.symbol(b'*') => Columns::All,
-                _ => Columns::Listed(vec![lexer.value()?]),
-            };
-            Ok((name, argument))
-        })?;
-    }
-    while !lexer.is_at_end() {
-        given.push(old_copy_option(lexer)?);
-    }
-    Options::new(given, is_input).map(Arc::new)
-}
-
-/// Reads an option in the syntax without parentheses, as in `CSV HEADER DELIMITER AS ';'`.
-fn old_copy_option(lexer: &mut Lexer) -> Result<(String, Columns)> {
-    for phrase in ["force quote", "force not null", "force null"] {
-        if lexer.words(phrase) {
-            let all = lexer.symbol(b'*');
-            let columns =
-                if all { Columns::All } else { Columns::Listed(lexer.list(Lexer::name)?) };
-            return Ok((phrase.replace(' ', "_"), columns));
-        }
-    }
-    let (before, name) = (*lexer, lexer.name()?);
-    match name.as_str() {
-        "csv" | "binary" => Ok(("format".into(), Columns::Listed(vec![name]))),
-        "header" | "freeze" => Ok((name, Columns::NONE)),
-        "delimiter" | "null" | "quote" | "escape" | "encoding" => {
-            lexer.words("as");
-            Ok((name, Columns::Listed(vec![lexer.value()?])))
-        }
-        "where" => Err(Error::unsupported("COPY with WHERE")),
-        _ => Err(before.unexpected()),
-    }
-}
-
 /// Reads the name of a table or view. They are all in the schema `public`.
 fn relation_name(lexer: &mut Lexer) -> Result<String> {
     let first = lexer.name()?;
@@ -450,11 +399,6 @@ fn relation_name(lexer: &mut Lexer) -> Result<String> {
     }
     let name = lexer.name()?;
     check_schema(&first).map(|()| name)
-}
-
-/// A name as SQL that means exactly it.
-pub fn quote(name: &str) -> String {
-    format!("\"{}\"", name.replace('"', "\"\""))
 }
 
 pub fn check_schema(schema: &str) -> Result<()> {

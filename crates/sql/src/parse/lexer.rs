@@ -322,6 +322,11 @@ fn comment_length(bytes: &[u8]) -> Option<usize> {
     Some(at)
 }
 
+/// A name as SQL that means exactly it.
+pub fn quote(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
 /// Resolves the backslashes of an `E'...'` string, or of a field of COPY's text format.
 pub fn unescape(mut text: &[u8], quotes_are_doubled: bool, out: &mut Vec<u8>) {
     fn number(text: &mut &[u8], radix: u32, max_digits: usize) -> u32 {

@@ -7,18 +7,20 @@ mod binary;
 mod delimited;
 mod encode;
 mod options;
+mod syntax;
 
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Column, Relation};
-use tidemark_sql::batch::nulls;
+use tidemark_sql::value::{ColumnReader, Zone};
 
-use crate::value::{ColumnReader, Zone};
+use crate::rows::{complete, find_columns, may_omit};
 use delimited::LineEnd;
 pub use encode::Encoder;
-pub use options::{Columns, Header, Layout, Options};
+pub use options::{Columns, Header, Layout, Options, is_utf8};
+pub use syntax::read_options;
 
 /// The longest row, as it is sent.
 pub const MAX_ROW_BYTES: usize = 8 << 20;
@@ -208,27 +210,6 @@ impl Decoder {
     }
 }
 
-/// The indexes of the named columns, or of all if none is named.
-pub fn find_columns(table: &Relation, names: &[String]) -> Result<Vec<usize>> {
-    if names.is_empty() {
-        return Ok((0..table.columns.len()).collect());
-    }
-    let mut found = Vec::new();
-    for name in names {
-        let Some(index) = table.columns.iter().position(|column| column.name == *name) else {
-            let message =
-                format!("column \"{name}\" of relation \"{}\" does not exist", table.name);
-            return Err(Code::UNDEFINED_COLUMN.error(message));
-        };
-        if found.contains(&index) {
-            let message = format!("column \"{name}\" specified more than once");
-            return Err(Code::DUPLICATE_COLUMN.error(message));
-        }
-        found.push(index);
-    }
-    Ok(found)
-}
-
 impl Target {
     fn column(&self, field: usize) -> &Column {
         &self.table.columns[self.fields[field].column]
@@ -249,7 +230,7 @@ impl Target {
         }
         let is_sent = |index| self.fields.iter().any(|field| field.column == index);
         let mut columns = self.table.columns.iter().enumerate();
-        let required = columns.find(|&(index, column)| !column.nullable && !is_sent(index));
+        let required = columns.find(|&(index, column)| !may_omit(column) && !is_sent(index));
         required.map_or(Ok(()), |(_, column)| Err(self.null_violation(column)))
     }
 
@@ -273,16 +254,9 @@ impl Target {
 
     fn finish(&mut self) -> Result<RecordBatch> {
         let rows = std::mem::take(&mut self.rows);
-        let mut arrays = vec![None; self.table.columns.len()];
-        for field in &mut self.fields {
-            arrays[field.column] = Some(field.reader.finish());
-        }
-        let mut nulls = nulls(rows);
-        let arrays = arrays
-            .into_iter()
-            .zip(&self.table.columns)
-            .map(|(array, column)| array.unwrap_or_else(|| nulls(column.data_type.arrow())));
-        RecordBatch::try_new(self.table.schema(), arrays.collect()).map_err(Error::internal)
+        let sent = self.fields.iter_mut().map(|field| (field.column, field.reader.finish()));
+        let arrays = complete(&self.table, sent, rows)?;
+        RecordBatch::try_new(self.table.schema(), arrays).map_err(Error::internal)
     }
 
     #[cold]

@@ -7,10 +7,10 @@
 use std::ops::Range;
 
 use tidemark_base::{Code, Result};
+use tidemark_sql::lexer::{quote, unescape};
+use tidemark_sql::value::excerpt;
 
 use super::{Header, Layout, Options, Progress, Target};
-use crate::statement::{quote, unescape};
-use crate::value::excerpt;
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 const END_MARKER: &[u8] = b"\\.";
@@ -196,7 +196,7 @@ impl<'a> Record<'a> {
             resolved_start..self.resolved.len()
         });
         // Fields beyond any table's last are an error whatever they hold.
-        if self.fields.len() <= crate::statement::MAX_COLUMNS {
+        if self.fields.len() <= tidemark_catalog::MAX_COLUMNS {
             self.fields.push(RawField { in_input: start..at, in_resolved });
         }
         Some(at)

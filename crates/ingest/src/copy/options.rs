@@ -2,8 +2,7 @@
 
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::Column;
-
-use crate::value::{Format, parse_boolean};
+use tidemark_sql::value::{Format, parse_boolean};
 
 #[derive(Debug, PartialEq)]
 pub struct Options {
@@ -122,7 +121,7 @@ impl Options {
         match name {
             // Every saved row is as good as frozen.
             "format" | "freeze" => {}
-            "encoding" if crate::connection::is_utf8(value.single(name)?) => {}
+            "encoding" if is_utf8(value.single(name)?) => {}
             "encoding" => return Err(Error::unsupported("COPY in an encoding other than UTF8")),
             "header" if is_delimited => self.header = parse_header(&value, is_input)?,
             "delimiter" if is_delimited => self.delimiter = value.byte(name)?,
@@ -179,4 +178,10 @@ fn parse_header(value: &Columns, is_input: bool) -> Result<Header> {
 
 fn invalid(message: impl Into<String>) -> Error {
     Code::INVALID_PARAMETER.error(message)
+}
+
+/// Whether bytes in this encoding can be taken as they come. `SQL_ASCII` asks for no conversion.
+pub fn is_utf8(encoding: &str) -> bool {
+    let encoding = encoding.trim_matches('\'');
+    ["UTF8", "UTF-8", "UNICODE", "SQL_ASCII"].iter().any(|name| name.eq_ignore_ascii_case(encoding))
 }

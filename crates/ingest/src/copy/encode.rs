@@ -5,10 +5,10 @@ use std::sync::Arc;
 use bytes::{BufMut, BytesMut};
 use tidemark_base::Result;
 use tidemark_catalog::Column;
+use tidemark_sql::value::{ColumnWriter, Format};
 
 use super::binary::SIGNATURE;
 use super::{Header, Layout, Options};
-use crate::value::{ColumnWriter, Format};
 
 pub struct Encoder {
     options: Arc<Options>,

@@ -1,10 +1,10 @@
 use arrow::compute::concat_batches;
 use bytes::BytesMut;
 use tidemark_catalog::{ColumnType, Kind};
+use tidemark_sql::lexer::Lexer;
+use tidemark_sql::value::ColumnWriter;
 
 use super::*;
-use crate::statement::{Statement, parse};
-use crate::value::ColumnWriter;
 
 fn table() -> Arc<Relation> {
     let columns = vec![
@@ -15,12 +15,10 @@ fn table() -> Arc<Relation> {
 }
 
 fn decoder(table: &Arc<Relation>, clause: &str) -> Result<Decoder> {
-    match parse(&format!("COPY t {clause}"))?.remove(0) {
-        Statement::CopyFrom { columns, options, .. } => {
-            Decoder::new(table.clone(), &columns, options, Zone::UTC)
-        }
-        other => panic!("{other:?}"),
-    }
+    let lexer = &mut Lexer::new(clause);
+    let columns = if clause.starts_with('(') { lexer.group(Lexer::name)? } else { Vec::new() };
+    lexer.expect_words("from")?;
+    Decoder::new(table.clone(), &columns, read_options(lexer, true)?, Zone::UTC)
 }
 
 fn load_in_pieces(clause: &str, data: &[u8], piece_bytes: usize) -> Result<RecordBatch> {
@@ -43,11 +41,7 @@ fn load(clause: &str, data: &[u8]) -> Result<RecordBatch> {
 }
 
 fn dump(batch: &RecordBatch, options: &str) -> Vec<u8> {
-    let Statement::CopyTo { options, .. } =
-        parse(&format!("COPY t TO STDOUT {options}")).unwrap().remove(0)
-    else {
-        panic!("not a COPY TO");
-    };
+    let options = read_options(&mut Lexer::new(&format!("STDOUT {options}")), false).unwrap();
     let columns = &table().columns;
     let mut encoder = Encoder::new(options, columns).unwrap();
     let writers = ColumnWriter::all(batch, |_| encoder.format(), Zone::UTC).unwrap();

@@ -1,0 +1,12 @@
+//! From a client's bytes to a table's rows. Knows no network.
+//!
+//! | module | takes |
+//! |---|---|
+//! | `copy` | COPY's text, CSV and binary formats |
+//! | `arrays` | Arrow's arrays, of any types |
+//!
+//! Each reads a value as `ColumnReader` does, and ends in [`rows`], so that all ways in agree.
+
+pub mod arrays;
+pub mod copy;
+pub mod rows;
