@@ -7,7 +7,6 @@ PostgreSQL says the opposite of each.
 
 **Cause.** Those are `text` here and `varchar` there, or the reverse, and only a `varchar` loses its blanks.
 
-**Fix.** A row gets `0A000` if its value ends in blanks and the parameter lies between the value without them and with. For any other row the types agree. Such a condition prunes nothing.
-Refusing the statement would refuse every view, and other types would change stored views.
+**Fix.** At first such a row got `0A000`, as we feared that other types would change stored views. That missed tables made from the values, so [the types are now PostgreSQL's](table_as_loses_varchar.md).
 
-**Test.** `a_bpchar_is_refused_where_the_type_of_a_computed_column_would_decide` (gateway).
+**Test.** `a_computed_varchar_loses_its_blanks_beside_a_bpchar` (gateway).

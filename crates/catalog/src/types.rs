@@ -51,6 +51,10 @@ impl ColumnType {
         }
     }
 
+    pub fn is_text(self) -> bool {
+        matches!(self, Self::Text | Self::Varchar { .. })
+    }
+
     /// The column type that values of an Arrow type are cast to, if there is one.
     pub fn holding(data_type: &DataType) -> Option<Self> {
         use DataType::*;

@@ -13,7 +13,7 @@ use tidemark_catalog::{
 use tidemark_cluster::Need;
 use tidemark_epoch::compute_off_thread;
 use tidemark_meta::{Command, Reply, Setting, expired, waiting_history};
-use tidemark_sql::{Zone, allowing_for_zones_of_view, plan_view};
+use tidemark_sql::{PlannedView, Zone, allowing_for_zones_of_view, plan_view};
 use tidemark_views::Planner;
 
 use crate::Node;
@@ -55,6 +55,7 @@ impl ViewOptions {
         zone: Zone,
     ) -> Result<Relation> {
         let mut view = Planner::default().define(catalog, name, query, zone)?;
+        keep_text_types(catalog, &mut view);
         self.apply(&mut view).map(|()| allowing_for_zones_of_view(view, catalog, zone))
     }
 
@@ -91,14 +92,31 @@ impl ViewOptions {
     }
 }
 
+fn bound(catalog: &Catalog, view: &Relation) -> Option<PlannedView> {
+    let Kind::View { query, sources } = &view.kind else { return None };
+    let zone = view.time_zone.as_deref().map_or(Ok(Zone::UTC), Zone::parse).ok()?;
+    plan_view(&catalog.as_seen_by(view), query, Some(sources), zone).ok()
+}
+
+/// An earlier release may have said `text` for `varchar`, or the reverse. A replacement goes on saying
+/// so, since a view with other columns would be another view.
+fn keep_text_types(catalog: &Catalog, new: &mut Relation) {
+    let Some(old) = catalog.find(&new.name).ok().filter(|it| it.columns != new.columns) else {
+        return;
+    };
+    let today = bound(catalog, old).map(|it| it.columns).unwrap_or_default();
+    for ((own, stored), today) in new.columns.iter_mut().zip(&old.columns).zip(today) {
+        let (was, is) = (stored.data_type, today.data_type);
+        let holds_all = was == ColumnType::Text || was.is_text() && old.kind == new.kind;
+        if is.is_text() && own.data_type == is && holds_all {
+            own.data_type = was;
+        }
+    }
+}
+
 /// The view whose place a new one is to take, if their queries mean the same.
 fn twin_of(catalog: &Catalog, new: &Relation) -> Option<RelationId> {
-    let plan = |view: &Relation| {
-        let Kind::View { query, sources } = &view.kind else { return None };
-        let zone = view.time_zone.as_deref().map_or(Ok(Zone::UTC), Zone::parse).ok()?;
-        let planned = plan_view(&catalog.as_seen_by(view), query, Some(sources), zone).ok()?;
-        Some(planned.plan)
-    };
+    let plan = |view: &Relation| Some(bound(catalog, view)?.plan);
     let old = catalog.find(&new.name).ok().filter(|old| old.is_view())?;
     // Columns that its tables have gained since do not matter, unless the query now uses them.
     let narrowed = plan(&Relation { source_widths: old.source_widths.clone(), ..new.clone() })?;

@@ -91,7 +91,7 @@ pub(crate) fn is_exact(data_type: ColumnType) -> bool {
 }
 
 pub(crate) fn is_text(data_type: ColumnType) -> bool {
-    matches!(data_type, Text | Varchar { .. })
+    data_type.is_text()
 }
 
 pub(crate) fn is_time(data_type: ColumnType) -> bool {
@@ -146,7 +146,7 @@ pub(crate) fn common_type(a: ColumnType, b: ColumnType) -> Option<ColumnType> {
         _ if a == b => Some(a),
         (Numeric { .. }, Some(a), Some(b)) if a.1 == b.1 => Some(numeric(a.0.max(b.0), a.1)),
         (Numeric { .. }, ..) => Some(AnyNumeric),
-        (Varchar { .. }, ..) => Some(Text),
+        (Varchar { .. }, ..) => Some(Varchar { max_chars: None }),
         _ => Some(wider),
     }
 }
@@ -156,6 +156,7 @@ pub(crate) fn common_type(a: ColumnType, b: ColumnType) -> Option<ColumnType> {
 pub(crate) fn operand_type(a: ColumnType, b: ColumnType) -> Option<ColumnType> {
     Some(match (common_type(a, b)?, digits(a), digits(b)) {
         (Real, ..) if a != b => Double,
+        (Varchar { .. }, ..) if a != b => Text,
         (AnyNumeric, Some(a), Some(b)) if a.0.max(b.0) + a.1.max(b.1) <= MAX_DIGITS => {
             numeric(a.0.max(b.0), a.1.max(b.1))
         }

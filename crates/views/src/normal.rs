@@ -54,7 +54,14 @@ pub fn bind_by(
         return Err(Error::internal(format!("{} is in a cohort but is no view", view.name)));
     };
     let zone = view.time_zone.as_deref().map_or(Ok(Zone::UTC), Zone::parse)?;
-    plan(&catalog.as_seen_by(view), query, Some(sources), zone)
+    let mut planned = plan(&catalog.as_seen_by(view), query, Some(sources), zone)?;
+    // An earlier release may have said `text` for `varchar`, or the reverse, of the same values.
+    for (own, stored) in planned.columns.iter_mut().zip(&view.columns) {
+        if own.data_type.is_text() && stored.data_type.is_text() {
+            own.data_type = stored.data_type;
+        }
+    }
+    Ok(planned)
 }
 
 pub fn normal_form(catalog: &Catalog, view: &Relation, rules: Rules) -> Result<Normal> {

@@ -33,18 +33,15 @@ pub fn adapt(statement: &mut Statement, oids: &[i32]) -> Result<BTreeSet<usize>>
         uses += usize::from(matches!(expr, Expr::Value(_)) && is_padded(expr));
         known_uses += count(cast_operands(expr)) + count(text_operands(expr));
         unpadded.extend(text_operands(expr).into_iter().filter_map(padded));
-        let compared = compared_operands(expr, is_padded);
-        let bpchars: Vec<_> =
-            compared.iter().filter(|it| is_padded(it)).map(|it| (**it).clone()).collect();
-        for operand in compared {
+        for operand in compared_operands(expr, is_padded) {
             match is_padded(operand) {
                 true => known_uses += 1,
-                false => compare_as_bpchar(operand, &bpchars),
+                false => compare_as_bpchar(operand),
             }
         }
         ControlFlow::<()>::Continue(())
     });
-    let construct = "a bpchar in or beside coalesce, CASE, a subquery or the like";
+    let construct = "a bpchar in coalesce, CASE, a subquery or the like";
     (uses == known_uses).then_some(unpadded).ok_or_else(|| refusal(construct, "send it as text"))
 }
 
@@ -154,7 +151,7 @@ fn compared_operands(expr: &mut Expr, is_padded: impl Fn(&Expr) -> bool) -> Vec<
         }
         _ => Default::default(),
     };
-    if is_known && operands.iter().all(|it| has_certain_type(it)) { operands } else { Vec::new() }
+    if is_known { operands } else { Vec::new() }
 }
 
 fn is_text_function(name: &ObjectName) -> bool {
@@ -164,27 +161,13 @@ fn is_text_function(name: &ObjectName) -> bool {
         .any(|it| it.eq_ignore_ascii_case(name.trim_start_matches("pg_catalog.")))
 }
 
-/// Whether it is a `varchar` here just where it is one in PostgreSQL. Of `coalesce` that is not so.
-fn has_certain_type(expr: &Expr) -> bool {
-    match expr {
-        Expr::Nested(inner) => has_certain_type(inner),
-        Expr::Function(call) => is_text_function(&call.name),
-        Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Value(_) => true,
-        Expr::Cast { .. } | Expr::BinaryOp { .. } => true,
-        _ => false,
-    }
-}
-
 /// Only the binder knows whether the operand is of a type that becomes a `bpchar` too.
-fn compare_as_bpchar(operand: &mut Expr, bpchars: &[Expr]) {
+fn compare_as_bpchar(operand: &mut Expr) {
     if let Ok(Expr::Function(mut call)) = parse_expr("pg_tidemark_beside_bpchar()")
         && let FunctionArguments::List(list) = &mut call.args
     {
         let own = std::mem::replace(operand, Expr::value(Value::Null));
-        // A constant's type is certain, and a list may have many.
-        let bpchars = if matches!(own, Expr::Value(_)) { &[] } else { bpchars };
-        let args = [own].into_iter().chain(bpchars.iter().cloned());
-        list.args.extend(args.map(|it| FunctionArg::Unnamed(FunctionArgExpr::Expr(it))));
+        list.args.push(FunctionArg::Unnamed(FunctionArgExpr::Expr(own)));
         *operand = Expr::Function(call);
     }
 }

@@ -288,7 +288,7 @@ async fn a_padded_parameter_is_refused_where_postgres_would_keep_its_padding() {
         ("coalesce($1, '') = v", "0A000", "0A000"),
         ("CASE WHEN true THEN $1 END = 'a '", "0A000", "0A000"),
         ("CASE v WHEN $1 THEN 1 END", "0A000", "0A000"),
-        ("coalesce(v, '') = $1", "0A000", "0A000"),
+        ("coalesce(v, '') = $1", "true", "true"),
         ("(SELECT $1) = v", "0A000", "0A000"),
         ("$1 IN (SELECT v FROM t)", "0A000", "0A000"),
         ("v BETWEEN '' AND $1", "0A000", "0A000"),
@@ -310,7 +310,7 @@ async fn a_padded_parameter_is_refused_where_postgres_would_keep_its_padding() {
     assert_eq!(answer("SELECT $1 UNION SELECT v FROM t", "a").await, "0A000");
     assert_eq!(answer("SELECT v FROM t x WHERE x.v = $1", "a").await, "a ");
     let hidden = "SELECT c FROM (SELECT coalesce(v, '') AS c FROM t) s WHERE c = $1";
-    assert_eq!(answer(hidden, "a").await, "0A000");
+    assert_eq!(answer(hidden, "a").await, "a ");
     assert_eq!(answer("INSERT INTO t VALUES ($1, $1)", "b  ").await, "");
     assert_eq!(answer("UPDATE t SET w = $1 WHERE v = $1", "a  ").await, "");
     assert_eq!(ask(&client, "SELECT * FROM t ORDER BY v").await, "a |a;b|b");
@@ -318,23 +318,26 @@ async fn a_padded_parameter_is_refused_where_postgres_would_keep_its_padding() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_bpchar_is_refused_where_the_type_of_a_computed_column_would_decide() {
+async fn a_computed_varchar_loses_its_blanks_beside_a_bpchar() {
     let tables = "CREATE TABLE t (v varchar(5), w text); CREATE TABLE u (v varchar(9))";
     let (server, client) = Server::with(tables).await;
     for sql in [
         "CREATE MATERIALIZED VIEW m AS SELECT coalesce(v, '') AS v, nullif(v, '') AS n FROM t",
         "INSERT INTO t VALUES ('a ', 'a '), ('b', 'b'); INSERT INTO u VALUES ('a '), ('b')",
+        "CREATE TABLE made AS SELECT coalesce(v, '') AS v, nullif(v, '') AS n FROM t",
         "FLUSH",
     ] {
         client.batch_execute(sql).await.unwrap();
     }
     for (rows, expected) in [
-        ("m WHERE v = $1", ["0A000", "1"]),
-        ("m WHERE n = $1", ["0A000", "1"]),
-        ("m WHERE v <= $1", ["0A000", "2"]),
-        ("t JOIN u USING (v) WHERE v = $1", ["0A000", "1"]),
-        ("t FULL JOIN u USING (v) WHERE v = $1", ["0A000", "1"]),
-        ("m FULL JOIN u USING (v) WHERE v = $1", ["0A000", "1"]),
+        ("m WHERE v = $1", ["1", "1"]),
+        ("m WHERE n = $1", ["0", "1"]),
+        ("made WHERE v = $1", ["1", "1"]),
+        ("made WHERE n = $1", ["0", "1"]),
+        ("m WHERE v <= $1", ["1", "2"]),
+        ("t JOIN u USING (v) WHERE v = $1", ["1", "1"]),
+        ("t FULL JOIN u USING (v) WHERE v = $1", ["1", "1"]),
+        ("m FULL JOIN u USING (v) WHERE v = $1", ["1", "1"]),
         ("t JOIN m ON m.v = t.v WHERE w = $1", ["0", "1"]),
     ] {
         let sql = format!("SELECT count(*)::text FROM {rows}");

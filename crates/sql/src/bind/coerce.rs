@@ -229,7 +229,11 @@ impl Binder<'_> {
         let first = self.common_of(&values, construct)?;
         let values =
             values.into_iter().map(|value| self.adopt(value, first)).collect::<Result<Vec<_>>>()?;
-        let common = self.common_of(&values, construct)?;
+        let common = match (first, self.common_of(&values, construct)?) {
+            // The first value that had a type decides.
+            (Varchar { .. }, Text) => Varchar { max_chars: None },
+            (_, common) => common,
+        };
         let exprs = values.into_iter().map(|value| self.implied_cast(value, common));
         Ok((exprs.collect::<Result<_>>()?, common))
     }

@@ -9,7 +9,6 @@ use datafusion::sql::sqlparser::ast::Expr as Sql;
 use tidemark_catalog::ColumnType::{self, AnyNumeric, Numeric, Varchar};
 
 use super::call::function_name;
-use super::subquery::outer_column;
 use super::{Binder, Rows, Typed};
 use crate::column_type;
 use crate::types::{is_integer, is_text};
@@ -93,16 +92,6 @@ impl Binder<'_> {
         let is_scanned = |it: &Typed| it.expr.try_as_col().is_some_and(|it| it.relation.is_some());
         let hides_none = |it| !self.has_merged_numerics || is_scanned(it);
         all().all(|it| hides_none(it) && self.has_fixed_scale(plan, it)).then_some(false)
-    }
-
-    /// Whether a column may be a `text` here and a `varchar` in PostgreSQL, or the reverse.
-    pub(super) fn has_uncertain_text_type(&self, value: &Typed) -> bool {
-        let column = value.expr.try_as_col().or(outer_column(&value.expr));
-        let is_computed = column.is_some_and(|it| {
-            it.relation.is_none()
-                || self.declared.get(&Expr::Column(it.clone())) == Some(&Modifier::Unknown)
-        });
-        value.data_type.is_some_and(is_text) && (is_computed || self.has_merged_varchars)
     }
 
     fn scale(&self, plan: &LogicalPlan, column: &Typed) -> Option<Modifier> {

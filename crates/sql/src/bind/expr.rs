@@ -358,7 +358,10 @@ impl Binder<'_> {
             results.push(self.expr(&arm.result, at)?);
         }
         results.extend(self.exprs(otherwise, at)?);
-        let (results, data_type) = self.unify(results, "CASE")?;
+        // The ELSE has the first say between `text` and `varchar`.
+        results.rotate_right(otherwise.iter().len());
+        let (mut results, data_type) = self.unify(results, "CASE")?;
+        results.rotate_left(otherwise.iter().len());
         self.check_weight(&conditions)?;
         Ok(choose(conditions, results, data_type))
     }

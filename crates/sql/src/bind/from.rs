@@ -375,9 +375,6 @@ impl Binder<'_> {
             let pair =
                 vec![merge_away(&mut left, name, "left")?, merge_away(&mut right, name, "right")?];
             conditions.push(self.compare(pair[0].clone(), Operator::Eq, pair[1].clone())?.expr);
-            self.has_merged_varchars |= self.has_uncertain_text_type(&pair[0])
-                || matches!(pair[0].data_type, Some(ColumnType::Varchar { .. }))
-                    && pair[0].data_type != pair[1].data_type;
             let value = match kind {
                 JoinType::Full => self.scalar("coalesce", pair)?,
                 _ => {

@@ -227,8 +227,6 @@ struct Binder<'a> {
     is_in_shared_query: bool,
     /// Whether a USING has merged numerics so far, after which a subquery may hide one of its sides.
     has_merged_numerics: bool,
-    /// Whether a USING has merged texts so far whose type may differ from PostgreSQL's.
-    has_merged_varchars: bool,
     /// For some columns, by their definitions, where their scales or lengths come from.
     declared: HashMap<Expr, declared::Modifier>,
     zone: Zone,
@@ -318,7 +316,6 @@ impl<'a> Binder<'a> {
             has_computed_key: false,
             is_in_shared_query: false,
             has_merged_numerics: false,
-            has_merged_varchars: false,
             declared: HashMap::new(),
             zone: zone.without_name(),
             zone_with_name: zone,

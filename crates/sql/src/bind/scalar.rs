@@ -14,13 +14,11 @@ use tidemark_catalog::ColumnType::{self, *};
 use super::call::no_function;
 use super::coerce::{null_of, picked};
 use super::expr::choose;
-use super::subquery::outer_column;
 use super::{Binder, Typed, refuse};
 use crate::functions::{Former, IntervalPart, Kernel, Unit, check_template};
-use crate::refusal;
 use crate::types::{Context, can_cast, is_exact, is_float, is_integer, is_time, numeric};
 use crate::value::MICROS_PER_DAY;
-use crate::{Zone, error, failing};
+use crate::{Zone, error};
 
 /// PostgreSQL's other functions, which are refused by name. Any other unknown name does not exist.
 const NOT_BUILT: &str = include_str!("functions_not_built.txt");
@@ -138,38 +136,13 @@ impl Binder<'_> {
                 text(self.tables.user().ok_or_else(in_view)?)
             }
             ("pg_typeof", [value]) => text(&value.type_name()),
-            ("pg_tidemark_beside_bpchar", [value, bpchars @ ..]) if !self.for_view => {
-                self.beside_bpchar(value, bpchars)?
-            }
+            // What is compared with a `bpchar` parameter loses its padding too, unless it is a text.
+            ("pg_tidemark_beside_bpchar", [value]) if !self.for_view => match value.data_type {
+                None | Some(Varchar { .. }) => self.scalar("rtrim", vec![value.clone()])?,
+                Some(_) => value.clone(),
+            },
             _ => return Ok(None),
         }))
-    }
-
-    /// What is compared with `bpchar` parameters loses its padding too, unless it is a text.
-    fn beside_bpchar(&mut self, value: &Typed, bpchars: &[Typed]) -> Result<Typed> {
-        // It may come from a `coalesce`, whose type differs from PostgreSQL's.
-        let column = value.expr.try_as_col().or(outer_column(&value.expr));
-        if column.is_some_and(|it| it.relation.is_none()) {
-            return Err(refusal("a bpchar beside a subquery's column", "send it as text"));
-        }
-        if bpchars.is_empty() || !self.has_uncertain_text_type(value) {
-            return match value.data_type {
-                None | Some(Varchar { .. }) => self.scalar("rtrim", vec![value.clone()]),
-                Some(_) => Ok(value.clone()),
-            };
-        }
-        // The type decides only for a parameter that lies between a value without its blanks and with.
-        let (whole, trimmed) = (&value.expr, self.scalar("rtrim", vec![value.clone()])?.expr);
-        let mut is_between = lit(false);
-        for bpchar in bpchars {
-            let (bpchar, whole) = (self.convert(bpchar.clone(), Text)?, self.copy(value)?.expr);
-            is_between =
-                is_between.or(trimmed.clone().lt_eq(bpchar.clone()).and(whole.gt_eq(bpchar)));
-        }
-        let construct = "a bpchar beside a view's or USING's value that ends in a blank";
-        let refused = failing(&refusal(construct, "send it as text"), Text);
-        let type_decides = trimmed.not_eq(whole.clone()).and(is_between);
-        Ok(choose(vec![type_decides], vec![refused, whole.clone()], Text))
     }
 
     fn conditional(&mut self, name: &str, args: &[Typed]) -> Result<Option<Typed>> {
@@ -421,6 +394,7 @@ pub(super) fn interval_parts(interval: &Expr) -> [Expr; 3] {
 fn promotion(value: ColumnType, other: ColumnType) -> Option<ColumnType> {
     match other {
         Real | Double => is_exact(value).then_some(Double),
+        Text | Varchar { .. } => value.is_text().then_some(Text),
         Numeric { .. } | AnyNumeric if is_integer(value) => Some(crate::types::as_numeric(value)),
         _ => None,
     }
