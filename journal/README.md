@@ -29,6 +29,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 |---|---|
 | [replication](replication.md) | Many Raft groups on one log, with elections that need no ticks |
 | [rejoining](rejoining.md) | Probation, for a disk that comes back empty, damaged or old |
+| [slow-disks](slow-disks.md) | A node that finds its own disk slow, and hands over |
 | [copied-folders](copied-folders.md) | How a folder knows that it is a copy, and what no node can tell |
 | [clocks](clocks.md) | Two times for an epoch, since an outage and wrong clocks look alike |
 | [moving-partitions](moving-partitions.md) | Which dead voter loses its vote, so that a majority always serves |

@@ -111,6 +111,7 @@ pub(crate) struct Report {
     pub draining: bool,
     pub resting: bool,
     pub limping: bool,
+    pub is_disk_slow: bool,
     pub is_short_of_space: bool,
     pub memory_bytes: u64,
     pub wall_clock: Timestamp,
@@ -133,6 +134,8 @@ pub struct News {
     pub last_attempt: Attempt,
     pub settings: Settings,
     pub down: BTreeSet<NodeId>,
+    /// Their replicas trail by a sync or two, so reads go elsewhere.
+    pub slow_disks: BTreeSet<NodeId>,
     /// Absent until a new meta leader has heard which epochs the nodes hold.
     pub horizon: Option<Horizon>,
     pub wall_clock: Timestamp,
@@ -191,11 +194,11 @@ impl Cluster {
         self.known.borrow().news.clone()
     }
 
-    /// The nodes that should hold a group, in the placement's order but with those that are down last.
+    /// The nodes that should hold a group, in the placement's order but with the slow and the down last.
     pub fn replicas_up_first(&self, group: GroupId) -> Vec<NodeId> {
         let known = self.known.borrow();
         let mut nodes = known.topology.replicas(group).to_vec();
-        nodes.sort_by_key(|node| known.news.down.contains(node));
+        nodes.sort_by_key(|it| (known.news.down.contains(it), known.news.slow_disks.contains(it)));
         nodes
     }
 
@@ -345,6 +348,7 @@ impl Cluster {
             draining: draining.is_for_good,
             resting: draining.rests > 0,
             limping: self.host.is_limping(),
+            is_disk_slow: self.host.is_disk_slow(),
             is_short_of_space: self.host.is_short_of_space(),
             memory_bytes: self.replicas.tenant.memory_bytes(),
             wall_clock: Timestamp::now(),

@@ -205,6 +205,7 @@ impl Cluster {
                 last_attempt: state.epochs.last_attempt(),
                 settings: state.settings,
                 down,
+                slow_disks: roster.slow_disks.clone(),
                 horizon,
                 wall_clock: Timestamp::now(),
             };

@@ -117,6 +117,8 @@ pub(crate) struct Roster {
     heat: Map<GroupId, (Instant, f64)>,
     /// The nodes that are to rest and have yet to report that they do, and until when.
     sent_to_rest: BTreeMap<NodeId, Instant>,
+    /// The nodes whose last reports said so.
+    pub slow_disks: BTreeSet<NodeId>,
     /// The time of day as last agreed, and when that was.
     agreed: Option<(Timestamp, Instant)>,
     /// The nodes that are down and the horizon, as last worked out.
@@ -137,6 +139,7 @@ impl Roster {
             vacated,
             heat,
             sent_to_rest,
+            slow_disks: BTreeSet::new(),
             agreed,
             digest,
         }
@@ -156,6 +159,8 @@ impl Roster {
             self.heat.insert(group, (Instant::now(), heat));
         }
         self.absent.remove(&node);
+        self.slow_disks.remove(&node);
+        self.slow_disks.extend(report.is_disk_slow.then_some(node));
         if let Some((_, last)) = self.reports.remove(&node) {
             // A report lists its groups in order.
             let is_kept = |old: &Led| report.led.binary_search_by_key(&old.group, |it| it.group);
@@ -294,7 +299,8 @@ impl Roster {
     }
 
     pub fn outlook(&self, topology: &Topology) -> Outlook {
-        let state = |(node, report): (NodeId, &Report)| match report.resting {
+        let state = |(node, report): (NodeId, &Report)| match report.resting || report.is_disk_slow
+        {
             true => Some((node, NodeState::Draining)),
             false => Some((node, self.state(node, topology.nodes.get(&node)?))),
         };

@@ -103,6 +103,10 @@ impl Placement {
         self.news.down.contains(&node)
     }
 
+    pub fn has_slow_disk(&self, node: NodeId) -> bool {
+        self.news.slow_disks.contains(&node)
+    }
+
     pub fn nodes(&self) -> usize {
         self.topology.nodes.len()
     }

@@ -88,6 +88,9 @@ impl Node {
             problems(&overview, &topology, record.unwrap_or(&EpochRecord::default()));
         problems.extend(current.iter().flat_map(|current| catalog_problems(&current.catalog)));
         problems.extend(record.and_then(describe_standstill));
+        let news = cluster.news();
+        let slow = news.slow_disks.iter().filter(|node| topology.nodes.contains_key(node));
+        problems.extend(slow.map(|node| format!("node {node} has a slow disk")));
         let overdue = cluster.news().settings.longest_interval() + LATE_AFTER;
         if overview.coordinator.is_none() {
             problems.insert(0, cluster.leaderless(GroupId::Meta).message);

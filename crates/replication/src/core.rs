@@ -247,7 +247,7 @@ impl Core {
         let has_died = self.context.links.tick();
         self.context.caught_up_ticks = self.context.caught_up_ticks.saturating_add(1);
         self.context.links.own.is_catching_up = self.context.caught_up_ticks <= CALM_TICKS;
-        let haste = if self.context.links.own.is_draining { DRAINING_HASTE } else { 1 };
+        let haste = if self.context.links.own.shuns_leads() { DRAINING_HASTE } else { 1 };
         self.context.moves_left = (MOVES_PER_TICK + self.slots.len() / REPLICAS_PER_MOVE) * haste;
         if is_upkeep {
             self.context.links.want_none();

@@ -25,6 +25,7 @@ use crate::core::Core;
 use crate::lifecycle::Lifecycle;
 use crate::links::{DISK_STUCK_TICKS, PROBE_TICKS};
 use crate::log::{Log, Space};
+use crate::syncs::DiskSpeed;
 use crate::transfer::Transfers;
 use crate::writer::Writer;
 use crate::{Machines, Status, wire};
@@ -75,6 +76,7 @@ pub(crate) struct Board {
     pub is_caught_up: AtomicBool,
     pub lacks_entries: AtomicBool,
     pub is_disk_stuck: AtomicBool,
+    pub is_disk_slow: AtomicBool,
     pub is_limping: AtomicBool,
     pub is_short_of_space: AtomicBool,
     queued_frame_bytes: AtomicUsize,
@@ -209,6 +211,7 @@ impl Driver {
 
     fn tick(&mut self) {
         self.net.take_refusals().for_each(|node| self.core.context.links.note_exit(node));
+        self.core.context.links.judge_disk(self.lifecycle.writer.timer.read());
         self.core.tick();
         self.core.context.links.fallen_silent().for_each(|node| self.net.suspect(node));
         let unsynced_ticks = self.core.context.links.own.unsynced_ticks;
@@ -216,7 +219,15 @@ impl Driver {
             self.lifecycle.writer.submit(std::iter::empty(), Pace::Prompt);
         }
         self.board.is_disk_stuck.store(unsynced_ticks >= DISK_STUCK_TICKS, Relaxed);
-        self.board.is_limping.store(self.core.context.links.own.is_limping, Relaxed);
+        let own = self.core.context.links.own;
+        let is_disk_slow = own.disk == DiskSpeed::Slow;
+        if !self.board.is_disk_slow.swap(is_disk_slow, Relaxed) && is_disk_slow {
+            tracing::warn!(
+                sync_ms = own.sync_ms,
+                "this node has a slow disk; moving its work away"
+            );
+        }
+        self.board.is_limping.store(own.is_limping, Relaxed);
         self.board.is_caught_up.store(self.core.is_caught_up(), Relaxed);
         self.board.lacks_entries.store(self.core.lacks_entries(), Relaxed);
     }

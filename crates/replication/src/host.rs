@@ -278,6 +278,11 @@ impl Host {
         !self.0.board.is_disk_stuck.load(Relaxed)
     }
 
+    /// Whether its syncs take far longer than its peers', so that it hands its leaderships over.
+    pub fn is_disk_slow(&self) -> bool {
+        self.0.board.is_disk_slow.load(Relaxed)
+    }
+
     /// Whether this node's round trips with all its peers take far longer than theirs with others.
     pub fn is_limping(&self) -> bool {
         self.0.board.is_limping.load(Relaxed)

@@ -28,6 +28,7 @@ mod pedigree;
 mod replica;
 mod stock;
 mod store;
+mod syncs;
 mod transfer;
 mod types;
 mod wire;

@@ -20,6 +20,7 @@ use tidemark_base::{GroupId, NodeId, env};
 use tidemark_net::{Lane, Pace};
 
 use crate::delays::{self, RoundTrip};
+use crate::syncs::{DiskJudge, PeerDisk, SyncTime};
 use crate::wire::{self, Body, Condition, Envelope, Header};
 
 const PULSE_TICKS: u32 = 2;
@@ -45,6 +46,7 @@ pub(crate) struct Links {
     peers: BTreeMap<NodeId, Link>,
     /// The peers that have something to be sent.
     due: Vec<NodeId>,
+    disk: DiskJudge,
 }
 
 struct Link {
@@ -113,7 +115,8 @@ impl Links {
     pub fn new() -> Self {
         // The top bits stay clear because lives count up from the boot.
         let boot = env::random() >> 2 | 1;
-        Self { boot, own: Condition::default(), now_us: 0, peers: BTreeMap::new(), due: Vec::new() }
+        let (own, peers, due, disk) = Default::default();
+        Self { boot, own, now_us: 0, peers, due, disk }
     }
 
     pub fn boot(&self) -> u64 {
@@ -204,6 +207,16 @@ impl Links {
         let peers_us = live().map(|it| it.condition.round_trip_us).filter(|it| *it > 0).min();
         self.own.is_limping = peers_us.is_some_and(|it| delays::limps(self.own.round_trip_us, it));
         has_died
+    }
+
+    /// Compares this node's disk with its peers', once in each tick.
+    pub fn judge_disk(&mut self, own: SyncTime) {
+        let heard = self.peers.values().filter(|link| link.unheard_ticks < DEAD_TICKS);
+        let peers = heard.map(|Link { condition, unheard_ticks, .. }| PeerDisk {
+            sync_ms: condition.sync_ms,
+            unsynced_ticks: condition.unsynced_ticks.saturating_add(unheard_ticks + PULSE_TICKS),
+        });
+        (self.own.sync_ms, self.own.disk) = (own.ms, self.disk.tick(own, peers));
     }
 
     /// Takes the time of a frame that is current. One with view state has had a slower way.

@@ -13,6 +13,7 @@ use crate::Health;
 use crate::delays::Stamps;
 use crate::log::Space;
 use crate::membership::{Membership, ReplicaId};
+use crate::syncs::DiskSpeed;
 
 pub(crate) const FRAMES: Service = Service(100);
 pub(crate) const OFFERS: Service = Service(101);
@@ -41,6 +42,9 @@ pub(crate) struct Header {
 pub(crate) struct Condition {
     /// How long ago its disk last completed a write.
     pub unsynced_ticks: u32,
+    /// How long its syncs take, and how that compares with its peers'.
+    pub sync_ms: u32,
+    pub disk: DiskSpeed,
     pub space: Space,
     pub is_draining: bool,
     /// One of its replicas has lately been fetching or replaying entries that it missed.
@@ -48,6 +52,13 @@ pub(crate) struct Condition {
     /// Its shortest round trip with a live peer, and whether that is far longer than theirs.
     pub round_trip_us: u32,
     pub is_limping: bool,
+}
+
+impl Condition {
+    /// Whether the node leads only if no other will.
+    pub fn shuns_leads(&self) -> bool {
+        self.is_draining || self.disk == DiskSpeed::Slow
+    }
 }
 
 /// A message from one replica to another.

@@ -10,9 +10,9 @@ use std::time::Duration;
 use tidemark_base::{Code, GroupId, Set, env};
 use tidemark_net::{Gather, Pace};
 use tokio::sync::oneshot;
-use tokio::time::Instant;
 
 use crate::log::{Log, Write};
+use crate::syncs::SyncTimer;
 
 /// A write of at most this size is small.
 const SMALL_BYTES: usize = 256 << 10;
@@ -48,7 +48,10 @@ type Queued = (Write, Receipt);
 
 /// The queue is bounded by `Limits::unsynced_bytes` and `Limits::proposed_bytes`.
 #[derive(Clone)]
-pub(crate) struct Writer(Arc<Gather<Queued>>);
+pub(crate) struct Writer {
+    incoming: Arc<Gather<Queued>>,
+    pub timer: Arc<SyncTimer>,
+}
 
 impl Writer {
     /// Returns the handle, and the task to run.
@@ -57,17 +60,18 @@ impl Writer {
         report: impl Fn(Synced) + Send + 'static,
     ) -> (Self, impl Future<Output = ()> + Send) {
         let incoming = Arc::new(Gather::new(PATIENT_SPACING, BATCH_LINGER));
-        (Self(incoming.clone()), run(log, incoming, report))
+        let writer = Self { incoming, timer: Arc::default() };
+        (writer.clone(), run(log, writer, report))
     }
 
     /// Causes a sync, even if there is nothing to write.
     pub fn submit(&self, writes: impl Iterator<Item = (Write, Ticket)>, pace: Pace) {
-        self.0.push(writes.map(|(write, ticket)| (write, Receipt::Ticket(ticket))), pace);
+        self.incoming.push(writes.map(|(write, ticket)| (write, Receipt::Ticket(ticket))), pace);
     }
 
     pub async fn save(&self, write: Write) {
         let (signal, saved) = oneshot::channel();
-        self.0.push([(write, Receipt::Signal(signal))], Pace::Prompt);
+        self.incoming.push([(write, Receipt::Signal(signal))], Pace::Prompt);
         if saved.await.is_err() {
             // The host is stopping, and is about to drop the caller.
             std::future::pending().await
@@ -75,13 +79,13 @@ impl Writer {
     }
 }
 
-async fn run(log: Arc<dyn Log>, incoming: Arc<Gather<Queued>>, report: impl Fn(Synced)) {
+async fn run(log: Arc<dyn Log>, Writer { incoming, timer }: Writer, report: impl Fn(Synced)) {
     let mut queue = Vec::new();
     loop {
         queue.extend(if queue.is_empty() { incoming.take().await } else { incoming.take_now() });
         let (writes, receipts): (Vec<_>, Vec<_>) = take_batch(&mut queue).into_iter().unzip();
         let writes = Arc::new(writes);
-        let started = Instant::now();
+        timer.start();
         while let Err(error) = log.write(writes.clone()).await {
             if error.code != Code::DISK_FULL {
                 env::halt(format_args!("the log cannot be written: {error}"));
@@ -89,9 +93,10 @@ async fn run(log: Arc<dyn Log>, incoming: Arc<Gather<Queued>>, report: impl Fn(S
             // Meanwhile the disk counts as stuck, and the node as dead.
             tokio::time::sleep(FULL_DISK_RETRY).await;
         }
-        if started.elapsed() >= SLOW_SYNC {
+        let took = timer.stop();
+        if took >= SLOW_SYNC {
             let bytes: usize = writes.iter().map(Write::bytes).sum();
-            tracing::warn!(took = ?started.elapsed(), bytes, "the disk is slow to sync the log");
+            tracing::warn!(?took, bytes, "the disk is slow to sync the log");
         }
         let mut synced = Synced::default();
         for (write, receipt) in writes.iter().zip(receipts) {

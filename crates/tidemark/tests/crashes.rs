@@ -7,6 +7,9 @@ mod folders;
 mod harness;
 #[path = "crashes/names.rs"]
 mod names;
+#[cfg(target_os = "linux")]
+#[path = "crashes/slow_disk.rs"]
+mod slow_disk;
 #[path = "crashes/views.rs"]
 mod views;
 #[path = "crashes/writes.rs"]

@@ -77,7 +77,9 @@ impl Engine {
                     _ if spread => load,
                     _ => usize::from(load == 0 && *node != own),
                 };
-                let trouble = (placement.is_down(*node), suspects.contains(node) || is_unfit);
+                let is_suspect = suspects.contains(node) || is_unfit;
+                let trouble =
+                    (placement.is_down(*node), is_suspect, placement.has_slow_disk(*node));
                 (trouble, work, (rank + turn) % replicas.len())
             };
             let untried = replicas.iter().enumerate().filter(|(_, node)| !tried.contains(node));

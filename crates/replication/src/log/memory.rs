@@ -29,6 +29,7 @@ struct Disk {
     cluster: Option<ClusterId>,
     limits: Limits,
     max_latency: Duration,
+    sync_delay: Duration,
     is_hung: bool,
     space: Space,
 }
@@ -55,6 +56,11 @@ impl MemoryLog {
     /// While the disk hangs, no write completes.
     pub fn set_hung(&self, is_hung: bool) {
         self.0.lock().is_hung = is_hung;
+    }
+
+    /// Adds to the time of each write.
+    pub fn set_sync_delay(&self, delay: Duration) {
+        self.0.lock().sync_delay = delay;
     }
 
     pub fn set_space(&self, space: Space) {
@@ -130,6 +136,10 @@ impl Log for MemoryLog {
         let log = self.clone();
         Box::pin(async move {
             log.half_latency().await;
+            let delay = log.0.lock().sync_delay;
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+            }
             while log.0.lock().is_hung {
                 tokio::time::sleep(HUNG_POLL).await;
             }

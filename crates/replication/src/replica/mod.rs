@@ -313,7 +313,7 @@ impl Replica {
 
     /// Whether this replica leads only if no other will.
     fn shuns_lead(&self, context: &Context) -> bool {
-        self.health().is_damaged() || context.links.own.is_draining
+        self.health().is_damaged() || context.links.own.shuns_leads()
     }
 
     /// Returns whether the replica should be advanced.

@@ -6,9 +6,9 @@
 //! that has two voters never has fewer. One that is merely out of reach keeps it, or two voters
 //! would be left to face the next partition. A leader never removes itself: it hands over first.
 //!
-//! The lead goes to the target's first node, but away from any that is draining, damaged, or shorter
-//! of space than another. It does not go back to one that limps. The meta group's lead moves only away:
-//! a new coordinator loses the running epoch and all that the old one had heard.
+//! The lead goes to the target's first node, but away from any that is draining, damaged, on a slow
+//! disk, or shorter of space than another. It does not go back to one that limps. The meta group's lead
+//! moves only away: a new coordinator loses the running epoch and all that the old one had heard.
 
 use tidemark_base::{GroupId, NodeId, codec};
 use tidemark_net::Pace;
@@ -18,6 +18,7 @@ use super::leader::Leader;
 use crate::context::Context;
 use crate::log::Space;
 use crate::membership::{MAX_MEMBERS, Membership, ReplicaId};
+use crate::syncs::DiskSpeed;
 use crate::wire::{Mark, new_entry};
 
 /// No voter loses its vote before it has been dead for this long.
@@ -130,16 +131,19 @@ impl Replica {
                 || (condition.space == space && is_placed_better);
             let is_returning =
                 condition.is_catching_up && context.links.alive_ticks(id.node) < RETURNING_TICKS;
+            let is_well = !condition.is_limping && condition.disk == DiskSpeed::Normal;
             is_better
-                && (must_leave || !is_returning && !condition.is_limping)
+                && (must_leave || !is_returning && is_well)
                 && leader.follower(*id).is_some_and(|follower| !follower.health.is_damaged())
                 && self.is_member_caught_up(*id, context)
                 && context.links.alive_ticks(id.node) >= settling_ticks
-                && !condition.is_draining
+                && !condition.shuns_leads()
         };
         let voters = self.membership.voters.iter().copied();
-        let space_of = |id: &ReplicaId| context.links.condition(id.node).space;
-        voters.filter(may_lead).min_by_key(|id| (space_of(id), rank(id).unwrap_or(usize::MAX)))
+        voters.filter(may_lead).min_by_key(|id| {
+            let condition = context.links.condition(id.node);
+            (condition.space, condition.disk, rank(id).unwrap_or(usize::MAX))
+        })
     }
 
     fn change_of_voters(&self, leader: &Leader, context: &Context) -> Option<Membership> {

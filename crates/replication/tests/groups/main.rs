@@ -3,6 +3,7 @@
 mod damage;
 mod rejoining;
 mod rig;
+mod slow_disks;
 
 use std::time::Duration;
 
