@@ -29,7 +29,7 @@ That makes 90 days 92, and 360 days 367, since those may have been 11 months and
 Simply lengthening would be wrong. A cohort's omission, a hold and a backup each name the rows that they lack by a time, from which the cutoff is computed.
 With another length, a correction would take a row out of a view that never had it, and a late row would start a swept group from nothing.
 So a lengthened retention keeps its former length and the time of the last attempt before the upgrade. Earlier times have the cutoffs that they had, and
-the cutoff then stands still until the new length reaches it. The cost: a row that is written behind that cutoff still arrives expired.
+the cutoff then stands still until the new length reaches it.
 
 The first attempt of the new release does this, in the log, so a kill changes nothing, and a `recover` that goes back before it does it again. A restore does it as of the backup's time.
 Fills, `TRUNCATE` and backups copy the relation whole.
@@ -37,7 +37,30 @@ Fills, `TRUNCATE` and backups copy the relation whole.
 A migration that repeats `CREATE OR REPLACE` would then name a shorter retention than the stored one, and be refused under readers with history. So a view that names
 the same interval keeps the retention that it has.
 
-## What it leaves room for
+## Changing a retention
 
-`Retention` without a former length is any age that is given as an interval. `Former` has one change of length. To change a table's retention
-more than once while an omission from before still counts, it must become a list.
+At first that cutoff stood still for every row, so [a new row could arrive expired](bugs/new_row_arrives_expired_after_upgrade.md). Someone who lengthens
+90 days to 3 years and then loads old history would lose all of it.
+
+| option | why or why not |
+|---|---|
+| Bring expired rows back | Each replica has deleted different ones, and views that were filled since lack them. |
+| Delete the expired rows at the change | It takes a scan, and a claim for each row. Their remains would need a second path. |
+| Refuse rows behind the former cutoff | Nothing is lost, but the history cannot be loaded. |
+| **A row lives under the retentions since it was saved** | The catalog keeps each former retention with its last moment and the regions' positions then, as it does for a `TRUNCATE`. |
+
+The rows between two changes are a *generation*, with a cutoff of its own that only rises. A piece of one generation is read as before. Only one that
+spans a change, or has moved rows, needs its rows' identities, and only while the generations' cutoffs differ.
+
+| it meets | what holds |
+|---|---|
+| A move | A row keeps its identity, and so its generation. A segment of moved rows is deleted once every generation up to their arrival has let them expire. |
+| A correction | An `UPDATE` writes a new row, of the newest generation. The remains have dropped the time buckets behind the former cutoff, so those count as a gap. |
+| A fill | An omission names a time and positions, and a generation's cutoff at a past time never changes. |
+| A backup | It has no expired rows, so former retentions bind none after a restore. A held stream's are there, and each change ends a tier. |
+| `recover` | Positions that it gives out again are freed from former retentions. |
+| A view's history | The meta group knows only each cohort's oldest row, and goes by the latest cutoff. It errs towards keeping history. |
+
+A view's own rows have no positions, and a late row would start a swept group from nothing. So a view's cutoff does stand still.
+
+Former retentions are never forgotten. Each takes a few bytes for each region.

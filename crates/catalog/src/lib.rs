@@ -7,6 +7,7 @@ mod clocks;
 mod cohort;
 mod fencing;
 mod filling;
+mod former_retentions;
 mod history;
 mod holding;
 mod inheriting;
@@ -40,6 +41,7 @@ pub use change::Change;
 pub use clocks::RetentionClock;
 pub use cohort::{Cohort, Filling, MAX_SLOW_EPOCHS, Omission, SUSPENDED, Slice, ViewReport};
 pub use filling::{Purpose, Refill};
+pub use former_retentions::FormerRetention;
 pub use history::{Emptying, Expired, Loss};
 pub use holding::is_of_a_row;
 pub use lapsing::Holders;
@@ -154,6 +156,9 @@ pub struct Relation {
     /// The id that its OID follows from instead of its own, if that OID was shown before its commit.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub oid_id: Option<RelationId>,
+    /// Of a stream: the retentions that it [has had](former_retentions), the oldest first.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub former_retentions: Vec<FormerRetention>,
 }
 
 /// What a stream's last `TRUNCATE` removed.
@@ -268,6 +273,7 @@ impl Relation {
             fence: None,
             clock: RetentionClock::Running,
             oid_id: None,
+            former_retentions: Vec::new(),
         }
     }
 

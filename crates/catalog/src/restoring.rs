@@ -7,7 +7,8 @@
 //! A backup has the expired rows that a hold keeps, and a cohort may lack some of those. Its omission
 //! names them by their positions, which a restore does not keep. So they are backed up in *tiers*,
 //! which are loaded one after the other, and each omission then ends where its tier did. The
-//! [start](crate::holding) of a view that has yet to be filled is such an omission too.
+//! [start](crate::holding) of a view that has yet to be filled is such an omission too, and so is
+//! the end of a held stream's [former retention](crate::former_retentions).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -42,7 +43,10 @@ impl Catalog {
         &'a self,
         cohorts: &'a BTreeMap<CohortId, Cohort>,
     ) -> impl Iterator<Item = &'a Arc<Omission>> {
-        cohorts.values().flat_map(|cohort| cohort.holds.values()).chain(self.starts.values())
+        let held = self.defined().filter(|it| it.hold.is_some());
+        let former = held.flat_map(|it| &it.former_retentions).map(|it| &it.until);
+        let holds = cohorts.values().flat_map(|cohort| cohort.holds.values());
+        holds.chain(self.starts.values()).chain(former)
     }
 
     /// Where their tiers ended, in order.
@@ -190,7 +194,12 @@ impl Catalog {
             let moved: BTreeMap<_, _> =
                 self.tier_ends(&origin.carried).into_iter().zip(&origin.tier_ends).collect();
             let holds = next.cohorts.values_mut().flat_map(|it| it.holds.values_mut());
-            for omitted in holds.chain(next.starts.values_mut()) {
+            let changed = next.relations.values_mut().filter(|it| !it.former_retentions.is_empty());
+            let former = changed.flat_map(|it| &mut Arc::make_mut(it).former_retentions);
+            // A stream without a hold has no rows in any tier, so its former retentions bind none.
+            for omitted in
+                holds.chain(next.starts.values_mut()).chain(former.map(|it| &mut it.until))
+            {
                 let ends = moved.get(&omitted.ends).map(|it| it.to_vec()).unwrap_or_default();
                 *omitted = Arc::new(Omission { expired_at: omitted.expired_at, ends });
             }

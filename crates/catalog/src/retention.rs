@@ -1,20 +1,20 @@
-//! How long rows are kept, and which have expired at a time. No other code computes a cutoff.
+//! How long rows are kept, and which have expired at a time. No other crate computes a cutoff.
 //!
 //! No row expires while it passes `time > now() - interval` for the relation's creator. Months and
 //! days vary in length, and that expression goes backwards at months' ends and when clocks change.
 //! So a retention is a fixed length, the most that its interval can be, and its cutoff only rises.
 //!
 //! Formats 1 to 3 took a month for 30 days, and local times for UTC. Their retentions are lengthened
-//! once. Views and backups rest on what had expired by then, so earlier times keep their cutoffs,
-//! and the cutoff stands still until the new length has caught up with it.
+//! once. A stream then has a [former retention](crate::former_retentions). A view has lost the groups
+//! behind its cutoff, so that stands still until the new length has caught up with it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::Timestamp;
+use tidemark_base::{Position, Timestamp};
 
-use crate::{Catalog, ColumnType, Relation};
+use crate::{Catalog, ColumnType, FormerRetention, Omission, Relation};
 
 const HOUR: Duration = Duration::from_secs(3600);
 const DAY: Duration = Duration::from_secs(86_400);
@@ -45,7 +45,7 @@ struct Margin {
     follows_clocks: bool,
 }
 
-/// The length that a retention had up to a time.
+/// The length that a view's retention had up to a time.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct Former {
     length: Duration,
@@ -160,9 +160,15 @@ fn margin_for_months(months: i64) -> Duration {
 }
 
 impl Relation {
-    /// The least time that has not expired at `now`, if it has a retention.
-    pub fn cutoff(&self, now: Timestamp) -> Option<Timestamp> {
-        Some(self.retention?.cutoff(now))
+    /// The least value of its time column, in days or microseconds, that is not before a cutoff.
+    pub fn least_time_from(&self, cutoff: Timestamp) -> i64 {
+        let column = self.time_column.and_then(|column| self.columns.get(column));
+        match column.map(|it| it.data_type) {
+            Some(ColumnType::Date) => {
+                cutoff.0.saturating_add(micros(DAY) - 1).div_euclid(micros(DAY))
+            }
+            _ => cutoff.0,
+        }
     }
 
     /// Whether its time column is a `timestamp` or a `date`, whose values name no zone.
@@ -194,10 +200,19 @@ impl Catalog {
     }
 
     /// Lengthens those retentions. Nothing may have counted them from a time after `last_used`.
-    pub fn lengthen_old_retentions(&mut self, last_used: Timestamp) {
+    /// `ends` are the last epoch's.
+    pub fn lengthen_old_retentions(&mut self, last_used: Timestamp, ends: &[Position]) {
+        let until = Arc::new(Omission { expired_at: last_used, ends: ends.into() });
         for relation in self.relations.values_mut().filter(|it| it.has_old_retention()) {
-            let longer = relation.retention.map(|it| it.lengthened(relation, last_used));
-            Arc::make_mut(relation).retention = longer;
+            let relation = Arc::make_mut(relation);
+            let Some(retention) = relation.retention else { continue };
+            let mut longer = retention.lengthened(relation, last_used);
+            if longer.former.take_if(|_| relation.is_stream()).is_some() {
+                relation
+                    .former_retentions
+                    .push(FormerRetention { retention, until: until.clone() });
+            }
+            relation.retention = Some(longer);
         }
     }
 

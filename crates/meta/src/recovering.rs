@@ -208,6 +208,7 @@ impl MetaState {
         }
         let old = self.catalog().clone();
         let mut next = old.recovered();
+        next.rewind_former_retentions(&plan.ends);
         for &table in plan.dropped.union(&plan.lost) {
             next = next.altered(Change::Drop { ids: vec![table], cascade: true }).unwrap_or(next);
         }

@@ -32,10 +32,7 @@ impl MetaState {
         let is_from = |backup| old.origin.as_ref().is_some_and(|origin| origin.backup == backup);
         match step {
             Restore::Begin { origin, .. } if is_from(origin.backup) => {}
-            Restore::Begin { mut catalog, origin, stats, partitions } => {
-                if !self.replays_before(4) {
-                    catalog.lengthen_old_retentions(origin.pinned_at);
-                }
+            Restore::Begin { catalog, origin, stats, partitions } => {
                 self.adopt(old.begin_restore(&catalog, origin)?);
                 self.stats = stats;
                 if let Some(count) = partitions.filter(|it| *it != self.topology.partitions) {
@@ -53,7 +50,13 @@ impl MetaState {
             Restore::Finish(_) if old.lacks_tiers() => {
                 return Err(Code::WRONG_STATE.error("the backup's held rows have not been loaded"));
             }
-            Restore::Finish(_) if old.is_restoring() => self.adopt(old.finish_restore()),
+            Restore::Finish(_) if old.is_restoring() => {
+                let mut next = old.finish_restore();
+                if let Some(origin) = old.origin.as_ref().filter(|_| !self.replays_before(4)) {
+                    next.lengthen_old_retentions(origin.pinned_at, &self.epochs.current().ends);
+                }
+                self.adopt(next);
+            }
             Restore::Finish(_) => {}
             Restore::EndTier(_, tier) => {
                 if let Some(next) = old.end_tier(tier as usize, &self.epochs.current().ends) {

@@ -249,14 +249,17 @@ impl MetaState {
     }
 
     /// Lengthens the retentions of earlier formats from the last attempt on, so that no row expires
-    /// early for the time that the cluster was stopped.
+    /// early for the time that the cluster was stopped. A restore does it as it finishes.
     fn lengthen_old_retentions(&mut self) {
-        if !self.replays_before(4) && self.catalog().has_old_retentions() {
+        let catalog = self.catalog();
+        if !self.replays_before(4) && catalog.has_old_retentions() && !catalog.is_restoring() {
             self.roll_back_trial();
             let restored = self.catalog().origin.as_ref().map(|it| it.pinned_at);
             let others = self.epochs.open_time().into_iter().chain(restored);
             let last_used = others.fold(self.epochs.current().pinned_at, Timestamp::max);
-            self.amend(|catalog, _| catalog.lengthen_old_retentions(last_used));
+            self.amend(|catalog, state| {
+                catalog.lengthen_old_retentions(last_used, &state.epochs.current().ends)
+            });
         }
     }
 

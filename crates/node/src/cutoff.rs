@@ -22,6 +22,8 @@ pub struct Cutoff {
     pub expiry: Expiry,
     /// If present, nor is a row that was saved after its ends.
     saved: Option<Arc<Omission>>,
+    /// If the stream's generations differ in it, the least time that each keeps.
+    generations: Option<Arc<(Relation, Vec<i64>)>>,
 }
 
 impl Cutoff {
@@ -48,8 +50,28 @@ impl Cutoff {
         hold: Option<&Arc<Omission>>,
         now: Timestamp,
     ) -> Option<Self> {
-        let expiry = Expiry::of(stream, hold.map_or(now, |hold| hold.expired_at))?;
-        Some(Self { expiry, saved: hold.cloned() })
+        let cutoffs = stream.cutoffs(hold.map_or(now, |hold| hold.expired_at));
+        let kept: Vec<_> = cutoffs.map(|cutoff| stream.least_time_from(cutoff)).collect();
+        let expiry = Expiry { column: stream.time_column?, oldest_kept: *kept.iter().max()? };
+        let differ = kept.iter().any(|it| *it != expiry.oldest_kept);
+        let generations = differ.then(|| Arc::new((stream.clone(), kept)));
+        Some(Self { expiry, saved: hold.cloned(), generations })
+    }
+
+    /// Whether some rows are kept though they are older than others that have expired.
+    pub(crate) fn differs_by_generation(&self) -> bool {
+        self.generations.is_some()
+    }
+
+    /// The same for one piece's rows. If those are of one generation, their identities need not be read.
+    fn narrowed_to(&self, piece: &Piece) -> Self {
+        let of_one_generation = || {
+            let (stream, kept) = self.generations.as_deref()?;
+            let [first, last] = piece.writes()?.map(|at| stream.generation_of(at));
+            let expiry = Expiry { oldest_kept: kept[first], ..self.expiry };
+            (first == last).then(|| Self { expiry, saved: self.saved.clone(), generations: None })
+        };
+        of_one_generation().unwrap_or_else(|| self.clone())
     }
 
     /// The rows that a cohort was filled without.
@@ -87,10 +109,13 @@ impl Cutoff {
     }
 
     pub(crate) fn covers(&self, time: i64, at: WriteAt) -> bool {
-        let was_saved = |saved: &Arc<Omission>| {
-            saved.ends.get(at.region.index()).is_some_and(|end| at.position <= *end)
-        };
-        time < self.expiry.oldest_kept && self.saved.as_ref().is_none_or(was_saved)
+        let own = self.generations.as_deref().map(|(stream, kept)| kept[stream.generation_of(at)]);
+        time < own.unwrap_or(self.expiry.oldest_kept)
+            && self.saved.as_ref().is_none_or(|saved| saved.had_saved(at))
+    }
+
+    fn needs_identities(&self) -> bool {
+        self.saved.is_some() || self.differs_by_generation()
     }
 
     /// As [`Piece::read`], without the expired rows.
@@ -101,9 +126,10 @@ impl Cutoff {
         projection: &[usize],
         filter: &Filter,
     ) -> Batches {
-        let (cutoff, mut columns, width) = (self.clone(), projection.to_vec(), projection.len());
+        let (cutoff, mut columns, width) =
+            (self.narrowed_to(piece), projection.to_vec(), projection.len());
         let identity = stream.columns.len()..stream.columns.len() + IDENTITY_COLUMNS;
-        let needed = identity.filter(|_| self.saved.is_some()).chain([self.expiry.column]);
+        let needed = identity.filter(|_| cutoff.needs_identities()).chain([self.expiry.column]);
         let mut place = |column| {
             columns.iter().position(|known| *known == column).unwrap_or_else(|| {
                 columns.push(column);
@@ -127,7 +153,7 @@ impl Cutoff {
         identity: &[usize],
         width: usize,
     ) -> Result<RecordBatch> {
-        if self.saved.is_none() {
+        if !self.needs_identities() {
             return self.expiry.keep(rows, time, width);
         }
         let identity: Vec<_> = identity.iter().map(|&column| rows.column(column).clone()).collect();

@@ -33,9 +33,9 @@ struct Strays {
 impl Departure {
     /// Reads pieces of a region's own writes, in order, until it holds about `max_bytes`. Blocks.
     /// The arrivals count only if an epoch that is pinned by `deadline` enacts them.
-    /// Rows with a time before `oldest_kept` have expired, and stay where they are.
+    /// Rows that have expired, by their times and writes, stay where they are.
     pub fn gather(
-        (stream, oldest_kept): (&Relation, Option<i64>),
+        (stream, has_expired): (&Relation, impl Fn(i64, WriteAt) -> bool),
         pieces: &[Piece],
         regions: u32,
         max_bytes: usize,
@@ -56,12 +56,15 @@ impl Departure {
                 }
                 let batch = batch?;
                 let mut homes = homes(batch.column(IDENTITY_COLUMNS + key), regions)?;
-                if let Some((time, oldest_kept)) = stream.time_column.zip(oldest_kept) {
+                if let Some(time) = stream.retention.and(stream.time_column) {
                     let times = cast(batch.column(IDENTITY_COLUMNS + time), &DataType::Int64);
                     let times = times.map_err(Error::internal)?;
                     let rows = homes.iter_mut().zip(times.as_primitive::<Int64Type>());
-                    let expired = rows.filter(|(_, time)| time.is_some_and(|it| it < oldest_kept));
-                    expired.for_each(|(home, _)| *home = piece.region);
+                    for ((home, time), (at, _)) in rows.zip(identities(batch.columns())) {
+                        if time.is_some_and(|time| has_expired(time, at)) {
+                            *home = piece.region;
+                        }
+                    }
                 }
                 strays.add(batch, homes, piece.region);
             }

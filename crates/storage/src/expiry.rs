@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Cut, Epoch, Position, RelationId, Set, Timestamp};
+use tidemark_base::{Cut, Epoch, Position, RegionId, RelationId, Set, Timestamp, WriteAt};
 use tidemark_catalog::{ColumnType, Relation};
 
 use crate::checkpoint::Segments;
@@ -70,22 +70,23 @@ fn time_column(stream: &Relation, table: RelationId) -> Option<usize> {
     Some(if table == stream.id { index } else { guests::column(stream, index) })
 }
 
-/// After this, a row with this value of the time column has expired.
-fn live_until(stream: &Relation, time: i64) -> Option<Timestamp> {
-    let (index, retention) = stream.time_column.zip(stream.retention)?;
-    let micros = match stream.columns[index].data_type {
-        ColumnType::Date => (time + 1).saturating_mul(MICROS_PER_DAY),
+/// For each generation, the time after which a row with this value of the time column has expired.
+fn live_until(stream: &Relation, time: i64) -> impl Iterator<Item = Timestamp> {
+    let micros = match stream.time_column.map(|index| stream.columns[index].data_type) {
+        Some(ColumnType::Date) => (time + 1).saturating_mul(MICROS_PER_DAY),
         _ => time,
     };
-    Some(retention.live_until(Timestamp(micros)))
+    stream.live_until(Timestamp(micros))
 }
 
 impl Reach {
     /// Absent for rows that never expire, such as those without a time.
-    fn of(segment: &Segment, stream: &Relation) -> Option<Self> {
+    fn of(segment: &Segment, stream: &Relation, region: RegionId) -> Option<Self> {
         let column = &segment.info.columns[time_column(stream, segment.info.table)?];
         let Bounds::Between(_, Value::Int(newest)) = column.bounds else { return None };
-        let live_until = live_until(stream, newest)?;
+        // A guest is of no later generation than its arrival.
+        let last = stream.generation_of(WriteAt { region, position: segment.info.last });
+        let live_until = live_until(stream, newest).take(last + 1).max()?;
         (!column.has_nulls).then_some(Self { newest, live_until, last: segment.info.last })
     }
 
@@ -141,17 +142,17 @@ impl Segments {
     /// A stream's segments whose rows had all expired at a time.
     fn expired_at<'a>(
         &'a self,
-        stream: &'a Relation,
+        (stream, region): (&'a Relation, RegionId),
         time: Timestamp,
     ) -> impl Iterator<Item = (&'a Arc<Segment>, Reach)> {
-        let has_expired = move |end| live_until(stream, end).is_some_and(|until| until < time);
+        let has_expired = move |end| live_until(stream, end).any(|until| until < time);
         let own = [stream.id, guests_of(stream.id)].into_iter().flat_map(move |id| {
             let column = time_column(stream, id);
             self.on_shelves(id, move |shelf| {
                 column.is_some_and(|it| shelf.may_end(it, has_expired))
             })
         });
-        let all = own.filter_map(|segment| Some((segment, Reach::of(segment, stream)?)));
+        let all = own.filter_map(move |it| Some((it, Reach::of(it, stream, region)?)));
         all.filter(move |(_, reach)| reach.live_until < time)
     }
 }
@@ -159,7 +160,7 @@ impl Segments {
 impl Region {
     /// Whether [`Self::expire`] may have something to do.
     pub fn has_expired_rows(&self, stream: &Relation, oldest: Timestamp) -> bool {
-        self.segments().expired_at(stream, oldest).next().is_some()
+        self.segments().expired_at((stream, self.id), oldest).next().is_some()
     }
 
     /// Deletes the segments that have expired for every readable epoch. Blocks. It goes by
@@ -183,7 +184,8 @@ impl Region {
             summarize.map_or(oldest, |_| oldest.min(contents.earliest_doubt(stream.id)));
         let decided = Cut { epoch: Epoch(u64::MAX), ..cut.clone() };
         let (mut dead, mut pieces, mut reach) = (Set::default(), Vec::new(), None);
-        for (segment, own) in before.expired_at(stream, undoubted).filter(|it| it.1.last <= cut.end)
+        for (segment, own) in
+            before.expired_at((stream, self.id), undoubted).filter(|it| it.1.last <= cut.end)
         {
             let deleted = contents.tail.intents.deleted(self.id, segment.info.table, &decided);
             let piece = Piece::of_segment(self.id, segment, cut.end).with_deleted(deleted);

@@ -93,6 +93,12 @@ impl Piece {
         self.first..=self.last
     }
 
+    /// The first and last write that its rows can be from. Guests come from anywhere.
+    pub fn writes(&self) -> Option<[WriteAt; 2]> {
+        let at = |position| WriteAt { region: self.region, position };
+        (!self.holds_guests()).then(|| [self.first, self.last].map(at))
+    }
+
     /// How much [`Self::within`] leaves, if a segment's rows are spread evenly over its positions.
     pub fn amount_within(&self, start: Position, end: Position) -> Amount {
         let (first, last) = (self.first.max(start.next()), self.last.min(end));

@@ -56,5 +56,6 @@ fn an_old_retention_is_lengthened_from_the_time_of_its_backup() {
     let begin = Restore::Begin { catalog: catalog.into(), origin, stats, partitions: None };
     state.apply(Command::Restore(begin)).unwrap();
     state.apply(Command::Begin { now, setback: None, tenure: None }).unwrap();
+    state.apply(Command::Restore(Restore::Finish(backup))).unwrap();
     assert_eq!(cutoffs_around(&state, pinned_at), [-361, -360, -360, -358]);
 }

@@ -57,8 +57,8 @@ pub(super) fn gap_for(
         omission.is_none_or(|it| !it.covers(*newest, WriteAt { region, position: *last }))
     });
     let backed_up = catalog.backed_up_without_rows(cohort, stream.id);
-    let omitted = backed_up.and_then(|at| Expiry::of(stream, at));
-    gap.map(|(newest, _)| newest).max(omitted.map(|it| it.oldest_kept - 1))
+    let omitted = backed_up.and_then(|at| Cutoff::under(stream, None, at));
+    gap.map(|(newest, _)| newest).max(omitted.map(|it| it.expiry.oldest_kept - 1))
 }
 
 /// A region's rows of one stream that a backup leaves out.

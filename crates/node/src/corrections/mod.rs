@@ -27,7 +27,6 @@ use tidemark_base::{
     Timestamp, WriteAt, codec, env, stable_hash,
 };
 use tidemark_catalog::{Catalog, Change, Relation};
-use tidemark_dataflow::Expiry;
 use tidemark_dataflow::correct::{LONGEST_CORRECTION, Note};
 use tidemark_epoch::compute_off_thread;
 use tidemark_sql::batch::size_bytes;
@@ -40,7 +39,7 @@ pub(crate) use moving::run as move_strays;
 pub(crate) use reading::{note_of, read_note};
 pub(crate) use sparing::Spared;
 
-use crate::{Node, Saved, Snapshot};
+use crate::{Cutoff, Node, Saved, Snapshot};
 
 /// How long an intent waits for its write. It is logged again when half of that has passed.
 const INTENT_LIFE: Duration = Duration::from_secs(60);
@@ -128,7 +127,7 @@ impl Deletions {
         let unheld = unheld_fingerprint(&snapshot.catalog, stored);
         let read = self.definitions.entry(stream.id).or_insert(unheld);
         // Only the hold keeps an expired row on disk.
-        if let Some(expiry) = Expiry::of(stream, snapshot.pinned_at)
+        if let Some(Cutoff { expiry, .. }) = Cutoff::under(stored, None, snapshot.pinned_at)
             && *read >> 32 == unheld >> 32
             && expiry.expired(&columns[expiry.column])?.count_set_bits() > 0
         {

@@ -22,7 +22,6 @@ use tidemark_base::{
 };
 use tidemark_catalog::Relation;
 use tidemark_cluster::{Cluster, Committed};
-use tidemark_dataflow::Expiry;
 use tidemark_dataflow::correct::Note;
 use tidemark_epoch::compute_off_thread;
 use tidemark_meta::Setting;
@@ -30,7 +29,7 @@ use tidemark_storage::{Departure, MOVE_LIFE, Piece, WriteBuilder, guests_of};
 use tokio::time::{Instant, sleep};
 
 use super::{Envelope, INTENTS_AT_ONCE, fingerprint, intents_for};
-use crate::{Node, Snapshot};
+use crate::{Cutoff, Node, Snapshot};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Under this many new rows a second for each node, the cluster is quiet, and moves are not paced.
@@ -198,9 +197,8 @@ impl Mover {
         let is_thorough = start == progress.all && pieces.len() == count;
 
         let deadline = Timestamp(snapshot.pinned_at.0.saturating_add(MOVE_LIFE.as_micros() as i64));
-        let oldest_kept = Expiry::of(&stream, snapshot.pinned_at).map(|it| it.oldest_kept);
-        let mut departure =
-            node.gather(region, (stream.clone(), oldest_kept), pieces, deadline).await?;
+        let cutoff = Cutoff::under(&stream, None, snapshot.pinned_at);
+        let mut departure = node.gather(region, (stream.clone(), cutoff), pieces, deadline).await?;
         let homes = departure.arrivals.len();
         if homes > SLIVERS.0 && departure.count() < homes as u64 * SLIVERS.1 {
             departure = Departure::default();
@@ -242,7 +240,7 @@ impl Node {
     async fn gather(
         &self,
         region: RegionId,
-        (stream, oldest_kept): (Arc<Relation>, Option<i64>),
+        (stream, cutoff): (Arc<Relation>, Option<Cutoff>),
         pieces: Vec<Piece>,
         deadline: Timestamp,
     ) -> Result<Departure> {
@@ -254,7 +252,8 @@ impl Node {
         let mut memory = budget.charge(0);
         memory.try_grow(max_bytes)?;
         let gather = move || {
-            Departure::gather((&stream, oldest_kept), &pieces, regions, max_bytes, deadline)
+            let has_expired = |time, at| cutoff.as_ref().is_some_and(|it| it.covers(time, at));
+            Departure::gather((&stream, has_expired), &pieces, regions, max_bytes, deadline)
         };
         self.replicas.watch_for_damage(GroupId::Region(region), compute_off_thread(gather).await)
     }

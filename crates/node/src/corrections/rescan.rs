@@ -27,7 +27,7 @@ use tidemark_storage::{Condition, Filter, Piece, Remains, Test, Value, homes};
 use super::expiring::{given_to, read_whole};
 use super::legacy::{Legacy, gap_for};
 use crate::upkeep::num_cores;
-use crate::{Node, Snapshot};
+use crate::{Cutoff, Node, Snapshot};
 
 /// One scan looks for at most this many groups, which bounds its messages.
 const GROUPS_A_SCAN: usize = 65_536;
@@ -247,7 +247,10 @@ impl Node {
 struct Source {
     stream: Arc<Relation>,
     filter: Filter,
+    /// No row that this keeps has expired.
     expiry: Option<Expiry>,
+    /// A hold or a longer retention lets a correction reach rows that it does not keep.
+    has_older_rows: bool,
     /// One of the groups' keys comes from the time.
     is_bucketed: bool,
 }
@@ -256,13 +259,17 @@ impl Source {
     fn new(stream: &Arc<Relation>, keys: &[KeyValues], now: Timestamp) -> Self {
         let filter = Filter { conditions: keys.iter().filter_map(condition).collect() };
         let is_bucketed = keys.iter().any(|key| Some(key.column) == stream.time_column);
-        Self { stream: stream.clone(), filter, expiry: Expiry::of(stream, now), is_bucketed }
+        let cutoff = Cutoff::under(stream, None, now);
+        let has_older_rows =
+            stream.hold.is_some() || cutoff.as_ref().is_some_and(Cutoff::differs_by_generation);
+        let expiry = cutoff.map(|it| it.expiry);
+        Self { stream: stream.clone(), filter, expiry, has_older_rows, is_bucketed }
     }
 
     /// Whether a wanted row may be among those that a summary lacks.
     fn meets_gap(&self, gap: Option<i64>, summary: &[u8]) -> bool {
-        // A hold lets a correction reach time buckets that the summaries have dropped.
-        let has_dropped = self.stream.hold.is_some() && self.is_bucketed && !summary.is_empty();
+        // The summaries have dropped those rows' time buckets.
+        let has_dropped = self.has_older_rows && self.is_bucketed && !summary.is_empty();
         let dropped = self.expiry.filter(|_| has_dropped).map(|expiry| expiry.oldest_kept - 1);
         gap.max(dropped).is_some_and(|newest| self.reaches_back_to(newest))
     }

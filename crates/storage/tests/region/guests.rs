@@ -39,7 +39,8 @@ fn arrival(ids: std::ops::Range<i64>, deadline: i64) -> (Write, Rows) {
     let cut = Cut::through(Position(1));
     let pieces = source.scan(&table, &cut).unwrap();
     let departure =
-        Departure::gather((&table, None), &pieces, REGIONS, 1 << 20, Timestamp(deadline)).unwrap();
+        Departure::gather((&table, |_, _| false), &pieces, REGIONS, 1 << 20, Timestamp(deadline))
+            .unwrap();
     let home = |id: i64| RegionId::home_of(&(id * 31 % 17).to_string(), REGIONS);
     let (all, leaving) =
         (rows(&source, &cut, &Filter::default()), departure.rows.values().next().unwrap());

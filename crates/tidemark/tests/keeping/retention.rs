@@ -71,7 +71,8 @@ async fn a_view_with_history_is_defined_again_from_a_zone_whose_clocks_change() 
     assert_eq!(answer(&client, "SELECT n FROM recent").await, ["1"]);
 }
 
-/// Gives the tables of [an archive](crate::under_way) a row that its release would just have let expire.
+/// Gives the tables of [an archive](crate::under_way) rows that its release would have let expire. Some
+/// are behind the cutoff that it had reached.
 pub async fn check_stored_retentions(client: &Client) {
     run(client, ["FLUSH"]).await;
     let time = answer(client, "SELECT max(trusted_at) FROM system.epochs").await.remove(0);
@@ -80,10 +81,18 @@ pub async fn check_stored_retentions(client: &Client) {
         ("yearly", "monthly", "90 days"),
         ("biennial", "biennial", "720 days"),
         ("zoneless", "zoneless", "1 day"),
+        ("yearly", "yearly", "364 days"),
+        ("zoneless", "zoneless", "32 hours"),
     ] {
         let time = format!("timestamptz '{time}' - interval '{age}'");
         run(client, [&format!("INSERT INTO {table} VALUES ({time}, 5)"), "FLUSH"]).await;
         let found = answer(client, &format!("SELECT n FROM {shown_in} WHERE ts = {time}")).await;
         assert_eq!(found, ["5"], "{shown_in}");
     }
+    let script = format!(
+        "CREATE MATERIALIZED VIEW fives AS SELECT sum(n) FROM zoneless WHERE n IN (5, 50);
+         UPDATE zoneless SET n = 50 WHERE ts < timestamptz '{time}' - interval '30 hours'"
+    );
+    run(client, script.split(';')).await;
+    assert_eq!(answer(client, "SELECT * FROM fives").await, ["55"]);
 }

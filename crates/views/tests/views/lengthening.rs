@@ -26,7 +26,7 @@ fn a_lengthened_view_and_its_reader_take_late_rows_but_none_for_a_group_that_was
     put(&mut world, 2, 10, kept);
     pass(&mut world, 10);
     world.engine.catalog = world.engine.catalog.successor();
-    world.engine.catalog.lengthen_old_retentions(world.engine.now);
+    world.engine.catalog.lengthen_old_retentions(world.engine.now, &[]);
     pass(&mut world, 10);
     put(&mut world, 3, 100, swept);
     put(&mut world, 4, 1000, kept);
