@@ -18,8 +18,6 @@ use self::mirror::Lagging;
 pub(crate) use self::mirror::Mirror;
 use crate::row::byte_rows::ByteRows;
 use crate::row::order::Order;
-use crate::runtime::correct::Corrections;
-use crate::runtime::deferral::{Owed, Resident};
 
 /// Puts and deletes, in any order. The last one for a key wins.
 #[derive(Clone, Debug, Default)]
@@ -173,9 +171,6 @@ pub(crate) struct Overlay {
     /// The arrangements whose runs have been given out before the epoch's end.
     ahead: BTreeSet<ArrangementId>,
     lagging: Option<Lagging>,
-    pub corrections: Corrections,
-    pub owed: Owed,
-    pub resident: Resident,
     /// How many entries rollups' rescans have read.
     pub rescanned: AtomicUsize,
 }
@@ -214,8 +209,8 @@ impl Written {
 
 impl Overlay {
     pub(crate) fn new(state: Arc<dyn StateRead>) -> Self {
-        let (written, ahead, lagging, corrections, owed, resident, rescanned) = Default::default();
-        Self { state, written, ahead, lagging, corrections, owed, resident, rescanned }
+        let (written, ahead, lagging, rescanned) = Default::default();
+        Self { state, written, ahead, lagging, rescanned }
     }
 
     /// The state without this epoch's edits.

@@ -8,11 +8,10 @@ use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit};
 use tidemark_base::Result;
 
 use crate::operators::aggregate::{Groups, Interest, Schema, groups};
-use crate::plan::lower::only_compares;
 use crate::row::frame::{ExprId, Frame, Program, keep_least, take_columns};
 use crate::row::meter::Meter;
-use crate::row::scalar::{columns_of, schema_at};
-use crate::runtime::deferral::is_tame;
+use crate::row::scalar::{columns_of, only_compares, schema_at};
+use crate::row::tame::is_tame;
 use crate::{Batch, Errors, position_of};
 
 #[derive(Clone, Debug)]

@@ -2,8 +2,12 @@
 
 pub(crate) mod aggregate;
 pub(crate) mod arrangement;
+pub(crate) mod describe;
 pub(crate) mod errors;
+pub(crate) mod flow;
+pub(crate) mod ids;
 mod join;
+pub(crate) mod lifetime;
 mod lookup;
 pub(crate) mod map;
 mod moments;
@@ -12,8 +16,10 @@ mod now;
 pub(crate) mod operator;
 mod origin;
 pub(crate) mod pairs;
+pub(crate) mod queue;
 pub(crate) mod shortlist;
 mod sorted;
+pub(crate) mod stored;
 pub(crate) mod table;
 mod threshold;
 pub(crate) mod top;

@@ -1,17 +1,21 @@
 //! What an operator that runs at the owners provides, and what it is given.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::sync::Arc;
 
 use tidemark_base::{ArrangementId, Error, PartitionId, RelationId, Result, Timestamp};
+use tidemark_state::{KeyRange, StateRead};
 
 use crate::operators::Origin;
 use crate::operators::arrangement::{Arrangement, Overlay};
+use crate::operators::queue::SliceOrder;
 use crate::row::meter::Meter;
-use crate::runtime::backlog::SliceOrder;
-use crate::runtime::correct::Mending;
-use crate::{Batch, Expiry, Lifetime, Rows, Sides, codec};
+
+use crate::operators::aggregate::groups::Added;
+use crate::operators::aggregate::{Groups, Kept, KnownPartners};
+use crate::row::mail::Letters;
+use crate::{Batch, Edits, Expiry, Lifetime, Rows, Sides, codec};
 
 /// An incremental operator. All that it remembers is in its arrangements, or in its inputs' origins.
 pub trait Operator: Debug + Send + Sync {
@@ -94,12 +98,48 @@ pub enum Need {
     Everywhere,
 }
 
+/// The rows that wait for stored aggregates and tops.
+pub(crate) trait DeferredRows {
+    fn may_wait_for(&self, target: ArrangementId) -> bool;
+
+    /// What they make of a target's entries in some ranges, and perhaps of others. The edits ascend.
+    fn edits(
+        &self,
+        state: &dyn StateRead,
+        target: ArrangementId,
+        ranges: &[KeyRange],
+    ) -> Result<Edits>;
+}
+
+/// What tasks need to know of the rows that their epoch has deferred.
+#[derive(Default)]
+pub(crate) struct Owed {
+    /// The targets that take the letters for [those that are owed](super::aggregate::Audience::Owed).
+    /// Of a mirrored one, only the stored form does.
+    pub targets: BTreeSet<ArrangementId>,
+    /// The partial results of the epoch's rows, for the rollups of those targets.
+    pub facts: BTreeMap<ArrangementId, Vec<Kept>>,
+}
+
+/// The part that corrections have in the turn of an aggregate or a top.
+pub(crate) trait Mender {
+    /// Notes what an epoch has `added` to an aggregate's watched groups, and replaces the extremes of
+    /// the mended ones. Returns those groups as they were, if there are any.
+    fn mend_groups(&mut self, groups: &mut Groups, added: &Added) -> Option<Added>;
+
+    /// Notes what an epoch `offers` to a top's watched keys, and replaces the rows of the mended ones
+    /// before the offers are taken. Returns the rows that came and went.
+    fn mend_top(&mut self, top: Arrangement, offers: &Letters) -> Result<Option<Batch>>;
+}
+
 /// One vertex's view of one partition during one epoch.
 pub struct Context<'a> {
     pub(crate) overlay: &'a Overlay,
-    pub(crate) plan: &'a crate::Plan,
+    pub(crate) deferred: &'a dyn DeferredRows,
+    pub(crate) owed: &'a Owed,
+    pub(crate) partners: &'a KnownPartners,
     /// The vertex's groups that corrections watch or mend.
-    pub(crate) mending: Option<Mending>,
+    pub(crate) mending: Option<&'a mut dyn Mender>,
     pub(crate) meter: &'a Meter,
     /// Where the operator paused in these same inputs. If it leaves one here, it is run on them
     /// again, at the same `now()`, and is given nothing else until it has finished.

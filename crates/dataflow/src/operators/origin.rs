@@ -12,9 +12,9 @@ use tidemark_base::{ArrangementId, Result};
 use tidemark_state::KeyRange;
 
 use crate::operators::arrangement::{Chunk, get_chunks, scan_chunks};
+use crate::operators::flow::Flow;
 use crate::operators::map::Mapper;
-use crate::plan::task::Flow;
-use crate::runtime::read::Store;
+use crate::operators::stored::Store;
 use crate::{Batch, ByteRows, Context, Errors};
 
 #[derive(Debug)]

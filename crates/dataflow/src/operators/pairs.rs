@@ -10,7 +10,7 @@ use tidemark_state::{KeyRange, Next, StateRead};
 
 use crate::operators::arrangement::Chunk;
 use crate::row::byte_rows::{append, compare};
-use crate::{Arrangement, Batch, ByteRows, Edits, Multiset, Vertex, codec};
+use crate::{Arrangement, Batch, ByteRows, Edits, Multiset, Operator, codec};
 
 /// The size of an encoded timestamp.
 pub(crate) const KEY_BYTES: usize = 9;
@@ -71,9 +71,8 @@ impl Sides {
 }
 
 impl Pairs {
-    /// If the vertex is such a join.
-    pub fn of(vertex: &Vertex, state: ArrangementId) -> Option<Self> {
-        let Vertex::Operator { operator, .. } = vertex else { return None };
+    /// If the operator is such a join.
+    pub fn of(operator: &dyn Operator, state: ArrangementId) -> Option<Self> {
         Some(Self { state, sides: operator.sides()? })
     }
 

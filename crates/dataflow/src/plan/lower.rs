@@ -10,24 +10,33 @@ mod origins;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
+use datafusion::logical_expr::Expr;
 use tidemark_base::{Error, RelationId, Result};
 use tidemark_catalog::{Catalog, Relation};
 
 use crate::operators::aggregate::{Combine, Merge, Rollups, Schema};
+use crate::operators::ids::{errors_of, state_of};
 use crate::operators::map::Mapper;
 use crate::operators::pairs::Pairs;
+use crate::operators::queue::Layout;
+use crate::operators::stored::{Store, Stored};
 use crate::operators::top::Ranking;
+use crate::plan::Plan;
 use crate::plan::demand::{Consumer, Consumers, Demand};
-use crate::plan::task::{READERS, Sender, Task, TaskId, Work};
-use crate::plan::{Plan, errors_of, state_of};
+use crate::plan::gates::{Gate, Name};
+use crate::plan::import::Import;
+use crate::plan::retention::{Sweep, lifetimes};
+use crate::plan::task::{
+    Apply, Gather, Probe, READERS, Rank, Reprobe, Rescan, RollupMerge, RollupRepair, Sender, Task,
+    View, Work,
+};
+use crate::plan::units::units_of;
 use crate::row::frame::ExprId;
-use crate::runtime::backlog::{Gate, Layout, Name, units_of};
-use crate::runtime::import::Import;
-use crate::runtime::read::{Store, Stored};
-use crate::runtime::retention::{Lifetime, Sweep, lifetimes};
+use crate::row::mail::TaskId;
+use crate::row::scalar::only_compares;
 use crate::{
-    Aggregate, Graph, Multiset, Need, Output, Rollup, Top, Vertex, VertexId, col, position_of,
+    Aggregate, Graph, Lifetime, Multiset, Need, Output, Rollup, Top, Vertex, VertexId, col,
+    position_of,
 };
 
 /// Sets views' sites apart from vertices'.
@@ -54,22 +63,6 @@ impl<'a> TopInput<'a> {
                 Self { vertex: top.input, filter: &[], columns }
             }
         }
-    }
-}
-
-/// Whether an expression does no more than compare columns and constants.
-pub(crate) fn only_compares(expr: &Expr) -> bool {
-    use Operator::*;
-    match expr {
-        Expr::Column(_) | Expr::Literal(..) => true,
-        Expr::Not(inner) | Expr::IsNull(inner) | Expr::IsNotNull(inner) => only_compares(inner),
-        Expr::InList(list) => only_compares(&list.expr) && list.list.iter().all(only_compares),
-        Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
-            matches!(op, Eq | NotEq | Lt | LtEq | Gt | GtEq | And | Or)
-                && only_compares(left)
-                && only_compares(right)
-        }
-        _ => false,
     }
 }
 
@@ -189,7 +182,7 @@ impl<'a> Lowering<'a> {
                 && let Some(&lifetime) = self.lifetimes.get(&id)
                 && let Some(sweep) = Sweep::new(graph, id, self.store(id).0, lifetime)
             {
-                self.plan.sweeps.insert(state_of(graph.cohort, id), sweep);
+                self.plan.retentions.sweeps.insert(state_of(graph.cohort, id), sweep);
             }
             for (view, output) in views.iter().filter(|(_, output)| output.last_vertex() == id) {
                 self.publish(view, output)?;
@@ -281,7 +274,7 @@ impl<'a> Lowering<'a> {
                 let input_types = rows.into_iter().map(|rows| rows.types).collect();
                 (
                     self.push(
-                        Work::Operator { operator: Arc::clone(operator), input_types },
+                        Work::Operator(Apply { operator: Arc::clone(operator), input_types }),
                         tasks,
                         inputs.is_empty(),
                     ),
@@ -321,14 +314,14 @@ impl<'a> Lowering<'a> {
     ) -> Result<(TaskId, Option<Vec<usize>>)> {
         let (cohort, (id, source)) = (self.graph.cohort, self.source(named).expect("it is ready"));
         if self.catalog.filling(cohort).is_some_and(|it| it.truncates.contains_key(&id)) {
-            self.plan.withheld.insert(Name::Source(id).queue(cohort), id);
+            self.plan.imports.withheld.insert(Name::Source(id).queue(cohort), id);
             return Ok((self.push(Work::Union, Vec::new(), true), self.placed_by(source)));
         }
         let stored = match &self.plan.tasks[source].work {
-            Work::View { stored, .. } => Arc::clone(stored),
+            Work::View(View { stored, .. }) => Arc::clone(stored),
             _ => Arc::clone(&self.plan.relations[&id].1),
         };
-        self.plan.imports.insert(state_of(cohort, vertex), (id, Arc::clone(&stored)));
+        self.plan.imports.sources.insert(state_of(cohort, vertex), (id, Arc::clone(&stored)));
         let is_own = self.ends.contains_key(&id);
         if self.catalog.filling(cohort).is_some() && !is_own {
             let home = self.catalog.home(id);
@@ -339,7 +332,7 @@ impl<'a> Lowering<'a> {
             let task = self.push(Work::SlicedImport(Box::new(import)), inputs, false);
             return Ok((task, self.placed_by(source)));
         }
-        if let Work::View { is_imported, .. } = &mut self.plan.tasks[source].work {
+        if let Work::View(View { is_imported, .. }) = &mut self.plan.tasks[source].work {
             *is_imported = true;
         }
         // The rows of a view that was replaced leave from wherever they were.
@@ -431,8 +424,10 @@ impl<'a> Lowering<'a> {
         for (index, (id, top, columns)) in tops.into_iter().enumerate() {
             let placed_by = top.keys[..top.partition_keys].to_vec();
             let is_local = self.is_placed_by(input, placed_by.iter().map(|&key| &columns[key]));
-            let work =
-                Work::Top(Arc::clone(&combine.tops[index].ranking), combine.port_of_top(index));
+            let work = Work::Top(Rank {
+                ranking: Arc::clone(&combine.tops[index].ranking),
+                port: combine.port_of_top(index),
+            });
             let task = self.push(work, vec![send], !is_local);
             self.bind(id, task, Some(placed_by));
         }
@@ -443,7 +438,7 @@ impl<'a> Lowering<'a> {
                 let is_local =
                     self.is_placed_by(input, &aggregate.keys[..aggregate.partition_keys]);
                 let layout = Arc::clone(&combine.families[family].layout);
-                self.push(Work::Gather { family, layout }, vec![send], !is_local)
+                self.push(Work::Gather(Gather { family, layout }), vec![send], !is_local)
             });
             let is_facts = self
                 .live()
@@ -512,15 +507,18 @@ impl<'a> Lowering<'a> {
         let first = self.graph.vertices().find_map(of_pair).map_or(ids[0], |(id, _)| id);
         let waiting_facts = Name::Facts(first).queue(cohort);
         let rollups = Arc::new(Rollups::new(sides.0, sides.1, waiting_facts, &members)?);
-        let reprobe =
-            self.push(Work::Reprobe(Arc::clone(&rollups)), vec![self.tasks[&dimension]], false);
+        let reprobe = self.push(
+            Work::Reprobe(Reprobe(Arc::clone(&rollups))),
+            vec![self.tasks[&dimension]],
+            false,
+        );
         let gate = Gate::new(self.graph.cohort, Name::Vertex(first), reprobe, vec![layout]);
         self.plan.gates.push(Gate { is_looked_into: true, ..gate });
         let inputs = vec![self.tasks[&facts], reprobe];
-        let probe = self.push(Work::Probe(Arc::clone(&rollups)), inputs, false);
+        let probe = self.push(Work::Probe(Probe(Arc::clone(&rollups))), inputs, false);
         self.plan.gates.push(Gate::new(cohort, Name::Facts(first), probe, Vec::new()));
         for (member, &id) in ids.iter().enumerate() {
-            let work = Work::RollupMerge { rollups: Arc::clone(&rollups), member };
+            let work = Work::RollupMerge(RollupMerge { rollups: Arc::clone(&rollups), member });
             let merge = self.push(work, vec![reprobe, probe], true);
             self.bind_groups(id, merge, &rollups.members[member].schema);
             if rollups.members[member].has_extremes() {
@@ -535,11 +533,11 @@ impl<'a> Lowering<'a> {
         let (merge, schema) = (self.tasks[&id], &rollups.members[member].schema);
         let lost = self.push(Work::Receive, vec![merge], true);
         self.plan.tasks[lost].types = schema.key_types.clone();
-        let work = Work::Rescan { rollups: Arc::clone(rollups), member, reprobe };
+        let work = Work::Rescan(Rescan { rollups: Arc::clone(rollups), member, reprobe });
         let rescan = self.push(work, vec![lost], false);
         let layouts = vec![Layout::whole(schema.key_types.clone())];
         self.plan.gates.push(Gate::new(self.graph.cohort, Name::Lost(id), rescan, layouts));
-        let work = Work::RollupRepair { rollups: Arc::clone(rollups), member };
+        let work = Work::RollupRepair(RollupRepair { rollups: Arc::clone(rollups), member });
         let repair = self.push(work, vec![merge, rescan], true);
         self.bind_groups(id, repair, schema);
     }
@@ -580,7 +578,10 @@ impl<'a> Lowering<'a> {
         let stored = Arc::new(Stored {
             state,
             index,
-            pairs: Pairs::of(self.graph.vertex(output.vertex), state),
+            pairs: match self.graph.vertex(output.vertex) {
+                Vertex::Operator { operator, .. } => Pairs::of(&**operator, state),
+                _ => None,
+            },
             store,
             key_types: keys
                 .iter()
@@ -591,12 +592,12 @@ impl<'a> Lowering<'a> {
             mapper,
             schema,
         });
-        let work = Work::View {
+        let work = Work::View(View {
             id: view.id,
             name: view.name.clone(),
             stored: Arc::clone(&stored),
             is_imported: false,
-        };
+        });
         let inputs = [input].into_iter().chain(output.index.map(|id| self.tasks[&id])).collect();
         let id = self.push(work, inputs, false);
         self.ends.insert(view.id, id);
@@ -606,11 +607,12 @@ impl<'a> Lowering<'a> {
         let task = &mut self.plan.tasks[id];
         (task.types, task.placed_by, task.site) =
             (types, placed_by, Some(VIEW_SITES + u64::from(view.id.0)));
-        self.plan.sweeps.entry(state).and_modify(|sweep| sweep.views.push(id));
-        self.plan.expiring.extend(view.retention.map(|_| (view.id, Arc::clone(view))));
+        self.plan.retentions.sweeps.entry(state).and_modify(|sweep| sweep.views.push(id));
+        self.plan.retentions.expiring.extend(view.retention.map(|_| (view.id, Arc::clone(view))));
         if let Some(time) = view.clock.stopped_at() {
             for vertex in lifetimes(self.graph, &[(view, output)]).into_keys() {
-                let clock = self.plan.stopped_clocks.entry(state_of(self.graph.cohort, vertex));
+                let clock =
+                    self.plan.retentions.stopped_clocks.entry(state_of(self.graph.cohort, vertex));
                 clock.and_modify(|it| *it = time.min(*it)).or_insert(time);
             }
         }

@@ -3,26 +3,19 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use tidemark_base::{ArrangementId, CohortId, PartitionId, RelationId, Result};
+use tidemark_base::{ArrangementId, CohortId, RelationId};
 
-use crate::operators::aggregate::{Combine, Gathering, Groups, Interest, Layout, Merge, Rollups};
+use crate::operators::aggregate::{Combine, Interest, Layout, Merge, Rollups};
 use crate::operators::map::Mapper;
+use crate::operators::stored::Stored;
 use crate::operators::table::Table;
 use crate::operators::top::Ranking;
-use crate::row::mail::{Address, Letters, Outbox};
-use crate::row::meter::Meter;
-use crate::runtime::import::Import;
-use crate::runtime::read::Stored;
-use crate::{Batch, Errors, Multiset, Need, Operator, codec};
-
-/// Rows are combined this many at a time, so that their columns and groups stay in cache.
-pub(crate) const BATCH_ROWS: usize = 8192;
+use crate::plan::import::Import;
+use crate::row::mail::TaskId;
+use crate::{Batch, Multiset, Need, Operator};
 
 /// The stage of the tasks that readers run. Owners spend theirs judging guarded writes.
 pub(crate) const READERS: usize = 0;
-
-/// A task's position in its plan. Its inputs have lower ones.
-pub(crate) type TaskId = usize;
 
 /// The port from which a reader sends a map's errors.
 pub(crate) const FAILURES: usize = 1;
@@ -51,11 +44,13 @@ impl Task {
     pub fn passes_on(&self, is_partial: &[bool]) -> bool {
         !matches!(
             self.work,
-            Work::Send(Sender::Combine(_)) | Work::RollupMerge { .. } | Work::RollupRepair { .. }
+            Work::Send(Sender::Combine(_)) | Work::RollupMerge(_) | Work::RollupRepair(_)
         ) && self.inputs.iter().any(|&input| is_partial[input])
     }
 }
 
+/// What a task does, as data that planning can look into. Owners run each kind through
+/// [`Execute`](crate::runtime::tasks::Execute).
 #[derive(Debug)]
 pub(crate) enum Work {
     Stream(RelationId),
@@ -67,57 +62,87 @@ pub(crate) enum Work {
     Values(Batch),
     Map(Mapper),
     /// Counts a view's rows and raises its errors. It makes the rows only if they are imported.
-    View {
-        id: RelationId,
-        name: String,
-        stored: Arc<Stored>,
-        is_imported: bool,
-    },
+    View(View),
     Union,
     /// Passes on rows that a reader sends as they are, unless they are too many for one epoch.
     Spool,
     Send(Sender),
     /// Takes the rows of a [`Sender::Rows`], or a rollup's lost groups.
     Receive,
-    Operator {
-        operator: Arc<dyn Operator>,
-        input_types: Vec<Vec<DataType>>,
-    },
+    Operator(Apply),
     Arrange(Multiset),
     /// Adds up one family's letters from a [`Sender::Combine`].
-    Gather {
-        family: usize,
-        layout: Arc<Layout>,
-    },
+    Gather(Gather),
     Merge(Merge),
     /// Takes the shortlists from one port of a [`Sender::Combine`].
-    Top(Arc<Ranking>, usize),
+    Top(Rank),
     /// Takes the dimension's changes.
-    Reprobe(Arc<Rollups>),
+    Reprobe(Reprobe),
     /// Takes the facts' changes, after the reprobe that is its second input.
-    Probe(Arc<Rollups>),
-    RollupMerge {
-        rollups: Arc<Rollups>,
-        member: usize,
-    },
+    Probe(Probe),
+    RollupMerge(RollupMerge),
     /// Takes the keys of the groups that have lost an extreme.
-    Rescan {
-        rollups: Arc<Rollups>,
-        member: usize,
-        reprobe: TaskId,
-    },
-    RollupRepair {
-        rollups: Arc<Rollups>,
-        member: usize,
-    },
+    Rescan(Rescan),
+    RollupRepair(RollupRepair),
 }
+
+#[derive(Debug)]
+pub(crate) struct View {
+    pub id: RelationId,
+    pub name: String,
+    pub stored: Arc<Stored>,
+    pub is_imported: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Apply {
+    pub operator: Arc<dyn Operator>,
+    pub input_types: Vec<Vec<DataType>>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Gather {
+    pub family: usize,
+    pub layout: Arc<Layout>,
+}
+
+#[derive(Debug)]
+pub(crate) struct RollupMerge {
+    pub rollups: Arc<Rollups>,
+    pub member: usize,
+}
+
+#[derive(Debug)]
+pub(crate) struct Rescan {
+    pub rollups: Arc<Rollups>,
+    pub member: usize,
+    pub reprobe: TaskId,
+}
+
+#[derive(Debug)]
+pub(crate) struct RollupRepair {
+    pub rollups: Arc<Rollups>,
+    pub member: usize,
+}
+
+#[derive(Debug)]
+pub(crate) struct Rank {
+    pub ranking: Arc<Ranking>,
+    pub port: usize,
+}
+
+#[derive(Debug)]
+pub(crate) struct Reprobe(pub Arc<Rollups>);
+
+#[derive(Debug)]
+pub(crate) struct Probe(pub Arc<Rollups>);
 
 impl Work {
     /// The map that this applies to its input, and the columns that it needs of the result.
     pub fn mapping(&self) -> Option<(&Mapper, Vec<usize>)> {
         match self {
             Self::Map(mapper) => Some((mapper, mapper.all_columns())),
-            Self::View { stored, is_imported, .. } => {
+            Self::View(View { stored, is_imported, .. }) => {
                 let mapper = &stored.mapper;
                 let all = is_imported.then(|| mapper.all_columns());
                 Some((mapper, all.unwrap_or_else(|| mapper.computed_columns())))
@@ -144,90 +169,9 @@ pub(crate) fn narrow_merges(tasks: &mut [Task]) {
     }
 }
 
-/// What a task hands to later ones in the same partition.
-pub(crate) enum Flow {
-    Rows(Batch),
-    Groups(Box<Groups>),
-    Gathered(Box<Gathering>),
-}
-
-/// One for each input of a task, unless it is empty.
-pub(crate) type Flows = Vec<Option<Arc<Flow>>>;
-
-impl Flow {
-    /// Raises a task's limits for this input.
-    pub fn earn(&self, meter: &Meter) {
-        match self {
-            Self::Rows(rows) => meter.earn(rows),
-            Self::Groups(groups) => {
-                let (keys, versions) = (&groups.keys, &groups.versions);
-                let bytes = 2 * keys.size_bytes() + versions.len() * versions.group_bytes();
-                meter.earn_for(versions.len(), bytes);
-            }
-            Self::Gathered(_) => {}
-        }
-    }
-
-    pub fn rows(&self) -> &Batch {
-        let Self::Rows(rows) = self else { unreachable!("the plan gives this task rows") };
-        rows
-    }
-
-    pub fn groups(&self) -> &Groups {
-        let Self::Groups(groups) = self else { unreachable!("the plan gives this task groups") };
-        groups
-    }
-
-    pub fn map(
-        &self,
-        mapper: &Mapper,
-        wanted: &[usize],
-        errors: &mut Errors,
-        meter: Option<&Meter>,
-    ) -> Result<Batch> {
-        match self {
-            Self::Groups(groups) => mapper.map_groups(groups, wanted, errors, meter),
-            _ => Ok(mapper.map_rows(self.rows(), wanted, errors, meter)),
-        }
-    }
-}
-
 /// Turns rows into letters, at a reader or an owner.
 #[derive(Debug)]
 pub(crate) enum Sender {
     Rows(Need),
     Combine(Arc<Combine>),
-}
-
-/// Posts each row as a letter from the row to its weight.
-/// Returns each row's partition, unless all get it.
-pub(crate) fn post_rows(
-    rows: &Batch,
-    need: &Need,
-    from: Address,
-    outbox: &mut Outbox,
-) -> Vec<PartitionId> {
-    let (values, partitions) =
-        (codec::encode_values(&rows.columns, rows.len()), outbox.partitions());
-    let owners = match need {
-        Need::By(columns) => codec::partitions_of(&rows.select(columns), rows.len(), partitions),
-        Need::Anywhere => values.iter().map(|row| codec::partition_of(row, partitions)).collect(),
-        Need::Everywhere => Vec::new(),
-    };
-    let mut weight = Vec::new();
-    for (index, row) in values.iter().enumerate() {
-        weight.clear();
-        codec::put_varint(&mut weight, rows.weights[index]);
-        match owners.get(index) {
-            Some(&owner) => outbox.post(from, owner, row, |value| value.extend_from_slice(&weight)),
-            None => outbox.broadcast(from, row, &weight),
-        }
-    }
-    owners
-}
-
-pub(crate) fn receive_rows(types: &[DataType], letters: &Letters) -> Result<Batch> {
-    let (mut rows, mut weights): (Vec<&[u8]>, Vec<&[u8]>) = letters.open()?.into_iter().unzip();
-    let weights = weights.iter_mut().map(codec::take_varint).collect::<Result<_>>()?;
-    Ok(Batch::new(codec::decode_values(types, &mut rows)?, weights))
 }

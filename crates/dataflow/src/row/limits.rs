@@ -11,7 +11,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_base::{ArrangementId, Budget, Reservation};
 
-use crate::DeferralPolicy;
+/// Rows are combined this many at a time, so that their columns and groups stay in cache.
+pub(crate) const BATCH_ROWS: usize = 8192;
 
 /// What a row takes in memory besides its values.
 pub(crate) const ROW_OVERHEAD_BYTES: usize = 32;
@@ -162,5 +163,40 @@ impl Allowance {
     pub fn reserve_long(&self, bytes: usize) -> bool {
         let bytes = bytes.saturating_mul(LONG_COPIES);
         [&self.reserved, &self.spare].iter().any(|it| it.lock().try_grow(bytes).is_ok())
+    }
+}
+
+/// Shorter values are part of what any row takes.
+pub(crate) const LONG_VALUE_BYTES: usize = 4 << 10;
+
+/// A partition's queue has this many stripes. It is part of the stored format.
+pub(crate) const STRIPES: usize = 64;
+
+/// What a row takes as it is drained, if it is a group of its own. One epoch may have to drain them all.
+const DRAINED_ROW_BYTES: usize = 128;
+
+/// When rows are deferred, and for how long. `journal/deferral.md` has the figures.
+#[derive(Clone, Debug)]
+pub struct DeferralPolicy {
+    /// Each stripe is drained this often. A longer cycle stores less, and makes reads dearer.
+    pub cycle: Duration,
+    /// A stripe is drained early at this many rows, which bounds a drain and a key's read.
+    pub stripe_rows: u64,
+    /// The most that one queue holds in one partition.
+    pub bytes: u64,
+    /// Whether rows are deferred only where that is seen to pay. Otherwise all that can be are.
+    pub is_selective: bool,
+}
+
+impl DeferralPolicy {
+    /// For an owner whose epoch has this much memory for each partition.
+    pub fn within(memory_bytes: usize) -> Self {
+        Self {
+            cycle: Duration::from_secs(12),
+            stripe_rows: (memory_bytes / STRIPES / DRAINED_ROW_BYTES).clamp(1 << 10, 64 << 10)
+                as u64,
+            bytes: (memory_bytes / 4).min(64 << 20) as u64,
+            is_selective: true,
+        }
     }
 }

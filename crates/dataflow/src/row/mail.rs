@@ -18,10 +18,13 @@ const SMALL_LETTER_BYTES: usize = 24;
 
 const NO_TASK: usize = usize::MAX;
 
+/// A task's position in its plan. Its inputs have lower ones.
+pub(crate) type TaskId = usize;
+
 /// A sending task, and which of its kinds of letter this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Address {
-    pub task: usize,
+    pub task: TaskId,
     pub port: usize,
 }
 

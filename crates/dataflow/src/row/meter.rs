@@ -19,11 +19,11 @@ use tidemark_catalog::SUSPENDED;
 use tidemark_sql::batch::columns_bytes;
 use tidemark_sql::repeats::{Tally, tallying};
 
-use crate::plan::task::TaskId;
 use crate::row::batch::joined;
 use crate::row::cpu::Stopwatch;
 use crate::row::frame::ExprId;
 use crate::row::limits::{Allowance, COPIES, LONG_COPIES};
+use crate::row::mail::TaskId;
 use crate::{Batch, Evaluated, Limits, Scalar};
 
 /// One value of text can take any time and space. So such an expression starts with a few rows, and

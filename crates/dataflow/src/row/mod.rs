@@ -19,3 +19,4 @@ pub(crate) mod order;
 pub(crate) mod packed;
 pub(crate) mod scalar;
 pub(crate) mod skip;
+pub(crate) mod tame;

@@ -18,7 +18,7 @@ use crate::row::batch::joined;
 use crate::row::bucket::Bucket;
 use crate::row::choice::Choice;
 use crate::row::comparison::Comparison;
-use crate::runtime::backlog::LONG_VALUE_BYTES;
+use crate::row::limits::LONG_VALUE_BYTES;
 
 /// A longer chain of AND or OR is evaluated as a balanced tree.
 const MAX_CHAIN: usize = 64;
@@ -115,7 +115,7 @@ impl Scalar {
             bucket,
             comparison,
             handles_text,
-            is_lazy: handles_text && !crate::plan::lower::only_compares(expr),
+            is_lazy: handles_text && !only_compares(expr),
             long_constant_bytes: long_constant_bytes(expr),
         })
     }
@@ -276,5 +276,21 @@ impl Evaluated {
             return BooleanBuffer::new_unset(self.values.len());
         };
         values.nulls().map_or_else(|| values.values().clone(), |n| n.inner() & values.values())
+    }
+}
+
+/// Whether an expression does no more than compare columns and constants.
+pub(crate) fn only_compares(expr: &Expr) -> bool {
+    use datafusion::logical_expr::Operator::*;
+    match expr {
+        Expr::Column(_) | Expr::Literal(..) => true,
+        Expr::Not(inner) | Expr::IsNull(inner) | Expr::IsNotNull(inner) => only_compares(inner),
+        Expr::InList(list) => only_compares(&list.expr) && list.list.iter().all(only_compares),
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
+            matches!(op, Eq | NotEq | Lt | LtEq | Gt | GtEq | And | Or)
+                && only_compares(left)
+                && only_compares(right)
+        }
+        _ => false,
     }
 }

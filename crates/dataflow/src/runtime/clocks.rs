@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use tidemark_base::{ArrangementId, Result, Timestamp, codec as stored};
 
 use crate::operators::arrangement::Overlay;
-use crate::plan::{cohort_of, errors_of};
+use crate::operators::ids::{cohort_of, errors_of};
 use crate::{Edits, Step};
 
 /// The vertices that count by an earlier time than the plan has, by their first arrangements.
@@ -23,17 +23,19 @@ pub(crate) struct Clocks(BTreeMap<ArrangementId, Timestamp>);
 impl Clocks {
     pub fn load(step: &Step, overlay: &Overlay) -> Result<Self> {
         let (mut clocks, previous) = (Self::default(), &step.previous);
-        for (&state, sweep) in &step.plan.sweeps {
+        for (&state, sweep) in &step.plan.retentions.sweeps {
             let last_cutoff = || {
                 let cohort = cohort_of(state);
                 if !previous.cohorts.contains(&cohort) || previous.unplanned.contains_key(&cohort) {
                     return sweep.retention().cutoff(step.plan.clock(state, step.now));
                 }
-                let (last, time) =
-                    (previous.sweeps.get(&state), previous.clock(state, step.previous_now));
+                let (last, time) = (
+                    previous.retentions.sweeps.get(&state),
+                    previous.clock(state, step.previous_now),
+                );
                 last.map_or(Timestamp(i64::MIN), |it| it.retention().cutoff(time))
             };
-            let is_stopped = step.plan.stopped_clocks.contains_key(&state);
+            let is_stopped = step.plan.retentions.stopped_clocks.contains_key(&state);
             let next =
                 |kept: Option<Timestamp>| is_stopped.then(|| kept.unwrap_or_else(last_cutoff));
             if let Some(cutoff) = keep(overlay, state, next)? {

@@ -6,10 +6,10 @@ use tidemark_state::{Reading, Visit, Wanted};
 
 use crate::operators::aggregate::groups;
 use crate::operators::arrangement::{Chunk, scan_chunks};
-use crate::plan::task::Flow;
+use crate::operators::flow::Flow;
+use crate::operators::stored::{Store, Stored};
 use crate::row::codec;
 use crate::row::conditions::Limits;
-use crate::runtime::read::{Store, Stored};
 
 #[derive(Debug)]
 pub(crate) struct ColumnTest {

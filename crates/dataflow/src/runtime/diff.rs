@@ -11,8 +11,9 @@ use tidemark_state::{KeyRange, StateRead};
 
 use crate::operators::arrangement::Chunk;
 use crate::operators::pairs::GetMany;
-use crate::runtime::deferral::{Deferred, Source};
-use crate::runtime::read::Stored;
+use crate::operators::stored::Stored;
+use crate::plan::deferral::Deferred;
+use crate::runtime::deferral::Source;
 use crate::{Batch, ByteRows, Edits, Errors, Plan};
 
 /// Compares the stored rows of one view or keyed table.
@@ -33,7 +34,7 @@ impl Diff {
     pub fn new(plan: &Plan, relation: RelationId) -> Result<Self> {
         let missing = || Code::UNDEFINED_TABLE.error(format!("relation {relation} is not stored"));
         let stored = Arc::clone(&plan.relations.get(&relation).ok_or_else(missing)?.1);
-        Ok(Self { deferred: plan.deferred.get(&stored.state).cloned(), stored })
+        Ok(Self { deferred: plan.deferrals.by_target.get(&stored.state).cloned(), stored })
     }
 
     /// Opens a version of one of so many partitions.

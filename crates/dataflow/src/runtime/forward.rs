@@ -24,9 +24,10 @@ use tidemark_base::{PartitionId, Result, codec as stored};
 use tidemark_sql::batch::columns_bytes;
 
 use crate::operators::aggregate::Combine;
-use crate::plan::task::{BATCH_ROWS, Sender, TaskId, Work};
+use crate::plan::task::{Sender, Work};
 use crate::row::grouper::Grouper;
-use crate::row::mail::{Address, Letters, Outbox};
+use crate::row::limits::BATCH_ROWS;
+use crate::row::mail::{Address, Letters, Outbox, TaskId};
 use crate::row::order::sort_by_number;
 use crate::row::packed::{Packed, pack};
 use crate::{Batch, Plan, Step, codec, take_rows};
@@ -63,7 +64,8 @@ impl<'a> Needs<'a> {
         let is_stream = |&input: &TaskId| matches!(plan.tasks[input].work, Work::Stream(_));
         let (mut reads, mut combines) = (BTreeSet::new(), Vec::new());
         // An owner defers no row that is about to expire.
-        let deferrals = plan.deferrals.iter().filter(|it| route.binary_search(&it.task).is_ok());
+        let deferrals =
+            plan.deferrals.all.iter().filter(|it| route.binary_search(&it.task).is_ok());
         reads.extend(deferrals.filter_map(|it| it.stream.retention.and(it.stream.time_column)));
         for (id, task) in route.iter().map(|&id| (id, &plan.tasks[id])) {
             match &task.work {
@@ -91,7 +93,7 @@ impl<'a> Needs<'a> {
     /// The columns by which to forward rows like these, if any are worth it.
     fn choose_key(&self, (step, route): (&Step, &[TaskId]), sample: &Batch) -> Option<Vec<usize>> {
         let deferrals =
-            step.plan.deferrals.iter().filter(|it| route.binary_search(&it.task).is_ok());
+            step.plan.deferrals.all.iter().filter(|it| route.binary_search(&it.task).is_ok());
         let is_selective = step.duties.limits.deferral.is_selective;
         let is_active =
             deferrals.clone().any(|it| !is_selective || step.duties.queues.contains(&it.queue));

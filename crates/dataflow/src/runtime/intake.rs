@@ -7,13 +7,13 @@ use parking_lot::Mutex;
 use tidemark_base::{PartitionId, RelationId, Result, env};
 use tidemark_state::StateRead;
 
-use crate::operators::arrangement::Overlay;
+use crate::plan::schedule::side_by_side;
 use crate::row::mail::{Address, Inbox, Outbox};
 use crate::runtime::deferral::{Deferring, Drain, Drained, Splitters};
 use crate::runtime::forward::{self, Forwarded};
 use crate::runtime::lane::{Bill, Desk, Lane};
 use crate::runtime::reader::post_fatal;
-use crate::runtime::schedule::side_by_side;
+use crate::runtime::workspace::Workspace;
 use crate::{Step, Threads};
 
 enum Job<'a> {
@@ -31,7 +31,7 @@ struct Done<'a> {
 
 pub(crate) fn take_in(
     (step, partition, threads): (&Step, PartitionId, Threads),
-    (overlay, mut deferring): (&mut Overlay, Deferring),
+    (workspace, mut deferring): (&mut Workspace, Deferring),
     inbox: &mut Inbox,
     outbox: &mut Outbox,
 ) -> Result<()> {
@@ -64,7 +64,7 @@ pub(crate) fn take_in(
     let (jobs, mut done) = (Mutex::new(jobs), Vec::from_iter((0..count).map(start)));
     side_by_side(&mut done, |done| {
         while let Some(job) = done.outcome.is_ok().then(|| jobs.lock().pop()).flatten() {
-            done.outcome = env::contain(|| done.run(step, overlay.committed(), job));
+            done.outcome = env::contain(|| done.run(step, workspace.committed(), job));
         }
     });
     let mut last_bill = Bill::default();
@@ -76,7 +76,7 @@ pub(crate) fn take_in(
         outbox.absorb(own);
         std::mem::replace(&mut last_bill, bill).post(outbox);
     }
-    deferring.finish((step, threads.most), overlay, (&mut last_bill, outbox))?;
+    deferring.finish((step, threads.most), workspace, (&mut last_bill, outbox))?;
     last_bill.post(outbox);
     post_fatal(step, outbox);
     Ok(())

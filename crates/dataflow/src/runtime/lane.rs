@@ -10,13 +10,16 @@ use tidemark_base::{CohortId, Error, PartitionId, RelationId, Result, codec as s
 use tidemark_sql::batch::columns_bytes;
 
 use crate::operators::errors;
+use crate::operators::flow::post_rows;
 use crate::operators::map::Mapper;
-use crate::plan::task::{BATCH_ROWS, FAILURES, Sender, TaskId, Work, post_rows};
+use crate::operators::queue::Queued;
+use crate::plan::gates::{GateId, Mode};
+use crate::plan::task::{FAILURES, Sender, Work};
 use crate::row::cpu::Stopwatch;
-use crate::row::limits::ROW_OVERHEAD_BYTES;
-use crate::row::mail::{Address, Outbox, Port};
+use crate::row::limits::{BATCH_ROWS, ROW_OVERHEAD_BYTES};
+use crate::row::mail::{Address, Outbox, Port, TaskId};
 use crate::row::meter::Meter;
-use crate::runtime::backlog::{Combining, Copiers, GateId, Mode, Queued};
+use crate::runtime::backlog::{Combining, Copiers};
 use crate::runtime::deferral::Splitter;
 use crate::runtime::forward::Forwarder;
 use crate::{Batch, Errors, Step, codec};

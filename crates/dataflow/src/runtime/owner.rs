@@ -18,7 +18,8 @@ use tidemark_state::{Changes, StateRead};
 
 use crate::operators::arrangement::Overlay;
 use crate::operators::errors;
-use crate::plan::task::{FAILURES, Flows, READERS, Work};
+use crate::operators::flow::Flows;
+use crate::plan::task::{FAILURES, READERS, View, Work};
 use crate::row::mail::{Address, Inbox, Outbox, Port};
 use crate::runtime::backlog::{Ledger, resume_format_3};
 use crate::runtime::clocks::Clocks;
@@ -28,6 +29,7 @@ use crate::runtime::intake::take_in;
 use crate::runtime::reader::{store_queued, work_off_backlogs};
 use crate::runtime::report::Tally;
 use crate::runtime::turn::{Shared, Tasks, store_errors};
+use crate::runtime::workspace::Workspace;
 use crate::{Errors, Step};
 
 /// What an epoch did to one partition.
@@ -72,11 +74,12 @@ impl Owner {
     /// Starts an epoch over the partition's last committed state. `resident` is empty, or what the
     /// very attempt that committed it left.
     pub fn begin(&mut self, step: Arc<Step>, state: Arc<dyn StateRead>, resident: Resident) {
-        let (tasks, mut overlay) = (step.plan.tasks.len(), Overlay::new(state));
-        overlay.resident = if step.keeps_plan() { resident } else { resident.for_another_plan() };
+        let resident = if step.keeps_plan() { resident } else { resident.for_another_plan() };
+        let (tasks, workspace) =
+            (step.plan.tasks.len(), Workspace::new(Overlay::new(state), resident));
         self.run = Some(Run {
             partition: self.partition,
-            overlay,
+            workspace,
             inbox: Inbox::default(),
             outbox: Outbox::new(step.partitions),
             flows: vec![None; tasks],
@@ -109,20 +112,20 @@ impl Owner {
         inputs.iter().try_for_each(|parcel| run.inbox.receive(parcel))?;
         let mut parcels = Vec::new();
         if stage == READERS {
-            let mut deferring = Deferring::open(&run.step, &mut run.overlay, &mut run.inbox)?;
+            let mut deferring = Deferring::open(&run.step, &mut run.workspace, &mut run.inbox)?;
             deferring.puts_off_drains = run.puts_off_drains;
             run.judge(&deferring.early)?;
             let (place, state) =
-                ((&*run.step, run.partition, self.threads), (&mut run.overlay, deferring));
+                ((&*run.step, run.partition, self.threads), (&mut run.workspace, deferring));
             take_in(place, state, &mut run.inbox, &mut run.outbox)?;
-            for (task, fault) in std::mem::take(&mut run.overlay.owed.faults) {
+            for (task, fault) in std::mem::take(&mut run.workspace.deferrals.faults) {
                 run.tally.suspend(task, fault);
             }
-            for (task, fault) in std::mem::take(&mut run.overlay.owed.losses) {
+            for (task, fault) in std::mem::take(&mut run.workspace.deferrals.losses) {
                 run.tally.lose(task, fault);
             }
-            run.ledger = Ledger::load(&run.step.plan, &run.overlay)?;
-            work_off_backlogs(&run.step, &run.overlay, &mut run.ledger, &mut run.outbox)?;
+            run.ledger = Ledger::load(&run.step.plan, &run.workspace)?;
+            work_off_backlogs(&run.step, &run.workspace, &mut run.ledger, &mut run.outbox)?;
             run.inbox.receive_own(&mut run.outbox, run.partition)?;
         } else {
             if stage == READERS + 1 {
@@ -138,7 +141,7 @@ impl Owner {
     /// Edits that the outcome will probably have as they are, once those that have not been given yet
     /// take `min_bytes`.
     pub fn runs_ahead(&mut self, min_bytes: usize) -> BTreeMap<ArrangementId, tidemark_state::Run> {
-        self.run.as_mut().map(|run| run.overlay.runs_ahead(min_bytes)).unwrap_or_default()
+        self.run.as_mut().map(|run| run.workspace.runs_ahead(min_bytes)).unwrap_or_default()
     }
 
     pub fn finish(&mut self) -> Result<Outcome> {
@@ -147,20 +150,20 @@ impl Owner {
             run.ok_or_else(|| Error::internal("an epoch is finished before its last stage"))?;
         run.sweep()?;
         let plan = &run.step.plan;
-        run.ledger.save(plan, &run.overlay, run.step.sql_now());
+        run.ledger.save(plan, &run.workspace, run.step.sql_now());
         let gates = run.ledger.headers.keys().map(|&id| &plan.gates[id]);
         let queues = gates.filter(|it| plan.tasks[it.task].stage == READERS).map(|it| it.queue);
         let queues = queues
-            .chain(run.ledger.unknown.iter().chain(&run.overlay.owed.active).copied())
+            .chain(run.ledger.unknown.iter().chain(&run.workspace.deferrals.active).copied())
             .collect();
-        let (views, errors) = run.tally.reports(&run.step, &mut run.overlay, &run.ledger)?;
-        let effects = Corrections::finish(&mut run.overlay);
-        let mut resident = std::mem::take(&mut run.overlay.resident);
+        let (views, errors) = run.tally.reports(&run.step, &mut run.workspace, &run.ledger)?;
+        let effects = Corrections::finish(&mut run.workspace);
+        let mut resident = std::mem::take(&mut run.workspace.resident);
         let transplants =
-            crate::runtime::transplant::receive(&mut run.inbox, run.overlay.committed())?;
-        resident.mirrors = run.overlay.settle_mirrors();
+            crate::runtime::transplant::receive(&mut run.inbox, run.workspace.committed())?;
+        resident.mirrors = run.workspace.settle_mirrors();
         resident.mirrors.retain(|_, _| transplants.is_empty());
-        let mut runs = run.overlay.finish();
+        let mut runs = run.workspace.overlay.finish();
         resident.partners.get_mut().retain(|_, (dimension, _)| !runs.contains_key(dimension));
         resident.settle(&run.step.duties.limits.memory, run.step.now);
         let internal = run.step.internal(runs.keys());
@@ -184,7 +187,7 @@ impl Owner {
 struct Run {
     step: Arc<Step>,
     partition: PartitionId,
-    overlay: Overlay,
+    workspace: Workspace,
     inbox: Inbox,
     outbox: Outbox,
     /// Each task's flow, unless it is empty or all of its `consumers` have run.
@@ -206,10 +209,10 @@ impl Run {
         for (id, task) in self.step.plan.tasks.iter().enumerate() {
             let Work::Table(table) = &task.work else { break };
             let letters = self.inbox.peek(Address::new(id, 0));
-            table.judge(&self.overlay.arrangement(task.state), &letters, &mut self.rejected)?;
+            table.judge(&self.workspace.arrangement(task.state), &letters, &mut self.rejected)?;
         }
         let mail = (&mut self.inbox, &mut self.outbox);
-        Corrections::judge(&self.step, &mut self.overlay, mail, (early, &mut self.rejected))?;
+        Corrections::judge(&self.step, &mut self.workspace, mail, (early, &mut self.rejected))?;
         // Tables come first in a plan, so any rejection can be sent in the name of the first task.
         for at in &self.rejected {
             self.outbox.broadcast(Port::Rejections.into(), &stored::to_vec(at), &[]);
@@ -222,12 +225,12 @@ impl Run {
         for (at, _) in self.inbox.take(Port::Rejections.into()).open()? {
             self.rejected.insert(stored::from_slice(at)?);
         }
-        let Self { step, partition, overlay, inbox, rejected, .. } = self;
-        Corrections::admit(step, *partition, overlay, inbox, rejected)?;
+        let Self { step, partition, workspace, inbox, rejected, .. } = self;
+        Corrections::admit(step, *partition, workspace, inbox, rejected)?;
         self.inbox.void(|at| self.rejected.contains(at));
-        store_queued(&self.step, &self.overlay, &mut self.ledger, &mut self.inbox)?;
-        self.clocks = Clocks::load(&self.step, &self.overlay)?;
-        resume_format_3(&self.step, &self.overlay, &mut self.ledger, &mut self.clocks)?;
+        store_queued(&self.step, &self.workspace, &mut self.ledger, &mut self.inbox)?;
+        self.clocks = Clocks::load(&self.step, &self.workspace)?;
+        resume_format_3(&self.step, &self.workspace, &mut self.ledger, &mut self.clocks)?;
         let plan = Arc::clone(&self.step.plan);
         for (_, gate) in self.inbox.take(Port::Fatal.into()).open()? {
             for &task in &plan.gates[stored::from_slice(gate)?].delays {
@@ -243,7 +246,7 @@ impl Run {
         {
             let mut raised = Errors::new();
             errors::receive(&self.inbox.take(Address::new(id, FAILURES)), &mut raised)?;
-            store_errors(&self.overlay, &plan.tasks[id], &raised)?;
+            store_errors(&self.workspace, &plan.tasks[id], &raised)?;
         }
         Ok(())
     }
@@ -251,17 +254,17 @@ impl Run {
     /// Deletes expired rows, and takes them and their errors off their views' counts.
     fn sweep(&mut self) -> Result<()> {
         let plan = Arc::clone(&self.step.plan);
-        for (&state, sweep) in &plan.sweeps {
+        for (&state, sweep) in &plan.retentions.sweeps {
             let clock = self.clocks.of(&self.step, state);
-            let deleted = sweep.run(&mut self.overlay, state, (clock, self.step.now))?;
+            let deleted = sweep.run(&mut self.workspace, state, (clock, self.step.now))?;
             for &id in sweep.views.iter().filter(|_| !deleted.keys.is_empty()) {
-                let Work::View { stored, .. } = &plan.tasks[id].work else { continue };
+                let Work::View(View { stored, .. }) = &plan.tasks[id].work else { continue };
                 let mut errors = Errors::new();
                 let columns = stored.mapper.computed_columns();
                 let rows = stored.decode(deleted.clone(), &columns, &mut errors)?;
                 self.tally.row_deltas[id] -= rows.weights.iter().sum::<i64>();
                 errors.values_mut().for_each(|weight| *weight = -*weight);
-                store_errors(&self.overlay, &plan.tasks[id], &errors)?;
+                store_errors(&self.workspace, &plan.tasks[id], &errors)?;
             }
         }
         Ok(())
@@ -282,16 +285,17 @@ impl Run {
     /// Returns the parcels for other partitions.
     fn run_tasks(&mut self, stage: usize, threads: Threads) -> Result<Vec<Parcel>> {
         self.hear_of_backlogs()?;
-        let Self { step, partition, overlay, inbox, flows, consumers, tally, rejected, .. } = self;
+        let Self { step, partition, workspace, inbox, flows, consumers, tally, rejected, .. } =
+            self;
         let (ledger, is_behind, clocks) = (&mut self.ledger, &mut self.is_behind, &self.clocks);
         let count = (inbox.size_bytes() / threads.bytes_each).min(threads.most).max(1);
         let mut outboxes = Vec::from_iter((0..count).map(|_| Outbox::new(step.partitions)));
-        let mendings = std::mem::take(&mut overlay.corrections.sites);
+        let mendings = std::mem::take(&mut workspace.corrections.sites);
         let shared =
             Mutex::new(Shared { inbox, flows, consumers, tally, mendings, ledger, is_behind });
-        let tasks = Tasks { step, partition: *partition, overlay, rejected, clocks, shared };
+        let tasks = Tasks { step, partition: *partition, workspace, rejected, clocks, shared };
         step.plan.schedules[stage].run(&mut outboxes, |outbox, id| tasks.run(id, outbox))?;
-        overlay.corrections.sites = tasks.shared.into_inner().mendings;
+        workspace.corrections.sites = tasks.shared.into_inner().mendings;
         Ok(outboxes.iter_mut().flat_map(Outbox::take_all).collect())
     }
 }

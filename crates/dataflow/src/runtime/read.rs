@@ -4,27 +4,26 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::utils::split_conjunction;
 use itertools::Itertools;
-use tidemark_base::{ArrangementId, Budget, Error, PartitionId, RelationId, Result};
+use tidemark_base::{
+    ArrangementId, Budget, Code, Error, PartitionId, RelationId, Result, Timestamp,
+};
 use tidemark_sql::batch::{batch_of, size_bytes};
 use tidemark_state::{Guide, KeyRange, Measure, Next, Search, Sketches, StateRead, Test, Visit};
 
-use crate::operators::aggregate::{Groups, Schema};
 use crate::operators::arrangement::{CHUNK_BYTES, Chunk, get_chunks, scan_chunks};
-use crate::operators::map::Mapper;
-use crate::operators::pairs::{GetMany, Pairs};
-use crate::operators::table::Table;
-use crate::operators::top::Ranking;
-use crate::plan::task::{BATCH_ROWS, Flow};
+use crate::operators::pairs::GetMany;
+use crate::operators::stored::Stored;
+use crate::plan::deferral::Deferred;
 use crate::row::conditions::Limits;
-use crate::row::limits::unlimited;
+use crate::row::limits::{BATCH_ROWS, unlimited};
 use crate::row::skip::SkipScan;
 use crate::runtime::column_test::ColumnTest;
-use crate::runtime::deferral::{Deferred, Source};
-use crate::{Arrangement, Batch, Entries, Errors, Expiry, Multiset, codec};
+use crate::runtime::deferral::Source;
+use crate::{Batch, Errors, Expiry, Plan, codec};
 
 /// A read scans at most this many ranges. Conditions that would make more are left to a skip scan.
 const MAX_RANGES: usize = 4096;
@@ -35,103 +34,7 @@ const MAX_TESTS: usize = 3;
 /// In less state than this, even a skip scan that passes nothing is quick.
 const MIN_SKETCHED_BYTES: u64 = 1 << 20;
 
-/// Where a relation's rows are kept, and how they are made from what is there.
-#[derive(Debug)]
-pub(crate) struct Stored {
-    pub state: ArrangementId,
-    /// Where the keys of just the entries that give rows are listed.
-    pub index: Option<ArrangementId>,
-    /// Present if the entries are a join's left side. They are decoded once they are completed.
-    pub pairs: Option<Pairs>,
-    pub store: Store,
-    /// The columns of the stored vertex that its keys begin with.
-    pub keys: Vec<usize>,
-    pub key_types: Vec<DataType>,
-    pub partition_keys: usize,
-    pub mapper: Mapper,
-    pub schema: SchemaRef,
-}
-
-#[derive(Debug)]
-pub(crate) enum Store {
-    Table(Table),
-    Rows(Multiset),
-    Top(Ranking),
-    Groups(Arc<Schema>),
-}
-
-impl Store {
-    pub fn decode(&self, Chunk { keys, values, .. }: Chunk) -> Result<Flow> {
-        Ok(match self {
-            Store::Table(table) => Flow::Rows(table.decode_stored(&keys, &values)?),
-            Store::Rows(rows) => Flow::Rows(rows.decode(&Entries(keys.joined_with(&values)))?),
-            Store::Top(ranking) => Flow::Rows(ranking.decode_stored(&keys, &values)?),
-            Store::Groups(schema) => Flow::Groups(Box::new(Groups::decode(schema, keys, &values)?)),
-        })
-    }
-}
-
 impl Stored {
-    pub fn decode(&self, chunk: Chunk, columns: &[usize], errors: &mut Errors) -> Result<Batch> {
-        let flow = match &self.pairs {
-            Some(pairs) => Flow::Rows(pairs.decode(chunk)?),
-            None => self.store.decode(chunk)?,
-        };
-        flow.map(&self.mapper, columns, errors, None)
-    }
-
-    /// All that a read needs.
-    pub fn arrangements(&self) -> Vec<ArrangementId> {
-        [self.state]
-            .into_iter()
-            .chain(self.index)
-            .chain(self.pairs.as_ref().map(Pairs::right_state))
-            .collect()
-    }
-
-    /// All of a partition's rows, without those that fail.
-    pub fn all_rows(&self, arrangement: &Arrangement) -> Result<Batch> {
-        self.scan(arrangement, |visit| arrangement.scan(&[KeyRange::all()], visit))
-    }
-
-    /// The least error that a scan's entries raise.
-    pub fn first_error(
-        &self,
-        scan: impl FnOnce(&mut Visit) -> Result<()>,
-    ) -> Result<Option<Error>> {
-        let (columns, mut errors) = (self.mapper.computed_columns(), Errors::new());
-        scan_chunks(scan, |chunk| self.decode(chunk, &columns, &mut errors).map(|_| true))?;
-        Ok(errors.into_keys().next())
-    }
-
-    /// The rows of a scan of its arrangement in an epoch, without those that fail.
-    pub fn scan(
-        &self,
-        arrangement: &Arrangement,
-        scan: impl FnOnce(&mut Visit) -> Result<()>,
-    ) -> Result<Batch> {
-        let mut batches = Vec::new();
-        self.scan_while(arrangement, scan, |rows| (batches.push(rows), true).1)?;
-        Ok(Batch::concat(&self.mapper.types(), batches))
-    }
-
-    /// The same, some at a time, for as long as `take` wants more.
-    pub fn scan_while(
-        &self,
-        arrangement: &Arrangement,
-        scan: impl FnOnce(&mut Visit) -> Result<()>,
-        mut take: impl FnMut(Batch) -> bool,
-    ) -> Result<()> {
-        let columns = self.mapper.all_columns();
-        scan_chunks(scan, |mut chunk| {
-            if let Some(pairs) = &self.pairs {
-                let get: &GetMany = &|id, keys, found| arrangement.beside(id).get_many(keys, found);
-                chunk = pairs.complete(&chunk, (get, false))?;
-            }
-            Ok(take(self.decode(chunk, &columns, &mut Errors::new())?))
-        })
-    }
-
     /// Gives `take` the entries that a read decodes, for those that it has scanned.
     fn resolve(
         &self,
@@ -147,11 +50,6 @@ impl Stored {
             }
             _ => take(scanned),
         }
-    }
-
-    /// The view's column that is this one of its keys.
-    pub fn key_column(&self, place: usize) -> Option<usize> {
-        Some(self.mapper.follow(&[*self.keys.get(place)?])?[0])
     }
 
     fn limits_of_key(&self, place: usize, conditions: &[&Expr]) -> Limits {
@@ -409,5 +307,33 @@ impl Read {
     fn record_batch(&self, rows: Batch) -> Result<RecordBatch> {
         let count = rows.len();
         batch_of(&self.schema, rows.columns, count)
+    }
+}
+
+impl Plan {
+    /// Prepares to read a view or keyed table at an epoch pinned at `now`. `filters` name its columns; they prune partitions
+    /// and entries, and may let extra rows pass.
+    pub fn read(
+        &self,
+        relation: RelationId,
+        projection: &[usize],
+        filters: &[Expr],
+        partitions: u32,
+        now: Timestamp,
+    ) -> Result<Read> {
+        let missing = || {
+            Code::UNDEFINED_TABLE.error(format!("relation {relation} is not a view or keyed table"))
+        };
+        let stored = &self.relations.get(&relation).ok_or_else(missing)?.1;
+        Read::new(
+            (relation, stored, self.deferrals.by_target.get(&stored.state)),
+            projection,
+            filters,
+            partitions,
+            self.retentions
+                .expiring
+                .get(&relation)
+                .and_then(|view| Expiry::of(view, view.clock.at(now))),
+        )
     }
 }

@@ -13,10 +13,13 @@ use tidemark_catalog::Op;
 use tidemark_sql::batch::columns_bytes;
 
 use crate::operators::arrangement::Overlay;
-use crate::plan::task::{BATCH_ROWS, READERS, Work};
+use crate::operators::queue::Queued;
+use crate::plan::gates::{GateId, Mode};
+use crate::plan::task::{READERS, Work};
+use crate::row::limits::BATCH_ROWS;
 use crate::row::mail::{Address, Inbox, Outbox, Port};
 use crate::row::meter::Meter;
-use crate::runtime::backlog::{GateId, Header, Ledger, Mode, Queued};
+use crate::runtime::backlog::{Header, Ledger};
 use crate::runtime::deferral::post_retractions;
 use crate::runtime::lane::{Bill, Desk, Lane, checked};
 use crate::{Batch, Step, codec};

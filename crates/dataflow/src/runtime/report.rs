@@ -7,14 +7,17 @@ use tidemark_base::{CohortId, Error, RelationId, Result, Set, Timestamp};
 use tidemark_catalog::{Backlog, SUSPENDED, ViewReport};
 use tidemark_state::KeyRange;
 
-use crate::operators::arrangement::Overlay;
+use crate::operators::aggregate::marks::marks_of;
 use crate::operators::errors;
-use crate::plan::errors_of;
-use crate::plan::task::{Task, TaskId, Work};
+use crate::operators::ids::errors_of;
+use crate::plan::import::Import;
+use crate::plan::task::{Task, View, Work};
+use crate::plan::unplanned::Unplanned;
+use crate::row::mail::TaskId;
 use crate::row::meter::Charge;
-use crate::runtime::backlog::{Ledger, Unplanned};
-use crate::runtime::deferral::marks_of;
-use crate::runtime::import::{Import, exchange_fault};
+use crate::runtime::backlog::Ledger;
+use crate::runtime::rewiring::exchange_fault;
+use crate::runtime::workspace::Workspace;
 use crate::{Plan, Step};
 
 type ViewErrors = Vec<(RelationId, Error)>;
@@ -74,7 +77,7 @@ impl Tally {
     pub fn reports(
         mut self,
         step: &Step,
-        overlay: &mut Overlay,
+        workspace: &mut Workspace,
         ledger: &Ledger,
     ) -> Result<(Vec<ViewReport>, ViewErrors)> {
         let plan = &*step.plan;
@@ -83,27 +86,27 @@ impl Tally {
         }
         let mut sites = BTreeMap::new();
         for &cohort in &plan.cohorts {
-            let errors = errors::first_of_each_site(&overlay.arrangement(errors_of(cohort)))?;
+            let errors = errors::first_of_each_site(&workspace.arrangement(errors_of(cohort)))?;
             sites.extend(errors.into_iter().map(|(site, it)| ((Some(cohort), Some(site)), it)));
         }
-        verify_deferred(step, overlay, &mut sites)?;
+        verify_deferred(step, workspace, &mut sites)?;
         let mut importing = Vec::new();
         for task in plan.tasks.iter().filter(|task| matches!(task.work, Work::SlicedImport(_))) {
             let is_source_behind =
                 plan.gates.of(task.inputs[0]).any(|it| ledger.headers.contains_key(&it));
-            if is_source_behind || !Import::is_done(&overlay.arrangement(task.state))? {
+            if is_source_behind || !Import::is_done(&workspace.arrangement(task.state))? {
                 importing.push(task.cohort);
             }
         }
-        for (&task, heritage) in &plan.heritages {
-            if !Import::is_done(&overlay.arrangement(heritage.cursor))? {
+        for (&task, heritage) in &plan.imports.heritages {
+            if !Import::is_done(&workspace.arrangement(heritage.cursor))? {
                 importing.push(plan.tasks[task].cohort);
             }
         }
         // Several tasks may work on one vertex. A keyed table's state is its own.
         let mut counted = Set::with_capacity_and_hasher(plan.tasks.len(), Default::default());
         let size = |task: &Task| match task.cohort.is_some() && counted.insert(task.state) {
-            true => overlay.stored_bytes(task.state),
+            true => workspace.stored_bytes(task.state),
             false => 0,
         };
         let mut sizes: Vec<_> = plan.tasks.iter().map(size).collect();
@@ -113,12 +116,12 @@ impl Tally {
         }
         let (mut reports, mut view_errors) = (Vec::with_capacity(plan.views.len()), Vec::new());
         let has_errors = !(sites.is_empty() && self.faults.is_empty());
-        let late = plan.shown_since.iter().filter_map(|(task, cutoff)| {
+        let late = plan.retentions.shown_since.iter().filter_map(|(task, cutoff)| {
             self.oldest.get(task).is_some_and(|(_, time)| time < cutoff).then_some(task)
         });
         let late: Vec<_> = late.chain(&ledger.doubted).collect();
         for (&last, tasks) in &plan.views {
-            let (&Work::View { id, ref name, ref stored, .. }, Some(cohort)) =
+            let (&Work::View(View { id, ref name, ref stored, .. }), Some(cohort)) =
                 (&plan.tasks[last].work, plan.tasks[last].cohort)
             else {
                 continue;
@@ -130,7 +133,7 @@ impl Tally {
             let suspension = errors().find(|error| error.code == SUSPENDED);
             let is_served = plan.relations.get(&id).is_some_and(|(served, _)| *served == last);
             let may_count_late = is_served
-                && !plan.fenced.contains(&id)
+                && !plan.retentions.fenced.contains(&id)
                 && late.iter().any(|task| tasks.binary_search(task).is_ok());
             // Its fence comes with the next epoch, for which its readers must wait.
             let unfenced = Backlog { rows: 0, bytes: 0, since: step.now, is_in_order: false };
@@ -142,7 +145,7 @@ impl Tally {
                     suspension.cloned().or_else(behind).or_else(|| errors().next().cloned());
                 view_errors.extend(error.map(|error| (id, error)));
             }
-            let too_large = exchange_fault((step, overlay), (id, name, stored))?;
+            let too_large = exchange_fault((step, workspace), (id, name, stored))?;
             let share = |by_task: &Vec<u64>| tasks.iter().map(|&task| by_task[task]).sum::<u64>();
             let time = |spent| Duration::from_nanos(share(spent));
             let by_readers: Vec<_> = self.spent_by_readers.iter().map(time).collect();
@@ -186,18 +189,18 @@ impl Tally {
 /// one comes near its limit, it may also be the other way round.
 fn verify_deferred(
     step: &Step,
-    overlay: &Overlay,
+    workspace: &Workspace,
     sites: &mut BTreeMap<(Option<CohortId>, Option<u64>), Error>,
 ) -> Result<()> {
     for task in step.plan.views.keys().map(|&id| &step.plan.tasks[id]) {
-        if let Work::View { stored, .. } = &task.work
-            && overlay.owed.targets.contains(&stored.state)
+        if let Work::View(View { stored, .. }) = &task.work
+            && workspace.owed.targets.contains(&stored.state)
             && (sites.remove(&(task.cohort, task.site)).is_some()
-                || marks_of(overlay, stored.state).is_edited())
+                || marks_of(workspace, stored.state).is_edited())
         {
             let all = [KeyRange::all()];
             let error = stored.first_error(|it| {
-                step.plan.scan((overlay, step.partitions), stored.state, &all, it)
+                step.plan.scan((&workspace.overlay, step.partitions), stored.state, &all, it)
             })?;
             sites.extend(error.map(|error| ((task.cohort, task.site), error)));
         }

@@ -15,7 +15,7 @@ use tidemark_catalog::Catalog;
 use tidemark_state::{KeyRange, Next, Run, RunBuilder, StateRead};
 
 use crate::Step;
-use crate::plan::{PIECES, TABLE_BIT, cohort_of};
+use crate::operators::ids::{PIECES, TABLE_BIT, cohort_of};
 use crate::row::codec::malformed;
 use crate::row::mail::{Inbox, Outbox, Port};
 

@@ -2,5 +2,6 @@
 
 mod cluster;
 mod generated;
+mod layers;
 mod model;
 mod scripted;

@@ -10,13 +10,12 @@ use super::interest::Interest;
 use super::layout::{Layout, Mapping};
 use super::ordered;
 use super::states::States;
-use crate::plan::task::TaskId;
 use crate::row::bucket::Bucket;
 use crate::row::byte_rows::{append, same};
-use crate::row::mail::Letters;
+use crate::row::mail::{Letters, TaskId};
 use crate::row::order::Order;
-use crate::runtime::correct::mend_groups;
-use crate::runtime::deferral::note_near_limit;
+
+use crate::operators::aggregate::marks::note_near_limit;
 use crate::{ByteRows, Context, codec};
 
 /// The size of an encoded timestamp.
@@ -145,7 +144,7 @@ impl Merge {
 
     /// With `is_queued`, the flow joins a backlog. There each old version must cancel the last new
     /// one, so no change is left out.
-    pub fn run(
+    pub fn update(
         &self,
         context: &mut Context,
         gathering: &Gathering,
@@ -161,8 +160,8 @@ impl Merge {
                 &added,
             )?;
         }
-        let needs_all = self.is_ordered || context.is_mending();
-        let is_owed = context.overlay.owed.targets.contains(&context.first_arrangement);
+        let needs_all = self.is_ordered || context.mending.is_some();
+        let is_owed = context.owed.targets.contains(&context.first_arrangement);
         let own = if is_owed { &gathering.owed } else { &gathering.others };
         let family = own.as_ref().unwrap_or(&gathering.all);
         let (mut keys, added) = self.coarsen(family, needs_all)?;
@@ -212,7 +211,7 @@ impl Merge {
             let new = groups::new(group as usize);
             groups.versions.merge(new, &family.states, from as usize, &self.mapping, 1);
         }
-        let mended = mend_groups(context, &mut groups, added);
+        let mended = context.mending.as_mut().and_then(|it| it.mend_groups(&mut groups, added));
         if self.is_ordered {
             let candidates = family.candidates.iter().copied().zip(family.values.iter());
             ordered::update(context, &mut groups, candidates)?;

@@ -3,17 +3,24 @@
 //! The same keys come in every epoch, and looking them up costs more than all the rest of a probe.
 //! An owner keeps this for as long as its part of the dimension stays the same.
 
+use std::collections::BTreeMap;
+
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
-use tidemark_base::Result;
+use parking_lot::Mutex;
+use tidemark_base::{ArrangementId, Result};
 
 use super::Rollups;
 use super::blend::{Kinds, Pair};
 use crate::row::grouper::Grouper;
+use crate::row::mail::TaskId;
 use crate::{Arrangement, codec, take_rows};
 
 /// About what a key and a row take.
 const KEY_BYTES: usize = 64;
+
+/// By the task that probes them: the arrangement of a rollup's dimension, and its rows.
+pub(crate) type KnownPartners = Mutex<BTreeMap<TaskId, (ArrangementId, Partners)>>;
 
 pub(crate) struct Partners {
     keys: Grouper,

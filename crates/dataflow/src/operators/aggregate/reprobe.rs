@@ -9,9 +9,9 @@ use tidemark_base::Result;
 use tidemark_state::{KeyRange, Next};
 
 use super::Rollups;
+use crate::operators::aggregate::met::Untaken;
 use crate::row::mail::Outbox;
 use crate::row::order::Order;
-use crate::runtime::backlog::Untaken;
 use crate::{Batch, ByteRows, Context, codec};
 
 /// What a fact and a changed row are taken to cost. Most such pairs add to a few groups.

@@ -24,10 +24,10 @@ use super::blend::Blend;
 use super::lost::{Series, Spans};
 use super::reprobe::{as_met, within};
 use super::rollup::{Member, Rollups};
+use crate::operators::aggregate::met::{Untaken, facts_as_met};
 use crate::operators::arrangement::Chunk;
 use crate::row::frame::Frame;
 use crate::row::mail::{Address, Outbox};
-use crate::runtime::backlog::{Untaken, facts_as_met};
 use crate::{Batch, ByteRows, Context, codec};
 
 /// A rescan holds no more than this many join keys at a time, and about this many groups.
@@ -68,11 +68,11 @@ struct Candidate {
 }
 
 /// One epoch of one rollup's rescan.
-struct Rescan<'a> {
+struct Rescan<'a, 'b> {
     rollups: &'a Rollups,
     member: &'a Member,
     blend: Blend,
-    context: &'a Context<'a>,
+    context: &'a Context<'b>,
     untaken: Option<&'a Untaken<'a>>,
     spans: Spans,
     /// How many more entries it may read.
@@ -135,7 +135,7 @@ impl Rollups {
 /// The first join key that is left, and how many rows of the dimension were read before it.
 type Rest = Option<(Vec<u8>, usize)>;
 
-impl Rescan<'_> {
+impl Rescan<'_, '_> {
     fn spend(&self, entries: usize) {
         self.room.set(self.room.get().saturating_sub(entries));
     }
@@ -212,20 +212,25 @@ impl Rescan<'_> {
         let hulls = candidates.iter().map(|it| self.hull(it)).zip(0..);
         let (ranges, owners): (Vec<_>, Vec<_>) =
             within(hulls, &KeyRange { start: start.to_vec(), end: None }).into_iter().unzip();
-        let Context { plan, overlay, partitions, .. } = *self.context;
+        let Context { deferred, overlay, .. } = *self.context;
         let guide = |key: &[u8], target: &mut Vec<u8>| self.guide(candidates, key, target);
         let mut pause = None;
         let stored = |visit: &mut Visit| {
             let id = self.rollups.facts.0;
-            plan.search((overlay, partitions), id, (&ranges, &guide), &mut |range, key, value| {
-                let Candidate { join_key, rows, .. } = &candidates[owners[range] as usize];
-                if self.room.get() == 0 && key > start {
-                    pause = Some(Place { join_key: join_key.clone(), fact: key.to_vec() });
-                    return Next::Stop;
-                }
-                self.spend(rows[0].len().max(rows[1].len()));
-                visit(range, key, value)
-            })
+            let search = |visit: &mut Visit| overlay.arrangement(id).search(&ranges, &guide, visit);
+            deferred.edits(overlay, id, &ranges)?.scan_over(
+                search,
+                &ranges,
+                &mut |range, key, value| {
+                    let Candidate { join_key, rows, .. } = &candidates[owners[range] as usize];
+                    if self.room.get() == 0 && key > start {
+                        pause = Some(Place { join_key: join_key.clone(), fact: key.to_vec() });
+                        return Next::Stop;
+                    }
+                    self.spend(rows[0].len().max(rows[1].len()));
+                    visit(range, key, value)
+                },
+            )
         };
         facts_as_met((overlay, self.rollups.waiting_facts), &ranges, stored, |mut chunk| {
             chunk.ranges.iter_mut().for_each(|range| *range = owners[*range as usize]);

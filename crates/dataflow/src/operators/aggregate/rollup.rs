@@ -20,7 +20,7 @@ use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
 use itertools::Itertools;
 use tidemark_base::{ArrangementId, Result};
-use tidemark_state::KeyRange;
+use tidemark_state::{KeyRange, Visit};
 
 use super::accumulate::{Partial, route_groups};
 use super::blend::{Blend, Dimension, Joined, Pair};
@@ -32,11 +32,11 @@ use super::merge::Gathered;
 use super::partners::Partners;
 use super::reprobe::as_met;
 use super::states::States;
-use crate::operators::arrangement::{Chunk, Overlay};
-use crate::plan::task::post_rows;
+use crate::operators::aggregate::met::{DueFacts, Untaken, WaitingFacts, facts_as_met};
+use crate::operators::arrangement::Chunk;
+use crate::operators::flow::post_rows;
 use crate::row::frame::{ExprId, Frame, Program, Selection};
 use crate::row::mail::{Address, Letters, Outbox};
-use crate::runtime::backlog::{DueFacts, FactsGate, Untaken, facts_as_met};
 use crate::{Batch, ByteRows, Context, Multiset, Need, Rollup, codec, position_of};
 
 /// Stored facts are joined this many pairs at a time.
@@ -100,23 +100,23 @@ impl Rollups {
     pub fn probe(
         &self,
         context: &mut Context,
-        (merged, gate): (Option<&Groups>, &mut FactsGate),
+        (merged, gate): (Option<&Groups>, &mut dyn WaitingFacts),
         untaken: Option<&Untaken>,
         task: usize,
         outbox: &mut Outbox,
     ) -> Result<()> {
-        let (overlay, mut partials) = (context.overlay, [None, None, None]);
+        let (context, mut partials) = (&*context, [None, None, None]);
         let mut join = |port: usize, keys: &[ArrayRef], (states, mapping): Sums, targets: &[_]| {
             if targets.is_empty() {
                 return Ok(());
             }
             let partials = partials[port].get_or_insert_with(|| self.partials());
-            self.join_new((overlay, task), (keys, targets), untaken, &mut |dimension, pairs| {
+            self.join_new((context, task), (keys, targets), untaken, &mut |dimension, pairs| {
                 let joined = Joined { keys, states, mapping, dimension, pairs };
                 self.add_to(partials, 0..self.blends.len(), &joined);
             })
         };
-        let deferred = overlay.owed.facts.get(&self.facts.0).into_iter().flatten();
+        let deferred = context.owed.facts.get(&self.facts.0).into_iter().flatten();
         let deferred = deferred.map(|it| (ADDED, &it.columns, &it.states, None, None));
         let merged = merged.into_iter().flat_map(|groups| &groups.facts).map(|it| {
             let Added { states, mapping, targets } = &it.states;
@@ -211,23 +211,22 @@ impl Rollups {
     /// `ΔF ⋈ D(new)`, for facts with these keys, of which each `(state, fact)` is paired.
     fn join_new(
         &self,
-        (overlay, task): (&Overlay, usize),
+        (context, task): (&Context, usize),
         (keys, targets): (&[ArrayRef], &[(u32, u32)]),
         untaken: Option<&Untaken>,
         emit: &mut dyn FnMut(Dimension, Vec<Pair>),
     ) -> Result<()> {
         let (arrangement, width) =
-            (overlay.arrangement(self.dimension.0), self.facts.1.partition_keys);
+            (context.overlay.arrangement(self.dimension.0), self.facts.1.partition_keys);
         let facts = keys.first().map_or(1, |column| column.len());
         if untaken.is_none() {
-            let known =
-                overlay.resident.partners.lock().remove(&task).filter(|_| !arrangement.is_edited());
+            let known = context.partners.lock().remove(&task).filter(|_| !arrangement.is_edited());
             let new = || Partners::new(&self.facts.1.key_types[..width], self.blends.len());
             let mut partners = known.map_or_else(new, |known| known.1);
             let pairs = partners.pairs((self, &arrangement), &keys[..width], (facts, targets))?;
             emit(Dimension::Known(&partners), pairs);
             if partners.size_bytes() <= MAX_PARTNERS_BYTES {
-                overlay.resident.partners.lock().insert(task, (self.dimension.0, partners));
+                context.partners.lock().insert(task, (self.dimension.0, partners));
             }
             return Ok(());
         }
@@ -267,7 +266,13 @@ impl Rollups {
         facts_as_met(
             (state, self.waiting_facts),
             &ranges,
-            |visit| context.plan.scan((state, context.partitions), self.facts.0, &ranges, visit),
+            |visit| {
+                let stored = |visit: &mut Visit| state.scan(self.facts.0, &ranges, visit);
+                context
+                    .deferred
+                    .edits(state, self.facts.0, &ranges)?
+                    .scan_over(stored, &ranges, visit)
+            },
             |chunk| {
                 let pairs = (0..).zip(chunk.ranges.iter().map(|&range| rows[range as usize]));
                 self.join_chunk(&chunk, dimension, pairs, emit)

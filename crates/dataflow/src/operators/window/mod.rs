@@ -37,7 +37,7 @@ use self::piecewise::Piecewise;
 use self::whole::Call;
 use super::sorted::{Changes, Revision, Sorted};
 use super::{Describe, ROW_OVERHEAD_BYTES};
-use crate::runtime::backlog::SliceOrder;
+use crate::operators::queue::SliceOrder;
 use crate::{Batch, Context, Need, Operator, Rows, Shape, position_of, schema_of};
 
 /// The arrangement that has the input.

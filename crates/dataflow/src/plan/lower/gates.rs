@@ -4,8 +4,10 @@ use tidemark_base::RelationId;
 use tidemark_catalog::Relation;
 
 use super::Lowering;
-use crate::plan::task::{READERS, Task, TaskId, Work};
-use crate::runtime::backlog::{Gate, Layout, Name};
+use crate::operators::queue::Layout;
+use crate::plan::gates::{Gate, Name};
+use crate::plan::task::{READERS, Task, Work};
+use crate::row::mail::TaskId;
 use crate::{Vertex, VertexId, columns_of};
 
 impl Lowering<'_> {

@@ -6,9 +6,10 @@ use tidemark_base::{Error, Result};
 
 use super::Lowering;
 use crate::operators::Origin;
+use crate::operators::ids::state_of;
 use crate::operators::map::Mapper;
-use crate::plan::state_of;
-use crate::plan::task::{TaskId, Work};
+use crate::plan::task::{Apply, Work};
+use crate::row::mail::TaskId;
 use crate::{Graph, Vertex, VertexId};
 
 /// A vertex, the maps before it, and the first vertex before those.
@@ -66,7 +67,7 @@ impl Lowering<'_> {
                 self.plan.tasks[task].inputs.push(self.tasks[&first]);
             }
         }
-        if let Work::Operator { operator, .. } = &mut self.plan.tasks[task].work {
+        if let Work::Operator(Apply { operator, .. }) = &mut self.plan.tasks[task].work {
             *operator = operator.with_origins(origins).unwrap_or_else(|| Arc::clone(operator));
         }
         Ok(())

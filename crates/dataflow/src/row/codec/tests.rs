@@ -1,6 +1,5 @@
 use arrow::array::*;
-use arrow::compute::LexicographicalComparator;
-use arrow::compute::SortColumn;
+use arrow::compute::{LexicographicalComparator, SortColumn};
 use proptest::prelude::*;
 
 use super::*;

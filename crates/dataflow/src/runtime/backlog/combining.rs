@@ -5,12 +5,15 @@ use std::sync::Arc;
 
 use tidemark_base::Result;
 
-use super::{GateId, Gates, Header, Mode, Queued, Unit};
+use super::Header;
 use crate::operators::aggregate::{Combine, Combiner};
 use crate::operators::arrangement::Overlay;
-use crate::plan::task::{BATCH_ROWS, TaskId};
+use crate::operators::queue::Queued;
+use crate::plan::gates::{GateId, Gates, Mode};
+use crate::plan::units::Unit;
 use crate::row::frame::{ExprId, Frame};
-use crate::row::mail::Outbox;
+use crate::row::limits::BATCH_ROWS;
+use crate::row::mail::{Outbox, TaskId};
 use crate::row::meter::Meter;
 use crate::runtime::deferral::Splitter;
 use crate::{Batch, Step};

@@ -9,16 +9,14 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::DataType;
 
-use super::Gate;
 use crate::operators::aggregate::{Combine, Kind};
-use crate::plan::task::{Sender, Task, TaskId, Work};
+use crate::plan::gates::Gate;
+use crate::plan::task::{Apply, Sender, Task, Work};
 use crate::row::frame::{ExprId, Frame, Selection};
-use crate::row::limits::Allowance;
+use crate::row::limits::{Allowance, LONG_VALUE_BYTES};
+use crate::row::mail::TaskId;
 use crate::row::meter::Meter;
 use crate::{Batch, Errors, Step};
-
-/// Shorter values are part of what any row takes.
-pub(crate) const LONG_VALUE_BYTES: usize = 4 << 10;
 
 /// The tasks that get a source's rows as they are, or only mapped.
 pub(crate) struct Copiers<'a> {
@@ -91,7 +89,7 @@ impl<'a> Copiers<'a> {
                     Work::Send(Sender::Combine(combine)) => {
                         bytes += combined_bytes(combine, &input, &meter)
                     }
-                    Work::Arrange(_) | Work::Operator { .. } => {
+                    Work::Arrange(_) | Work::Operator(_) => {
                         let kept = input.columns.iter().map(|it| long_bytes(it, 0..input.len()));
                         bytes += kept.sum::<usize>();
                         flow.push(input);
@@ -131,7 +129,7 @@ fn most_copies(task: &Task) -> usize {
         Work::Send(Sender::Combine(combine)) => kept_texts(combine).count(),
         Work::Union if task.inputs.len() > 1 => usize::from(u16::MAX),
         Work::Arrange(_) => task.types.iter().filter(|it| **it == DataType::Utf8).count(),
-        Work::Operator { input_types, .. } => {
+        Work::Operator(Apply { input_types, .. }) => {
             input_types.iter().flatten().filter(|it| **it == DataType::Utf8).count()
         }
         _ => 0,

@@ -7,11 +7,13 @@
 //! does not exist has an empty version. The gate's log has the versions in between, which are discarded.
 
 use arrow::array::ArrayRef;
-use tidemark_base::{ArrangementId, Result};
-use tidemark_state::{KeyRange, Next, StateRead, Visit};
+use tidemark_base::Result;
+use tidemark_state::{KeyRange, Next, Visit};
 
-use super::{Gate, Header, Mode};
-use crate::operators::arrangement::{Chunk, Overlay, Values, scan_chunks};
+use super::Header;
+use crate::operators::aggregate::met::{DueFacts, WaitingFacts};
+use crate::operators::arrangement::{Overlay, Values};
+use crate::plan::gates::{Gate, Mode};
 use crate::{ByteRows, Edits, Step, codec};
 
 /// So much of the log is discarded in an epoch.
@@ -25,22 +27,12 @@ pub(crate) struct FactsGate<'a> {
     pub header: Option<Header>,
 }
 
-/// Groups that wait no longer, with the versions that the rollup had met and those that it now meets.
-#[derive(Default)]
-pub(crate) struct DueFacts {
-    pub keys: ByteRows,
-    pub old: ByteRows,
-    pub new: ByteRows,
-}
-
-impl FactsGate<'_> {
-    /// Whether all facts pass.
-    pub fn is_open(&self) -> bool {
+impl WaitingFacts for FactsGate<'_> {
+    fn is_open(&self) -> bool {
         self.header.is_none()
     }
 
-    /// Those of some changes that pass. Each is a partial result, and its group among `keys`.
-    pub fn admit(&self, keys: &[ArrayRef], changes: &[(u32, u32)]) -> Result<Vec<(u32, u32)>> {
+    fn admit(&self, keys: &[ArrayRef], changes: &[(u32, u32)]) -> Result<Vec<(u32, u32)>> {
         let groups: Vec<u32> = changes.iter().map(|change| change.1).collect();
         let encoded = codec::encode_keys(&crate::take_rows(keys, &groups), groups.len());
         let (distinct, places) = encoded.distinct();
@@ -49,8 +41,8 @@ impl FactsGate<'_> {
         Ok(passed.map(|it| *it.0).collect())
     }
 
-    /// Takes a slice of the groups that wait. The backlog lasts until the log has gone too.
-    pub fn settle(&mut self) -> Result<DueFacts> {
+    /// The backlog lasts until the log has gone too.
+    fn settle(&mut self) -> Result<DueFacts> {
         let (Self { step, overlay, gate, .. }, mut facts) = (&*self, DueFacts::default());
         let (step, overlay, gate) = (*step, *overlay, *gate);
         let Some(header) = self.header.as_mut().filter(|_| step.mode(gate) == Mode::Running) else {
@@ -79,53 +71,4 @@ impl FactsGate<'_> {
         }
         Ok(facts)
     }
-}
-
-/// Gives `take` the groups in some ranges as a rollup has met them, in no order. `stored` scans
-/// those ranges of its facts, and `queue` is that of its probe.
-pub(crate) fn facts_as_met(
-    (state, queue): (&dyn StateRead, ArrangementId),
-    ranges: &[KeyRange],
-    stored: impl FnOnce(&mut Visit) -> Result<()>,
-    mut take: impl FnMut(Chunk) -> Result<()>,
-) -> Result<()> {
-    let mut has_waiting = false;
-    scan_chunks(
-        |visit| state.scan(queue, ranges, visit),
-        |chunk| {
-            has_waiting = true;
-            let version = |index| {
-                let mut met = chunk.values.get(index);
-                codec::take_varint(&mut met).map(|_| met)
-            };
-            take(with_values(&chunk, version)?).map(|()| true)
-        },
-    )?;
-    scan_chunks(stored, |chunk| {
-        if !has_waiting {
-            return take(chunk).map(|()| true);
-        }
-        let (distinct, places) = chunk.keys.distinct();
-        let mut waits = vec![false; distinct.len()];
-        state.get_many(queue, &distinct.slices(), &mut |index, _| waits[index] = true)?;
-        let version = |index: usize| match waits[places[index] as usize] {
-            true => Ok(&[][..]),
-            false => Ok(chunk.values.get(index)),
-        };
-        take(with_values(&chunk, version)?).map(|()| true)
-    })
-}
-
-/// A chunk's entries with other values, but for those whose value is empty.
-fn with_values<'a>(chunk: &Chunk, value: impl Fn(usize) -> Result<&'a [u8]>) -> Result<Chunk> {
-    let mut kept = Chunk::default();
-    for (index, (key, &range)) in chunk.keys.iter().zip(&chunk.ranges).enumerate() {
-        let value = value(index)?;
-        if !value.is_empty() {
-            kept.keys.push(key);
-            kept.values.push(value);
-            kept.ranges.push(range);
-        }
-    }
-    Ok(kept)
 }

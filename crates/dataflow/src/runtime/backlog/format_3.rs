@@ -10,13 +10,14 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{ArrangementId, Result, Timestamp, codec as stored};
 use tidemark_state::{KeyRange, Next};
 
-use super::queue::Extent;
-use super::{Gate, Header, Ledger, Queued};
+use super::{Header, Ledger};
 use crate::operators::arrangement::Overlay;
-use crate::plan::cohort_of;
-use crate::plan::task::TaskId;
+use crate::operators::ids::cohort_of;
+use crate::operators::queue::{Extent, Queued};
+use crate::plan::gates::Gate;
+use crate::row::mail::TaskId;
 use crate::runtime::clocks::{Clocks, keep};
-use crate::{Batch, Context, Edits, Lifetime, Step, codec};
+use crate::{Batch, Context, Edits, Lifetime, Plan, Step, codec};
 
 /// In the first arrangement of the operator that ends a retention.
 const PARKED_KEY: &[u8] = b"parked";
@@ -158,11 +159,12 @@ impl Log {
 /// and would have taken when it began to.
 pub(crate) fn park(
     context: &Context,
+    plan: &Plan,
     (operator, lifetime): (TaskId, Lifetime),
     changes: &Batch,
 ) -> Result<()> {
-    let &Context { plan, overlay, first_arrangement: state, expiry_clock: clock, .. } = context;
-    if plan.stopped_at_upgrade.contains_key(&operator)
+    let &Context { overlay, first_arrangement: state, expiry_clock: clock, .. } = context;
+    if plan.retentions.stopped_at_upgrade.contains_key(&operator)
         && let Some((mut parked, gate)) =
             Parked::load(overlay, state)?.zip(plan.gates.before(operator))
     {
@@ -184,15 +186,16 @@ pub(crate) fn resume_format_3(
     clocks: &mut Clocks,
 ) -> Result<()> {
     let Step { plan, previous, .. } = step;
-    let were_stopped = previous.stopped_at_upgrade.keys().filter_map(|&operator| {
+    let were_stopped = previous.retentions.stopped_at_upgrade.keys().filter_map(|&operator| {
         Some(
             &plan.gates
                 [plan.gates.find(&previous.gates[previous.gates.before(operator)?].queue)?],
         )
     });
-    let started = were_stopped.filter(|gate| !plan.stopped_at_upgrade.contains_key(&gate.task));
+    let started =
+        were_stopped.filter(|gate| !plan.retentions.stopped_at_upgrade.contains_key(&gate.task));
     ledger.obsolete.extend(started.map(log_of));
-    for (&operator, upstream) in &plan.stopped_at_upgrade {
+    for (&operator, upstream) in &plan.retentions.stopped_at_upgrade {
         let state = plan.tasks[operator].state;
         ledger.doubted.extend(take_doubt(overlay, state)?.then_some(operator));
         let mut failing = step.duties.failing.iter().filter_map(|view| plan.relations.get(view));
@@ -215,7 +218,7 @@ pub(crate) fn resume_format_3(
         // What comes before the operator must pass on the changes that it parks.
         for times in own.into_iter().chain(parked.map(|it| it.since)) {
             let vertices = upstream.iter().map(|&task| plan.tasks[task].state);
-            for vertex in vertices.filter(|it| plan.sweeps.contains_key(it)) {
+            for vertex in vertices.filter(|it| plan.retentions.sweeps.contains_key(it)) {
                 clocks.set_back(vertex, times[usize::from(cohort_of(vertex) == cohort_of(state))]);
             }
         }

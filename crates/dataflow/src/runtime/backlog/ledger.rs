@@ -10,11 +10,11 @@ use tidemark_base::{ArrangementId, CohortId, Error, Result, Timestamp, codec as 
 use tidemark_state::{KeyRange, Next};
 
 use super::format_3::{Timing, ticks_of};
-use super::queue::{Extent, Queued, Slice};
-use super::{Gate, GateId, Mode, Name};
 use crate::operators::arrangement::Overlay;
-use crate::plan::task::TaskId;
-use crate::plan::{cohort_of, errors_of};
+use crate::operators::ids::{cohort_of, errors_of};
+use crate::operators::queue::{Extent, Queued, Slice};
+use crate::plan::gates::{Gate, GateId, Mode, Name};
+use crate::row::mail::TaskId;
 use crate::row::meter::Meter;
 use crate::{Edits, Plan, codec};
 

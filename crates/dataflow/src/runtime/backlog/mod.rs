@@ -1,6 +1,6 @@
 //! Backlogs: input that a task has not taken yet, because it was too much or its views are suspended.
 //!
-//! A task that can be held up has a [`Gate`], and each gate a [queue](queue) in every partition. A
+//! A task that can be held up has a [`Gate`], and each gate a [queue](crate::operators::queue) in every partition. A
 //! queue is view state like any other, so it is staged, replicated and backed up. While it is empty
 //! the task runs as if it had no gate. If the task then passes its [limits](crate::Limits), what it
 //! did is discarded and its input is queued. Each later epoch gives it a *slice* of the queue, sized
@@ -30,22 +30,12 @@ mod combining;
 mod copies;
 mod facts;
 mod format_3;
-mod gates;
 mod ledger;
-mod packed;
 mod passage;
-mod queue;
-mod units;
-mod unplanned;
 
 pub(crate) use combining::{Combining, combine_at_owner};
-pub(crate) use copies::{Copiers, LONG_VALUE_BYTES};
-pub(crate) use facts::{DueFacts, FactsGate, facts_as_met};
+pub(crate) use copies::Copiers;
+pub(crate) use facts::FactsGate;
 pub(crate) use format_3::{park, resume_format_3};
-pub(crate) use gates::{Gate, GateId, Gates, Mode, Name};
 pub(crate) use ledger::{Header, Ledger};
-pub(crate) use passage::{Passage, Terms, Untaken, Verdict};
-pub use queue::SliceOrder;
-pub(crate) use queue::{Layout, Queued};
-pub(crate) use units::{Unit, units_of};
-pub(crate) use unplanned::Unplanned;
+pub(crate) use passage::{Passage, Terms, Verdict};

@@ -6,14 +6,17 @@ use std::sync::Arc;
 use tidemark_base::{ArrangementId, Error, Result, Timestamp};
 use tidemark_catalog::SUSPENDED;
 
+use super::Header;
 use super::format_3::sum_of;
 use super::ledger::Started;
-use super::queue::{Extent, Slice};
-use super::{Gate, GateId, Header, Mode, Queued};
+use crate::operators::aggregate::met::Untaken;
 use crate::operators::arrangement::Overlay;
-use crate::plan::task::{Flow, Flows, Work};
+use crate::operators::flow::{Flow, Flows};
+use crate::operators::queue::{Extent, Layout, Queued, Slice};
+use crate::plan::gates::{Gate, GateId, Mode};
+use crate::plan::task::Work;
 use crate::row::meter::Meter;
-use crate::{Batch, ByteRows, Errors, Step};
+use crate::{Batch, Errors, Step};
 
 /// Under what conditions a task runs.
 pub(crate) struct Terms {
@@ -113,7 +116,7 @@ impl<'a> Passage<'a> {
         else {
             unreachable!("these rows are from a queue")
         };
-        let decode = |(input, layout): (usize, &super::Layout)| {
+        let decode = |(input, layout): (usize, &Layout)| {
             let rows = Some(layout.decode(input, queued)?).filter(|rows| !rows.is_empty());
             Ok(rows.map(|rows| Arc::new(Flow::Rows(rows))))
         };
@@ -205,32 +208,11 @@ fn started_rows(gate: &Gate) -> ArrangementId {
     ArrangementId(gate.queue.0 + 1)
 }
 
-/// What a task of one input has yet to take, for the tasks that must make up for that.
-pub(crate) struct Untaken<'a> {
-    pub overlay: &'a Overlay,
-    pub gate: &'a Gate,
-    pub header: Header,
-}
-
-impl Untaken<'_> {
-    /// Gives `take` all of its rows, started or not, some at a time.
-    pub fn for_each_chunk(&self, take: &mut dyn FnMut(Batch) -> Result<()>) -> Result<()> {
-        [self.gate.queue, started_rows(self.gate), sum_of(self.gate)]
-            .into_iter()
-            .try_for_each(|queue| self.gate.layouts[0].for_each_chunk((self.overlay, queue), take))
-    }
-
-    /// The rows of these groups that wait.
-    pub fn waiting(&self, groups: &ByteRows) -> Result<Batch> {
-        let layout = &self.gate.layouts[0];
-        let rows = |queue| layout.rows_of(&self.overlay.arrangement(queue), groups);
-        Ok(Batch::concat(&layout.types, vec![rows(self.gate.queue)?, rows(sum_of(self.gate))?]))
-    }
-
-    /// The same for the rows that it has paused in, with its bookmark.
-    pub fn started(&self, groups: &ByteRows) -> Result<Option<(Batch, &[u8])>> {
-        let Some(started) = &self.header.started else { return Ok(None) };
-        let queue = self.overlay.arrangement(started_rows(self.gate));
-        Ok(Some((self.gate.layouts[0].rows_of(&queue, groups)?, &started.bookmark)))
+impl Header {
+    /// What its gate's task has yet to take.
+    pub fn untaken<'a>(&self, overlay: &'a Overlay, gate: &'a Gate) -> Untaken<'a> {
+        let queues = [gate.queue, started_rows(gate), sum_of(gate)];
+        let bookmark = self.started.as_ref().map(|it| it.bookmark.clone());
+        Untaken { overlay, layout: &gate.layouts[0], queues, bookmark }
     }
 }

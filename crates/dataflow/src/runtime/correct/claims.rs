@@ -138,7 +138,7 @@ mod tests {
 
     use super::*;
     use crate::operators::arrangement::Overlay;
-    use crate::plan::CLAIMS;
+    use crate::operators::ids::CLAIMS;
 
     #[test]
     fn a_claim_rejects_those_that_read_before_it_was_last_made() {

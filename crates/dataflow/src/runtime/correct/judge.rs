@@ -11,14 +11,15 @@ use serde::de::DeserializeOwned;
 use tidemark_base::{ArrangementId, PartitionId, Result, Timestamp, WriteAt, codec as stored};
 use tidemark_state::KeyRange;
 
-use super::best::Best;
 use super::claims::Claims;
-use super::contest::{Site, Tally};
 use super::watch::{self, GroupId, MARKER, Mending, Replacement, Watch, Watched};
 use super::{Effects, Loss, Objection, Port, Submission};
 use crate::operators::arrangement::Overlay;
-use crate::plan::{CLAIMS, WATCHES};
+use crate::operators::ids::{CLAIMS, WATCHES};
+use crate::plan::best::Best;
+use crate::plan::contest::{Site, Tally};
 use crate::row::mail::{Inbox, Outbox};
+use crate::runtime::workspace::Workspace;
 use crate::{Edits, Step};
 
 /// A writer that has not come back by then has to start its rescan again.
@@ -90,12 +91,12 @@ impl Corrections {
     /// Those that are `early` cannot be judged yet, because the stored groups lack deferred rows.
     pub fn judge(
         step: &Step,
-        overlay: &mut Overlay,
+        workspace: &mut Workspace,
         (inbox, outbox): (&mut Inbox, &mut Outbox),
         (early, rejected): (&BTreeSet<WriteAt>, &mut BTreeSet<WriteAt>),
     ) -> Result<()> {
         let (mut this, mut postponed) = (Self::default(), BTreeSet::new());
-        this.load_watches(step, overlay)?;
+        this.load_watches(step, workspace)?;
         for Submission { at, id, objection } in values(inbox, Port::Submissions)? {
             this.submitted.insert(at, id);
             match objection {
@@ -105,7 +106,7 @@ impl Corrections {
             }
         }
         this.claims = Claims::open(&inbox.take(Port::Claims.into()))?;
-        this.claims.judge(&overlay.arrangement(CLAIMS), step.now, rejected)?;
+        this.claims.judge(&workspace.arrangement(CLAIMS), step.now, rejected)?;
         let mut losses = BTreeMap::<_, BTreeMap<Vec<u8>, Vec<Loss>>>::new();
         for (key, value) in inbox.take(Port::Losses.into()).open()? {
             let loss: Loss = stored::from_slice(value)?;
@@ -116,12 +117,12 @@ impl Corrections {
         }
         for (vertex, groups) in losses {
             let Some(site) = step.plan.sites()?.get(&vertex) else { continue };
-            this.judge_losses(site, overlay, groups, &mut postponed)?;
+            this.judge_losses(site, workspace, groups, &mut postponed)?;
         }
         for at in postponed {
             outbox.broadcast(Port::Postponed.into(), &[], &stored::to_vec(&at));
         }
-        overlay.corrections = this;
+        workspace.corrections = this;
         Ok(())
     }
 
@@ -190,15 +191,15 @@ impl Corrections {
     pub fn admit(
         step: &Step,
         partition: PartitionId,
-        overlay: &mut Overlay,
+        workspace: &mut Workspace,
         inbox: &mut Inbox,
         rejected: &mut BTreeSet<WriteAt>,
     ) -> Result<()> {
-        let mut this = std::mem::take(&mut overlay.corrections);
+        let mut this = std::mem::take(&mut workspace.corrections);
         let mut postponed: BTreeSet<WriteAt> =
             values(inbox, Port::Postponed)?.into_iter().collect();
         postponed.retain(|at| rejected.insert(*at));
-        this.claims.store(&mut overlay.arrangement(CLAIMS), step.now, rejected)?;
+        this.claims.store(&mut workspace.arrangement(CLAIMS), step.now, rejected)?;
         for (at, intents, homed) in
             values::<(WriteAt, Vec<WriteAt>, Option<_>)>(inbox, Port::Intents)?
         {
@@ -226,7 +227,7 @@ impl Corrections {
                 this.start_watch(step, judged.at, &group, contests.collect());
             }
         }
-        overlay.corrections = this;
+        workspace.corrections = this;
         Ok(())
     }
 
@@ -266,8 +267,8 @@ impl Corrections {
     }
 
     /// Stores the watches as the epoch leaves them.
-    pub fn finish(overlay: &mut Overlay) -> Effects {
-        let mut this = std::mem::take(&mut overlay.corrections);
+    pub fn finish(workspace: &mut Workspace) -> Effects {
+        let mut this = std::mem::take(&mut workspace.corrections);
         let mut edits = std::mem::take(&mut this.edits);
         for (vertex, mending) in &this.sites {
             for (key, watches) in &mending.watches {
@@ -276,7 +277,7 @@ impl Corrections {
                 }
             }
         }
-        overlay.arrangement(WATCHES).write(edits);
+        workspace.arrangement(WATCHES).write(edits);
         this.effects
     }
 }

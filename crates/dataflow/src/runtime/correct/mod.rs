@@ -17,9 +17,7 @@
 //! 3. It sends the write again with the runners-up. Together with the watch they give the group's
 //!    extremes at any later epoch, unless one of them has been deleted, which postpones it again.
 
-mod best;
 mod claims;
-mod contest;
 mod judge;
 mod remains;
 mod rescan;
@@ -38,16 +36,16 @@ use tidemark_base::{
 use tidemark_catalog::Op;
 
 pub use claims::LONGEST_CORRECTION;
-pub(crate) use contest::Site;
-use contest::{Standings, Tally, Wanted};
+
+use crate::plan::contest::{Site, Standings, Tally, Wanted};
 pub(crate) use judge::Corrections;
 pub use remains::Summarizer;
 pub use rescan::{Age, Findings, Inquiry, KeyValues, Postponement, Rescan};
-pub(crate) use watch::{Mending, mend_groups, mend_top};
+pub(crate) use watch::Mending;
 
-use crate::plan::cohort_of;
+use crate::operators::ids::cohort_of;
+use crate::plan::schedule::side_by_side;
 use crate::row::mail::{Outbox, Port};
-use crate::runtime::schedule::side_by_side;
 use crate::{Batch, Step, codec};
 
 /// What the epoch needs to know of a correction, besides its rows.

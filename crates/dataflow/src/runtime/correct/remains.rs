@@ -6,8 +6,8 @@ use arrow::array::RecordBatch;
 use tidemark_base::{ArrangementId, CohortId, Result, codec as stored};
 use tidemark_catalog::Relation;
 
-use super::contest::{Site, Standings, Tally, Wanted};
-use crate::plan::cohort_of;
+use crate::operators::ids::cohort_of;
+use crate::plan::contest::{Site, Standings, Tally, Wanted};
 use crate::{Batch, Expiry, Plan};
 
 /// By group key, then by contest.

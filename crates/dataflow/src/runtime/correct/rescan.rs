@@ -11,11 +11,11 @@ use tidemark_base::{
 };
 use tidemark_state::{KeyRange, StateRead};
 
-use super::best::Best;
-use super::contest::{Site, Standings, Tally, Wanted};
 use super::watch::{self, MARKER};
 use super::{Mend, Mends, remains};
-use crate::plan::{WATCHES, cohort_of};
+use crate::operators::ids::{WATCHES, cohort_of};
+use crate::plan::best::Best;
+use crate::plan::contest::{Site, Standings, Tally, Wanted};
 use crate::{Batch, Plan, codec};
 
 /// What one partition holds of a postponed correction.

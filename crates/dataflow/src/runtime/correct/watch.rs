@@ -11,12 +11,13 @@ use tidemark_base::{ArrangementId, Epoch, Result, Timestamp, codec as stored};
 use tidemark_state::{KeyRange, Next, Visit};
 
 use super::Mend;
-use super::best::Best;
-use super::contest::{Form, Site, best_in};
 use crate::operators::aggregate::groups::{self, Added};
 use crate::operators::aggregate::{Groups, States};
+use crate::operators::operator::Mender;
+use crate::plan::best::Best;
+use crate::plan::contest::{Form, Site, best_in};
 use crate::row::mail::Letters;
-use crate::{Batch, Context, Edits, Entries, codec};
+use crate::{Arrangement, Batch, Edits, Entries, codec};
 
 /// A watch that is not a group's, and says only that its correction is postponed.
 pub(super) const MARKER: ArrangementId = ArrangementId(0);
@@ -99,79 +100,72 @@ impl Mending {
     }
 }
 
-impl Context<'_> {
-    /// Whether this vertex has groups that are watched, or are mended in this epoch.
-    pub(crate) fn is_mending(&self) -> bool {
-        self.mending.is_some()
+impl Mender for Mending {
+    fn mend_groups(&mut self, groups: &mut Groups, added: &Added) -> Option<Added> {
+        let Mending { site, watches, mends } = self;
+        let Form::Groups(schema, extremes) = &site.form else { return None };
+        let keys = groups.keys.slices();
+        let find = |key: &Vec<u8>| keys.binary_search(&&key[..]).ok();
+        let added_to = |group: usize| {
+            let first = added.targets.partition_point(|target| (target.1 as usize) < group);
+            let mut sum = States::new(&schema.layout, 1);
+            for (from, _) in added.targets[first..].iter().take_while(|it| it.1 as usize == group) {
+                sum.merge(0, &added.states, *from as usize, &added.mapping, 1);
+            }
+            extremes.iter().map(|extreme| best_in(&sum, 0, extreme.slot)).collect::<Vec<_>>()
+        };
+        for (group, watches) in watches.iter_mut().filter_map(|(key, own)| Some((find(key)?, own)))
+        {
+            for (contest, added) in added_to(group).iter().enumerate() {
+                let Some(entry) = added.first() else { continue };
+                watches.values_mut().for_each(|watch| watch.note_added(contest, entry, 1));
+            }
+        }
+        let whole = schema.layout.mapping_from(&schema.layout);
+        let (mut before, mut targets) = (States::new(&schema.layout, mends.len()), Vec::new());
+        for (group, replacement) in mends.iter().filter_map(|(key, own)| Some((find(key)?, own))) {
+            before.merge(targets.len(), &groups.versions, groups::old(group), &whole, 1);
+            targets.push((targets.len() as u32, group as u32));
+            for ((extreme, best), added) in extremes.iter().zip(replacement).zip(added_to(group)) {
+                let Some(best) = best else { continue };
+                let best = best.iter().chain(added.iter()).min();
+                groups.versions.set_extreme(groups::new(group), extreme.slot, best);
+            }
+        }
+        let (states, mapping) = (Arc::new(before), Arc::new(whole));
+        (!targets.is_empty()).then_some(Added { states, mapping, targets })
     }
-}
 
-/// Notes what an epoch has `added` to an aggregate's watched groups, and replaces the extremes of
-/// the mended ones. Returns those groups as they were, if there are any.
-pub(crate) fn mend_groups(
-    context: &mut Context,
-    groups: &mut Groups,
-    added: &Added,
-) -> Option<Added> {
-    let Mending { site, watches, mends } = context.mending.as_mut()?;
-    let Form::Groups(schema, extremes) = &site.form else { return None };
-    let keys = groups.keys.slices();
-    let find = |key: &Vec<u8>| keys.binary_search(&&key[..]).ok();
-    let added_to = |group: usize| {
-        let first = added.targets.partition_point(|target| (target.1 as usize) < group);
-        let mut sum = States::new(&schema.layout, 1);
-        for (from, _) in added.targets[first..].iter().take_while(|it| it.1 as usize == group) {
-            sum.merge(0, &added.states, *from as usize, &added.mapping, 1);
+    fn mend_top(
+        &mut self,
+        mut arrangement: Arrangement,
+        offers: &Letters,
+    ) -> Result<Option<Batch>> {
+        let Mending { site, watches, mends } = self;
+        let (site, mends) = (Arc::clone(site), std::mem::take(mends));
+        let Form::Top(ranking) = &site.form else { return Ok(None) };
+        for (key, entry) in offers.open()? {
+            let own = watches.get_mut(key).into_iter().flat_map(BTreeMap::values_mut);
+            own.for_each(|watch| watch.note_added(0, entry, ranking.limit));
         }
-        extremes.iter().map(|extreme| best_in(&sum, 0, extreme.slot)).collect::<Vec<_>>()
-    };
-    for (group, watches) in watches.iter_mut().filter_map(|(key, own)| Some((find(key)?, own))) {
-        for (contest, added) in added_to(group).iter().enumerate() {
-            let Some(entry) = added.first() else { continue };
-            watches.values_mut().for_each(|watch| watch.note_added(contest, entry, 1));
+        let keys: Vec<&[u8]> = mends.keys().map(Vec::as_slice).collect();
+        let stored = site.stored(&keys, |keys, found| arrangement.get_many(keys, found))?;
+        let (mut edits, mut changes, mut weights) =
+            (Edits::default(), Entries::default(), Vec::new());
+        for ((key, replacement), old) in mends.iter().zip(stored) {
+            let Some(Some(new)) = replacement.first() else { continue };
+            for (entries, weight) in [(&old[0].best, -1), (new, 1)] {
+                entries.iter().for_each(|entry| changes.push(key, entry));
+                weights.resize(changes.0.len(), weight);
+            }
+            match new.is_empty() {
+                true => edits.delete(key),
+                false => edits.put_with(key, |value| {
+                    new.iter().for_each(|entry| codec::put_bytes(value, entry))
+                }),
+            }
         }
+        arrangement.write(edits);
+        ranking.decode(&changes, weights).map(Some)
     }
-    let whole = schema.layout.mapping_from(&schema.layout);
-    let (mut before, mut targets) = (States::new(&schema.layout, mends.len()), Vec::new());
-    for (group, replacement) in mends.iter().filter_map(|(key, own)| Some((find(key)?, own))) {
-        before.merge(targets.len(), &groups.versions, groups::old(group), &whole, 1);
-        targets.push((targets.len() as u32, group as u32));
-        for ((extreme, best), added) in extremes.iter().zip(replacement).zip(added_to(group)) {
-            let Some(best) = best else { continue };
-            let best = best.iter().chain(added.iter()).min();
-            groups.versions.set_extreme(groups::new(group), extreme.slot, best);
-        }
-    }
-    let (states, mapping) = (Arc::new(before), Arc::new(whole));
-    (!targets.is_empty()).then_some(Added { states, mapping, targets })
-}
-
-/// Notes what an epoch `offers` to a top's watched keys, and replaces the rows of the mended ones
-/// before the offers are taken. Returns the rows that came and went.
-pub(crate) fn mend_top(context: &mut Context, offers: &Letters) -> Result<Option<Batch>> {
-    let Some(Mending { site, watches, mends }) = context.mending.as_mut() else { return Ok(None) };
-    let (site, mends) = (Arc::clone(site), std::mem::take(mends));
-    let Form::Top(ranking) = &site.form else { return Ok(None) };
-    for (key, entry) in offers.open()? {
-        let own = watches.get_mut(key).into_iter().flat_map(BTreeMap::values_mut);
-        own.for_each(|watch| watch.note_added(0, entry, ranking.limit));
-    }
-    let keys: Vec<&[u8]> = mends.keys().map(Vec::as_slice).collect();
-    let mut arrangement = context.arrangement(0);
-    let stored = site.stored(&keys, |keys, found| arrangement.get_many(keys, found))?;
-    let (mut edits, mut changes, mut weights) = (Edits::default(), Entries::default(), Vec::new());
-    for ((key, replacement), old) in mends.iter().zip(stored) {
-        let Some(Some(new)) = replacement.first() else { continue };
-        for (entries, weight) in [(&old[0].best, -1), (new, 1)] {
-            entries.iter().for_each(|entry| changes.push(key, entry));
-            weights.resize(changes.0.len(), weight);
-        }
-        match new.is_empty() {
-            true => edits.delete(key),
-            false => edits
-                .put_with(key, |value| new.iter().for_each(|entry| codec::put_bytes(value, entry))),
-        }
-    }
-    arrangement.write(edits);
-    ranking.decode(&changes, weights).map(Some)
 }

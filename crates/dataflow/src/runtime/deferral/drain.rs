@@ -9,12 +9,12 @@ use tidemark_state::StateRead;
 
 use super::queue::{Chunks, Stripe, Terms, in_place};
 use super::split::Split;
-use super::{Deferral, STRIPES};
 use crate::ByteRows;
 use crate::operators::aggregate::{Combiner, Scope};
-use crate::plan::task::{BATCH_ROWS, TaskId};
+use crate::plan::deferral::Deferral;
 use crate::row::frame::Frame;
-use crate::row::mail::Outbox;
+use crate::row::limits::{BATCH_ROWS, STRIPES};
+use crate::row::mail::{Outbox, TaskId};
 
 /// The work on one stripe that is due.
 pub(crate) struct Drain {

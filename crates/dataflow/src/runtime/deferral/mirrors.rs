@@ -16,11 +16,12 @@ use tidemark_base::{ArrangementId, Code, Result, env};
 use tidemark_catalog::SUSPENDED;
 use tidemark_state::KeyRange;
 
-use super::{Deferral, Target};
 use crate::Step;
-use crate::operators::arrangement::{Mirror, Overlay};
-use crate::plan::task::TaskId;
-use crate::runtime::schedule::side_by_side;
+use crate::operators::arrangement::Mirror;
+use crate::plan::deferral::{Deferral, Target};
+use crate::plan::schedule::side_by_side;
+use crate::row::mail::TaskId;
+use crate::runtime::workspace::Workspace;
 
 /// Each change drains a whole queue, so a target that could not have a mirror gets none for this long.
 pub(super) const PAUSE: Duration = Duration::from_secs(300);
@@ -42,12 +43,12 @@ impl Deferral {
     pub(super) fn without_mirrors<'a>(
         &'a self,
         step: &'a Step,
-        overlay: &'a Overlay,
+        workspace: &'a Workspace,
     ) -> impl Iterator<Item = &'a Target> {
-        let (resident, bytes) = (&overlay.resident, step.duties.limits.deferral.bytes);
+        let (resident, bytes) = (&workspace.resident, step.duties.limits.deferral.bytes);
         let is_large = move |it: &Target| match resident.mirrors.get(&it.state) {
             Some(mirror) => mirror.size_bytes() as u64 > bytes / PART_OF_QUEUE,
-            None => overlay.stored_bytes(it.state) > bytes / STORED_PART_OF_QUEUE,
+            None => workspace.stored_bytes(it.state) > bytes / STORED_PART_OF_QUEUE,
         };
         let are_barred = step.now < resident.mirrorless_until;
         self.targets.iter().filter(move |it| it.needs_mirror && (are_barred || is_large(it)))
@@ -57,14 +58,14 @@ impl Deferral {
 /// Gives the overlay its mirrors, and makes those that are not remembered on up to so many threads.
 pub(super) fn install(
     step: &Step,
-    overlay: &mut Overlay,
+    workspace: &mut Workspace,
     needed: Vec<Needed>,
     threads: usize,
 ) -> Result<()> {
-    let mut known = std::mem::take(&mut overlay.resident.mirrors);
+    let mut known = std::mem::take(&mut workspace.resident.mirrors);
     let missing = Vec::from_iter(needed.iter().filter(|it| !known.contains_key(&it.state)));
     let mut made = Vec::from_iter((0..missing.len().clamp(1, threads)).map(|_| Vec::new()));
-    let (missing, state) = (Mutex::new(missing), (overlay.committed(), step.partitions));
+    let (missing, state) = (Mutex::new(missing), (workspace.committed(), step.partitions));
     side_by_side(&mut made, |made| {
         for it in std::iter::from_fn(|| missing.lock().pop()) {
             let make =
@@ -75,12 +76,12 @@ pub(super) fn install(
     for (it, mirror) in made.into_iter().flatten() {
         match mirror {
             Err(bug) if step.duties.isolates_bugs && bug.code == Code::INTERNAL => {
-                overlay.owed.losses.push((it.task, SUSPENDED.error(bug.message)));
+                workspace.deferrals.losses.push((it.task, SUSPENDED.error(bug.message)));
             }
             mirror => _ = known.insert(it.state, mirror?),
         }
     }
     let with_mirror = |it: &Needed| Some((it.state, (known.remove(&it.state)?, it.lags)));
-    overlay.mirror(BTreeMap::from_iter(needed.iter().filter_map(with_mirror)));
+    workspace.mirror(BTreeMap::from_iter(needed.iter().filter_map(with_mirror)));
     Ok(())
 }

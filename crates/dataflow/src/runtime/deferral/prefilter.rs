@@ -9,8 +9,9 @@ use std::rc::Rc;
 use itertools::Itertools;
 
 use super::queue::Terms;
-use super::{Deferral, Kind, stripes_of};
+use super::stripes_of;
 use crate::operators::aggregate::{Feeds, Kind as PartKind, Memory, Slot};
+use crate::plan::deferral::{Deferral, Kind};
 use crate::row::frame::{ExprId, Frame, Selection};
 use crate::row::grouper::{KeyId, Numbered};
 use crate::{Batch, take_rows};

@@ -15,10 +15,9 @@ use tidemark_base::{ArrangementId, Result, Timestamp, codec as stored};
 use tidemark_catalog::ColumnType;
 use tidemark_state::{RunBuilder, StateRead};
 
-use super::STRIPES;
 use super::split::Split;
 use crate::operators::aggregate::{Interest, Slot};
-use crate::plan::task::BATCH_ROWS;
+use crate::row::limits::{BATCH_ROWS, STRIPES};
 use crate::row::packed::{Packed, pack};
 use crate::{ByteRows, codec};
 

@@ -13,18 +13,17 @@ use tidemark_base::{ArrangementId, Budget, PartitionId, Reservation, Result};
 use tidemark_state::{KeyRange, StateRead, Visit};
 
 use super::queue::{Chunks, Header, Terms};
-use super::{Deferral, Kind, STRIPES, Target, stripes_of};
+use super::stripes_of;
 use crate::operators::aggregate::{Combiner, Kept, Schema, States};
 use crate::operators::arrangement::edits_of;
+use crate::operators::operator::DeferredRows;
+use crate::plan::deferral::{Deferral, Deferred, Kind, Target};
 use crate::row::frame::{Frame, take_columns};
 use crate::row::grouper::Grouper;
+use crate::row::limits::{STRIPES, unlimited};
 use crate::row::mail::{Address, Inbox, Outbox};
 use crate::row::order::Order;
-use crate::{Arrangement, Batch, ByteRows, Edits, codec};
-
-/// One target of a deferral.
-#[derive(Clone, Debug)]
-pub(crate) struct Deferred(Arc<Deferral>, usize);
+use crate::{Arrangement, Batch, ByteRows, Edits, Plan, Step, codec};
 
 /// A version of one of so many partitions, and the memory that reading it may take.
 #[derive(Clone, Copy)]
@@ -43,10 +42,6 @@ struct Wanted {
 }
 
 impl Deferred {
-    pub(super) fn new(deferral: &Arc<Deferral>, target: usize) -> Self {
-        Self(Arc::clone(deferral), target)
-    }
-
     fn target(&self) -> &Target {
         &self.0.targets[self.1]
     }
@@ -224,4 +219,42 @@ fn merge(arrangement: &mut Arrangement, schema: &Schema, partials: &[Kept]) -> R
     }
     arrangement.write(edits);
     Ok(())
+}
+
+impl Plan {
+    /// As [`StateRead::scan`] in one of so many partitions, with the rows that are deferred.
+    pub(crate) fn scan(
+        &self,
+        (state, partitions): (&dyn StateRead, u32),
+        id: ArrangementId,
+        ranges: &[KeyRange],
+        visit: &mut Visit,
+    ) -> Result<()> {
+        match self.deferrals.by_target.get(&id) {
+            // An epoch cannot give up, so only the policy's limit on a queue bounds this.
+            Some(deferred) => {
+                deferred.scan(Source { state, partitions, memory: &unlimited() }, ranges, visit)
+            }
+            None => state.scan(id, ranges, visit),
+        }
+    }
+}
+
+impl DeferredRows for Step {
+    fn may_wait_for(&self, target: ArrangementId) -> bool {
+        self.plan.deferrals.by_target.contains_key(&target)
+    }
+
+    fn edits(
+        &self,
+        state: &dyn StateRead,
+        target: ArrangementId,
+        ranges: &[KeyRange],
+    ) -> Result<Edits> {
+        let Some(deferred) = self.plan.deferrals.by_target.get(&target) else {
+            return Ok(Edits::default());
+        };
+        let source = Source { state, partitions: self.partitions, memory: &unlimited() };
+        Ok(deferred.edits(source, ranges)?.0)
+    }
 }

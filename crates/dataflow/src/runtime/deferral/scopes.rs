@@ -3,14 +3,8 @@
 use std::sync::Arc;
 
 use super::queue::{Debt, Terms};
-use super::{Deferral, Kind, Target};
 use crate::operators::aggregate::{Audience, Layout, Scope, Sending, Slot};
-
-impl Target {
-    pub(super) fn member(&self) -> Option<usize> {
-        if let Kind::Member(member) = self.kind { Some(member) } else { None }
-    }
-}
+use crate::plan::deferral::{Deferral, Kind, Target};
 
 impl Deferral {
     /// What every row gets in its epoch: the targets that are not owed, the mirrors, the parts that are

@@ -13,13 +13,14 @@ use tidemark_sql::batch::columns_bytes;
 
 use super::prefilter::{PROMPT, Prefilter};
 use super::queue::{Debt, Terms};
-use super::tame::are_moderate;
-use super::{Deferral, Kind, STRIPES, Target};
 use crate::operators::aggregate::{Combiner, Kept};
+use crate::plan::deferral::{Deferral, Kind, Target};
 use crate::row::batch::joined;
 use crate::row::frame::{ExprId, Frame, Selection};
+use crate::row::limits::STRIPES;
 use crate::row::mail::Outbox;
 use crate::row::order::sort_by_number;
+use crate::row::tame::are_moderate;
 use crate::{Batch, Expiry, Step, take_rows};
 
 /// A target is worth deferring if one row in this many reaches it, and fewer than that are paid at once.

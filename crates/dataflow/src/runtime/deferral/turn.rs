@@ -15,17 +15,19 @@ use tidemark_catalog::SUSPENDED;
 use super::mirrors::{self, Needed};
 use super::queue::{Debt, Header, Hold, Stripe, Terms};
 use super::split::{Intent, Sorter, Split};
-use super::tame::is_near_limit;
-use super::{Deferral, Drain, Drained, Remembered, STRIPES, Splitter, stripes_of};
-use crate::operators::aggregate::Kept;
-use crate::operators::arrangement::Overlay;
-use crate::runtime::backlog::Mode;
+use super::{Drain, Drained, Remembered, Splitter, stripes_of};
+use crate::operators::aggregate::marks::is_near_limit;
+use crate::plan::deferral::Deferral;
+use crate::plan::gates::Mode;
+use crate::row::limits::{BATCH_ROWS, STRIPES};
 
 use crate::operators::errors;
-use crate::plan::task::{BATCH_ROWS, TaskId, Work};
-use crate::plan::{cohort_of, errors_of};
-use crate::row::mail::{Inbox, Outbox, Port};
+use crate::operators::ids::{cohort_of, errors_of};
+use crate::operators::operator::Owed;
+use crate::plan::task::Work;
+use crate::row::mail::{Inbox, Outbox, Port, TaskId};
 use crate::runtime::lane::Bill;
+use crate::runtime::workspace::Workspace;
 use crate::{Batch, ByteRows, Step};
 
 /// A stripe is held for about this long after a retraction, and while any group is watched.
@@ -46,14 +48,9 @@ const MAX_EXPRESSIONS_PER_ROW: Duration = Duration::from_micros(1);
 /// After a gap, an epoch drains no more than it would after one this long, and a little more.
 const LONGEST_GAP: Duration = Duration::from_secs(1);
 
-/// What the later stages of an epoch need to know of its deferrals.
+/// What an epoch's report says of its deferrals.
 #[derive(Default)]
-pub(crate) struct Owed {
-    /// The targets that take the letters for [those that are owed](crate::operators::aggregate::Audience::Owed).
-    /// Of a mirrored one, only the stored form does.
-    pub targets: BTreeSet<ArrangementId>,
-    /// The partial results of the epoch's rows, for the rollups of those targets.
-    pub facts: BTreeMap<ArrangementId, Vec<Kept>>,
+pub(crate) struct Summary {
     /// The queues that readers should forward rows to.
     pub active: Vec<ArrangementId>,
     /// The tasks whose rows could not be drained, because of a bug.
@@ -70,7 +67,7 @@ pub(crate) fn post_retractions(
     rows: &Batch,
     outbox: &mut Outbox,
 ) {
-    let own = step.plan.deferrals.iter().filter(|it| it.stream.id == stream);
+    let own = step.plan.deferrals.all.iter().filter(|it| it.stream.id == stream);
     if own.clone().next().is_some() {
         let retraction = stored::to_vec(&(at, stream, &[0usize; 0][..], 0u64));
         outbox.broadcast(Port::Retractions.into(), &[], &retraction);
@@ -123,17 +120,17 @@ impl Splitters {
 }
 
 impl Deferring {
-    pub fn open(step: &Step, overlay: &mut Overlay, inbox: &mut Inbox) -> Result<Self> {
+    pub fn open(step: &Step, workspace: &mut Workspace, inbox: &mut Inbox) -> Result<Self> {
         let letters = inbox.take(Port::Retractions.into());
         let retractions = letters.open()?.into_iter().map(|(_, value)| stored::from_slice(value));
         let retractions: Vec<(WriteAt, RelationId, Vec<usize>, u64)> = retractions.try_collect()?;
         let (mut this, mut remembered) = (
             Self { queues: Vec::new(), early: BTreeSet::new(), puts_off_drains: false },
-            std::mem::take(&mut overlay.resident.queues),
+            std::mem::take(&mut workspace.resident.queues),
         );
-        for deferral in &step.plan.deferrals {
+        for deferral in &step.plan.deferrals.all {
             let remembered = remembered.remove(&deferral.queue).unwrap_or_default();
-            let mut queue = Queue::open(step, overlay, deferral, remembered)?;
+            let mut queue = Queue::open(step, workspace, deferral, remembered)?;
             for (at, stream, key, stripes) in &retractions {
                 if *stream == deferral.stream.id && queue.hold(key, *stripes, step.now) {
                     this.early.insert(*at);
@@ -201,12 +198,12 @@ impl Deferring {
     pub fn finish(
         self,
         (step, threads): (&Step, usize),
-        overlay: &mut Overlay,
+        workspace: &mut Workspace,
         (bill, outbox): (&mut Bill, &mut Outbox),
     ) -> Result<()> {
-        let (mut owed, mut needed) = (Owed::default(), Vec::new());
+        let (mut owed, mut summary, mut needed) = (Owed::default(), Summary::default(), Vec::new());
         for mut queue in self.queues {
-            if overlay.corrections.is_watching() {
+            if workspace.corrections.is_watching() {
                 queue.extend_holds(step.now);
             }
             if queue.sorter.is_some()
@@ -214,32 +211,34 @@ impl Deferring {
                 || queue.header != queue.before
             {
                 let task = queue.deferral.task;
-                bill.charge(step, task, || queue.finish(step, overlay, &mut owed, outbox));
+                bill.charge(step, task, || {
+                    queue.finish(step, workspace, (&mut owed, &mut summary), outbox)
+                });
             }
             needed.extend(queue.mirrors());
             queue.remembered.streak =
                 if queue.has_rows { queue.remembered.streak.saturating_add(1) } else { 0 };
             queue.remembered.rows = queue.header.stripes.iter().map(|stripe| stripe.rows).sum();
-            overlay.resident.queues.insert(queue.deferral.queue, queue.remembered);
+            workspace.resident.queues.insert(queue.deferral.queue, queue.remembered);
         }
-        overlay.owed = owed;
-        mirrors::install(step, overlay, needed, threads)
+        (workspace.owed, workspace.deferrals) = (owed, summary);
+        mirrors::install(step, workspace, needed, threads)
     }
 }
 
 impl Queue {
     fn open(
         step: &Step,
-        overlay: &Overlay,
+        workspace: &Workspace,
         deferral: &Arc<Deferral>,
         mut remembered: Remembered,
     ) -> Result<Self> {
-        let before = Header::load(overlay.committed(), deferral.queue)?;
+        let before = Header::load(workspace.committed(), deferral.queue)?;
         let mut header = before.clone();
         header.holds.retain(|hold| hold.until > step.now);
         remembered.excluded.retain(|_, until| *until > step.now);
         if header.terms.is_some() {
-            let stored = overlay.arrangement(errors_of(cohort_of(deferral.queue)));
+            let stored = workspace.arrangement(errors_of(cohort_of(deferral.queue)));
             let sites = errors::first_of_each_site(&stored)?;
             let fails = |&view: &TaskId| {
                 step.plan.tasks[view].site.is_some_and(|it| sites.contains_key(&it))
@@ -247,13 +246,13 @@ impl Queue {
             let failing = deferral.targets.iter().filter(|it| it.views.iter().any(fails));
             remembered.excluded.extend(failing.map(|it| (it.state, step.now + PAUSE)));
         }
-        let without_mirrors = deferral.without_mirrors(step, overlay);
+        let without_mirrors = deferral.without_mirrors(step, workspace);
         remembered.excluded.extend(without_mirrors.map(|it| (it.state, step.now + mirrors::PAUSE)));
         let mut excluded: BTreeSet<_> =
             remembered.excluded.keys().chain(&step.duties.read_whole).copied().collect();
         for target in deferral.targets.iter().filter(|it| it.key.is_some() && it.member().is_some())
         {
-            excluded.extend(is_near_limit(overlay, target.state)?.then_some(target.state));
+            excluded.extend(is_near_limit(workspace, target.state)?.then_some(target.state));
         }
         let is_closed = is_blocked(step, deferral)
             || header.terms.as_ref().is_some_and(|terms| !deferral.allows(terms, &excluded));
@@ -394,7 +393,13 @@ impl Queue {
         due
     }
 
-    fn finish(&mut self, step: &Step, overlay: &Overlay, owed: &mut Owed, outbox: &mut Outbox) {
+    fn finish(
+        &mut self,
+        step: &Step,
+        workspace: &Workspace,
+        (owed, summary): (&mut Owed, &mut Summary),
+        outbox: &mut Outbox,
+    ) {
         let (deferral, mut split) = (Arc::clone(&self.deferral), None);
         if let Some(sorter) = self.sorter.take() {
             (self.remembered.prefilter, split) = sorter.lock().finish();
@@ -406,15 +411,15 @@ impl Queue {
         if let Some(terms) = split.as_ref().map(|it| &it.terms).or(self.header.terms.as_ref()) {
             for target in deferral.targets.iter().filter(|it| terms.owes(it.state)) {
                 owed.targets.extend((!terms.mirrors(target.state)).then_some(target.state));
-                owed.faults.extend(self.fault.clone().map(|fault| (target.task, fault)));
+                summary.faults.extend(self.fault.clone().map(|fault| (target.task, fault)));
             }
         }
         let run = self.header.update(&self.before, &self.drained, (split.as_ref(), step.now));
-        overlay.arrangement(deferral.queue).write_run(run);
+        workspace.arrangement(deferral.queue).write_run(run);
         if step.now < self.remembered.paused_until {
             self.remembered.prefilter = None;
         } else if split.is_some() || self.header.terms.is_some() {
-            owed.active.push(deferral.queue);
+            summary.active.push(deferral.queue);
         }
         for kept in split.into_iter().flat_map(|split| split.facts) {
             let target = deferral.targets.iter().find(|it| it.member() == Some(kept.member));

@@ -6,9 +6,11 @@ use std::sync::Arc;
 
 use tidemark_base::{ArrangementId, CohortId, RelationId};
 
-use super::{Layout, Unit};
-use crate::plan::errors_of;
-use crate::plan::task::{READERS, Sender, Task, TaskId, Work};
+use crate::operators::ids::errors_of;
+use crate::operators::queue::Layout;
+use crate::plan::task::{READERS, Sender, Task, Work};
+use crate::plan::units::Unit;
+use crate::row::mail::TaskId;
 use crate::{Context, VertexId};
 
 /// A gate's position in its plan.

@@ -1,46 +1,21 @@
-//! How an heir gets the history of the view that it replaces: that view's groups, less their *copy*.
-//!
-//! The copy has the old expressions, and gets just the rows that the heir gets. Once the fill has read
-//! all, the difference is the same after every epoch that leaves neither with a backlog. So it is
-//! added a slice at a time, in the order of its keys, as partial results like any others. All three
-//! aggregates have a group in the same partition.
+//! Giving an heir its [history](crate::plan::heritage), a slice an epoch.
 
 use std::collections::BTreeMap;
 
-use tidemark_base::{ArrangementId, Result};
+use tidemark_base::Result;
 use tidemark_catalog::SUSPENDED;
 use tidemark_state::{KeyRange, Next};
 
-use super::layout::Mapping;
-use super::{Schema, Slot, States};
+use crate::Step;
+use crate::operators::aggregate::{Mapping, Schema, Slot, States};
 use crate::operators::arrangement::Overlay;
-use crate::plan::state_of;
-use crate::plan::task::{Task, TaskId, Work};
-use crate::runtime::backlog::Mode;
-use crate::runtime::import::{cursor_of, move_cursor};
-use crate::{Bequest, Graph, Plan, Step};
+use crate::operators::ids::state_of;
+use crate::plan::gates::Mode;
+use crate::plan::heritage::{Heritage, merge_of};
+use crate::plan::import::{cursor_of, move_cursor};
 
 /// A slice ends once its keys and accumulators take this much.
 const MAX_SLICE_BYTES: usize = 1 << 20;
-
-#[derive(Debug)]
-pub(crate) struct Heritage {
-    bequest: Bequest,
-    /// The task that ends the heir.
-    view: TaskId,
-    /// The task that stores the copy.
-    pub copy: TaskId,
-    /// That of the copy's source, which has no other use.
-    pub cursor: ArrangementId,
-}
-
-/// The task that keeps an aggregate's groups, and how they are stored.
-fn merge_of(plan: &Plan, state: ArrangementId) -> Option<(TaskId, &Schema)> {
-    plan.tasks.iter().enumerate().find_map(|(id, task)| match &task.work {
-        Work::Merge(merge) if task.state == state => Some((id, &*merge.schema)),
-        _ => None,
-    })
-}
 
 /// The fill is given up for this, and the old view stays as it is.
 fn refusal<T>(why: &str) -> Result<T> {
@@ -48,17 +23,6 @@ fn refusal<T>(why: &str) -> Result<T> {
 }
 
 impl Heritage {
-    /// That of a graph whose heir is computed, with the task that gathers the heir's partial results.
-    pub fn of(graph: &Graph, plan: &Plan) -> Option<(TaskId, Self)> {
-        let (bequest, tasks) = (graph.bequest.clone()?, &plan.tasks);
-        let is_heir = |it: &Task| matches!(it.work, Work::View { id, .. } if id == bequest.new);
-        let view = tasks.iter().position(is_heir)?;
-        let task = |id| merge_of(plan, state_of(graph.cohort, id)).expect("the heir rests on it").0;
-        let (gather, copy) = (tasks[task(bequest.heir)].inputs[0], task(bequest.copy));
-        let cursor = state_of(graph.cohort, graph.vertex(bequest.copy).inputs()[0]);
-        Some((gather, Self { bequest, view, copy, cursor }))
-    }
-
     /// Gives the next slice to `add`, if one is due: each key, with its encoded accumulators.
     pub fn take_slice(
         &self,

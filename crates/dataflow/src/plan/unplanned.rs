@@ -7,10 +7,12 @@
 use tidemark_base::{CohortId, Error, RelationId};
 use tidemark_catalog::{Catalog, Kind, Relation, SUSPENDED};
 
-use super::{Gate, Layout, Mode, Name};
 use crate::Plan;
-use crate::plan::errors_of;
-use crate::plan::task::{READERS, Task, TaskId, Work};
+use crate::operators::ids::errors_of;
+use crate::operators::queue::Layout;
+use crate::plan::gates::{Gate, Mode, Name};
+use crate::plan::task::{READERS, Task, View, Work};
+use crate::row::mail::TaskId;
 
 #[derive(Debug)]
 pub(crate) struct Unplanned {
@@ -47,7 +49,7 @@ impl Plan {
             if catalog.relations[&id].is_stream() {
                 self.add_paused(gate, Work::Stream(id), None);
             } else if let Some(&(source, _)) = self.relations.get(&id) {
-                if let Work::View { is_imported, .. } = &mut self.tasks[source].work {
+                if let Work::View(View { is_imported, .. }) = &mut self.tasks[source].work {
                     *is_imported = true;
                 }
                 self.add_paused(gate, Work::Union, Some(source));
@@ -59,7 +61,7 @@ impl Plan {
     }
 
     fn add_paused(&mut self, gate: Gate, work: Work, input: Option<TaskId>) {
-        let cohort = crate::plan::cohort_of(gate.queue);
+        let cohort = crate::operators::ids::cohort_of(gate.queue);
         let first_stage = READERS + usize::from(!matches!(work, Work::Stream(_)));
         self.tasks.push(Task {
             work,

@@ -6,7 +6,8 @@
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidemark_base::{Error, Result, env};
 
-use crate::plan::task::{Task, TaskId};
+use crate::plan::task::Task;
+use crate::row::mail::TaskId;
 
 /// The order among one stage's tasks, which it knows by their places in `tasks`.
 #[derive(Debug)]

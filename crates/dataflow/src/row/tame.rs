@@ -10,15 +10,8 @@ use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator};
-use tidemark_base::{ArrangementId, Result};
 
-use crate::operators::arrangement::Overlay;
-use crate::plan::lower::only_compares;
-use crate::{Arrangement, Context, Edits};
-
-/// The arrangement of an aggregate that has its mark, and that one's key.
-const MARKS: u64 = 3;
-const NEAR_LIMIT: &[u8] = b"near limit";
+use crate::row::scalar::only_compares;
 
 /// A double that waits is zero, or within this many powers of ten of one. Its type allows 308.
 const DOUBLE_DECADES: i32 = 63;
@@ -30,7 +23,7 @@ const MAX_REAL: f32 = 1e26;
 const MAX_DIGITS: u128 = 10u128.pow(33);
 
 /// Whether an aggregate's arguments are far from the ends of their type's range.
-pub(super) fn are_moderate(values: &dyn Array) -> bool {
+pub(crate) fn are_moderate(values: &dyn Array) -> bool {
     match values.data_type() {
         DataType::Float64 => {
             let (least, most) = (10f64.powi(-DOUBLE_DECADES), 10f64.powi(DOUBLE_DECADES));
@@ -48,25 +41,6 @@ pub(super) fn are_moderate(values: &dyn Array) -> bool {
         }
         _ => true,
     }
-}
-
-/// The marks of the aggregate whose first arrangement this is.
-pub(crate) fn marks_of(overlay: &Overlay, state: ArrangementId) -> Arrangement<'_> {
-    overlay.arrangement(ArrangementId(state.0 + MARKS))
-}
-
-pub(super) fn is_near_limit(overlay: &Overlay, state: ArrangementId) -> Result<bool> {
-    let mut is_marked = false;
-    marks_of(overlay, state).get_many(&[NEAR_LIMIT], |_, _| is_marked = true).map(|()| is_marked)
-}
-
-pub(crate) fn note_near_limit(context: &Context) -> Result<()> {
-    let (state, mut edits) = (context.first_arrangement, Edits::default());
-    if context.plan.deferred.contains_key(&state) && !is_near_limit(context.overlay, state)? {
-        edits.put(NEAR_LIMIT, &[]);
-        marks_of(context.overlay, state).write(edits);
-    }
-    Ok(())
 }
 
 pub(crate) fn is_tame(expr: &Expr, schema: &DFSchema) -> bool {

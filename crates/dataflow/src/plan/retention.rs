@@ -16,12 +16,28 @@ use tidemark_catalog::{Relation, Retention};
 use tidemark_state::{KeyRange, Next};
 
 use crate::operators::arrangement::{Chunk, Overlay};
-use crate::plan::task::TaskId;
+use crate::operators::lifetime::Lifetime;
+use crate::operators::stored::Store;
 use crate::row::bucket::Bucket;
-use crate::runtime::read::Store;
-use crate::{
-    Batch, Context, Edits, Entries, Expiry, Graph, Output, Vertex, VertexId, codec, position_of,
-};
+use crate::row::mail::TaskId;
+use crate::{Context, Edits, Entries, Expiry, Graph, Output, Vertex, VertexId, codec, position_of};
+
+/// What a plan knows of its views' retentions.
+#[derive(Debug, Default)]
+pub(crate) struct Retentions {
+    /// For each stored vertex whose rows expire, by its first arrangement.
+    pub sweeps: BTreeMap<ArrangementId, Sweep>,
+    /// The views that have a retention.
+    pub expiring: BTreeMap<RelationId, Arc<Relation>>,
+    /// Where the [clocks](crate::runtime::clocks) of vertices stand still, by their first arrangements.
+    pub stopped_clocks: BTreeMap<ArrangementId, Timestamp>,
+    /// The operators that end the retention of a view which has stood still since an upgrade, each
+    /// with the tasks that it rests on.
+    pub stopped_at_upgrade: BTreeMap<TaskId, Vec<TaskId>>,
+    /// For each of those, the least time that its view still shows.
+    pub shown_since: BTreeMap<TaskId, Timestamp>,
+    pub fenced: BTreeSet<RelationId>,
+}
 
 /// The arrangement of a vertex that holds the cursors of its others.
 const CURSORS: u64 = Context::ARRANGEMENTS as u64 - 1;
@@ -33,28 +49,6 @@ const MAX_QUOTA: usize = 512 << 10;
 const MAX_SWEPT_BYTES: usize = 16 << 20;
 /// After a whole pass, the next waits for this fraction of the retention.
 const PAUSES_PER_RETENTION: u32 = 16;
-
-/// No view needs a row whose time in `column` is older than `retention`.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Lifetime {
-    pub(crate) column: usize,
-    retention: Retention,
-}
-
-impl Lifetime {
-    pub(crate) fn of(view: &Relation) -> Option<Self> {
-        view.time_column.zip(view.retention).map(|(column, retention)| Self { column, retention })
-    }
-
-    /// Those of some rows that have expired by the second time, and had not by the first.
-    pub(crate) fn expired_between(self, rows: &Batch, [from, to]: [Timestamp; 2]) -> Result<Batch> {
-        let times = &rows.columns[self.column];
-        let is_date = *times.data_type() == DataType::Date32;
-        let expired =
-            |clock| Expiry::new(self.column, is_date, self.retention, clock).expired(times);
-        Ok(rows.take(&Vec::from_iter((&expired(to)? & &!&expired(from)?).set_indices_u32())))
-    }
-}
 
 /// Of the vertices that some views rest on, those whose rows are not needed for ever.
 pub(crate) fn lifetimes(

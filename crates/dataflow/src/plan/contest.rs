@@ -16,10 +16,11 @@ use tidemark_catalog::Relation;
 
 use super::best::Best;
 use crate::operators::aggregate::{Schema, Slot, States, extreme};
+use crate::operators::ids::state_of;
 use crate::operators::map::Mapper;
 use crate::operators::top::Ranking;
+use crate::plan::Plan;
 use crate::plan::task::Work;
-use crate::plan::{Plan, state_of};
 use crate::row::frame::{ExprId, Frame, Program};
 use crate::{
     Aggregate, Batch, ByteRows, Errors, Function, Graph, Vertex, VertexId, codec, col, position_of,
@@ -27,7 +28,7 @@ use crate::{
 
 /// Some rows of one contest.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Tally {
+pub(crate) struct Tally {
     /// A top does not store how many it has.
     pub rows: u64,
     pub best: Best,
@@ -49,7 +50,7 @@ impl Tally {
 
 /// The tallies of some groups of one site, by contest.
 #[derive(Default)]
-pub(super) struct Standings {
+pub(crate) struct Standings {
     places: Map<Vec<u8>, usize>,
     groups: Vec<(PartitionId, Vec<Tally>)>,
 }
@@ -70,7 +71,7 @@ impl Standings {
 
 /// Which groups' rows are tallied.
 #[derive(Clone, Copy)]
-pub(super) enum Wanted<'a> {
+pub(crate) enum Wanted<'a> {
     /// All, each with its owner among so many partitions.
     All(u32),
     Only(&'a Set<&'a [u8]>),
@@ -78,7 +79,7 @@ pub(super) enum Wanted<'a> {
 
 /// One way in which a stream's rows reach a site.
 #[derive(Debug)]
-pub(super) struct Path {
+pub(crate) struct Path {
     pub stream: Arc<Relation>,
     maps: Vec<Mapper>,
 }
@@ -108,7 +109,7 @@ impl Path {
 }
 
 #[derive(Debug)]
-pub(super) struct Extreme {
+pub(crate) struct Extreme {
     filter: Vec<ExprId>,
     argument: ExprId,
     is_max: bool,
@@ -119,23 +120,23 @@ pub(super) struct Extreme {
 }
 
 #[derive(Debug)]
-pub(super) enum Form {
+pub(crate) enum Form {
     Groups(Arc<Schema>, Vec<Extreme>),
     Top(Arc<Ranking>),
 }
 
 #[derive(Debug)]
 pub(crate) struct Site {
-    pub(super) vertex: ArrangementId,
-    pub(super) paths: Vec<Path>,
+    pub(crate) vertex: ArrangementId,
+    pub(crate) paths: Vec<Path>,
     program: Program,
-    pub(super) keys: Vec<ExprId>,
+    pub(crate) keys: Vec<ExprId>,
     /// For each key, the input's column that it copies.
     copies: Vec<Option<usize>>,
     partition_keys: usize,
-    pub(super) form: Form,
+    pub(crate) form: Form,
     /// For each contest, the input's column whose greatest values win, if there is one.
-    pub(super) greatest_of: Vec<Option<usize>>,
+    pub(crate) greatest_of: Vec<Option<usize>>,
 }
 
 impl Site {
@@ -156,9 +157,9 @@ impl Site {
                     {
                         Self::of_aggregate((plan, graph), state, aggregate, &merge.schema)?
                     }
-                    (Vertex::Top(top), Work::Top(ranking, ..)) => {
+                    (Vertex::Top(top), Work::Top(rank)) => {
                         let keys: Vec<_> = top.keys.iter().copied().map(col).collect();
-                        let form = Form::Top(Arc::clone(ranking));
+                        let form = Form::Top(Arc::clone(&rank.ranking));
                         let site =
                             Self::new(graph, state, top.input, (&keys, top.partition_keys), form)?;
                         let first = top.order.first().filter(|(_, order)| order.descending);
@@ -214,12 +215,12 @@ impl Site {
         Ok((!extremes.is_empty()).then(|| Self { form: form(extremes), ..site }))
     }
 
-    pub(super) fn reads(&self, stream: RelationId) -> bool {
+    pub(crate) fn reads(&self, stream: RelationId) -> bool {
         self.paths.iter().any(|path| path.stream.id == stream)
     }
 
     /// The stream's column that a key copies or is a bucket of, and how far past the key it can be.
-    pub(super) fn origin_of_key(&self, path: &Path, key: usize) -> Option<(usize, i64)> {
+    pub(crate) fn origin_of_key(&self, path: &Path, key: usize) -> Option<(usize, i64)> {
         let (column, spread) = match self.program.scalar(self.keys[key]).bucket() {
             Some(bucket) => (bucket.column, bucket.width_micros - 1),
             None => (self.copies[key]?, 0),
@@ -227,7 +228,7 @@ impl Site {
         Some((path.origin(column)?, spread))
     }
 
-    pub(super) fn decode_keys<'a>(
+    pub(crate) fn decode_keys<'a>(
         &self,
         keys: impl Iterator<Item = &'a Vec<u8>>,
     ) -> Result<Vec<ArrayRef>> {
@@ -235,15 +236,15 @@ impl Site {
         codec::decode_keys(&self.program.types_of(&self.keys), &mut keys)
     }
 
-    pub(super) fn is_aggregate(&self) -> bool {
+    pub(crate) fn is_aggregate(&self) -> bool {
         matches!(self.form, Form::Groups(..))
     }
 
-    pub(super) fn contests(&self) -> usize {
+    pub(crate) fn contests(&self) -> usize {
         self.greatest_of.len()
     }
 
-    pub(super) fn limit(&self) -> usize {
+    pub(crate) fn limit(&self) -> usize {
         match &self.form {
             Form::Groups(..) => 1,
             Form::Top(ranking) => ranking.limit,
@@ -251,7 +252,7 @@ impl Site {
     }
 
     /// Adds a stream's rows to their groups' tallies. Rows that fail enter no contest.
-    pub(super) fn enter(
+    pub(crate) fn enter(
         &self,
         stream: RelationId,
         rows: &Batch,
@@ -338,7 +339,7 @@ impl Site {
     }
 
     /// The tallies of the groups with these ascending keys. One that is not stored has no rows.
-    pub(super) fn stored(
+    pub(crate) fn stored(
         &self,
         keys: &[&[u8]],
         get_many: impl FnOnce(&[&[u8]], &mut dyn FnMut(usize, &[u8])) -> Result<()>,
@@ -374,7 +375,7 @@ fn entry_of_word(word: u64) -> [u8; 9] {
 }
 
 /// A group's extreme. A word of no rows is that of the worst value, which beats nothing.
-pub(super) fn best_in(states: &States, group: usize, slot: Slot) -> Best {
+pub(crate) fn best_in(states: &States, group: usize, slot: Slot) -> Best {
     match slot {
         Slot::Word(_) => [&entry_of_word(states.word(group, slot))[..]].into_iter().collect(),
         _ => states.long(group, slot).into_iter().collect(),

@@ -11,9 +11,9 @@ use tidemark_base::{Map, Result};
 
 use crate::operators::aggregate::{Combine, Use};
 use crate::plan::demand::{Consumer, Consumers, Demand};
-use crate::plan::lower::only_compares;
 use crate::row::bucket::Bucket;
 use crate::row::frame::{ExprId, Frame};
+use crate::row::scalar::only_compares;
 use crate::{Function, Graph, Vertex, VertexId};
 
 #[derive(Debug, Default)]

@@ -8,6 +8,8 @@
 //! long row. That costs a fraction of sorting them. A stream's own rows wait in [packed] chunks,
 //! whose keys have their decoded size before the digest.
 
+mod packed;
+
 use arrow::array::new_null_array;
 use arrow::compute::SortOptions;
 use arrow::datatypes::DataType;
@@ -17,7 +19,6 @@ use tidemark_base::{ArrangementId, Result};
 use tidemark_catalog::ColumnType;
 use tidemark_state::{KeyRange, Next, RunBuilder};
 
-use super::packed;
 use crate::operators::arrangement::Overlay;
 use crate::row::limits::ROW_OVERHEAD_BYTES;
 use crate::row::meter::Meter;

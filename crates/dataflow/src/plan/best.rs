@@ -9,7 +9,7 @@ const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// Entries in ascending order, which is the best first.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(super) struct Best {
+pub(crate) struct Best {
     /// Each entry follows its length.
     bytes: SmallVec<[u8; 16]>,
     count: u32,

@@ -1,0 +1,93 @@
+//! Changes on their way from one task to the next.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use tidemark_base::{PartitionId, Result};
+
+use crate::operators::aggregate::{Gathering, Groups};
+use crate::operators::map::Mapper;
+use crate::row::mail::{Address, Letters, Outbox};
+use crate::row::meter::Meter;
+use crate::{Batch, Errors, Need, codec};
+
+/// What a task hands to later ones in the same partition.
+pub(crate) enum Flow {
+    Rows(Batch),
+    Groups(Box<Groups>),
+    Gathered(Box<Gathering>),
+}
+
+/// One for each input of a task, unless it is empty.
+pub(crate) type Flows = Vec<Option<Arc<Flow>>>;
+
+impl Flow {
+    /// Raises a task's limits for this input.
+    pub fn earn(&self, meter: &Meter) {
+        match self {
+            Self::Rows(rows) => meter.earn(rows),
+            Self::Groups(groups) => {
+                let (keys, versions) = (&groups.keys, &groups.versions);
+                let bytes = 2 * keys.size_bytes() + versions.len() * versions.group_bytes();
+                meter.earn_for(versions.len(), bytes);
+            }
+            Self::Gathered(_) => {}
+        }
+    }
+
+    pub fn rows(&self) -> &Batch {
+        let Self::Rows(rows) = self else { unreachable!("the plan gives this task rows") };
+        rows
+    }
+
+    pub fn groups(&self) -> &Groups {
+        let Self::Groups(groups) = self else { unreachable!("the plan gives this task groups") };
+        groups
+    }
+
+    pub fn map(
+        &self,
+        mapper: &Mapper,
+        wanted: &[usize],
+        errors: &mut Errors,
+        meter: Option<&Meter>,
+    ) -> Result<Batch> {
+        match self {
+            Self::Groups(groups) => mapper.map_groups(groups, wanted, errors, meter),
+            _ => Ok(mapper.map_rows(self.rows(), wanted, errors, meter)),
+        }
+    }
+}
+
+/// Posts each row as a letter from the row to its weight.
+/// Returns each row's partition, unless all get it.
+pub(crate) fn post_rows(
+    rows: &Batch,
+    need: &Need,
+    from: Address,
+    outbox: &mut Outbox,
+) -> Vec<PartitionId> {
+    let (values, partitions) =
+        (codec::encode_values(&rows.columns, rows.len()), outbox.partitions());
+    let owners = match need {
+        Need::By(columns) => codec::partitions_of(&rows.select(columns), rows.len(), partitions),
+        Need::Anywhere => values.iter().map(|row| codec::partition_of(row, partitions)).collect(),
+        Need::Everywhere => Vec::new(),
+    };
+    let mut weight = Vec::new();
+    for (index, row) in values.iter().enumerate() {
+        weight.clear();
+        codec::put_varint(&mut weight, rows.weights[index]);
+        match owners.get(index) {
+            Some(&owner) => outbox.post(from, owner, row, |value| value.extend_from_slice(&weight)),
+            None => outbox.broadcast(from, row, &weight),
+        }
+    }
+    owners
+}
+
+pub(crate) fn receive_rows(types: &[DataType], letters: &Letters) -> Result<Batch> {
+    let (mut rows, mut weights): (Vec<&[u8]>, Vec<&[u8]>) = letters.open()?.into_iter().unzip();
+    let weights = weights.iter_mut().map(codec::take_varint).collect::<Result<_>>()?;
+    Ok(Batch::new(codec::decode_values(types, &mut rows)?, weights))
+}

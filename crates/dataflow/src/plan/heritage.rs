@@ -1,0 +1,47 @@
+//! How an heir gets the history of the view that it replaces: that view's groups, less their *copy*.
+//!
+//! The copy has the old expressions, and gets just the rows that the heir gets. Once the fill has read
+//! all, the difference is the same after every epoch that leaves neither with a backlog. So it is
+//! added a slice at a time, in the order of its keys, as partial results like any others. All three
+//! aggregates have a group in the same partition.
+
+use tidemark_base::ArrangementId;
+
+use crate::operators::aggregate::Schema;
+use crate::operators::ids::state_of;
+use crate::plan::task::{Task, View, Work};
+use crate::row::mail::TaskId;
+use crate::{Bequest, Graph, Plan};
+
+#[derive(Debug)]
+pub(crate) struct Heritage {
+    pub bequest: Bequest,
+    /// The task that ends the heir.
+    pub view: TaskId,
+    /// The task that stores the copy.
+    pub copy: TaskId,
+    /// That of the copy's source, which has no other use.
+    pub cursor: ArrangementId,
+}
+
+/// The task that keeps an aggregate's groups, and how they are stored.
+pub(crate) fn merge_of(plan: &Plan, state: ArrangementId) -> Option<(TaskId, &Schema)> {
+    plan.tasks.iter().enumerate().find_map(|(id, task)| match &task.work {
+        Work::Merge(merge) if task.state == state => Some((id, &*merge.schema)),
+        _ => None,
+    })
+}
+
+impl Heritage {
+    /// That of a graph whose heir is computed, with the task that gathers the heir's partial results.
+    pub fn of(graph: &Graph, plan: &Plan) -> Option<(TaskId, Self)> {
+        let (bequest, tasks) = (graph.bequest.clone()?, &plan.tasks);
+        let is_heir =
+            |it: &Task| matches!(it.work, Work::View(View { id, .. }) if id == bequest.new);
+        let view = tasks.iter().position(is_heir)?;
+        let task = |id| merge_of(plan, state_of(graph.cohort, id)).expect("the heir rests on it").0;
+        let (gather, copy) = (tasks[task(bequest.heir)].inputs[0], task(bequest.copy));
+        let cursor = state_of(graph.cohort, graph.vertex(bequest.copy).inputs()[0]);
+        Some((gather, Self { bequest, view, copy, cursor }))
+    }
+}

@@ -1,0 +1,184 @@
+//! One epoch's use of a plan.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_base::{ArrangementId, CohortId, Epoch, RelationId, Timestamp};
+use tidemark_catalog::Slice;
+
+use crate::operators::ids::{TABLE_BIT, VERTEX_ARRANGEMENTS, cohort_of, errors_of};
+use crate::operators::stored::Stored;
+use crate::plan::gates::{Gate, GateId, Mode};
+use crate::plan::task::{Task, View, Work};
+use crate::row::limits::Allowance;
+use crate::row::mail::TaskId;
+use crate::{Limits, Plan, Witness};
+
+/// What an attempt does beyond keeping the views.
+#[derive(Clone, Debug, Default)]
+pub struct Duties {
+    pub slice: Option<Slice>,
+    /// Whether a bug in an owner's task suspends the views that rest on it, and spares the attempt.
+    pub isolates_bugs: bool,
+    pub limits: Limits,
+    /// The last epoch's [`Outcome::queues`](crate::Outcome::queues), of all partitions.
+    pub queues: BTreeSet<ArrangementId>,
+    pub witness: Option<Arc<dyn Witness>>,
+    /// The queues whose work has killed this node. It is not done, and its views are suspended.
+    pub fatal: BTreeSet<ArrangementId>,
+    /// The stored vertices that are often read whole, so that deferring their rows would not pay.
+    pub read_whole: BTreeSet<ArrangementId>,
+    /// The views that the last epoch left failing by their own query.
+    pub failing: BTreeSet<RelationId>,
+    /// By how much SQL's `now()` is ahead of the last epoch's `pinned_at`, and of this one's.
+    pub leaps: [Duration; 2],
+}
+
+/// One epoch's work.
+#[derive(Debug)]
+pub struct Step {
+    pub(crate) plan: Arc<Plan>,
+    pub(crate) previous: Arc<Plan>,
+    pub(crate) epoch: Epoch,
+    pub(crate) now: Timestamp,
+    pub(crate) previous_now: Timestamp,
+    pub(crate) partitions: u32,
+    pub(crate) duties: Duties,
+    pub(crate) allowance: Arc<Allowance>,
+    /// The gates of readers' tasks that had a backlog after the last epoch.
+    pub(crate) backlogs: BTreeSet<GateId>,
+}
+
+impl Step {
+    /// Cohorts that are not in `previous`, the last epoch's plan, start empty.
+    /// What only `previous` has is dropped.
+    pub fn new(
+        plan: Arc<Plan>,
+        previous: Arc<Plan>,
+        epoch: Epoch,
+        now: Timestamp,
+        previous_now: Timestamp,
+        partitions: u32,
+        duties: Duties,
+    ) -> Arc<Self> {
+        let allowance = Allowance::new(duties.limits.clone(), duties.witness.clone());
+        let backlogs = duties.queues.iter().filter_map(|queue| plan.gates.find(queue)).collect();
+        Arc::new(Self {
+            plan,
+            previous,
+            epoch,
+            now,
+            previous_now,
+            partitions,
+            duties,
+            allowance,
+            backlogs,
+        })
+    }
+
+    /// What SQL's `now()` gives. All else goes by `now`, which is the epoch's `pinned_at`.
+    pub(crate) fn sql_now(&self) -> Timestamp {
+        self.now + self.duties.leaps[1]
+    }
+
+    pub(crate) fn previous_sql_now(&self) -> Timestamp {
+        self.previous_now + self.duties.leaps[0]
+    }
+
+    pub(crate) fn mode(&self, gate: &Gate) -> Mode {
+        if self.duties.fatal.contains(&gate.queue) { Mode::Paused } else { gate.mode }
+    }
+
+    /// Whether rows of a stream wait where a correction cannot be judged or cannot follow them.
+    pub(crate) fn holds_corrections(&self, stream: RelationId) -> bool {
+        let is_stale = |(id, gate): (GateId, &Gate)| {
+            gate.holds_corrections_of.contains(&stream)
+                && (self.backlogs.contains(&id) || self.mode(gate) == Mode::Paused)
+        };
+        self.plan.gates.iter().enumerate().any(is_stale)
+    }
+
+    /// How many stages each owner runs. It is at least one.
+    pub fn stages(&self) -> usize {
+        self.plan.stages.len().max(1)
+    }
+
+    /// The cohorts whose first epoch this is.
+    pub fn new_cohorts(&self) -> Vec<CohortId> {
+        self.plan.cohorts.difference(&self.previous.cohorts).copied().collect()
+    }
+
+    /// How many rows of history this epoch gives a task's cohort.
+    pub(crate) fn slice_rows(&self, task: &Task) -> u64 {
+        self.duties.slice.filter(|slice| Some(slice.cohort) == task.cohort).map_or(0, |it| it.rows)
+    }
+
+    /// If a task's source has been replaced since the last epoch: the old view and the new one.
+    pub(crate) fn rewiring(&self, task: &Task) -> Option<[&Stored; 2]> {
+        let imports = &self.plan.imports.sources;
+        let (old, new) =
+            (self.previous.imports.sources.get(&task.state)?, imports.get(&task.state)?);
+        (old.0 != new.0).then(|| [&*old.1, &*new.1])
+    }
+
+    /// The table that a gate is for, if that was [withheld](crate::plan::import::Imports::withheld) until this epoch.
+    pub(crate) fn released_at(&self, gate: &Gate) -> Option<&Stored> {
+        Some(&self.plan.relations.get(self.previous.imports.withheld.get(&gate.queue)?)?.1)
+    }
+
+    pub(crate) fn keeps_plan(&self) -> bool {
+        Arc::ptr_eq(&self.plan, &self.previous)
+    }
+
+    pub(crate) fn is_new(&self, task: TaskId) -> bool {
+        self.plan.tasks[task].cohort.is_some_and(|cohort| !self.previous.cohorts.contains(&cohort))
+    }
+
+    /// Those of `changed` that no table or view is read from. A view that is being filled counts,
+    /// because this version is still its partition's in later epochs that change nothing there.
+    pub(crate) fn internal<'a>(
+        &self,
+        changed: impl Iterator<Item = &'a ArrangementId>,
+    ) -> Vec<ArrangementId> {
+        let read = self.plan.tasks.iter().flat_map(|task| match &task.work {
+            Work::Table(_) => vec![task.state],
+            Work::View(View { stored, .. }) => stored.arrangements(),
+            _ => Vec::new(),
+        });
+        let read: BTreeSet<_> =
+            read.chain(self.plan.deferrals.all.iter().map(|it| it.queue)).collect();
+        changed.filter(|id| !read.contains(id)).copied().collect()
+    }
+
+    pub(crate) fn dropped(&self) -> Vec<Range<ArrangementId>> {
+        let mut dropped: Vec<Range<ArrangementId>> = Vec::new();
+        if self.keeps_plan() {
+            return dropped;
+        }
+        let kept = self.plan.states();
+        // What a cohort without a graph stores is not known, so all of it stays or all of it goes.
+        let is_unplanned = |state: &ArrangementId| {
+            let has = |plan: &Plan| plan.unplanned.contains_key(&cohort_of(*state));
+            state.0 < TABLE_BIT && (has(&self.plan) || has(&self.previous))
+        };
+        for &first in self.previous.states().difference(&kept).filter(|it| !is_unplanned(it)) {
+            let end = ArrangementId(first.0 + VERTEX_ARRANGEMENTS);
+            match dropped.last_mut() {
+                // Within a cohort, an arrangement that is not in use now never will be.
+                Some(last)
+                    if first.0 < TABLE_BIT
+                        && last.start.0 >> 32 == first.0 >> 32
+                        && kept.range(last.end..first).next().is_none() =>
+                {
+                    last.end = end
+                }
+                _ => dropped.push(first..end),
+            }
+        }
+        let gone = self.previous.unplanned.keys().filter(|it| !self.plan.cohorts.contains(it));
+        dropped.extend(gone.map(|&cohort| errors_of(cohort)..errors_of(cohort.next())));
+        dropped
+    }
+}

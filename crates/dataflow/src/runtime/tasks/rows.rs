@@ -1,0 +1,164 @@
+//! The tasks that take and give rows.
+
+use tidemark_base::Result;
+
+use super::{Execute, Turn};
+use crate::operators::aggregate::Audience;
+use crate::operators::flow::{Flow, post_rows, receive_rows};
+use crate::operators::map::Mapper;
+use crate::operators::stored::Stored;
+use crate::operators::table::Table;
+use crate::plan::import::Import;
+use crate::plan::task::{Apply, Rank, View};
+use crate::row::limits::BATCH_ROWS;
+use crate::row::mail::Address;
+use crate::runtime::backlog::{Copiers, park};
+use crate::runtime::rewiring::exchange;
+use crate::runtime::turn::Tasks;
+use crate::{Batch, Multiset, Need};
+
+pub(super) struct Union;
+pub(super) struct Receive;
+
+fn give(rows: Batch) -> Result<Option<Flow>> {
+    Ok(Some(Flow::Rows(rows)))
+}
+
+fn map(turn: &mut Turn) -> Result<Option<Flow>> {
+    let Some(input) = turn.flow(0) else { return Ok(None) };
+    let (mapper, wanted) = turn.task.work.mapping().expect("the task maps its input");
+    give(input.map(mapper, &wanted, &mut turn.context.errors, Some(turn.context.meter))?)
+}
+
+impl Execute for Table {
+    fn run(&self, turn: &mut Turn) -> Result<Option<Flow>> {
+        let Tasks { step, rejected, shared, .. } = turn.tasks;
+        let letters = shared.lock().inbox.take(Address::new(turn.id, 0));
+        give(self.apply(&mut turn.context.arrangement(0), &letters, rejected, step.epoch)?)
+    }
+}
+
+impl Execute for Import {
+    fn run(&self, turn: &mut Turn) -> Result<Option<Flow>> {
+        let changes = turn.flows.last().and_then(Option::as_deref);
+        let entries = turn.tasks.step.slice_rows(turn.task);
+        give(self.take(&mut turn.context, changes, entries)?.narrowed(turn.task.types.len()))
+    }
+}
+
+impl Execute for Stored {
+    fn run(&self, turn: &mut Turn) -> Result<Option<Flow>> {
+        let (step, overlay, input) = (turn.tasks.step, turn.context.overlay, turn.flow(0));
+        if let Some(views) = step.rewiring(turn.task) {
+            return give(exchange((step, overlay), views, input.as_deref().map(Flow::rows))?);
+        }
+        let rows = match input {
+            _ if turn.is_new() => self.all_rows(&overlay.arrangement(self.state))?,
+            Some(input) => input.rows().clone(),
+            None => return Ok(None),
+        };
+        give(rows.narrowed(turn.task.types.len()))
+    }
+}
+
+impl Execute for Batch {
+    fn run(&self, turn: &mut Turn) -> Result<Option<Flow>> {
+        Ok((turn.is_new() && turn.context.owns(&[])).then(|| Flow::Rows(self.clone())))
+    }
+}
+
+impl Execute for Mapper {
+    fn run(&self, turn: &mut Turn) -> Result<Option<Flow>> {
+        map(turn)
+    }
+}
+
+impl Execute for View {
+    fn run(&self, turn: &mut Turn) -> Result<Option<Flow>> {
+        map(turn)
+    }
+}
+
+impl Execute for Union {
+    fn run(&self, turn: &mut Turn) -> Result<Option<Flow>> {
+        let (step, meter) = (turn.tasks.step, turn.context.meter);
+        let source = step.plan.gates.before(turn.id).filter(|_| turn.task.site.is_none());
+        let Some((gate, input)) = source.zip(turn.flow(0)) else {
+            let inputs = turn.flows.iter().flatten().map(|it| it.rows().clone());
+            return give(Batch::concat(&turn.task.types, inputs.collect()));
+        };
+        let rows = input.rows();
+        if let Some((copiers, long)) = Copiers::of(step, &step.plan.gates[gate], rows) {
+            let bytes = copiers.excess_bytes(&rows.take(&long));
+            _ = if meter.can_stop() { meter.make(bytes) } else { meter.keep_copies(bytes) };
+        }
+        give(rows.clone())
+    }
+}
+
+impl Execute for Need {
+    fn run(&self, turn: &mut Turn) -> Result<Option<Flow>> {
+        let Some(input) = turn.flow(0) else { return Ok(None) };
+        for rows in input.rows().split(BATCH_ROWS) {
+            post_rows(&rows, self, Address::new(turn.id, 0), turn.outbox);
+        }
+        Ok(None)
+    }
+}
+
+impl Execute for Receive {
+    fn run(&self, turn: &mut Turn) -> Result<Option<Flow>> {
+        let letters = turn.letters(0, 0);
+        if letters.is_empty() { Ok(None) } else { give(receive_rows(&turn.task.types, &letters)?) }
+    }
+}
+
+impl Execute for Apply {
+    fn run(&self, turn: &mut Turn) -> Result<Option<Flow>> {
+        if let Some((lifetime, changes)) = self.operator.lifetime().zip(turn.flow(0)) {
+            park(&turn.context, &turn.tasks.step.plan, (turn.id, lifetime), changes.rows())?;
+        }
+        let rows = |(input, types): (usize, &Vec<_>)| {
+            turn.flow(input).map_or_else(|| Batch::empty(types), |it| it.rows().clone())
+        };
+        let inputs = self.input_types.iter().enumerate().map(rows).collect();
+        give(self.operator.run(&mut turn.context, inputs)?)
+    }
+
+    fn can_be_undone(&self) -> bool {
+        true
+    }
+}
+
+impl Execute for Multiset {
+    fn run(&self, turn: &mut Turn) -> Result<Option<Flow>> {
+        let Some(input) = turn.flow(0) else { return Ok(None) };
+        let changes = match turn.context.expiry {
+            Some(expiry) => self.unfrozen(&turn.context.arrangement(0), input.rows(), expiry)?,
+            None => input.rows().clone(),
+        };
+        self.update(&mut turn.context.arrangement(0), &changes)?;
+        give(changes)
+    }
+
+    fn can_be_undone(&self) -> bool {
+        true
+    }
+}
+
+impl Execute for Rank {
+    fn run(&self, turn: &mut Turn) -> Result<Option<Flow>> {
+        let [all, owed, others] = [Audience::All, Audience::Owed, Audience::Others]
+            .map(|it| turn.letters(0, it.port(self.port)));
+        let (ranking, context) = (&self.ranking, &mut turn.context);
+        if let Some(mut stored) = context.lagging() {
+            ranking.update(&mut stored, &[all.clone(), owed].into_iter().collect())?;
+        }
+        let (letters, top) =
+            ([all, others].into_iter().collect(), context.overlay.arrangement(turn.task.state));
+        let mended = context.mending.as_mut().map_or(Ok(None), |it| it.mend_top(top, &letters))?;
+        let (rows, weights) = ranking.update(&mut context.arrangement(0), &letters)?;
+        let changes = mended.into_iter().chain([ranking.decode(&rows, weights)?]);
+        give(Batch::concat(&turn.task.types, changes.collect()))
+    }
+}
