@@ -56,3 +56,20 @@ tests:
           - { labels: '{alertname="TidemarkViewsSuspended"}', value: 1 }
           - { labels: '{alertname="TidemarkViewBacklogOld"}', value: 1 }
           - { labels: '{alertname="TidemarkViewBacklogLarge"}', value: 1 }
+
+  - name: a source rejects a record, and then stops
+    interval: 1m
+    input_series:
+      - { series: 'tidemark_failed_sources{job="tidemark"}', values: 0x5 1x25 }
+      - { series: 'tidemark_source_lag_records{job="tidemark"}', values: 10x5 600+600x25 }
+      - { series: 'tidemark_source_records_total{job="tidemark"}', values: 0+600x5 3000x25 }
+      - { series: 'tidemark_source_rejects_total{job="tidemark"}', values: 0 1x30 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{ labels: '{alertname="TidemarkSourceRejecting"}', value: 1 }]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - { labels: '{alertname="TidemarkSourceFailing"}', value: 1 }
+          - { labels: '{alertname="TidemarkSourceBehind"}', value: 1 }

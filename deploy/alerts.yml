@@ -51,6 +51,26 @@ groups:
         annotations:
           summary: Over 10 GiB of changes wait for one view, and may fill the disks.
 
+      - alert: TidemarkSourceFailing
+        expr: max by (job) (tidemark_failed_sources) > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: A source cannot read its topic. `system.sources` has the error.
+
+      - alert: TidemarkSourceBehind
+        expr: sum by (job) (tidemark_source_lag_records) > 60 * sum by (job) (rate(tidemark_source_records_total[5m]))
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The sources need over a minute to read what waits in Kafka.
+
+      - alert: TidemarkSourceRejecting
+        expr: sum by (job) (rate(tidemark_source_rejects_total[15m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: A source has met records that it cannot read. Its table of rejects says why.
+
       - alert: TidemarkClocksLeapt
         expr: min by (job) (tidemark_clock_leap_seconds) > 0
         labels: { severity: warning }

@@ -64,6 +64,7 @@ pub enum Change {
     CheckNoLoads,
     /// Lifts the fence of a table or view, if it has one.
     Accept(RelationId),
+    Source(crate::SourceChange),
 }
 
 impl Change {
@@ -148,6 +149,7 @@ impl Catalog {
                 next.pause(self.get(view)?.id, SUSPENDED.error("it was suspended by a command"));
             }
             Change::Resume(view) => next.resume(self.get(view)?.id, expired)?,
+            Change::Source(change) => next.change_source(change)?,
             Change::Accept(relation) => next.lift_fence(self.get(relation)?.id),
         }
         next.forget_unused();
@@ -239,6 +241,7 @@ impl Catalog {
         for &id in ids.iter().filter(|id| !self.is_pending(**id)) {
             self.get(id)?;
         }
+        self.drop_sources_of(ids, cascade)?;
         let doomed = self.with_dependents(ids.iter().copied().collect());
         // A replacement goes with the view that it was to replace.
         let is_named = |id: &RelationId| {

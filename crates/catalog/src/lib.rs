@@ -19,6 +19,7 @@ mod replacing;
 mod restoring;
 mod retention;
 mod rewiring;
+mod sources;
 mod suspension;
 #[cfg(test)]
 mod tests;
@@ -47,6 +48,7 @@ pub use holding::is_of_a_row;
 pub use lapsing::Holders;
 pub use restoring::Origin;
 pub use retention::Retention;
+pub use sources::{KafkaOptions, Offsets, Source, SourceChange};
 pub use suspension::Backlog;
 pub use transactions::{
     Admission, Definitions, Transaction, TransactionId, TransactionStep, Transactions, aborted,
@@ -102,6 +104,8 @@ pub struct Catalog {
     /// The stopped views whose holds on other roles' relations have [lapsed](lapsing).
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub lapsed: Holders,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub sources: BTreeMap<RelationId, Arc<Source>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -362,6 +366,8 @@ pub enum Op {
     Merge {
         read_at: Option<Epoch>,
     },
+    /// Deletes whatever has the row's primary key. Its other columns mean nothing.
+    Remove,
 }
 
 impl Op {
@@ -374,7 +380,12 @@ impl Op {
         }
     }
 
-    /// Whether the rows are stored where they are logged. Any other part makes its write guarded.
+    /// Whether it makes its write guarded.
+    pub fn is_guarded(self) -> bool {
+        !self.adds_rows() && self != Self::Remove
+    }
+
+    /// Whether a stream's rows are stored where they are logged.
     pub fn adds_rows(self) -> bool {
         matches!(self, Self::Insert | Self::Arrive { .. })
     }

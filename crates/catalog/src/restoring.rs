@@ -86,6 +86,9 @@ impl Catalog {
         for relation in kept.relations.values_mut() {
             Arc::make_mut(relation).truncated = None;
         }
+        for source in kept.sources.values_mut() {
+            Arc::make_mut(source).options = source.options.without_secrets();
+        }
         kept.forget_unused();
         Ok(kept)
     }

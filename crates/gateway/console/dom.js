@@ -75,7 +75,14 @@ export function figures() {
 }
 
 /** @type {Record<string, string>} */
-const TONES = { up: "good", running: "good", down: "bad", error: "bad", suspended: "bad" };
+const TONES = {
+  up: "good",
+  running: "good",
+  down: "bad",
+  error: "bad",
+  failed: "bad",
+  suspended: "bad",
+};
 
 /** @param {string} state */
 export const toneOf = (state) => TONES[state] ?? "warn";

@@ -4,6 +4,7 @@ import { fill, h } from "./dom.js";
 import { editorPage } from "./editor.js";
 import { restMs } from "./fleet.js";
 import { count } from "./format.js";
+import { kafkaPage } from "./kafka.js";
 import { nodesPage } from "./nodes.js";
 import { overview } from "./overview.js";
 import { queriesPage } from "./queries.js";
@@ -19,6 +20,7 @@ const PAGES = new Map([
   ["Overview", overview],
   ["Nodes", nodesPage],
   ["Views", (signal, name) => (name ? viewPage(signal, name) : viewsPage(signal))],
+  ["Kafka", kafkaPage],
   ["Queries", queriesPage],
   ["SQL", editorPage],
 ]);

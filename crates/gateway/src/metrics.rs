@@ -70,6 +70,7 @@ pub fn render(shared: &Arc<Shared>) -> String {
     let mut page = Page::default();
     page.put_clients(shared);
     page.put_epoch(&shared.node);
+    page.put_sources(shared.sources.totals());
     page.put_resources(shared);
     shared.metrics.freshness.render(&mut page.0).expect("a string grows");
     page.0
@@ -212,6 +213,17 @@ impl Page {
             "Whether this node drives the epochs",
             node.is_coordinator().into(),
         );
+    }
+
+    fn put_sources(&mut self, totals: tidemark_kafka::Totals) {
+        for (name, help, value) in [
+            ("tidemark_source_records_total", "Records read from Kafka and saved", totals.records),
+            ("tidemark_source_rejects_total", "Those that were saved as rejects", totals.rejects),
+            ("tidemark_source_lag_records", "Records yet to be read here", totals.lag_records),
+            ("tidemark_failed_sources", "Sources that fail here", totals.failed_sources as u64),
+        ] {
+            self.put(name, help, value as f64);
+        }
     }
 
     fn put_resources(&mut self, shared: &Arc<Shared>) {

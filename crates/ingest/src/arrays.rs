@@ -15,7 +15,7 @@ use arrow::datatypes::{
 };
 use bytes::BytesMut;
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::{ColumnType, Relation};
+use tidemark_catalog::{Column, ColumnType, Relation};
 use tidemark_sql::batch::{batch_of, nulls};
 use tidemark_sql::value::{
     ColumnReader, ColumnWriter, Format, MICROS_PER_SECOND, Zone, is_as_if_read, micros_of,
@@ -117,7 +117,7 @@ fn rounded(array: &ArrayRef, name: &str) -> Result<ArrayRef> {
     })
 }
 
-fn cast(array: &ArrayRef, to: &DataType, name: &str) -> Result<ArrayRef> {
+pub(crate) fn cast(array: &ArrayRef, to: &DataType, name: &str) -> Result<ArrayRef> {
     if array.data_type() == to {
         return Ok(array.clone());
     }
@@ -178,6 +178,16 @@ pub fn conform(
     }
     let arrays = complete(table, arrays, batch.num_rows())?;
     RecordBatch::try_new(table.schema(), arrays).map_err(Error::internal)
+}
+
+/// One array as the values of a column.
+pub(crate) fn converted(array: &ArrayRef, column: &Column, zone: Zone) -> Result<ArrayRef> {
+    let Column { name, data_type, .. } = column;
+    let array = hold(array, holding(&Field::new(name, array.data_type().clone(), true))?, name)?;
+    match fits(&array, *data_type) {
+        true => cast(&array, &data_type.arrow(), name),
+        false => through_text(&array, *data_type, zone).map_err(|(_, error)| error),
+    }
 }
 
 /// Whether Arrow's own cast, if one is needed at all, checks all that the column demands.

@@ -359,7 +359,7 @@ impl Node {
         }
     }
 
-    async fn take_effect(&self, catalog: CatalogVersion) -> Result<()> {
+    pub(crate) async fn take_effect(&self, catalog: CatalogVersion) -> Result<()> {
         let need = Need { catalog, ..Need::default() };
         self.cluster()?.await_epoch(need, EPOCH_PATIENCE).await.map(drop)
     }

@@ -14,7 +14,7 @@ use tidemark_dataflow::Plan;
 use tidemark_meta::EpochRecord;
 use tidemark_meta::Topology;
 use tidemark_state::StateRead;
-use tidemark_storage::{Filter, NamesThrough, Piece};
+use tidemark_storage::{Filter, NamesThrough, Piece, SourceOffsets};
 
 use crate::Node;
 
@@ -237,10 +237,11 @@ impl Node {
         &self,
         snapshot: &Snapshot,
         region: RegionId,
-    ) -> Result<NamesThrough> {
+    ) -> Result<(NamesThrough, SourceOffsets)> {
         let cut = snapshot.record().cut(region);
         self.reach(GroupId::Region(region), cut.end).await?;
-        self.replicas.region_at(region, cut.epoch)?.names(&cut)
+        let replica = self.replicas.region_at(region, cut.epoch)?;
+        Ok((replica.names(&cut)?, replica.offsets_at(&cut)?))
     }
 
     /// The local replica of a partition of view state. `RETRY` if it is absent or stays behind.

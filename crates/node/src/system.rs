@@ -27,6 +27,7 @@ pub enum SystemTable {
     Exchange,
     SlowWrites,
     SlowEpochs,
+    Sources,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -37,7 +38,7 @@ requests! {
 }
 
 impl SystemTable {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Nodes,
         Self::Regions,
         Self::Epochs,
@@ -48,6 +49,7 @@ impl SystemTable {
         Self::Exchange,
         Self::SlowWrites,
         Self::SlowEpochs,
+        Self::Sources,
     ];
 
     /// Its name within the schema `system`.
@@ -60,6 +62,7 @@ impl SystemTable {
             Self::EpochErrors => "epoch_errors",
             Self::Views => "views",
             Self::Fences => "fences",
+            Self::Sources => "sources",
             Self::Exchange => "exchange",
             Self::SlowWrites => "slow_writes",
             Self::SlowEpochs => "slow_epochs",
@@ -129,6 +132,15 @@ impl SystemTable {
                 ("outdated", Text),
             ],
             Self::Fences => &[("name", Text), ("kind", Text), ("reason", Text)],
+            Self::Sources => &[
+                ("name", Text),
+                ("state", Text),
+                ("lag_records", BigInt),
+                ("error", Text),
+                ("table_name", Text),
+                ("offsets", Text),
+                ("options", Text),
+            ],
             Self::Exchange => &[
                 ("node_id", Int),
                 ("open_channels", BigInt),
@@ -173,6 +185,7 @@ impl Node {
             SystemTable::Regions => regions(cluster).await?,
             SystemTable::Views => crate::view_list::views(cluster).await?,
             SystemTable::Fences => fences(cluster).await?,
+            SystemTable::Sources => self.list_sources().await?,
             SystemTable::Epochs => epochs(cluster, listed).await?,
             SystemTable::EpochPins => epoch_pins(cluster, listed).await?,
             SystemTable::EpochErrors => epoch_errors(cluster, listed).await?,

@@ -172,7 +172,7 @@ impl Node {
     }
 
     /// Saves a write without a name.
-    pub(crate) async fn save_in(&self, region: RegionId, write: Write) -> Result<WriteAt> {
+    pub async fn save_in(&self, region: RegionId, write: Write) -> Result<WriteAt> {
         Ok(self.save_for(region, write, None, "", Duration::ZERO).await?.at)
     }
 
@@ -217,6 +217,7 @@ impl Node {
             oldest_open: open.oldest,
             follows,
             misses: std::mem::take(&mut write.misses),
+            advance: write.advance.take(),
             logged_at: self.log_time()?,
             name_retention,
         };
@@ -370,6 +371,11 @@ impl Node {
                     // The caller's next try then binds to the table that has the name now, if any.
                     let _ = cluster.current().await;
                     return Err(table_dropped());
+                }
+                Outcome::OutOfSequence => {
+                    return Err(
+                        Code::RETRY.error("the region has other offsets than the write expects")
+                    );
                 }
                 Outcome::Outdated => {
                     trace.iter_mut().for_each(|trace| trace.begin("catalog", Some(cluster.id())));

@@ -176,8 +176,8 @@ impl System {
                 }
                 return drafted.into_iter().try_fold(views, |views, own| own.add_views(views));
             }
-            Self::Node(table @ SystemTable::EpochErrors) => {
-                rights.check_administrator("read system.epoch_errors")?;
+            Self::Node(table @ (SystemTable::EpochErrors | SystemTable::Sources)) => {
+                rights.check_administrator(&format!("read system.{}", table.name()))?;
                 return node.system_table(table, epochs).await;
             }
             Self::Node(table) => return node.system_table(table, epochs).await,

@@ -99,6 +99,7 @@ fn round(catalog: &Catalog, batches: &[RecordBatch], times: &mut Times) -> Resul
         Ok(builder.finish().entries(&Header {
             oldest_open: 0,
             follows: Default::default(),
+            advance: None,
             misses: Default::default(),
             tables: Default::default(),
             catalog: Default::default(),

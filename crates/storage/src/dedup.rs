@@ -274,6 +274,10 @@ impl Dedup {
         self.watch.get_or_insert(new).until_us = until_us;
     }
 
+    pub fn is_watched(&self) -> bool {
+        self.watch.is_some()
+    }
+
     /// The names that the writes up to `end` have saved, if the later ones can be told from them.
     pub fn names_through(&self, end: Position) -> Option<NamesThrough> {
         let watch = self.watch.as_ref().filter(|watch| watch.since <= end)?;

@@ -16,7 +16,7 @@ use tidemark_base::{
 use crate::intents::Intent;
 use crate::name_tables::Tables;
 use crate::names::SavedNames;
-use crate::tail::Rewind;
+use crate::tail::{Advance, Rewind};
 
 /// The longest name of a write.
 pub const MAX_NAME_BYTES: usize = 512;
@@ -74,6 +74,8 @@ pub struct Header {
     pub follows: Epoch,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub misses: Misses,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub advance: Option<Advance>,
 }
 
 /// The tables in which a write's statements found no row to change, each with the epoch that was
@@ -121,6 +123,8 @@ pub enum Outcome {
     NameIsFree,
     /// One of the two kinds of duplicate, where the name was saved with a count of rows.
     Counted { duplicate: Box<Outcome>, rows: u32 },
+    /// It does not begin at the offsets where its source's last write ended. Nothing was saved.
+    OutOfSequence,
 }
 
 impl Outcome {

@@ -63,7 +63,7 @@ pub use rows::{MAX_ROW_BYTES, Part, column, working_bytes};
 pub use scan::{Batches, Piece};
 pub use ship::Flush;
 pub use slice::{Amount, slice_start};
-pub use tail::{Range, Rewind, Salvage, SavedName, SavedWrite};
+pub use tail::{Advance, OffsetStep, Range, Rewind, Salvage, SavedName, SavedWrite, SourceOffsets};
 pub use tokens::TOKEN_RETENTION;
 pub use upkeep::Oldest;
 pub use write::{Bindings, MAX_WRITE_BYTES, MAX_WRITE_ROWS, Write, WriteBuilder, WriteMark};

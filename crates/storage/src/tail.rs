@@ -8,6 +8,7 @@
 //! - Nothing at or after the first unsettled guarded write is flushed.
 //! - A run of chunks survives only as long as each next entry continues it.
 
+mod offsets;
 mod rewind;
 
 use std::cmp::Reverse;
@@ -21,6 +22,8 @@ use tidemark_base::{
 };
 use tidemark_catalog::{Op, TransactionId};
 
+use self::offsets::SavedOffsets;
+pub use self::offsets::{Advance, OffsetStep, SourceOffsets};
 use self::rewind::Undo;
 pub use self::rewind::{Rewind, Salvage, SavedName};
 use crate::dedup::{Dedup, NamesThrough};
@@ -118,6 +121,8 @@ pub(crate) struct Tail {
     oldest_catalogs: BTreeMap<RelationId, CatalogVersion>,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     undo: Undo,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    offsets: SavedOffsets,
 }
 
 /// The chunks so far of a write that is not closed yet.
@@ -250,7 +255,8 @@ impl Tail {
         if let Some(refusal) = self.find_repeat(&header, filed) {
             return refusal;
         }
-        let mut tables = parts.iter().map(|part| &part.table).chain(&*header.tables);
+        let source = header.advance.as_ref().map(|advance| &advance.source);
+        let mut tables = parts.iter().map(|part| &part.table).chain(&*header.tables).chain(source);
         if header.catalog < self.undo.blank_until || tables.any(|it| self.dropped.contains(it)) {
             return Outcome::TableDropped;
         }
@@ -259,7 +265,13 @@ impl Tail {
             return Outcome::Outdated;
         }
         let position = self.applied;
-        let guarded = parts.iter().any(|part| !part.op.adds_rows());
+        if let Some(advance) = header.advance {
+            if !self.offsets.is_continued_by(&advance) {
+                return Outcome::OutOfSequence;
+            }
+            self.offsets.advance(position, advance, self.dedup.is_watched());
+        }
+        let guarded = parts.iter().any(|part| part.op.is_guarded());
         if let Some(&Part { table, op: Op::Arrive { deadline }, .. }) = parts.first() {
             self.intents.expect(position, table, deadline);
         }

@@ -10,6 +10,7 @@ use tidemark_catalog::{Column, ColumnType, Op, Relation, TransactionId};
 
 use crate::entry::{Entry, Header, Misses};
 use crate::rows::{Part, encode_parts, working_bytes};
+use crate::tail::Advance;
 
 /// The most that one write may hold, once encoded. More is refused with `54000`.
 pub const MAX_WRITE_BYTES: usize = 256 << 20;
@@ -66,7 +67,7 @@ impl WriteBuilder {
             .inspect_err(|_| self.parts.truncate(before))?;
         self.summary.rows = total_rows;
         self.summary.keyed_bytes = keyed_bytes;
-        self.summary.is_guarded |= !op.adds_rows();
+        self.summary.is_guarded |= op.is_guarded();
         self.summary.touches_keyed |= !table.is_stream();
         Ok(())
     }
@@ -111,6 +112,7 @@ impl WriteBuilder {
             summary: self.summary,
             bindings: Bindings::new(),
             misses: Misses::new(),
+            advance: None,
             has_waited: false,
             unsure_rows: None,
             transaction: None,
@@ -171,6 +173,8 @@ pub struct Write {
     summary: Summary,
     pub bindings: Bindings,
     pub misses: Misses,
+    /// The records that it stands for, if it is a source's. Such a write must not be guarded.
+    pub advance: Option<Advance>,
     /// Whether it has already been held back to share its costs with others.
     pub has_waited: bool,
     /// How many rows its client sent, if it may have meant to send more. They are kept with its name.

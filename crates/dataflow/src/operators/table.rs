@@ -148,6 +148,7 @@ impl Table {
             Op::Merge { read_at } => (read_at.map_or(-1, |epoch| epoch.0 as i64), MERGE),
             Op::Replace { read_at } => (read_at.0 as i64, REPLACE),
             Op::Delete { read_at } => (read_at.0 as i64, DELETE),
+            Op::Remove => (-1, DELETE),
             Op::Truncate => (-1, TRUNCATE),
         };
         let put_head = |value: &mut Vec<u8>, sequence| {

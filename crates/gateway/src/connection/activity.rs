@@ -24,12 +24,13 @@ impl Connection {
 
     /// Shows a text as the running statement, unless it may hold a password.
     pub(super) fn show_text(&self, sql: &[u8], statements: &[Statement]) {
-        let of_roles = statements.iter().find_map(|statement| match statement {
+        let secret = statements.iter().find_map(|statement| match statement {
             Statement::Define(Definition::Access(command)) => Some(command.tag),
+            Statement::Define(Definition::Kafka(command)) => Some(command.tag()),
             _ => None,
         });
         let start = String::from_utf8_lossy(&sql[..sql.len().min(super::MAX_INLINE_SQL_BYTES)]);
-        self.session().begin_statement(excerpt(&of_roles.unwrap_or(&start)));
+        self.session().begin_statement(excerpt(&secret.unwrap_or(&start)));
     }
 
     /// A protocol calls this before it waits for its client. `is_midway` says that the client has

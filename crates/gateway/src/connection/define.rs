@@ -86,6 +86,7 @@ impl Connection {
             AcceptClock => node.accept_clock().await,
             DrainNode(id) => node.drain_node(*id).await,
             RemoveNode(id) => node.remove_node(*id).await,
+            Kafka(command) => self.run_kafka_command(command).await,
             Access(command) => self.change_access(command).await,
         };
         if outcome.is_ok() && matches!(definition, Drop { .. } | AddColumn { .. }) {
@@ -187,6 +188,10 @@ impl Connection {
             }
             AddColumn { table, .. } => {
                 owned.push(check_kind(self.catalog().await?.find(table)?, false)?.clone());
+            }
+            Kafka(command) => {
+                let what = format!("use {}", command.tag());
+                self.authorize(|rights| rights.check_administrator(&what)).await?;
             }
             Truncate { streams, .. } => ids.extend(streams),
             SetSystem(..) | AcceptClock | DrainNode(_) | RemoveNode(_) => {

@@ -20,6 +20,7 @@ mod cutting;
 mod define;
 mod draft;
 mod fences;
+mod kafka;
 mod late_rows;
 mod lists;
 mod loads;

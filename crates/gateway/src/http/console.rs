@@ -27,6 +27,7 @@ const FILES: &[(&str, &str)] = files![
     "editor.js",
     "fleet.js",
     "format.js",
+    "kafka.js",
     "main.js",
     "nodes.js",
     "overview.js",

@@ -6,6 +6,7 @@
 mod access;
 mod cursor;
 mod define;
+mod kafka;
 mod needless;
 mod session;
 
@@ -137,6 +138,7 @@ pub enum Definition {
     DrainNode(NodeId),
     RemoveNode(NodeId),
     Access(AccessCommand),
+    Kafka(tidemark_kafka::Command),
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -186,6 +188,7 @@ impl Definition {
     pub fn can_wait(&self) -> bool {
         match self {
             Self::CreateView { options, .. } => !options.replaces,
+            Self::Kafka(_) => false,
             Self::Accept { .. } | Self::SuspendView(_) | Self::ResumeView(_) => false,
             Self::SetSystem(..) | Self::AcceptClock | Self::DrainNode(_) | Self::RemoveNode(_) => {
                 false
@@ -209,6 +212,7 @@ impl Definition {
                 "ALTER SYSTEM"
             }
             Self::Access(command) => command.tag,
+            Self::Kafka(command) => command.tag(),
         }
     }
 }
@@ -284,6 +288,9 @@ fn statement(lexer: &mut Lexer) -> Result<Statement> {
     }
     if let Some(command) = access::parse(lexer)? {
         return Ok(Statement::Define(Definition::Access(command)));
+    }
+    if let Some(command) = kafka::parse(lexer)? {
+        return Ok(Statement::Define(Definition::Kafka(command)));
     }
     if let Some(table) = define::create_table_as(lexer)? {
         return Ok(Statement::CreateTableAs(table));

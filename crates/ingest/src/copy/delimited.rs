@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use tidemark_base::{Code, Result};
+use tidemark_base::{Code, Error, Result};
 use tidemark_sql::lexer::{quote, unescape};
 use tidemark_sql::value::excerpt;
 
@@ -103,6 +103,33 @@ pub fn decode(
         return Err(target.malformed("data follows the end marker \"\\.\""));
     }
     Ok(input.len())
+}
+
+pub fn decode_each<'a>(
+    inputs: impl Iterator<Item = Result<&'a [u8]>>,
+    options: &Options,
+    target: &mut Target,
+    rejects: &mut Vec<(usize, Error)>,
+) {
+    let mut record = Record::new(&[], options);
+    for (index, input) in inputs.enumerate() {
+        let rows = target.rows;
+        let pushed = input.and_then(|input| {
+            record.input = input.strip_prefix(BYTE_ORDER_MARK).unwrap_or(input);
+            match record.split(0, true) {
+                None => Err(target.malformed("unterminated CSV quoted field")),
+                Some(end) if end < record.input.len() => {
+                    Err(target.malformed("the record has more than one line"))
+                }
+                Some(end) => record.push(target).and_then(|()| target.end_row(end)),
+            }
+        });
+        if let Err(error) = pushed {
+            target.rows = rows;
+            target.fields.iter_mut().for_each(|field| field.reader.truncate(rows));
+            rejects.push((index, error));
+        }
+    }
 }
 
 impl<'a> Record<'a> {

@@ -16,6 +16,7 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Column, Relation};
 use tidemark_sql::value::{ColumnReader, Zone};
 
+use crate::records::in_column;
 use crate::rows::{complete, find_columns, may_omit};
 use delimited::LineEnd;
 pub use encode::Encoder;
@@ -61,6 +62,7 @@ struct Target {
     rows: usize,
     /// Where the current row starts. In the binary format each row counts as a line.
     line: u64,
+    has_lines: bool,
     /// How the first line of delimited data ended.
     line_end: Option<LineEnd>,
     /// The first blank line. Only the end of the data may follow it.
@@ -99,6 +101,7 @@ impl Decoder {
             table,
             rows: 0,
             line: 1,
+            has_lines: true,
             line_end: None,
             blank_line: None,
             warning: None,
@@ -208,6 +211,17 @@ impl Decoder {
         self.left_over_bytes = pending.len();
         target.finish()
     }
+
+    /// The rows of records that each have exactly one. Any other is added to `rejects`, by its index.
+    pub(crate) fn decode_each<'a>(
+        mut self,
+        records: impl Iterator<Item = Result<&'a [u8]>>,
+        rejects: &mut Vec<(usize, Error)>,
+    ) -> Result<RecordBatch> {
+        self.target.has_lines = false;
+        delimited::decode_each(records, &self.options, &mut self.target, rejects);
+        self.target.finish()
+    }
 }
 
 impl Target {
@@ -274,6 +288,9 @@ impl Target {
     /// Says where in the data an error arose.
     #[cold]
     fn locate(&self, error: Error, column: Option<&Column>) -> Error {
+        if !self.has_lines {
+            return column.into_iter().fold(error, |error, column| in_column(column, error));
+        }
         let (table, line) = (&self.table.name, self.line);
         let column = column.map(|column| format!(", column {}", column.name)).unwrap_or_default();
         error.code.error(format!("COPY {table}, line {line}{column}: {error}"))

@@ -20,7 +20,7 @@ use tidemark_dataflow::{Plan, transplant};
 use tidemark_epoch::compute_off_thread;
 use tidemark_meta::{RelationStats, Setting};
 use tidemark_state::StateRead;
-use tidemark_storage::{NamesThrough, Piece, watch_names_entry};
+use tidemark_storage::{NamesThrough, Piece, SourceOffsets, watch_names_entry};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::dumping::{Dump, tiers_of};
@@ -45,6 +45,7 @@ pub(super) struct Hold {
 pub(super) struct Holding {
     groups: Vec<GroupId>,
     shares: Vec<Share>,
+    offsets: Vec<SourceOffsets>,
 }
 
 #[derive(Clone)]
@@ -132,6 +133,10 @@ impl Node {
         for (id, holding) in nodes.iter().zip(holdings.await) {
             let (Ok(holding), Ok(node)) = (holding, topology.node(*id)) else { continue };
             holding.groups.iter().for_each(|group| _ = missing.remove(group));
+            for (id, offsets) in holding.offsets.into_iter().flatten() {
+                let source = begun.outline.catalog.sources.entry(id);
+                source.and_modify(|it| Arc::make_mut(it).skip_to(&offsets));
+            }
             for share in holding.shares {
                 begun.shares.entry(share).or_default().push(node.address.clone());
             }
@@ -182,10 +187,14 @@ impl Node {
         let opened = join_all(
             own.iter().map(|(group, _)| self.open((&snapshot, &plan), (backup, &catalog), *group)),
         );
-        let (mut groups, mut sources) = (Vec::new(), BTreeMap::new());
+        let (mut groups, mut sources, mut offsets) = (Vec::new(), BTreeMap::new(), Vec::new());
         for ((group, _), opened) in own.iter().zip(opened.await) {
             match opened {
-                Ok(more) => (groups.push(*group), sources.extend(more)).0,
+                Ok((more, own)) => {
+                    groups.push(*group);
+                    sources.extend(more);
+                    offsets.push(own);
+                }
                 Err(error) => tracing::info!(%group, %error, "a backup cannot read this replica"),
             }
         }
@@ -195,7 +204,7 @@ impl Node {
         let held = Held { catalog, plan, pinned_at, partitions, sources, lives, dumps };
         self.holds.0.lock().insert(backup, (Arc::new(held), Instant::now() + LEASE));
         tokio::spawn(async move { self.holds.expire(backup).await });
-        Ok(Holding { groups, shares })
+        Ok(Holding { groups, shares, offsets })
     }
 
     async fn open(
@@ -203,11 +212,12 @@ impl Node {
         (snapshot, plan): (&Snapshot, &Arc<Plan>),
         (backup, kept): (BackupId, &Catalog),
         group: GroupId,
-    ) -> Result<Vec<(Share, Source)>> {
-        let mut sources = Vec::new();
+    ) -> Result<(Vec<(Share, Source)>, SourceOffsets)> {
+        let (mut sources, mut offsets) = (Vec::new(), SourceOffsets::new());
         match group {
             GroupId::Region(region) => {
-                let names = self.names_in(snapshot, region).await?;
+                let names;
+                (names, offsets) = self.names_in(snapshot, region).await?;
                 sources.extend(
                     (!names.is_empty()).then(|| (Share::Names(region), Source::Names(names))),
                 );
@@ -245,6 +255,6 @@ impl Node {
             }
             GroupId::Meta => {}
         }
-        Ok(sources)
+        Ok((sources, offsets))
     }
 }

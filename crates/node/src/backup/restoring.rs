@@ -142,7 +142,10 @@ impl Node {
         let (BeginRestore { outline, may_forget }, before) = (asked, self.snapshot(&[]).await?);
         let partitions = before.partitions();
         let decide = move || Ok((outline.carries_state(partitions, may_forget)?, outline));
-        let (carries_state, outline) = compute_off_thread(decide).await?;
+        let (carries_state, mut outline) = compute_off_thread(decide).await?;
+        for source in outline.catalog.sources.values_mut() {
+            Arc::make_mut(source).regions = self.regions();
+        }
         if before.catalog.origin.is_none() {
             // An earlier restore may have been cut off after it had placed its groups.
             let cluster = self.cluster()?;

@@ -245,7 +245,7 @@ impl Later {
                 continue;
             }
             let table = catalog.get(part.table)?;
-            let is_delete = matches!(part.op, Op::Delete { .. });
+            let is_delete = matches!(part.op, Op::Delete { .. } | Op::Remove);
             for (key, rest) in encode_keyed_rows(table, &part.decode(table)?)? {
                 let rest = (!is_delete).then_some(rest);
                 write.rows.push(Row { key: (table.id, key), rest, is_merge });

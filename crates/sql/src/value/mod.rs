@@ -23,8 +23,8 @@ pub use interval::{parse_duration, parse_retention, parse_zone_minutes};
 pub(crate) use numeric::{NEGATIVE as NUMERIC_NEGATIVE, read_numeric};
 pub use read::{ColumnReader, is_as_if_read, read_parameter};
 pub use time::{
-    DAYS, JULIAN_DAY_OF_1970, MICROS, MICROS_PER_DAY, MICROS_PER_SECOND, SECONDS_PER_DAY,
-    micros_of, out_of_range as timestamp_out_of_range,
+    BINARY_ORIGIN_DAYS, BINARY_ORIGIN_MICROS, DAYS, JULIAN_DAY_OF_1970, MICROS, MICROS_PER_DAY,
+    MICROS_PER_SECOND, SECONDS_PER_DAY, micros_of, out_of_range as timestamp_out_of_range,
 };
 pub(crate) use time_words::refusal_of_time;
 pub use write::ColumnWriter;

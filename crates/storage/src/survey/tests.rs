@@ -52,6 +52,7 @@ fn aged(count: i64, times: impl Fn(i64) -> Bounds) -> Aged {
         catalog: version,
         oldest_open,
         follows,
+        advance: None,
         misses: Default::default(),
     };
     let entries =

@@ -256,6 +256,9 @@ impl Tail {
         (self.undo.is_halted, self.undo.whole_through) = (false, None);
         self.undo.resumed_at = resumes_at;
         self.undo.truncations.clear();
+        if blank_until.is_some() {
+            self.offsets = Default::default();
+        }
         self.undo.blank_until = blank_until.unwrap_or(self.undo.blank_until);
         rejected.extend(self.unsettled.range(end.next()..).map(|(position, _)| position));
         self.settle(self.applied, &rejected);

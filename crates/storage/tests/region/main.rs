@@ -98,6 +98,7 @@ fn entries(write: &Write, name: Option<&str>, sequence: u64) -> Vec<Bytes> {
         catalog: Default::default(),
         oldest_open: 0,
         follows: Default::default(),
+        advance: None,
         misses: write.misses.clone(),
     })
 }

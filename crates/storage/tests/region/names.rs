@@ -21,6 +21,7 @@ fn header(name: Option<&str>, sequence: u64, oldest_open: u64, seconds: i64) -> 
         catalog: Default::default(),
         oldest_open,
         follows: Default::default(),
+        advance: None,
         misses: Default::default(),
     }
 }

@@ -20,11 +20,11 @@ use parquet::basic::{ConvertedType, LogicalType, Type as Physical};
 use parquet::file::metadata::{FileMetaData, ParquetMetaData};
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 use tidemark_catalog::ColumnType;
+use tidemark_ingest::json::whole;
 use tidemark_sql::Zone;
 use tidemark_sql::value::{JULIAN_DAY_OF_1970, MICROS_PER_SECOND, SECONDS_PER_DAY};
 
 use super::source::Source;
-use super::spelling::whole;
 use super::table::Kind;
 
 const NANOS_PER_SECOND: i64 = 1000 * MICROS_PER_SECOND;

@@ -11,6 +11,7 @@
 use std::borrow::Cow;
 
 use anyhow::{anyhow, bail, ensure};
+use tidemark_ingest::json::whole;
 
 use super::source::Options;
 use super::table::{Column, Kind};
@@ -287,12 +288,4 @@ fn read_number(value: &str, mark: DecimalMark) -> Option<String> {
     let number =
         format!("{sign}{}{}{exponent}", groups.concat(), fraction.replacen(decimal, ".", 1));
     ((groups.len() == 1 || is_grouped) && number.parse::<f64>().is_ok()).then_some(number)
-}
-
-/// Drops a fraction of zeros, which a writer that has only floats gives to integers.
-pub fn whole(number: &str) -> &str {
-    match number.split_once('.') {
-        Some((integer, fraction)) if fraction.bytes().all(|digit| digit == b'0') => integer,
-        _ => number,
-    }
 }

@@ -3,6 +3,7 @@
 use anyhow::{Context, bail};
 use tidemark_catalog::ColumnType;
 use tidemark_catalog::access::load_id;
+use tidemark_ingest::names::find_alike;
 use tokio_postgres::Client;
 use tokio_postgres::types::Type;
 
@@ -96,16 +97,8 @@ impl Table {
         format!("COPY {} ({}) FROM STDIN", quote(&self.name), columns.join(", "))
     }
 
-    /// The column with exactly this name, or else the only one that differs from it just in case
-    /// and in how its words are joined.
     pub fn column(&self, name: &str) -> Option<usize> {
-        fn letters(name: &str) -> impl Iterator<Item = char> {
-            name.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase)
-        }
-        let columns = || self.columns.iter().map(|column| &column.name).enumerate();
-        let exact = columns().find(|(_, own)| *own == name);
-        let mut alike = columns().filter(|(_, own)| letters(own).eq(letters(name)));
-        Some(exact.or_else(|| alike.next().filter(|_| alike.next().is_none()))?.0)
+        find_alike(self.columns.iter().map(|column| &*column.name), name)
     }
 
     /// The column that a name in a file fills, or `None` if its values are to be left out.

@@ -1,0 +1,137 @@
+//! Sources: Kafka topics that are read into tables. How far each has been read is in the regions.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Code, RegionId, RelationId, Result};
+
+use crate::Catalog;
+
+/// For each of a topic's partitions, the offset of the next record.
+pub type Offsets = BTreeMap<u32, u64>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Source {
+    /// Assigned when it is created. No relation has the same.
+    pub id: RelationId,
+    pub name: String,
+    pub table: RelationId,
+    /// The table for the records that cannot be read.
+    pub rejects: RelationId,
+    pub options: KafkaOptions,
+    /// A topic that is deleted and made again has another.
+    pub topic_id: [u8; 16],
+    /// No record before these is read.
+    pub starts: Offsets,
+    /// Its partitions are spread over this many regions, however many the cluster gains.
+    pub regions: u32,
+}
+
+/// The options of a statement, as they were given.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct KafkaOptions(pub BTreeMap<String, String>);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SourceChange {
+    Create(Arc<Source>),
+    /// Fails if it is no longer as it was.
+    Replace {
+        old: Arc<Source>,
+        new: Arc<Source>,
+    },
+    Drop(RelationId),
+}
+
+impl KafkaOptions {
+    pub fn without_secrets(&self) -> Self {
+        let mut public = self.clone();
+        let is_secret = |name: &str| name.ends_with("password") || name == "tls_key";
+        public.0.retain(|name, _| !is_secret(name));
+        public
+    }
+}
+
+impl fmt::Debug for KafkaOptions {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_set().entries(self.0.keys()).finish()
+    }
+}
+
+impl Source {
+    /// The region that has a partition's rows and its offset.
+    pub fn region_of(&self, partition: u32) -> RegionId {
+        RegionId((self.id.0 % self.regions + partition) % self.regions)
+    }
+
+    /// Those of so many partitions that a region has.
+    pub fn partitions_in(&self, region: RegionId, count: u32) -> impl Iterator<Item = u32> {
+        let first = (region.0 + self.regions - self.region_of(0).0) % self.regions;
+        (first..if region.0 < self.regions { count } else { 0 }).step_by(self.regions as usize)
+    }
+
+    /// Where a partition is read from, given what the regions have saved.
+    pub fn next_offset(&self, partition: u32, saved: &Offsets) -> u64 {
+        saved.get(&partition).max(self.starts.get(&partition)).copied().unwrap_or(0)
+    }
+
+    /// Has it read no record before these either.
+    pub fn skip_to(&mut self, offsets: &Offsets) {
+        for &partition in offsets.keys() {
+            self.starts.insert(partition, self.next_offset(partition, offsets));
+        }
+    }
+}
+
+impl Catalog {
+    /// The source of that name, or `42704`.
+    pub fn find_source(&self, name: &str) -> Result<&Arc<Source>> {
+        self.check_open()?;
+        let found = self.sources.values().find(|source| source.name == name);
+        found.ok_or_else(|| {
+            Code::UNDEFINED_OBJECT.error(format!("source \"{name}\" does not exist"))
+        })
+    }
+
+    /// Fails with `42710` if a source has that name.
+    pub fn check_no_source(&self, name: &str) -> Result<()> {
+        match self.find_source(name) {
+            Ok(_) => Err(Code::DUPLICATE_OBJECT.error(format!("source \"{name}\" already exists"))),
+            Err(_) => Ok(()),
+        }
+    }
+
+    pub(crate) fn change_source(&mut self, change: SourceChange) -> Result<()> {
+        match change {
+            SourceChange::Create(mut source) => {
+                self.check_no_source(&source.name)?;
+                self.get(source.table).and(self.get(source.rejects))?;
+                self.last_relation = self.last_relation.next();
+                Arc::make_mut(&mut source).id = self.last_relation;
+                self.sources.insert(source.id, source);
+            }
+            SourceChange::Replace { old, .. } if self.sources.get(&old.id) != Some(&old) => {
+                return Err(Code::RETRY.error(format!("source \"{}\" has been altered", old.name)));
+            }
+            SourceChange::Replace { old, new } => _ = self.sources.insert(old.id, new),
+            SourceChange::Drop(id) => _ = self.sources.remove(&id),
+        }
+        Ok(())
+    }
+
+    /// Drops the sources that write to some tables, or fails if there is one and it may not.
+    pub(crate) fn drop_sources_of(&mut self, tables: &[RelationId], cascade: bool) -> Result<()> {
+        let written =
+            |it: &Source| [it.table, it.rejects].into_iter().find(|id| tables.contains(id));
+        let first = self.sources.values().find_map(|source| Some((source, written(source)?)));
+        if let Some((source, table)) = first.filter(|_| !cascade) {
+            return Err(Code::DEPENDENT_OBJECTS.error(format!(
+                "cannot drop {} because source {} depends on it; use CASCADE to drop that too",
+                self.relations[&table].name, source.name
+            )));
+        }
+        self.sources.retain(|_, source| written(source).is_none());
+        Ok(())
+    }
+}

@@ -1,0 +1,87 @@
+//! The types that Kafka Connect and Debezium name in their schemas.
+
+use std::collections::HashMap;
+
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::TimeUnit;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use num_bigint::BigInt;
+use serde_json::Value;
+use tidemark_base::Result;
+
+use super::malformed;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Logical {
+    /// These two count from 1970.
+    Days,
+    Instant(TimeUnit),
+    /// The bytes of an integer, with this scale.
+    Decimal(i16),
+    /// The same, with the scale beside each value.
+    VariableDecimal,
+}
+
+impl Logical {
+    pub fn of_time(name: &str) -> Option<Self> {
+        let short = name.strip_prefix("io.debezium.time.");
+        Some(match short.or_else(|| name.strip_prefix("org.apache.kafka.connect.data."))? {
+            "Date" => Self::Days,
+            "Timestamp" => Self::Instant(TimeUnit::Millisecond),
+            "MicroTimestamp" => Self::Instant(TimeUnit::Microsecond),
+            "NanoTimestamp" => Self::Instant(TimeUnit::Nanosecond),
+            _ => return None,
+        })
+    }
+
+    fn of_field(field: &Value) -> Option<Self> {
+        match field["name"].as_str()? {
+            "org.apache.kafka.connect.data.Decimal" => {
+                field["parameters"]["scale"].as_str()?.parse().ok().map(Self::Decimal)
+            }
+            "io.debezium.data.VariableScaleDecimal" => Some(Self::VariableDecimal),
+            name => Self::of_time(name),
+        }
+    }
+}
+
+/// The types of a row's fields, by the schema that a JSON record has beside its payload.
+pub fn logical_types(schema: &str, is_event: bool) -> Result<HashMap<String, Logical>> {
+    fn fields(schema: &Value) -> impl Iterator<Item = &Value> {
+        schema["fields"].as_array().into_iter().flatten()
+    }
+    let schema: Value = serde_json::from_str(schema).map_err(malformed)?;
+    let row = fields(&schema).find(|it| is_event && it["field"] == "after").unwrap_or(&schema);
+    let typed = |it: &Value| Some((it["field"].as_str()?.into(), Logical::of_field(it)?));
+    Ok(fields(row).filter_map(typed).collect())
+}
+
+/// The text of a decimal, given the Base64 of its unscaled value.
+pub fn decimal(base64: &str, scale: i64) -> Result<String> {
+    /// More digits than any column holds, and few enough to print at once.
+    const MAX_BYTES: usize = 1024;
+    match BASE64_STANDARD.decode(base64) {
+        Ok(bytes) if (1..=MAX_BYTES).contains(&bytes.len()) => {
+            Ok(format!("{}e{}", BigInt::from_signed_bytes_be(&bytes), scale.saturating_neg()))
+        }
+        _ => Err(malformed("the schema says that it is a decimal in Base64, and it is not")),
+    }
+}
+
+pub fn variable_decimal(object: &str) -> Result<String> {
+    let object: Value = serde_json::from_str(object).map_err(malformed)?;
+    let both = object["value"].as_str().zip(object["scale"].as_i64());
+    let (value, scale) = both.ok_or_else(|| malformed("a decimal needs a scale and a value"))?;
+    decimal(value, scale)
+}
+
+/// Refuses what Debezium sends in place of a long value that an UPDATE has left as it was.
+pub fn check_available(rows: &RecordBatch) -> Result<()> {
+    let mut texts = rows.columns().iter().filter_map(|it| it.as_string_opt::<i32>()).flatten();
+    match texts.any(|text| text == Some("__debezium_unavailable_value")) {
+        true => {
+            Err(malformed("the event lacks a long value; give its table REPLICA IDENTITY FULL"))
+        }
+        false => Ok(()),
+    }
+}

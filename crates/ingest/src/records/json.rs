@@ -1,0 +1,223 @@
+//! Records that are each one JSON object.
+
+use std::borrow::Cow;
+use std::collections::HashMap;
+
+use arrow::array::{ArrayRef, BooleanArray};
+use arrow::compute::kernels::zip::zip;
+use tidemark_base::{Code, Error, Result};
+use tidemark_catalog::{ColumnType, Op, Relation};
+use tidemark_sql::value::{
+    BINARY_ORIGIN_DAYS, BINARY_ORIGIN_MICROS, ColumnReader, MICROS_PER_DAY, timestamp_out_of_range,
+    utf8,
+};
+
+use super::connect::{self, Logical};
+use super::*;
+use crate::json::{Members, unquote, whole};
+
+struct Rows<'a> {
+    reading: &'a Reading,
+    table: &'a Relation,
+    columns: Vec<Filling>,
+    /// What each row does.
+    removes: Vec<bool>,
+    /// The last row's keys, each with its column. Most rows have the same, in the same order.
+    places: Vec<(Cow<'a, str>, Option<usize>)>,
+    /// The schema that the last record had beside its payload, and what that says.
+    schema: Option<&'a str>,
+    logical: HashMap<String, Logical>,
+}
+
+struct Filling {
+    reader: ColumnReader,
+    /// How many values it has.
+    count: usize,
+    /// The rows that have left it out.
+    absent: Vec<usize>,
+}
+
+pub fn decode(
+    reading: &Reading,
+    table: &Relation,
+    records: &[Record],
+    out: &mut Decoded,
+) -> Result<()> {
+    let filling = |column: &Column| {
+        let mut reader = ColumnReader::new(column.data_type, reading.zone);
+        reader.reserve(records.len());
+        Filling { reader, count: 0, absent: Vec::new() }
+    };
+    let (removes, places, schema, logical, mut members) = Default::default();
+    let columns = table.columns.iter().map(filling).collect();
+    let mut rows = Rows { reading, table, columns, removes, places, schema, logical };
+    for (index, record) in records.iter().enumerate() {
+        if let Err(error) = rows.push(record, &mut members) {
+            rows.columns.iter_mut().for_each(|column| column.truncate(rows.removes.len()));
+            out.rejects.push((index, error));
+        }
+    }
+    let defaults = rows::complete(table, [], rows.removes.len())?;
+    let arrays = rows.columns.into_iter().zip(defaults).map(|(own, default)| own.finish(default));
+    let (arrays, mut first) = (arrays.collect::<Result<Vec<_>>>()?, 0);
+    for run in rows.removes.chunk_by(bool::eq) {
+        let op = if run[0] { Op::Remove } else { Op::Insert };
+        out.push(table, op, arrays.iter().map(|it| it.slice(first, run.len())).collect())?;
+        first += run.len();
+    }
+    Ok(())
+}
+
+impl Filling {
+    fn truncate(&mut self, count: usize) {
+        self.reader.truncate(count);
+        self.absent.pop_if(|row| *row == count);
+        self.count = count;
+    }
+
+    fn finish(mut self, defaults: ArrayRef) -> Result<ArrayRef> {
+        let given = self.reader.finish();
+        if self.absent.is_empty() || defaults.null_count() == defaults.len() {
+            return Ok(given);
+        }
+        let mut is_absent = vec![false; self.count];
+        self.absent.into_iter().for_each(|row| is_absent[row] = true);
+        zip(&BooleanArray::from(is_absent), &defaults, &given).map_err(Error::internal)
+    }
+}
+
+impl<'a> Rows<'a> {
+    fn push(&mut self, record: &Record<'a>, members: &mut Members<'a>) -> Result<()> {
+        let op = self.unwrap(record, members)?;
+        let (table, row, mut filled) = (self.table, self.removes.len(), 0);
+        for (index, (key, value)) in members.0.iter().enumerate() {
+            if self.places.get(index).is_none_or(|(known, _)| known != key) {
+                self.places.truncate(index);
+                self.places.push((key.clone(), column_for(table, key)));
+            }
+            let Some(place) = self.places[index].1.filter(|it| is_needed(table, op, *it)) else {
+                continue;
+            };
+            let pushed = match std::mem::replace(&mut self.columns[place].count, row + 1) == row {
+                true => self.push_value(place, key, value),
+                false => Err(given_twice()),
+            };
+            pushed.map_err(|error| in_column(&table.columns[place], error))?;
+            filled += 1;
+        }
+        if filled == 0 {
+            return Err(lacks_columns(table));
+        }
+        for column in self.columns.iter_mut().filter(|column| column.count == row) {
+            column.reader.push_null();
+            column.absent.push(row);
+            column.count += 1;
+        }
+        self.removes.push(op == Op::Remove);
+        Ok(())
+    }
+
+    /// Leaves the fields of the record's row in `members`, and says what is to be done with it.
+    fn unwrap(&mut self, record: &Record<'a>, members: &mut Members<'a>) -> Result<Op> {
+        let text = match record.bytes_for(self.table)? {
+            // A schema registry's framing, and a byte order mark.
+            [0, _, _, _, _, rest @ ..] | [0xef, 0xbb, 0xbf, rest @ ..] | rest => utf8(rest)?,
+        };
+        members.read(text).map_err(invalid)?;
+        let mut schema = None;
+        if members.0.len() == 2
+            && let Some((own, payload)) = members.get("schema").zip(members.get("payload"))
+            && (self.reading.is_debezium || column_for(self.table, "payload").is_none())
+        {
+            members.read(payload).map_err(invalid)?;
+            schema = Some(own).filter(|it| *it != "null");
+        }
+        let is_event = self.reading.is_debezium && !record.is_tombstone;
+        if schema != self.schema {
+            let logical = schema.map(|it| connect::logical_types(it, is_event)).transpose()?;
+            (self.schema, self.logical) = (schema, logical.unwrap_or_default());
+        }
+        if !is_event {
+            return Ok(if record.is_tombstone { Op::Remove } else { Op::Insert });
+        }
+        let (op, field) =
+            meaning_of_event(members.get("op").and_then(|it| unquote(it).ok()).as_deref())?;
+        members.read(members.get(field).unwrap_or_default()).map_err(|_| lacks_row(field))?;
+        Ok(op)
+    }
+
+    fn push_value(&mut self, place: usize, key: &str, value: &str) -> Result<()> {
+        use ColumnType::*;
+        let (reader, reading) = (&mut self.columns[place].reader, self.reading);
+        let logical = self.schema.and_then(|_| self.logical.get(key).copied());
+        let is_untyped_event = reading.is_debezium && self.schema.is_none();
+        let text: Cow<str> =
+            match (value.as_bytes()[0], self.table.columns[place].data_type, logical) {
+                (b'n', ..) => {
+                    reader.push_null();
+                    return Ok(());
+                }
+                (b'"', _, Some(Logical::Decimal(scale))) => {
+                    connect::decimal(&unquote(value).map_err(invalid)?, scale.into())?.into()
+                }
+                (b'{', _, Some(Logical::VariableDecimal)) => {
+                    connect::variable_decimal(value)?.into()
+                }
+                (
+                    b'"',
+                    SmallInt | Int | BigInt | Real | Double | Numeric { .. } | AnyNumeric,
+                    _,
+                ) if is_untyped_event && !reading.has_plain_decimals => {
+                    return Err(malformed(
+                        "without a schema a decimal may be Base64; give Debezium \
+                     decimal.handling.mode=string, and the source decimals = 'string'",
+                    ));
+                }
+                (b'"', ..) => unquote(value).map_err(invalid)?,
+                (b'-' | b'0'..=b'9', Date, _)
+                    if is_untyped_event || logical == Some(Logical::Days) =>
+                {
+                    let days =
+                        value.parse().ok().and_then(|it: i32| it.checked_sub(BINARY_ORIGIN_DAYS));
+                    return reader
+                        .push_binary(&days.ok_or_else(timestamp_out_of_range)?.to_be_bytes());
+                }
+                (b'-' | b'0'..=b'9', Timestamp | TimestampTz, _) => {
+                    let micros =
+                        micros(value, logical.or(reading.time_unit.map(Logical::Instant)))?;
+                    return reader
+                        .push_binary(&micros.saturating_sub(BINARY_ORIGIN_MICROS).to_be_bytes());
+                }
+                (b'-' | b'0'..=b'9', Interval, _) => return Err(lacks_interval_unit()),
+                (_, SmallInt | Int | BigInt, _) => whole(value).into(),
+                _ => value.into(),
+            };
+        reader.push_text(text.as_bytes())
+    }
+}
+
+/// A count of some unit, to the nearest microsecond.
+fn micros(number: &str, unit: Option<Logical>) -> Result<i64> {
+    let unit_nanos: i64 = match unit {
+        Some(Logical::Days) => MICROS_PER_DAY * 1000,
+        Some(Logical::Instant(TimeUnit::Second)) => 1_000_000_000,
+        Some(Logical::Instant(TimeUnit::Millisecond)) => 1_000_000,
+        Some(Logical::Instant(TimeUnit::Microsecond)) => 1000,
+        Some(Logical::Instant(TimeUnit::Nanosecond)) => 1,
+        _ => return Err(lacks_time_unit()),
+    };
+    let nanos = match number.parse::<i64>() {
+        Ok(count) => i128::from(count) * i128::from(unit_nanos),
+        Err(_) => {
+            let count = number.parse::<f64>().map_err(malformed)?;
+            let fraction = (count.fract() * unit_nanos as f64) as i128;
+            (count as i128).saturating_mul(unit_nanos.into()).saturating_add(fraction)
+        }
+    };
+    nanos.saturating_add(500).div_euclid(1000).try_into().map_err(|_| timestamp_out_of_range())
+}
+
+#[cold]
+fn invalid(error: serde_json::Error) -> Error {
+    Code::INVALID_TEXT.error(format!("a record must be one JSON object: {error}"))
+}

@@ -1,0 +1,222 @@
+//! A message broker's records as a table's rows.
+//!
+//! Each record gives one row, removes one, or is rejected with its cause. Which others it is
+//! decoded with makes no difference: a step that can only fail for many is repeated on halves.
+
+mod avro;
+mod connect;
+mod json;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, make_array, new_null_array};
+pub use arrow::datatypes::TimeUnit;
+use tidemark_base::{Code, Error, Result, env};
+use tidemark_catalog::{Column, Kind, Op, Relation};
+use tidemark_sql::Zone;
+use tidemark_sql::batch::size_bytes;
+use tidemark_storage::{MAX_ROW_BYTES, WriteBuilder};
+
+pub use self::avro::{AvroSchemas, schema_id};
+use crate::{copy, names, rows};
+
+pub enum Format {
+    Json,
+    Csv {
+        options: Arc<copy::Options>,
+        columns: Vec<String>,
+    },
+    /// With a schema registry's framing.
+    Avro,
+}
+
+/// How records are to be read.
+pub struct Reading {
+    pub format: Format,
+    /// Whether each is one of Debezium's change events.
+    pub is_debezium: bool,
+    /// Whether such an event without a schema has its decimals as digits, and not as Base64.
+    pub has_plain_decimals: bool,
+    /// What a bare number counts, from 1970, if it is for a timestamp.
+    pub time_unit: Option<TimeUnit>,
+    pub zone: Zone,
+}
+
+/// The bytes that count of a record: its value, or else the key of the row that it removes.
+#[derive(Clone, Copy)]
+pub struct Record<'a> {
+    bytes: &'a [u8],
+    is_tombstone: bool,
+}
+
+#[derive(Default)]
+pub struct Decoded {
+    /// In the records' order. Each has passed the table's checks.
+    pub runs: Vec<(Op, RecordBatch)>,
+    /// The index of each rejected record, and why.
+    pub rejects: Vec<(usize, Error)>,
+}
+
+impl<'a> Record<'a> {
+    pub fn new(key: Option<&'a [u8]>, value: Option<&'a [u8]>) -> Self {
+        Self { bytes: value.or(key).unwrap_or_default(), is_tombstone: value.is_none() }
+    }
+}
+
+impl Reading {
+    /// Fails if no record could be read into the table.
+    pub fn check(&self, table: &Relation) -> Result<()> {
+        if self.is_debezium && table.is_stream() {
+            let message = format!("change events need a primary key on \"{}\"", table.name);
+            return Err(Code::INVALID_PARAMETER.error(message));
+        }
+        match &self.format {
+            Format::Csv { columns, .. } => rows::find_columns(table, columns).map(drop),
+            _ => Ok(()),
+        }
+    }
+
+    /// `schemas` has those that the records name, if they are Avro.
+    pub fn decode(
+        &self,
+        table: &Arc<Relation>,
+        schemas: &AvroSchemas,
+        records: &[Record],
+    ) -> Result<Decoded> {
+        self.check(table)?;
+        let is_avro = matches!(self.format, Format::Avro);
+        let is_alike = |one: &Record, other: &Record| {
+            !is_avro || (one.is_tombstone, schema_id(one)) == (other.is_tombstone, schema_id(other))
+        };
+        let decode = |records: &[Record]| {
+            let mut decoded = Decoded::default();
+            env::contain(|| match &self.format {
+                Format::Json => json::decode(self, table, records, &mut decoded),
+                Format::Avro => avro::decode(self, table, schemas, records, &mut decoded),
+                Format::Csv { options, columns } => {
+                    let lines =
+                        copy::Decoder::new(table.clone(), columns, options.clone(), self.zone);
+                    let values = records.iter().map(|it| it.value());
+                    let rows = lines?.decode_each(values, &mut decoded.rejects)?;
+                    decoded.push(table, Op::Insert, rows.columns().into())
+                }
+            })?;
+            if self.is_debezium {
+                decoded.runs.iter().try_for_each(|(_, rows)| connect::check_available(rows))?;
+            }
+            Ok(decoded)
+        };
+        let (mut all, mut first) = (Decoded::default(), 0);
+        for run in records.chunk_by(is_alike) {
+            all.sift(first, run, &decode);
+            first += run.len();
+        }
+        Ok(all)
+    }
+}
+
+impl<'a> Record<'a> {
+    fn value(&self) -> Result<&'a [u8]> {
+        let absent = || Code::DATA_EXCEPTION.error("the record has no value");
+        (!self.is_tombstone).then_some(self.bytes).ok_or_else(absent)
+    }
+
+    /// Only a keyed table has a use for a tombstone.
+    fn bytes_for(&self, table: &Relation) -> Result<&'a [u8]> {
+        if table.is_stream() { self.value() } else { Ok(self.bytes) }
+    }
+}
+
+impl Decoded {
+    /// Adds records, of which `first` is the first one's index.
+    fn sift(
+        &mut self,
+        first: usize,
+        records: &[Record],
+        decode: &impl Fn(&[Record]) -> Result<Self>,
+    ) {
+        match decode(records) {
+            Ok(Self { runs, rejects }) => {
+                self.runs.extend(runs);
+                self.rejects.extend(rejects.into_iter().map(|(at, error)| (first + at, error)));
+            }
+            Err(error) if records.len() == 1 => self.rejects.push((first, error)),
+            Err(_) => {
+                let (front, back) = records.split_at(records.len() / 2);
+                self.sift(first, front, decode);
+                self.sift(first + front.len(), back, decode);
+            }
+        }
+    }
+
+    /// Adds rows that have all the table's columns. Of those that are removed, only the key counts.
+    fn push(&mut self, table: &Relation, op: Op, mut arrays: Vec<ArrayRef>) -> Result<()> {
+        for (_, array) in arrays.iter_mut().enumerate().filter(|it| !is_needed(table, op, it.0)) {
+            let zeros = new_null_array(array.data_type(), array.len()).to_data().into_builder();
+            *array = make_array(zeros.nulls(None).build().map_err(Error::internal)?);
+        }
+        let rows = rows::unchecked(arrays)?;
+        match op {
+            Op::Remove => WriteBuilder::check(table, &rows)?,
+            _ => rows::check(table, &rows)?,
+        }
+        if size_bytes(&rows) > MAX_ROW_BYTES / 2 {
+            return Err(Code::LIMIT_EXCEEDED.error("the row is too long"));
+        }
+        self.runs.extend((rows.num_rows() > 0).then_some((op, rows)));
+        Ok(())
+    }
+}
+
+/// Whether a row's value in a column makes any difference.
+fn is_needed(table: &Relation, op: Op, column: usize) -> bool {
+    op != Op::Remove
+        || matches!(&table.kind, Kind::Keyed { primary_key } if primary_key.contains(&column))
+}
+
+/// The column that a record's field fills. Other fields are left out.
+fn column_for(table: &Relation, field: &str) -> Option<usize> {
+    names::find_alike(table.columns.iter().map(|column| &*column.name), field)
+}
+
+/// What a change event of this kind does, and which of its fields has the row.
+fn meaning_of_event(kind: Option<&str>) -> Result<(Op, &'static str)> {
+    match kind {
+        Some("c" | "r" | "u") => Ok((Op::Insert, "after")),
+        Some("d") => Ok((Op::Remove, "before")),
+        Some("t") => Err(Error::unsupported("a change event for TRUNCATE")),
+        _ => Err(malformed("a change event needs an \"op\" of c, r, u or d")),
+    }
+}
+
+#[cold]
+fn malformed(message: impl ToString) -> Error {
+    Code::DATA_EXCEPTION.error(message.to_string())
+}
+
+fn lacks_row(field: &str) -> Error {
+    malformed(format_args!("the change event has no row in \"{field}\""))
+}
+
+fn lacks_columns(table: &Relation) -> Error {
+    Code::UNDEFINED_COLUMN.error(format!("no field is a column of \"{}\"", table.name))
+}
+
+fn given_twice() -> Error {
+    Code::DUPLICATE_COLUMN.error("it is given twice")
+}
+
+fn lacks_time_unit() -> Error {
+    Code::INVALID_DATETIME.error("a time that is a number needs the source's time_unit")
+}
+
+fn lacks_interval_unit() -> Error {
+    Code::INVALID_DATETIME.error("an interval that is a number has no unit; send it as text")
+}
+
+#[cold]
+pub(crate) fn in_column(column: &Column, error: Error) -> Error {
+    error.code.error(format!("column {}: {error}", column.name))
+}

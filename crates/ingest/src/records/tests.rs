@@ -1,0 +1,177 @@
+use arrow::util::display::array_value_to_string;
+use serde_json::json;
+use tidemark_catalog::ColumnType;
+
+use super::*;
+
+fn table(kind: Kind) -> Arc<Relation> {
+    let columns = vec![
+        Column::new("meter_id", ColumnType::Int, false),
+        Column::new("ts", ColumnType::TimestampTz, true),
+        Column::new("kwh", ColumnType::Numeric { precision: 10, scale: 2 }, true),
+        Column::new("note", ColumnType::Text, true),
+    ];
+    Arc::new(Relation::new("t", columns, kind))
+}
+
+fn plain(format: Format) -> Reading {
+    Reading {
+        format,
+        is_debezium: false,
+        has_plain_decimals: false,
+        time_unit: None,
+        zone: Zone::UTC,
+    }
+}
+
+fn value(bytes: &(impl AsRef<[u8]> + ?Sized)) -> Record<'_> {
+    Record::new(None, Some(bytes.as_ref()))
+}
+
+/// Checks each record's row or SQLSTATE, which must be the same among any of its neighbours.
+fn check(reading: &Reading, schemas: &AvroSchemas, cases: &[(Record, &str)]) {
+    let table = table(match reading.is_debezium {
+        true => Kind::Keyed { primary_key: vec![0] },
+        false => Kind::Stream { shard_by: None },
+    });
+    for some in (1..=cases.len()).flat_map(|count| cases.windows(count)) {
+        let (records, expected): (Vec<_>, Vec<_>) = some.iter().copied().unzip();
+        let Decoded { runs, rejects } = reading.decode(&table, schemas, &records).unwrap();
+        let mut found = Vec::new();
+        for (op, rows) in runs {
+            WriteBuilder::new().push(&table, op, &rows).unwrap();
+            found.extend((0..rows.num_rows()).map(|row| {
+                let texts = rows.columns().iter().map(|it| array_value_to_string(it, row).unwrap());
+                let texts = Vec::from_iter(texts);
+                if op == Op::Remove { format!("-{}", texts[0]) } else { texts.join("|") }
+            }));
+        }
+        rejects.iter().for_each(|(at, error)| found.insert(*at, error.code.as_str().into()));
+        assert_eq!(found, expected, "{rejects:?}");
+    }
+}
+
+#[test]
+fn json_is_read_as_copy_would_read_its_values() {
+    let cases = [
+        (
+            r#"{"meter_id":1,"ts":"2027-01-08T12:00:00+01:00","kwh":1.999}"#,
+            "1|2027-01-08T11:00:00Z|2.00|",
+        ),
+        (r#"{"meter_id":1.9}"#, "22P02"),
+        (r#"{"note":"a\n\u00e9","MeterId":2.0,"other":[]}"#, "2|||a\né"),
+        (r#"{"meter_id":1"#, "22P02"),
+        ("2}", "22P02"),
+        (r#"{"meter_id":1}{"meter_id":2}"#, "22P02"),
+        ("\u{feff} {\"meter_id\":\"3\",\"note\":{\"a\": 1},\"kwh\":null}\r\n", "3|||{\"a\": 1}"),
+        (r#"{"note":"no meter"}"#, "23502"),
+        (r#"{"meter_id":1,"meterId":2}"#, "42701"),
+        (r#"{"note":"x","meter_id":1,"ts":1800000000}"#, "22007"),
+        (r#"{"meter_id":1,"note":"\u0000"}"#, "22021"),
+        ("\0\0\0\0\x07{\"meter_id\":4}", "4|||"),
+        ("{}", "42703"),
+        ("", "22P02"),
+    ];
+    let mut cases = Vec::from(cases.map(|(text, row)| (value(text), row)));
+    cases.insert(3, (Record::new(Some(br#"{"meter_id":1}"#), None), "22000"));
+    check(&plain(Format::Json), &AvroSchemas::default(), &cases);
+
+    let seconds = Reading { time_unit: Some(TimeUnit::Second), ..plain(Format::Json) };
+    let cases = [
+        (value(r#"{"meter_id":1,"ts":1800000000.000001}"#), "1|2027-01-15T08:00:00.000001Z||"),
+        (value(r#"{"meter_id":1,"ts":-1}"#), "1|1969-12-31T23:59:59Z||"),
+        (value(r#"{"meter_id":1,"ts":1e999}"#), "22008"),
+    ];
+    check(&seconds, &AvroSchemas::default(), &cases);
+}
+
+#[test]
+fn a_csv_record_is_exactly_one_row() {
+    let format = vec![("format".into(), copy::Columns::Listed(vec!["csv".into()]))];
+    let options = Arc::new(copy::Options::new(format, true).unwrap());
+    let cases = [
+        ("\u{feff}a,1\r\n", "1|||a"),
+        ("\"open,2", "22P04"),
+        ("\"x\ny\",3", "3|||x\ny"),
+        ("a,4\nb,5\n", "22P04"),
+        ("lost,x", "22P02"),
+        ("\\.", "22P04"),
+        ("a,", "23502"),
+        (",6\n", "6|||"),
+    ];
+    let reading = plain(Format::Csv { options, columns: vec!["note".into(), "meter_id".into()] });
+    check(&reading, &AvroSchemas::default(), &cases.map(|(text, row)| (value(text), row)));
+}
+
+#[test]
+fn change_events_keep_their_order_and_their_types() {
+    let fields = json!([
+        {"field": "ts", "type": "int64", "name": "io.debezium.time.MicroTimestamp"},
+        {"field": "kwh", "name": "org.apache.kafka.connect.data.Decimal", "parameters": {"scale": "2"}},
+    ]);
+    let event = json!({"op": "u", "after": {"meter_id": 1, "ts": 1_000_000, "kwh": "1234"}});
+    let typed =
+        json!({"schema": {"fields": [{"field": "after", "fields": fields}]}, "payload": event});
+    let (event, typed) = (event.to_string(), typed.to_string());
+    let cases = [
+        (value(r#"{"op":"r","before":null,"after":{"meter_id":1,"kwh":2.5}}"#), "1||2.50|"),
+        (value(&typed), "1|1970-01-01T00:00:01Z|-26588.24|"),
+        (value(&event), "22000"),
+        (value(r#"{"op":"d","before":{"meter_id":1,"kwh":"?"},"after":null}"#), "-1"),
+        (Record::new(Some(br#"{"meter_id":1}"#), None), "-1"),
+        (value(r#"{"op":"d","before":null}"#), "22000"),
+        (value(r#"{"op":"d","before":{"meter_id":null}}"#), "23502"),
+        (value(r#"{"op":"t"}"#), "0A000"),
+        (
+            value(r#"{"op":"u","after":{"meter_id":1,"note":"__debezium_unavailable_value"}}"#),
+            "22000",
+        ),
+        (value(r#"{"op":"c","after":{"meter_id":1}}"#), "1|||"),
+    ];
+    check(&Reading { is_debezium: true, ..plain(Format::Json) }, &AvroSchemas::default(), &cases);
+}
+
+#[test]
+fn avro_follows_each_records_schema_and_never_joins_two() {
+    let record = |name, fields| json!({"type": "record", "name": name, "fields": fields});
+    let id = json!({"name": "meterId", "type": "long"});
+    let decimal = json!({"type": "bytes", "logicalType": "decimal", "precision": 9, "scale": 3});
+    let wide = json!([
+        id,
+        {"name": "ts", "type": {"type": "long", "connect.name": "io.debezium.time.Timestamp"}},
+        {"name": "kwh", "type": ["null", decimal]},
+        {"name": "note", "type": {"type": "array", "items": "int"}},
+    ]);
+    let narrow = record("Narrow", json!([id, {"name": "note", "type": "string"}]));
+    let event = json!([
+        {"name": "before", "type": ["null", narrow]},
+        {"name": "after", "type": ["null", "Narrow"]},
+        {"name": "op", "type": "string"},
+    ]);
+    let mut schemas = AvroSchemas::default();
+    schemas.add(1, narrow);
+    schemas.add(2, record("Wide", wide));
+    schemas.add(3, record("Event", event));
+    let cases = [
+        (value(b"\0\0\0\0\x01\x02\x02a"), "1|||a"),
+        (value(b"\0\0\0\0\x01\x02\x10a"), "22000"),
+        (value(b"\0\0\0\0\x01\x04\x02b"), "2|||b"),
+        (value(b"\0\0\0\0\x01\x04\x02b\0\0\0\0\x01"), "22000"),
+        (value(b"\0\0\0\0\x01\x04\x02\xff"), "22000"),
+        (value(b"\0\0\0\0\x01\x80\x80\x80\x80\x20\0"), "22003"),
+        (
+            value(b"\0\0\0\0\x02\x06\xd0\x0f\x02\x04\x07\xcf\x02\x0e\0"),
+            "3|1970-01-01T00:00:01Z|2.00|[7]",
+        ),
+        (value(b"\0\0\0\0\x09\x02"), "22000"),
+        (value("{}"), "22000"),
+    ];
+    check(&plain(Format::Avro), &schemas, &cases);
+    let events = [
+        (value(b"\0\0\0\0\x03\0\x02\x02\x02a\x02c"), "1|||a"),
+        (value(b"\0\0\0\0\x03\x02\x02\x02a\0\x02d"), "-1"),
+        (value(b"\0\0\0\0\x03\0\0\x02u"), "22000"),
+        (Record::new(Some(b"\0\0\0\0\x01\x04\0"), None), "-2"),
+    ];
+    check(&Reading { is_debezium: true, ..plain(Format::Avro) }, &schemas, &events);
+}

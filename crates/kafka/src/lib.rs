@@ -1,0 +1,28 @@
+//! Sources: reading Kafka's topics into tables, each record once.
+//!
+//! Each partition of a topic belongs to one region, and the node that leads the region reads it. A
+//! write has the rows, the rejected records and the offsets, and the region saves it only if it
+//! continues the last. So no consumer group is needed, and a reader can be stopped anywhere.
+//!
+//! | module | job |
+//! |---|---|
+//! | `options` | what a statement's options mean |
+//! | `topic`, `registry` | the clients of the brokers and of a schema registry |
+//! | `commands` | `CREATE`, `ALTER` and `DROP SOURCE` |
+//! | `running` | which readers this node runs |
+//! | `reader` | from one region's partitions to its writes |
+//! | `rejects` | the table of the records that cannot be read |
+//! | `status` | `system.sources` and the metrics |
+
+mod commands;
+mod options;
+mod reader;
+mod registry;
+mod rejects;
+mod running;
+mod status;
+mod topic;
+
+pub use commands::{Action, Command};
+pub use running::Sources;
+pub use status::Totals;

@@ -1,0 +1,182 @@
+//! From the partitions of one region to its writes. The next is made while the last is saved.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use itertools::Itertools;
+use tidemark_base::{RegionId, Reservation, Result, env};
+use tidemark_catalog::{Offsets, Op};
+use tidemark_ingest::records::{self, AvroSchemas, Reading, schema_id};
+use tidemark_node::{Cutoff, Node};
+use tidemark_storage::{Advance, OffsetStep, Write, WriteBuilder};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+
+use crate::options::SourceOptions;
+use crate::registry::Registry;
+use crate::rejects;
+use crate::running::Context;
+use crate::status::Health;
+use crate::topic::{Cursor, Record, Topic};
+
+/// A fetch takes this share of the memory for writes, within these bounds.
+const FETCHES_PER_BUDGET: usize = 128;
+const FETCH_BYTES: (usize, usize) = (128 << 10, 2 << 20);
+/// A reader that has caught up writes twice in an epoch, within these bounds.
+const PERIOD: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(500));
+/// After so many records, a reader waits until an epoch has the ones before those. So a long topic
+/// is read no faster than the views take it in, and stays in Kafka meanwhile.
+const MAX_RECORDS_AHEAD: u64 = 250_000;
+
+/// A write that is ready to be saved.
+struct Batch {
+    write: Write,
+    records: u64,
+    rejects: u64,
+    _memory: Reservation,
+}
+
+struct Fetcher {
+    context: Arc<Context>,
+    reading: Arc<Reading>,
+    registry: Option<Registry>,
+    cursor: Cursor,
+    fetch_bytes: usize,
+    /// What the region will have once the writes so far are saved.
+    saved: Offsets,
+}
+
+/// Ends only with an error.
+pub async fn run(
+    context: Arc<Context>,
+    region: RegionId,
+    partitions: Vec<u32>,
+    health: Arc<Health>,
+) -> Result<()> {
+    let Context { node, source, counts, .. } = &*context;
+    check_unfenced(&context)?;
+    let SourceOptions { address, reading, registry } = SourceOptions::new(&source.options)?;
+    let (topic, registry) = (Topic::connect(&address).await?, registry.as_ref().map(Registry::new));
+    let saved = node.offsets_in(region, source.id)?;
+    let positions = partitions.iter().map(|&it| (it, source.next_offset(it, &saved))).collect();
+    let fetch_bytes = node.write_budget().limit_bytes() / FETCHES_PER_BUDGET;
+    let fetch_bytes = fetch_bytes.clamp(FETCH_BYTES.0, FETCH_BYTES.1);
+    let mut fetcher = Fetcher {
+        context: context.clone(),
+        reading: Arc::new(reading),
+        registry: registry.transpose()?,
+        cursor: topic.read(source.topic_id, positions, fetch_bytes).await?,
+        fetch_bytes,
+        saved,
+    };
+    let (sender, mut batches) = mpsc::channel(1);
+    let fetch = async {
+        let mut due = Instant::now();
+        while let Ok(place) = sender.reserve().await {
+            sleep_until(due).await;
+            place.send(fetcher.next(&mut due).await?);
+        }
+        Ok(())
+    };
+    let save = async {
+        let (mut awaited, mut records_since) = (None, 0);
+        while let Some(batch) = batches.recv().await {
+            if let Some(Batch { write, records, rejects, _memory }) = batch {
+                let at = node.save_in(region, write).await?;
+                counts.records.fetch_add(records, Relaxed);
+                counts.rejects.fetch_add(rejects, Relaxed);
+                records_since += records;
+                if records_since >= MAX_RECORDS_AHEAD {
+                    node.snapshot(awaited.replace(at).as_slice()).await?;
+                    records_since = 0;
+                }
+            }
+            health.succeed();
+        }
+        Ok(())
+    };
+    tokio::try_join!(fetch, save).map(drop)
+}
+
+/// After `recover` has fenced a table, its rows and the offsets may disagree.
+fn check_unfenced(Context { node, source, .. }: &Context) -> Result<()> {
+    node.known_catalog().get(source.table)?.fence_error().map_or(Ok(()), Err)
+}
+
+fn period(node: &Node) -> Duration {
+    let epoch = node.known_record().map(|it| it.committed_at.since(it.now()));
+    (epoch.unwrap_or_default() / 2).clamp(PERIOD.0, PERIOD.1)
+}
+
+fn bytes_of(record: &Record) -> records::Record<'_> {
+    records::Record::new(record.key.as_deref(), record.value.as_deref())
+}
+
+impl Fetcher {
+    /// The next write, if there is anything to save, and when to ask for another.
+    async fn next(&mut self, due: &mut Instant) -> Result<Option<Batch>> {
+        let (records, context) = (self.cursor.fetch().await?, self.context.clone());
+        let Context { node, source, .. } = &*context;
+        let step = |(&partition, &to): (&u32, &u64)| {
+            let has_moved = to > source.next_offset(partition, &self.saved);
+            has_moved.then(|| OffsetStep { partition, from: self.saved.insert(partition, to), to })
+        };
+        let steps = Vec::from_iter(self.cursor.positions.iter().filter_map(step));
+        if steps.is_empty() {
+            return Ok(None);
+        }
+        let bytes: usize = records.iter().filter_map(Record::serialized_value_size).sum();
+        if bytes < self.fetch_bytes / 2 {
+            *due = Instant::now() + period(node);
+        }
+        if let Some(registry) = &mut self.registry {
+            let ids = records.iter().filter_map(|record| schema_id(&bytes_of(record)));
+            let ids = BTreeSet::from_iter(ids.dedup());
+            registry.learn(ids).await?;
+        }
+        let (budget, held_bytes) = (node.write_budget(), 2 * bytes + size_of_val(&*records));
+        let memory = budget.reserve(held_bytes.min(budget.limit_bytes() / 4)).await?;
+        let schemas = self.registry.as_ref().map(|it| it.schemas.clone()).unwrap_or_default();
+        let (reading, advance) = (self.reading.clone(), Advance { source: source.id, steps });
+        let encode = move || encode(&context, (&reading, &schemas), &records, memory);
+        let mut batch = env::blocking(|| env::contain(encode)).await?;
+        batch.write.advance = Some(advance);
+        Ok(Some(batch))
+    }
+}
+
+fn encode(
+    context: &Context,
+    (reading, schemas): (&Reading, &AvroSchemas),
+    records: &[Record],
+    mut memory: Reservation,
+) -> Result<Batch> {
+    let (Context { node, source, .. }, catalog) = (context, context.node.known_catalog());
+    let (table, mut builder) = (catalog.get(source.table)?, WriteBuilder::new());
+    check_unfenced(context)?;
+    let decoded = reading.decode(table, schemas, &records.iter().map(bytes_of).collect_vec())?;
+    node.check_room_for_segments(table)?;
+    for (op, rows) in &decoded.runs {
+        node.check_room_for_rows(rows)?;
+        node.known_record().map(|epoch| Cutoff::count_expired(table, rows, &epoch)).transpose()?;
+        builder.push(table, *op, rows)?;
+    }
+    let rejected =
+        decoded.rejects.into_iter().map(|(at, error)| (&records[at], error)).collect_vec();
+    if !rejected.is_empty() {
+        let table = catalog.get(source.rejects)?;
+        builder.push(table, Op::Insert, &rejects::rows(table, &source.name, &rejected)?)?;
+    }
+    memory.resize(builder.memory_bytes());
+    let mut write = builder.finish();
+    // A record may have a field for a column that this node has yet to hear of.
+    write.bindings.insert(table.id, Some(table.columns.len()));
+    Ok(Batch {
+        write,
+        records: records.len() as u64,
+        rejects: rejected.len() as u64,
+        _memory: memory,
+    })
+}

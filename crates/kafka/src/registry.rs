@@ -1,0 +1,131 @@
+//! The client of a schema registry that speaks Confluent's protocol.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use itertools::Itertools;
+use reqwest::{Certificate, Client, redirect};
+use serde_json::Value;
+use tidemark_base::{Code, Error, Result};
+use tidemark_ingest::records::AvroSchemas;
+
+use crate::options::RegistryAddress;
+
+const PATIENCE: Duration = Duration::from_secs(10);
+const MAX_REPLY_BYTES: usize = 4 << 20;
+const MAX_REFERENCES: usize = 256;
+/// The registry's code for an id that it does not have.
+const SCHEMA_NOT_FOUND: u32 = 40403;
+
+pub struct Registry {
+    address: RegistryAddress,
+    client: Client,
+    pub schemas: AvroSchemas,
+}
+
+fn failure(error: impl std::error::Error) -> Error {
+    let mut causes =
+        std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source());
+    refusal(causes.join(": "))
+}
+
+fn refusal(cause: impl std::fmt::Display) -> Error {
+    Code::IO_ERROR.error(format!("the schema registry: {cause}"))
+}
+
+impl Registry {
+    pub fn new(address: &RegistryAddress) -> Result<Self> {
+        let mut builder = Client::builder().timeout(PATIENCE).redirect(redirect::Policy::none());
+        let is_public = address.url.scheme() == "https" && address.authority.is_none();
+        builder = builder.no_proxy().tls_built_in_root_certs(is_public);
+        let authority = address.authority.as_deref().unwrap_or_default();
+        for certificate in Certificate::from_pem_bundle(authority.as_bytes()).map_err(failure)? {
+            builder = builder.add_root_certificate(certificate);
+        }
+        let client = builder.build().map_err(failure)?;
+        Ok(Self { address: address.clone(), client, schemas: AvroSchemas::default() })
+    }
+
+    /// Fails unless it answers as a registry does.
+    pub async fn check(&self) -> Result<()> {
+        self.get(&["schemas", "types"]).await.map(drop)
+    }
+
+    /// Fetches those of some schemas that are new. One that the registry denies having is left out,
+    /// which rejects its records. Any other failure is an error, so that they are read again.
+    pub async fn learn(&mut self, ids: BTreeSet<u32>) -> Result<()> {
+        for id in ids {
+            // A registry's ids are signed.
+            if !self.schemas.has(id)
+                && i32::try_from(id).is_ok()
+                && let Some(reply) = self.get(&["schemas", "ids", &id.to_string()]).await?
+                && reply["schemaType"].as_str().is_none_or(|kind| kind == "AVRO")
+            {
+                let mut schema = schema_in(&reply)?;
+                inline(&mut schema, &mut self.references(reply).await?);
+                self.schemas.add(id, schema);
+            }
+        }
+        Ok(())
+    }
+
+    /// The schemas that one refers to, and those that they do, by their names.
+    async fn references(&self, reply: Value) -> Result<BTreeMap<String, Value>> {
+        let (mut named, mut unread) = (BTreeMap::new(), vec![reply]);
+        while let Some(reply) = unread.pop() {
+            for reference in reply["references"].as_array().cloned().unwrap_or_default() {
+                let [name, subject] =
+                    ["name", "subject"].map(|it| reference[it].as_str().unwrap_or(""));
+                if named.contains_key(name) || named.len() == MAX_REFERENCES {
+                    continue;
+                }
+                let version = reference["version"].to_string();
+                let reply = self.get(&["subjects", subject, "versions", &version]).await?;
+                let reply = reply.ok_or_else(|| refusal(format!("it lacks the schema {name}")))?;
+                named.insert(name.to_owned(), schema_in(&reply)?);
+                unread.push(reply);
+            }
+        }
+        Ok(named)
+    }
+
+    async fn get(&self, path: &[&str]) -> Result<Option<Value>> {
+        let mut url = self.address.url.clone();
+        url.path_segments_mut().expect("it is HTTP").pop_if_empty().extend(path);
+        let mut request = self.client.get(url);
+        if let Some((user, password)) = &self.address.login {
+            request = request.basic_auth(user, Some(password));
+        }
+        let (mut response, mut body) = (request.send().await.map_err(failure)?, Vec::new());
+        while let Some(chunk) = response.chunk().await.map_err(failure)? {
+            body.extend_from_slice(&chunk);
+            if body.len() > MAX_REPLY_BYTES {
+                return Err(refusal("its reply is too long"));
+            }
+        }
+        match (serde_json::from_slice::<Value>(&body), response.status()) {
+            (Ok(reply), _) if reply["error_code"] == SCHEMA_NOT_FOUND => Ok(None),
+            (reply, status) if status.is_success() => reply.map(Some).map_err(failure),
+            (_, status) => Err(refusal(format!("{status} for /{}", path.join("/")))),
+        }
+    }
+}
+
+fn schema_in(reply: &Value) -> Result<Value> {
+    serde_json::from_str(reply["schema"].as_str().unwrap_or_default()).map_err(failure)
+}
+
+/// Puts each named schema in the place where a type first names it.
+fn inline(of: &mut Value, named: &mut BTreeMap<String, Value>) {
+    if let Value::String(name) = of {
+        let is_meant = |full: &&String| *full == name || full.rsplit('.').next() == Some(name);
+        let full = named.keys().find(is_meant).cloned();
+        full.and_then(|it| named.remove(&it)).into_iter().for_each(|schema| *of = schema);
+    }
+    if let Value::Array(items) = of {
+        return items.iter_mut().for_each(|item| inline(item, named));
+    }
+    for key in ["type", "fields", "items", "values"] {
+        of.get_mut(key).into_iter().for_each(|inner| inline(inner, named));
+    }
+}

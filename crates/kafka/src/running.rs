@@ -1,0 +1,184 @@
+//! Which readers a node runs: one for each source and each region that it leads.
+//!
+//! Whatever fails starts afresh, from the offsets that its region has.
+
+use std::collections::BTreeMap;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use tidemark_base::{Error, RegionId, RelationId, Result};
+use tidemark_catalog::Source;
+use tidemark_node::Node;
+use tokio::sync::OnceCell;
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::options::SourceOptions;
+use crate::reader;
+use crate::status::{Counts, Health};
+use crate::topic::Topic;
+
+/// How often a node looks for new sources and leaderships.
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// How often it asks the brokers for new partitions. Each node of the cluster adds to that.
+const DESCRIBE_EVERY: Duration = Duration::from_secs(2);
+const DESCRIBE_PAUSE_PER_NODE: Duration = Duration::from_millis(50);
+
+/// The sources of one node.
+pub struct Sources {
+    pub(crate) node: Arc<Node>,
+    pub(crate) running: Mutex<BTreeMap<RelationId, Running>>,
+    pub(crate) counts: Arc<Counts>,
+}
+
+/// What a source's tasks on one node share.
+pub(crate) struct Context {
+    pub node: Arc<Node>,
+    pub source: Arc<Source>,
+    pub counts: Arc<Counts>,
+    /// For questions. Each reader has its own.
+    topic: OnceCell<Topic>,
+    /// As last seen: how many partitions there are, and the lag of those that are read here.
+    pub seen: Mutex<(u32, u64)>,
+}
+
+pub(crate) struct Running {
+    pub context: Arc<Context>,
+    /// That of the catalog. A recovery begins another, and may take offsets back.
+    era: u64,
+    watcher: Task,
+    /// Each with its partitions.
+    readers: BTreeMap<RegionId, (Vec<u32>, Task)>,
+}
+
+/// Work that is repeated whenever it fails, until this is dropped.
+pub(crate) struct Task {
+    pub health: Arc<Health>,
+    _handle: AbortOnDropHandle<()>,
+}
+
+impl Task {
+    pub fn start<F>(name: String, work: impl Fn(Arc<Health>) -> F + Send + 'static) -> Self
+    where
+        F: Future<Output = Result<()>> + Send,
+    {
+        let health = Arc::new(Health::default());
+        let own = health.clone();
+        let repeat = async move {
+            loop {
+                let outcome = AssertUnwindSafe(work(own.clone())).catch_unwind();
+                match outcome.await.unwrap_or_else(|_| Err(Error::internal("it has panicked"))) {
+                    Ok(()) => return,
+                    Err(error) => sleep(own.fail(&name, error)).await,
+                }
+            }
+        };
+        Self { health, _handle: AbortOnDropHandle::new(tokio::spawn(repeat)) }
+    }
+}
+
+impl Sources {
+    pub fn new(node: Arc<Node>) -> Arc<Self> {
+        let sources = Arc::new(Self { node, running: Mutex::default(), counts: Arc::default() });
+        sources.serve_status();
+        sources
+    }
+
+    /// Runs this node's readers until it is dropped.
+    pub fn run(self: Arc<Self>) -> BoxFuture<'static, ()> {
+        struct StopOnDrop(Arc<Sources>);
+        impl Drop for StopOnDrop {
+            fn drop(&mut self) {
+                self.0.running.lock().clear();
+            }
+        }
+        Box::pin(async move {
+            let sources = StopOnDrop(self);
+            loop {
+                sources.0.look();
+                sleep(LOOK_EVERY).await;
+            }
+        })
+    }
+
+    fn look(&self) {
+        let (catalog, mut running) = (self.node.known_catalog(), self.running.lock());
+        let era = catalog.version.era();
+        running
+            .retain(|id, it| it.era == era && catalog.sources.get(id) == Some(&it.context.source));
+        for source in catalog.sources.values().filter(|_| !catalog.is_restoring()) {
+            let start = || Running::start(self.context_for(source), era);
+            running.entry(source.id).or_insert_with(start).follow_leaders();
+        }
+    }
+
+    pub(crate) fn context_for(&self, source: &Arc<Source>) -> Arc<Context> {
+        let (node, source, counts) = (self.node.clone(), source.clone(), self.counts.clone());
+        Arc::new(Context { node, source, counts, topic: OnceCell::new(), seen: Mutex::default() })
+    }
+}
+
+impl Running {
+    fn start(context: Arc<Context>, era: u64) -> Self {
+        let own = context.clone();
+        let watcher = Task::start(context.source.name.clone(), move |it| own.clone().watch(it));
+        Self { context, era, watcher, readers: BTreeMap::new() }
+    }
+
+    fn follow_leaders(&mut self) {
+        let partitions = self.context.seen.lock().0;
+        let own = self.context.own_of(partitions);
+        self.readers.retain(|region, (partitions, _)| own.get(region) == Some(partitions));
+        for (region, partitions) in own {
+            self.readers.entry(region).or_insert_with(|| {
+                let (context, own) = (self.context.clone(), partitions.clone());
+                let read = move |health| reader::run(context.clone(), region, own.clone(), health);
+                (partitions, Task::start(self.context.source.name.clone(), read))
+            });
+        }
+    }
+
+    pub fn error(&self) -> Option<Error> {
+        let readers = self.readers.values().map(|(_, task)| task);
+        [&self.watcher].into_iter().chain(readers).find_map(|task| task.health.error())
+    }
+}
+
+impl Context {
+    pub async fn topic(&self) -> Result<&Topic> {
+        let connect =
+            async || Topic::connect(&SourceOptions::new(&self.source.options)?.address).await;
+        self.topic.get_or_try_init(connect).await
+    }
+
+    /// Those of so many partitions whose regions this node leads.
+    fn own_of(&self, partitions: u32) -> BTreeMap<RegionId, Vec<u32>> {
+        let own = |region| (region, self.source.partitions_in(region, partitions).collect_vec());
+        self.node.led_regions().into_iter().map(own).filter(|(_, own)| !own.is_empty()).collect()
+    }
+
+    /// Keeps asking about the topic. A fetch would never say that the brokers are away.
+    async fn watch(self: Arc<Self>, health: Arc<Health>) -> Result<()> {
+        let (topic, source) = (self.topic().await?, &self.source);
+        loop {
+            let partitions = topic.partitions(source.topic_id).await?;
+            self.seen.lock().0 = partitions;
+            let mut lag = 0;
+            for (partition, end) in
+                topic.ends(self.own_of(partitions).into_values().concat()).await?
+            {
+                let saved = self.node.offsets_in(source.region_of(partition), source.id)?;
+                lag += end.saturating_sub(source.next_offset(partition, &saved));
+            }
+            self.seen.lock().1 = lag;
+            health.succeed();
+            sleep(DESCRIBE_EVERY + DESCRIBE_PAUSE_PER_NODE * self.node.live_nodes().len() as u32)
+                .await;
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! A topic at its brokers. Only this module knows the client library.
+//!
+//! The library goes on by itself where a log has been cut or a topic made anew, so each fetch is
+//! checked for both. `journal/kafka.md` lists the cases.
+
+use std::time::Duration;
+
+pub use krafka::ConsumerRecord as Record;
+use krafka::admin::{DescribeTopicsOptions, ListOffsetsOptions, OffsetSpec};
+use krafka::auth::{AuthConfig, TlsConfig};
+use krafka::consumer::{AutoOffsetReset, Consumer, IsolationLevel, TopicPartition};
+use krafka::error::ErrorCode;
+use krafka::{Kafka, KrafkaError};
+use tidemark_base::{Code, Error, Result};
+use tidemark_catalog::Offsets;
+
+use crate::options::{Address, Mechanism, Tls, invalid};
+
+const PATIENCE: Duration = Duration::from_secs(10);
+/// A fetch waits this long for records.
+const FETCH_WAIT: Duration = Duration::from_millis(500);
+/// About the least that a compressed record takes. Those beyond a fetch's count are fetched again.
+const MIN_RECORD_BYTES: usize = 16;
+/// The most that one of a producer's batches may hold once it is decompressed.
+const MAX_BATCH_BYTES: usize = 64 << 20;
+
+pub struct Topic {
+    kafka: Kafka,
+    name: String,
+}
+
+pub struct Description {
+    pub id: [u8; 16],
+    pub partitions: u32,
+}
+
+/// Reads the committed records of some partitions.
+pub struct Cursor {
+    topic: Topic,
+    topic_id: [u8; 16],
+    consumer: Consumer,
+    /// Every record before these has been given out.
+    pub positions: Offsets,
+}
+
+fn failure(error: KrafkaError) -> Error {
+    let code = match error {
+        KrafkaError::Auth { .. } => Code(*b"28000"),
+        KrafkaError::Config { .. } => Code::INVALID_PARAMETER,
+        // Not class 08, which would have a driver give up its own connection.
+        _ => Code::IO_ERROR,
+    };
+    code.error(format!("Kafka: {error}"))
+}
+
+fn security(address: &Address) -> AuthConfig {
+    let login = match address.login.clone() {
+        None => AuthConfig::plaintext(),
+        Some((Mechanism::Plain, (user, password))) => AuthConfig::sasl_plain(user, password),
+        Some((Mechanism::ScramSha256, (user, password))) => {
+            AuthConfig::sasl_scram_sha256(user, password)
+        }
+        Some((Mechanism::ScramSha512, (user, password))) => {
+            AuthConfig::sasl_scram_sha512(user, password)
+        }
+    };
+    let Some(Tls { authority, identity }) = &address.tls else { return login };
+    let tls = match authority.clone() {
+        Some(authority) => TlsConfig::new().with_ca_cert_pem(authority),
+        None => TlsConfig::new().with_native_roots(),
+    };
+    login.with_tls(match identity.clone() {
+        Some((certificate, key)) => tls.with_client_cert_pem(certificate, key.into_bytes()),
+        None => tls,
+    })
+}
+
+impl Topic {
+    /// Each has its own connections, since a broker answers those of one in turn.
+    pub async fn connect(address: &Address) -> Result<Self> {
+        let builder = Kafka::builder(&address.brokers).client_id("tidemark");
+        let builder = builder.security(security(address)).connect_timeout(PATIENCE);
+        let kafka = builder.connect().await.map_err(failure)?;
+        Ok(Self { kafka, name: address.topic.clone() })
+    }
+
+    pub async fn describe(&self) -> Result<Description> {
+        let options = DescribeTopicsOptions::default().timeout(PATIENCE);
+        let all = self.kafka.admin().describe_topics([self.name.clone()], options).await;
+        match all.map_err(failure)?.remove(&self.name) {
+            Some(Ok(it)) => {
+                Ok(Description { id: it.topic_id, partitions: it.partitions.len() as u32 })
+            }
+            None
+            | Some(Err(
+                KrafkaError::UnknownTopic { .. }
+                | KrafkaError::Broker { code: ErrorCode::UnknownTopicOrPartition, .. },
+            )) => {
+                Err(Code::UNDEFINED_OBJECT.error(format!("topic \"{}\" does not exist", self.name)))
+            }
+            Some(Err(error)) => Err(failure(error)),
+        }
+    }
+
+    /// How many partitions it has, if it is still the topic with this id.
+    pub async fn partitions(&self, id: [u8; 16]) -> Result<u32> {
+        let found = self.describe().await?;
+        self.check_id(found.id, id).map(|()| found.partitions)
+    }
+
+    fn check_id(&self, found: [u8; 16], expected: [u8; 16]) -> Result<()> {
+        (found == expected).then_some(()).ok_or_else(|| {
+            Code::WRONG_STATE.error(format!(
+                "\"{}\" is another topic than the source was created for; drop the source, and create it again",
+                self.name
+            ))
+        })
+    }
+
+    /// The first offsets that the brokers still have.
+    pub async fn starts(&self, partitions: impl IntoIterator<Item = u32>) -> Result<Offsets> {
+        self.offsets(Vec::from_iter(partitions), OffsetSpec::Earliest).await
+    }
+
+    /// The offsets before which every transaction has ended.
+    pub async fn ends(&self, partitions: impl IntoIterator<Item = u32>) -> Result<Offsets> {
+        self.offsets(Vec::from_iter(partitions), OffsetSpec::Latest).await
+    }
+
+    async fn offsets(&self, partitions: Vec<u32>, which: OffsetSpec) -> Result<Offsets> {
+        let asked = Vec::from_iter(partitions.into_iter().map(|it| (self.partition(it), which)));
+        let options = ListOffsetsOptions::default().read_committed(true).timeout(PATIENCE);
+        let all = self.kafka.admin().list_offsets(asked, options).await.map_err(failure)?;
+        all.into_iter()
+            .map(|(of, it)| Ok((of.partition as u32, it.map_err(failure)?.offset as u64)))
+            .collect()
+    }
+
+    fn partition(&self, number: u32) -> TopicPartition {
+        TopicPartition::new(&self.name, number as i32)
+    }
+
+    /// Fails unless each of these offsets is one from which its partition can be read.
+    pub async fn check_has(&self, offsets: &Offsets) -> Result<()> {
+        let partitions = Vec::from_iter(offsets.keys().copied());
+        let (starts, ends) = (self.starts(partitions.clone()).await?, self.ends(partitions).await?);
+        for (((partition, &next), start), end) in
+            offsets.iter().zip(starts.into_values()).zip(ends.into_values())
+        {
+            if next < start {
+                return Err(Code::WRONG_STATE.error(format!(
+                    "Kafka has dropped offsets {next} to {} of partition {partition}, which have not \
+                     been read; ALTER SOURCE ... ACCEPT goes on without them",
+                    start - 1
+                )));
+            } else if next > end {
+                return Err(invalid(format!(
+                    "partition {partition} ends at offset {end}, before {next}"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Each fetch asks for about `fetch_bytes`.
+    pub async fn read(
+        self,
+        topic_id: [u8; 16],
+        positions: Offsets,
+        fetch_bytes: usize,
+    ) -> Result<Cursor> {
+        self.partitions(topic_id).await?;
+        self.check_has(&positions).await?;
+        let starts =
+            Vec::from_iter(positions.iter().map(|(it, at)| (self.partition(*it), *at as i64)));
+        let records = (fetch_bytes / MIN_RECORD_BYTES) as i32;
+        let consumer = (self.kafka.consumer_without_group())
+            .enable_auto_commit(false)
+            .metrics_push(false)
+            .auto_offset_reset(AutoOffsetReset::None)
+            .isolation_level(IsolationLevel::ReadCommitted)
+            .fetch_max_wait(FETCH_WAIT)
+            .fetch_max_bytes(fetch_bytes as i32)
+            .max_partition_fetch_bytes(fetch_bytes as i32)
+            .max_decompressed_size(MAX_BATCH_BYTES)
+            .max_poll_records(records)
+            .max_buffered_records(records)
+            .initial_offsets(starts);
+        let consumer = consumer.build().await.map_err(failure)?;
+        let partitions = positions.keys().map(|it| *it as i32).collect();
+        consumer.assign(&self.name, partitions).await.map_err(failure)?;
+        Ok(Cursor { topic: self, topic_id, consumer, positions })
+    }
+}
+
+impl Cursor {
+    /// The next records, if some come soon. The positions may move even if none does.
+    pub async fn fetch(&mut self) -> Result<Vec<Record>> {
+        let Self { topic, topic_id, consumer, positions } = self;
+        let fetched = consumer.poll(FETCH_WAIT).await;
+        // This is the library's own copy, by whose id it has fetched.
+        let known = consumer.fetch_metadata(Some(&topic.name)).await.map_err(failure)?;
+        let gone = || Code::RETRY.error("Kafka: the topic is not listed");
+        topic.check_id(known.topics.first().ok_or_else(gone)?.topic_id, *topic_id)?;
+        if let Err(KrafkaError::NoOffset { .. }) = fetched {
+            topic.check_has(positions).await?;
+        }
+        let records = fetched.map_err(failure)?;
+        let is_sequel = |one: &Record, next: &Record| {
+            one.partition == next.partition && one.offset < next.offset
+        };
+        for run in records.chunk_by(is_sequel) {
+            advance(positions, run[0].partition as u32, run[0].offset)?;
+            advance(positions, run[0].partition as u32, run[run.len() - 1].offset + 1)?;
+        }
+        for partition in Vec::from_iter(positions.keys().copied()) {
+            let position = consumer.position(&topic.name, partition as i32).await;
+            advance(positions, partition, position.ok_or_else(gone)?)?;
+        }
+        Ok(records)
+    }
+}
+
+fn advance(positions: &mut Offsets, partition: u32, to: i64) -> Result<()> {
+    match positions.insert(partition, to as u64) {
+        Some(from) if from as i64 <= to => Ok(()),
+        _ => Err(Code::WRONG_STATE
+            .error(format!("Kafka has cut partition {partition} back to offset {to}"))),
+    }
+}

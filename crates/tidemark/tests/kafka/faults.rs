@@ -1,0 +1,153 @@
+//! Each record counts once, whatever fails while records flow.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use nix::sys::signal::Signal;
+
+use crate::broker::{BROKER, Topic, control};
+use crate::*;
+
+const BURST: i32 = 500;
+
+/// Has a cluster read numbers, of which every hundredth comes with a bad record.
+async fn start(arguments: &[&str], topic: &Topic) -> Cluster {
+    let cluster = Cluster::start(arguments).await;
+    let view = "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t";
+    let table = "CREATE TABLE t (n int) WITH (shard_by = 'n')";
+    run(&cluster, &[table, view, &topic.source("format = 'json'")]).await;
+    cluster
+}
+
+/// Sends the numbers from `sent` on for as long as some work takes, and once after it.
+async fn while_sending(topic: &Topic, sent: &mut i32, work: impl Future) {
+    let is_done = Cell::new(false);
+    let send = async {
+        let mut is_last = false;
+        while !std::mem::replace(&mut is_last, is_done.get()) {
+            let bad = |n| (n % 100 == 0).then(|| topic.number(n).value("bad"));
+            topic
+                .send(
+                    (*sent..*sent + BURST)
+                        .flat_map(|n| bad(n).into_iter().chain([topic.number(n)])),
+                )
+                .await;
+            *sent += BURST;
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::join!(send, async {
+        work.await;
+        is_done.set(true);
+    });
+}
+
+async fn check_each_once(cluster: &Cluster, sent: i32) {
+    catch_up(cluster).await;
+    let sql = "SELECT (TABLE v), count(*), count(DISTINCT n), (SELECT count(*) * 100 FROM s_rejects) FROM t";
+    assert_eq!(answer(cluster, sql).await, [format!("{sent} {sent} {sent} {sent}")]);
+}
+
+/// Waits until each partition has been read further.
+async fn await_progress(cluster: &Cluster) {
+    let offsets = async || {
+        let listed = rows(&cluster.connect(0).await, "SELECT offsets FROM system.sources").await;
+        listed.ok()?.pop()
+    };
+    let before = eventually("the offsets are listed", offsets).await;
+    let have_moved =
+        |now: &String| now.split(',').zip(before.split(',')).all(|(now, then)| now != then);
+    eventually("each partition goes on", async || offsets().await.filter(have_moved)).await;
+}
+
+/// Runs a command of the binary without holding up the records.
+async fn command(cluster: &Cluster, arguments: &[&str]) -> String {
+    let mut command = tokio::process::Command::from(harness::tidemark());
+    let output =
+        command.args(arguments).arg("--dir").arg(cluster.dir.path()).output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn nodes_are_killed_and_frozen_and_the_topic_grows() {
+    let _broker = BROKER.read().await;
+    let (mut topic, mut sent) = (Topic::new(6).await, 0);
+    let mut cluster = start(&[], &topic).await;
+    while_sending(&topic, &mut sent, async {
+        await_progress(&cluster).await;
+        cluster.kill(&[1]).await;
+        await_progress(&cluster).await;
+        cluster.restart(1);
+        cluster.await_ready().await;
+        // It wakes with records that another node has saved since.
+        cluster.nodes[2].signal(Signal::SIGSTOP);
+        await_progress(&cluster).await;
+        await_progress(&cluster).await;
+        cluster.nodes[2].signal(Signal::SIGCONT);
+        await_progress(&cluster).await;
+    })
+    .await;
+    topic.grow(17).await;
+    while_sending(&topic, &mut sent, async {
+        await_text(&cluster, "SELECT offsets FROM system.sources", ",16:").await;
+        cluster.kill(&[0, 1, 2]).await;
+        (0..3).for_each(|index| cluster.restart(index));
+        cluster.await_ready().await;
+    })
+    .await;
+    check_each_once(&cluster, sent).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn the_broker_is_killed() {
+    let _broker = BROKER.write().await;
+    let (topic, mut sent) = (Topic::new(3).await, 0);
+    let cluster = start(&["--nodes", "1"], &topic).await;
+    while_sending(&topic, &mut sent, await_progress(&cluster)).await;
+    control("kill");
+    let listed =
+        rows(&cluster.connect(0).await, "SELECT state, lag_records FROM system.sources").await;
+    control("start");
+    assert_eq!(listed.unwrap(), ["failed NULL"]);
+    while_sending(&topic, &mut sent, await_progress(&cluster)).await;
+    check_each_once(&cluster, sent).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_restored_cluster_of_another_size_goes_on_from_its_backup() {
+    let _broker = BROKER.read().await;
+    let (topic, mut sent) = (Topic::new(5).await, 0);
+    let cluster = start(&[], &topic).await;
+    let backup = cluster.dir.path().join("backup").display().to_string();
+    while_sending(&topic, &mut sent, async {
+        await_progress(&cluster).await;
+        command(&cluster, &["backup", &backup]).await;
+    })
+    .await;
+    let restored = Cluster::start(&["--nodes", "1", "--regions", "2"]).await;
+    command(&restored, &["restore", &backup]).await;
+    check_each_once(&restored, sent).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn records_that_a_recovery_has_lost_are_read_again() {
+    let _broker = BROKER.read().await;
+    let (topic, mut sent) = (Topic::new(5).await, 0);
+    let mut cluster = start(&[], &topic).await;
+    while_sending(&topic, &mut sent, await_progress(&cluster)).await;
+    cluster.kill(&[0]).await;
+    cluster.nodes.swap(0, 1);
+    while_sending(&topic, &mut sent, await_progress(&cluster)).await;
+    check_each_once(&cluster, sent).await;
+    cluster.nodes.swap(0, 1);
+    cluster.kill(&[1, 2]).await;
+    cluster.restart(0);
+    eventually("a login", async || harness::connect(&cluster.nodes[0].sql).await.ok()).await;
+    println!("{}", command(&cluster, &["recover", "--accept-data-loss"]).await);
+    check_each_once(&cluster, sent).await;
+}

@@ -1,0 +1,161 @@
+//! Each format, from a topic to a table and its rejects.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use axum::http::{HeaderMap, StatusCode, Uri};
+use axum::{Json, Router};
+use krafka::Record;
+use serde_json::json;
+
+use crate::broker::{BROKER, Topic};
+use crate::*;
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn json_fills_a_table_and_its_views_and_a_bad_record_stops_nothing() {
+    let _broker = BROKER.read().await;
+    let (cluster, topic) = (one_node().await, Topic::new(1).await);
+    let values: [&[u8]; 4] = [
+        br#"{"meterId":1,"ts":1800000000000,"kwh":1.5}"#,
+        br#"{"meter_id":1.5}"#,
+        b"\xff",
+        br#"{"meter_id":2,"kwh":2}"#,
+    ];
+    topic.send(values.map(|it| topic.record(it))).await;
+    let table = "CREATE TABLE t (meter_id int NOT NULL, ts timestamptz, kwh numeric(9,2))";
+    let source = topic.source("format = 'json', time_unit = 'ms'");
+    run(
+        &cluster,
+        &[table, "CREATE MATERIALIZED VIEW v AS SELECT sum(kwh), max(ts) FROM t", &source],
+    )
+    .await;
+    catch_up(&cluster).await;
+    assert_eq!(answer(&cluster, "TABLE v").await, ["3.50 2027-01-15 08:00:00+00"]);
+    let rejects = "SELECT source, kafka_offset, code, value FROM s_rejects ORDER BY 2";
+    assert_eq!(
+        answer(&cluster, rejects).await,
+        [r#"s 1 22P02 {"meter_id":1.5}"#, r"s 2 22021 \xff"]
+    );
+    let listed = "SELECT name, state, table_name, offsets FROM system.sources";
+    assert_eq!(answer(&cluster, listed).await, ["s running t 0:4"]);
+    let is_counted =
+        async || (cluster.metric("tidemark_source_rejects_total").await == 2.0).then_some(());
+    eventually("the rejects are counted", is_counted).await;
+    assert_eq!(cluster.metric("tidemark_source_records_total").await, 4.0);
+
+    run(&cluster, &["TRUNCATE t", "ALTER TABLE t ADD note text"]).await;
+    topic.send([topic.record(r#"{"meter_id":3,"note":"new"}"#)]).await;
+    catch_up(&cluster).await;
+    assert_eq!(answer(&cluster, "TABLE t").await, ["3 NULL NULL new"]);
+
+    assert!(refusal(&cluster, &source).await.starts_with("42710"));
+    assert!(refusal(&cluster, "DROP TABLE s_rejects").await.starts_with("2BP01"));
+    let resumed = topic.source("format = 'json', start = '0:3'");
+    run(&cluster, &["DROP SOURCE s", "DROP SOURCE IF EXISTS s", &resumed]).await;
+    catch_up(&cluster).await;
+    assert_eq!(answer(&cluster, "SELECT meter_id FROM t ORDER BY 1").await, ["2", "3", "3"]);
+    run(&cluster, &["DROP TABLE t CASCADE"]).await;
+    assert!(answer(&cluster, listed).await.is_empty());
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn csv_keeps_its_columns_and_its_creators_zone() {
+    let _broker = BROKER.read().await;
+    let (cluster, topic) = (one_node().await, Topic::new(1).await);
+    topic.send([topic.record("0;")]).await;
+    let source = topic.source("format = 'csv', delimiter = ';', start = 'latest'");
+    let table = "CREATE TABLE t (n int, ts timestamptz)";
+    run(&cluster, &[table, "SET timezone = 'Europe/Oslo'", &source, "ALTER TABLE t ADD x int"])
+        .await;
+    topic.send([topic.record("1;2027-01-08 12:00\r\n")]).await;
+    catch_up(&cluster).await;
+    assert_eq!(answer(&cluster, "TABLE t").await, ["1 2027-01-08 11:00:00+00 NULL"]);
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn change_events_keep_a_keyed_table_in_step() {
+    let _broker = BROKER.read().await;
+    let (cluster, topic) = (one_node().await, Topic::new(3).await);
+    let table = "CREATE TABLE t (id int PRIMARY KEY, n numeric NOT NULL, note text NOT NULL)";
+    let view = "CREATE MATERIALIZED VIEW v AS SELECT id, sum(n) FROM t GROUP BY 1";
+    run(&cluster, &[table, view, &topic.source("format = 'json', envelope = 'debezium'")]).await;
+    let (mut random, mut model) = (fastrand::Rng::with_seed(1), std::collections::BTreeMap::new());
+    for _ in 0..4 {
+        let event = |n| {
+            let id = random.i32(0..40);
+            let record = match random.u8(0..4) {
+                0 => topic.record(json!({"op": "d", "before": {"id": id}}).to_string()),
+                1 => Record::tombstone(&topic.name, json!({"id": id}).to_string()),
+                _ => {
+                    model.insert(id, n);
+                    let event = json!({"op": "u", "after": {"id": id, "n": n, "note": ""}});
+                    return topic.record(event.to_string()).partition(id % 3);
+                }
+            };
+            model.remove(&id);
+            record.partition(id % 3)
+        };
+        topic.send((0..200).map(event)).await;
+        catch_up(&cluster).await;
+        let expected = Vec::from_iter(model.iter().map(|(id, n)| format!("{id} {n}")));
+        assert_eq!(answer(&cluster, "SELECT id, n FROM t ORDER BY 1").await, expected);
+        assert_eq!(answer(&cluster, "SELECT * FROM v ORDER BY 1").await, expected);
+    }
+}
+
+/// A schema registry that wants a login, and fails while `is_down`.
+async fn registry(is_down: Arc<AtomicBool>) -> String {
+    let reply = async move |uri: Uri, headers: HeaderMap| {
+        let record = |fields| json!({"type": "record", "name": "R", "fields": fields}).to_string();
+        let n = json!({"name": "n", "type": "long"});
+        let body = match uri.path() {
+            _ if headers.get("authorization").is_none_or(|it| it != "Basic dTpw") => {
+                return (StatusCode::UNAUTHORIZED, Json(json!({})));
+            }
+            _ if is_down.load(SeqCst) => return (StatusCode::NOT_FOUND, Json(json!({}))),
+            "/schemas/types" => json!(["AVRO"]),
+            "/schemas/ids/1" => json!({"schema": record(json!([n]))}),
+            "/schemas/ids/2" => json!({
+                "schema": record(json!([{"name": "phase", "type": ["null", "grid.Phase"]}, n])),
+                "references": [{"name": "grid.Phase", "subject": "phase", "version": 3}],
+            }),
+            "/subjects/phase/versions/3" => {
+                json!({"schema": r#"{"type": "enum", "name": "grid.Phase", "symbols": ["A", "B"]}"#})
+            }
+            _ => return (StatusCode::NOT_FOUND, Json(json!({"error_code": 40403}))),
+        };
+        (StatusCode::OK, Json(body))
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, Router::new().fallback(reply)).into_future());
+    url
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn avro_follows_new_schemas_and_waits_for_a_registry_that_is_away() {
+    let (_broker, is_down) = (BROKER.read().await, Arc::new(AtomicBool::new(false)));
+    let (cluster, topic) = (one_node().await, Topic::new(1).await);
+    let options = format!("format = 'avro', registry = '{}'", registry(is_down.clone()).await);
+    run(&cluster, &["CREATE TABLE t (n int, phase text)"]).await;
+    assert!(refusal(&cluster, &topic.source(&options)).await.contains("401 Unauthorized"));
+    let source = topic.source(&format!("{options}, registry_user = 'u', registry_password = 'p'"));
+    run(&cluster, &[&source]).await;
+    is_down.store(true, SeqCst);
+    let values: [&[u8]; 3] =
+        [b"\0\0\0\0\x01\x02", b"\0\0\0\0\x07\x02", b"\0\0\0\0\x02\x02\x02\x04"];
+    topic.send(values.map(|it| topic.record(it))).await;
+    let listed = "SELECT state, lag_records, error FROM system.sources";
+    await_text(&cluster, listed, "failed 3 the schema registry").await;
+    is_down.store(false, SeqCst);
+    catch_up(&cluster).await;
+    assert_eq!(answer(&cluster, "SELECT * FROM t ORDER BY 1").await, ["1 NULL", "2 B"]);
+    assert_eq!(
+        answer(&cluster, "SELECT error FROM s_rejects").await,
+        ["the registry has no Avro schema 7"]
+    );
+}

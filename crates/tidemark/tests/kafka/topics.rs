@@ -1,0 +1,79 @@
+//! What can happen to a topic.
+
+use krafka::Compression;
+
+use crate::broker::{BROKER, Topic, client};
+use crate::*;
+
+const STATE: &str = "SELECT state, error FROM system.sources";
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn only_committed_transactions_are_read_from_any_offset() {
+    let _broker = BROKER.read().await;
+    let (cluster, topic, mut producers) = (one_node().await, Topic::new(1).await, Vec::new());
+    run(&cluster, &["CREATE TABLE t (n int)", &topic.source("format = 'json'")]).await;
+    for compression in [Compression::Gzip, Compression::Snappy, Compression::Lz4, Compression::Zstd]
+    {
+        let builder = client().await.producer().compression(compression);
+        producers.push(
+            builder.build_transactional(format!("{}-{compression:?}", topic.name)).await.unwrap(),
+        );
+    }
+    let (mut random, mut committed, mut numbers) = (fastrand::Rng::with_seed(1), Vec::new(), 0..);
+    for round in 0..8 {
+        let mut sent = vec![Vec::new(); producers.len()];
+        producers.iter().for_each(|producer| producer.begin().unwrap());
+        for (index, n) in (0..producers.len()).cycle().take(12).zip(&mut numbers) {
+            sent[index].push((producers[index].send(topic.number(n)).await.unwrap().offset, n));
+        }
+        for (producer, sent) in producers.iter().zip(sent) {
+            // The topic ends with aborted ones, which must not count as lag.
+            if random.bool() && round < 7 {
+                producer.commit().await.unwrap();
+                committed.extend(sent);
+            } else {
+                producer.abort().await.unwrap();
+            }
+        }
+    }
+    committed.sort();
+    for start in [0, 5, 13, 38, 70] {
+        if start > 0 {
+            let source = topic.source(&format!("format = 'json', start = '0:{start}'"));
+            run(&cluster, &["DROP SOURCE s", "TRUNCATE t", &source]).await;
+        }
+        catch_up(&cluster).await;
+        let expected = committed.iter().filter(|it| it.0 >= start).map(|it| it.1.to_string());
+        assert_eq!(answer(&cluster, "SELECT n FROM t ORDER BY 1").await, Vec::from_iter(expected));
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn dropped_offsets_and_a_topic_that_is_made_anew_are_errors() {
+    let _broker = BROKER.read().await;
+    let (mut cluster, topic, admin) =
+        (one_node().await, Topic::new(1).await, client().await.admin());
+    topic.send_numbers(0..2).await;
+    run(&cluster, &["CREATE TABLE t (n int)", &topic.source("format = 'json'")]).await;
+    catch_up(&cluster).await;
+    cluster.kill(&[0]).await;
+    topic.send_numbers(2..6).await;
+    admin.delete_records([(topic.partition(0), 5)], Default::default()).await.unwrap();
+    cluster.restart(0);
+    await_text(&cluster, STATE, "failed Kafka has dropped offsets 2 to 4 of partition 0").await;
+    assert_eq!(cluster.metric("tidemark_failed_sources").await, 1.0);
+    assert_eq!(answer(&cluster, "FLUSH; SELECT count(*) FROM t").await, ["2"]);
+    run(&cluster, &["ALTER SOURCE s ACCEPT"]).await;
+    catch_up(&cluster).await;
+
+    admin.delete_topics([&topic.name], Default::default()).await.unwrap();
+    topic.create().await;
+    topic.send_numbers(10..30).await;
+    await_text(&cluster, STATE, "is another topic").await;
+    cluster.kill(&[0]).await;
+    cluster.restart(0);
+    await_text(&cluster, STATE, "is another topic").await;
+    assert_eq!(answer(&cluster, "FLUSH; SELECT n FROM t ORDER BY 1").await, ["0", "1", "5"]);
+}
