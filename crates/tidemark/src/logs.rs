@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use tracing_subscriber::EnvFilter;
 
-const DEFAULT_FILTER: &str = "warn,tidemark=info";
+const DEFAULT_FILTER: &str = "warn,tidemark=info,krafka=off";
 /// Why a node stops is logged whatever the filter.
 const ALWAYS: &str = "tidemark::process=error";
 

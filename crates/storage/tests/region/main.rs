@@ -8,6 +8,7 @@ mod expiry;
 mod guests;
 mod history;
 mod names;
+mod offsets;
 mod pruning;
 mod replies;
 mod rewinding;
@@ -98,7 +99,7 @@ fn entries(write: &Write, name: Option<&str>, sequence: u64) -> Vec<Bytes> {
         catalog: Default::default(),
         oldest_open: 0,
         follows: Default::default(),
-        advance: None,
+        advance: write.advance.clone(),
         misses: write.misses.clone(),
     })
 }
