@@ -38,9 +38,11 @@ class Cluster:
 
 
 @contextmanager
-def start(binary: str, folder: Path, *arguments: str) -> Iterator[Cluster]:
+def start(
+    binary: str, folder: Path, *arguments: str, variables: dict[str, str] | None = None
+) -> Iterator[Cluster]:
     command = [binary, "up", "--port", "0", "--dir", str(folder), *arguments]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=variables) as up:
         try:
             if not any(line.startswith("ready ") for line in up.stdout or []):
                 raise SystemExit("the cluster did not start")

@@ -71,6 +71,8 @@ codes! {
     SHUTTING_DOWN = b"57P01",
     NOT_READY = b"57P03",
     IO_ERROR = b"58030",
+    /// An object of the cold tier is missing or damaged.
+    LOST_OBJECT = b"58P01",
     /// The epoch has left the history.
     EPOCH_TOO_OLD = b"72000",
     INTERNAL = b"XX000",

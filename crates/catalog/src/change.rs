@@ -65,6 +65,7 @@ pub enum Change {
     /// Lifts the fence of a table or view, if it has one.
     Accept(RelationId),
     Source(crate::SourceChange),
+    Cold(crate::ColdChange),
 }
 
 impl Change {
@@ -111,6 +112,13 @@ impl Catalog {
             Change::Cancel(view) if self.is_pending(view) => next.withdraw(view),
             Change::Cancel(_) => {}
             Change::Transaction(step) => next.take_step(step, expired)?,
+            Change::Cold(change) => {
+                next.cold.change(change);
+                // A cluster is given its store before it is restored into.
+                if self.is_blank() && self.version.era() > 0 {
+                    next.blank_at = next.version;
+                }
+            }
             Change::StopMerges => next.stop_merges(),
             Change::Access(author, change) => next.access = self.access_after(author, change)?,
             Change::Truncate(streams) => {

@@ -5,6 +5,7 @@ pub mod access;
 mod change;
 mod clocks;
 mod cohort;
+mod cold;
 mod fencing;
 mod filling;
 mod former_retentions;
@@ -41,6 +42,7 @@ use access::{Access, RoleId};
 pub use change::Change;
 pub use clocks::RetentionClock;
 pub use cohort::{Cohort, Filling, MAX_SLOW_EPOCHS, Omission, SUSPENDED, Slice, ViewReport};
+pub use cold::{ColdChange, ColdSettings};
 pub use filling::{Purpose, Refill};
 pub use former_retentions::FormerRetention;
 pub use history::{Emptying, Expired, Loss};
@@ -106,6 +108,8 @@ pub struct Catalog {
     pub lapsed: Holders,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub sources: BTreeMap<RelationId, Arc<Source>>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub cold: ColdSettings,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -163,6 +167,9 @@ pub struct Relation {
     /// Of a stream: the retentions that it [has had](former_retentions), the oldest first.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub former_retentions: Vec<FormerRetention>,
+    /// Of a stream: the age at which its rows go to the cold store, if there is one.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub cold_after: Option<std::time::Duration>,
 }
 
 /// What a stream's last `TRUNCATE` removed.
@@ -278,6 +285,7 @@ impl Relation {
             clock: RetentionClock::Running,
             oid_id: None,
             former_retentions: Vec::new(),
+            cold_after: None,
         }
     }
 

@@ -65,6 +65,7 @@ impl Catalog {
         let mut kept = Self { origin: None, failures: Default::default(), ..self.clone() };
         kept.truncating.clear();
         kept.renewals.clear();
+        kept.cold = Default::default();
         kept.transactions = Default::default();
         kept.cohorts.retain(|_, cohort| cohort.filling.is_none());
         // Of the rows that a cohort lacks, the backup has only those that a hold keeps.
@@ -168,6 +169,7 @@ impl Catalog {
         self.check_restorable()?;
         let mut next =
             Self { version: self.version.next(), blank_at: self.blank_at, ..backup.clone() };
+        next.cold = self.cold.clone();
         for stream in next.relations.values_mut() {
             // The backup has exactly the rows that the hold kept.
             if let Some(expired_at) = stream.hold.as_ref().map(|hold| hold.expired_at) {

@@ -194,6 +194,10 @@ impl Cluster {
         Ok(cluster)
     }
 
+    pub fn cluster_id(&self) -> tidemark_base::ClusterId {
+        self.identity.cluster
+    }
+
     pub fn id(&self) -> NodeId {
         self.identity.node
     }

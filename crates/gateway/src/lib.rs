@@ -6,6 +6,7 @@
 mod accept;
 mod admission;
 mod batching;
+mod cold;
 mod connection;
 mod flight;
 mod freshness;

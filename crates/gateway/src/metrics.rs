@@ -113,6 +113,9 @@ impl Page {
             "Rows moved to their home regions",
             node.moved_rows() as f64,
         );
+        for (name, help, value) in node.cold_metrics() {
+            self.put(name, help, value as f64);
+        }
         self.put(
             "tidemark_deferred_rows",
             "Rows that wait to be merged into large views",

@@ -17,6 +17,7 @@ use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cluster::{Cluster, Node, metric};
+use crate::cold::ColdFolder;
 use crate::connection::{Connection, Shared};
 use crate::disk::{Damage, copy_folder, damage, files_under};
 use crate::metering::await_deferral;
@@ -75,13 +76,17 @@ pub enum Fault {
     OlderInStorm,
     /// A storm while a node is being removed.
     ReplaceInStorm,
+    /// With `--cold`: all are killed as an object is being written.
+    KillInUpload,
+    /// With `--cold`: every request to the store fails for a while, in which one node is bounced.
+    StoreAway,
 }
 
 impl Fault {
     /// Whether it leaves a majority of every group at work, so that views must stay fresh.
     pub(crate) fn spares_majority(self) -> bool {
         use Fault::*;
-        let others = [KillAll, AllOneEmpty, AllOneOlder, DownThenRestart, KillTwo];
+        let others = [KillAll, AllOneEmpty, AllOneOlder, DownThenRestart, KillTwo, KillInUpload];
         !others.contains(&self) && ![Storm, OlderInStorm, ReplaceInStorm].contains(&self)
     }
 }
@@ -104,6 +109,7 @@ pub(crate) struct Injector<'a> {
     damage: Vec<Damage>,
     /// What each node last said it had moved.
     moved_rows: BTreeMap<usize, u64>,
+    pub cold: Option<ColdFolder>,
 }
 
 fn malformed(error: anyhow::Error) -> Failure {
@@ -119,6 +125,7 @@ impl<'a> Injector<'a> {
             damaged: None,
             damage: Vec::new(),
             moved_rows: BTreeMap::new(),
+            cold: None,
         }
     }
 
@@ -127,6 +134,8 @@ impl<'a> Injector<'a> {
         let deadline = Instant::now() + Duration::from_secs(load.seconds);
         let mut all = Fault::value_variants().to_vec();
         all.retain(|fault| fault.spares_majority() || !load.fresh);
+        let needs_folder = [Fault::KillInUpload, Fault::StoreAway];
+        all.retain(|fault| self.cold.is_some() || !needs_folder.contains(fault));
         for turn in 0.. {
             self.linger(300..1200).await;
             self.count_moves().await;
@@ -181,6 +190,11 @@ impl<'a> Injector<'a> {
             Fault::AllOneOlder => self.crash(&all, node, Disk::Older).await?,
             Fault::DownThenRestart => self.down_then_restart(node, other).await?,
             Fault::KillTwo => self.kill_two(node, other).await?,
+            Fault::KillInUpload => {
+                self.cold()?.await_upload().await?;
+                self.crash(&all, node, Disk::Intact).await?;
+            }
+            Fault::StoreAway => self.take_store_away(node, other).await?,
             Fault::Storm => self.storm().await?,
             Fault::OlderInStorm => {
                 self.crash(&[node], node, Disk::Older).await?;
@@ -192,6 +206,22 @@ impl<'a> Injector<'a> {
         }
         self.await_ready().await?;
         self.note_repairs().await
+    }
+
+    fn cold(&self) -> anyhow::Result<&ColdFolder> {
+        self.cold.as_ref().context("this fault needs --cold, without a URL")
+    }
+
+    async fn take_store_away(&mut self, node: usize, other: usize) -> anyhow::Result<()> {
+        self.cold()?.await_upload().await?;
+        self.shared.note(Action::Strained(Strain::ColdStoreAway));
+        self.cold()?.set_reachable(false)?;
+        self.crash(&[node], node, Disk::Intact).await?;
+        sleep(A_WHILE).await;
+        demand_service(self.shared, other, "without its cold store").await?;
+        self.cold()?.set_reachable(true)?;
+        self.shared.note(Action::Relieved(Strain::ColdStoreAway));
+        self.cold()?.await_upload().await
     }
 
     /// Shows that rows did move. A restart sets a node's count back, so some are missed.

@@ -10,6 +10,7 @@
 mod backups;
 pub mod check;
 mod cluster;
+mod cold;
 mod connection;
 mod cues;
 mod dashboard;

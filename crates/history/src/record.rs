@@ -139,6 +139,7 @@ pub enum Strain {
     ShortMemory,
     /// Others take up a node's connections.
     ManyConnections,
+    ColdStoreAway,
 }
 
 impl Strain {
@@ -148,6 +149,7 @@ impl Strain {
             Self::DamagedFiles => "XX001",
             Self::ShortMemory => "53200",
             Self::ManyConnections => "53300",
+            Self::ColdStoreAway => "58030",
         }
     }
 }

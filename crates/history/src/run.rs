@@ -13,6 +13,7 @@ use tokio::task::JoinSet;
 
 use crate::backups::Backups;
 use crate::cluster::Cluster;
+use crate::cold::{self, ColdFolder};
 use crate::connection::{Addresses, Connection, Shared, epoch_of};
 use crate::faults::{Fault, Injector};
 use crate::loading::Files;
@@ -76,6 +77,9 @@ pub struct Local {
     /// Faults to inject, in this order and again until the time is up [default: drawn from all].
     #[arg(long, value_delimiter = ',')]
     pub faults: Vec<Fault>,
+    /// Has the streams' rows go cold after a second: to this store, or without a URL to a folder.
+    #[arg(long, value_name = "URL")]
+    pub cold: Option<Option<String>>,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -127,7 +131,7 @@ pub async fn drive(
         OptionFuture::from(probes.map(JoinSet::join_all)).await;
         outcome
     };
-    conduct(&shared, load, commands, faults).await?;
+    conduct(&shared, load, None, commands, faults).await?;
     judge(&shared, dir)
 }
 
@@ -146,8 +150,10 @@ pub async fn run_local(
     let commands = commands(binary, Some(dir.join("cluster/secret")), dir, load);
     let shared = Shared::new(Recorder::create(&record_path(dir))?, cluster.addresses());
     let mut injector = Injector::new(&shared, &mut cluster, Rng::with_seed(!load.seed));
+    injector.cold = (local.cold == Some(None)).then(|| ColdFolder::create(dir)).transpose()?;
+    let cold_store = local.cold.clone().flatten().or(injector.cold.as_ref().map(ColdFolder::url));
     let faults = injector.run(&local.faults, load);
-    conduct(&shared, load, Some(commands), faults).await?;
+    conduct(&shared, load, cold_store, Some(commands), faults).await?;
     // A node that has died by itself fails a demand, which the record then holds.
     let _ = injector.demand_no_exit().await;
     drop(cluster);
@@ -176,10 +182,11 @@ fn judge(shared: &Shared, dir: &Path) -> anyhow::Result<Report> {
 async fn conduct(
     shared: &Arc<Shared>,
     load: &Load,
+    cold_store: Option<String>,
     commands: Option<(Backups, Files)>,
     faults: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
-    let first_epoch = set_up(shared).await?;
+    let first_epoch = set_up(shared, cold_store).await?;
     let mut clients = spawn_clients(shared, load, first_epoch);
     let probes = load.fresh.then(|| probing::start(shared, Timing::Refresh));
     if load.short_memory {
@@ -212,10 +219,14 @@ async fn conduct(
     Ok(())
 }
 
-async fn set_up(shared: &Arc<Shared>) -> anyhow::Result<i64> {
+async fn set_up(shared: &Arc<Shared>, cold_store: Option<String>) -> anyhow::Result<i64> {
     let attempt = async || {
         let connection = Connection::open(shared, 0, PATIENCE).await?;
+        if let Some(url) = &cold_store {
+            connection.statement(&format!("ALTER SYSTEM SET cold_store = '{url}'")).await?;
+        }
         for sql in schema::setup_sql() {
+            let sql = if cold_store.is_some() { cold::tiered(sql) } else { sql };
             connection.statement(&sql).await?;
         }
         connection.read(When::Latest, Vec::new()).await

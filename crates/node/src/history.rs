@@ -14,7 +14,7 @@ use tidemark_catalog::{Relation, Slice};
 use tidemark_dataflow::Reader;
 use tidemark_epoch::{Job, compute_off_thread};
 use tidemark_meta::Fed;
-use tidemark_storage::{Amount, Piece, slice_start};
+use tidemark_storage::{Amount, Piece, at_hand_after, slice_start};
 
 use crate::compute::Dataflow;
 use crate::cutoff::{Cutoff, read_unexpired};
@@ -94,8 +94,13 @@ impl Dataflow {
         for (region, end) in unread {
             let (replica, cut) = (self.replicas.region(region)?, last.record.cut(region));
             let pieces = streams.iter().map(|(stream, _)| replica.scan(stream, &cut));
-            let pieces = pieces.collect::<Result<Vec<_>>>()?;
+            let mut pieces = pieces.collect::<Result<Vec<_>>>()?;
             let start = slice_start(pieces.iter().flatten(), end, allowed);
+            // An epoch never waits for the cold store.
+            let start = at_hand_after(pieces.iter_mut().flatten(), start, end)?;
+            if start == end {
+                break;
+            }
             let used = pieces.iter().flatten().map(|piece| piece.amount_within(start, end)).sum();
             let left = allowed.less(used);
             if left.is_none() && !shares.is_empty() {

@@ -8,6 +8,7 @@ mod asking;
 mod backlog;
 pub mod backup;
 mod changes;
+mod cold;
 mod compute;
 mod corrections;
 mod crashes;
@@ -50,6 +51,7 @@ use tidemark_base::{Budget, Code, GroupId, NodeId, Result, Shelf, codec, env, fs
 use tidemark_cluster::{COPIED, Cluster, UNTRACEABLE};
 use tidemark_exchange::{Exchange, Limits};
 use tidemark_net::Net;
+use tidemark_objects::{Cache, Stores};
 use tidemark_replication::{DiskLog, Limits as LogLimits, STOCK_FOLDER};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -99,6 +101,8 @@ pub struct Config {
     pub zone: String,
     pub memory_bytes: usize,
     pub secret: Vec<u8>,
+    /// Without keys for the cold store, it may ask the cloud for those of its machine.
+    pub instance_credentials: bool,
 }
 
 /// Founds a cluster on the node at `address` and all that it knows of. Returns how many those are.
@@ -174,7 +178,7 @@ impl Node {
     /// Starts listening, and joins the cluster in the background.
     /// Replication and its connections run on the runtime `raft`.
     pub async fn start(config: Config, raft: Handle) -> Result<Arc<Self>> {
-        let Config { dir, listen, advertise, join, zone, memory_bytes, secret } = config;
+        let Config { dir, listen, advertise, join, zone, memory_bytes, secret, .. } = config;
         let scratch_dir = dir.join("scratch");
         fs::create_dir(&scratch_dir)?;
         empty_but_for(&scratch_dir, &scratch_dir.join(ARRIVING).join(STOCK_FOLDER))?;
@@ -182,10 +186,17 @@ impl Node {
         let log = open_log(&dir, &budgets).await?;
         let net = Net::bind(&listen, advertise, &secret).await?;
         net.set_raft_runtime(raft);
+        let stores = Stores::new(config.instance_credentials);
+        let cache = Cache::new(
+            stores,
+            scratch_dir.join("cold"),
+            budgets.fetch_bytes,
+            budgets.unsynced.clone(),
+        );
         let node = Arc::new(Self {
             net: net.clone(),
             exchange: Exchange::start(net.clone(), Limits::for_memory(memory_bytes)),
-            replicas: Arc::new(Replicas::new(dir.join(REPLICAS), &budgets)),
+            replicas: Arc::new(Replicas::new(dir.join(REPLICAS), &budgets, cache)),
             budgets,
             crashes: crashes::Crashes::open(&dir)?,
             scratch_dir,
@@ -209,6 +220,7 @@ impl Node {
         node.serve_whole_reads();
         node.serve_sizes();
         node.serve_backups();
+        node.serve_cold();
         node.serve_exchange_stats();
         let is_member = dir.join(IDENTITY).exists();
         let mut joining = Box::pin(node.clone().join(dir, log, zone, join));
@@ -251,7 +263,8 @@ impl Node {
             }
         };
         let cluster = joining.await.unwrap_or_else(|error| env::halt(error));
-        if let Err(error) = env::blocking(move || stamp::renew(&dir)).await {
+        let folder = dir.clone();
+        if let Err(error) = env::blocking(move || stamp::renew(&folder)).await {
             tracing::warn!(%error, "cannot stamp the folder");
         }
         self.cluster.get_or_init(|| cluster.clone());
@@ -269,7 +282,9 @@ impl Node {
         });
         repair::start(cluster.clone(), replicas.clone());
         tokio::spawn(recovery::keep_noting_stalls(cluster.clone(), replicas.clone()));
-        tokio::spawn(upkeep::run(cluster.clone(), replicas, dataflow, reserve));
+        let expirer = Arc::new(corrections::Expirer::new(self.plans.clone(), &self.budgets));
+        tokio::spawn(upkeep::run(cluster.clone(), replicas, dataflow, reserve, expirer.clone()));
+        tokio::spawn(cold::keep_tending(Arc::downgrade(&self), (cluster.clone(), expirer), dir));
         tokio::spawn(corrections::move_strays(Arc::downgrade(&self), cluster.clone()));
         tokio::spawn(backup::keep_founding(Arc::downgrade(&self)));
         self.phase.send_replace(Phase::Open);

@@ -21,6 +21,7 @@ const MAX_SET_ASIDE_BYTES: usize = 512 << 20;
 /// An epoch's groups, parcels and staged changes take many times the encoded rows that it reads.
 const BYTES_PER_READ_BYTE: usize = 256;
 const MAX_READ_BYTES: usize = 192 << 20;
+const MAX_FETCH_BYTES: usize = 256 << 20;
 /// Long rows are held about 15 times over by a node that saves them, flushes them and has them in a view.
 const BYTES_PER_ROW_BYTE: usize = 24;
 /// Each thread that reads, flushes or merges has buffers of its own.
@@ -62,6 +63,8 @@ pub(crate) struct Budgets {
     pub shared_bytes: usize,
     /// The cap on an epoch's width: this node reads about this many encoded bytes for it.
     pub read_bytes: usize,
+    /// The most that is on its way from the cold store.
+    pub fetch_bytes: usize,
     /// The most threads that read for an epoch, and the most that flush and merge.
     pub threads: usize,
 }
@@ -88,6 +91,7 @@ impl Budgets {
             row_bytes: memory_bytes / BYTES_PER_ROW_BYTE,
             shared_bytes,
             read_bytes: MAX_READ_BYTES.min(memory_bytes / BYTES_PER_READ_BYTE),
+            fetch_bytes: MAX_FETCH_BYTES.min(memory_bytes / 32),
             threads: (memory_bytes / BYTES_PER_THREAD).clamp(1, num_cores()),
         }
     }

@@ -10,6 +10,7 @@ use parking_lot::{Mutex, RwLock};
 use tidemark_base::machine::StateMachine;
 use tidemark_base::{Budget, Code, Epoch, Error, GroupId, PartitionId, RegionId, Result, env, fs};
 use tidemark_cluster::Tenant;
+use tidemark_objects::Cache;
 use tidemark_replication::Machines;
 use tidemark_state::Store;
 use tidemark_storage::Region;
@@ -21,6 +22,7 @@ pub(crate) struct Replicas {
     tails: Budget,
     state: Budget,
     unsynced: Budget,
+    pub cache: Arc<Cache>,
     open: RwLock<BTreeMap<GroupId, Replica>>,
     /// Held while folders are set aside, or those are deleted.
     moving: Mutex<()>,
@@ -95,13 +97,14 @@ fn absent(group: GroupId) -> Error {
 }
 
 impl Replicas {
-    pub fn new(dir: PathBuf, budgets: &Budgets) -> Self {
+    pub fn new(dir: PathBuf, budgets: &Budgets, cache: Arc<Cache>) -> Self {
         let (tails, state) = (budgets.tails.clone(), budgets.state.clone());
         Self {
             dir,
             tails,
             state,
             unsynced: budgets.unsynced.clone(),
+            cache,
             open: RwLock::default(),
             moving: Mutex::default(),
         }
@@ -234,7 +237,8 @@ impl Machines for Replicas {
         let folder = self.folder(group)?;
         let (machine, opened): (_, Arc<dyn StateMachine>) = match group {
             GroupId::Region(id) => {
-                let region = Arc::new(Region::open(&folder, id, self.tails.clone())?);
+                let region = Region::open(&folder, id, self.tails.clone())?;
+                let region = Arc::new(region.with_objects(self.cache.clone()));
                 (Machine::Region(id, region.clone()), region)
             }
             GroupId::State(id) => {
@@ -314,7 +318,9 @@ mod tests {
     const GROUPS: [GroupId; 2] = [GroupId::Region(RegionId(0)), GroupId::State(PartitionId(0))];
 
     fn replicas_in(dir: &Path) -> Arc<Replicas> {
-        Arc::new(Replicas::new(dir.into(), &Budgets::within(1 << 30)))
+        let budgets = Budgets::within(1 << 30);
+        let cache = Cache::new(<_>::default(), dir.join("cold"), 0, budgets.unsynced.clone());
+        Arc::new(Replicas::new(dir.into(), &budgets, cache))
     }
 
     fn files_in(dir: &Path) -> Vec<PathBuf> {

@@ -12,6 +12,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use tidemark_base::{codec, fs};
 
 const FILE: &str = "stamp";
+/// There from when a copy is accepted until its cluster has been told.
+const ACCEPTED: &str = "accepted";
 
 fn birth_time(path: &Path) -> Option<Duration> {
     path.metadata().ok()?.created().ok()?.duration_since(UNIX_EPOCH).ok()
@@ -36,4 +38,18 @@ pub fn renew(dir: &Path) -> io::Result<()> {
     file.sync_all()?;
     std::fs::rename(&draft, &path)?;
     fs::sync_parent(&path)
+}
+
+/// Makes a copy an original, though the original may still be in use.
+pub fn accept(dir: &Path) -> io::Result<()> {
+    fs::write_atomically(&dir.join(ACCEPTED), &[])?;
+    renew(dir)
+}
+
+pub(crate) fn was_accepted(dir: &Path) -> bool {
+    dir.join(ACCEPTED).exists()
+}
+
+pub(crate) fn forget_acceptance(dir: &Path) -> io::Result<()> {
+    std::fs::remove_file(dir.join(ACCEPTED))
 }

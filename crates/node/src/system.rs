@@ -28,6 +28,7 @@ pub enum SystemTable {
     SlowWrites,
     SlowEpochs,
     Sources,
+    ColdObjects,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -38,7 +39,7 @@ requests! {
 }
 
 impl SystemTable {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Nodes,
         Self::Regions,
         Self::Epochs,
@@ -50,6 +51,7 @@ impl SystemTable {
         Self::SlowWrites,
         Self::SlowEpochs,
         Self::Sources,
+        Self::ColdObjects,
     ];
 
     /// Its name within the schema `system`.
@@ -66,6 +68,7 @@ impl SystemTable {
             Self::Exchange => "exchange",
             Self::SlowWrites => "slow_writes",
             Self::SlowEpochs => "slow_epochs",
+            Self::ColdObjects => "cold_objects",
         }
     }
 
@@ -141,6 +144,16 @@ impl SystemTable {
                 ("offsets", Text),
                 ("options", Text),
             ],
+            Self::ColdObjects => &[
+                ("table_name", Text),
+                ("region_id", Int),
+                ("url", Text),
+                ("row_count", BigInt),
+                ("bytes", BigInt),
+                ("min_time", TimestampTz),
+                ("max_time", TimestampTz),
+                ("has_deleted_rows", ColumnType::Boolean),
+            ],
             Self::Exchange => &[
                 ("node_id", Int),
                 ("open_channels", BigInt),
@@ -189,6 +202,7 @@ impl Node {
             SystemTable::Epochs => epochs(cluster, listed).await?,
             SystemTable::EpochPins => epoch_pins(cluster, listed).await?,
             SystemTable::EpochErrors => epoch_errors(cluster, listed).await?,
+            SystemTable::ColdObjects => self.cold_objects().await?,
             SystemTable::Exchange => self.exchanges().await,
             SystemTable::SlowWrites | SystemTable::SlowEpochs => self.slow_steps(table).await?,
         };

@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tidemark_base::machine::StateMachine;
 use tidemark_base::{Attempt, Code, Epoch, GroupId, Position, Result, Timestamp};
-use tidemark_cluster::Cluster;
+use tidemark_cluster::{Cluster, News};
 use tidemark_meta::EpochRecord;
 use tidemark_replication::Reserve;
 use tidemark_storage::{Flush, Oldest, decide_entry, settle_entry};
@@ -27,19 +27,16 @@ const SLOW_REGIONS_EVERY: Duration = Duration::from_secs(3);
 const SLOW_REGIONS_BYTES: usize = 2 << 20;
 /// At most one core in this many flushes at a time, and as many merge view state.
 const CORES_PER_WORKER: usize = 4;
-/// The remains of one stream take at most one part in this many of the memory that is shared out.
-const REMAINS_ONE_IN: usize = 64;
 
 pub(crate) async fn run(
     cluster: Arc<Cluster>,
     replicas: Arc<Replicas>,
     dataflow: Arc<Dataflow>,
     reserve: Reserve,
+    expirer: Arc<Expirer>,
 ) {
     let reserve = Arc::new(RwLock::new(reserve));
     let workers = (num_cores() / CORES_PER_WORKER).min(dataflow.budgets.threads).max(2);
-    let remains_bytes = dataflow.budgets.shared_bytes / REMAINS_ONE_IN;
-    let expirer = Arc::new(Expirer::new(dataflow.plans.clone(), remains_bytes));
     // Flushes may queue for memory, and view state must not wait behind them to spill.
     let [for_regions, for_state] =
         [(); 2].map(|()| Crew::new(cluster.clone(), expirer.clone(), reserve.clone(), workers));
@@ -168,6 +165,14 @@ pub(crate) fn num_cores() -> usize {
     *CORES
 }
 
+/// Rows expire only when both the cluster's clock and this node's say so.
+pub(crate) fn oldest_readable(news: &News, current: &EpochRecord) -> Oldest {
+    news.horizon.as_ref().map_or_else(Oldest::default, |horizon| Oldest {
+        epoch: horizon.epoch.min(current.epoch),
+        pinned_at: horizon.pinned_at.min(current.pinned_at).min(Timestamp::now()),
+    })
+}
+
 fn maintain(
     Crew { cluster, expirer, reserve, readable, .. }: &Crew,
     replica: &Replica,
@@ -189,11 +194,7 @@ fn maintain(
             region.maintain(Position(0), &current.catalog, Oldest::default()).map(drop)
         }
         Machine::Region(id, region) => {
-            // Rows expire only when both the cluster's clock and this node's say so.
-            let oldest = horizon.map_or_else(Oldest::default, |horizon| Oldest {
-                epoch: horizon.epoch.min(current.record.epoch),
-                pinned_at: horizon.pinned_at.min(current.record.pinned_at).min(Timestamp::now()),
-            });
+            let oldest = oldest_readable(&known.news, &current.record);
             let leader = cluster.host().status(GroupId::Region(*id)).and_then(|it| it.leader);
             region.expect_shipments(leader.is_some_and(|leader| leader != cluster.id()));
             let expired = expirer.expire((*id, region), current, oldest, replicas);

@@ -27,6 +27,7 @@ async fn start_node(dir: std::path::PathBuf, others: &[Arc<Node>]) -> Arc<Node> 
         join: others.iter().map(|node| node.net().address().into()).collect(),
         zone: "test".into(),
         memory_bytes: 1 << 30,
+        instance_credentials: false,
         secret: SECRET.into(),
     };
     Node::start(config, tokio::runtime::Handle::current()).await.unwrap()

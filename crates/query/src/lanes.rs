@@ -54,6 +54,8 @@ const PARTITION_BYTES: usize = 32 << 20;
 const TRIALS_PER_SCAN: usize = 4;
 /// How many late tasks of a class a node has repeated elsewhere at a time.
 const MAX_REPEATS: usize = 16;
+/// How many threads of a class may wait for the cold store.
+const MAX_FETCHES: usize = 64;
 /// A join's left side is built once for all threads if it is known to be at most this large.
 const SHARED_BUILD_BYTES: usize = 512 << 20;
 
@@ -162,6 +164,7 @@ pub(crate) struct Lane {
     pub(crate) partitions: usize,
     pub(crate) task: Arc<TaskContext>,
     pub(crate) repeats: Semaphore,
+    pub(crate) fetches: Semaphore,
     /// For the gateway's plans, whose joins DataFusion may turn around.
     state: SessionState,
     /// For fragments, on all of the lane's threads or on one.
@@ -272,6 +275,7 @@ impl Lane {
             partitions,
             task: state.task_ctx(),
             repeats: Semaphore::new(MAX_REPEATS),
+            fetches: Semaphore::new(MAX_FETCHES),
             state,
             parallel,
             serial,

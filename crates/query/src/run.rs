@@ -122,7 +122,8 @@ impl Context {
 pub(crate) fn is_transient(error: &Error) -> bool {
     let lost = [Code::CONNECTION_FAILURE, Code::RETRY, Code::NOT_READY, Code::SHUTTING_DOWN];
     lost.contains(&error.code)
-        || [Code::EPOCH_TOO_OLD, Code::CORRUPTED, Code::IO_ERROR].contains(&error.code)
+        || [Code::EPOCH_TOO_OLD, Code::CORRUPTED, Code::IO_ERROR, Code::LOST_OBJECT]
+            .contains(&error.code)
 }
 
 pub(crate) fn task_failed(cause: JoinError) -> Error {
@@ -432,7 +433,7 @@ fn given_up(error: Error, has_sent: bool) -> Error {
     match error.code {
         // No other replica was tried, and one that has not restarted or moved may have the epoch.
         Code::EPOCH_TOO_OLD if has_sent => Code::RETRY.error(format!("one replica says: {error}")),
-        Code::EPOCH_TOO_OLD | Code::CORRUPTED | Code::IO_ERROR => error,
+        Code::EPOCH_TOO_OLD | Code::CORRUPTED | Code::IO_ERROR | Code::LOST_OBJECT => error,
         _ => Code::RETRY.error(format!("the query lost a replica that it was reading: {error}")),
     }
 }

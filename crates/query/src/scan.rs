@@ -14,6 +14,7 @@ use datafusion::logical_expr::Expr;
 use datafusion::physical_plan::ExecutionPlan;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use tidemark_base::stop::RaiseOnDrop;
 use tidemark_base::{Code, Error, GroupId, PartitionId, Position, RegionId, Result, Stop, env};
 use tidemark_catalog::Relation;
 use tidemark_dataflow::{Expiry, Read};
@@ -31,6 +32,8 @@ use crate::{Rows, prune};
 
 /// How far a read of view state runs ahead of its consumer.
 const READ_AHEAD_BATCHES: usize = 2;
+/// A scan fetches about this many objects at a time, and at least two for each of its partitions.
+const OBJECTS_AT_ONCE: usize = 16;
 
 /// Some units of a relation, all of which this node holds.
 pub(crate) struct Scan {
@@ -131,8 +134,10 @@ impl Scan {
             let widest = pieces.iter().map(|(_, piece)| scan.batch_bytes(piece)).max();
             context.workspace.admit(widest.unwrap_or(0), 0).await?;
         }
+        let objects = pieces.iter().filter(|(_, piece)| piece.is_cold()).count();
         let partitions = scan.pile.fill(&context.engine, pieces, context.lane().partitions)?;
-        let open = move |partition| scan.clone().drain(scan.pile.open(partition));
+        let ahead = objects.div_ceil(partitions).clamp(1, (OBJECTS_AT_ONCE / partitions).max(2));
+        let open = move |partition| scan.clone().drain(scan.pile.open(partition), ahead);
         Ok(Leaf::new(schema, partitions, self.estimated_rows, Arc::new(open)))
     }
 }
@@ -167,15 +172,33 @@ impl StreamScan {
         workspace::batch_bytes(rows as usize, bytes, rows as usize)
     }
 
-    /// Decodes on the lane's own threads, and lets other tasks in after each batch.
-    fn drain(self: Arc<Self>, round: usize) -> Rows {
+    /// Decodes on the lane's own threads, and lets other tasks in after each batch. It has `ahead`
+    /// pieces in hand, so that objects are fetched while others are decoded.
+    fn drain(self: Arc<Self>, round: usize, ahead: usize) -> Rows {
         let each = stream::unfold(self, move |scan| async move {
             let (region, piece) = scan.next_piece(round).await?;
             let context = scan.context.clone();
             let failed = move |error| context.replica_failed(GroupId::Region(region), error);
-            Some((yielding(scan.read(&piece).map(move |batch| batch.map_err(&failed))), scan))
+            let rows = |all: Batches| yielding(all.map(move |batch| batch.map_err(&failed)));
+            Some((scan.open(piece).map(rows), scan))
         });
-        each.flatten().boxed()
+        each.buffered(ahead).flatten().boxed()
+    }
+
+    /// An object waits for its store on a thread of its own, which no other query needs.
+    fn open(self: &Arc<Self>, piece: Piece) -> BoxFuture<'static, Batches> {
+        if !piece.is_cold() {
+            return std::future::ready(self.read(&piece)).boxed();
+        }
+        let (scan, stop) = (self.clone(), RaiseOnDrop(Stop::new()));
+        let opened = self.context.lane().spawn(async move {
+            let (context, signal) = (scan.context.clone(), stop.0.clone());
+            let (lane, _stop) = (context.lane(), stop);
+            let _thread = lane.fetches.acquire().await;
+            let read = move || signal.during(|| env::contain(|| Ok(scan.read(&piece))));
+            lane.threads.spawn_blocking(read).await.map_err(crate::run::task_failed)?
+        });
+        opened.map(|all| all.unwrap_or_else(|error| Box::new(std::iter::once(Err(error))))).boxed()
     }
 
     /// A lot that cannot be read here is left out of the ledger, which the gateway then notices.

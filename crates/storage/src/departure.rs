@@ -46,7 +46,7 @@ impl Departure {
         let columns: Vec<_> = (width..width + IDENTITY_COLUMNS).chain(0..width).collect();
         let (mut strays, mut rest_from) = (Strays::default(), None);
         'pieces: for piece in pieces {
-            if is_at_home(piece, stream, key, regions)? {
+            if piece.is_known_home(regions) || is_at_home(piece, stream, key, regions)? {
                 continue;
             }
             for batch in piece.read(stream, &columns, &Filter::default()) {

@@ -13,6 +13,7 @@ use tidemark_base::{
     CatalogVersion, Decision, Epoch, Error, Position, RelationId, Result, Timestamp, codec,
 };
 
+use crate::cold::Step;
 use crate::intents::Intent;
 use crate::name_tables::Tables;
 use crate::names::SavedNames;
@@ -38,6 +39,7 @@ pub(crate) enum Entry {
     Rewind(Rewind),
     RaiseRetention { to: Duration, logged_at: Timestamp },
     LowerRetention { to: Duration, logged_at: Timestamp },
+    Cold { stream: RelationId, version: Position, at: Timestamp, step: Step },
 }
 
 impl Entry {

@@ -3,7 +3,9 @@
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::{Duration, SystemTime};
 
 use tidemark_base::{Code, Error, Result, direct, env};
 
@@ -25,6 +27,7 @@ pub enum Caching {
 pub struct OwnedFile {
     path: PathBuf,
     is_listed: AtomicBool,
+    written_at: OnceLock<Option<SystemTime>>,
 }
 
 impl OwnedFile {
@@ -68,13 +71,13 @@ impl OwnedFile {
 
     /// A file that the manifest on disk names.
     pub fn listed(dir: &Path, name: &str) -> Self {
-        Self { path: dir.join(name), is_listed: true.into() }
+        Self { path: dir.join(name), is_listed: true.into(), written_at: OnceLock::new() }
     }
 
     /// Names are random, so that no replica and no earlier life of this one has used them.
     fn unused(dir: &Path, extension: &str) -> Self {
         let path = dir.join(format!("{:016x}.{extension}", env::random()));
-        Self { path, is_listed: false.into() }
+        Self { path, is_listed: false.into(), written_at: OnceLock::new() }
     }
 
     pub fn path(&self) -> &Path {
@@ -84,6 +87,12 @@ impl OwnedFile {
     /// The same for all links to it.
     pub fn inode(&self) -> Option<u64> {
         self.path.metadata().ok().map(|metadata| metadata.ino())
+    }
+
+    /// How long ago it was written, by this machine's clock.
+    pub fn age(&self) -> Duration {
+        let written = self.written_at.get_or_init(|| self.path.metadata().ok()?.modified().ok());
+        written.and_then(|at| at.elapsed().ok()).unwrap_or_default()
     }
 
     pub fn name(&self) -> String {

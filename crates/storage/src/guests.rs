@@ -13,7 +13,7 @@ use arrow::datatypes::{Int32Type, Int64Type};
 use tidemark_base::{Error, Ordinals, Position, RegionId, RelationId, WriteAt};
 use tidemark_catalog::{Column, ColumnType, Kind, Relation};
 
-use crate::filter::{Condition, Filter};
+use crate::filter::{Condition, Filter, Test, Value};
 use crate::intents::Deleted;
 use crate::scan::{Batches, Piece};
 
@@ -53,6 +53,12 @@ pub(crate) fn column(stream: &Relation, index: usize) -> usize {
 pub(crate) fn filter(stream: &Relation, filter: &Filter) -> Filter {
     let moved = |it: &Condition| Condition { column: column(stream, it.column), ..it.clone() };
     Filter { conditions: filter.conditions.iter().map(moved).collect() }
+}
+
+/// What the guests from one write pass.
+pub(crate) fn filter_of_write(at: WriteAt) -> Filter {
+    let is = |column, value| Condition { column, test: Test::OneOf(vec![Value::Int(value)]) };
+    Filter { conditions: vec![is(0, at.region.0.into()), is(1, at.position.0 as i64)] }
 }
 
 /// Each row's write and ordinal, from the columns of its identity.

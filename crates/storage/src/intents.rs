@@ -44,7 +44,7 @@ pub(crate) struct Tombstone {
     pub ordinals: Ordinals,
     /// Where its intent was logged.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
-    intent: Position,
+    pub intent: Position,
 }
 
 /// One table's tombstones, by the write of their rows.
@@ -92,6 +92,18 @@ impl Intents {
 
     pub fn refuse_before(&mut self, epoch: Epoch) {
         self.oldest_whole = self.oldest_whole.max(epoch);
+    }
+
+    /// The first write of guests that is not yet in every readable epoch, or in none.
+    pub fn first_arrival(&self, table: RelationId) -> Option<Position> {
+        let is_arrival = |logged: &Logged| logged.table == table && logged.rows.is_none();
+        self.logged.iter().find(|(_, logged)| is_arrival(logged)).map(|(position, _)| *position)
+    }
+
+    /// Whether a cut has enacted an intent to delete some of a table's rows that is still open here.
+    pub fn is_deleting(&self, table: RelationId, cut: &Cut) -> bool {
+        let mut enacted = cut.enacted.iter().filter_map(|position| self.logged.get(position));
+        enacted.any(|logged| logged.table == table && logged.rows.is_some())
     }
 
     pub fn has_overdue(&self, pinned_at: Timestamp) -> bool {
@@ -168,7 +180,7 @@ impl Intents {
         });
     }
 
-    fn finalize(&mut self, table: RelationId, epoch: Epoch) {
+    pub fn finalize(&mut self, table: RelationId, epoch: Epoch) {
         self.refuse_before(epoch);
         let last = self.final_epochs.entry(host_of(table).unwrap_or(table)).or_default();
         *last = epoch.max(*last);
@@ -231,6 +243,10 @@ pub(crate) struct Deleted {
 }
 
 impl Deleted {
+    pub fn by_tombstones(tombstones: Option<Arc<Tombstones>>, epoch: Epoch) -> Self {
+        Self { tombstones, epoch, sets: Vec::new() }
+    }
+
     pub fn add(&mut self, rows: Arc<RowSet>) {
         self.sets.push(rows);
     }

@@ -10,12 +10,14 @@
 //! Rows are encoded once, at the gateway, and a replica that applies them only checks the name and
 //! token of their write and appends it to its *tail*, in memory. Epochs pin ranges of the tail.
 //! What a committed epoch has pinned, and is not waiting for a verdict, is later flushed to sorted
-//! Parquet *segments*. A checkpoint is the segments and a copy of the remaining tail.
+//! Parquet *segments*. A checkpoint is the segments and a copy of the remaining tail. Old
+//! segments may go on to the [cold tier](cold).
 //!
 //! `docs/storage-format.md` describes the bytes.
 
 mod bits;
 mod checkpoint;
+mod cold;
 mod dedup;
 mod departure;
 mod entry;
@@ -43,6 +45,7 @@ mod tokens;
 mod upkeep;
 mod write;
 
+pub use cold::{Goal, Listed, Moment, ObjectFile, Objects, Plan, Sweep};
 pub use dedup::{NAME_SLACK, NamesThrough};
 pub use departure::Departure;
 pub use entry::{
@@ -62,7 +65,7 @@ pub use region::{Region, Stats};
 pub use rows::{MAX_ROW_BYTES, Part, column, working_bytes};
 pub use scan::{Batches, Piece};
 pub use ship::Flush;
-pub use slice::{Amount, slice_start};
+pub use slice::{Amount, at_hand_after, slice_start};
 pub use tail::{Advance, OffsetStep, Range, Rewind, Salvage, SavedName, SavedWrite, SourceOffsets};
 pub use tokens::TOKEN_RETENTION;
 pub use upkeep::Oldest;

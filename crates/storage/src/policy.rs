@@ -14,6 +14,7 @@ const FLUSH_ROWS: usize = 1 << 20;
 const FLUSH_BYTES: usize = 32 << 20;
 /// A slow region still checkpoints this often, which bounds its log and the replay after a restart.
 const FLUSH_AGE: Duration = Duration::from_secs(60);
+const MIN_FLUSH_AGE: Duration = Duration::from_secs(1);
 /// A smaller flush costs less to encode again than to send.
 pub const MIN_SHIPPED_ROWS: usize = 1 << 18;
 /// A follower leaves a flush to its leader until it is this many times overdue, or memory is short.
@@ -37,12 +38,15 @@ pub struct Schedule {
     /// The committed end as that wait began.
     pub pinned_earlier: Option<Position>,
     pub expects_shipments: bool,
+    /// The least `cold_after` in force. Rows go cold only once they are flushed.
+    pub cold_after: Option<Duration>,
 }
 
 impl Schedule {
     pub fn new() -> Self {
         let jitter = 0.75 + (env::random() % 1024) as f64 / 2048.0;
-        Self { jitter, waiting_since: None, pinned_earlier: None, expects_shipments: false }
+        let (waiting_since, pinned_earlier, cold_after) = (None, None, None);
+        Self { jitter, waiting_since, pinned_earlier, expects_shipments: false, cold_after }
     }
 
     /// `flushable` is what a flush would free, and `is_dirty` whether a checkpoint would be news.
@@ -57,7 +61,8 @@ impl Schedule {
             (self.waiting_since, self.pinned_earlier) = (None, None);
             return false;
         }
-        let longest = FLUSH_AGE.mul_f64(self.scale(flushable));
+        let age = self.cold_after.map_or(FLUSH_AGE, |it| it.clamp(MIN_FLUSH_AGE, FLUSH_AGE));
+        let longest = age.mul_f64(self.scale(flushable));
         self.is_large(flushable, budget) || now - *self.waiting_since.get_or_insert(now) > longest
     }
 

@@ -16,7 +16,6 @@ use tidemark_base::{Epoch, Error, Ordinals, Position, Result, RowSet, Timestamp,
 use tidemark_catalog::Relation;
 
 use crate::checkpoint::Segments;
-use crate::filter::{Condition, Filter, Test, Value};
 use crate::guests::{self, IDENTITY_COLUMNS};
 use crate::intents::{Deleted, MOVE_LIFE, Tombstone};
 use crate::region::Region;
@@ -84,9 +83,7 @@ impl Round {
 
 /// The segments of guests whose bounds admit a write's rows.
 fn hosts_of(at: WriteAt, segments: &[Arc<Segment>]) -> BTreeSet<usize> {
-    let is = |column, value| Condition { column, test: Test::OneOf(vec![Value::Int(value)]) };
-    let filter =
-        Filter { conditions: vec![is(0, at.region.0.into()), is(1, at.position.0 as i64)] };
+    let filter = guests::filter_of_write(at);
     (0..segments.len()).filter(|&index| segments[index].may_match(&filter, usize::MAX)).collect()
 }
 
@@ -110,17 +107,23 @@ impl Region {
         let has_all_guests = guests::host_of(table.id).is_some()
             && tail.applied >= pinned
             && unflushed().all(|part| part.table != table.id);
+        let cold = tail.restraint(self.id, table.id);
         drop(contents);
 
+        let oldest = cold.as_ref().map_or(oldest, |cold| cold.horizon(&tombstones, oldest));
+        let is_free = |(at, own): &(&WriteAt, &Vec<Tombstone>)| {
+            !cold.as_ref().is_some_and(|cold| cold.keeps(**at, own, oldest))
+        };
         let own = before.tables.get(&table.id).map_or(&[][..], Vec::as_slice);
         let at = |position| WriteAt { region: self.id, position };
         let holders_of = |at: WriteAt| {
             let first = own.partition_point(|segment| segment.info.last < at.position);
             (first..own.partition_point(|segment| segment.info.first <= at.position)).collect()
         };
-        let local = tombstones.range(at(Position(0))..=at(flushed));
+        let local = tombstones.range(at(Position(0))..=at(flushed)).filter(is_free);
         let foreign =
             tombstones.iter().take_while(|_| has_all_guests).filter(|(at, _)| at.region != self.id);
+        let foreign = foreign.filter(is_free);
         let unmovable = Timestamp(oldest.0.saturating_sub(MOVE_LIFE.as_micros() as i64));
         let due = Round::first_due(local, (own, holders_of), oldest).map(|round| (round, oldest));
         let due = due.or_else(|| {
@@ -161,15 +164,19 @@ impl Region {
     }
 }
 
-fn surviving_guests(table: &Relation, rows: &Merged, deleted: &Deleted) -> Result<BooleanBuffer> {
+pub(crate) fn surviving_guests(
+    table: &Relation,
+    rows: &Merged,
+    deleted: &Deleted,
+) -> Result<BooleanBuffer> {
     let identities = (0..IDENTITY_COLUMNS).map(|index| rows.column(table, index));
     Ok(guests::survivors(deleted, &identities.collect::<Result<Vec<_>>>()?))
 }
 
 /// Some of a segment's rows, with the identities that they had.
-struct Survivors<'a> {
-    all: Merged<'a>,
-    kept: BooleanArray,
+pub(crate) struct Survivors<'a> {
+    pub all: Merged<'a>,
+    pub kept: BooleanArray,
 }
 
 impl Source for Survivors<'_> {

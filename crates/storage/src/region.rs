@@ -1,7 +1,7 @@
 //! One replica of a region: its tail and its segments under one lock, and its last checkpoint.
 //!
-//! Every saved row of a stream is in exactly one of the two. The lock is held across no I/O but
-//! the look-up of a write name that may be in a file.
+//! Every saved row of a stream is in exactly one of the two, unless it has gone cold. The lock is
+//! held across no I/O but the look-up of a write name that may be in a file.
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
@@ -18,6 +18,7 @@ use tidemark_base::{
 use tidemark_catalog::Relation;
 
 use crate::checkpoint::{MANIFEST, Saved, Segments};
+use crate::cold::{List, Objects};
 use crate::dedup::NamesThrough;
 use crate::file::Caching;
 use crate::filter::Filter;
@@ -44,6 +45,9 @@ pub struct Region {
     pub(crate) readable: Mutex<Streams>,
     /// No epoch has committed for a while.
     pub(crate) is_stalled: AtomicBool,
+    pub(crate) objects: Option<Arc<dyn Objects>>,
+    /// The lists of objects that readers have been given.
+    pub(crate) held_lists: Mutex<Vec<Weak<List>>>,
 }
 
 pub(crate) struct Disk {
@@ -111,7 +115,14 @@ impl Region {
             scanned_at: Mutex::default(),
             readable: Mutex::default(),
             is_stalled: false.into(),
+            objects: None,
+            held_lists: Mutex::default(),
         })
+    }
+
+    /// Lets it read the rows that have gone cold.
+    pub fn with_objects(self, objects: Arc<dyn Objects>) -> Self {
+        Self { objects: Some(objects), ..self }
     }
 
     pub fn has_checkpoint(dir: &Path) -> std::io::Result<bool> {
@@ -156,6 +167,8 @@ impl Region {
         let own = |id| (id, tail.parts_at(id, cut), tail.intents.deleted(self.id, id, cut));
         let (tables, segments) =
             ([table.id, guests_of(table.id)].map(own), contents.segments.clone());
+        let (cold, start) = (self.hold_list(tail, table.id), table.start_in(self.id));
+        let hot_start = start.max(tail.cold_through(table.id));
         drop(contents);
 
         let mut pieces = Vec::new();
@@ -172,7 +185,16 @@ impl Region {
             });
             let flushed = flushed.map(|segment| Piece::of_segment(self.id, segment, cut.end));
             let all = flushed.chain(Piece::of_tail(self.id, &parts));
-            let visible = all.filter_map(|piece| piece.within(table.start_in(self.id), cut.end));
+            let objects = cold.iter().flat_map(|list| {
+                let own = list.objects[usize::from(of_guests.is_some())].iter();
+                let wanted = own.filter(|object| match &of_guests {
+                    Some(filter) => object.may_match(filter, usize::MAX),
+                    None => object.may_match(filter, table.columns.len()),
+                });
+                wanted.map(|it| Piece::of_object(self.id, self.cold_piece(list, it), cut.end))
+            });
+            let visible = (objects.filter_map(|piece| piece.within(start, cut.end)))
+                .chain(all.filter_map(|piece| piece.within(hot_start, cut.end)));
             let wanted = visible.filter(|piece| piece.may_match(table, filter));
             pieces.extend(wanted.map(|piece| piece.with_deleted(deleted.clone())));
         }

@@ -1,4 +1,4 @@
-//! Pieces of a scan: a segment, or a stretch of the tail.
+//! Pieces of a scan: a segment, an object, or a stretch of the tail.
 //!
 //! A scan's pieces are taken under one lock and never change, so no flush or merge can make a row
 //! appear twice or not at all.
@@ -13,6 +13,7 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use tidemark_base::{Error, Position, RegionId, Result, RowSet, WriteAt};
 use tidemark_catalog::Relation;
 
+use crate::cold::ColdPiece;
 use crate::filter::{Bounds, Condition, Filter, Probe};
 use crate::guests;
 use crate::intents::Deleted;
@@ -44,6 +45,7 @@ pub struct Piece {
 #[derive(Clone, Debug)]
 enum Contents {
     Segment(Arc<Segment>),
+    Object(ColdPiece),
     Tail(Arc<[(WriteSpan, Part)]>),
 }
 
@@ -52,6 +54,12 @@ impl Piece {
         let (first, last) = (segment.info.first, segment.info.last.min(end));
         let contents = Contents::Segment(segment.clone());
         Self { region, first, last, rows: segment.info.rows, contents, deleted: Deleted::default() }
+    }
+
+    pub(crate) fn of_object(region: RegionId, cold: ColdPiece, end: Position) -> Self {
+        let (first, last, rows) = (cold.object.first, cold.object.last.min(end), cold.object.rows);
+        let (contents, deleted) = (Contents::Object(cold), Deleted::default());
+        Self { region, first, last, rows, contents, deleted }
     }
 
     pub(crate) fn of_tail(region: RegionId, mut parts: &[(WriteSpan, Part)]) -> Vec<Self> {
@@ -102,14 +110,16 @@ impl Piece {
     /// How much [`Self::within`] leaves, if a segment's rows are spread evenly over its positions.
     pub fn amount_within(&self, start: Position, end: Position) -> Amount {
         let (first, last) = (self.first.max(start.next()), self.last.min(end));
+        let of_file = |from: Position, to: Position, plain_bytes| {
+            let (kept, all) = (last.0 - first.0 + 1, to.0 - from.0 + 1);
+            let share = |whole: usize| (whole as u64).saturating_mul(kept).div_ceil(all);
+            Amount { rows: share(self.rows), plain_bytes: share(plain_bytes) }
+        };
         match &self.contents {
             _ if first > last => Amount::default(),
-            Contents::Segment(segment) => {
-                let (info, kept) = (&segment.info, last.0 - first.0 + 1);
-                let share = |all| {
-                    (all as u64).saturating_mul(kept).div_ceil(info.last.0 - info.first.0 + 1)
-                };
-                Amount { rows: share(info.rows), plain_bytes: share(info.plain_bytes) }
+            Contents::Segment(it) => of_file(it.info.first, it.info.last, it.info.plain_bytes),
+            Contents::Object(ColdPiece { object, .. }) => {
+                of_file(object.first, object.last, object.plain_bytes)
             }
             Contents::Tail(parts) => {
                 let kept = parts.iter().filter(|(span, _)| (first..=last).contains(&span.position));
@@ -126,9 +136,30 @@ impl Piece {
     pub fn holds_guests(&self) -> bool {
         let table = match &self.contents {
             Contents::Segment(segment) => segment.info.table,
+            Contents::Object(cold) => return cold.object.holds_guests,
             Contents::Tail(parts) => parts[0].1.table,
         };
         guests::host_of(table).is_some()
+    }
+
+    /// Whether it is an object. [`Self::read`] then waits for the store before it returns, and its
+    /// batches never do.
+    pub fn is_cold(&self) -> bool {
+        matches!(self.contents, Contents::Object(_))
+    }
+
+    /// Whether it can from now on be read without the store. If not, it is sent for.
+    pub fn poll(&mut self) -> Result<bool> {
+        if let Contents::Object(cold) = &mut self.contents { cold.poll() } else { Ok(true) }
+    }
+
+    pub(crate) fn fetch(&mut self) -> Result<()> {
+        if let Contents::Object(cold) = &mut self.contents { cold.fetch() } else { Ok(()) }
+    }
+
+    /// Whether its rows are known, without reading them, to be at home among so many regions.
+    pub(crate) fn is_known_home(&self, regions: u32) -> bool {
+        matches!(&self.contents, Contents::Object(it) if it.object.is_home_among == regions)
     }
 
     /// How large the writes were that its rows came in, on average.
@@ -145,6 +176,7 @@ impl Piece {
     pub fn stored_bytes(&self) -> u64 {
         match &self.contents {
             Contents::Segment(segment) => segment.info.file_bytes(),
+            Contents::Object(cold) => cold.object.trailer.object_bytes(),
             Contents::Tail(parts) => parts.iter().map(|(_, it)| it.encoded_bytes() as u64).sum(),
         }
     }
@@ -155,6 +187,9 @@ impl Piece {
             _ if !self.holds_guests() => self.may_match_stored(table, filter),
             Contents::Segment(segment) => {
                 segment.may_match(&guests::filter(table, filter), usize::MAX)
+            }
+            Contents::Object(cold) => {
+                cold.object.may_match(&guests::filter(table, filter), usize::MAX)
             }
             Contents::Tail(_) => true,
         }
@@ -174,6 +209,9 @@ impl Piece {
         match &self.contents {
             Contents::Segment(segment) => {
                 hidden_may_match && segment.may_match(filter, table.columns.len())
+            }
+            Contents::Object(cold) => {
+                hidden_may_match && cold.object.may_match(filter, table.columns.len())
             }
             Contents::Tail(_) => hidden_may_match,
         }
@@ -206,6 +244,9 @@ impl Piece {
             match &self.contents {
                 Contents::Segment(segment) => {
                     segment.scan(table, self.first..=self.last, output, filter)
+                }
+                Contents::Object(cold) => {
+                    cold.open()?.scan(table, self.first..=self.last, output, filter)
                 }
                 Contents::Tail(parts) => Ok(Box::new(TailScan::new(parts, table, output, filter))),
             }

@@ -2,9 +2,12 @@
 
 use std::iter::Sum;
 
-use tidemark_base::Position;
+use tidemark_base::{Position, Result};
 
 use crate::Piece;
+
+/// So many objects are sent for before a slice needs them.
+const OBJECTS_AHEAD: usize = 4;
 
 /// About how much some rows are, or how much is allowed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -50,4 +53,28 @@ pub fn slice_start<'a>(
         (low, high) = if amount.exceeds(limit) { (start.0 + 1, high) } else { (low, start.0) };
     }
     Position(high)
+}
+
+/// The lowest position from `start` on after which the pieces' rows, up to `end`, can be read
+/// without waiting for the cold store. It sends for the objects that are in the way, and a few more.
+pub fn at_hand_after<'a>(
+    pieces: impl Iterator<Item = &'a mut Piece>,
+    start: Position,
+    end: Position,
+) -> Result<Position> {
+    let mut cold: Vec<_> = pieces.filter(|piece| piece.is_cold() && piece.first <= end).collect();
+    cold.sort_by_key(|piece| std::cmp::Reverse(*piece.positions().end()));
+    let (mut lowest, mut ahead) = (start, 0);
+    for piece in cold {
+        let last = end.min(*piece.positions().end());
+        // All the objects that have a part of the last write are needed at once.
+        ahead += usize::from(last <= lowest && last < end);
+        if ahead > OBJECTS_AHEAD {
+            break;
+        }
+        if !piece.poll()? {
+            lowest = lowest.max(last);
+        }
+    }
+    Ok(lowest)
 }

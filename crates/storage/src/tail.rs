@@ -26,6 +26,7 @@ use self::offsets::SavedOffsets;
 pub use self::offsets::{Advance, OffsetStep, SourceOffsets};
 use self::rewind::Undo;
 pub use self::rewind::{Rewind, Salvage, SavedName};
+use crate::cold::ColdStream;
 use crate::dedup::{Dedup, NamesThrough};
 use crate::entry::{Entry, Header, Outcome, Token};
 use crate::intents::Intents;
@@ -123,6 +124,8 @@ pub(crate) struct Tail {
     undo: Undo,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     offsets: SavedOffsets,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub cold: BTreeMap<RelationId, ColdStream>,
 }
 
 /// The chunks so far of a write that is not closed yet.
@@ -180,8 +183,10 @@ impl Tail {
         };
         let filed = name.map_or(Ok(Vec::new()), |name| self.dedup.read_name(name))?;
         self.applied = position;
-        let run = self.run.take();
-        Ok(entry.map_or_else(Bytes::new, |entry| self.take(entry, run, filed)))
+        let (run, doubts) = (self.run.take(), self.intents.doubts.len());
+        let reply = entry.map_or_else(Bytes::new, |entry| self.take(entry, run, filed));
+        self.note_cold_doubts(doubts);
+        Ok(reply)
     }
 
     /// `filed` is what the files have of the entry's name.
@@ -227,6 +232,9 @@ impl Tail {
             }
             Ok((Entry::LowerRetention { to, logged_at }, _)) => {
                 self.dedup.lower_retention(to, logged_at)
+            }
+            Ok((Entry::Cold { stream, version, at, step }, _)) => {
+                return Outcome::encode(&self.take_cold_step((stream, version), at, step));
             }
             Err(error) => return Outcome::encode(&Err(error)),
         }
@@ -338,7 +346,7 @@ impl Tail {
             .then_some(Outcome::Undecided)
     }
 
-    fn drop_tables(&mut self, tables: Vec<RelationId>) {
+    pub fn drop_tables(&mut self, tables: Vec<RelationId>) {
         self.oldest_catalogs.retain(|table, _| !tables.contains(table));
         self.intents.final_epochs.retain(|table, _| !tables.contains(table));
         self.undo.forget_tables(&tables);

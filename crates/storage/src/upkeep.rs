@@ -122,9 +122,12 @@ impl Region {
         let mut disk = self.disk.lock();
         let tables = self.tables(catalog);
         self.delete_segments(&tables, oldest);
+        self.delete_offloaded();
         let purged = self.purge_all(&mut disk, &tables, pinned, oldest.pinned_at);
         let purged = purged.and(self.maintain_names(&mut disk));
 
+        let tiered = catalog.cold.store.iter().flat_map(|_| catalog.live());
+        disk.schedule.cold_after = tiered.filter_map(|stream| stream.cold_after).min();
         let is_dirty = self.is_dirty(&disk);
         let contents = self.contents.lock();
         let flushable = contents.tail.size_through(contents.tail.flushable(pinned));
@@ -358,6 +361,23 @@ impl Region {
         // After a merge, this is said of a list that is no longer the region's.
         is_merged.store(knows_all, SeqCst);
         Ok(())
+    }
+
+    /// Deletes the segments whose rows are all in objects.
+    fn delete_offloaded(&self) {
+        let contents = self.contents.lock();
+        let (before, cold) = (contents.segments.clone(), contents.tail.cold.iter());
+        let through: BTreeMap<_, _> = cold.map(|(id, cold)| (*id, cold.list.through)).collect();
+        drop(contents);
+        let is_dead = |segment: &Arc<Segment>| {
+            let stream = guests::host_of(segment.info.table).unwrap_or(segment.info.table);
+            through.get(&stream).is_some_and(|through| segment.info.last <= *through)
+        };
+        if before.tables.values().filter_map(|own| own.first()).any(is_dead) {
+            let mut segments = Segments::clone(&before);
+            segments.remove(is_dead);
+            self.set_segments(segments);
+        }
     }
 
     fn delete_segments(&self, tables: &Tables, oldest: Oldest) {

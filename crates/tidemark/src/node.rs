@@ -68,6 +68,9 @@ pub struct Args {
     /// Where to listen for Arrow Flight SQL clients
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:9433")]
     flight: String,
+    /// Without keys for a cold store, asks the cloud for those of this machine's or container's role
+    #[arg(long)]
+    instance_credentials: bool,
     #[command(flatten)]
     secret: SecretArgs,
     /// A file with the password of the user tidemark [default: the variable TIDEMARK_PASSWORD]
@@ -110,7 +113,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 /// Has a folder count as an original from now on.
 pub fn accept_copy(dir: &Path) -> anyhow::Result<()> {
     if stamp::is_copy(dir) {
-        stamp::renew(dir).with_context(|| format!("cannot stamp {}", dir.display()))?;
+        stamp::accept(dir).with_context(|| format!("cannot stamp {}", dir.display()))?;
     }
     Ok(())
 }
@@ -145,8 +148,19 @@ fn configure(
     let peers = args.advertise.as_ref().unwrap_or(&args.listen);
     let tls = args.tls.configure(&secret, peers, [&args.sql, &args.http, &args.flight])?;
 
-    let Args { dir, listen, join, advertise, zone, sql, http, flight, .. } = args;
-    let node = tidemark_node::Config { dir, listen, advertise, join, zone, memory_bytes, secret };
+    let Args {
+        dir, listen, join, advertise, zone, sql, http, flight, instance_credentials, ..
+    } = args;
+    let node = tidemark_node::Config {
+        dir,
+        listen,
+        advertise,
+        join,
+        zone,
+        memory_bytes,
+        secret,
+        instance_credentials,
+    };
     Ok((node, tidemark_gateway::Config { sql, http, flight, tls, password }))
 }
 

@@ -26,7 +26,9 @@ async fn check(load: &Load, partitions: Option<u32>, faults: &[Fault]) -> Report
     let mut dir = TempDir::with_prefix("tidemark-history-").unwrap();
     dir.disable_cleanup(true);
     println!("the record and the logs are kept in {} if this fails", dir.path().display());
-    let local = Local { nodes: 3, memory: "1GiB".into(), partitions, faults: faults.to_vec() };
+    let cold = faults.contains(&StoreAway).then_some(None);
+    let local =
+        Local { cold, nodes: 3, memory: "1GiB".into(), partitions, faults: faults.to_vec() };
     let binary = Path::new(env!("CARGO_BIN_EXE_tidemark"));
     let report = run_local(binary, dir.path(), load, &local).await.unwrap();
     assert!(report.violations.is_empty(), "{report}");
@@ -49,6 +51,11 @@ async fn disks_that_forget() {
 #[tokio::test(flavor = "multi_thread")]
 async fn nodes_that_come_and_go() {
     survive(3, 0, &[Terminate, Drain, Replace, DownThenRestart]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_that_go_cold() {
+    survive(6, 1, &[KillInUpload, StoreAway, Empty, Pause, Older, KillInUpload]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -83,6 +83,7 @@ impl Connection {
             ResumeView(_) => node.resume_view(targets[0]).await,
             Accept { .. } => node.accept(targets[0]).await,
             SetSystem(setting, value) => node.set_setting(*setting, *value).await,
+            SetCold(change) => node.change_cold(change.clone()).await,
             AcceptClock => node.accept_clock().await,
             DrainNode(id) => node.drain_node(*id).await,
             RemoveNode(id) => node.remove_node(*id).await,
@@ -194,7 +195,7 @@ impl Connection {
                 self.authorize(|rights| rights.check_administrator(&what)).await?;
             }
             Truncate { streams, .. } => ids.extend(streams),
-            SetSystem(..) | AcceptClock | DrainNode(_) | RemoveNode(_) => {
+            SetSystem(..) | SetCold(_) | AcceptClock | DrainNode(_) | RemoveNode(_) => {
                 self.authorize(|rights| rights.check_administrator("use ALTER SYSTEM")).await?;
             }
             CreateTable { table, .. } => {

@@ -204,7 +204,7 @@ fn find(name: &str) -> Result<(&'static str, &'static str, Rule)> {
     let known = KNOWN.iter().rev().find(|(known, ..)| known.eq_ignore_ascii_case(name));
     known.copied().ok_or_else(|| match name {
         "last_write" | "last_write_was_repeat" | "last_read_epoch" => cannot_change(name),
-        _ if Setting::named(name).is_some() => {
+        _ if Setting::named(name).is_some() || crate::cold::NAMES.contains(&name) => {
             CANNOT_CHANGE.error(format!("{name} belongs to the cluster; use ALTER SYSTEM SET"))
         }
         _ if postgres_has(name) => Error::unsupported(format!("the setting {name}")),

@@ -11,6 +11,7 @@ use tidemark_node::Setting;
 
 use super::settings::{duration_text, invalid_value, isolation_level, on_or_off};
 use super::{Connection, Output, Settings};
+use crate::cold;
 use crate::statement::Modes;
 use crate::value::parse_boolean;
 
@@ -122,6 +123,9 @@ impl Connection {
             }
             "transaction_isolation" => self.transaction.isolation.into(),
             "transaction_read_only" => on_or_off(self.transaction.read_only).into(),
+            _ if cold::NAMES.contains(&name) => {
+                cold::show(name, &self.shared.node.catalog().await?.cold)
+            }
             _ => match Setting::named(name) {
                 Some(setting) => {
                     let value = self.shared.node.setting(setting).await?;

@@ -11,6 +11,7 @@ use super::lexer::{Lexer, Token};
 use super::{
     Definition, Statement, column_list, planned, quote, relation_name, session, with_data,
 };
+use crate::cold;
 use crate::value::{excerpt, parse_duration, parse_retention};
 
 pub const MAX_NAME_BYTES: usize = 63;
@@ -22,6 +23,7 @@ struct Storage {
     shard_by: Option<String>,
     time_column: Option<String>,
     retention: Option<Retention>,
+    cold_after: Option<std::time::Duration>,
     state_limit_bytes: Option<u64>,
     forgets_expired: Option<bool>,
 }
@@ -125,8 +127,12 @@ fn table_of(
     let shard_by = find(storage.shard_by).transpose()?;
     (table.time_column, table.retention) =
         (find(storage.time_column).transpose()?, storage.retention);
+    table.cold_after = storage.cold_after;
     table.kind = match primary_key {
         None => Kind::Stream { shard_by },
+        Some(_) if table.cold_after.is_some() => {
+            return Err(Error::unsupported("cold_after on a table with a primary key"));
+        }
         Some(_) if shard_by.is_some() || table.time_column.is_some() => {
             return Err(Error::unsupported(
                 "shard_by or time_column on a table with a primary key",
@@ -211,8 +217,17 @@ fn create_view(lexer: &mut Lexer, replaces: bool) -> Result<Definition> {
     let if_not_exists = !replaces && lexer.words("if not exists");
     let name = check_name(relation_name(lexer)?)?;
     let columns = column_list(lexer)?;
-    let Storage { shard_by, time_column, retention, state_limit_bytes, forgets_expired } =
-        storage(lexer)?;
+    let Storage {
+        shard_by,
+        time_column,
+        retention,
+        cold_after,
+        state_limit_bytes,
+        forgets_expired,
+    } = storage(lexer)?;
+    if cold_after.is_some() {
+        return Err(Error::unsupported("cold_after on a view"));
+    }
     if shard_by.is_some() {
         return Err(Error::unsupported("shard_by on a view"));
     }
@@ -280,6 +295,7 @@ fn storage(lexer: &mut Lexer) -> Result<Storage> {
             "shard_by" => storage.shard_by.replace(value).is_some(),
             "time_column" => storage.time_column.replace(value).is_some(),
             "retention" => storage.retention.replace(parse_retention(&value)?).is_some(),
+            "cold_after" => storage.cold_after.replace(parse_duration(&value)?).is_some(),
             "state_limit" => {
                 let size = value.parse::<bytesize::ByteSize>();
                 let size =
@@ -360,6 +376,7 @@ pub fn truncate(lexer: &mut Lexer) -> Result<Statement> {
         Storage {
             shard_by: None,
             time_column: None,
+            cold_after: None,
             state_limit_bytes: None,
             forgets_expired,
             ..
@@ -387,15 +404,19 @@ fn alter_system(lexer: &mut Lexer) -> Result<Definition> {
         lexer.expect_words("set")?;
     }
     let name = session::setting_name(lexer)?;
-    let setting = Setting::named(&name).ok_or_else(|| {
-        let known = Setting::ALL.map(Setting::name).join(", ");
-        Code::UNDEFINED_OBJECT
-            .error(format!("unrecognized system setting \"{name}\"; there are {known}"))
-    })?;
     if !is_reset && !lexer.words("to") {
         lexer.expect_symbol(b'=')?;
     }
-    let value = match if is_reset { None } else { session::value(lexer)? } {
+    let value = if is_reset { None } else { session::value(lexer)? };
+    if let Some(change) = cold::change(&name, value.clone()) {
+        return change.map(Definition::SetCold);
+    }
+    let setting = Setting::named(&name).ok_or_else(|| {
+        let known = [&Setting::ALL.map(Setting::name)[..], &cold::NAMES].concat().join(", ");
+        Code::UNDEFINED_OBJECT
+            .error(format!("unrecognized system setting \"{name}\"; there are {known}"))
+    })?;
+    let value = match value {
         None => setting.default_value(),
         Some(word) if setting.word_for(setting.default_value()) == Some(&word) => {
             setting.default_value()

@@ -134,6 +134,7 @@ pub enum Definition {
     SuspendView(String),
     ResumeView(String),
     SetSystem(Setting, Duration),
+    SetCold(tidemark_catalog::ColdChange),
     AcceptClock,
     DrainNode(NodeId),
     RemoveNode(NodeId),
@@ -190,9 +191,11 @@ impl Definition {
             Self::CreateView { options, .. } => !options.replaces,
             Self::Kafka(_) => false,
             Self::Accept { .. } | Self::SuspendView(_) | Self::ResumeView(_) => false,
-            Self::SetSystem(..) | Self::AcceptClock | Self::DrainNode(_) | Self::RemoveNode(_) => {
-                false
-            }
+            Self::SetSystem(..)
+            | Self::SetCold(_)
+            | Self::AcceptClock
+            | Self::DrainNode(_)
+            | Self::RemoveNode(_) => false,
             _ => true,
         }
     }
@@ -208,9 +211,11 @@ impl Definition {
             Self::Accept { is_view: false, .. } => "ALTER TABLE",
             Self::Accept { is_view: true, .. } => "ALTER MATERIALIZED VIEW",
             Self::SuspendView(_) | Self::ResumeView(_) => "ALTER MATERIALIZED VIEW",
-            Self::SetSystem(..) | Self::AcceptClock | Self::DrainNode(_) | Self::RemoveNode(_) => {
-                "ALTER SYSTEM"
-            }
+            Self::SetSystem(..)
+            | Self::SetCold(_)
+            | Self::AcceptClock
+            | Self::DrainNode(_)
+            | Self::RemoveNode(_) => "ALTER SYSTEM",
             Self::Access(command) => command.tag,
             Self::Kafka(command) => command.tag(),
         }

@@ -41,6 +41,7 @@ impl Server {
             join: Vec::new(),
             zone: String::new(),
             memory_bytes: 1 << 30,
+            instance_credentials: false,
             secret: secret.clone(),
         };
         let node = Node::start(config, tokio::runtime::Handle::current()).await.unwrap();

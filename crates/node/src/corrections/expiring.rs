@@ -17,6 +17,7 @@ use tidemark_dataflow::correct::Summarizer;
 use tidemark_storage::{Filter, IDENTITY_COLUMNS, Oldest, Piece, Region, Summarize};
 
 use crate::Cutoff;
+use crate::memory::Budgets;
 use crate::plans::Plans;
 
 /// Summing up takes one part in this many of a core's time,
@@ -25,6 +26,8 @@ const TIME_ONE_IN: u32 = 20;
 const LONGEST_BURST: Duration = Duration::from_secs(5);
 /// A summary is written again with each of its region's checkpoints.
 pub(super) const MAX_SUMMARY_BYTES: usize = 4 << 20;
+/// The remains of one stream take at most one part in this many of the memory that is shared out.
+const REMAINS_ONE_IN: usize = 64;
 
 pub(crate) struct Expirer {
     plans: Arc<Plans>,
@@ -35,7 +38,8 @@ pub(crate) struct Expirer {
 }
 
 impl Expirer {
-    pub fn new(plans: Arc<Plans>, memory_bytes: usize) -> Self {
+    pub fn new(plans: Arc<Plans>, budgets: &Budgets) -> Self {
+        let memory_bytes = budgets.shared_bytes / REMAINS_ONE_IN;
         Self { plans, memory_bytes, earned_at: Mutex::new(Instant::now()) }
     }
 
@@ -43,36 +47,51 @@ impl Expirer {
     pub fn expire(
         &self,
         (id, region): (RegionId, &Region),
-        Committed { catalog, record, .. }: &Committed,
+        current: &Committed,
         oldest: Oldest,
         regions: usize,
     ) -> Result<()> {
-        let max_bytes = MAX_SUMMARY_BYTES.min(self.memory_bytes / regions.max(1));
-        let streams = catalog.live().filter(|it| it.is_stream() && it.retention.is_some());
+        let streams = current.catalog.live().filter(|it| it.is_stream() && it.retention.is_some());
         for stream in streams.filter(|stream| region.has_expired_rows(stream, oldest.pinned_at)) {
-            // A fill counts retention from its start, and which views have these rows is known
-            // only afterwards.
-            if catalog.is_restoring() || catalog.is_frozen(stream.id) {
-                continue;
-            }
-            // Some readable epoch shows its expired rows, or the next one will.
-            if stream.hold.is_some()
-                || stream.held_until >= oldest.pinned_at
-                || catalog.missing_holds(&record.view_errors).contains(&stream.id)
-            {
-                continue;
-            }
-            let plan = self.plans.of(catalog)?;
-            let summarize: Summarize = &|earlier, pieces, newest| {
-                let summary = self.summarize((catalog, &plan, stream), earlier, pieces, newest);
-                let summary = summary.inspect_err(|error| {
-                    tracing::debug!(region = %id, %error, "the extremes of expired rows are lost");
-                });
-                summary.ok().filter(|summary| summary.len() <= max_bytes)
-            };
-            let is_needed = !plan.cohorts_with_extremes(stream)?.is_empty();
-            region.expire(stream, &record.cut(id), oldest, is_needed.then_some(summarize));
+            self.if_free((id, regions), stream, current, oldest, |summarize| {
+                region.expire(stream, &current.record.cut(id), oldest, summarize)
+            })?;
         }
+        Ok(())
+    }
+
+    /// Calls `expire`, with a way to sum rows up if views need that, unless the stream must keep them.
+    pub fn if_free(
+        &self,
+        (id, regions): (RegionId, usize),
+        stream: &Relation,
+        Committed { catalog, record, .. }: &Committed,
+        oldest: Oldest,
+        expire: impl FnOnce(Option<Summarize>),
+    ) -> Result<()> {
+        // A fill counts retention from its start, and which views have these rows is known
+        // only afterwards.
+        if stream.retention.is_none() || catalog.is_restoring() || catalog.is_frozen(stream.id) {
+            return Ok(());
+        }
+        // Some readable epoch shows its expired rows, or the next one will.
+        if stream.hold.is_some()
+            || stream.held_until >= oldest.pinned_at
+            || catalog.missing_holds(&record.view_errors).contains(&stream.id)
+        {
+            return Ok(());
+        }
+        let plan = self.plans.of(catalog)?;
+        let max_bytes = MAX_SUMMARY_BYTES.min(self.memory_bytes / regions.max(1));
+        let summarize: Summarize = &|earlier, pieces, newest| {
+            let summary = self.summarize((catalog, &plan, stream), earlier, pieces, newest);
+            let summary = summary.inspect_err(|error| {
+                tracing::debug!(region = %id, %error, "the extremes of expired rows are lost");
+            });
+            summary.ok().filter(|summary| summary.len() <= max_bytes)
+        };
+        let is_needed = !plan.cohorts_with_extremes(stream)?.is_empty();
+        expire(is_needed.then_some(summarize));
         Ok(())
     }
 

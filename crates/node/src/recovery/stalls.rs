@@ -52,6 +52,7 @@ mod tests {
             join: others.iter().map(|node| node.net().address().into()).collect(),
             zone: String::new(),
             memory_bytes: 1 << 30,
+            instance_credentials: false,
             secret: SECRET.into(),
         };
         Node::start(config, Handle::current()).await.unwrap()

@@ -12,7 +12,8 @@ use parquet::file::reader::{ChunkReader, Length};
 use serde::de::DeserializeOwned;
 use tidemark_base::{Code, Error, Result, codec, direct};
 
-use super::{Section, Segment};
+use super::{Section, Segment, object};
+use crate::cold::ObjectFile;
 
 /// The row group has a checksum for each block of this size.
 const BLOCK_BYTES: usize = 4096;
@@ -34,10 +35,14 @@ enum Contents {
     /// Open for direct I/O.
     Disk(File),
     Memory(Bytes),
+    Object(Arc<dyn ObjectFile>),
 }
 
 impl Opened {
     pub fn new(segment: &Arc<Segment>) -> Result<Self> {
+        if let Some(object) = segment.object.clone() {
+            return Ok(Self { segment: segment.clone(), contents: Contents::Object(object) });
+        }
         let file = File::open(segment.file.path());
         let file = file.map_err(|error| segment.note(segment.file.read_error(error)))?;
         Ok(Self { segment: segment.clone(), contents: Contents::File(file) })
@@ -53,11 +58,15 @@ impl Opened {
             Contents::Disk(file) => direct::read_at(file, start, bytes as usize),
             Contents::Memory(all) if end <= all.len() => Ok(all.slice(start..end)),
             Contents::Memory(_) => Err(ErrorKind::UnexpectedEof.into()),
+            Contents::Object(object) => return object.read(offset..offset + bytes),
         };
         read.map_err(|error| self.segment.note(self.segment.file.read_error(error)))
     }
 
     fn mismatch(&self, offset: u64) -> Error {
+        if let Contents::Object(file) = &self.contents {
+            return object::damaged(self.segment.file.path().display(), &**file, offset);
+        }
         let what = format!("the bytes at offset {offset} do not match their checksum");
         self.segment.note(self.segment.file.corrupted(what))
     }

@@ -18,6 +18,7 @@ mod encodings;
 mod keys;
 mod layout;
 mod numbering;
+mod object;
 mod pages;
 mod read;
 mod sort;
@@ -26,6 +27,7 @@ mod squeeze;
 mod workspace;
 mod write;
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use serde::{Deserialize, Serialize};
@@ -33,10 +35,12 @@ use tidemark_base::{Position, RelationId, codec, stable_hash};
 use tidemark_catalog::Column;
 
 pub use keys::place as filter_place;
+pub use object::{Trailer, encode_object};
 pub use sort::ranks_in_part;
 pub use source::{Merged, Source, Unflushed};
 pub use workspace::Workspace;
 
+use crate::cold::ObjectFile;
 use crate::file::OwnedFile;
 use crate::filter::Bounds;
 use crate::rows::fixed::Fixed;
@@ -51,13 +55,15 @@ const ZONE_ROWS: usize = 4096;
 pub struct Segment {
     pub info: Info,
     pub file: OwnedFile,
+    /// Present if it is in the cold tier. Then `file` only names it.
+    object: Option<Arc<dyn ObjectFile>>,
     /// Set when a read finds damage.
     pub is_damaged: AtomicBool,
 }
 
 impl Segment {
     pub fn new(info: Info, file: OwnedFile) -> Self {
-        Self { info, file, is_damaged: false.into() }
+        Self { info, file, object: None, is_damaged: false.into() }
     }
 }
 
@@ -102,7 +108,7 @@ impl Info {
 }
 
 /// A stretch of the file that is read and checked whole.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Section {
     offset: u64,
     bytes: u64,

@@ -11,7 +11,7 @@ use parquet::arrow::arrow_reader::{
     ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder, RowSelection,
     RowSelectionPolicy,
 };
-use parquet::file::metadata::PageIndexPolicy;
+use parquet::file::metadata::{PageIndexPolicy, ParquetMetaData};
 use tidemark_base::{Position, Result};
 use tidemark_catalog::{Kind, Relation};
 
@@ -187,19 +187,28 @@ impl Reader {
         let pages = opened.into_pages()?;
         let row_bytes = segment.info.plain_bytes / segment.info.rows;
         let batch_rows = (BATCH_BYTES / row_bytes.max(1)).clamp(1, BATCH_ROWS);
-        let parquet = ParquetRecordBatchReaderBuilder::try_new_with_options(pages.clone(), options)
-            .and_then(|builder| {
-                let mask = ProjectionMask::roots(
-                    builder.parquet_schema(),
-                    columns.iter().filter_map(|&it| place(it)),
-                );
-                let builder = builder.with_projection(mask).with_batch_size(batch_rows);
-                let builder = builder.with_row_selection_policy(RowSelectionPolicy::Selectors);
-                builder.with_row_selection(selection).build()
-            })
+        let builder = ParquetRecordBatchReaderBuilder::try_new_with_options(pages.clone(), options)
             .map_err(|error| pages.explain(error))?;
+        let places = columns.iter().filter_map(|&it| place(it));
+        if let Some(object) = &segment.object {
+            let ranges = places.clone().flat_map(|it| pages_of(builder.metadata(), it, &selection));
+            object.fetch(&Vec::from_iter(ranges))?;
+        }
+        let mask = ProjectionMask::roots(builder.parquet_schema(), places);
+        let builder = builder.with_projection(mask).with_batch_size(batch_rows);
+        let builder = builder.with_row_selection_policy(RowSelectionPolicy::Selectors);
+        let parquet = builder.with_row_selection(selection).build();
+        let parquet = parquet.map_err(|error| pages.explain(error))?;
         Ok(Self { parquet, pages, types: types.collect() })
     }
+}
+
+/// Where a column's dictionary lies, and the pages that hold some of its rows.
+fn pages_of(file: &ParquetMetaData, column: usize, rows: &RowSelection) -> Vec<Range<u64>> {
+    let pages = file.offset_index().map_or(&[][..], |it| it[0][column].page_locations());
+    let start = file.row_group(0).column(column).byte_range().0;
+    let dictionary = pages.first().map(|first| start..first.offset as u64);
+    dictionary.into_iter().chain(rows.scan_ranges(pages)).collect()
 }
 
 impl Iterator for Reader {

@@ -45,12 +45,33 @@ impl Segment {
         source: &dyn Source,
         caching: Caching,
     ) -> Result<(Self, Bytes)> {
+        let (info, contents) = Draft::new(table, source, Doubles::AsDecimals)?.finish()?;
+        Ok((Self::new(info, OwnedFile::create(dir, EXTENSION, &contents, caching)?), contents))
+    }
+}
+
+/// How a column of doubles is stored if all its values are short decimals.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Doubles {
+    AsDecimals,
+    Plain,
+}
+
+/// A segment's contents, up to its footer.
+pub(super) struct Draft {
+    file: FileWriter,
+    pub info: Info,
+}
+
+impl Draft {
+    pub fn new(table: &Relation, source: &dyn Source, doubles: Doubles) -> Result<Self> {
         let writes = source.writes()?;
         let rows = writes.iter().map(|span| span.rows as usize).sum();
         let sorted = Sorted::new(table, source, rows)?;
         let keys = sorted.key_filter()?;
         let has_spans = source.is_as_written() || sorted.keeps_order_within(&writes);
-        let (mut file, written) = sorted.write_row_group(identities(&writes, has_spans))?;
+        let (mut file, written) =
+            sorted.write_row_group(identities(&writes, has_spans), doubles)?;
 
         file.flush()?;
         let checksums = block_checksums(file.inner());
@@ -70,9 +91,6 @@ impl Segment {
         let (first, last) = (writes[0].position, writes[writes.len() - 1].position);
         let writes = append(&mut file, &writes)?;
         let keys = keys.map(|keys| append(&mut file, &keys)).transpose()?;
-        let footer_offset = file.bytes_written();
-        let contents = Bytes::from(file.into_inner().map_err(Error::internal)?);
-        let footer = Section::new(footer_offset, &contents[footer_offset..]);
 
         let (table, plain_bytes) = (table.id, source.plain_bytes());
         let info = Info {
@@ -86,9 +104,19 @@ impl Segment {
             checksums,
             writes,
             keys,
-            footer,
+            footer: Section::default(),
         };
-        Ok((Self::new(info, OwnedFile::create(dir, EXTENSION, &contents, caching)?), contents))
+        Ok(Self { file, info })
+    }
+
+    pub fn append(&mut self, value: &impl Serialize) -> Result<Section> {
+        append(&mut self.file, value)
+    }
+
+    pub fn finish(self) -> Result<(Info, Bytes)> {
+        let offset = self.file.bytes_written();
+        let contents = Bytes::from(self.file.into_inner().map_err(Error::internal)?);
+        Ok((Info { footer: Section::new(offset, &contents[offset..]), ..self.info }, contents))
     }
 }
 
@@ -159,10 +187,17 @@ impl<'a> Sorted<'a> {
         }
     }
 
-    fn write_row_group(&self, identities: Slices) -> Result<(FileWriter, Vec<Written>)> {
-        let is_double = |index: usize| self.table.columns[index].data_type == ColumnType::Double;
+    fn write_row_group(
+        &self,
+        identities: Slices,
+        doubles: Doubles,
+    ) -> Result<(FileWriter, Vec<Written>)> {
+        let may_be_fixed = |index: usize| {
+            doubles == Doubles::AsDecimals
+                && self.table.columns[index].data_type == ColumnType::Double
+        };
         let fixed: Vec<_> = (0..self.table.columns.len())
-            .map(|index| is_double(index).then(|| self.source.fixed(index)).flatten())
+            .map(|index| may_be_fixed(index).then(|| self.source.fixed(index)).flatten())
             .collect();
         let schema = layout::schema(self.table, |index| fixed[index]);
         let options = ArrowWriterOptions::new()

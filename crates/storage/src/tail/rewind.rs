@@ -13,7 +13,7 @@ use tidemark_catalog::Op;
 
 use super::{SavedWrite, Size, Tail};
 use crate::entry::Misses;
-use crate::guests::{IDENTITY_COLUMNS, host_of};
+use crate::guests::{IDENTITY_COLUMNS, guests_of, host_of};
 use crate::name_tables::Tables;
 use crate::region::Region;
 use crate::rows::Part;
@@ -264,6 +264,9 @@ impl Tail {
         self.settle(self.applied, &rejected);
         self.intents.rewind((epoch, &spared), &decision, &stuck);
 
+        let buried = revoked.iter().chain(erased.iter().map(|(position, ..)| position));
+        self.rewind_cold(buried.copied().fold(end.next(), Position::min));
+
         let goes = |position| position > end || revoked.binary_search(&position).is_ok();
         let accepted = std::mem::take(&mut self.undo.accepted).into_iter();
         let (gone, left): (VecDeque<_>, _) = accepted.partition(|write| goes(write.position));
@@ -362,6 +365,10 @@ impl Region {
         let (parts, segments) = (writes.iter().flat_map(|it| &it.parts), contents.segments.iter());
         let settled = writes.iter().filter(|it| !unsettled.contains_key(&it.position));
         let settled = settled.flat_map(|it| &it.parts).filter(|part| has_rows(part));
+        let objects = contents.tail.cold.iter().flat_map(|(&id, cold)| {
+            let table = move |holds_guests| if holds_guests { guests_of(id) } else { id };
+            cold.list.iter().map(move |it| (table(it.holds_guests), it.width.into()))
+        });
         Salvage {
             is_halted: undo.is_halted,
             whole_through: undo.whole_through,
@@ -379,7 +386,9 @@ impl Region {
             companions: undo.companions.clone(),
             dropped: dropped | &contents.segments.purged,
             widths: widest(parts.map(|part| (part.table, part.width()))),
-            flushed_widths: widest(segments.map(|it| (it.info.table, it.info.columns.len()))),
+            flushed_widths: widest(
+                segments.map(|it| (it.info.table, it.info.columns.len())).chain(objects),
+            ),
             resumed_at: undo.resumed_at,
             final_writes: undo.final_writes.clone(),
             final_epochs: intents.final_epochs.clone(),

@@ -9,12 +9,12 @@ use tidemark_storage::{
 use super::*;
 
 const REGIONS: u32 = 4;
-const SOURCE: RegionId = RegionId(0);
+pub const SOURCE: RegionId = RegionId(0);
 
 /// Each row's id, region, position and ordinal.
-type Rows = Vec<(i64, i32, i64, i32)>;
+pub type Rows = Vec<(i64, i32, i64, i32)>;
 
-fn rows(region: &Region, cut: &Cut, filter: &Filter) -> Rows {
+pub fn rows(region: &Region, cut: &Cut, filter: &Filter) -> Rows {
     let (table, mut rows) = (catalog().find("events").unwrap().clone(), Rows::new());
     for piece in region.scan(&table, cut).unwrap() {
         for batch in piece.read(&table, &[2, 3, 4, 5], filter).map(Result::unwrap) {
@@ -33,10 +33,15 @@ fn rows(region: &Region, cut: &Cut, filter: &Filter) -> Rows {
 
 /// The write that brings this region its rows from one write in another, and those rows.
 fn arrival(ids: std::ops::Range<i64>, deadline: i64) -> (Write, Rows) {
+    arrival_of(numbered(ids), Position(1), deadline)
+}
+
+pub fn arrival_of(write: WriteBuilder, at: Position, deadline: i64) -> (Write, Rows) {
     let (dir, table) = (TempDir::new().unwrap(), catalog().find("events").unwrap().clone());
     let source = Region::open(dir.path(), SOURCE, Budget::new("tails", 1 << 30)).unwrap();
-    source.apply(Position(1), entries(&numbered(ids).finish(), None, 1).remove(0));
-    let cut = Cut::through(Position(1));
+    (1..at.0).for_each(|position| _ = source.apply(Position(position), Bytes::new()));
+    source.apply(at, entries(&write.finish(), None, 1).remove(0));
+    let cut = Cut::through(at);
     let pieces = source.scan(&table, &cut).unwrap();
     let departure =
         Departure::gather((&table, |_, _| false), &pieces, REGIONS, 1 << 20, Timestamp(deadline))
@@ -50,7 +55,7 @@ fn arrival(ids: std::ops::Range<i64>, deadline: i64) -> (Write, Rows) {
 }
 
 impl Replica {
-    fn arrive(&mut self, write: &Write) -> Position {
+    pub(super) fn arrive(&mut self, write: &Write) -> Position {
         self.propose(&entries(write, None, 1000 + self.log.len() as u64)).unwrap();
         self.applied()
     }

@@ -1,5 +1,6 @@
 //! A region as the node sees it: entries in, ranges and scans out, with real files.
 
+mod cold;
 mod columns;
 mod damage;
 mod deletes;

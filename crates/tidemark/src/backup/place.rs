@@ -12,18 +12,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, Error, ObjectStore, ObjectStoreExt};
+use object_store::{Error, ObjectStore, ObjectStoreExt};
 use tidemark_base::env;
+use tidemark_objects::{bucket, explain};
 use tokio::time::sleep;
 
 use crate::process::warn;
 
-/// Many files share the link at once, so the library's 30 s would need a fast one.
-const REQUEST_PATIENCE: &str = "10min";
 const OUTAGE_PATIENCE: Duration = Duration::from_secs(120);
 const OUTAGE_PAUSE: Duration = Duration::from_secs(5);
 const CLAIM_PREFIX: &str = "unfinished-";
@@ -177,11 +174,8 @@ impl Place {
     }
 }
 
-/// Each of the library's errors repeats those beneath it, but for the last.
 pub fn once(error: Error) -> anyhow::Error {
-    let error = anyhow::Error::from(error);
-    let (text, cause) = (error.to_string(), error.root_cause().to_string());
-    if text.contains(&cause) { anyhow!(text) } else { anyhow!("{text}: {cause}") }
+    anyhow!(explain(&error))
 }
 
 /// Writes a file whole, and syncs it and the `depth` folders above it.
@@ -202,26 +196,4 @@ fn create_folder(path: &std::path::Path) -> std::io::Result<()> {
     }
     tidemark_base::fs::create_dir(&std::path::absolute(path)?)?;
     std::fs::set_permissions(path, Permissions::from_mode(0o700))
-}
-
-/// Credentials, the region and the endpoint come from the usual `AWS_` variables.
-pub fn bucket(address: &str, may_use_role: bool) -> anyhow::Result<Arc<dyn ObjectStore>> {
-    let (bucket, prefix) = address.split_once('/').unwrap_or((address, ""));
-    ensure!(!bucket.is_empty(), "s3:// needs a bucket, as in s3://BUCKET/PREFIX");
-    let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
-    let value = |key| builder.get_config_value(&key).filter(|value| !value.is_empty());
-    // Left to itself, the library would ask the cloud's metadata service for keys.
-    ensure!(
-        may_use_role || value(Key::AccessKeyId).and(value(Key::SecretAccessKey)).is_some(),
-        "s3:// needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or --instance-credentials to use \
-         the role of this machine or container"
-    );
-    if let Some(endpoint) = value(Key::S3Endpoint).or(value(Key::Endpoint)) {
-        let is_plain = endpoint.starts_with("http://");
-        let has_scheme = is_plain || endpoint.starts_with("https://");
-        ensure!(has_scheme, "the endpoint {endpoint} must begin with https:// or http://");
-        builder = builder.with_allow_http(is_plain);
-    }
-    let builder = builder.with_config(Key::Client(ClientConfigKey::Timeout), REQUEST_PATIENCE);
-    Ok(Arc::new(PrefixStore::new(builder.build()?, Path::parse(prefix)?)))
 }

@@ -13,8 +13,9 @@ use anyhow::{Context, ensure};
 use futures::TryStreamExt;
 use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt};
 use tempfile::NamedTempFile;
+use tidemark_objects::bucket;
 
-use crate::backup::place::{bucket, once};
+use crate::backup::place::once;
 
 /// A larger object is sent in parts.
 const PART_BYTES: u64 = 16 << 20;

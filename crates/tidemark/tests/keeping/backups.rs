@@ -33,7 +33,7 @@ pub fn text(path: &Path) -> &str {
     path.to_str().unwrap()
 }
 
-async fn refusal(client: &Client, sql: &str) -> Option<String> {
+pub async fn refusal(client: &Client, sql: &str) -> Option<String> {
     Some(rows(client, sql).await.err()?.code()?.code().to_owned())
 }
 

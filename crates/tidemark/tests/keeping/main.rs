@@ -3,6 +3,7 @@
 mod archive;
 mod backups;
 mod buckets;
+mod cold;
 mod fences;
 mod format;
 mod format_2;

@@ -1,0 +1,9 @@
+//! Object stores, and a node's cache of what it reads from them. Knows nothing of what objects hold.
+
+mod bucket;
+mod cache;
+mod stores;
+
+pub use bucket::{bucket, explain};
+pub use cache::Cache;
+pub use stores::{Stores, normalize};

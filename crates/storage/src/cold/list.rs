@@ -1,0 +1,301 @@
+//! Each stream's objects, as the log has them. This is a part of the tail.
+
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Code, Cut, Epoch, Position, RelationId, Result, Set, Timestamp};
+use tidemark_catalog::Relation;
+
+use super::object::{ColdPiece, Name, Object};
+use super::tombstones::Buried;
+use crate::entry::{Entry, Outcome};
+use crate::expiry::{Expired, time_column};
+use crate::guests::guests_of;
+use crate::region::Region;
+use crate::segment::EXTENSION;
+use crate::tail::Tail;
+
+/// One step removes or forgets at most this many objects, which bounds its entry.
+pub(super) const MAX_NAMES: usize = 1000;
+
+/// Cloned on each change, so that readers need no lock.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct List {
+    /// The objects hold the stream's rows and guests up to here, and no others. Whatever else a
+    /// replica still has of those positions does not count.
+    pub through: Position,
+    /// Of the stream's own rows, and of its guests. Each are in log order.
+    pub objects: [Vec<Arc<Object>>; 2],
+    /// Every place that objects have been put in.
+    pub(super) folders: Vec<String>,
+}
+
+impl List {
+    pub(super) fn url(&self, Name { folder, id }: Name) -> String {
+        format!("{}/{id:016x}.{EXTENSION}", self.folders[folder as usize])
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<Object>> {
+        self.objects.iter().flatten()
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ColdStream {
+    pub list: Arc<List>,
+    /// The remains of the expired rows up to the list's position.
+    pub expired: Expired,
+    /// Where the first step was logged, and the last.
+    pub(super) enrolled_at: Position,
+    pub(super) version: Position,
+    /// No object that is listed from now on has a row that this epoch or an earlier one has deleted.
+    pub(super) promised: Epoch,
+    /// The names that the next step may list. Any other step makes them loose.
+    pub(super) announced: Vec<Name>,
+    /// Where those of the last `Begin` were.
+    pub(super) folder: u32,
+    /// The objects that may exist and will never be listed again, and since when.
+    loose: Vec<(Name, Timestamp)>,
+    /// The earliest that an intent since the last step has read.
+    doubted_from: Option<Timestamp>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Step {
+    Begin { folder: String, ids: Vec<u64>, promised: Epoch },
+    Replace(Box<Replacement>),
+    Forget(Vec<Name>),
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Replacement {
+    pub through: Position,
+    pub removed: Vec<Name>,
+    /// One that is also removed keeps its contents.
+    pub added: Vec<Object>,
+    /// Present if the leader's remains differ from the log's.
+    pub expired: Option<Expired>,
+    /// The objects lack rows that earlier epochs had.
+    pub oldest_whole: Epoch,
+    /// What they lack cannot be brought back by a recovery: deletions, truncations, or the table.
+    pub final_epoch: Epoch,
+    pub truncations: Option<u32>,
+    pub is_dropped: bool,
+}
+
+impl ColdStream {
+    fn begin(&mut self, folder: String, ids: Vec<u64>) {
+        let known = self.list.folders.iter().position(|known| *known == folder);
+        self.folder = known.unwrap_or(self.list.folders.len()) as u32;
+        if known.is_none() {
+            self.change_list(|list| list.folders.push(folder));
+        }
+        self.announced = ids.into_iter().map(|id| Name { folder: self.folder, id }).collect();
+    }
+
+    /// It always copies, since [`Region::holds_any`] knows a list by its address.
+    fn change_list(&mut self, change: impl FnOnce(&mut List)) {
+        let mut list = List::clone(&self.list);
+        change(&mut list);
+        self.list = Arc::new(list);
+    }
+
+    fn replace(&mut self, replacement: Replacement, at: Timestamp) {
+        let Replacement { through, removed, added, expired, .. } = replacement;
+        if expired.is_some() || through > self.list.through {
+            self.expired = expired.unwrap_or_else(|| std::mem::take(&mut self.expired));
+            self.expired.based_on = self.version;
+            self.doubted_from.inspect(|read_at| self.expired.doubt(*read_at));
+        }
+        let listed: Set<_> = added.iter().map(|object| object.name).collect();
+        self.loose.extend(removed.iter().map(|name| (*name, at)));
+        self.loose.retain(|(name, _)| !listed.contains(name));
+        let removed = Set::from_iter(removed);
+        self.change_list(|list| {
+            list.through = through;
+            list.objects.iter_mut().for_each(|own| own.retain(|it| !removed.contains(&it.name)));
+            for object in added {
+                let own = &mut list.objects[usize::from(object.holds_guests)];
+                let span = |it: &Object| (it.first, it.last);
+                own.insert(own.partition_point(|it| span(it) <= span(&object)), Arc::new(object));
+            }
+        });
+    }
+}
+
+impl Tail {
+    /// Up to where a stream's rows are in objects.
+    pub(crate) fn cold_through(&self, stream: RelationId) -> Position {
+        self.cold.get(&stream).map(|cold| cold.list.through).unwrap_or_default()
+    }
+
+    pub(crate) fn take_cold_step(
+        &mut self,
+        (stream, version): (RelationId, Position),
+        at: Timestamp,
+        step: Step,
+    ) -> Result<Outcome> {
+        let current = self.cold.get(&stream).map(|cold| cold.version);
+        let is_gone = current.is_none() && self.dropped.contains(&stream);
+        if current.unwrap_or_default() != version || is_gone || self.is_halted() {
+            return Err(Code::RETRY.error("the stream's objects have changed meanwhile"));
+        }
+        let enrolled = || ColdStream { enrolled_at: self.applied, ..ColdStream::default() };
+        let mut cold = self.cold.remove(&stream).unwrap_or_else(enrolled);
+        cold.version = self.applied;
+        cold.loose.extend(cold.announced.drain(..).map(|name| (name, at)));
+        match step {
+            Step::Begin { folder, ids, promised } => {
+                cold.promised = cold.promised.max(promised);
+                cold.begin(folder, ids);
+            }
+            Step::Replace(replacement) => {
+                self.note_what_is_gone(stream, &replacement);
+                cold.replace(*replacement, at);
+            }
+            Step::Forget(names) => {
+                let names = Set::from_iter(names);
+                cold.loose.retain(|(name, _)| !names.contains(name));
+            }
+        }
+        cold.doubted_from = None;
+        let names = cold.list.iter().count() + cold.loose.len() + cold.announced.len();
+        if names > 0 || !self.dropped.contains(&stream) {
+            self.cold.insert(stream, cold);
+        }
+        Ok(Outcome::Saved(self.applied))
+    }
+
+    fn note_what_is_gone(&mut self, stream: RelationId, replacement: &Replacement) {
+        self.intents.refuse_before(replacement.oldest_whole);
+        if replacement.final_epoch > Epoch(0) {
+            self.intents.finalize(stream, replacement.final_epoch);
+        }
+        replacement.truncations.inspect(|count| self.note_truncations(stream, *count));
+        if replacement.is_dropped {
+            self.drop_tables(vec![stream]);
+        }
+    }
+
+    /// Notes the doubts after the first `known`. A summary that is on its way has not waited for them.
+    pub(crate) fn note_cold_doubts(&mut self, known: usize) {
+        for doubt in self.intents.doubts.iter().skip(known) {
+            if let Some(ColdStream { doubted_from, .. }) = self.cold.get_mut(&doubt.stream) {
+                *doubted_from = Some(doubted_from.unwrap_or(doubt.read_at).min(doubt.read_at));
+            }
+        }
+    }
+
+    /// A recovery may have buried any write from this position on. It also ends every upload.
+    pub(crate) fn rewind_cold(&mut self, from: Position) {
+        for cold in self.cold.values_mut() {
+            cold.version = self.applied;
+            cold.change_list(|list| {
+                let reached = list.objects.iter_mut().flatten().filter(|it| it.last >= from);
+                reached.for_each(|object| Arc::make_mut(object).purged_through = None);
+            });
+        }
+    }
+}
+
+/// An object, as users are told of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listed {
+    pub url: String,
+    pub rows: u64,
+    pub bytes: u64,
+    /// The least and greatest value of the time column.
+    pub times: Option<(Timestamp, Timestamp)>,
+    /// It may have rows that were deleted or truncated, and is yet to be written again.
+    pub has_deleted_rows: bool,
+}
+
+/// Objects that will never be listed again.
+pub struct Sweep {
+    pub urls: Vec<String>,
+    /// A replica that has applied this much gives them to no further reader.
+    pub position: Position,
+    /// To be logged once they have been deleted.
+    pub entry: Bytes,
+}
+
+impl Region {
+    /// The streams that have objects, or have had.
+    pub fn cold_streams(&self) -> Vec<RelationId> {
+        self.contents.lock().tail.cold.keys().copied().collect()
+    }
+
+    /// A stream's list, whose objects stay while it is held. The caller holds the contents' lock.
+    pub(crate) fn hold_list(&self, tail: &Tail, stream: RelationId) -> Option<Arc<List>> {
+        let (list, mut held) = (&tail.cold.get(&stream)?.list, self.held_lists.lock());
+        if !held.iter().any(|known| known.as_ptr() == Arc::as_ptr(list)) {
+            held.retain(|known| known.strong_count() > 0);
+            held.push(Arc::downgrade(list));
+        }
+        Some(list.clone())
+    }
+
+    pub(crate) fn cold_piece(&self, list: &Arc<List>, object: &Arc<Object>) -> ColdPiece {
+        let (list, object, store) = (list.clone(), object.clone(), self.objects.clone());
+        ColdPiece { list, object, store, file: None }
+    }
+
+    /// Whether a scan or a backup of this replica may still read one of these objects.
+    pub fn holds_any(&self, urls: &[String]) -> bool {
+        let lists: Vec<_> = self.held_lists.lock().iter().filter_map(Weak::upgrade).collect();
+        let urls = Set::from_iter(urls);
+        lists.iter().any(|list| list.iter().any(|object| urls.contains(&list.url(object.name))))
+    }
+
+    /// Some of the objects that were loose before a time, in the folders that are this cluster's own.
+    pub fn sweep(
+        &self,
+        stream: RelationId,
+        (before, now): (Timestamp, Timestamp),
+        is_owned: impl Fn(&str) -> bool,
+    ) -> Option<Sweep> {
+        let contents = self.contents.lock();
+        let ColdStream { list, loose, announced, version, .. } = contents.tail.cold.get(&stream)?;
+        let is_due = |(name, since): &&(Name, Timestamp)| {
+            *since < before && is_owned(&list.folders[name.folder as usize])
+        };
+        let names: Vec<_> = loose.iter().filter(is_due).map(|it| it.0).take(MAX_NAMES).collect();
+        let is_over = contents.tail.dropped.contains(&stream)
+            && loose.is_empty()
+            && list.iter().next().is_none();
+        // Names that are still announced are of an upload that has failed. Any step frees them.
+        (!names.is_empty() || !announced.is_empty() || is_over).then_some(())?;
+        let urls = names.iter().map(|name| list.url(*name)).collect();
+        let (version, step) = (*version, Step::Forget(names));
+        let entry = Entry::Cold { stream, version, at: now, step }.seal(&[]);
+        Some(Sweep { urls, position: version, entry })
+    }
+
+    /// The objects that hold a stream's rows.
+    pub fn cold_objects(&self, stream: &Relation, cut: &Cut) -> Vec<Listed> {
+        let contents = self.contents.lock();
+        let Some(list) = self.hold_list(&contents.tail, stream.id) else { return Vec::new() };
+        let buried = Buried::of(self.id, &contents.tail, stream.id);
+        // The log has yet to turn these into tombstones.
+        let is_undecided = |id| contents.tail.intents.is_deleting(id, cut);
+        let is_undecided = is_undecided(stream.id) || is_undecided(guests_of(stream.id));
+        drop(contents);
+        let (stale, start) = (buried.stale(&list, Epoch(u64::MAX)), stream.start_in(self.id));
+        let listed = |object: &Arc<Object>| {
+            let table = if object.holds_guests { guests_of(stream.id) } else { stream.id };
+            let times = time_column(stream, table).and_then(|column| object.bounds_of(column));
+            let instant = |time| super::plan::instant_of(stream, time);
+            Listed {
+                url: list.url(object.name),
+                rows: object.rows as u64,
+                bytes: object.trailer.object_bytes(),
+                times: times.map(|(low, high)| (instant(low), instant(high))),
+                has_deleted_rows: is_undecided
+                    || object.first <= start
+                    || stale.contains(&object.name),
+            }
+        };
+        list.iter().filter(|object| object.last > start).map(listed).collect()
+    }
+}

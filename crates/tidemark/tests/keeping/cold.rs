@@ -1,0 +1,239 @@
+//! The cold tier, in a folder. `scripts/clients/test_cold.py` has it in a real S3 server.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::PathBuf;
+
+use nix::sys::signal::Signal;
+use tempfile::TempDir;
+use tokio_postgres::Client;
+
+use crate::backups::{refusal, succeeds, text};
+use crate::harness::load::segments;
+use crate::harness::{Cluster, eventually, rows};
+
+const TOTALS: &str = "SELECT count(*), sum(n), sum(kw) FROM t";
+/// What that gives for the rows of [`Tiered::start`].
+const ALL: [&str; 1] = ["3000 4501500 1125375"];
+
+struct Tiered {
+    cluster: Cluster,
+    client: Client,
+    store: TempDir,
+}
+
+fn set_store(store: &TempDir) -> String {
+    format!("ALTER SYSTEM SET cold_store = 'file://{}'", text(store.path()))
+}
+
+async fn run(client: &Client, sql: &str) {
+    client.batch_execute(sql).await.unwrap();
+}
+
+async fn answer(client: &Client, sql: &str) -> Vec<String> {
+    eventually(sql, async || rows(client, sql).await.ok()).await
+}
+
+async fn listed(client: &Client) -> BTreeSet<PathBuf> {
+    let urls =
+        answer(client, "SELECT url FROM system.cold_objects WHERE NOT has_deleted_rows").await;
+    urls.iter().map(|url| url.trim_start_matches("file://").into()).collect()
+}
+
+/// Waits until the objects have this many rows, and the nodes' disks none.
+async fn await_cold(cluster: &Cluster, client: &Client, count: u32) {
+    let sql =
+        "SELECT coalesce(sum(row_count), 0) FROM system.cold_objects WHERE NOT has_deleted_rows";
+    eventually(&format!("{count} rows are cold"), async || {
+        let is_cold = answer(client, sql).await == [count.to_string()];
+        (is_cold && segments(cluster.dir.path()).is_empty()).then_some(())
+    })
+    .await;
+}
+
+impl Tiered {
+    async fn empty(nodes: &str) -> Self {
+        let cluster =
+            Cluster::start(&["--nodes", nodes, "--regions", "3", "--partitions", "2"]).await;
+        let (client, store) = (cluster.connect(0).await, TempDir::new().unwrap());
+        run(&client, "ALTER SYSTEM SET epoch_history = '1s'").await;
+        run(&client, &set_store(&store)).await;
+        Self { cluster, client, store }
+    }
+
+    async fn start(nodes: &str) -> Self {
+        let tiered = Self::empty(nodes).await;
+        let sql = "CREATE TABLE t (ts timestamptz, site int, n int, kw float8)
+                WITH (shard_by = 'site', time_column = 'ts', cold_after = '1 second');
+            INSERT INTO t SELECT timestamptz '2020-01-01' + n * interval '1 hour', n % 7, n, n / 4.0
+                FROM generate_series(1, 3000) n";
+        run(&tiered.client, sql).await;
+        tiered.await_only(3000).await;
+        tiered
+    }
+
+    fn stored(&self) -> BTreeSet<PathBuf> {
+        segments(self.store.path()).into_iter().collect()
+    }
+
+    /// Waits until the store has this many rows, and nothing else.
+    async fn await_only(&self, count: u32) {
+        await_cold(&self.cluster, &self.client, count).await;
+        let is_tidy = async || (listed(&self.client).await == self.stored()).then_some(());
+        eventually("the store has only the listed objects", is_tidy).await;
+    }
+
+    async fn ask(&self, sql: &str) -> Vec<String> {
+        rows(&self.client, sql).await.unwrap()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cold_rows_are_read_filled_from_moved_corrected_truncated_and_dropped() {
+    let it = Tiered::start("3").await;
+    assert_eq!(it.ask(TOTALS).await, ALL);
+    let lookup = "SELECT n FROM t WHERE site = 3 AND ts = '2020-01-02'";
+    assert_eq!(it.ask(lookup).await, ["24"]);
+    it.ask("CREATE MATERIALIZED VIEW v AS SELECT count(*), sum(n), max(n) FROM t").await;
+    assert_eq!(it.ask("TABLE v").await, ["3000 4501500 3000"]);
+
+    it.ask("ALTER SYSTEM SET compaction_delay = '1s'").await;
+    let regions = "SELECT count(DISTINCT region_id) > 1 FROM system.cold_objects";
+    eventually("rows are at home", async || (it.ask(regions).await == ["t"]).then_some(())).await;
+    it.await_only(3000).await;
+    assert_eq!((it.ask(TOTALS).await[0].as_str(), &it.ask(lookup).await[0][..]), (ALL[0], "24"));
+
+    it.ask("ALTER TABLE t ADD COLUMN note text").await;
+    it.ask("DELETE FROM t WHERE n > 2000").await;
+    it.ask("UPDATE t SET n = 0, note = 'mended' WHERE n <= 10").await;
+    let both = "TABLE v; SELECT count(*), sum(n), max(n) FROM t; SELECT count(note) FROM t";
+    let corrected = ["2000 2000945 2000", "2000 2000945 2000", "10"];
+    assert_eq!(it.ask(both).await, corrected);
+    it.await_only(2000).await;
+    assert_eq!(it.ask(both).await, corrected);
+
+    it.ask("TRUNCATE t").await;
+    it.ask("INSERT INTO t VALUES (NULL, 1, 5, 1.5)").await;
+    it.await_only(1).await;
+    assert_eq!(it.ask(TOTALS).await, ["1 5 1.5"]);
+    it.ask("DROP TABLE t CASCADE").await;
+    it.await_only(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_open_read_keeps_the_objects_of_a_table_that_is_corrected_and_dropped() {
+    let it = Tiered::start("1").await;
+    let (reader, before) = (it.cluster.connect(0).await, it.stored());
+    it.ask("ALTER SYSTEM SET cold_cache = '0'").await;
+    run(&reader, &format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {TOTALS}")).await;
+    it.ask("DELETE FROM t WHERE n > 5").await;
+    it.ask("DROP TABLE t").await;
+    // Other rows go cold meanwhile, for several times as long as the history lasts.
+    it.ask("CREATE TABLE other (n int) WITH (cold_after = '1s')").await;
+    for count in 1..4 {
+        it.ask("INSERT INTO other VALUES (1)").await;
+        await_cold(&it.cluster, &it.client, count).await;
+    }
+    assert_eq!(rows(&reader, &format!("{TOTALS}; COMMIT")).await.unwrap(), ALL);
+    eventually("they go", async || it.stored().is_disjoint(&before).then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn objects_expire_and_a_correction_still_finds_their_extremes() {
+    let it = Tiered::empty("3").await;
+    let sql = "CREATE TABLE t (ts timestamptz, n int)
+            WITH (time_column = 'ts', retention = '3 seconds', cold_after = '1 second');
+        CREATE MATERIALIZED VIEW v AS SELECT count(*), max(n) FROM t";
+    it.ask(sql).await;
+    // While this is open, no row leaves the disk or the store.
+    let reader = it.cluster.connect(1).await;
+    run(&reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE v").await;
+    it.ask("INSERT INTO t SELECT now(), n FROM generate_series(1, 50) n").await;
+    it.await_only(50).await;
+    run(&reader, "COMMIT").await;
+    it.await_only(0).await;
+    for node in 0..3 {
+        let client = it.cluster.connect(node).await;
+        run(&client, "INSERT INTO t VALUES (now() + interval '1 day', 99)").await;
+        run(&client, "DELETE FROM t WHERE n = 99").await;
+        assert_eq!(rows(&client, "TABLE v; SELECT count(*) FROM t").await.unwrap(), ["50 50", "0"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_or_missing_object_is_an_error_until_it_is_put_back() {
+    let it = Tiered::start("3").await;
+    let path = it.stored().pop_first().unwrap();
+    let sound = fs::read(&path).unwrap();
+    let mut flipped = sound.clone();
+    flipped[sound.len() / 2] ^= 1;
+    for contents in [None, Some(&sound[..sound.len() - 1]), Some(&flipped[..])] {
+        contents.map_or_else(|| fs::remove_file(&path), |it| fs::write(&path, it)).unwrap();
+        for sql in [TOTALS, &format!("CREATE MATERIALIZED VIEW v (a, b, c) AS {TOTALS}")] {
+            assert_eq!(refusal(&it.client, sql).await.as_deref(), Some("58P01"), "{sql}");
+        }
+        assert_eq!(it.ask("SELECT count(*) FROM t WHERE ts > '2021-01-01'").await, ["0"]);
+    }
+    fs::write(&path, sound).unwrap();
+    assert_eq!(answer(&it.client, TOTALS).await, ALL);
+    let logs = it.cluster.nodes.iter().map(|node| fs::read_to_string(&node.log).unwrap());
+    assert!(!logs.collect::<String>().contains("a replica is damaged"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_emptied_node_copies_no_cold_row_and_can_recover_the_cluster_alone() {
+    let mut it = Tiered::start("3").await;
+    it.cluster.kill(&[0]).await;
+    fs::remove_dir_all(&it.cluster.nodes[0].dir).unwrap();
+    it.cluster.restart(0);
+    it.cluster.await_ready().await;
+    eventually("it is healthy", async || {
+        it.cluster.command(&["status"]).status.success().then_some(())
+    })
+    .await;
+    assert!(segments(it.cluster.dir.path()).is_empty());
+    it.cluster.kill(&[1, 2]).await;
+    let recover = ["recover", "--accept-data-loss"];
+    eventually("it recovers", async || it.cluster.command(&recover).status.success().then_some(()))
+        .await;
+    it.client = it.cluster.connect(0).await;
+    assert_eq!(answer(&it.client, TOTALS).await, ALL);
+    answer(&it.client, "DELETE FROM t WHERE n > 100").await;
+    for index in [1, 2] {
+        fs::remove_dir_all(&it.cluster.nodes[index].dir).unwrap();
+        it.cluster.restart(index);
+    }
+    it.await_only(100).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_cluster_and_a_clone_leave_the_objects_of_their_original_alone() {
+    let (mut it, backup) = (Tiered::start("1").await, TempDir::new().unwrap());
+    let original = it.stored();
+    succeeds(it.cluster.command(&["backup", text(backup.path())]));
+    let restored = Cluster::start(&["--nodes", "1", "--regions", "3"]).await;
+    let client = restored.connect(0).await;
+    run(&client, "ALTER SYSTEM SET epoch_history = '1s'").await;
+    run(&client, &set_store(&it.store)).await;
+    succeeds(restored.command(&["restore", text(backup.path())]));
+    await_cold(&restored, &client, 3000).await;
+    assert_eq!(rows(&client, TOTALS).await.unwrap(), ALL);
+    assert!(listed(&client).await.is_disjoint(&original));
+    run(&client, "DROP TABLE t").await;
+    eventually("its objects go", async || (it.stored() == original).then_some(())).await;
+
+    // The folder is replaced by a copy of itself, which cannot tell whether there are others.
+    it.cluster.stop(Signal::SIGTERM);
+    let stamp = it.cluster.nodes[0].dir.join("stamp");
+    fs::copy(&stamp, stamp.with_extension("copy")).unwrap();
+    fs::rename(stamp.with_extension("copy"), stamp).unwrap();
+    it.cluster.reopen().await;
+    it.client = it.cluster.connect(0).await;
+    for count in [30, 20, 10] {
+        it.ask(&format!("DELETE FROM t WHERE n > {count}")).await;
+        await_cold(&it.cluster, &it.client, count).await;
+    }
+    assert!(it.stored().is_superset(&original));
+    it.ask(&set_store(&it.store)).await;
+    it.await_only(10).await;
+}

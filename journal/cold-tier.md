@@ -1,0 +1,63 @@
+# The cold tier
+
+## The problem
+
+200 TB of readings would take 600 TB of disks, and rebuilding a node would copy all its years. Reads
+had one good seam, `Contents` in `segment/checked.rs`. But replicas flush, merge, purge and expire each by
+itself, so no two have the same files, nor even the same rows on disk.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Each replica uploads its own segments | Three copies, and a rebuilt replica must still get its own. |
+| Make flushes and merges deterministic | They depend on each node's memory. It would tie the write path to the slowest replica. |
+| The leader uploads a range of positions, and logs the objects | Chosen. Positions mean the same everywhere. A replica hides what it still has of them, and deletes a segment once all of it is cold. |
+
+## What the first sketch got wrong
+
+"The leader uploads, and the others drop their copy" gives wrong answers in two ways.
+
+**Deleted rows return.** A follower purges a row and forgets its tombstone, while the leader has yet to. The leader's
+object has the row, and on the follower nothing hides it. Sending tombstones with the entry has no bound, and
+freezing purges for each upload stops them while the store is down. So the leader *promises* an epoch whose deletions
+every later object leaves out, and no replica forgets a later tombstone. A promise needs no store. Each object says
+through which epoch it is purged, and a tombstone stays while some object may have its rows.
+
+**Expired rows count twice or not at all.** Each replica sums up the extremes of the segments that it has
+expired. Once they share objects they must share that summary, so the entry carries the leader's, and objects expire only
+through the log. A replica that has expired rows beyond the cold range records a gap. To keep that rare, a
+segment that expires out of turn waits to go cold with its neighbours.
+
+`storage/tests/region/cold.rs` runs three replicas at their own paces against a model.
+
+## Deleting objects
+
+Mark and sweep by listing was the first plan. It deletes whatever it does not know: a clone's new objects, or
+those of a log that `recover` has lost, which may be the last copy of their rows. So names are logged *before* the upload, and only
+logged names are ever deleted. A name becomes *loose* when its upload is overtaken or its object replaced. It is deleted after
+`epoch_history`, once every replica says that no scan or backup holds a list with it. A leader that was paused, and uploads
+after its names were swept, deletes them itself. If it is killed just then, the object stays for good.
+
+A clone has the original's id and lists. So accepting a copied folder makes the cluster give up its right to delete.
+
+## What a replica remembers
+
+About 200 bytes for an object: positions, rows, the bounds of times and of the key, and where its trailer is. All else
+that a manifest has for a segment is a section of the object. So a read is two round trips, trailer and then pages,
+and other columns prune only after the first.
+
+Objects are encoded anew, with doubles as doubles. Segments store short decimals as `DECIMAL` with a scale for each file,
+and a reader that takes its schema from the first file would round the others.
+
+## Under each event
+
+| event | what happens |
+|---|---|
+| Kill | The list is in the tail, so in the log and in checkpoints. Each step is conditional on the last. |
+| Fill | A slice stops above the first object that is not in the cache, and sends for it. No epoch waits for the store. |
+| Move | An arrival goes cold only once every readable epoch has it. An object says whether its rows are at home, so a restart does not read them again. |
+| Correction | Tombstones hide the rows, and the leader writes the object again once no readable epoch has them. |
+| Expiry, `TRUNCATE`, `DROP` | An entry removes the objects, and has every replica refuse the epochs that had them. |
+| Backup, restore | A backup reads objects like any piece, and holds them. A restored cluster has a new id, and so its own folder. |
+| `recover` | A halted region takes no step. A rewind ends uploads, and marks the objects that it reaches as unpurged. |

@@ -1,0 +1,128 @@
+"""The cold tier in a real S3 server, and its objects in DuckDB."""
+
+import os
+import signal
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import duckdb
+import psycopg
+import pytest
+
+from measure import cluster, s3
+
+TABLE = """
+    CREATE TABLE readings (ts timestamptz, site int, kw float8, price numeric(8,2), note text)
+    WITH (shard_by = 'site', time_column = 'ts', cold_after = '1 second')"""
+TOTALS = "SELECT count(*), sum(site), sum(kw), sum(price), max(note), count(DISTINCT ts) FROM "
+
+
+@pytest.fixture(scope="module")
+def store(tmp_path_factory: pytest.TempPathFactory) -> Iterator[s3.Store]:
+    with s3.start(tmp_path_factory.mktemp("s3")) as started:
+        yield started
+
+
+class Tiered:
+    def __init__(self, nodes: cluster.Cluster, store: s3.Store, prefix: str) -> None:
+        self.nodes, self.store, self.prefix, self.gateway = nodes, store, prefix, 0
+
+    def ask(self, sql: str) -> list[tuple[Any, ...]]:
+        with psycopg.connect(self.nodes.url(self.gateway), autocommit=True) as db:
+            result = db.execute(sql.encode())
+            return result.fetchall() if result.description else []
+
+    def write(self, rows: int, divisor: int) -> None:
+        self.ask(f"""
+            INSERT INTO readings SELECT timestamptz '2020-01-01' + n * interval '1 second', n % 50,
+                n::float8 / {divisor}, n % 1000 / 4.0, 'meter ' || n % 7
+            FROM generate_series(1, {rows}) n""")
+
+    def urls(self) -> set[str]:
+        return {url for (url,) in self.ask("SELECT url FROM system.cold_objects")}
+
+    def await_cold(self, rows: int) -> None:
+        eventually(lambda: self.ask("SELECT sum(row_count) FROM system.cold_objects") == [(rows,)])
+
+
+def eventually(is_true: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + 180
+    while time.monotonic() < deadline:
+        with suppress(psycopg.errors.SerializationFailure):
+            if is_true():
+                return
+        time.sleep(0.1)
+    pytest.fail("gave up waiting")
+
+
+@pytest.fixture
+def tiered(request: pytest.FixtureRequest, store: s3.Store, tmp_path: Path) -> Iterator[Tiered]:
+    program, flags = str(request.config.getoption("--binary")), ["--nodes", "4", "--regions", "1"]
+    store.relay.stalled = ()
+    store.relay.has_stalled.clear()
+    with cluster.start(program, tmp_path / "data", *flags, variables=store.variables()) as nodes:
+        started = Tiered(nodes, store, tmp_path.name)
+        started.ask(f"ALTER SYSTEM SET cold_store = 's3://{s3.BUCKET}/{started.prefix}'")
+        started.ask("ALTER SYSTEM SET epoch_history = '1s'")
+        started.ask(TABLE)
+        yield started
+
+
+def test_duckdb_reads_the_listed_objects_as_one_table(tiered: Tiered, tmp_path: Path) -> None:
+    """Their doubles have different numbers of digits, which must not give them different types."""
+    for rows, divisor, total in (400_000, 1, 400_000), (1000, 1024, 401_000):
+        tiered.write(rows, divisor)
+        tiered.await_cold(total)
+    for number, url in enumerate(tiered.urls()):
+        with tiered.store.files.open_input_file(url.removeprefix("s3://")) as source:
+            (tmp_path / f"{number}.parquet").write_bytes(source.read())
+    files = sorted(map(str, tmp_path.glob("*.parquet")))
+    assert len(files) == 2
+    for order in files, files[::-1]:
+        theirs = duckdb.execute(TOTALS + "read_parquet(?)", [order]).fetchall()
+        assert theirs == tiered.ask(TOTALS + "readings")
+    tiered.ask("DROP TABLE readings")
+    eventually(lambda: not tiered.store.urls(tiered.prefix))
+
+
+def test_a_store_that_hangs_holds_up_only_what_needs_it(tiered: Tiered) -> None:
+    tiered.ask("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM readings")
+    tiered.write(1000, 1)
+    tiered.await_cold(1000)
+    tiered.store.relay.stalled = s3.METHODS
+    with pytest.raises(psycopg.errors.QueryCanceled):
+        tiered.ask("SET statement_timeout = '1s'; SELECT sum(kw) FROM readings")
+    with ThreadPoolExecutor() as pool:
+        view = "CREATE MATERIALIZED VIEW peak AS SELECT max(kw) FROM readings"
+        fill = pool.submit(tiered.ask, view)
+        eventually(lambda: len(tiered.ask("SELECT name FROM system.views")) == 2)
+        for count in range(1, 6):
+            tiered.ask("INSERT INTO readings VALUES (now(), 1, 1)")
+            tiered.ask("FLUSH")
+            assert tiered.ask("TABLE total") == [(1000 + count,)]
+            recent = "SELECT count(*) FROM readings WHERE ts > now() - interval '1 day'"
+            assert tiered.ask(recent) == [(count,)]
+        assert not fill.done()
+        tiered.store.relay.stalled = ()
+        fill.result()
+    assert tiered.ask("TABLE peak") == [(1000,)]
+    tiered.await_cold(1005)
+
+
+def test_an_object_whose_uploader_was_killed_is_collected(tiered: Tiered) -> None:
+    tiered.store.relay.stalled = (b"PUT /",)
+    tiered.write(1000, 1)
+    assert tiered.store.relay.has_stalled.wait(180)
+    orphans = tiered.store.urls(tiered.prefix)
+    assert orphans and not tiered.urls()
+    [(leader,)] = tiered.ask("SELECT leader_id FROM system.regions")
+    os.kill(tiered.nodes.nodes[leader - 1]["pid"], signal.SIGKILL)
+    tiered.gateway, tiered.store.relay.stalled = leader, ()
+    tiered.await_cold(1000)
+    tiered.ask(f"ALTER SYSTEM REMOVE NODE {leader}")
+    eventually(lambda: tiered.store.urls(tiered.prefix) == tiered.urls() - orphans)
+    assert tiered.ask("SELECT count(*), sum(kw) FROM readings") == [(1000, 500_500)]
