@@ -5,6 +5,7 @@
 //! changed. What it learns that way ([`Known`]) may be old, and serves only for routing and
 //! housekeeping. Whatever a client sees is confirmed by the meta group's majority first.
 
+mod admission;
 mod clocks;
 mod draining;
 mod fills;
@@ -35,6 +36,7 @@ use tidemark_net::Net;
 use tidemark_replication::{Host, Log};
 use tokio::sync::watch;
 
+pub use admission::{Admission, LateQuotas, LateRows, Ticket};
 pub use clocks::median_time;
 pub use draining::LIMPING_RESTS_FOR;
 pub use folder::{COPIED, UNTRACEABLE};
@@ -108,6 +110,7 @@ pub struct Cluster {
     uploads: proposals::Uploads,
     slow: slow::SlowLog,
     leader: Leader,
+    admission: Admission,
 }
 
 impl Cluster {
@@ -159,6 +162,7 @@ impl Cluster {
             uploads: proposals::Uploads::new(config.uploads),
             slow: slow::SlowLog::default(),
             leader: Leader::default(),
+            admission: Admission::default(),
             net,
             host,
             replicas,
@@ -176,6 +180,7 @@ impl Cluster {
         cluster.serve_routing();
         cluster.serve_lookups();
         cluster.serve_fills();
+        cluster.serve_admission();
         cluster.serve_reports();
         cluster.serve_draining();
         cluster.serve_newcomers();

@@ -9,9 +9,9 @@ use futures::future::{BoxFuture, try_join, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use tidemark_base::{Code, Error, GroupId, NodeId, PartitionId, Pin, RegionId};
-use tidemark_cluster::{Cluster, Outlook, Subject, Trace};
+use tidemark_cluster::{Cluster, LateQuotas, Outlook, Subject, Trace};
 use tidemark_meta::{
-    Command, Commit, EpochRecord, OpenAttempt, OwnerReport, Reply, Setting, Topology,
+    Command, Commit, EpochRecord, Fed, OpenAttempt, OwnerReport, Reply, Setting, Topology,
 };
 use tidemark_net::Request;
 use tokio::time::{Instant, sleep};
@@ -20,6 +20,7 @@ use crate::assign::{Squads, Suspects, squad_of};
 use crate::laggards::Laggards;
 use crate::protocol::{Collect, Failure, Own, OwnReply, Read, ReadReply, Source, TaskId};
 use crate::stragglers::{Role, Stint};
+use crate::throttle::{Cost, Throttle, Work};
 use crate::{Job, Reading};
 
 /// How often a running attempt checks that its nodes still report.
@@ -30,6 +31,8 @@ pub const SUSPECT_FOR: Duration = Duration::from_secs(2);
 const FEW_NODES: usize = 6;
 /// More nodes than that form squads while each has fewer rows than this in an epoch.
 const FEW_ROWS: u64 = 10_000;
+/// A slice that only imports state counts as at most this many entries, which is all that it may take.
+const MAX_IMPORTED_ENTRIES: u64 = 64 << 10;
 
 /// Why an attempt did not commit.
 #[derive(Debug)]
@@ -61,10 +64,13 @@ pub struct Attempt<'a> {
     last: Arc<EpochRecord>,
     /// No epoch has run its plan yet, so a bug that a reader meets may be that cohort's.
     has_new_cohort: bool,
+    has_backlogs: bool,
     /// None if each source reads for itself.
     squads: Option<u32>,
     /// It pins no rows, so that it needs next to no room.
     is_empty: bool,
+    /// What is admitted once it has pinned the regions.
+    late_quotas: LateQuotas,
     job: Job,
 }
 
@@ -88,6 +94,9 @@ struct Readings {
 #[derive(Default)]
 struct Timing {
     longest: Duration,
+    /// The most that a node has computed, and staged.
+    computing: Duration,
+    staged: f64,
     stints: Vec<Stint>,
     /// Each step, with the node that took longest over it.
     steps: Vec<(&'static str, NodeId, Duration)>,
@@ -122,6 +131,7 @@ impl<'a> Attempt<'a> {
         cluster: &'a Cluster,
         suspects: &Suspects,
         laggards: &Laggards,
+        throttle: &Throttle,
         is_empty: bool,
     ) -> Result<Self, Error> {
         let (began, outlook) = (Instant::now(), cluster.outlook().map_err(deposed)?);
@@ -137,16 +147,21 @@ impl<'a> Attempt<'a> {
         let setback = cluster.leader().trouble().map(|(error, _)| error);
         let (now, tenure) = cluster.wall_clock().map_err(deposed)?;
         let begin = Command::Begin { now, setback, tenure: Some(tenure) };
-        let Reply::Begun(open) = cluster.command_as_leader(&begin).await? else {
+        let Reply::Begun(mut open) = cluster.command_as_leader(&begin).await? else {
             return Err(Error::internal("the meta group did not issue an attempt"));
         };
         let seen = cluster.read_as_leader(|state| {
             let last = state.epochs.get(tidemark_base::Epoch(open.epoch.0 - 1))?;
             let (old, new) = (state.catalog_at(last.catalog)?, state.catalog_at(open.catalog)?);
             let has_new_cohort = new.cohorts.keys().any(|id| !old.cohorts.contains_key(id));
-            Some((last, has_new_cohort, state.settings.get(Setting::ViewTimeLimit)))
+            Some((
+                last,
+                has_new_cohort,
+                state.has_backlogs(),
+                state.settings.get(Setting::ViewTimeLimit),
+            ))
         });
-        let (last, has_new_cohort, view_time_limit) =
+        let (last, has_new_cohort, has_backlogs, view_time_limit) =
             seen.ok().flatten().ok_or_else(|| deposed(()))?;
         if last.staged.len() != topology.partitions as usize {
             return Err(Code::RETRY.error("a restore has changed the number of partitions"));
@@ -157,6 +172,9 @@ impl<'a> Attempt<'a> {
         let forwards = is_large || BTreeSet::from_iter(&owners).len() > FEW_NODES;
         let is_sparse = nodes > FEW_NODES && last.input_rows < FEW_ROWS * nodes as u64;
         let squads = cluster.squads().or(is_sparse.then(|| nodes.isqrt() as u32));
+        open.slice.iter_mut().for_each(|it| it.rows = throttle.fill_rows(it.cohort, it.rows));
+        let failures = open.attempt.0 - attempt.0 - 1;
+        let late_quotas = if failures == 0 { throttle.late_quotas() } else { Default::default() };
         let job = Job {
             open,
             previous,
@@ -165,8 +183,22 @@ impl<'a> Attempt<'a> {
             forwards,
             view_time_limit,
             failing: last.failing().collect(),
+            width: throttle.width(failures),
+            backlog_share: throttle.backlog_share(),
         };
-        Ok(Self { cluster, topology, outlook, began, last, has_new_cohort, squads, is_empty, job })
+        Ok(Self {
+            cluster,
+            topology,
+            outlook,
+            began,
+            last,
+            has_new_cohort,
+            has_backlogs,
+            squads,
+            is_empty,
+            late_quotas,
+            job,
+        })
     }
 
     pub fn owner_nodes(&self) -> Vec<NodeId> {
@@ -179,18 +211,22 @@ impl<'a> Attempt<'a> {
         suspects: &mut Suspects,
         last_commit: Instant,
         trace: &mut Trace<'_>,
-    ) -> Result<(Summary, Vec<Stint>), Setback> {
+    ) -> Result<(Summary, Cost, Vec<Stint>), Setback> {
         let (started, me) = (Instant::now(), self.cluster.id());
         // What the nodes do not account for is spent between them.
         trace.begin("calls", None);
         let (choose, chosen) = oneshot::channel();
         let reading = async {
-            let readings = tokio::select! {
+            let mut readings = tokio::select! {
                 biased;
                 readings = self.read(suspects, choose) => readings?,
                 setback = self.until_down(self.owner_nodes()) => return Err(setback),
             };
             readings.timing.add_to(trace);
+            let Reading { pins, has_backlog, .. } = &mut readings.all;
+            pins.sort();
+            let ends = pins.iter().map(|pin| pin.end).collect();
+            self.cluster.admission().note_pins(ends, *has_backlog, self.late_quotas.clone());
             Ok((readings, started.elapsed()))
         };
         let owning = async {
@@ -206,8 +242,8 @@ impl<'a> Attempt<'a> {
         owning.add_to(trace);
         trace.begin("commit", Some(me));
         let staged = started.elapsed();
-        let Reading { mut pins, settled, intake, fed, has_backlog, due, terms } = all;
-        pins.sort();
+        let Reading { pins, settled, intake, fed, has_backlog, due, terms, width } = all;
+        let mut taken = self.slices(&fed);
         let OpenAttempt { epoch, attempt, .. } = self.job.open;
         let rows: u64 = intake.values().map(|intake| intake.rows).sum();
         let commit = Commit {
@@ -235,7 +271,28 @@ impl<'a> Attempt<'a> {
         // A reader that failed has delayed the attempt by no fault of the coordinator's.
         let own = Vec::from_iter(failed.is_empty().then_some(own));
         let stints = [own, reading.stints, owning.stints].concat();
-        Ok((Summary { has_rows: rows > 0, has_backlog, is_lagging: lagging > 0 }, stints))
+        let late = self.cluster.admission().note_commit();
+        taken.extend(late.iter().map(|(stream, rows)| (Work::Late(*stream), *rows as f64)));
+        let cost = Cost {
+            taken,
+            has_live_rows: rows > late.values().sum(),
+            width: self.job.width,
+            used_width: width,
+            took: self.began.elapsed(),
+            computing: reading.computing + owning.computing,
+            staged: owning.staged,
+        };
+        Ok((Summary { has_rows: rows > 0, has_backlog, is_lagging: lagging > 0 }, cost, stints))
+    }
+
+    /// What it has taken of a fill, and of backlogs.
+    fn slices(&self, fed: &Fed) -> Vec<(Work, f64)> {
+        let fill = self.job.open.slice.map(|slice| match fed.most_rows {
+            0 => (Work::Fill(slice.cohort), slice.rows.min(MAX_IMPORTED_ENTRIES) as f64),
+            rows => (Work::Fill(slice.cohort), rows as f64),
+        });
+        let backlogs = self.has_backlogs.then_some((Work::Backlogs, self.job.backlog_share));
+        fill.into_iter().chain(backlogs).collect()
     }
 
     /// Gives each region to one reader, and to another whenever that one fails. Tells `choose` of
@@ -322,6 +379,7 @@ impl<'a> Attempt<'a> {
         let role = self.squads.map(|count| Role::Reader(squad_of(node, count)));
         timing.stints.extend(role.map(|role| Stint { role, node, took: *combining }));
         timing.longest = timing.longest.max(*gathering + *combining + *sending);
+        timing.computing = timing.computing.max(*gathering + *combining);
         timing.note("read", reply.last_source, *gathering);
         timing.note("combine", node, *combining);
         timing.note("send", node, *sending);
@@ -385,7 +443,9 @@ impl<'a> Attempt<'a> {
         let (mut all, mut timing) = (BTreeMap::new(), Timing::default());
         // The owner that waited least was the last, and so waited only for the exchange itself.
         let least_wait = replies.iter().map(|(node, _, reply)| (reply.waiting, *node)).min();
-        for (node, mine, OwnReply { reports, computing, waiting, staging }) in replies {
+        for (node, mine, OwnReply { reports, computing, waiting, staging, staged }) in replies {
+            timing.computing = timing.computing.max(computing);
+            timing.staged = timing.staged.max(staged);
             timing.longest = timing.longest.max(computing + waiting + staging);
             timing.stints.push(Stint {
                 role: Role::Owner(mine[0]),

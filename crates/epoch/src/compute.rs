@@ -28,6 +28,10 @@ pub struct Job {
     /// The views that the last epoch left failing on a row.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub failing: BTreeSet<RelationId>,
+    /// How much each node reads of its logs, as a share of the most that its memory allows.
+    pub width: f64,
+    /// The same for the slices of views that are behind.
+    pub backlog_share: f64,
 }
 
 impl Job {
@@ -55,6 +59,8 @@ pub struct Reading {
     pub fed: Fed,
     /// A range was cut short by the cap on an epoch's width.
     pub has_backlog: bool,
+    /// The most that one node has read, as in [`Job::width`].
+    pub width: f64,
     /// The writes before which pins have ended, because they wait for these transactions.
     pub due: Vec<(TransactionId, WriteAt)>,
     /// The terms of the replicas whose pins have entries.
@@ -72,6 +78,7 @@ impl Reading {
         self.due.extend(more.due);
         self.terms.extend(more.terms);
         self.has_backlog |= more.has_backlog;
+        self.width = self.width.max(more.width);
     }
 }
 
@@ -98,6 +105,11 @@ pub trait Compute: Send + Sync + 'static {
         base: Staged,
         is_empty: bool,
     ) -> Result<Box<dyn Fragment>>;
+
+    /// How much this node can stage in every epoch, and stay within its memory.
+    fn staging_bytes(&self) -> usize {
+        usize::MAX
+    }
 
     /// Whether a partition's reply to the last of [`Finished::entries`] says that they are staged.
     fn check_staged(&self, reply: &[u8]) -> Result<()>;

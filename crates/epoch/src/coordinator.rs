@@ -7,10 +7,11 @@
 //! that finds the disks full is followed by one that takes in no rows.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, select};
 use tidemark_base::{Code, Error, GroupId, NodeId};
 use tidemark_cluster::{Cluster, LIMPING_RESTS_FOR, Subject};
 use tokio::time::{Instant, sleep, timeout};
@@ -21,6 +22,7 @@ use crate::laggards::Laggards;
 use crate::pacing::Pacer;
 use crate::protocol::Ping;
 use crate::stragglers::{RESTS_FOR, Stint, Stragglers};
+use crate::throttle::Throttle;
 
 const POLL: Duration = Duration::from_millis(20);
 /// A new coordinator waits this long to hear who leads the state groups, and so should own them.
@@ -44,6 +46,7 @@ struct Coordinator<'a> {
     stragglers: Stragglers,
     laggards: Laggards,
     pacer: Pacer,
+    throttle: Throttle,
     last_commit: Instant,
     /// Why the last attempt failed, if that was for want of room and it took in rows.
     full_disks: Option<Error>,
@@ -51,9 +54,19 @@ struct Coordinator<'a> {
 
 impl<'a> Coordinator<'a> {
     fn new(cluster: &'a Arc<Cluster>, term: u64) -> Self {
-        let (suspects, stragglers, laggards, pacer, full_disks) = Default::default();
+        let (suspects, stragglers, laggards, pacer, throttle, full_disks) = Default::default();
         let last_commit = Instant::now();
-        Self { cluster, term, suspects, stragglers, laggards, pacer, last_commit, full_disks }
+        Self {
+            cluster,
+            term,
+            suspects,
+            stragglers,
+            laggards,
+            pacer,
+            throttle,
+            last_commit,
+            full_disks,
+        }
     }
 
     fn leads(&self) -> bool {
@@ -101,7 +114,8 @@ impl<'a> Coordinator<'a> {
         let cluster = self.cluster;
         let mut trace = cluster.trace(Subject::Epoch(None), "begin", self.pacer.slow_from());
         let full_disks = self.full_disks.take();
-        let begun = Attempt::begin(cluster, &self.suspects, &self.laggards, full_disks.is_some());
+        let Self { suspects, laggards, throttle, .. } = &*self;
+        let begun = Attempt::begin(cluster, suspects, laggards, throttle, full_disks.is_some());
         let (outcome, owners) = match begun.await {
             Ok(attempt) => {
                 let outcome = tokio::select! {
@@ -124,13 +138,17 @@ impl<'a> Coordinator<'a> {
         // Those who wait for their rows are still told why.
         self.cluster.leader().conclude(failure.or(full_disks));
         match outcome {
-            Ok((summary, stints)) => {
+            Ok((summary, cost, stints)) => {
+                tracing::debug!(?cost, "an epoch has ended");
+                self.throttle.note(&cost);
                 self.laggards.note(&stints);
                 self.relieve_stragglers(&stints);
                 Ok(summary)
             }
             Err(setback) => {
                 tracing::warn!(node = ?setback.node, error = %setback.failure.error, "an attempt failed");
+                self.throttle.note_failure();
+                cluster.admission().note_failure();
                 self.find_culprits(setback, owners).await;
                 Err(())
             }
@@ -180,17 +198,18 @@ impl<'a> Coordinator<'a> {
     }
 
     async fn wait_until_due(&self, last_started: Instant) {
-        let leader = self.cluster.leader();
+        let (leader, admission) = (self.cluster.leader(), self.cluster.admission());
         while let Ok(period) = self.cluster.read_as_leader(|state| {
             let has_writes = leader.has_writes_since(last_started);
             self.pacer.period(&state.settings, leader.urgency(state), has_writes)
         }) {
             let left = period.saturating_sub(last_started.elapsed());
-            if left.is_zero() {
+            if left.is_zero() || admission.needs_epoch() {
                 return;
             }
             // The interval may be changed meanwhile.
-            let _ = timeout(left.min(LONGEST_BACKOFF), leader.demanded()).await;
+            let demands = (pin!(leader.demanded()), pin!(admission.demanded()));
+            let _ = timeout(left.min(LONGEST_BACKOFF), select(demands.0, demands.1)).await;
         }
     }
 }

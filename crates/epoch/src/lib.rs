@@ -28,6 +28,7 @@ mod protocol;
 mod reader;
 mod shuffle;
 mod stragglers;
+mod throttle;
 mod transfer;
 
 use std::sync::Arc;

@@ -96,7 +96,8 @@ impl Participant {
         let ((finished, waiting), (), logged) = try_join3(work, sends, try_join_all(logs)).await?;
         let (mut reports, finished): (Vec<_>, Vec<_>) = finished.into_iter().unzip();
         let consumed = digest(pins);
-        for (report, last) in reports.iter_mut().zip(logged) {
+        let bytes: usize = logged.iter().map(|(_, bytes)| bytes).sum();
+        for (report, (last, _)) in reports.iter_mut().zip(logged) {
             last.iter().try_for_each(|(_, reply)| self.compute.check_staged(reply))?;
             (report.consumed, report.staged_at) = (consumed, last.map(|(position, _)| position));
         }
@@ -104,7 +105,9 @@ impl Participant {
         let computed = finished.into_iter().max().unwrap_or(started) - started;
         let total = started.elapsed();
         tracing::debug!(attempt = %job.attempt(), waited = ?waiting, ?computed, ?total, "staged");
-        Ok(OwnReply { reports, computing: computed - waiting, waiting, staging: total - computed })
+        let (computing, staging) = (computed - waiting, total - computed);
+        let staged = bytes as f64 / self.compute.staging_bytes() as f64;
+        Ok(OwnReply { reports, computing, waiting, staging, staged })
     }
 
     async fn begin(
@@ -174,15 +177,16 @@ impl Participant {
         Ok((fragments, parcels))
     }
 
-    /// Appends a partition's entries as they come. Returns the position of the last, and its reply.
+    /// Appends a partition's entries as they come. Returns the last one's position and reply, and the size of all.
     async fn log(
         &self,
         partition: PartitionId,
         entries: mpsc::UnboundedReceiver<Vec<Bytes>>,
-    ) -> Result<Option<(Position, Bytes)>, Failure> {
+    ) -> Result<(Option<(Position, Bytes)>, usize), Failure> {
         let (group, mut entries) = (GroupId::State(partition), entries.ready_chunks(MAX_PARTS));
-        let mut last = None;
+        let (mut last, mut bytes) = (None, 0);
         while let Some(entries) = entries.next().await.map(|parts| parts.concat()) {
+            bytes += entries.iter().map(Bytes::len).sum::<usize>();
             let proposed = tokio::select! {
                 biased;
                 proposed = self.cluster.propose(group, &entries) => proposed,
@@ -195,7 +199,7 @@ impl Participant {
             let applied = proposed.map_err(|why| refused(why.cause))?;
             last = Some((applied.position, applied.reply));
         }
-        Ok(last)
+        Ok((last, bytes))
     }
 
     async fn until_cut_off(&self, group: GroupId) -> Failure {

@@ -87,6 +87,8 @@ pub struct OwnReply {
     pub computing: Duration,
     pub waiting: Duration,
     pub staging: Duration,
+    /// What it has staged, as a share of [its limit](crate::Compute::staging_bytes).
+    pub staged: f64,
 }
 
 #[derive(Serialize, Deserialize)]

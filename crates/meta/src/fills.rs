@@ -1,4 +1,4 @@
-//! How far each filling cohort has come, and how much of its history the next epoch takes.
+//! How far each filling cohort has come, and which takes a slice of its history in the next epoch.
 //!
 //! A cohort takes every change from its first epoch on. What came before is its *history*, which
 //! readers feed it in slices, from the newest position of each region back to the first. Changes
@@ -21,17 +21,7 @@ pub(crate) const CHEAP_ROWS: u64 = 250_000;
 const FIRST_SLICE_ROWS: u64 = 100_000;
 /// The least that a reader is asked for, so that a fill ends however loaded the cluster is.
 const MIN_SLICE_ROWS: u64 = 4096;
-/// Slices stretch an epoch to this share of the interval, within these bounds.
-const INTERVAL_PERCENT: u32 = 70;
-const SHORTEST_TARGET: Duration = Duration::from_millis(200);
-const LONGEST_TARGET: Duration = Duration::from_millis(700);
-/// An epoch that is longer than that without a slice is stretched by this much.
-const STRETCH_PERCENT: u32 = 133;
-/// A slice is taken to cost its epoch at most this many times what readers and owners measure of it.
-const COST_PER_MEASURED: u32 = 3;
-/// What a slice cannot have caused is put down to noise, up to this share of the usual epoch.
-const NOISE_PERCENT: u32 = 130;
-/// After this many slices an epoch goes without, to show what the live work takes by now.
+/// Up to format 3, an epoch went without a slice after this many, to show what the live work took.
 const SLICES_PER_PAUSE: u32 = 15;
 /// While new rows have a backlog they come first: this many epochs go without a slice, then one has.
 const YIELDED_EPOCHS: u32 = 3;
@@ -77,6 +67,7 @@ pub(crate) struct Fill {
     pub has_run: bool,
     /// How many of its slices in a row have failed, or been in an attempt that did.
     pub failed_slices: u32,
+    /// What a coordinator starts with.
     pub slice_rows: u64,
     /// Its views have yet to work off what they were given.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
@@ -125,18 +116,15 @@ impl Fill {
         }
     }
 
-    /// Scales the next slice. What readers cut short, for want of memory, is not scaled up.
-    pub fn resize(&mut self, taken: u64, percent: u64) {
-        let base = if taken == 0 { self.slice_rows } else { self.slice_rows.min(taken) };
-        self.slice_rows =
-            (base.saturating_mul(percent) / 100).clamp(MIN_SLICE_ROWS, u32::MAX.into());
+    pub fn halve(&mut self) {
+        self.slice_rows = (self.slice_rows / 2).max(MIN_SLICE_ROWS);
     }
 }
 
-/// Sizes slices to the time that epochs have to spare.
+/// Which epochs take a slice. The coordinator sizes them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Pace {
-    /// What the last epoch without a slice took.
+    /// Only entries of formats 1 to 3 count these: what the last epoch without a slice took, and the slices since.
     calm: Duration,
     slices_in_a_row: u32,
     /// How many epochs in a row have left a backlog.
@@ -162,29 +150,28 @@ impl Pace {
         })
     }
 
+    pub fn note_backlog(&mut self, has_backlog: bool) {
+        self.backlogs = if has_backlog { self.backlogs.wrapping_add(1) } else { 0 };
+    }
+
     /// A fill has finished, and the next one's first slice need not wait for a pause.
     pub fn end_run(&mut self) {
         self.slices_in_a_row = 0;
-    }
-
-    pub fn note_backlog(&mut self, has_backlog: bool) {
-        self.backlogs = if has_backlog { self.backlogs.wrapping_add(1) } else { 0 };
     }
 
     pub fn note_calm(&mut self, took: Duration) {
         (self.calm, self.slices_in_a_row) = (took, 0);
     }
 
-    /// How large the next slice should be, in percent of one that made its epoch take this long.
-    /// `measured` is the time that readers and owners spent on its cohort.
-    pub fn note_slice(&mut self, took: Duration, measured: Duration, interval: Duration) -> u64 {
-        let target = (interval * INTERVAL_PERCENT / 100).clamp(SHORTEST_TARGET, LONGEST_TARGET);
-        let noisiest = self.calm.max(target) * NOISE_PERCENT / 100;
-        let unexplained = took.saturating_sub(measured * COST_PER_MEASURED);
-        // Beyond noise, only an epoch without a slice can tell whether the live work has grown.
-        self.slices_in_a_row += if unexplained > noisiest { SLICES_PER_PAUSE / 3 } else { 1 };
-        let calm = self.calm.max(unexplained.min(noisiest)).min(took);
-        let spare = target.max(calm * STRETCH_PERCENT / 100) - calm;
-        (spare.as_micros() * 100 / (took - calm).as_micros().max(1)).clamp(25, 150) as u64
+    /// `measured` is the time that readers and owners spent on the slice's cohort.
+    pub fn note_slice_before_format_4(
+        &mut self,
+        took: Duration,
+        measured: Duration,
+        interval: Duration,
+    ) {
+        let [shortest, longest] = [200, 700].map(Duration::from_millis);
+        let noisiest = self.calm.max((interval * 70 / 100).clamp(shortest, longest)) * 130 / 100;
+        self.slices_in_a_row += if took.saturating_sub(measured * 3) > noisiest { 5 } else { 1 };
     }
 }

@@ -141,38 +141,16 @@ fn a_cohort_is_not_refilled_when_the_open_attempt_brings_it_an_expired_row() {
 }
 
 #[test]
-fn slices_grow_into_the_spare_time_and_cover_the_history_once() {
+fn slices_cover_the_history_once() {
     let mut script = Script::new(30_000_000);
     script.create("new");
     let slices = script.settle();
     assert_eq!(slices.iter().sum::<u64>(), 30_000_000);
-    let largest = slices.iter().max().unwrap();
-    assert!((550_000..=650_000).contains(largest) && slices.len() < 65, "{slices:?}");
     assert!(script.state.catalog().find("new").is_ok());
     assert_eq!(script.cohort_sizes(), [1, 1]);
     script.epoch();
     script.settle();
     assert_eq!(script.cohort_sizes(), [2], "the two are merged in the background");
-}
-
-#[test]
-fn a_fill_ends_however_slow_its_epochs_are() {
-    let mut script = Script::new(30_000_000);
-    script.live_us = 3000 * MILLISECOND_US;
-    script.create("new");
-    let slices = script.settle();
-    assert!(slices.len() < 100 && slices.iter().all(|rows| *rows < 1_100_000), "{slices:?}");
-}
-
-#[test]
-fn noise_in_the_epochs_does_not_keep_slices_small() {
-    let mut script = Script::new(30_000_000);
-    script.create("new");
-    for live_ms in [500, 850, 600, 880, 450, 800].into_iter().cycle().take(300) {
-        script.live_us = live_ms * MILLISECOND_US;
-        script.epoch();
-    }
-    assert!(script.state.catalog().find("new").is_ok());
 }
 
 #[test]

@@ -95,12 +95,16 @@ impl MetaState {
         self.views.fills.keys().any(|id| Some(*id) != self.views.stalled)
             || self.catalog().can_start_fill()
             || self.catalog().has_clock_to_start(&self.epochs.current().view_errors)
-            || self
-                .epochs
-                .current()
-                .backlogs
-                .keys()
-                .any(|id| !self.catalog().suspended.contains_key(id))
+            || self.has_view_behind()
+    }
+
+    /// Whether the next epoch takes slices of what waits for a view, or for one that is being filled.
+    pub fn has_backlogs(&self) -> bool {
+        self.has_view_behind() || self.views.fills.values().any(|fill| fill.is_busy)
+    }
+
+    fn has_view_behind(&self) -> bool {
+        self.epochs.current().backlogs.keys().any(|id| !self.catalog().suspended.contains_key(id))
     }
 
     /// Makes a change that no statement asked for.
@@ -167,7 +171,7 @@ impl MetaState {
 
     fn fail_slice(&mut self, cohort: CohortId, error: &Error) {
         let Some(fill) = self.views.fills.get_mut(&cohort) else { return };
-        fill.resize(0, 50);
+        fill.halve();
         fill.failed_slices += 1;
         if fill.failed_slices >= MAX_FAILED_SLICES {
             self.discard(cohort, Some(error));
@@ -397,6 +401,7 @@ impl MetaState {
     }
 
     fn advance_fill(&mut self, commit: &Commit, importing: &BTreeSet<CohortId>) {
+        let has_pauses = self.replays_before(4);
         let (record, views) = (self.epochs.current(), &mut self.views);
         let took = record.committed_at.since(record.now());
         views.pace.note_backlog(commit.has_backlog);
@@ -407,17 +412,13 @@ impl MetaState {
         fill.advance(&commit.fed);
         let is_stalled = commit.fed.ranges.is_empty() && !importing.contains(&cohort);
         views.stalled = is_stalled.then_some(cohort);
-        if !is_stalled {
+        if !is_stalled && has_pauses {
             let of_cohort = |owner: &OwnerReport| {
                 owner.views.iter().filter(|it| it.cohort == cohort).map(|it| it.cpu).sum()
             };
             let slowest: Duration = commit.owners.iter().map(of_cohort).max().unwrap_or_default();
-            let percent = views.pace.note_slice(
-                took,
-                commit.fed.took + slowest,
-                self.settings.longest_interval(),
-            );
-            fill.resize(commit.fed.most_rows, percent);
+            let interval = self.settings.longest_interval();
+            views.pace.note_slice_before_format_4(took, commit.fed.took + slowest, interval);
         }
         if let Some(error) = commit.fed.error.as_ref().filter(|error| error.code != Code::RETRY) {
             self.fail_slice(cohort, error);

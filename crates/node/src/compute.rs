@@ -80,6 +80,7 @@ impl Dataflow {
         self.residents.keep_only(job.previous.attempt);
         let limits = Limits {
             longest_step: job.view_time_limit * MAX_SLOW_EPOCHS,
+            slice_share: job.backlog_share,
             spare_memory: self.budgets.corrections.clone(),
             ..Limits::within(self.budgets.changes.clone(), self.owned(&job))
         };
@@ -220,6 +221,10 @@ impl Compute for Dataflow {
         is_empty: bool,
     ) -> Pending<'future, Box<dyn Fragment>> {
         self.open_partition(job, partition, base, is_empty)
+    }
+
+    fn staging_bytes(&self) -> usize {
+        self.budgets.staging_bytes
     }
 
     fn check_staged(&self, reply: &[u8]) -> Result<()> {

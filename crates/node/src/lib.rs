@@ -16,6 +16,7 @@ mod cutoff;
 mod definitions;
 mod fences;
 mod history;
+mod late_writes;
 mod memory;
 mod old_folder;
 mod paces;
@@ -68,7 +69,7 @@ pub use recovery::{Recoveries, recover};
 pub use sources::{ListSources, SourceRow};
 pub use status::{NodeStatus, Status, status};
 pub use system::SystemTable;
-pub use tidemark_cluster::{Found as Founding, LONGEST_HOLD, MAX_PARTITIONS, REMOVED};
+pub use tidemark_cluster::{Found as Founding, LONGEST_HOLD, MAX_PARTITIONS, REMOVED, Ticket};
 pub use tidemark_meta::{EpochRecord, Recovery, Setting};
 pub use transactions::OpenTransaction;
 pub use turns::{Renewal, Turn};
@@ -136,6 +137,7 @@ pub struct Node {
     tokens: Tokens,
     moved_rows: AtomicU64,
     paces: Paces,
+    unasked: late_writes::Unasked,
     holds: backup::Holds,
     /// Its folder was a copy when it started.
     is_copy: bool,
@@ -206,6 +208,7 @@ impl Node {
             tokens: Tokens::new(),
             moved_rows: AtomicU64::new(0),
             paces: Paces::default(),
+            unasked: Default::default(),
             holds: Default::default(),
             is_copy: stamp::is_copy(&dir),
             cluster: OnceLock::new(),

@@ -22,6 +22,8 @@ const MAX_SET_ASIDE_BYTES: usize = 512 << 20;
 const BYTES_PER_READ_BYTE: usize = 256;
 const MAX_READ_BYTES: usize = 192 << 20;
 const MAX_FETCH_BYTES: usize = 256 << 20;
+/// What is staged is also held as records, edits and log entries, and again for two other owners.
+const BYTES_PER_STAGED_BYTE: usize = 48;
 /// Long rows are held about 15 times over by a node that saves them, flushes them and has them in a view.
 const BYTES_PER_ROW_BYTE: usize = 24;
 /// Each thread that reads, flushes or merges has buffers of its own.
@@ -61,10 +63,12 @@ pub(crate) struct Budgets {
     row_bytes: usize,
     /// What is left once the program and the epoch have theirs.
     pub shared_bytes: usize,
-    /// The cap on an epoch's width: this node reads about this many encoded bytes for it.
+    /// This node reads about this many encoded bytes for the widest epoch.
     pub read_bytes: usize,
     /// The most that is on its way from the cold store.
     pub fetch_bytes: usize,
+    /// Work that can wait is sized so that an epoch stages about this much here.
+    pub staging_bytes: usize,
     /// The most threads that read for an epoch, and the most that flush and merge.
     pub threads: usize,
 }
@@ -92,6 +96,7 @@ impl Budgets {
             shared_bytes,
             read_bytes: MAX_READ_BYTES.min(memory_bytes / BYTES_PER_READ_BYTE),
             fetch_bytes: MAX_FETCH_BYTES.min(memory_bytes / 32),
+            staging_bytes: memory_bytes / BYTES_PER_STAGED_BYTE,
             threads: (memory_bytes / BYTES_PER_THREAD).clamp(1, num_cores()),
         }
     }

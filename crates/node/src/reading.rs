@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tidemark_base::{
     GroupId, Parcel, Pin, Position, RegionId, RelationId, Result, Timestamp, WriteAt, codec,
+    stable_hash,
 };
 use tidemark_catalog::{Kind, Op, Relation};
 use tidemark_dataflow::transplant::Transplant;
@@ -83,7 +84,8 @@ impl Dataflow {
         starts: Vec<(RegionId, Position)>,
     ) -> Result<(Reading, Vec<Parcel>)> {
         let (mut reading, mut shares) = (Reading::default(), Vec::new());
-        for Pinned { id, start, mut range, is_cut } in self.pin(starts)? {
+        for Pinned { id, start, mut range, is_cut } in self.pin(job, starts)? {
+            reading.width += range.bytes as f64 / self.budgets.read_bytes as f64;
             if range.writes.iter().any(|write| write.transaction().is_some()) {
                 let catalog = self.cluster.catalog_at(job.open.catalog).await?;
                 reading.due.extend(stop_before_due(&catalog, id, &mut range));
@@ -103,20 +105,33 @@ impl Dataflow {
         self.feed(job, shares, reading).await
     }
 
-    /// Half of the cap on an epoch's width is shared by all, and half by those that need more.
-    fn pin(&self, starts: Vec<(RegionId, Position)>) -> Result<Vec<Pinned>> {
+    /// Half of the epoch's width is shared by all, and half by those that need more.
+    fn pin(&self, job: &Job, starts: Vec<(RegionId, Position)>) -> Result<Vec<Pinned>> {
         let pin = |id, start, max_bytes| {
             let region = self.replicas.region(id)?;
             let (applied, range) = (region.applied(), region.pin(start, max_bytes)?);
             Ok(Pinned { id, start, is_cut: range.end < applied, range })
         };
-        let share = |regions: usize| self.budgets.read_bytes / 2 / regions.max(1);
+        let width = (self.budgets.read_bytes as f64 * job.width) as usize;
+        let share = |regions: usize| width / 2 / regions.max(1);
         let least = share(starts.len());
         let first = starts.into_iter().map(|(id, start)| pin(id, start, least));
         let first = first.collect::<Result<Vec<_>>>()?;
         let most = least + share(first.iter().filter(|pinned| pinned.is_cut).count());
         let widen = |it: Pinned| if it.is_cut { pin(it.id, it.start, most) } else { Ok(it) };
-        first.into_iter().map(widen).collect()
+        let mut all = first.into_iter().map(widen).collect::<Result<Vec<_>>>()?;
+        // A write is taken whole. The regions in which one far exceeds their share take turns.
+        let mut large = Vec::from_iter(all.iter_mut().filter(|it| it.range.bytes > 2 * most));
+        let first = stable_hash(&job.attempt().0.to_le_bytes()) as usize % large.len().max(1);
+        large.rotate_left(first);
+        let mut bytes = 0;
+        for it in large {
+            if bytes >= width {
+                (it.range, it.is_cut) = (Range { end: it.start, ..Range::default() }, true);
+            }
+            bytes += it.range.bytes;
+        }
+        Ok(all)
     }
 
     pub async fn combine_ranges(

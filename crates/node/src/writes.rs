@@ -223,7 +223,8 @@ impl Node {
         };
         trace.begin("encoding", Some(cluster.id()));
         let (entries, is_guarded) = (write.entries(&header), write.is_guarded());
-        let (awaits_epoch, has_waited) = (awaits_epoch(&write), write.has_waited);
+        let (awaits_epoch, has_waited, ticket) =
+            (awaits_epoch(&write), write.has_waited, write.ticket);
         // The entries are a copy, and a write's memory is reserved only once.
         drop(write);
         let look = || Surroundings {
@@ -239,6 +240,9 @@ impl Node {
         drop(open);
         let saved = saved.ok_or_else(|| Error::internal("a write got the answer to a question"))?;
         self.paces.end(&producer);
+        if let Some(ticket) = ticket {
+            cluster.land(ticket, Some(saved.at).filter(|_| !saved.is_repeat));
+        }
         if awaits_epoch {
             trace.begin("epoch", None);
             self.await_covering(saved.at).await.map_err(in_doubt)?;

@@ -15,6 +15,7 @@
 //!
 //! `docs/storage-format.md` describes the bytes.
 
+mod appended;
 mod bits;
 mod checkpoint;
 mod cold;
@@ -45,6 +46,7 @@ mod tokens;
 mod upkeep;
 mod write;
 
+pub use appended::Appended;
 pub use cold::{Goal, Listed, Moment, ObjectFile, Objects, Plan, Sweep};
 pub use dedup::{NAME_SLACK, NamesThrough};
 pub use departure::Departure;

@@ -40,12 +40,14 @@ use crate::segment::WriteSpan;
 const WORKING_PER_ENCODED_BYTE: usize = 8;
 
 /// The writes of `(start, end]`.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Range {
     pub end: Position,
     /// The highest `through` of the settle entries inside the range.
     pub settled: Option<Position>,
     pub writes: Vec<SavedWrite>,
+    /// What they count towards the cap.
+    pub bytes: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -419,16 +421,15 @@ impl Tail {
                 self.flushed
             )));
         }
-        let mut range = Range { end: self.applied, settled: None, writes: Vec::new() };
-        let mut bytes = 0;
+        let mut range = Range { end: self.applied, ..Range::default() };
         for write in self.writes.range(self.count_through(start)..) {
-            if bytes >= max_bytes.max(1) {
+            if range.bytes >= max_bytes.max(1) {
                 range.end = Position(write.position.0 - 1);
                 break;
             }
             // Rows that compress to nothing still cost an epoch their work.
             let working_bytes: usize = write.parts.iter().map(Part::working_bytes).sum();
-            bytes +=
+            range.bytes +=
                 Size::of(&write.parts).memory_bytes.max(working_bytes / WORKING_PER_ENCODED_BYTE);
             range.writes.push(write.clone());
         }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::{Column, ColumnType, Op, Relation, TransactionId};
 
+use crate::Appended;
 use crate::entry::{Entry, Header, Misses};
 use crate::rows::{Part, encode_parts, working_bytes};
 use crate::tail::Advance;
@@ -43,6 +44,7 @@ struct Summary {
     keyed_bytes: usize,
     is_guarded: bool,
     touches_keyed: bool,
+    appended: Option<Appended>,
 }
 
 impl WriteBuilder {
@@ -69,7 +71,14 @@ impl WriteBuilder {
         self.summary.keyed_bytes = keyed_bytes;
         self.summary.is_guarded |= op.is_guarded();
         self.summary.touches_keyed |= !table.is_stream();
+        if table.is_stream() && op == Op::Insert {
+            self.summary.appended = Some(Appended::with(self.summary.appended, table, rows));
+        }
         Ok(())
+    }
+
+    pub fn appended(&self) -> Option<Appended> {
+        self.summary.appended
     }
 
     /// Refuses whatever a flush could not store, because by then the write is acknowledged.
@@ -114,6 +123,7 @@ impl WriteBuilder {
             misses: Misses::new(),
             advance: None,
             has_waited: false,
+            ticket: None,
             unsure_rows: None,
             transaction: None,
         }
@@ -177,6 +187,8 @@ pub struct Write {
     pub advance: Option<Advance>,
     /// Whether it has already been held back to share its costs with others.
     pub has_waited: bool,
+    /// By which the coordinator has admitted it, if its rows are late.
+    pub ticket: Option<u64>,
     /// How many rows its client sent, if it may have meant to send more. They are kept with its name.
     pub unsure_rows: Option<u32>,
     transaction: Option<TransactionId>,
@@ -185,6 +197,10 @@ pub struct Write {
 impl Write {
     pub fn rows(&self) -> u64 {
         self.summary.rows
+    }
+
+    pub fn appended(&self) -> Option<Appended> {
+        self.summary.appended
     }
 
     pub fn encoded_bytes(&self) -> usize {

@@ -1,6 +1,8 @@
 //! A node stays within its memory, and survives damaged files, a full disk and malformed frames.
 
 mod harness;
+#[path = "limits/history.rs"]
+mod history;
 #[path = "limits/statements.rs"]
 mod statements;
 

@@ -81,6 +81,8 @@ pub(crate) struct Extent {
 pub(crate) struct Slice {
     pub queued: Queued,
     pub groups: usize,
+    /// The [share](Meter::share) of the limits that it was sized for.
+    pub share: f64,
     /// How far its rows, once they are read, go past the size that was asked for.
     pub excess_bytes: usize,
     /// Where the next slice starts, so that no scan goes over what the last ones deleted.

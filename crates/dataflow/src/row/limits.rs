@@ -46,6 +46,8 @@ pub struct Limits {
     /// How many stored entries work that walks through history may read, and how many more for each row.
     pub stored_entries: usize,
     pub stored_entries_per_row: usize,
+    /// The share of these limits that the slices of backlogs aim at in this epoch.
+    pub slice_share: f64,
     /// A window partition of over twice so many rows is kept in blocks of this size.
     pub window_block_rows: usize,
     pub memory: Budget,
@@ -74,6 +76,7 @@ impl Limits {
             pausing_bytes: MAX_BYTES.min(memory.limit_bytes() / COPIES / 4),
             stored_entries: 128 << 10,
             stored_entries_per_row: 4,
+            slice_share: 1.0,
             window_block_rows: 64,
             spool_bytes: MAX_SPOOL_BYTES.min(memory.limit_bytes() / 16 * 3),
             write_bytes: MAX_WRITE_BYTES.min(memory.limit_bytes() / 32),

@@ -223,9 +223,18 @@ impl Meter {
 
     /// Whether work that can pause at any point is to go on, after it has made so much.
     pub fn may_go_on(&self, made_bytes: usize) -> bool {
-        let room = self.allowance.limits.pausing_bytes / self.sharers.unwrap_or(1) as usize;
-        made_bytes < self.free_bytes() + room
-            && self.stopwatch.roughly_elapsed() < self.allowed_cpu() * 2 / 3
+        made_bytes < self.free_bytes() + self.part_of(self.allowance.limits.pausing_bytes)
+            && self.stopwatch.roughly_elapsed() < self.allowed_cpu().mul_f64(self.share()) * 2 / 3
+    }
+
+    /// The share of its limits that work aims at, if it can choose how much to do.
+    pub fn share(&self) -> f64 {
+        self.sharers.map_or(1.0, |_| self.allowance.limits.slice_share)
+    }
+
+    /// What it gets of a limit that all of a partition's backlogs share.
+    fn part_of(&self, limit: usize) -> usize {
+        (limit as f64 * self.share()) as usize / self.sharers.unwrap_or(1) as usize
     }
 
     /// How many stored entries work on so many rows may read, if it can pause at any. It is never none.
@@ -233,7 +242,7 @@ impl Meter {
     pub fn stored_entries(&self, rows: usize, used: usize) -> usize {
         let Limits { stored_entries: all, stored_entries_per_row, .. } = self.allowance.limits;
         let left = all.saturating_sub(used).max(all / MAX_ENTRIES_DIVISOR);
-        (self.sharers.map_or(left, |it| all / it as usize) + rows * stored_entries_per_row).max(1)
+        (self.sharers.map_or(left, |_| self.part_of(all)) + rows * stored_entries_per_row).max(1)
     }
 
     /// Does work whose [held](Self::hold) memory is free again afterwards.

@@ -1,6 +1,7 @@
 //! What a connection tells its session, which others see in `pg_stat_activity`.
 
 use tidemark_base::Result;
+use tidemark_node::Ticket;
 use tidemark_query::{Kept, Session, Standing, excerpt};
 
 use super::{Block, Connection, Prepared};
@@ -52,6 +53,20 @@ impl Connection {
         if let Some(unsaved) = &self.transaction.unsaved {
             unsaved.make_room(&self.shared, 0).await;
         }
+    }
+
+    /// Waits until the epochs have room for the transaction's rows, if those are late. Other writers
+    /// may have their memory meanwhile. A correction does not wait, since others may wait for it.
+    pub(super) async fn await_admission(&mut self) -> Result<Option<Ticket>> {
+        let unsaved = self.transaction.unsaved.as_mut().filter(|it| it.deletions.is_empty());
+        let (Some(unsaved), node) = (unsaved, &self.shared.node) else { return Ok(None) };
+        let Some(late) = unsaved.appended()?.and_then(|it| node.lateness(it)) else {
+            return Ok(None);
+        };
+        unsaved.park(&self.shared);
+        let ticket = Box::pin(node.admit(late)).await;
+        self.make_room().await;
+        Ok(ticket)
     }
 
     /// Reserves the memory to keep a statement, given the length of its name and text.

@@ -14,7 +14,7 @@ use tidemark_base::{Code, Error, RelationId, Reservation, Result};
 use tidemark_catalog::{Catalog, Kind, Op, Relation};
 use tidemark_node::Deletions;
 use tidemark_sql::batch::size_bytes;
-use tidemark_storage::{Bindings, Misses, Write, WriteBuilder, WriteMark};
+use tidemark_storage::{Appended, Bindings, Misses, Write, WriteBuilder, WriteMark};
 
 use super::draft::{is_provisional, real_id};
 use super::parking::{Bulk, Parked};
@@ -228,6 +228,10 @@ impl Unsaved {
         reserved.inspect_err(|_| builder.rewind(before))?;
         self.drafted.extend(target.is_drafted.then(|| (target.clone(), rows)));
         Ok(())
+    }
+
+    pub fn appended(&mut self) -> Result<Option<Appended>> {
+        self.end_run().map(|()| self.builder.appended())
     }
 
     pub fn mark(&mut self) -> Result<Mark> {

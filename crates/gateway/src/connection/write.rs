@@ -373,6 +373,7 @@ impl Connection {
     /// whether that has changed anything, which a repeat does not.
     pub(super) async fn save_with(&mut self, definitions: Option<TransactionId>) -> Result<bool> {
         self.end_repeat()?;
+        let ticket = if definitions.is_none() { self.await_admission().await? } else { None };
         if self.has_unsaved_writes() {
             self.authorize_commit().await?;
         }
@@ -403,6 +404,7 @@ impl Connection {
         let contended = tables.iter().filter(|(_, is_keyed)| **is_keyed || !deletions.is_empty());
         let contended: Vec<_> = contended.map(|(table, _)| *table).collect();
         (self.awaits_outcome, write.has_waited) = (true, self.has_waited);
+        write.ticket = ticket.as_ref().map(|it| it.id());
         write.unsure_rows = unsure.map(|it| it.rows);
         let outcome = match deletions.is_empty() {
             true => node.save(write, name, &self.producer).await,
@@ -414,6 +416,7 @@ impl Connection {
             false => self.contention.forget(),
         }
         let saved = outcome.map_err(|error| self.blame_rights(error))?;
+        ticket.into_iter().for_each(|it| it.spend());
         if is_write {
             self.note_saved(saved)?;
             self.shared.metrics.writes.add(1);

@@ -36,6 +36,7 @@ pub(crate) struct Header {
     pub ran_at: Option<Timestamp>,
     pub(super) waiting: Extent,
     cursor: Vec<u8>,
+    /// How many would take the whole of the limits.
     slice_rows: u64,
     pub(super) started: Option<Started>,
     /// What its slices have made.
@@ -104,18 +105,19 @@ impl Header {
         let all_bytes = if is_packed { usize::MAX } else { self.waiting.memory_bytes() * growth };
         let bytes = meter.room_for_slice(all_bytes) / growth;
         let queue = overlay.arrangement(gate.queue);
-        let slice = self.waiting.read(&queue, &self.cursor, (self.slice_rows, bytes), meter)?;
+        let rows = (self.slice_rows as f64 * meter.share()).ceil() as u64;
+        let slice = self.waiting.read(&queue, &self.cursor, (rows, bytes), meter)?;
         meter.allow_stop(slice.groups > 1);
         meter.expect_more(slice.queued.len() as u64 != self.waiting.rows);
-        Ok(slice)
+        Ok(Slice { share: meter.share(), ..slice })
     }
 
     /// Takes a slice off the queue, and sizes the next by the [load](Meter::load) of this one.
     pub fn advance(&mut self, overlay: &Overlay, gate: &Gate, slice: &Slice, load: f64) {
         self.waiting.remove(&mut overlay.arrangement(gate.queue), &slice.queued);
         self.cursor.clone_from(&slice.next);
-        let factor = (TARGET_LOAD / load).clamp(1.0 / SHRINK as f64, MAX_GROWTH);
-        let rows = ((slice.queued.len() as f64 * factor) as u64).max(1);
+        let factor = (TARGET_LOAD * slice.share / load).clamp(1.0 / SHRINK as f64, MAX_GROWTH);
+        let rows = ((slice.queued.len() as f64 * factor / slice.share) as u64).max(1);
         self.slice_rows = if factor < 1.0 { rows } else { rows.max(self.slice_rows) };
     }
 

@@ -1,0 +1,331 @@
+//! Admission control: a write of late rows waits until the epochs have room for it.
+//!
+//! An epoch takes each region's log in order, so live rows wait for whatever was logged before them.
+//! Loaded history and backlogs therefore wait *before* they are logged. Their gateway asks the
+//! coordinator, which admits about one epoch's quota of each stream at a time, and hears where each
+//! write has landed. Once an epoch has pinned those places, it admits the next.
+//!
+//! No answer rests on this. Without a coordinator, or while its epochs fail, every write is admitted.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Position, RelationId, WriteAt, env};
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+
+use crate::routing::Search;
+use crate::{Cluster, requests};
+
+/// A gateway asks again this often, and its write leaves the queue if it has not for twice as long.
+const ASK_EVERY: Duration = Duration::from_secs(1);
+/// Longer than an election: how long a gateway looks for the coordinator, how long epochs may fail
+/// before all writes are admitted, and how long an admitted write that no epoch finds holds others up.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// A write queues as if it had come later by this fraction of its rows' age. So a producer that
+/// has fallen a little behind catches up before history is loaded.
+const AGE_DIVISOR: u32 = 10;
+const LONGEST_DELAY: Duration = Duration::from_secs(30);
+
+/// What a write asks to be admitted with.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LateRows {
+    pub stream: RelationId,
+    pub rows: u64,
+    pub age: Duration,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Admit(u64, LateRows);
+
+/// Where an admitted write was logged, or that it was not.
+#[derive(Clone, Serialize, Deserialize)]
+struct Land(u64, Option<WriteAt>);
+
+requests! {
+    Admit => bool, 352, Control;
+    Land => (), 353, Control;
+}
+
+/// A write's place in the queue, which it gives up when this is dropped.
+pub struct Ticket {
+    id: u64,
+    cluster: Option<Arc<Cluster>>,
+}
+
+impl Ticket {
+    /// For [`Cluster::land`].
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
+    /// The write has landed, so its place is free only once an epoch has it.
+    pub fn spend(mut self) {
+        self.cluster = None;
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        self.cluster.iter().for_each(|cluster| cluster.land(self.id, None));
+    }
+}
+
+impl Cluster {
+    /// Waits until these rows may be logged.
+    pub async fn admit(self: &Arc<Self>, rows: LateRows) -> Ticket {
+        let ticket = Ticket { id: env::random(), cluster: Some(self.clone()) };
+        while self.known.borrow().is_in_touch() {
+            if self.ask_by(brief_search(), Admit(ticket.id, rows)).await != Ok(false) {
+                break;
+            }
+        }
+        ticket
+    }
+
+    pub fn land(self: &Arc<Self>, ticket: u64, at: Option<WriteAt>) {
+        let this = self.clone();
+        tokio::spawn(async move { this.ask_by(brief_search(), Land(ticket, at)).await });
+    }
+
+    pub fn admission(&self) -> &Admission {
+        &self.admission
+    }
+
+    pub(crate) fn serve_admission(self: &Arc<Self>) {
+        self.answer(|cluster, _, Admit(ticket, rows)| async move {
+            Ok(timeout(ASK_EVERY, cluster.admission.admit(ticket, rows)).await.is_ok())
+        });
+        self.answer(|cluster, _, Land(ticket, at)| async move {
+            cluster.admission.change(|queue| queue.land(ticket, at));
+            Ok(())
+        });
+    }
+}
+
+fn brief_search() -> Search<'static, 'static> {
+    Search { patience: PATIENCE, ..Search::usual() }
+}
+
+/// The coordinator's side.
+#[derive(Default)]
+pub struct Admission {
+    queue: Mutex<Queue>,
+    admitted: Notify,
+    needs_epoch: Notify,
+}
+
+/// How many late rows of each stream one epoch is to take.
+#[derive(Clone, Debug, Default)]
+pub struct LateQuotas {
+    pub by_stream: BTreeMap<RelationId, u64>,
+    /// Of any other. With a quota of zero no write is admitted, and else at least one.
+    pub otherwise: u64,
+}
+
+impl Admission {
+    async fn admit(&self, ticket: u64, rows: LateRows) {
+        self.change(|queue| queue.enter(ticket, rows));
+        loop {
+            let admitted = pin!(self.admitted.notified());
+            if !self.queue.lock().waiting.contains_key(&ticket) {
+                return;
+            }
+            admitted.await;
+        }
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Queue)) {
+        let mut queue = self.queue.lock();
+        change(&mut queue);
+        if queue.admit() {
+            self.admitted.notify_waiters();
+        }
+        if queue.needs_epoch() {
+            self.needs_epoch.notify_one();
+        }
+    }
+
+    /// An attempt has pinned the regions up to `ends`, and the one after it has these quotas.
+    pub fn note_pins(&self, ends: Vec<Position>, has_backlog: bool, quotas: LateQuotas) {
+        self.change(|queue| queue.note_pins(ends, has_backlog, quotas));
+    }
+
+    pub fn note_failure(&self) {
+        self.change(|queue| _ = queue.failing_since.get_or_insert_with(Instant::now));
+    }
+
+    /// Returns how many late rows of each stream the epoch had.
+    pub fn note_commit(&self) -> BTreeMap<RelationId, u64> {
+        let mut queue = self.queue.lock();
+        queue.failing_since = None;
+        std::mem::take(&mut queue.pinned)
+    }
+
+    /// Whether the next epoch would let a waiting write go on.
+    pub fn needs_epoch(&self) -> bool {
+        self.queue.lock().needs_epoch()
+    }
+
+    /// Resolves when that may have become true.
+    pub async fn demanded(&self) {
+        self.needs_epoch.notified().await;
+    }
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: BTreeMap<u64, Waiting>,
+    /// Those that no epoch has pinned yet.
+    admitted: BTreeMap<u64, Admitted>,
+    /// The rows that have been pinned since the last commit.
+    pinned: BTreeMap<RelationId, u64>,
+    /// By region, where the last pins ended.
+    ends: Vec<Position>,
+    quotas: LateQuotas,
+    failing_since: Option<Instant>,
+}
+
+struct Waiting {
+    rows: LateRows,
+    rank: Instant,
+    asked_at: Instant,
+}
+
+struct Admitted {
+    rows: LateRows,
+    since: Instant,
+    at: Option<WriteAt>,
+}
+
+impl Queue {
+    fn enter(&mut self, ticket: u64, rows: LateRows) {
+        if !self.admitted.contains_key(&ticket) {
+            let asked_at = Instant::now();
+            let rank = asked_at + LONGEST_DELAY.min(rows.age / AGE_DIVISOR);
+            let new = Waiting { rows, rank, asked_at };
+            self.waiting.entry(ticket).or_insert(new).asked_at = asked_at;
+        }
+    }
+
+    fn land(&mut self, ticket: u64, at: Option<WriteAt>) {
+        // A write that has tired of waiting counts too.
+        let waiting = self.waiting.remove(&ticket).map(|it| it.rows);
+        let rows = self.admitted.remove(&ticket).map(|it| it.rows).or(waiting);
+        if let Some(rows) = rows.filter(|_| at.is_some()) {
+            self.admitted.insert(ticket, Admitted { rows, since: Instant::now(), at });
+            self.count_pinned();
+        }
+    }
+
+    fn note_pins(&mut self, ends: Vec<Position>, has_backlog: bool, quotas: LateQuotas) {
+        (self.ends, self.quotas) = (ends, quotas);
+        self.count_pinned();
+        self.admitted
+            .retain(|_, it| it.since.elapsed() < PATIENCE || has_backlog && it.at.is_some());
+        self.waiting.retain(|_, it| it.asked_at.elapsed() < 2 * ASK_EVERY);
+    }
+
+    fn count_pinned(&mut self) {
+        let covers = |at: WriteAt| self.ends.get(at.region.index()) >= Some(&at.position);
+        for (_, it) in self.admitted.extract_if(.., |_, it| it.at.is_some_and(covers)) {
+            *self.pinned.entry(it.rows.stream).or_default() += it.rows.rows;
+        }
+    }
+
+    fn quota(&self, stream: RelationId) -> u64 {
+        match self.failing_since {
+            Some(since) if since.elapsed() >= PATIENCE => u64::MAX,
+            _ => self.quotas.by_stream.get(&stream).copied().unwrap_or(self.quotas.otherwise),
+        }
+    }
+
+    /// Admits each stream's first writes, as far as they fit. Says whether there were any.
+    fn admit(&mut self) -> bool {
+        let mut asked = BTreeMap::<_, u64>::new();
+        for Admitted { rows, .. } in self.admitted.values() {
+            *asked.entry(rows.stream).or_default() += rows.rows;
+        }
+        let mut order = Vec::from_iter(self.waiting.iter().map(|(id, it)| (it.rank, *id, it.rows)));
+        order.sort_by_key(|it| it.0);
+        for &(_, ticket, rows) in &order {
+            let (earlier, quota) = (asked.entry(rows.stream).or_default(), self.quota(rows.stream));
+            if *earlier + rows.rows <= quota || *earlier == 0 && quota > 0 {
+                self.waiting.remove(&ticket);
+                self.admitted.insert(ticket, Admitted { rows, since: Instant::now(), at: None });
+            }
+            *earlier += rows.rows;
+        }
+        self.waiting.len() < order.len()
+    }
+
+    fn needs_epoch(&self) -> bool {
+        !self.waiting.is_empty() && self.admitted.values().all(|it| it.at.is_some())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::RegionId;
+    use tokio::time::advance;
+
+    use super::*;
+
+    const STREAM: RelationId = RelationId(1);
+
+    fn ask(queue: &mut Queue, ticket: u64, rows: u64, age_s: u64) {
+        queue.enter(ticket, LateRows { stream: STREAM, rows, age: Duration::from_secs(age_s) });
+    }
+
+    fn land(queue: &mut Queue, ticket: u64) {
+        queue.land(ticket, Some(WriteAt { region: RegionId(0), position: Position(ticket) }));
+    }
+
+    /// Pins up to `end`, and returns the tickets that are then admitted.
+    fn pin(queue: &mut Queue, end: u64, quota: u64) -> Vec<u64> {
+        let quotas = LateQuotas { otherwise: quota, ..LateQuotas::default() };
+        queue.note_pins(vec![Position(end)], false, quotas);
+        queue.admit();
+        queue.admitted.keys().copied().collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_quota_is_logged_ahead_of_the_epochs_and_a_larger_write_goes_alone() {
+        let queue = &mut Queue::default();
+        [(1, 40), (2, 60), (3, 500), (4, 1)].into_iter().for_each(|it| ask(queue, it.0, it.1, 60));
+        assert_eq!(pin(queue, 0, 0), [0; 0]);
+        assert_eq!(pin(queue, 0, 100), [1, 2]);
+        land(queue, 1);
+        assert_eq!(pin(queue, 2, 100), [2]);
+        assert!(!queue.needs_epoch());
+        land(queue, 2);
+        assert_eq!((pin(queue, 2, 100), queue.pinned[&STREAM]), (vec![3], 100));
+        queue.land(3, None);
+        assert_eq!((pin(queue, 2, 100), queue.pinned[&STREAM]), (vec![4], 100));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_producer_that_is_a_little_behind_goes_before_history() {
+        let queue = &mut Queue::default();
+        ask(queue, 1, 100, 86_400);
+        advance(ASK_EVERY).await;
+        ask(queue, 2, 100, 15);
+        assert_eq!(pin(queue, 0, 100), [2]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn neither_a_lost_gateway_nor_failing_epochs_hold_writes_up() {
+        let queue = &mut Queue::default();
+        (1..=2).for_each(|ticket| ask(queue, ticket, 100, 60));
+        assert_eq!(pin(queue, 0, 100), [1]);
+        advance(PATIENCE).await;
+        (3..=5).for_each(|ticket| ask(queue, ticket, 100, 60));
+        assert_eq!(pin(queue, 0, 100), [3]);
+        queue.failing_since = Some(Instant::now() - PATIENCE);
+        assert_eq!(pin(queue, 0, 0), [3, 4, 5]);
+    }
+}
