@@ -155,6 +155,7 @@ class Faults:
 
     def clock_all(self) -> None:
         """All clocks do, each in its own way."""
+        self._check.cue(Strained="WrongClocks")
         self._jump(self._nodes())
 
     def hung_disk(self) -> None:

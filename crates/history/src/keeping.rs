@@ -16,7 +16,7 @@ use crate::workload::Client;
 /// A stream that gives its view nothing, and is truncated.
 pub const ASIDES: &str = "history_asides";
 /// How long the rows under a replaced view last.
-const SHORT_RETENTION: Duration = Duration::from_secs(2);
+pub const SHORT_RETENTION: Duration = Duration::from_secs(2);
 
 /// A view that only this client alters.
 #[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
@@ -165,10 +165,7 @@ impl Client {
         }
         self.move_on().await;
         let connection = self.connect().await?;
-        let total = async |view: &str| {
-            let sql = format!("SELECT coalesce(sum(v), 0) FROM {view}");
-            Ok::<i64, Failure>(connection.rows_or_record::<1>(&sql).await?.concat().iter().sum())
-        };
+        let total = |view| connection.total(view);
         let shown = total(&base).await?;
         connection.statement(&format!("ALTER MATERIALIZED VIEW {resting} RESUME")).await?;
         while total(&base).await? != 0 && self.shared.is_running() {
@@ -230,6 +227,11 @@ impl Client {
 }
 
 impl Connection {
+    pub async fn total(&self, view: &str) -> Result<i64, Failure> {
+        let sql = format!("SELECT coalesce(sum(v), 0) FROM {view}");
+        Ok(self.rows_or_record::<1>(&sql).await?.concat().iter().sum())
+    }
+
     pub async fn resume(&self, kept: Kept) -> Result<(), Failure> {
         self.perform(&kept.resume_sql(), |result| Action::Resume(kept, result)).await
     }

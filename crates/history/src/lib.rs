@@ -20,6 +20,7 @@ mod faults;
 mod guarding;
 mod ingesting;
 mod keeping;
+mod lapsing;
 mod loading;
 mod metering;
 mod model;

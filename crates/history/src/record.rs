@@ -52,6 +52,7 @@ pub enum Action {
     /// A view with a retention got late rows while one reader was suspended, and more after it had let
     /// them expire. These are its total meanwhile, and each reader's in the end.
     HeldBeneath([i64; 3]),
+    Lapsed(Lapse),
     /// A write by a connection that knew an earlier definition, and the prices that it left.
     Overtaken(Way, Result<(), Failure>, Vec<i64>),
     /// A block that swaps a table's rows, and each state that readers saw in turn: the count and sum
@@ -129,7 +130,19 @@ pub enum Action {
     Demand(String, Result<(), String>),
 }
 
-/// A fault that has a SQLSTATE of its own, which is wrong at any other time.
+/// Rows arrived while two views of another role were suspended. Those were resumed once the rows had
+/// expired, and then as many rows arrived again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lapse {
+    /// The total of the view with a retention, when the wait for its expiry ended.
+    pub shown: i64,
+    /// What its resumed reader gave before the later rows.
+    pub reader: Result<Vec<i64>, Failure>,
+    /// The last totals of its running reader, and of the resumed view of the stream.
+    pub whole: [i64; 2],
+}
+
+/// A fault that has an effect of its own, which is wrong at any other time.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Strain {
     /// A majority of the disks has no room.
@@ -140,17 +153,20 @@ pub enum Strain {
     /// Others take up a node's connections.
     ManyConnections,
     ColdStoreAway,
+    /// Most clocks are wrong, so that `now()` may leap.
+    WrongClocks,
 }
 
 impl Strain {
-    pub fn code(self) -> &'static str {
-        match self {
+    pub fn code(self) -> Option<&'static str> {
+        Some(match self {
             Self::FullDisks => "53100",
             Self::DamagedFiles => "XX001",
             Self::ShortMemory => "53200",
             Self::ManyConnections => "53300",
             Self::ColdStoreAway => "58030",
-        }
+            Self::WrongClocks => return None,
+        })
     }
 }
 
@@ -286,6 +302,7 @@ impl Event {
         match &self.action {
             Action::Write(_, result) => result.as_ref().err(),
             Action::Read(_, _, result) => result.as_ref().err(),
+            Action::Lapsed(lapse) => lapse.reader.as_ref().err(),
             Action::Backup(result) => result.as_ref().err(),
             Action::Flush(result)
             | Action::Draft(_, result)

@@ -264,6 +264,7 @@ fn spawn_clients(shared: &Arc<Shared>, load: &Load, first_epoch: i64) -> JoinSet
         roles.extend([Role::Inspector, Role::Inspector, Role::Surveyor, Role::Listener]);
         roles.extend([Role::Amender, Role::Curator, Role::Gauge]);
     }
+    roles.extend((load.clients > 0).then_some(Role::Absentee));
     let mut random = Rng::with_seed(load.seed);
     let spawn = |(index, role)| {
         let node =

@@ -137,6 +137,7 @@ fn coverage(action: &Action) -> Option<(&'static str, u64)> {
         Action::Rewrite(Err(Failure::Error(..))) => ("replacements refused for history", 1),
         Action::ReplacedBeneath(..) => ("replacements beneath history", 1),
         Action::HeldBeneath(_) => ("late writes beneath a suspended reader", 1),
+        Action::Lapsed(_) => ("holds that lapsed", 1),
         Action::Overtaken(..) => ("writes overtaken by a definition", 1),
         Action::Swapped(..) => ("blocks that swapped a table's rows", 1),
         Action::Resent { .. } => ("writes sent again after a restore", 1),

@@ -80,6 +80,8 @@ pub enum Role {
     Definer,
     /// Alone suspends, resumes and replaces some views with history.
     Keeper,
+    /// Leaves another role's views suspended until their holds lapse.
+    Absentee,
     /// Gives rights and takes them back.
     Guard,
     /// Lists the epochs and their pins, which do not stay for ever.
@@ -92,7 +94,15 @@ impl Role {
         use Role::*;
         matches!(
             self,
-            Appender | Updater { .. } | Corrector | Stamper | Reader | Definer | Keeper | Guard
+            Appender
+                | Updater { .. }
+                | Corrector
+                | Stamper
+                | Reader
+                | Definer
+                | Keeper
+                | Absentee
+                | Guard
         )
     }
 }
@@ -153,6 +163,7 @@ impl Client {
                 Role::Gauge => (self.gauge().await, 200),
                 Role::Definer => (self.define_somehow().await, 1500),
                 Role::Keeper => (self.keep().await, 200),
+                Role::Absentee => (self.outstay_holds().await, 4000),
                 Role::Guard => (self.guard().await, 500),
                 Role::Watcher => (self.watch().await, 2000),
             };

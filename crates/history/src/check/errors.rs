@@ -14,7 +14,7 @@ pub fn check(events: &[Event], verdict: &mut Verdict) {
     let (definitions, strains) = (Definitions::of(events), strains_us(events));
     let is_strained = |event: &Event, code: &str| {
         strains.iter().any(|&(strain, start_us, end_us)| {
-            strain.code() == code && overlaps((start_us, end_us), event)
+            strain.code() == Some(code) && overlaps((start_us, end_us), event)
         })
     };
     for event in events {

@@ -4,7 +4,7 @@
 
 use super::definitions::span_us;
 use super::{Promise, Verdict};
-use crate::record::{Action, Event, Failure, Kept, When};
+use crate::record::{Action, Event, Failure, Kept, Lapse, When};
 use crate::schema::DRAFTED_ROWS;
 
 /// The kept view that this event reads as it is now, if any.
@@ -14,11 +14,11 @@ fn read_view(event: &Event) -> Option<Kept> {
     Kept::ALL.into_iter().find(|kept| *view == kept.view())
 }
 
-/// Whether this is an error that [`check`] judges, or a refusal that keeps history.
+/// Whether this is an error that [`check`] judges, a fence, or a refusal that keeps history.
 pub fn is_refusal(event: &Event) -> bool {
     let Some(Failure::Error(code, _)) = event.failure() else { return false };
     match event.action {
-        Action::Rewrite(_) => code == "55000",
+        Action::Rewrite(_) | Action::Lapsed(_) => code == "55000",
         _ => code == "53400" && read_view(event).is_some(),
     }
 }
@@ -29,6 +29,12 @@ fn may_hold(these: &[(u64, u64)], others: &[(u64, u64)], read: &Event) -> bool {
         start_us <= read.end_us
             && !others.iter().any(|other| end_us < other.0 && other.1 < read.start_us)
     })
+}
+
+/// The holds ended, and each view is right or fenced.
+fn is_sound(Lapse { shown, reader, whole }: &Lapse) -> bool {
+    let is_served_wrong = reader.as_ref().is_ok_and(|total| *total != [DRAFTED_ROWS]);
+    *shown == 0 && !is_served_wrong && *whole == [2 * DRAFTED_ROWS; 2]
 }
 
 pub fn check(events: &[Event], verdict: &mut Verdict) {
@@ -49,6 +55,9 @@ pub fn check(events: &[Event], verdict: &mut Verdict) {
                     let detail = format!("{:?} at {} us", event.action, event.start_us);
                     verdict.broken(Promise::Retention, detail);
                 }
+            }
+            Action::Lapsed(lapse) if !is_sound(lapse) => {
+                verdict.broken(Promise::Holds, format!("{lapse:?} at {} us", event.start_us));
             }
             Action::HeldBeneath(totals) if *totals != [DRAFTED_ROWS; 3] => {
                 let detail = format!("{:?} at {} us", event.action, event.start_us);

@@ -4,6 +4,7 @@
 //! was acknowledged, may be there if one is in doubt, and else must not be.
 
 mod backups;
+mod clocks;
 mod definitions;
 mod epochs;
 mod errors;
@@ -67,6 +68,10 @@ pub enum Promise {
     AddedColumns,
     /// Rows expire by the epoch's `now()`, and views keep what they gave.
     Retention,
+    /// Another role's stopped view holds back expiry only for a while, and is then right or fenced.
+    Holds,
+    /// `now()` leaps only after an outage or with most clocks wrong, and no row expires by a leap.
+    Clocks,
     /// `tidemark load` saves each row of a file once, however it is interrupted, raced or repeated.
     Loads,
     /// A block's definitions and rows are there if it committed, and leave no trace if it did not.
@@ -218,6 +223,7 @@ pub fn check(events: &[Event]) -> Vec<Violation> {
         let first_epoch =
             history.reads.iter().map(|read| read.reading.epoch).min().unwrap_or(last_epoch);
         let pins = epochs::Pins::check(events, first_epoch..=last_epoch, &mut verdict);
+        clocks::check(&history, &pins, &mut verdict);
         let places = writes::place(&history, placed, &pins, last_epoch, &mut verdict);
         writes::check_order(&history, &places, &mut verdict);
         reads::check_visibility(&history, &places, &mut verdict);

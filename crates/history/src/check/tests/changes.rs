@@ -12,7 +12,7 @@ const RAISE: Correction =
     Correction { writes: [1, 1], key: None, step: 30, shift: Some(2_000_000) };
 
 /// Epoch 2 has samples, 3 raises some, 4 deletes those, and 5 and 6 each have a jotting.
-fn script() -> Script {
+pub fn script() -> Script {
     let mut script = Script::new();
     script.read(1, When::Latest);
     let changes = [

@@ -3,6 +3,7 @@
 mod administration;
 mod changes;
 mod errors;
+mod expiry;
 mod lives;
 
 use super::Promise::{self, *};
