@@ -72,6 +72,8 @@ pub enum Writer {
     Copy,
     /// Columns, by Arrow Flight SQL's bulk ingest.
     Flight,
+    /// Records, through a Kafka topic and a source.
+    Kafka,
 }
 
 #[derive(Clone, Debug, clap::Subcommand)]
@@ -177,6 +179,8 @@ pub struct Args {
     /// With --connect and --writer flight: the Flight address of each of those nodes.
     #[arg(long, value_name = "URL,...", value_delimiter = ',', requires = "connect")]
     pub flight: Vec<String>,
+    #[command(flatten)]
+    pub kafka: crate::kafka::Args,
     /// Runs no dashboards and no analysts. The views are still checked at the end.
     #[arg(long, conflicts_with_all = ["analysts", "fault"])]
     pub no_readers: bool,
@@ -230,6 +234,8 @@ pub(crate) struct Settings {
     pub preload_s: u64,
     pub preload_one_in: u32,
     pub writer: Writer,
+    #[serde(skip)]
+    pub kafka: Option<crate::kafka::Args>,
     pub failover: Failover,
     pub no_readers: bool,
     pub no_changes: bool,
@@ -267,6 +273,7 @@ impl Settings {
             preload_s: if profile == Profile::Aged { AGED_S } else { 0 },
             preload_one_in: if profile == Profile::Aged { AGED_ONE_IN } else { 1 },
             writer: Writer::Copy,
+            kafka: None,
             failover: Failover::Slow,
             no_readers: false,
             no_changes: false,
@@ -326,6 +333,7 @@ impl Args {
             preload_s: self.preload.map_or(profile.preload_s, |preload| preload.as_secs()),
             preload_one_in: self.preload_one_in.map_or(profile.preload_one_in, NonZero::get),
             writer: self.writer,
+            kafka: (self.writer == Writer::Kafka).then(|| self.kafka.clone()),
             failover: self.failover,
             no_readers: self.no_readers,
             no_changes: self.no_changes,
@@ -352,7 +360,7 @@ impl Args {
             }
         };
         ensure!(
-            self.writer == Writer::Copy || target.flight.len() == target.sql.len(),
+            self.writer != Writer::Flight || target.flight.len() == target.sql.len(),
             "--writer flight needs the Flight address of each node"
         );
         Ok(Some(target))

@@ -23,6 +23,7 @@ mod fault;
 mod flight;
 mod handover;
 mod http;
+mod kafka;
 mod load;
 mod measure;
 mod progress;

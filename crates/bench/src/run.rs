@@ -56,7 +56,7 @@ pub async fn run(
     // Its node may have been lost during the load.
     client.disconnect();
     bench.team.wait().await?;
-    let flush = async { Ok(client.insist(&Execute("FLUSH"), PATIENCE).await) };
+    let flush = async { Ok(flush(&bench, &mut client).await) };
     let flushed = bench.team.announce(flush).await?;
     tokio::time::sleep(Duration::from_millis(bench.settings.linger_ms)).await;
     let usage = meter.finish().await;
@@ -96,17 +96,28 @@ async fn prepare(
     progress.say("Creating the tables and views.");
     let created = async { Ok((create(bench, client).await?, clock::now())) };
     let (views, now) = bench.team.announce(created).await?;
+    if let Some(kafka) = &bench.settings.kafka {
+        let name = bench.team.announce(kafka.create(client, bench.team.share.count)).await?;
+        _ = bench.topic.set(kafka.open(name, bench.team.share).await?);
+    }
     if bench.settings.preload_s > 0 {
         progress.say("Loading the history.");
     }
     let history = load::preload(bench, now).await?;
     bench.team.wait().await?;
     let flush = async {
-        client.insist(&Execute("FLUSH"), PATIENCE).await?;
+        flush(bench, client).await?;
         Ok(client.insist(&Read("SELECT count(*) FROM districts", &[]), PATIENCE).await?.1)
     };
     let epoch = bench.team.announce(flush).await.context("FLUSH before the load")?;
     Load::new(bench.clone(), history, views, epoch).await
+}
+
+async fn flush(bench: &Bench, client: &mut Client) -> Result<(), Failure> {
+    if bench.topic.get().is_some() {
+        crate::kafka::drain(client).await?;
+    }
+    client.insist(&Execute("FLUSH"), PATIENCE).await
 }
 
 /// Creates the tables and the views, and fills the keyed tables. Returns the views that exist.

@@ -23,7 +23,7 @@ pub struct Args {
     /// How the log on standard error is written
     #[arg(long, value_enum, value_name = "FORMAT", default_value = "text")]
     log_format: Format,
-    /// What is logged, such as warn,tidemark_epoch=debug [default: RUST_LOG, or warn,tidemark=info]
+    /// What is logged, such as warn,tidemark_epoch=debug [default: RUST_LOG, or warn,tidemark=info,krafka=off]
     #[arg(long, value_name = "FILTER", value_parser = parse_filter)]
     log_level: Option<String>,
 }

@@ -86,11 +86,17 @@ impl Input {
         let owned = load.clone();
         let own = spawn_blocking(move || {
             let (epochs, mut is_certain) = (owned.epochs.lock(), true);
-            let (batches, changes) = contents(owned.entries().filter(|entry| {
+            let mut parts = Vec::new();
+            let (mut batches, changes) = contents(owned.entries().filter(|entry| {
                 let presence = presence(&epochs, entry);
                 is_certain &= presence != Presence::Unknown;
+                if let (Presence::Part(rows), Content::Readings(batch)) = (presence, &entry.content)
+                {
+                    parts.push(Batch { left_out: batch.rows - rows, ..*batch });
+                }
                 presence == Presence::In
             }));
+            batches.extend(parts);
             (batches, is_certain.then_some(changes))
         });
         let (batches, changes) = own.await?;

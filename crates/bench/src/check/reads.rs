@@ -46,9 +46,14 @@ fn bounds(load: &Load, seen_at: &BTreeMap<u64, Micros>) -> BTreeMap<u64, (u64, u
     let epochs = load.epochs.lock();
     let mut new_rows = BTreeMap::<u64, u64>::new();
     let mut unknown = BTreeMap::<u64, u64>::new();
+    let mut parts = BTreeMap::<u64, u64>::new();
     for entry in load.entries() {
         let first = epochs.first_with(entry).unwrap_or(u64::MAX);
         *new_rows.entry(first).or_default() += entry.rows();
+        for (epoch, seen_at) in seen_at.range(..first).rev() {
+            let Presence::Part(rows) = epochs.presence(entry, *epoch, *seen_at) else { break };
+            *parts.entry(*epoch).or_default() += u64::from(rows);
+        }
         if entry.is_in_doubt() {
             let open = seen_at.range(..first).rev().take_while(|(epoch, seen_at)| {
                 epochs.presence(entry, **epoch, **seen_at) == Presence::Unknown
@@ -57,7 +62,8 @@ fn bounds(load: &Load, seen_at: &BTreeMap<u64, Micros>) -> BTreeMap<u64, (u64, u
         }
     }
     let bounds = |epoch: &u64| {
-        let least: u64 = new_rows.range(..=epoch).map(|(_, rows)| rows).sum();
+        let least: u64 =
+            new_rows.range(..=epoch).map(|(_, rows)| rows).chain(parts.get(epoch)).sum();
         (*epoch, (least, least + unknown.get(epoch).unwrap_or(&0)))
     };
     seen_at.keys().map(bounds).collect()

@@ -9,6 +9,7 @@ use tokio_postgres::types::Type;
 use super::{Entry, Load};
 use crate::client::{Client, Failure, Place, Select, Table};
 use crate::clock::Micros;
+use crate::kafka;
 use crate::value::{Row, Value};
 
 const RECORDS: &str = "SELECT epoch, attempts, pinned_at, committed_at, lagging_regions \
@@ -41,6 +42,8 @@ pub enum Presence {
     In,
     Out,
     Unknown,
+    /// Its first so many rows are. A source cuts a topic where it likes.
+    Part(u32),
 }
 
 impl Epochs {
@@ -78,10 +81,19 @@ impl Epochs {
         oldest
     }
 
+    fn part_in(&self, entry: &Entry, epoch: u64) -> Option<u32> {
+        let Place { region, position } = entry.saved.get()?.place;
+        let ends = self.ends.get(&region).filter(|_| region >= kafka::FIRST_REGION)?;
+        let (_, end) = ends[..ends.partition_point(|(own, _)| *own <= epoch)].last()?;
+        Some((end + entry.rows()).checked_sub(position)? as u32).filter(|rows| *rows > 0)
+    }
+
     /// `seen_at` is a time by which the epoch had committed.
     pub fn presence(&self, entry: &Entry, epoch: u64, seen_at: Micros) -> Presence {
         if self.first_with(entry).is_some_and(|first| first <= epoch) {
             Presence::In
+        } else if let Some(rows) = self.part_in(entry, epoch) {
+            Presence::Part(rows)
         } else if entry.is_in_doubt() && entry.sent.get().is_some_and(|sent| *sent < seen_at) {
             Presence::Unknown
         } else {
@@ -99,10 +111,19 @@ impl Load {
     ) -> Result<(), Failure> {
         let mut after = self.epochs.lock().through as i64;
         let records = client.insist(&Select(RECORDS, &[(&after, Type::INT8)]), patience).await?;
+        let mut of_epochs = self.bench.nodes.client(0, patience.max(super::FIRST_LIMIT));
         for records in sorted_integers::<5>(&records).chunks(EPOCHS_AT_ONCE) {
             let [last, ..] = records[records.len() - 1];
             let range = [(&after as _, Type::INT8), (&last as _, Type::INT8)];
             let pins = client.insist(&Select(PINS, &range), patience).await?;
+            let mut offsets = Vec::new();
+            for [epoch, ..] in records.iter().filter(|_| self.bench.topic.get().is_some()) {
+                let ends = kafka::ends_at(&mut of_epochs, *epoch as u64, patience).await?;
+                offsets.extend(ends.into_iter().map(|end| (*epoch as u64, end)));
+            }
+            for (epoch, Place { region, position }) in offsets {
+                self.epochs.lock().ends.entry(region).or_default().push((epoch, position));
+            }
             self.add_epochs(records, &sorted_integers(&pins));
             after = last;
         }

@@ -13,8 +13,8 @@ mod writers;
 
 use std::collections::BTreeMap;
 use std::mem::take;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -52,6 +52,8 @@ pub struct Bench {
     pub nodes: Nodes,
     pub team: Team,
     pub findings: Mutex<Findings>,
+    /// Set before the first reading, if they go through Kafka.
+    pub topic: OnceLock<crate::kafka::Topic>,
     newest_epoch: AtomicU64,
 }
 
@@ -94,7 +96,15 @@ impl Bench {
     pub fn new(settings: Settings, nodes: Nodes, team: Team, now: Micros) -> Self {
         let (workload, findings) = (Workload::new(&settings, now), Mutex::default());
         let nodes = nodes.with_failover(settings.failover);
-        Self { settings, workload, nodes, team, findings, newest_epoch: 0.into() }
+        Self {
+            settings,
+            workload,
+            nodes,
+            team,
+            findings,
+            topic: OnceLock::new(),
+            newest_epoch: 0.into(),
+        }
     }
 
     /// The client of the `number`th dashboard or analyst of all shares.
@@ -207,6 +217,7 @@ impl Load {
                 let each = producers.div_ceil(PRODUCERS_PER_PIPE * bench.nodes.count());
                 bench.nodes.open_pipes(each).await;
             }
+            Writer::Kafka => {}
             Writer::Flight => to_connect += producers as Micros * 1000,
         }
         team.wait().await?;

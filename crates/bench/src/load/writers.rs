@@ -35,6 +35,7 @@ const MIN_PRELOADERS: usize = 48;
 struct Producer<'a> {
     bench: &'a Bench,
     lane: &'a Lane,
+    number: usize,
     copies: Client<Pipe>,
     /// For statements and for Flight.
     own: Client,
@@ -43,7 +44,10 @@ struct Producer<'a> {
 pub(super) async fn run(load: Arc<Load>, number: usize) {
     let (bench, lane) = (&load.bench, &load.ledger.lanes[number]);
     let mut producer = Producer::new(bench, lane, number);
-    if lane.entries.first().is_some_and(|e| e.rows() == 0 || bench.settings.writer != Writer::Copy)
+    if lane
+        .entries
+        .first()
+        .is_some_and(|e| e.rows() == 0 || bench.settings.writer == Writer::Flight)
     {
         // A failure here is met again, and counted, by the first write.
         _ = producer.own.connect().await;
@@ -87,15 +91,21 @@ impl<'a> Producer<'a> {
     fn new(bench: &'a Bench, lane: &'a Lane, number: usize) -> Self {
         let has_rows = lane.entries.iter().any(|entry| entry.rows() > 0);
         let own = bench.nodes.client(number, if has_rows { FIRST_LIMIT } else { STATEMENT_LIMIT });
-        Self { bench, lane, copies: bench.nodes.client_over(number, FIRST_LIMIT), own }
+        Self { bench, lane, number, copies: bench.nodes.client_over(number, FIRST_LIMIT), own }
     }
 
     async fn save(&mut self, index: usize, give_up: Micros) -> Result<(), Failure> {
-        let Self { bench, lane, copies, own } = self;
+        let Self { bench, lane, number, copies, own } = self;
         let entry = &lane.entries[index];
         let name = &format!("{}:{}", lane.producer, lane.first_name + index as i64);
         let rows = |batch| bench.workload.generator.rows(batch);
         match &entry.content {
+            Content::Readings(batch) if let Some(topic) = bench.topic.get() => {
+                entry.sent.get_or_init(clock::now);
+                let place = Box::pin(topic.send(*number, rows(batch))).await;
+                let place = place.map_err(|error| Failure::Silent(format!("Kafka: {error}")));
+                place.inspect_err(|it| entry.fail(it)).map(|place| entry.save(clock::now(), place))
+            }
             Content::Readings(batch) if bench.settings.writer == Writer::Flight => {
                 let write = Ingest { name, table: "readings", rows: encode_columns(rows(batch)) };
                 Box::pin(insist(bench, own, entry, &write, give_up)).await

@@ -63,6 +63,8 @@ pub struct Batch {
     /// When it is to be sent. Its rows were measured in the period before, unless it is a backlog.
     pub due: Micros,
     pub rows: u32,
+    /// How many of its last rows an epoch lacks.
+    pub left_out: u32,
 }
 
 /// Evenly spaced writes of one producer, in a few bytes.
@@ -210,6 +212,7 @@ impl Generator {
                 number,
                 due: start + self.offset(producer, number),
                 rows: (rows_before(number + 1) - rows_before(number)) as u32,
+                left_out: 0,
             })
             .filter(|batch| batch.rows > 0)
     }
@@ -246,7 +249,7 @@ impl Generator {
         let offset = self.offset(batch.producer, batch.number);
         let span = if is_backlog { BACKLOG_AGE } else { self.period };
         let (first, step) = (batch.due - span, span as f64 / f64::from(batch.rows));
-        (0..batch.rows).map(move |row| {
+        (0..batch.rows - batch.left_out).map(move |row| {
             let ts = first + ((f64::from(row) + rng.random::<f64>()) * step) as Micros;
             let substation = share.ids[rng.sample(&share.weights)];
             self.reading(&mut rng, ts, substation, self.kind(substation, offset))

@@ -11,6 +11,7 @@ mod formats;
 mod harness;
 mod security;
 mod topics;
+mod workload;
 
 use harness::{Cluster, eventually, rows};
 
