@@ -16,6 +16,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [corrections](corrections.md) | Deleting rows from many regions and every view in one epoch |
 | [moves](moves.md) | Sending rows to their home regions, unseen |
 | [backup](backup.md) | Rows as Parquet and views' state as stored; why restoring slept |
+| [increments](increments.md) | Knowing what a backup already has by counting rows; restoring one table |
 | [cold-tier](cold-tier.md) | Sharing objects among replicas that share no files; what may be deleted |
 | [format](format.md) | Holding the stored format still |
 | [stored-graphs](stored-graphs.md) | Format 2, and storing each cohort's graph |

@@ -44,6 +44,8 @@ pub struct Backups {
     /// How many are kept, to be restored.
     most_kept: usize,
     kept: Vec<Backup>,
+    /// The place of the last that was not kept. The next builds on that.
+    spare: Option<PathBuf>,
     random: Rng,
 }
 
@@ -57,7 +59,7 @@ impl Backups {
     pub fn new(binary: &Path, secret_file: Option<PathBuf>, dir: &Path, load: &Load) -> Self {
         let (most_kept, random) = (load.restores, Rng::with_seed(mix(load.seed)));
         let (binary, dir) = (binary.to_owned(), dir.to_owned());
-        Self { binary, secret_file, dir, most_kept, kept: Vec::new(), random }
+        Self { binary, secret_file, dir, most_kept, kept: Vec::new(), spare: None, random }
     }
 
     /// Goes on until the run stops, and keeps a fair sample of those that succeed.
@@ -70,7 +72,7 @@ impl Backups {
             }
             if self.kept.len() > self.most_kept {
                 let index = self.random.usize(..taken).min(self.most_kept);
-                let _ = fs::remove_dir_all(self.kept.swap_remove(index).place);
+                self.spare = Some(self.kept.swap_remove(index).place);
             }
             sleep(Duration::from_millis(self.random.u64(..4000))).await;
         }
@@ -85,11 +87,12 @@ impl Backups {
     async fn take(&mut self, shared: &Arc<Shared>) -> Result<Backup, Failure> {
         let random = &mut self.random;
         let place = self.dir.join(format!("backup{}", shared.next_id()));
+        let place = self.spare.take().unwrap_or(place);
         let mut addresses: Vec<_> =
             shared.nodes().into_iter().filter_map(|node| shared.addresses(node)?.listen).collect();
         random.shuffle(&mut addresses);
         let mut command = Command::new(&self.binary);
-        command.arg("backup").arg(&place).args(["--connect", &addresses.join(",")]);
+        command.arg("backup").arg(&place).args(["--keep", "1", "--connect", &addresses.join(",")]);
         if let Some(file) = &self.secret_file {
             without_logins(command.as_std_mut()).arg("--secret-file").arg(file);
         }
@@ -116,7 +119,9 @@ impl Backups {
     pub async fn restore_all(&mut self, shared: &Arc<Shared>) -> anyhow::Result<()> {
         let mut random = self.random.fork();
         for (index, backup) in self.kept.iter().enumerate() {
-            let manifest = fs::read(backup.place.join("manifest.json"))?;
+            let mut files = crate::disk::files_under(&backup.place)?.into_iter();
+            let manifest = files.find(|(_, path)| path.ends_with("manifest.json"));
+            let manifest = fs::read(manifest.context("a backup has no manifest")?.1)?;
             let manifest: serde_json::Value = serde_json::from_slice(&manifest)?;
             let partitions = manifest["backup"]["outline"]["partitions"].as_u64();
             let is_filled = index % 2 == 1;

@@ -10,7 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    CatalogVersion, Decision, Epoch, Error, Position, RelationId, Result, Timestamp, codec,
+    BackupId, CatalogVersion, Decision, Epoch, Error, Position, RelationId, Result, Timestamp,
+    codec,
 };
 
 use crate::cold::Step;
@@ -40,6 +41,7 @@ pub(crate) enum Entry {
     RaiseRetention { to: Duration, logged_at: Timestamp },
     LowerRetention { to: Duration, logged_at: Timestamp },
     Cold { stream: RelationId, version: Position, at: Timestamp, step: Step },
+    NoteBackup(BackupId),
 }
 
 impl Entry {
@@ -174,6 +176,11 @@ pub fn find_name_entry(name: &str, tables: Tables) -> Bytes {
 /// Readies the region to give its names as of a later epoch, for a backup.
 pub fn watch_names_entry() -> Bytes {
     Entry::WatchNames.seal(&[])
+}
+
+/// Says that a backup's epoch lies before this entry.
+pub fn note_backup_entry(backup: BackupId) -> Bytes {
+    Entry::NoteBackup(backup).seal(&[])
 }
 
 /// Saves names from a backup.

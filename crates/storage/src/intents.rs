@@ -268,6 +268,11 @@ impl Deleted {
         logged.map(|own| &own.ordinals).chain(others.map(|(_, ordinals)| ordinals))
     }
 
+    /// Whether an intent that is not final hides any rows of those writes.
+    pub fn hides_between(&self, first: WriteAt, last: WriteAt) -> bool {
+        self.sets.iter().any(|rows| rows.range(first..=last).next().is_some())
+    }
+
     /// Whether each row of these spans, in their order, is left. Absent if they all are.
     pub fn survivors(&self, region: RegionId, spans: &[WriteSpan]) -> Option<BooleanBuffer> {
         let (mut dead, mut rows) = (Vec::<Range<usize>>::new(), 0);

@@ -53,8 +53,8 @@ pub use departure::Departure;
 pub use entry::{
     Header, MAX_NAME_BYTES, Misses, Outcome, Token, adopt_names_entry, decide_entry,
     drop_tables_entry, find_name_entry, halt_entry, intend_entry, lower_retention_entry,
-    outdate_entry, producer_of, raise_retention_entry, rechecked_entry, rewind_entry, scoped_name,
-    settle_entry, watch_names_entry,
+    note_backup_entry, outdate_entry, producer_of, raise_retention_entry, rechecked_entry,
+    rewind_entry, scoped_name, settle_entry, watch_names_entry,
 };
 pub use expiry::{Remains, Summarize};
 pub use filter::{Condition, Filter, Test, Value};

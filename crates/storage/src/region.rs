@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::machine::{Checkpoint, KnownFile, StateMachine};
 use tidemark_base::{
-    Budget, Code, Cut, Position, RegionId, Reservation, Result, Timestamp, codec, env, fs,
+    BackupId, Budget, Code, Cut, Position, RegionId, Reservation, Result, Timestamp, codec, env, fs,
 };
 use tidemark_catalog::Relation;
 
@@ -210,6 +210,11 @@ impl Region {
     /// [`watch_names_entry`](crate::watch_names_entry). Else it fails with `40001`.
     pub fn names(&self, cut: &Cut) -> Result<NamesThrough> {
         self.contents.lock().tail.names_at(cut)
+    }
+
+    /// Whether its positions are known to mean what they did to a backup.
+    pub fn follows_backup(&self, backup: BackupId) -> bool {
+        self.contents.lock().tail.backups.contains(&backup)
     }
 
     /// Whether the tails of the regions that share the budget are past it, so that the node

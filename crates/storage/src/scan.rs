@@ -103,8 +103,7 @@ impl Piece {
 
     /// The first and last write that its rows can be from. Guests come from anywhere.
     pub fn writes(&self) -> Option<[WriteAt; 2]> {
-        let at = |position| WriteAt { region: self.region, position };
-        (!self.holds_guests()).then(|| [self.first, self.last].map(at))
+        (!self.holds_guests()).then(|| self.ends())
     }
 
     /// How much [`Self::within`] leaves, if a segment's rows are spread evenly over its positions.
@@ -172,6 +171,29 @@ impl Piece {
         self.rows as u64
     }
 
+    /// Exactly how many, if that is known without reading it.
+    pub fn known_rows(&self) -> Option<u64> {
+        let whole = match &self.contents {
+            Contents::Segment(segment) => segment.info.first..=segment.info.last,
+            Contents::Object(cold) => cold.object.first..=cold.object.last,
+            Contents::Tail(_) => return None,
+        };
+        let [first, last] = self.ends();
+        let has_deleted = self.deleted.between(first, last).next().is_some()
+            || self.deleted.has_foreign(self.region);
+        (whole == self.positions() && !has_deleted).then(|| self.rows())
+    }
+
+    /// Whether a later epoch may show rows of it that this one does not.
+    pub fn may_gain_rows(&self) -> bool {
+        let [first, last] = self.ends();
+        self.deleted.hides_between(first, last)
+    }
+
+    fn ends(&self) -> [WriteAt; 2] {
+        [self.first, self.last].map(|position| WriteAt { region: self.region, position })
+    }
+
     /// What it takes on disk. A segment counts whole, with its rows that are deleted or have expired.
     pub fn stored_bytes(&self) -> u64 {
         match &self.contents {
@@ -237,8 +259,8 @@ impl Piece {
         if !self.may_match_stored(table, filter) {
             return Box::new(std::iter::empty());
         }
-        let at = |position| WriteAt { region: self.region, position };
-        let has_deleted = self.deleted.between(at(self.first), at(self.last)).next().is_some();
+        let [first, last] = self.ends();
+        let has_deleted = self.deleted.between(first, last).next().is_some();
         let deleted = has_deleted.then(|| self.deleted.clone());
         let batches = Output::new(self.region, table, projection, deleted).and_then(|output| {
             match &self.contents {

@@ -132,4 +132,4 @@ impl Region {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

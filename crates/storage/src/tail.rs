@@ -18,7 +18,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    CatalogVersion, Code, Cut, Decision, Epoch, Error, Position, RelationId, Result, codec,
+    BackupId, CatalogVersion, Code, Cut, Decision, Epoch, Error, Position, RelationId, Result,
+    codec,
 };
 use tidemark_catalog::{Op, TransactionId};
 
@@ -38,6 +39,7 @@ use crate::segment::WriteSpan;
 
 /// About what ordinary rows take in an epoch, for each byte that they take here.
 const WORKING_PER_ENCODED_BYTE: usize = 8;
+const BACKUPS_NOTED: usize = 256;
 
 /// The writes of `(start, end]`.
 #[derive(Clone, Debug, Default)]
@@ -128,6 +130,9 @@ pub(crate) struct Tail {
     offsets: SavedOffsets,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub cold: BTreeMap<RelationId, ColdStream>,
+    /// The last backups whose epochs this log has, as it had them then.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub backups: VecDeque<BackupId>,
 }
 
 /// The chunks so far of a write that is not closed yet.
@@ -234,6 +239,10 @@ impl Tail {
             }
             Ok((Entry::LowerRetention { to, logged_at }, _)) => {
                 self.dedup.lower_retention(to, logged_at)
+            }
+            Ok((Entry::NoteBackup(backup), _)) => {
+                self.backups.push_front(backup);
+                self.backups.truncate(BACKUPS_NOTED);
             }
             Ok((Entry::Cold { stream, version, at, step }, _)) => {
                 return Outcome::encode(&self.take_cold_step((stream, version), at, step));

@@ -37,15 +37,15 @@ pub struct Target {
 
 impl Target {
     /// The addresses and the secret.
-    pub fn resolve(self) -> anyhow::Result<(Vec<String>, Vec<u8>)> {
-        let Some(dir) = self.dir else {
+    pub fn resolve(&self) -> anyhow::Result<(Vec<String>, Vec<u8>)> {
+        let Some(dir) = &self.dir else {
             let secret = read_secret(self.secret.secret_file.as_deref());
             return Ok((
-                self.connect,
+                self.connect.clone(),
                 secret.map_err(|e| anyhow!("{e:#} (or give the --dir of `tidemark up`)"))?,
             ));
         };
-        let layout = Layout::existing(&dir)?;
+        let layout = Layout::existing(dir)?;
         Ok((layout.addresses(), read_secret(Some(&layout.secret_file()))?))
     }
 }

@@ -1,12 +1,16 @@
 //! Turning a held share into files. A thread encodes the next while the last is on its way.
+//!
+//! The files of keyed tables and of view state end at keys that their hashes choose. So a change
+//! leaves the other files the same byte for byte, and the command need not write those again.
 
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::filter_record_batch;
-use tidemark_base::{ArrangementId, Code, Error, RelationId, Result, env};
-use tidemark_catalog::{Catalog, Relation};
+use arrow::compute::{concat_batches, filter_record_batch};
+use arrow::row::{RowConverter, SortField};
+use tidemark_base::{ArrangementId, Code, Error, RelationId, Result, env, stable_hash};
+use tidemark_catalog::{Catalog, Kind, Relation};
 use tidemark_dataflow::{Read, transplant};
 use tidemark_sql::batch::size_bytes;
 use tidemark_state::{KeyRange, Next, StateRead};
@@ -15,7 +19,7 @@ use tokio::sync::mpsc;
 
 use super::files::{self, Encoder, Measure, StateRows};
 use super::holding::{Held, Source};
-use super::{File, NextFile, Share};
+use super::{File, NextFile, Share, Stretch, stretches};
 use crate::Node;
 use crate::corrections::Bequest;
 use crate::cutoff::{Cutoff, read_unexpired};
@@ -25,6 +29,12 @@ const MAX_FILE_BYTES: usize = 16 << 20;
 const FILES_PER_BUDGET: usize = 16;
 /// One is being encoded, one waits, and one is being sent.
 const FILES_IN_MEMORY: usize = 3;
+/// On average, a keyed table's rows are encoded so many at a time, and a file ends after so many.
+const KEYED_BATCH_ROWS: u64 = 1 << 11;
+const KEYED_FILE_ROWS: u64 = 1 << 16;
+/// The same for a file of view state, which also ends with an arrangement of more entries than this.
+const STATE_FILE_ENTRIES: u64 = 1 << 15;
+const SMALL_ARRANGEMENT_ENTRIES: usize = 1 << 10;
 
 /// A share that is being read. Its thread ends when this is dropped.
 pub(super) struct Dump {
@@ -36,7 +46,8 @@ pub(super) struct Dump {
 /// A share's rows, apart from the hold, so that a thread that waits cannot keep the hold alive.
 enum Rows {
     Stream(Arc<Relation>, Vec<Piece>, Bounds),
-    Keyed(Read, Arc<dyn StateRead>),
+    /// With the columns of its key.
+    Keyed(Read, Arc<dyn StateRead>, Vec<usize>),
     State(Arc<dyn StateRead>, Vec<ArrangementId>),
     Names(NamesThrough, Box<Catalog>),
     Remains(Arc<Bequest>),
@@ -67,15 +78,14 @@ pub(super) fn tiers_of(catalog: &Catalog, stream: &Relation) -> Vec<Cutoff> {
     tiers.filter_map(|tier| Cutoff::of_omission(stream, &tier)).collect()
 }
 
-type Emit<'a> = dyn FnMut(RecordBatch) -> Result<()> + 'a;
-
 impl Node {
     pub(super) async fn next_file(self: Arc<Self>, asked: NextFile) -> Result<Option<File>> {
-        let (held, NextFile { share, number, .. }) = (self.holds.renew(asked.backup)?, asked);
+        let (held, NextFile { share, number, unchanged, .. }) =
+            (self.holds.renew(asked.backup)?, asked);
         let open = held.dumps.lock().remove(&share).filter(|dump| dump.next == number);
         let mut dump = match open {
             Some(dump) => dump,
-            None if number == 0 => self.start_dump(&held, share).await?,
+            None if number == 0 => self.start_dump(&held, share, unchanged).await?,
             None => return Err(Code::RETRY.error("a file was asked for out of turn")),
         };
         let stopped = || Err(Error::internal("a backup's reader stopped"));
@@ -87,7 +97,7 @@ impl Node {
         Ok(file)
     }
 
-    async fn start_dump(&self, held: &Held, share: Share) -> Result<Dump> {
+    async fn start_dump(&self, held: &Held, share: Share, unchanged: Vec<Stretch>) -> Result<Dump> {
         let (rows, budget) = (self.rows_of(held, share)?, &self.budgets.queries);
         let file_bytes = MAX_FILE_BYTES.min(budget.limit_bytes() / FILES_PER_BUDGET);
         let memory = budget.reserve(file_bytes * FILES_IN_MEMORY).await?;
@@ -96,8 +106,8 @@ impl Node {
             let unwanted = |_| Code::CANCELED.error("the backup has gone");
             let send = |file| sender.blocking_send(Ok(Some(file))).map_err(unwanted);
             let outcome = env::contain(|| {
-                let mut encoder = Encoder::new(file_bytes, rows.measure(), send);
-                rows.read(&mut |batch| encoder.push(&batch))?;
+                let mut encoder = Encoder::new(file_bytes, rows.measure(), &send);
+                rows.read(&unchanged, &mut encoder)?;
                 encoder.finish()
             });
             drop((rows, memory));
@@ -116,7 +126,10 @@ impl Node {
             Source::Keyed(id, state) => {
                 let columns: Vec<_> = (0..table(id)?.columns.len()).collect();
                 let read = held.plan.read(id, &columns, &[], held.partitions, held.pinned_at)?;
-                Rows::Keyed(read, state)
+                let Kind::Keyed { primary_key, .. } = &table(id)?.kind else {
+                    return Err(Error::internal("a keyed share is of another table"));
+                };
+                Rows::Keyed(read, state, primary_key.clone())
             }
             Source::State(state, arrangements) => Rows::State(state, arrangements),
             Source::Remains(bequest) => Rows::Remains(bequest),
@@ -131,26 +144,36 @@ impl Rows {
         if matches!(self, Self::Keyed(..)) { working_bytes } else { size_bytes }
     }
 
-    fn read(&self, emit: &mut Emit) -> Result<()> {
+    fn read(&self, unchanged: &[Stretch], files: &mut Encoder) -> Result<()> {
         match self {
-            Self::Stream(stream, pieces, bounds) => read_stream(stream, pieces, bounds, emit),
-            Self::Keyed(read, state) => {
-                let mut outcome = Ok(());
+            Self::Stream(stream, pieces, bounds) => {
+                for (stretch, own) in stretches::outside(unchanged, pieces) {
+                    // A hold spreads a stretch's rows over several shares.
+                    files.stretch = stretch.filter(|_| stream.hold.is_none());
+                    read_stream(stream, &own, bounds, files)?;
+                    files.finish()?;
+                }
+                Ok(())
+            }
+            Self::Keyed(read, state, key) => {
+                let (mut open, mut outcome) = (Vec::new(), Ok(()));
                 read.rows(&**state, &mut |rows| {
-                    outcome = emit(rows);
+                    outcome = push_keyed(&mut open, (&rows, key), files);
                     outcome.is_ok()
                 })?;
-                outcome
+                outcome.and_then(|()| push_joined(&mut open, files))
             }
-            Self::State(state, arrangements) => read_state(&**state, arrangements, emit),
+            Self::State(state, arrangements) => read_state(&**state, arrangements, files),
             Self::Remains(bequest) => {
                 let mut rows = StateRows::default();
                 for (arrangement, key, value) in bequest.entries()? {
-                    push_state(&mut rows, (arrangement, &key, &value), emit)?;
+                    push_state(&mut rows, (arrangement, &key, &value), files)?;
                 }
-                emit(rows.take()?)
+                files.push(&rows.take()?)
             }
-            Self::Names(names, catalog) => super::names::read(names, catalog, emit),
+            Self::Names(names, catalog) => {
+                super::names::read(names, catalog, &mut |rows| files.push(&rows))
+            }
         }
     }
 }
@@ -159,12 +182,12 @@ fn read_stream(
     stream: &Relation,
     pieces: &[Piece],
     bounds: &Bounds,
-    emit: &mut Emit,
+    files: &mut Encoder,
 ) -> Result<()> {
     if bounds.within.is_none() && bounds.outside.len() <= 1 {
         let mut batches =
             pieces.iter().flat_map(|piece| read_unexpired(piece, stream, bounds.outside.first()));
-        return batches.try_for_each(|rows| emit(rows?));
+        return batches.try_for_each(|rows| files.push(&rows?));
     }
     let (width, all) = (stream.columns.len(), Filter::default());
     let columns = Vec::from_iter(0..width + IDENTITY_COLUMNS);
@@ -178,7 +201,7 @@ fn read_stream(
             wanted = &wanted & &!&covered(cutoff)?;
         }
         let values = rows.project(&columns[..width]).map_err(Error::internal)?;
-        emit(filter_record_batch(&values, &wanted.into()).map_err(Error::internal)?)?;
+        files.push(&filter_record_batch(&values, &wanted.into()).map_err(Error::internal)?)?;
     }
     Ok(())
 }
@@ -186,24 +209,69 @@ fn read_stream(
 fn push_state(
     rows: &mut StateRows,
     entry: (ArrangementId, &[u8], &[u8]),
-    emit: &mut Emit,
+    files: &mut Encoder,
 ) -> Result<()> {
     transplant::cut(entry, |arrangement, key, value| {
         match rows.push(arrangement, key, value) >= files::BATCH_BYTES {
-            true => emit(rows.take()?),
+            true => files.push(&rows.take()?),
             false => Ok(()),
         }
     })
 }
 
-fn read_state(state: &dyn StateRead, all: &[ArrangementId], emit: &mut Emit) -> Result<()> {
+fn read_state(state: &dyn StateRead, all: &[ArrangementId], files: &mut Encoder) -> Result<()> {
+    let end_file = |rows: &mut StateRows, files: &mut Encoder| {
+        files.push(&rows.take()?)?;
+        files.finish()
+    };
     let (mut rows, mut outcome) = (StateRows::default(), Ok(()));
     for &arrangement in all {
+        let mut entries = 0;
         state.scan(arrangement, &[KeyRange::all()], &mut |_, key, value| {
-            outcome = push_state(&mut rows, (arrangement, key, value), emit);
+            entries += 1;
+            outcome = push_state(&mut rows, (arrangement, key, value), files);
+            if outcome.is_ok() && stable_hash(key).is_multiple_of(STATE_FILE_ENTRIES) {
+                outcome = end_file(&mut rows, files);
+            }
             if outcome.is_ok() { Next::Continue } else { Next::Stop }
         })?;
         outcome.clone()?;
+        if entries > SMALL_ARRANGEMENT_ENTRIES {
+            end_file(&mut rows, files)?;
+        }
     }
-    emit(rows.take()?)
+    files.push(&rows.take()?)
+}
+
+/// The bytes of a file depend on how its rows come in batches, so hashes choose those too.
+fn push_keyed(
+    open: &mut Vec<RecordBatch>,
+    (rows, key): (&RecordBatch, &[usize]),
+    files: &mut Encoder,
+) -> Result<()> {
+    let columns: Vec<_> = key.iter().map(|&index| rows.column(index).clone()).collect();
+    let fields = columns.iter().map(|it| SortField::new(it.data_type().clone())).collect();
+    let keys = RowConverter::new(fields).and_then(|it| it.convert_columns(&columns));
+    let mut start = 0;
+    for (end, key) in (1..).zip(&keys.map_err(Error::internal)?) {
+        let hash = stable_hash(key.as_ref());
+        if hash.is_multiple_of(KEYED_BATCH_ROWS) {
+            open.push(rows.slice(start, end - start));
+            start = end;
+            push_joined(open, files)?;
+        }
+        if hash.is_multiple_of(KEYED_FILE_ROWS) {
+            files.finish()?;
+        }
+    }
+    open.push(rows.slice(start, rows.num_rows() - start));
+    match open.iter().map(size_bytes).sum::<usize>() > files::GROUP_BYTES {
+        true => push_joined(open, files),
+        false => Ok(()),
+    }
+}
+
+fn push_joined(open: &mut Vec<RecordBatch>, files: &mut Encoder) -> Result<()> {
+    let Some(schema) = open.first().map(RecordBatch::schema) else { return Ok(()) };
+    files.push(&concat_batches(&schema, &std::mem::take(open)).map_err(Error::internal)?)
 }

@@ -23,13 +23,13 @@ use tidemark_base::{ArrangementId, Code, Error, Result};
 use tidemark_catalog::{ColumnType, Relation};
 use tidemark_storage::SavedNames;
 
-use super::File;
+use super::{File, Stretch};
 
 /// Rows are encoded in batches of at most this size, unless one row is larger.
 pub const BATCH_BYTES: usize = 1 << 20;
 /// A row group is closed once its rows measure this much. A restore saves it whole, so it must fit
 /// the smallest node's memory for writes.
-const GROUP_BYTES: usize = 4 << 20;
+pub const GROUP_BYTES: usize = 4 << 20;
 
 fn malformed(error: impl std::fmt::Display) -> Error {
     Code::CORRUPTED.error(format!("the file is not as a backup writes it: {error}"))
@@ -39,18 +39,20 @@ fn malformed(error: impl std::fmt::Display) -> Error {
 pub type Measure = fn(&RecordBatch) -> usize;
 
 /// Cuts rows into files, which it gives to `send`.
-pub struct Encoder<S> {
+pub struct Encoder<'a> {
     file_bytes: usize,
     measure: Measure,
-    send: S,
+    send: &'a dyn Fn(File) -> Result<()>,
+    /// The stretch that the open file is of.
+    pub stretch: Option<Stretch>,
     writer: Option<ArrowWriter<Vec<u8>>>,
     rows: u64,
     group_bytes: usize,
 }
 
-impl<S: FnMut(File) -> Result<()>> Encoder<S> {
-    pub fn new(file_bytes: usize, measure: Measure, send: S) -> Self {
-        Self { file_bytes, measure, send, writer: None, rows: 0, group_bytes: 0 }
+impl<'a> Encoder<'a> {
+    pub fn new(file_bytes: usize, measure: Measure, send: &'a dyn Fn(File) -> Result<()>) -> Self {
+        Self { file_bytes, measure, send, stretch: None, writer: None, rows: 0, group_bytes: 0 }
     }
 
     pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
@@ -82,8 +84,9 @@ impl<S: FnMut(File) -> Result<()>> Encoder<S> {
     /// Sends the open file, if there is one.
     pub fn finish(&mut self) -> Result<()> {
         let Some(writer) = self.writer.take() else { return Ok(()) };
+        self.group_bytes = 0;
         let parquet = writer.into_inner().map_err(Error::internal)?.into();
-        (self.send)(File { rows: std::mem::take(&mut self.rows), parquet })
+        (self.send)(File { rows: std::mem::take(&mut self.rows), stretch: self.stretch, parquet })
     }
 }
 

@@ -20,7 +20,7 @@ use tidemark_dataflow::{Plan, transplant};
 use tidemark_epoch::compute_off_thread;
 use tidemark_meta::{RelationStats, Setting};
 use tidemark_state::StateRead;
-use tidemark_storage::{NamesThrough, Piece, SourceOffsets, watch_names_entry};
+use tidemark_storage::{NamesThrough, Piece, SourceOffsets, note_backup_entry, watch_names_entry};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::dumping::{Dump, tiers_of};
@@ -105,7 +105,12 @@ impl Node {
                 Err(error) if error.code == Code::RETRY && started.elapsed() < BEGIN_WITHIN => {
                     sleep(BEGIN_PAUSE).await
                 }
-                outcome => return outcome,
+                Err(error) => return Err(error),
+                Ok(begun) => {
+                    // A region that misses this is copied whole by the next backup.
+                    let _ = self.tell_regions(note_backup_entry(begun.outline.id)).await;
+                    return Ok(begun);
+                }
             }
         }
     }
@@ -165,6 +170,7 @@ impl Node {
             epoch: snapshot.epoch,
             pinned_at: snapshot.pinned_at,
             now: Some(snapshot.now()),
+            cluster: Some(self.cluster()?.cluster_id()),
             partitions: snapshot.partitions(),
             settings: Setting::ALL.map(|it| (it.name().to_owned(), settings.get(it))).into(),
             view_rows: views.map(|(id, it)| (*id, it.view_rows)).collect(),

@@ -10,12 +10,16 @@
 //! | `files` | rows as Parquet, and back |
 //! | `names` | the names of the writes that a backup has |
 //! | `restoring` | saving each file's rows exactly once, then opening the cluster |
+//! | `stretches` | telling which rows an earlier backup has |
+//! | `one_table` | restoring a table into a running cluster |
 
 mod dumping;
 mod files;
 mod holding;
 mod names;
+mod one_table;
 mod restoring;
+mod stretches;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,14 +28,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    BackupId, CohortId, Epoch, GroupId, PartitionId, RegionId, RelationId, Timestamp,
+    BackupId, ClusterId, CohortId, Epoch, Error, GroupId, PartitionId, RegionId, RelationId,
+    Timestamp,
 };
-use tidemark_catalog::Catalog;
+use tidemark_catalog::{Catalog, Relation};
 use tidemark_cluster::requests;
 
 pub(crate) use holding::Holds;
 pub use holding::LEASE;
+pub use one_table::views_over;
 pub(crate) use restoring::keep_founding;
+pub use stretches::Stretch;
 
 use crate::Node;
 
@@ -57,6 +64,9 @@ pub struct Outline {
     /// The epoch's `now()`. Before format 4 that was always `pinned_at`.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub now: Option<Timestamp>,
+    /// The cluster that it was taken of. Before format 4 none was named.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub cluster: Option<ClusterId>,
 }
 
 /// What one replica can turn into files. Any other of its group gives the same rows.
@@ -118,17 +128,30 @@ pub struct Begun {
     pub nodes: Vec<String>,
 }
 
+/// Asks which of the stretches that an earlier backup has of a share, each with its rows, are unchanged.
+#[derive(Serialize, Deserialize)]
+pub struct Compare {
+    pub backup: BackupId,
+    pub share: Share,
+    pub earlier: BackupId,
+    /// Ascending.
+    pub stretches: Vec<(Stretch, u64)>,
+}
+
 /// Asks for a share's files in turn. Number 0 starts it afresh.
 #[derive(Serialize, Deserialize)]
 pub struct NextFile {
     pub backup: BackupId,
     pub share: Share,
     pub number: u32,
+    /// With number 0, the stretches to leave out.
+    pub unchanged: Vec<Stretch>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct File {
     pub rows: u64,
+    pub stretch: Option<Stretch>,
     pub parquet: Bytes,
 }
 
@@ -165,6 +188,8 @@ pub struct LoadFile {
     /// Its place in the backup's list, which names its writes.
     pub number: u32,
     pub contents: Contents,
+    /// Its table is one that [`BeginTable`] has made.
+    pub is_alone: bool,
     pub parquet: Bytes,
 }
 
@@ -180,6 +205,25 @@ pub struct FinishRestore {
     pub settings: BTreeMap<String, Duration>,
 }
 
+/// Creates a table like one of a backup's, or finds the one that an earlier try has left. The reply
+/// also has the addresses of the nodes that are up.
+#[derive(Serialize, Deserialize)]
+pub struct BeginTable {
+    pub outline: Outline,
+    pub table: RelationId,
+    pub name: String,
+    /// It fails if filling the table's views anew would lose what expired rows gave them.
+    pub keeps_history: bool,
+}
+
+/// Opens that table to readers, and creates views like these. The reply says why any has failed.
+#[derive(Serialize, Deserialize)]
+pub struct FinishTable {
+    pub table: RelationId,
+    pub lifts_fence: bool,
+    pub views: Vec<Arc<Relation>>,
+}
+
 requests! {
     BeginBackup => Begun, 560, Bulk;
     NextFile => Option<File>, 561, Bulk;
@@ -192,12 +236,16 @@ requests! {
     restoring::FoundGroups => (), 568, Control;
     EndTier => (), 569, Control;
     RoomForFiles => u64, 579, Control;
+    Compare => Vec<Stretch>, 583, Bulk;
+    BeginTable => (RelationId, Vec<String>), 584, Bulk;
+    FinishTable => Vec<Error>, 585, Bulk;
 }
 
 impl Node {
     pub(crate) fn serve_backups(self: &Arc<Self>) {
         self.serve(|node, BeginBackup| node.begin_backup());
         self.serve(Self::hold);
+        self.serve(Self::compare_stretches);
         self.serve(Self::next_file);
         self.serve(|node, Renew(backup)| async move { node.holds.renew(backup).map(drop) });
         self.serve(|node, Release(backup)| async move {
@@ -216,6 +264,8 @@ impl Node {
         });
         self.serve(Self::end_tier);
         self.serve(Self::finish_restore);
+        self.serve(Self::begin_table);
+        self.serve(Self::finish_table);
     }
 
     fn serve<R: tidemark_net::Request, F>(self: &Arc<Self>, answer: fn(Arc<Self>, R) -> F)

@@ -45,7 +45,7 @@ const GROUP_MEMORY_BYTES: usize = 16 << 20;
 /// How often a node looks for the groups that a restore has placed, and not founded.
 const FOUND_EVERY: Duration = Duration::from_secs(2);
 /// A refusal names at most this many views.
-const VIEWS_NAMED: usize = 5;
+pub(super) const VIEWS_NAMED: usize = 5;
 
 /// Has a node make its replicas of these new groups.
 #[derive(Serialize, Deserialize)]
@@ -67,7 +67,7 @@ fn has_refused_view(catalog: &Catalog) -> bool {
 
 impl Outline {
     /// The totals that no epoch will count, because they are in the views' state.
-    fn stats(&self) -> BTreeMap<RelationId, RelationStats> {
+    pub(super) fn stats(&self) -> BTreeMap<RelationId, RelationStats> {
         let mut stats = BTreeMap::<RelationId, RelationStats>::new();
         for (id, rows) in &self.view_rows {
             stats.entry(*id).or_default().view_rows = *rows;
@@ -161,13 +161,17 @@ impl Node {
             self.add_partitions(partitions..end).await?;
         }
         let catalog = self.take_restore_step(outline.into_step(carries_state)).await?;
-        let topology = self.cluster()?.topology();
-        let address = |id| Some(topology.node(id).ok()?.address.clone());
         Ok(Restoring {
-            nodes: self.live_nodes().into_iter().filter_map(address).collect(),
+            nodes: self.live_addresses()?,
             carries_state: catalog.origin.as_ref().is_some_and(|it| !it.carried.is_empty()),
             is_loaded: !catalog.is_restoring(),
         })
+    }
+
+    pub(super) fn live_addresses(&self) -> Result<Vec<String>> {
+        let topology = self.cluster()?.topology();
+        let address = |id| Some(topology.node(id).ok()?.address.clone());
+        Ok(self.live_nodes().into_iter().filter_map(address).collect())
     }
 
     /// Founds the placed groups of further partitions. Nothing is logged in them before the restore has
@@ -266,9 +270,10 @@ impl Node {
     }
 
     pub(super) async fn load_file(self: Arc<Self>, file: LoadFile) -> Result<()> {
-        let LoadFile { backup, number, contents, parquet } = file;
+        let LoadFile { backup, number, contents, is_alone, parquet } = file;
         let catalog = self.catalog().await?;
         match catalog.origin.as_ref().filter(|origin| origin.backup == backup) {
+            _ if is_alone => {}
             None => return Err(Code::WRONG_STATE.error("no restore of this backup has begun")),
             Some(origin) if origin.is_finished => return Ok(()),
             Some(_) => {}
@@ -295,7 +300,12 @@ impl Node {
                     Ok(vec![(anywhere, Write::of_state(codec::to_vec(&state).into())?)])
                 }
             });
-            let name = &format!("restore-{backup}-{number}:{group}");
+            let name = &match contents {
+                Contents::Table(id) if is_alone => {
+                    format!("restore-{backup}-{id}-{number}:{group}")
+                }
+                _ => format!("restore-{backup}-{number}:{group}"),
+            };
             let save = |(region, write)| self.save_restored(region, write, name);
             let writes = stream::iter(writes.await?).map(Ok);
             writes.try_for_each_concurrent(WRITES_AT_ONCE, save).await
@@ -403,6 +413,7 @@ mod tests {
             epoch,
             pinned_at,
             now: None,
+            cluster: None,
             partitions,
             settings,
             view_rows,

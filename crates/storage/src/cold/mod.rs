@@ -14,6 +14,8 @@
 //! - A replica forgets a tombstone only if no object has its rows, and no later one can.
 //! - No lock is held while the store is read.
 
+#[cfg(test)]
+mod costs;
 mod list;
 mod object;
 mod plan;

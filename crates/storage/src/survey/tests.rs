@@ -17,16 +17,16 @@ use crate::{Condition, Filter, Header, Region, Test, Token, Value, WriteBuilder}
 
 const RETENTION_US: i64 = 1 << 40;
 
-struct Aged {
-    region: Region,
-    catalog: Catalog,
-    table: Arc<Relation>,
-    cut: Cut,
-    _dir: TempDir,
+pub struct Aged {
+    pub region: Region,
+    pub catalog: Catalog,
+    pub table: Arc<Relation>,
+    pub cut: Cut,
+    dir: TempDir,
 }
 
-/// Segment `n` is at position `n`, and has the times of `times(n)`, in a table of ten columns.
-fn aged(count: i64, times: impl Fn(i64) -> Bounds) -> Aged {
+/// A log of `count` entries, whose one row is in a segment of a table of ten columns.
+pub fn flushed(count: i64) -> Aged {
     let mut columns = vec![Column::new("at", ColumnType::Timestamp, true)];
     columns.extend((1..10).map(|at| Column::new(format!("c{at}"), ColumnType::Int, false)));
     let mut table = Relation::new("events", columns, Kind::Stream { shard_by: Some(1) });
@@ -58,8 +58,15 @@ fn aged(count: i64, times: impl Fn(i64) -> Bounds) -> Aged {
     let entries =
         write.finish().entries(&header).into_iter().chain(std::iter::repeat(<_>::default()));
     (1..=count as u64).zip(entries).for_each(|(at, entry)| _ = region.apply(Position(at), entry));
-    let model = region.flush(Position(count as u64), &catalog).unwrap().segments[0].info.clone();
+    region.flush(Position(count as u64), &catalog).unwrap();
+    Aged { region, catalog, table, cut: Cut::through(Position(count as u64)), dir }
+}
 
+/// Segment `n` is at position `n`, and has the times of `times(n)`.
+fn aged(count: i64, times: impl Fn(i64) -> Bounds) -> Aged {
+    let aged = flushed(count);
+    let (region, dir) = (&aged.region, &aged.dir);
+    let model = region.segments().iter().next().unwrap().info.clone();
     let mut segments = Segments::default();
     for number in 1..=count {
         let (mut info, position) = (model.clone(), Position(number as u64));
@@ -68,10 +75,10 @@ fn aged(count: i64, times: impl Fn(i64) -> Bounds) -> Aged {
         segments.push(Segment::new(info, OwnedFile::listed(dir.path(), &number.to_string())));
     }
     region.set_segments(segments);
-    Aged { region, catalog, table, cut: Cut::through(Position(count as u64)), _dir: dir }
+    aged
 }
 
-fn between(low: i64, high: i64) -> Filter {
+pub fn between(low: i64, high: i64) -> Filter {
     let test = Test::Between { low: Some(Value::Int(low)), high: Some(Value::Int(high)) };
     Filter { conditions: vec![Condition { column: 0, test }] }
 }

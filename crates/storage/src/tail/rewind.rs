@@ -256,6 +256,7 @@ impl Tail {
         (self.undo.is_halted, self.undo.whole_through) = (false, None);
         self.undo.resumed_at = resumes_at;
         self.undo.truncations.clear();
+        self.backups.clear();
         if blank_until.is_some() {
             self.offsets = Default::default();
         }

@@ -8,12 +8,12 @@ use bytes::Bytes;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use tidemark_base::{RelationId, env};
-use tidemark_node::backup::{Contents, Outline};
+use tidemark_base::{RegionId, RelationId, env};
+use tidemark_node::backup::{Contents, Outline, Stretch};
 
 use super::place::Place;
 
-const NAME: &str = "manifest.json";
+pub const NAME: &str = "manifest.json";
 const FORMAT: u32 = 4;
 
 #[derive(Deserialize)]
@@ -31,17 +31,23 @@ struct Sealed {
 
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
+    /// Backups are counted from one in each place. Formats 1 to 3 had no numbers.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub number: u32,
     pub outline: Outline,
     pub files: Vec<Entry>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Entry {
     pub path: String,
     pub contents: Contents,
     pub rows: u64,
     pub bytes: u64,
     pub sha256: String,
+    /// Where a stream's rows are from, if a later backup can tell whether they have changed.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub stretch: Option<(RegionId, Stretch)>,
 }
 
 pub async fn sha256(contents: Bytes) -> String {
@@ -49,18 +55,18 @@ pub async fn sha256(contents: Bytes) -> String {
 }
 
 impl Manifest {
-    pub async fn write(&self, place: &Place) -> anyhow::Result<()> {
+    pub async fn write(&self, place: &Place, folder: &str) -> anyhow::Result<()> {
         let text = serde_json::to_string_pretty(self)?;
         let sha256 = sha256(text.clone().into()).await;
         let sealed = Sealed { format: FORMAT, sha256, backup: RawValue::from_string(text)? };
-        place.put(NAME, serde_json::to_vec_pretty(&sealed)?.into()).await
+        place.put(&format!("{folder}{NAME}"), serde_json::to_vec_pretty(&sealed)?.into()).await
     }
 
-    /// Reads a manifest, and checks that its files are all there.
-    pub async fn read(place: &Place) -> anyhow::Result<Self> {
-        let absent = || format!("{place} has no {NAME}: it is no backup, or an unfinished one");
-        let text = place.get(NAME).await?.with_context(absent)?;
-        let damaged = || format!("{NAME} in {place} is damaged");
+    pub async fn read(place: &Place, folder: &str) -> anyhow::Result<Self> {
+        let path = format!("{folder}{NAME}");
+        let text =
+            place.get(&path).await?.with_context(|| format!("{path} is missing from {place}"))?;
+        let damaged = || format!("{path} in {place} is damaged");
         let Versioned { format } = serde_json::from_slice(&text).with_context(damaged)?;
         ensure!(
             (1..=FORMAT).contains(&format),
@@ -70,21 +76,14 @@ impl Manifest {
         let text = sealed.backup.get();
         let is_whole = sha256(text.to_owned().into()).await == sealed.sha256;
         ensure!(is_whole, "{}: it does not match its checksum", damaged());
-        let manifest: Self = serde_json::from_str(text).with_context(damaged)?;
-        let sizes = place.sizes().await?;
-        for Entry { path, bytes, .. } in &manifest.files {
-            let size =
-                sizes.get(path).with_context(|| format!("{path} is missing from {place}"))?;
-            ensure!(size == bytes, "{path} in {place} is damaged: it has {size} of {bytes} bytes");
-        }
-        Ok(manifest)
+        serde_json::from_str(text).with_context(damaged)
     }
 
     /// How many rows each table has, unless it has none.
     pub fn table_rows(&self) -> BTreeMap<RelationId, u64> {
         let mut rows = BTreeMap::new();
         for file in &self.files {
-            if let Contents::Table(table) | Contents::Tier(table, _) = file.contents {
+            if let Some(table) = file.table() {
                 *rows.entry(table).or_default() += file.rows;
             }
         }
@@ -110,6 +109,13 @@ impl fmt::Display for Manifest {
 }
 
 impl Entry {
+    pub fn table(&self) -> Option<RelationId> {
+        match self.contents {
+            Contents::Table(table) | Contents::Tier(table, _) => Some(table),
+            _ => None,
+        }
+    }
+
     /// The file's contents, if they are whole.
     pub async fn read(&self, place: &Place) -> anyhow::Result<Bytes> {
         let path = &self.path;

@@ -5,11 +5,15 @@
 //! |---|---|
 //! | `place` | a folder or a prefix in an object store |
 //! | `manifest` | the list of a backup's files, with their checksums |
+//! | `series` | the backups in one place, and deleting the old ones |
+//! | `claim` | keeping other backups out meanwhile |
 //! | `take`, `restore` | the two commands |
 
+mod claim;
 mod manifest;
 pub mod place;
 pub mod restore;
+mod series;
 pub mod take;
 
 use std::io::{IsTerminal, Write};

@@ -1,20 +1,26 @@
 //! `tidemark restore`: any node can load any file, any number of times.
 
 use std::cell::Cell;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use tidemark_base::Code;
+use tidemark_catalog::Relation;
 use tidemark_net::{Net, Request};
 use tidemark_node::backup::{
-    BeginRestore, Contents, EndTier, FinishRestore, LoadFile, Restoring, RoomForFiles,
+    BeginRestore, BeginTable, Contents, EndTier, FinishRestore, FinishTable, LoadFile, Restoring,
+    RoomForFiles, views_over,
 };
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 use tokio::time::sleep;
 
 use super::manifest::{Entry, Manifest};
 use super::place::{Place, PlaceArgs};
+use super::series::Series;
 use super::{Jobs, Progress, is_passing};
 use crate::admin::Target;
 use crate::process::say;
@@ -22,15 +28,31 @@ use crate::process::say;
 /// A call is given up once it has failed for this long on a cluster that has answered before.
 const PATIENCE: Duration = Duration::from_secs(120);
 const PAUSE: Duration = Duration::from_millis(200);
+const MAX_NAME_BYTES: usize = 63;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     place: PlaceArgs,
+    /// Which of the place's backups [default: the newest]
+    #[arg(long, value_name = "N")]
+    number: Option<u32>,
+    /// Only lists the place's backups. Needs no cluster
+    #[arg(long, conflicts_with_all = ["number", "check", "table"])]
+    list: bool,
+    /// Restores only this table, into a cluster that may be in use
+    #[arg(long, value_name = "NAME", conflicts_with = "check")]
+    table: Option<String>,
+    /// Gives that table another name
+    #[arg(long = "as", value_name = "NAME", requires = "table", value_parser = parse_name)]
+    new_name: Option<String>,
+    /// Also creates the views that read that table
+    #[arg(long, requires = "table", conflicts_with = "new_name")]
+    with_views: bool,
     /// Only reads the whole backup and checks it. Needs no cluster
     #[arg(long)]
     check: bool,
-    /// If the cluster has another number of partitions, keeps it, and fills the views from the rows that have not expired
+    /// Lets views be filled from the rows that have not expired: with --with-views, or so that the cluster keeps its number of partitions
     #[arg(long)]
     forget_expired: bool,
     #[command(flatten)]
@@ -41,7 +63,16 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let place = Place::open(&args.place)?;
-    let manifest = Manifest::read(&place).await?;
+    let series = Series::list(&place).await?;
+    let mut manifest = series.read(args.number).await?;
+    if args.list {
+        for number in series.numbers() {
+            say(format_args!("{number}: {}", series.read(Some(number)).await?));
+        }
+        return Ok(());
+    }
+    let table = args.table.as_deref().map(|name| narrow(&mut manifest, name)).transpose()?;
+    manifest.files.iter().try_for_each(|file| series.check(file))?;
     if args.check {
         let files = stream::iter(&manifest.files).map(|file| file.read(&place));
         files.buffer_unordered(args.jobs.in_all(1)).try_for_each(async |_| Ok(())).await?;
@@ -52,11 +83,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (outline, may_forget) = (&manifest.outline, args.forget_expired);
     let mut nodes =
         Nodes { net: Net::client(&secret), addresses, rooms: Vec::new(), turn: 0.into() };
+    if let Some(table) = table {
+        return restore_table(nodes, (&place, &manifest), &table, &args).await;
+    }
     let begin = || BeginRestore { outline: outline.clone(), may_forget };
     let restoring = nodes.call(Duration::ZERO, begin).await.context("cannot restore")?;
     let Restoring { carries_state, is_loaded, .. } = restoring;
-    nodes.rooms = restoring.nodes.iter().map(|_| OnceCell::new()).collect();
-    nodes.addresses = restoring.nodes;
+    nodes.turn_to(restoring.nodes);
     if is_loaded {
         say("the cluster was restored from this backup before; nothing is loaded again");
     } else {
@@ -75,6 +108,61 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
+fn parse_name(name: &str) -> anyhow::Result<String> {
+    ensure!((1..=MAX_NAME_BYTES).contains(&name.len()), "a name has 1 to {MAX_NAME_BYTES} bytes");
+    Ok(name.into())
+}
+
+/// Leaves a backup only the files of one table, and returns that.
+fn narrow(manifest: &mut Manifest, name: &str) -> anyhow::Result<Arc<Relation>> {
+    ensure!(
+        manifest.outline.cluster.is_some(),
+        "a backup of an earlier release can only be restored whole"
+    );
+    let table = manifest.outline.catalog.find(name).context("it is not in the backup")?.clone();
+    ensure!(!table.is_view(), "{name} is a view; name its table, with --with-views");
+    manifest.files.retain(|file| file.table() == Some(table.id));
+    Ok(table)
+}
+
+async fn restore_table(
+    mut nodes: Nodes,
+    (place, Manifest { outline, files, .. }): (&Place, &Manifest),
+    old: &Relation,
+    args: &Args,
+) -> anyhow::Result<()> {
+    let name = args.new_name.as_ref().unwrap_or(&old.name);
+    let keeps_history = args.with_views && !args.forget_expired;
+    let begin = || BeginTable {
+        outline: outline.clone(),
+        table: old.id,
+        name: name.clone(),
+        keeps_history,
+    };
+    let (table, addresses) = nodes.call(Duration::ZERO, begin).await.context("cannot restore")?;
+    nodes.turn_to(addresses);
+    say(format_args!("restoring {name} as of epoch {} from {place}", outline.epoch));
+    let (backup, contents, progress) = (outline.id, Contents::Table(table), Progress::start());
+    let load_file = async |(number, file): (u32, &Entry)| {
+        let request = |parquet| LoadFile { backup, number, contents, is_alone: true, parquet };
+        nodes.load((place, file), request).await.map(|()| progress.add(file))
+    };
+    let (all, jobs) = (stream::iter((0..).zip(files)), args.jobs.in_all(nodes.addresses.len()));
+    let loaded = all.map(Ok).try_for_each_concurrent(jobs, &load_file).await;
+    loaded.context("the restore is unfinished; run it again to go on, or drop the table")?;
+    drop(progress);
+    let views = if args.with_views { views_over(&outline.catalog, old.id) } else { Vec::new() };
+    let finish = || FinishTable { table, lifts_fence: old.fence.is_none(), views: views.clone() };
+    let failures = nodes.call(PATIENCE, finish).await.context("cannot finish the restore")?;
+    let rows: u64 = files.iter().map(|file| file.rows).sum();
+    say(format_args!(
+        "restored {name} with {rows} rows, and {} views",
+        views.len() - failures.len()
+    ));
+    ensure!(failures.is_empty(), "{}", failures.iter().join("\n"));
+    Ok(())
+}
+
 async fn load(
     nodes: &Nodes,
     place: &Place,
@@ -85,10 +173,9 @@ async fn load(
     let (backup, progress) = (manifest.outline.id, Progress::start());
     let is_wanted = |file: &Entry| with_state || !matches!(file.contents, Contents::State(_));
     let load_file = async |(number, file): (u32, &Entry)| {
-        let (contents, parquet) = (file.contents, file.read(place).await?);
-        let request = || LoadFile { backup, number, contents, parquet: parquet.clone() };
-        let loaded = nodes.send(PATIENCE, file.bytes, request).await;
-        loaded.with_context(|| format!("cannot load {}", file.path)).map(|()| progress.add(file))
+        let (contents, is_alone) = (file.contents, false);
+        let request = |parquet| LoadFile { backup, number, contents, is_alone, parquet };
+        nodes.load((place, file), request).await.map(|()| progress.add(file))
     };
     // A region's files have much the same homes, so each share's first goes before any second.
     let mut files: Vec<_> = (0..).zip(&manifest.files).filter(|(_, it)| is_wanted(it)).collect();
@@ -129,6 +216,21 @@ struct Nodes {
 }
 
 impl Nodes {
+    fn turn_to(&mut self, addresses: Vec<String>) {
+        self.rooms = addresses.iter().map(|_| OnceCell::new()).collect();
+        self.addresses = addresses;
+    }
+
+    async fn load(
+        &self,
+        (place, file): (&Place, &Entry),
+        request: impl Fn(Bytes) -> LoadFile,
+    ) -> anyhow::Result<()> {
+        let parquet = file.read(place).await?;
+        let loaded = self.send(PATIENCE, file.bytes, || request(parquet.clone())).await;
+        loaded.with_context(|| format!("cannot load {}", file.path))
+    }
+
     async fn call<R: Request>(
         &self,
         patience: Duration,

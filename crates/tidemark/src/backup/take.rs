@@ -4,20 +4,25 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
+use std::num::NonZero;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, bail};
+use bytesize::ByteSize;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Code, Error};
 use tidemark_net::{Net, Request};
 use tidemark_node::backup::{
-    BeginBackup, Begun, Contents, File, LEASE, NextFile, Outline, Release, Renew, Share,
+    BeginBackup, Begun, Compare, Contents, File, LEASE, NextFile, Outline, Release, Renew, Share,
+    Stretch,
 };
 use tokio::time::{sleep, timeout};
 
+use super::claim::Claim;
 use super::manifest::{Entry, Manifest, sha256};
 use super::place::{Place, PlaceArgs};
+use super::series::{Series, delete_all};
 use super::{Jobs, Progress, is_passing};
 use crate::admin::{Target, first_answer};
 use crate::process::{say, warn};
@@ -28,33 +33,87 @@ const TELL_PATIENCE: Duration = Duration::from_secs(5);
 const ROUNDS: usize = 6;
 const ROUND_PAUSE: Duration = Duration::from_secs(2);
 const MAX_EPOCHS_TRIED: usize = 10;
-const DELETES_AT_ONCE: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     place: PlaceArgs,
+    /// Writes every file, even if an earlier backup in the place has it
+    #[arg(long)]
+    full: bool,
+    /// Afterwards deletes all but this many of the place's newest backups [default: keeps all]
+    #[arg(long, value_name = "N")]
+    keep: Option<NonZero<usize>>,
     #[command(flatten)]
     jobs: Jobs,
     #[command(flatten)]
     target: Target,
 }
 
-pub async fn run(Args { place, jobs, target }: Args) -> anyhow::Result<()> {
-    let (addresses, secret) = target.resolve()?;
-    let place = Place::create(&place).await?;
-    let outcome = take(&place, &jobs, &addresses, Net::client(&secret)).await;
-    if let Err(error) = place.release().await {
-        warn(format_args!("{error:#}"));
+/// Where a backup goes, and what is there already.
+struct Destination<'a> {
+    place: &'a Place,
+    number: u32,
+    folder: String,
+    earlier: Option<Earlier>,
+    /// The files that this backup has written, in any of its tries.
+    written: RefCell<BTreeSet<String>>,
+}
+
+/// The place's newest backup, as far as its files are still there.
+struct Earlier {
+    outline: Outline,
+    by_checksum: BTreeMap<String, String>,
+    stretches: BTreeMap<Share, BTreeMap<Stretch, Vec<Entry>>>,
+}
+
+impl Earlier {
+    fn new(Manifest { outline, files, .. }: Manifest, series: &Series) -> Self {
+        let is_there = |file: &Entry| series.check(file).is_ok();
+        let present = files.iter().filter(|file| is_there(file));
+        let by_checksum = present.map(|file| (file.sha256.clone(), file.path.clone())).collect();
+        let mut stretches = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
+        for file in files {
+            if let (Contents::Table(table), Some((region, stretch))) = (file.contents, file.stretch)
+            {
+                let own = stretches.entry(Share::Stream(table, region)).or_default();
+                own.entry(stretch).or_default().push(file);
+            }
+        }
+        stretches.values_mut().for_each(|own| own.retain(|_, files| files.iter().all(is_there)));
+        Self { outline, by_checksum, stretches }
     }
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let (addresses, secret) = args.target.resolve()?;
+    let place = Place::create(&args.place)?;
+    let claim = Claim::take(&place).await?;
+    let outcome = tokio::select! {
+        outcome = take((&place, &claim), &args, addresses, Net::client(&secret)) => outcome,
+        lost = claim.keep() => lost,
+    };
+    claim.release().await;
     outcome
 }
 
-async fn take(place: &Place, jobs: &Jobs, addresses: &[String], net: Net) -> anyhow::Result<()> {
-    let (mut addresses, written) = (addresses.to_vec(), RefCell::default());
+async fn take(
+    (place, claim): (&Place, &Claim<'_>),
+    args: &Args,
+    mut addresses: Vec<String>,
+    net: Net,
+) -> anyhow::Result<()> {
+    let series = Series::list(place).await?;
+    let (number, folder) = series.next()?;
+    let mut to = Destination { place, number, folder, earlier: None, written: <_>::default() };
+    if number > 1 {
+        let mut newest = series.read(None).await?;
+        newest.files.retain(|_| !args.full);
+        to.earlier = Some(Earlier::new(newest, &series));
+    }
     let mut tries = 1;
     let manifest = loop {
-        match copy_epoch(place, jobs, (&mut addresses, &net), &written).await {
+        match copy_epoch(&to, &args.jobs, (&mut addresses, &net)).await {
             Err(error) if is_epoch_lost(&error) && tries < MAX_EPOCHS_TRIED => {
                 warn(format_args!("beginning again with a new epoch: {}", error.root_cause()))
             }
@@ -63,12 +122,17 @@ async fn take(place: &Place, jobs: &Jobs, addresses: &[String], net: Net) -> any
         tries += 1;
     };
     // An earlier epoch's shares may have had more files.
-    let mut stale = written.into_inner();
-    manifest.files.iter().for_each(|file| _ = stale.remove(&file.path));
-    let stale = stream::iter(&stale).map(Ok);
-    stale.try_for_each_concurrent(DELETES_AT_ONCE, |path| place.delete(path)).await?;
-    manifest.write(place).await?;
+    let mut stale = to.written.into_inner();
+    let new = manifest.files.iter().filter(|file| stale.remove(&file.path));
+    let new_bytes = ByteSize(new.map(|file| file.bytes).sum());
+    delete_all(place, &stale).await?;
+    claim.renew().await?;
+    manifest.write(place, &to.folder).await?;
     say(format_args!("backed up {manifest}"));
+    if number > 1 {
+        say(format_args!("it is backup {number} in {place}, and {new_bytes} of it are new"));
+        Series::list(place).await?.prune(args.keep.map_or(usize::MAX, usize::from)).await?;
+    }
     Ok(())
 }
 
@@ -76,22 +140,26 @@ fn is_epoch_lost(error: &anyhow::Error) -> bool {
     error.downcast_ref::<Error>().is_some_and(|error| error.code == Code::EPOCH_TOO_OLD)
 }
 
-/// Adds the nodes that it learns of to `addresses`, and keeps the place's files listed in `written`.
+/// Adds the nodes that it learns of to `addresses`.
 async fn copy_epoch(
-    place: &Place,
+    to: &Destination<'_>,
     jobs: &Jobs,
     (addresses, net): (&mut Vec<String>, &Net),
-    written: &RefCell<BTreeSet<String>>,
 ) -> anyhow::Result<Manifest> {
     let begin = |node| net.call_address(node, BeginBackup);
     let begun = first_answer(addresses, BEGIN_PATIENCE, begin).await;
     let Begun { outline, shares, nodes } = begun.context("no node could begin a backup")?;
     let others = Vec::from_iter(nodes.iter().filter(|it| !addresses.contains(it)).cloned());
     addresses.extend(others);
+    let (place, number) = (to.place, to.number);
+    if to.earlier.as_ref().is_some_and(|earlier| earlier.outline.cluster != outline.cluster) {
+        tell(net, &nodes, Release(outline.id)).await;
+        bail!("{place} is not empty: it has backups of another cluster, or of an earlier release");
+    }
     say(format_args!("backing up epoch {} to {place}", outline.epoch));
     let copying = async {
         let (progress, loads) = (Progress::start(), RefCell::default());
-        let copier = Copier { net, place, outline: &outline, progress, loads, written };
+        let copier = Copier { net, to, outline: &outline, progress, loads };
         // Files on their way must arrive before another epoch's take their names.
         let lost = RefCell::new(None);
         let copy = async |share, holders| match copier.copy(share, holders).await {
@@ -115,9 +183,12 @@ async fn copy_epoch(
         _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
     };
     tell(net, &nodes, Release(outline.id)).await;
-    let mut files = files.with_context(|| format!("{place} is unfinished, and can be deleted"))?;
+    let mut files = files.with_context(|| match number {
+        1 => format!("{place} is unfinished, and can be deleted"),
+        _ => format!("the backup is unfinished, and the earlier ones in {place} are unchanged"),
+    })?;
     files.sort_by(|a, b| a.path.cmp(&b.path));
-    Ok(Manifest { outline, files })
+    Ok(Manifest { number, outline, files })
 }
 
 /// A node that does not hear this lets go of the epoch by itself.
@@ -128,11 +199,10 @@ async fn tell(net: &Net, nodes: &[String], request: impl Request + Clone) {
 
 struct Copier<'a> {
     net: &'a Net,
-    place: &'a Place,
+    to: &'a Destination<'a>,
     outline: &'a Outline,
     progress: Progress,
     loads: RefCell<BTreeMap<&'a str, Load>>,
-    written: &'a RefCell<BTreeSet<String>>,
 }
 
 /// The node with the least is asked first.
@@ -180,31 +250,68 @@ impl<'a> Copier<'a> {
         node: &str,
         share: Share,
     ) -> anyhow::Result<Result<Vec<Entry>, Error>> {
+        let (mut unchanged, mut kept) = match self.unchanged(node, share).await {
+            Ok(found) => found,
+            Err(error) => return Ok(Err(error)),
+        };
         let (backup, mut files) = (self.outline.id, Vec::<Entry>::new());
         loop {
-            let number = files.len() as u32;
-            match self.net.call_address(node, NextFile { backup, share, number }).await {
+            let (number, unchanged) = (files.len() as u32, std::mem::take(&mut unchanged));
+            match self.net.call_address(node, NextFile { backup, share, number, unchanged }).await {
                 Ok(Some(file)) => files.push(self.keep(share, number, file).await?),
-                Ok(None) => return Ok(Ok(files)),
+                Ok(None) => {
+                    kept.extend(files);
+                    return Ok(Ok(kept));
+                }
                 Err(error) => {
-                    for file in files {
-                        self.place.delete(&file.path).await?;
-                        self.written.borrow_mut().remove(&file.path);
-                    }
-                    return Ok(Err(error));
+                    let mut written = BTreeSet::from_iter(files.into_iter().map(|file| file.path));
+                    written.retain(|path| self.to.written.borrow_mut().remove(path));
+                    return delete_all(self.to.place, &written).await.map(|()| Err(error));
                 }
             }
         }
     }
 
+    /// The stretches of a share that the earlier backup has as they are now, and their files.
+    async fn unchanged(
+        &self,
+        node: &str,
+        share: Share,
+    ) -> Result<(Vec<Stretch>, Vec<Entry>), Error> {
+        let (Some(earlier), Share::Stream(id, _)) = (&self.to.earlier, share) else {
+            return Ok(Default::default());
+        };
+        let [was, is] = [&earlier.outline, self.outline].map(|it| it.catalog.get(id).ok());
+        let is_alike = was.zip(is).is_some_and(|(was, is)| was.columns == is.columns);
+        let Some(own) = earlier.stretches.get(&share).filter(|_| is_alike) else {
+            return Ok(Default::default());
+        };
+        let rows = |files: &[Entry]| files.iter().map(|file| file.rows).sum();
+        let stretches = own.iter().map(|(stretch, files)| (*stretch, rows(files))).collect();
+        let asked =
+            Compare { backup: self.outline.id, share, earlier: earlier.outline.id, stretches };
+        let unchanged = self.net.call_address(node, asked).await?;
+        let files = unchanged.iter().flat_map(|stretch| own[stretch].clone()).collect();
+        Ok((unchanged, files))
+    }
+
     async fn keep(&self, share: Share, number: u32, file: File) -> anyhow::Result<Entry> {
-        let File { rows, parquet } = file;
-        let (path, bytes) = (format!("{}-{number:04}.parquet", self.stem(share)), parquet.len());
-        self.written.borrow_mut().insert(path.clone());
-        let (sha256, put) = tokio::join!(sha256(parquet.clone()), self.place.put(&path, parquet));
-        let entry = Entry { path, contents: share.contents(), rows, bytes: bytes as u64, sha256 };
+        let (File { rows, stretch, parquet }, Destination { place, folder, earlier, written, .. }) =
+            (file, self.to);
+        let (sha256, bytes) = (sha256(parquet.clone()).await, parquet.len() as u64);
+        let path = match earlier.as_ref().and_then(|it| it.by_checksum.get(&sha256)) {
+            Some(path) => path.clone(),
+            None => {
+                let path = format!("{folder}{}-{number:04}.parquet", self.stem(share));
+                written.borrow_mut().insert(path.clone());
+                place.put(&path, parquet).await.map(|()| path)?
+            }
+        };
+        let stretch =
+            if let Share::Stream(_, region) = share { Some(region).zip(stretch) } else { None };
+        let entry = Entry { path, contents: share.contents(), rows, bytes, sha256, stretch };
         self.progress.add(&entry);
-        put.map(|()| entry)
+        Ok(entry)
     }
 
     /// What the paths of a share's files begin with.

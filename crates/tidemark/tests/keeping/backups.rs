@@ -155,11 +155,11 @@ async fn a_partial_or_damaged_backup_is_refused_and_a_restore_can_be_taken_up_ag
     let stranger = tidemark().args(stranger).env("TIDEMARK_SECRET", "not the cluster's").output();
     fails_with(stranger.unwrap(), "different cluster secrets");
     succeeds(source.command(&["backup", folder]));
-    fails_with(source.command(&["backup", folder]), "is not empty");
     fails_with(source.command(&["restore", folder]), "the cluster is not empty");
     sampler::assert_same(&sampler::contents(&client).await, &expected);
 
     let mut target = Cluster::start(&["--nodes", "3"]).await;
+    fails_with(target.command(&["backup", folder]), "is not empty");
     let check = || tidemark().args(["restore", "--check", folder]).output().unwrap();
     let file = files(&place.path().join("views"), "parquet").into_iter().max().unwrap();
     let (listed, rows) = (fs::read_to_string(&manifest).unwrap(), fs::read(&file).unwrap());
@@ -257,7 +257,7 @@ async fn restored_views_know_what_time_has_passed_and_which_rows_are_gone() {
 }
 
 #[tokio::test]
-async fn of_backups_that_race_for_one_place_one_gets_it_and_only_its_owner_can_read_it() {
+async fn of_backups_that_race_for_one_place_one_at_a_time_gets_it_and_only_its_owner_can_read_it() {
     use std::os::unix::fs::PermissionsExt;
     let cluster = Cluster::start(&["--nodes", "1"]).await;
     run(&cluster.connect(0).await, ["CREATE TABLE t (n int)", "INSERT INTO t VALUES (1)"]).await;
@@ -269,8 +269,15 @@ async fn of_backups_that_race_for_one_place_one_gets_it_and_only_its_owner_can_r
             backups.map(|backup| backup.join().unwrap().unwrap())
         });
         let refused: Vec<_> = outputs.into_iter().filter(|it| !it.status.success()).collect();
-        assert_eq!(refused.len(), 2);
-        refused.into_iter().for_each(|output| fails_with(output, "a place of its own"));
+        let restore = |flags: &[&str]| {
+            succeeds(tidemark().args(["restore", text(place.path())]).args(flags).output().unwrap())
+        };
+        assert_eq!(restore(&["--list"]).lines().count(), 3 - refused.len());
+        (1..=3 - refused.len())
+            .for_each(|it| _ = restore(&["--check", "--number", &it.to_string()]));
+        refused
+            .into_iter()
+            .for_each(|output| fails_with(output, "another backup is being written"));
         let manifest = fs::metadata(place.path().join("manifest.json")).unwrap();
         assert_eq!(manifest.permissions().mode() & 0o077, 0);
     }

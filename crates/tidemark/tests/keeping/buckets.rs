@@ -209,7 +209,7 @@ async fn a_store_is_asked_nothing_without_keys_unless_the_role_is_wanted() {
     fails_with(check(&[id, secret, bare], &[]), "must begin with https://");
     assert_eq!(store.bucket.lock().unwrap().requests, 0);
 
-    let refused = check(&[id, secret], &[]);
+    let refused = check(&[id, secret, ("AWS_ENDPOINT_URL_S3", "")], &[]);
     assert!(!String::from_utf8_lossy(&refused.stderr).contains(SECRET_KEY));
     fails_with(refused, "403 Forbidden");
     fails_with(check(&[], &["--instance-credentials"]), "has no manifest.json");

@@ -12,6 +12,7 @@ mod format_3_backlogs;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod heirs;
+mod increments;
 mod ingests;
 mod lapsing;
 mod large;

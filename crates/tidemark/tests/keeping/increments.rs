@@ -1,0 +1,166 @@
+//! Several backups in one place, and restoring one table.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::process::Command;
+use std::time::SystemTime;
+
+use nix::sys::signal::Signal;
+use tempfile::TempDir;
+
+use crate::backups::{fails_with, refusal, sample, succeeds, text};
+use crate::harness::load::segments;
+use crate::harness::{Cluster, eventually, rows};
+use crate::sampler::{self, run};
+
+const SMALL: [&str; 6] = ["--nodes", "1", "--regions", "1", "--partitions", "1"];
+
+fn bytes_in(place: &Path) -> u64 {
+    segments(place).iter().map(|file| file.metadata().unwrap().len()).sum()
+}
+
+/// Returns how many bytes the place has gained.
+fn back_up(cluster: &Cluster, place: &TempDir) -> u64 {
+    let before = bytes_in(place.path());
+    succeeds(cluster.command(&["backup", text(place.path())]));
+    bytes_in(place.path()) - before
+}
+
+async fn restored(place: &TempDir, number: usize) -> Cluster {
+    let cluster = Cluster::start(&["--nodes", "1", "--regions", "2"]).await;
+    succeeds(cluster.command(&["restore", text(place.path()), "--number", &number.to_string()]));
+    cluster
+}
+
+#[tokio::test]
+async fn each_backup_of_a_place_is_restored_by_itself_when_the_others_have_gone() {
+    let ((source, client), place) = (sample(&["--nodes", "3"]).await, TempDir::new().unwrap());
+    let (folder, mut expected) = (text(place.path()), Vec::new());
+    for round in 0..3 {
+        if round > 0 {
+            sampler::write(&client, round).await;
+        }
+        expected.push(sampler::contents(&client).await);
+        back_up(&source, &place);
+    }
+    // What a backup leaves that was killed long ago.
+    let left = place.path().join("backup-0004-00000000/views/state-0-0000.parquet");
+    fs::create_dir_all(left.parent().unwrap()).unwrap();
+    fs::write(&left, "half").unwrap();
+    let claim = File::create(place.path().join("unfinished-0")).unwrap();
+    fails_with(source.command(&["backup", folder]), "another backup is being written");
+    claim.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    succeeds(source.command(&["backup", folder, "--keep", "3"]));
+    assert!(!left.exists());
+    fails_with(source.command(&["restore", folder, "--number", "1"]), "no backup 1, but 2, 3, 4");
+    for (number, expected) in [(2, &expected[1]), (4, &expected[2])] {
+        let target = restored(&place, number).await;
+        sampler::assert_same(&sampler::contents(&target.connect(0).await).await, expected);
+    }
+    succeeds(source.command(&["backup", folder, "--full", "--keep", "1"]));
+    assert_eq!(place.path().read_dir().unwrap().count(), 1);
+    succeeds(source.command(&["restore", folder, "--check"]));
+}
+
+#[tokio::test]
+async fn a_backup_writes_only_what_has_changed_though_the_rows_have_gone_cold() {
+    let (source, [place, store]) =
+        (Cluster::start(&SMALL).await, [(); 2].map(|()| TempDir::new().unwrap()));
+    let client = source.connect(0).await;
+    let insert = |table, first: u32, last: u32| {
+        format!(
+            "INSERT INTO {table} SELECT n, random() * 1e9 FROM generate_series({first}, {last}) n"
+        )
+    };
+    let tables = [
+        "CREATE TABLE t (n int, v int) WITH (cold_after = '1 second')",
+        "CREATE TABLE k (n int PRIMARY KEY, v int)",
+    ];
+    run(&client, tables).await;
+    run(&client, (0..4).map(|part| insert("k", part * 100_000 + 1, (part + 1) * 100_000))).await;
+    let keyed_bytes = back_up(&source, &place);
+    run(&client, [insert("k", 0, 0)]).await;
+    assert!(back_up(&source, &place) < keyed_bytes / 2);
+
+    run(&client, [insert("t", 1, 200_000)]).await;
+    let stream_bytes = back_up(&source, &place);
+    run(&client, [insert("t", 200_001, 202_000)]).await;
+    assert!(back_up(&source, &place) < stream_bytes / 50);
+    run(&client, [format!("ALTER SYSTEM SET cold_store = 'file://{}'", text(store.path()))]).await;
+    let cold = "SELECT sum(row_count) FROM system.cold_objects";
+    let is_cold = async || (rows(&client, cold).await.unwrap() == ["202000"]).then_some(());
+    eventually("the rows are cold", is_cold).await;
+    run(&client, ["UPDATE t SET v = 0 WHERE n = 201000"]).await;
+    assert!(back_up(&source, &place) < stream_bytes / 50);
+
+    let totals = "SELECT count(*), sum(v) FROM t; SELECT count(*), sum(v) FROM k";
+    let target = restored(&place, 5).await;
+    assert_eq!(
+        rows(&target.connect(0).await, totals).await.unwrap(),
+        rows(&client, totals).await.unwrap()
+    );
+}
+
+#[tokio::test]
+async fn a_cluster_that_has_gone_back_to_an_older_copy_trusts_no_later_backup() {
+    let (mut source, [place, copy]) =
+        (Cluster::start(&SMALL).await, [(); 2].map(|()| TempDir::new().unwrap()));
+    run(&source.connect(0).await, ["CREATE TABLE t (n int)", "CREATE TABLE other (n int)"]).await;
+    let (folder, copy) = (source.nodes[0].dir.clone(), copy.path().join("node"));
+    source.stop(Signal::SIGTERM);
+    assert!(Command::new("cp").arg("-a").args([&folder, &copy]).status().unwrap().success());
+    source.reopen().await;
+    run(&source.connect(0).await, ["INSERT INTO other VALUES (0)"; 20]).await;
+    run(&source.connect(0).await, ["INSERT INTO t VALUES (1)"]).await;
+    back_up(&source, &place);
+
+    source.stop(Signal::SIGTERM);
+    fs::remove_dir_all(&folder).unwrap();
+    fs::rename(copy, folder).unwrap();
+    source.reopen().await;
+    run(&source.connect(0).await, ["INSERT INTO t VALUES (2)"]).await;
+    back_up(&source, &place);
+    let target = restored(&place, 2).await;
+    assert_eq!(rows(&target.connect(0).await, "TABLE t").await.unwrap(), ["2"]);
+}
+
+#[tokio::test]
+async fn one_table_is_restored_into_a_running_cluster_and_is_not_read_before_it_is_whole() {
+    let (cluster, place) = (Cluster::start(&["--nodes", "3"]).await, TempDir::new().unwrap());
+    let client = cluster.connect(0).await;
+    let setup = [
+        "CREATE TABLE sites (id int PRIMARY KEY, town text)",
+        "CREATE TABLE t (ts timestamptz, site int)
+            WITH (shard_by = 'site', time_column = 'ts', retention = '1 day')",
+        "CREATE MATERIALIZED VIEW towns AS SELECT town, count(*) FROM t JOIN sites ON site = id GROUP BY 1",
+        "CREATE MATERIALIZED VIEW busiest AS SELECT max(count) FROM towns",
+        "INSERT INTO sites VALUES (1, 'Ulm'), (2, 'Hof')",
+        "SET write_id = 'a:1'; INSERT INTO t VALUES (now(), 1), (now(), 2), ('2020-01-01', 9)",
+        "SET write_id = 'b:1'; INSERT INTO t VALUES (now(), 1)",
+    ];
+    run(&client, setup).await;
+    back_up(&cluster, &place);
+    let restore = |flags: &str| {
+        let flags = Vec::from_iter(flags.split(' '));
+        cluster.command(&[&["restore", text(place.path()), "--table"], &flags[..]].concat())
+    };
+    fails_with(restore("sites"), "already exists");
+    fails_with(restore("absent"), "not in the backup");
+    fails_with(restore("towns"), "is a view");
+    run(&client, ["UPDATE sites SET town = 'Aue' WHERE id = 2", "DROP TABLE t CASCADE"]).await;
+    succeeds(restore("sites --as earlier"));
+    assert_eq!(rows(&client, "TABLE earlier ORDER BY 1").await.unwrap(), ["1 Ulm", "2 Hof"]);
+
+    fails_with(restore("t --with-views"), "--forget-expired");
+    let file =
+        segments(place.path()).into_iter().filter(|it| text(it).contains("-t/")).max().unwrap();
+    let whole = fs::read(&file).unwrap();
+    fs::write(&file, vec![0; whole.len()]).unwrap();
+    fails_with(restore("t --with-views --forget-expired"), "run it again");
+    assert_eq!(refusal(&client, "TABLE t").await.as_deref(), Some("55000"));
+    fs::write(&file, whole).unwrap();
+    succeeds(restore("t --with-views --forget-expired"));
+    succeeds(restore("t --as twin"));
+    let all = "TABLE towns ORDER BY 1; TABLE busiest; SELECT count(*) FROM twin";
+    assert_eq!(rows(&client, all).await.unwrap(), ["Aue 1", "Ulm 2", "2", "3"]);
+}

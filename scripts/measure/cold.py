@@ -1,0 +1,178 @@
+"""Lets a history of the benchmark's readings go cold in an S3 server on loopback, and measures it.
+
+The history is some minutes of readings, written ten times over as of three years ago.
+"""
+
+import argparse
+import os
+import random
+import shutil
+import signal
+import statistics
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import psycopg
+
+from measure import binary, cluster, s3
+
+COPIES = 10
+SCAN = "SELECT count(*), max(ts), max(substation_id), max(voltage), max(power_kw) FROM "
+DELAY_S = 0.02
+
+
+def megabytes(folder: Path, pattern: str) -> float:
+    total = 0
+    for path in folder.glob(pattern):
+        with suppress(OSError):
+            total += path.stat().st_size
+    return total / 1e6
+
+
+def until(is_true: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 600
+    while not is_true():
+        if time.monotonic() > deadline:
+            raise SystemExit("gave up waiting")
+        time.sleep(0.1)
+
+
+class Run:
+    def __init__(self, program: str, folder: Path, nodes: cluster.Cluster, store: s3.Store) -> None:
+        self.program, self.folder, self.nodes, self.store = program, folder, nodes, store
+        self.db = psycopg.connect(nodes.url(0), autocommit=True)
+
+    def ask(self, sql: str) -> list[tuple[Any, ...]]:
+        result = self.db.execute(sql.encode())
+        return result.fetchall() if result.description else []
+
+    def command(self, *arguments: str) -> bool:
+        command = [self.program, *arguments, "--dir", str(self.folder / "data")]
+        return subprocess.run(command, stdout=subprocess.DEVNULL, check=False).returncode == 0
+
+    def prepare(self, seconds: int) -> None:
+        urls = ",".join(node["sql"] for node in self.nodes.nodes)
+        flags = f"--preload {seconds}s --seconds 1 --no-readers".split()
+        bench = [self.program, "bench", "--connect", urls, *flags]
+        subprocess.run(bench, capture_output=True, check=False)
+        self.ask(f"ALTER SYSTEM SET cold_store = 's3://{s3.BUCKET}/cold'")
+        self.ask("ALTER SYSTEM SET epoch_history = '2s'")
+        self.ask("""CREATE TABLE history
+            WITH (shard_by = 'substation_id', time_column = 'ts', cold_after = '10 seconds')
+            AS SELECT * FROM readings WHERE false""")
+        self.homes = self.ask("SELECT _region, min(substation_id) FROM readings GROUP BY 1")
+        self.seconds, self.rows = seconds + 2, self.ask("SELECT count(*) FROM readings")[0][0]
+
+    def write(self, copy: int, condition: str = "true") -> None:
+        for region, key in self.homes:
+            self.ask(f"""SET write_id = '{key}:{10**9 + copy}';
+                INSERT INTO history SELECT ts - interval '3 years' + '{copy * self.seconds} s',
+                    substation_id, feeder, phase, voltage, current_a, power_kw, frequency_hz,
+                    quality FROM readings WHERE _region = {region} AND {condition}""")
+
+    def grow(self, copies: range) -> None:
+        for copy in copies:
+            self.write(copy)
+        totals = "SELECT sum(row_count), sum(bytes), count(*) FROM system.cold_objects"
+        until(lambda: self.ask(totals)[0][0] == copies.stop * self.rows)
+        time.sleep(min(15, self.seconds))
+        rows, size, count = self.ask(totals)[0]
+        pages = (Path(f"/proc/{it['pid']}/statm").read_text().split() for it in self.nodes.nodes)
+        own = sum(int(it[1]) - int(it[2]) for it in pages) * os.sysconf("SC_PAGE_SIZE")
+        disk = megabytes(self.folder, "data/node*/replicas/region-*/*/*")
+        print(f"{rows} rows in {count} objects of {size / rows:.1f} bytes a row")
+        print(f"  all nodes: {disk:.1f} MB in regions, {own / 1e6:.0f} MB of memory")
+
+    def cache(self, size: str) -> None:
+        self.ask(f"ALTER SYSTEM SET cold_cache = '{size}'")
+        time.sleep(2)
+
+    def scan(self, label: str, table: str, sql: str = SCAN) -> tuple[Any, ...]:
+        runs = []
+        for _ in range(7):
+            began, cpu_s = time.monotonic(), self.nodes.cpu_s()
+            count, _, *answer = self.ask(sql + table)[0]
+            runs.append((time.monotonic() - began, self.nodes.cpu_s() - cpu_s))
+        wall_s, cpu_s = map(statistics.median, zip(*runs, strict=True))
+        print(f"  scan, {label}: {wall_s:.3f} s, {cpu_s:.2f} CPU s")
+        return count, *answer
+
+    def scans(self) -> None:
+        self.cache("0")
+        uncached = self.scan("uncached", "history")
+        self.cache("10GiB")
+        if not uncached == self.scan("cached", "history") == self.scan("local", "readings"):
+            raise SystemExit("the scans disagree")
+
+    def lookups(self, count: int) -> None:
+        self.cache("0")
+        sizes = self.ask("SELECT substation_id, count(*) FROM readings GROUP BY 1")
+        [(start,)] = self.ask("SELECT min(ts) - interval '3 years' FROM readings")
+        copies, relay, times = min(COPIES, -(-3600 // self.seconds)), self.store.relay, []
+        relay.delay_s, relay.requests = DELAY_S, 0
+        for key, rows in random.sample(sizes, count):
+            began = time.monotonic()
+            curve = self.ask(f"""SELECT date_trunc('minute', ts), avg(power_kw), count(*)
+                FROM history WHERE substation_id = {key} AND ts >= '{start}'
+                AND ts < timestamptz '{start}' + '{copies * self.seconds} s' GROUP BY 1""")
+            times.append(1000 * (time.monotonic() - began))
+            if sum(minute[2] for minute in curve) != copies * rows:
+                raise SystemExit("a lookup is wrong")
+        relay.delay_s = 0
+        p50, p95 = (sorted(times)[count * percent // 100] for percent in (50, 95))
+        requests = relay.requests / count
+        print(f"  lookup, uncached: p50 {p50:.0f} ms, p95 {p95:.0f} ms, {requests:.0f} requests")
+
+    def backups(self) -> None:
+        for label in "first", "after 1% more rows":
+            began, before = time.monotonic(), megabytes(self.folder, "backup/**/*")
+            if not self.command("backup", str(self.folder / "backup")):
+                raise SystemExit("a backup has failed")
+            size = megabytes(self.folder, "backup/**/*") - before
+            print(f"  backup, {label}: {size:.1f} MB in {time.monotonic() - began:.1f} s")
+            self.write(COPIES, f"substation_id % {100 // COPIES} = 0")
+
+    def rebuild(self) -> None:
+        node = self.nodes.nodes[2]
+        os.kill(node["pid"], signal.SIGKILL)
+        until(lambda: not self.command("status"))
+        shutil.rmtree(node["dir"])
+        began, variables = time.monotonic(), self.store.variables()
+        with subprocess.Popen(node["argv"], env=variables, stderr=subprocess.DEVNULL) as process:
+            try:
+                until(lambda: self.command("status"))
+            finally:
+                process.kill()
+        size = megabytes(Path(node["dir"]), "replicas/region-*/*/*")
+        print(f"  rebuilding a node: {time.monotonic() - began:.1f} s, {size:.1f} MB in regions")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    binary.add_options(parser)
+    parser.add_argument("--seconds", type=binary.positive, default=360, help="of one copy")
+    parser.add_argument("--lookups", type=binary.positive, default=100)
+    parser.add_argument("--direct", action="store_true", help="no relay, and so no delay")
+    options = parser.parse_args()
+    program = binary.prepare(options)
+    with tempfile.TemporaryDirectory(dir=options.dir) as name, s3.start(Path(name, "s3")) as store:
+        folder, variables = Path(name), store.variables(relayed=not options.direct)
+        flags = ["--memory", "4GiB"]
+        with cluster.start(program, folder / "data", *flags, variables=variables) as nodes:
+            run = Run(program, folder, nodes, store)
+            run.prepare(options.seconds)
+            run.grow(range(1))
+            run.scans()
+            run.grow(range(1, COPIES))
+            run.lookups(options.lookups)
+            run.backups()
+            run.rebuild()
+
+
+if __name__ == "__main__":
+    main()
