@@ -23,6 +23,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [fences](fences.md) | Refusing doubtful rows, and proving an earlier release's views sound |
 | [upgrade-review](upgrade-review.md) | Finding the stored views that an upgrade changes, or that an earlier fault may have spoiled |
 | [transactions](transactions.md) | Definitions and rows in one step; stale gateways; names |
+| [alter](alter.md) | Changing a table without touching its rows |
 | [files](files.md) | Files that come back as they went out |
 | [known-files](known-files.md) | How `load` knows a file; half a line; what no program can tell |
 | [kafka](kafka.md) | Not built yet: the client, the decoders, and where a source keeps its offsets |

@@ -8,7 +8,7 @@ use tidemark_base::{Code, Error, RelationId, Result, Timestamp};
 
 use crate::access::{AccessChange, RoleId};
 use crate::{
-    Catalog, Column, Expired, MAX_COLUMNS, Purpose, Refill, Relation, SUSPENDED, TransactionStep,
+    Alterations, Catalog, Column, Expired, Purpose, Refill, Relation, SUSPENDED, TransactionStep,
 };
 
 const SKIPPED_IDS: u32 = 1000;
@@ -66,6 +66,8 @@ pub enum Change {
     Accept(RelationId),
     Source(crate::SourceChange),
     Cold(crate::ColdChange),
+    /// Only as part of a transaction.
+    Alter(Alterations),
 }
 
 impl Change {
@@ -74,6 +76,15 @@ impl Change {
         match self {
             Self::Truncate(streams) | Self::TruncateKeepingHistory(streams) => streams,
             _ => &[],
+        }
+    }
+
+    /// The relation that its `ALTER TABLE` names.
+    pub(crate) fn alters(&self) -> Option<RelationId> {
+        match self {
+            Self::AddColumn(table, _) => Some(*table),
+            Self::Alter(alterations) => Some(alterations.steps.first()?.0),
+            _ => None,
         }
     }
 
@@ -150,6 +161,7 @@ impl Catalog {
                 self.check_no_history_from(&emptied, &BTreeSet::new(), expired)?;
             }
             Change::AddColumn(table, column) => next.add_column(table, column)?,
+            Change::Alter(alterations) => next.alter(alterations)?,
             Change::Suspend(view) => {
                 next.suspend(self.get(view)?.id, SUSPENDED.error("it was suspended by a command"));
             }
@@ -205,13 +217,14 @@ impl Catalog {
 
     pub(crate) fn create(&mut self, relation: Relation) -> Result<()> {
         self.admit(&relation)?;
-        if self.defined().any(|other| other.name == relation.name) {
-            let message = format!("relation \"{}\" already exists", relation.name);
-            return Err(Code::DUPLICATE_TABLE.error(message));
-        }
+        self.check_name_is_free(&relation.name)?;
         self.check_sources(&relation)?;
         self.add(relation, self.last_relation.next(), None);
         Ok(())
+    }
+
+    pub(crate) fn check_name_is_free(&self, name: &str) -> Result<()> {
+        if self.defined().any(|other| other.name == name) { Err(name_taken(name)) } else { Ok(()) }
     }
 
     pub(crate) fn add(
@@ -230,6 +243,7 @@ impl Catalog {
     }
 
     pub(crate) fn check_sources(&self, view: &Relation) -> Result<()> {
+        self.check_versions(&view.source_versions)?;
         view.sources().into_iter().try_for_each(|source| self.check_unfenced(source))?;
         view.sources().into_iter().try_for_each(|source| self.check_source(source))
     }
@@ -313,16 +327,7 @@ impl Catalog {
 
     fn add_column(&mut self, id: RelationId, column: Column) -> Result<()> {
         let mut table = Relation::clone(self.get(id)?);
-        if table.columns.iter().any(|other| other.name == column.name) {
-            let (column, table) = (column.name, table.name);
-            let message = format!("column \"{column}\" of relation \"{table}\" already exists");
-            return Err(Code::DUPLICATE_COLUMN.error(message));
-        }
-        if table.columns.len() == MAX_COLUMNS {
-            let message = format!("a table has at most {MAX_COLUMNS} columns");
-            return Err(Code::LIMIT_EXCEEDED.error(message));
-        }
-        table.columns.push(column);
+        table.append(column, None)?;
         self.relations.insert(id, Arc::new(table));
         Ok(())
     }
@@ -346,6 +351,10 @@ impl Catalog {
         self.stopped.retain(|id, _| self.suspended.contains_key(id) && !unfilled.contains_key(id));
         self.forget_grants_of_dropped();
     }
+}
+
+pub(crate) fn name_taken(name: &str) -> Error {
+    Code::DUPLICATE_TABLE.error(format!("relation \"{name}\" already exists"))
 }
 
 pub(crate) fn wrong_state(message: String) -> Error {

@@ -6,12 +6,16 @@
 //!
 //! The rows that were saved between two changes are a *generation*. Each has its own cutoff.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Position, Timestamp, WriteAt};
+use tidemark_base::{Code, Position, RelationId, Result, Timestamp, WriteAt};
 
 use crate::{Catalog, Omission, Relation, Retention};
+
+/// The end of a former retention, until the change is about to commit.
+const UNDECIDED: Timestamp = Timestamp(i64::MAX);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FormerRetention {
@@ -27,6 +31,28 @@ impl Omission {
 }
 
 impl Relation {
+    pub(crate) fn set_retention(&mut self, new: Retention) -> Result<()> {
+        let retention = self.retention.unwrap_or(Retention::FOREVER);
+        if new == retention {
+            return Ok(());
+        }
+        if !self.is_stream() || self.time_column.is_none() {
+            return Err(
+                Code::INVALID_PARAMETER.error("retention needs a stream with a time_column")
+            );
+        }
+        let until = Arc::new(Omission { expired_at: UNDECIDED, ends: Vec::new() });
+        if !self.is_changing_retention() {
+            self.former_retentions.push(FormerRetention { retention, until });
+        }
+        self.retention = Some(new);
+        Ok(())
+    }
+
+    fn is_changing_retention(&self) -> bool {
+        self.former_retentions.last().is_some_and(|it| it.until.expired_at == UNDECIDED)
+    }
+
     pub fn generation_of(&self, write: WriteAt) -> usize {
         self.former_retentions.iter().take_while(|it| !it.until.had_saved(write)).count()
     }
@@ -69,6 +95,17 @@ impl Relation {
 }
 
 impl Catalog {
+    /// Ends the retentions that a transaction replaces, and returns their streams. No epoch can have
+    /// used them beyond `until`.
+    pub fn end_replaced_retentions(&mut self, until: &Arc<Omission>) -> BTreeSet<RelationId> {
+        let changing = self.relations.values_mut().filter(|it| it.is_changing_retention());
+        let end = |stream: &mut Arc<Relation>| {
+            Arc::make_mut(stream).former_retentions.last_mut()?.until = until.clone();
+            Some(stream.id)
+        };
+        changing.filter_map(end).collect()
+    }
+
     /// Frees the positions after these from former retentions, as a recovery gives them to new rows.
     pub fn rewind_former_retentions(&mut self, ends: &[Position]) {
         for stream in self.relations.values_mut().filter(|it| !it.former_retentions.is_empty()) {

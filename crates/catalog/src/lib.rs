@@ -2,10 +2,12 @@
 //! each epoch names the version that it was computed under.
 
 pub mod access;
+mod altering;
 mod change;
 mod clocks;
 mod cohort;
 mod cold;
+mod columns;
 mod fencing;
 mod filling;
 mod former_retentions;
@@ -39,10 +41,12 @@ use tidemark_base::{
 };
 
 use access::{Access, RoleId};
+pub use altering::{Alteration, Alterations};
 pub use change::Change;
 pub use clocks::RetentionClock;
 pub use cohort::{Cohort, Filling, MAX_SLOW_EPOCHS, Omission, SUSPENDED, Slice, ViewReport};
 pub use cold::{ColdChange, ColdSettings};
+pub use columns::{Check, Design, Fallback, SeenColumns};
 pub use filling::{Purpose, Refill};
 pub use former_retentions::FormerRetention;
 pub use history::{Emptying, Expired, Loss};
@@ -117,6 +121,7 @@ pub struct Relation {
     /// Assigned when the relation is created.
     pub id: RelationId,
     pub name: String,
+    /// As they are stored. SQL sees only [some](columns).
     pub columns: Vec<Column>,
     pub kind: Kind,
     /// Who asked for it. Its owner is in [`Access::grants`].
@@ -170,6 +175,17 @@ pub struct Relation {
     /// Of a stream: the age at which its rows go to the cold store, if there is one.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub cold_after: Option<std::time::Duration>,
+    /// Rises with each change to its name, columns or constraints, but for a last column that is NULL.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub schema_version: u32,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub design: Arc<Design>,
+    /// Of a view: the versions of its sources when its query was first bound.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub source_versions: BTreeMap<RelationId, u32>,
+    /// Of a view: those of its sources whose columns have been altered since.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub seen_columns: BTreeMap<RelationId, Arc<SeenColumns>>,
 }
 
 /// What a stream's last `TRUNCATE` removed.
@@ -239,6 +255,11 @@ impl Catalog {
     pub fn as_seen_by(&self, view: &Relation) -> Self {
         let narrowed = |id: RelationId| {
             let mut source = Relation::clone(&self.relations[&id]);
+            if let Some(SeenColumns { columns, design }) =
+                view.seen_columns.get(&id).map(|it| &**it)
+            {
+                (source.columns, source.design) = (columns.clone(), design.clone().into());
+            }
             source.columns.truncate(view.source_widths.get(&id).copied().unwrap_or(usize::MAX));
             (id, Arc::new(source))
         };
@@ -286,6 +307,10 @@ impl Relation {
             oid_id: None,
             former_retentions: Vec::new(),
             cold_after: None,
+            schema_version: 0,
+            design: Arc::default(),
+            source_versions: BTreeMap::new(),
+            seen_columns: BTreeMap::new(),
         }
     }
 
@@ -295,7 +320,7 @@ impl Relation {
         end.copied().unwrap_or_default()
     }
 
-    /// The visible columns.
+    /// The stored columns.
     pub fn schema(&self) -> SchemaRef {
         Arc::new(Schema::new(self.columns.iter().map(Column::field).collect::<Vec<_>>()))
     }
@@ -315,6 +340,10 @@ impl Relation {
     pub(crate) fn rename_sources(&mut self, successors: &BTreeMap<RelationId, RelationId>) {
         if let Kind::View { sources, .. } = &mut self.kind {
             sources.values_mut().for_each(|id| *id = *successors.get(id).unwrap_or(id));
+        }
+        for (old, new) in successors {
+            let seen = self.seen_columns.remove(old);
+            self.seen_columns.extend(seen.map(|seen| (*new, seen)));
         }
     }
 

@@ -120,7 +120,7 @@ impl Catalog {
         }
     }
 
-    fn check_settled(&self, views: &BTreeSet<RelationId>) -> Result<()> {
+    pub(crate) fn check_settled(&self, views: &BTreeSet<RelationId>) -> Result<()> {
         let is_changing =
             |id: &&RelationId| self.is_pending(**id) || self.replacement_of(**id).is_some();
         let Some(busy) = views.iter().find(is_changing) else { return Ok(()) };

@@ -60,6 +60,13 @@ impl From<Duration> for Retention {
 }
 
 impl Retention {
+    /// That of a stream before its first retention, or after its last.
+    pub const FOREVER: Self = {
+        let margin =
+            Margin { for_months: Duration::ZERO, for_zone: Duration::ZERO, follows_clocks: false };
+        Self { secs: u64::MAX, nanos: 0, margin: Some(margin), former: None }
+    };
+
     /// An interval in UTC. `nominal` is its whole length with months of 30 days.
     pub fn of_interval(nominal: Duration, months: i32, days: i32) -> Self {
         let margin = Some(Margin {

@@ -50,6 +50,9 @@ pub struct Definitions {
     /// gateway then learns of a conflict before it sends the write, and can draft them again.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub take_turns: bool,
+    /// The schema versions that the relations which they alter must have at the start.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub versions: BTreeMap<RelationId, u32>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -68,7 +71,7 @@ pub struct Transaction {
     /// It is aborted if its gateway does nothing for this long.
     pub patience: Duration,
     pub definitions: Definitions,
-    /// The tables that it drops, and whose names it gives to other relations.
+    /// The tables that it alters, or that it drops and whose names it gives to other relations.
     pub replaces: Vec<RelationId>,
     /// Whether its write may be sent.
     pub is_ready: bool,
@@ -129,8 +132,7 @@ impl Transaction {
             (Change::Create(own), Change::Create(other) | Change::Redefine { view: other, .. }) => {
                 own.name == other.name
             }
-            (Change::AddColumn(own, _), Change::AddColumn(other, _)) => own == other,
-            _ => false,
+            _ => own.alters().is_some_and(|own| other.alters() == Some(own)),
         };
         (take_turns || self.definitions.take_turns)
             && self.definitions.changes.iter().any(|own| others.iter().any(|it| clash(own, it)))
@@ -183,7 +185,10 @@ impl Catalog {
         let mut transaction = Transaction { definitions, ..begun };
         let after = self.with_changes_of(&transaction, expired).map_err(overtaken)?;
         let is_reused = |name: &str| after.defined().any(|other| other.name == name);
-        let replaced = self.live().filter(|it| after.was_dropped(it.id) && is_reused(&it.name));
+        let replaced = self.live().filter(|old| match after.get(old.id) {
+            Ok(new) => new.schema_version != old.schema_version,
+            Err(_) => after.was_dropped(old.id) && is_reused(&old.name),
+        });
         transaction.replaces = replaced.filter(|it| !it.is_view()).map(|it| it.id).collect();
         transaction.is_ready = transaction.truncates().count() == 0;
         for change in transaction.definitions.changes.iter().filter(|it| !it.truncates().is_empty())
@@ -206,7 +211,8 @@ impl Catalog {
     /// This version with all of a transaction's changes but its truncations. Each change finds the
     /// views of the earlier ones live, as its statement did.
     pub fn with_changes_of(&self, transaction: &Transaction, expired: &Expired) -> Result<Self> {
-        let Definitions { changes, widths, emptied, .. } = &transaction.definitions;
+        let Definitions { changes, widths, emptied, versions, .. } = &transaction.definitions;
+        self.check_versions(versions)?;
         let (mut next, mut created) = (self.clone(), BTreeMap::new());
         let is_own = |id: &RelationId| transaction.ids.contains(&id.0);
         let mut changes: Vec<_> = changes.iter().filter(|it| it.truncates().is_empty()).collect();

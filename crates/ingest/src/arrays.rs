@@ -16,6 +16,7 @@ use arrow::datatypes::{
 use bytes::BytesMut;
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Column, ColumnType, Relation};
+use tidemark_sql::Writer;
 use tidemark_sql::batch::{batch_of, nulls};
 use tidemark_sql::value::{
     ColumnReader, ColumnWriter, Format, MICROS_PER_SECOND, Zone, is_as_if_read, micros_of,
@@ -129,6 +130,7 @@ pub(crate) fn cast(array: &ArrayRef, to: &DataType, name: &str) -> Result<ArrayR
 pub fn is_exact(batch: &RecordBatch, table: &Relation) -> bool {
     let mut sent = batch.schema_ref().fields().iter().zip(batch.columns()).zip(&table.columns);
     batch.num_columns() == table.columns.len()
+        && table.design.hidden.is_empty()
         && sent.all(|((field, array), column)| {
             *field.name() == column.name
                 && *array.data_type() == column.data_type.arrow()
@@ -142,7 +144,7 @@ pub fn is_exact(batch: &RecordBatch, table: &Relation) -> bool {
 pub fn conform(
     batch: &RecordBatch,
     table: &Relation,
-    zone: Zone,
+    writer: &Writer,
     earlier_rows: u64,
 ) -> Result<RecordBatch> {
     let names: Vec<_> =
@@ -162,12 +164,12 @@ pub fn conform(
                 cast(array, &column.data_type.arrow(), &column.name)?
             }
             Some(array) if !array.data_type().is_null() => {
-                through_text(array, column.data_type, zone).map_err(locate)?
+                through_text(array, column.data_type, writer.zone).map_err(locate)?
             }
-            None if may_omit(column) => continue,
+            None if may_omit(table, index) => continue,
             _ => nulls(column.data_type.arrow()),
         };
-        if !column.nullable && array.null_count() > 0 {
+        if table.is_required(index) && array.null_count() > 0 {
             let row = (0..array.len()).take_while(|&row| array.is_valid(row)).count();
             return Err(locate((
                 row,
@@ -176,7 +178,7 @@ pub fn conform(
         }
         arrays.push((index, array));
     }
-    let arrays = complete(table, arrays, batch.num_rows())?;
+    let arrays = complete(table, arrays, batch.num_rows(), writer)?;
     RecordBatch::try_new(table.schema(), arrays).map_err(Error::internal)
 }
 

@@ -1,23 +1,21 @@
 //! What a table asks of new rows, whichever way they come.
 
 use arrow::array::{ArrayRef, RecordBatch};
+use arrow::compute::kernels::zip::zip;
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::{Column, Relation};
+use tidemark_catalog::Relation;
+use tidemark_sql::Writer;
 use tidemark_sql::batch::nulls;
 use tidemark_storage::WriteBuilder;
 
 /// The indexes of the named columns, or of all if none is named.
 pub fn find_columns(table: &Relation, names: &[String]) -> Result<Vec<usize>> {
     if names.is_empty() {
-        return Ok((0..table.columns.len()).collect());
+        return Ok(table.visible());
     }
     let mut found = Vec::new();
     for name in names {
-        let Some(index) = table.columns.iter().position(|column| column.name == *name) else {
-            let message =
-                format!("column \"{name}\" of relation \"{}\" does not exist", table.name);
-            return Err(Code::UNDEFINED_COLUMN.error(message));
-        };
+        let index = table.position_of(name)?;
         if found.contains(&index) {
             let message = format!("column \"{name}\" specified more than once");
             return Err(Code::DUPLICATE_COLUMN.error(message));
@@ -28,8 +26,8 @@ pub fn find_columns(table: &Relation, names: &[String]) -> Result<Vec<usize>> {
 }
 
 /// Whether a writer may leave the column out.
-pub fn may_omit(column: &Column) -> bool {
-    column.nullable
+pub fn may_omit(table: &Relation, index: usize) -> bool {
+    !table.is_required(index) || table.default_at(index).is_some()
 }
 
 /// So many rows with all the table's columns, given the arrays that were sent and the index of each.
@@ -37,17 +35,39 @@ pub fn complete(
     table: &Relation,
     sent: impl IntoIterator<Item = (usize, ArrayRef)>,
     rows: usize,
+    writer: &Writer,
 ) -> Result<Vec<ArrayRef>> {
     let mut arrays = vec![None; table.columns.len()];
     sent.into_iter().for_each(|(index, array)| arrays[index] = Some(array));
     let mut nulls = nulls(rows);
-    let arrays = arrays.into_iter().zip(&table.columns);
-    Ok(arrays.map(|(array, of)| array.unwrap_or_else(|| nulls(of.data_type.arrow()))).collect())
+    let whole = |(index, array)| match array {
+        Some(array) => Ok(array),
+        None if table.default_at(index).is_some() => writer.defaults(table, index, rows),
+        None => Ok(nulls(table.columns[index].data_type.arrow())),
+    };
+    arrays.into_iter().enumerate().map(whole).collect()
+}
+
+/// A column's values, with its default in these rows.
+pub fn with_defaults(
+    (table, index): (&Relation, usize),
+    sent: ArrayRef,
+    rows: &[usize],
+    writer: &Writer,
+) -> Result<ArrayRef> {
+    if rows.is_empty() || table.default_at(index).is_none() {
+        return Ok(sent);
+    }
+    let mut is_default = vec![false; sent.len()];
+    rows.iter().for_each(|row| is_default[*row] = true);
+    zip(&is_default.into(), &writer.defaults(table, index, sent.len())?, &sent)
+        .map_err(Error::internal)
 }
 
 /// The rows with the columns that their table has gained.
-pub fn widened(rows: RecordBatch, table: &Relation) -> Result<RecordBatch> {
-    let columns = complete(table, rows.columns().iter().cloned().enumerate(), rows.num_rows())?;
+pub fn widened(rows: RecordBatch, table: &Relation, writer: &Writer) -> Result<RecordBatch> {
+    let columns =
+        complete(table, rows.columns().iter().cloned().enumerate(), rows.num_rows(), writer)?;
     unchecked(columns)
 }
 
@@ -58,6 +78,7 @@ pub(crate) fn unchecked(columns: Vec<ArrayRef>) -> Result<RecordBatch> {
 }
 
 /// Refuses rows that the table must not have. Every client's and source's rows pass through here.
-pub fn check(table: &Relation, rows: &RecordBatch) -> Result<()> {
-    WriteBuilder::check(table, rows)
+pub fn check(table: &Relation, rows: &RecordBatch, writer: &Writer) -> Result<()> {
+    WriteBuilder::check(table, rows)?;
+    writer.check(table, rows)
 }

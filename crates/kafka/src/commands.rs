@@ -93,7 +93,7 @@ impl Command {
         }
         if let Format::Csv { .. } = SourceOptions::new(&options)?.reading.format {
             // The records gain no field when the table gains a column.
-            let names = table.columns.iter().map(|column| quote(&column.name)).join(", ");
+            let names = table.declared_columns().map(|(_, column)| quote(&column.name)).join(", ");
             options.0.entry("columns".into()).or_insert(names);
         }
         let topic = try_options(&options, table).await?;

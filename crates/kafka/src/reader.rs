@@ -10,7 +10,7 @@ use tidemark_base::{RegionId, Reservation, Result, env};
 use tidemark_catalog::{Offsets, Op};
 use tidemark_ingest::records::{self, AvroSchemas, Reading, schema_id};
 use tidemark_node::{Cutoff, Node};
-use tidemark_storage::{Advance, OffsetStep, Write, WriteBuilder};
+use tidemark_storage::{Advance, Binding, OffsetStep, Write, WriteBuilder};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
@@ -156,7 +156,9 @@ fn encode(
     let (Context { node, source, .. }, catalog) = (context, context.node.known_catalog());
     let (table, mut builder) = (catalog.get(source.table)?, WriteBuilder::new());
     check_unfenced(context)?;
-    let decoded = reading.decode(table, schemas, &records.iter().map(bytes_of).collect_vec())?;
+    let writer = node.writer(reading.zone, "tidemark");
+    let decoded =
+        reading.decode((table, &writer), schemas, &records.iter().map(bytes_of).collect_vec())?;
     node.check_room_for_segments(table)?;
     for (op, rows) in &decoded.runs {
         node.check_room_for_rows(rows)?;
@@ -167,12 +169,18 @@ fn encode(
         decoded.rejects.into_iter().map(|(at, error)| (&records[at], error)).collect_vec();
     if !rejected.is_empty() {
         let table = catalog.get(source.rejects)?;
-        builder.push(table, Op::Insert, &rejects::rows(table, &source.name, &rejected)?)?;
+        builder.push(
+            table,
+            Op::Insert,
+            &rejects::rows(table, &source.name, &rejected, &writer)?,
+        )?;
     }
     memory.resize(builder.memory_bytes());
     let mut write = builder.finish();
     // A record may have a field for a column that this node has yet to hear of.
-    write.bindings.insert(table.id, Some(table.columns.len()));
+    write
+        .bindings
+        .insert(table.id, Binding { width: Some(table.columns.len()), ..Binding::to(table) });
     Ok(Batch {
         write,
         records: records.len() as u64,

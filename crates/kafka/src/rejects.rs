@@ -8,7 +8,7 @@ use arrow::array::{
 use tidemark_base::{Error, Result, Timestamp};
 use tidemark_catalog::{Column, Kind, Relation, UTC};
 use tidemark_ingest::arrays::{conform, holding};
-use tidemark_sql::Zone;
+use tidemark_sql::Writer;
 use tidemark_sql::value::utf8;
 
 use crate::options::invalid;
@@ -42,9 +42,14 @@ pub fn check_table(table: &Relation) -> Result<()> {
     )))
 }
 
-pub fn rows(table: &Relation, source: &str, rejects: &[(&Record, Error)]) -> Result<RecordBatch> {
-    let rows = conform(&batch(source, rejects)?, table, Zone::UTC, 0)?;
-    tidemark_ingest::rows::check(table, &rows).map(|()| rows)
+pub fn rows(
+    table: &Relation,
+    source: &str,
+    rejects: &[(&Record, Error)],
+    writer: &Writer,
+) -> Result<RecordBatch> {
+    let rows = conform(&batch(source, rejects)?, table, writer, 0)?;
+    tidemark_ingest::rows::check(table, &rows, writer).map(|()| rows)
 }
 
 fn batch(source: &str, rejects: &[(&Record, Error)]) -> Result<RecordBatch> {

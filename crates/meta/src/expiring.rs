@@ -185,6 +185,29 @@ impl MetaState {
         }
     }
 
+    /// Lets the retentions that a trial's catalog changes take effect with its attempt.
+    pub(crate) fn change_retentions(&mut self, next: &mut Catalog) {
+        let (last, before) = (self.epochs.current().clone(), self.catalog().clone());
+        let until = || Omission { expired_at: self.last_time_used(), ends: last.ends.clone() };
+        let changed = next.end_replaced_retentions(&until().into());
+        if changed.is_empty() {
+            return;
+        }
+        // A view may fail on a row that expires at once. A needless hold ends with the commit.
+        let unheld = changed.iter().copied().filter(|id| next.relations[id].hold.is_none());
+        next.revise_holds(&unheld.collect(), &BTreeSet::new(), until());
+        // No one has noted how old the rows of a stream without a retention are.
+        for id in
+            changed.iter().filter(|id| before.get(**id).is_ok_and(|it| it.retention.is_none()))
+        {
+            let (stats, unknown) = (self.stats.entry(*id).or_default(), Timestamp(i64::MIN));
+            if stats.intake.rows > 0 || before.version.era() > 0 {
+                stats.intake.oldest = Some(unknown);
+                stats.oldest_in = before.cohorts.keys().map(|cohort| (*cohort, unknown)).collect();
+            }
+        }
+    }
+
     /// Fences the views that an earlier release's backlog has given a late change.
     pub(crate) fn fence_late_readers(&mut self) {
         const WHY: &str = "an earlier release's backlog may have given it changes to rows that \

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{
     CatalogVersion, Code, Epoch, Error, GroupId, NodeId, RelationId, Result, Timestamp,
 };
-use tidemark_catalog::{Catalog, Change, TransactionStep, Versions};
+use tidemark_catalog::{Alteration, Catalog, Change, TransactionStep, Versions};
 
 use crate::epochs::LISTED_FOR;
 use crate::leaps::{Leaps, Tenure};
@@ -26,6 +26,7 @@ const REMEMBERED_CHANGES: usize = 4096;
 
 /// An entry of the meta group's log. Each is harmless to send twice.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "only the one at hand is in memory")]
 pub enum Command {
     Found {
         topology: Topology,
@@ -248,15 +249,20 @@ impl MetaState {
         aborted.into_iter().chain(restored).fold(self.epochs.next_time(now), Timestamp::max)
     }
 
+    /// The latest time from which anything can have counted a retention.
+    pub(crate) fn last_time_used(&self) -> Timestamp {
+        let restored = self.catalog().origin.as_ref().map(|it| it.pinned_at);
+        let others = self.epochs.open_time().into_iter().chain(restored);
+        others.fold(self.epochs.current().pinned_at, Timestamp::max)
+    }
+
     /// Lengthens the retentions of earlier formats from the last attempt on, so that no row expires
     /// early for the time that the cluster was stopped. A restore does it as it finishes.
     fn lengthen_old_retentions(&mut self) {
         let catalog = self.catalog();
         if !self.replays_before(4) && catalog.has_old_retentions() && !catalog.is_restoring() {
             self.roll_back_trial();
-            let restored = self.catalog().origin.as_ref().map(|it| it.pinned_at);
-            let others = self.epochs.open_time().into_iter().chain(restored);
-            let last_used = others.fold(self.epochs.current().pinned_at, Timestamp::max);
+            let last_used = self.last_time_used();
             self.amend(|catalog, state| {
                 catalog.lengthen_old_retentions(last_used, &state.epochs.current().ends)
             });
@@ -315,6 +321,10 @@ impl MetaState {
             Change::Create(relation)
             | Change::Replace(relation)
             | Change::Redefine { view: relation, .. } => self.unfenced.get(&relation.name),
+            Change::Alter(alterations) => alterations.steps.iter().find_map(|step| match step {
+                (_, Alteration::Rename(name)) => self.unfenced.get(name),
+                _ => None,
+            }),
             Change::Transaction(TransactionStep::Prepare(_, definitions)) => {
                 definitions.changes.iter().find_map(|change| self.find_unfenced(change))
             }

@@ -106,6 +106,7 @@ impl MetaState {
         if !self.replays_before(3) {
             next.start_views(&catalog, Omission { expired_at: now, ends: last.ends.clone() });
         }
+        self.change_retentions(&mut next);
         self.adopt(next);
         self.views.await_quiet(last.clock);
         Ok(())

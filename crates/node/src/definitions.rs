@@ -14,7 +14,7 @@ use tidemark_cluster::Need;
 use tidemark_epoch::compute_off_thread;
 use tidemark_meta::{Command, Reply, Setting, expired, waiting_history};
 use tidemark_sql::{PlannedView, Zone, allowing_for_zones_of_view, plan_view};
-use tidemark_views::Planner;
+use tidemark_views::{Planner, used_columns};
 
 use crate::Node;
 use crate::reads::EPOCH_PATIENCE;
@@ -118,12 +118,23 @@ fn keep_text_types(catalog: &Catalog, new: &mut Relation) {
 fn twin_of(catalog: &Catalog, new: &Relation) -> Option<RelationId> {
     let plan = |view: &Relation| Some(bound(catalog, view)?.plan);
     let old = catalog.find(&new.name).ok().filter(|old| old.is_view())?;
-    // Columns that its tables have gained since do not matter, unless the query now uses them.
-    let narrowed = plan(&Relation { source_widths: old.source_widths.clone(), ..new.clone() })?;
+    // Columns that its tables have gained or lost since do not matter, unless the query now uses them.
+    let (source_widths, seen_columns) = (old.source_widths.clone(), old.seen_columns.clone());
+    let as_before = Relation { source_widths, seen_columns, ..new.clone() };
     let is_same = (old.sources(), &old.columns) == (new.sources(), &new.columns)
-        && plan(old)? == narrowed
-        && plan(new)?.to_string() == narrowed.to_string();
+        && plan(old)? == plan(&as_before)?
+        && columns_used_by(catalog, &as_before)? == columns_used_by(catalog, new)?;
     is_same.then_some(old.id)
+}
+
+/// The sources, positions and names of the columns on which a view's rows depend.
+fn columns_used_by(catalog: &Catalog, view: &Relation) -> Option<Vec<(RelationId, usize, String)>> {
+    let mut all = Vec::new();
+    for (&id, source) in &catalog.as_seen_by(view).relations {
+        let used = used_columns(catalog, view, id).ok()?;
+        all.extend(used.into_iter().map(|at| (id, at, source.columns[at].name.clone())));
+    }
+    Some(all)
 }
 
 impl Node {

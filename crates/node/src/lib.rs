@@ -71,6 +71,7 @@ pub use status::{NodeStatus, Status, status};
 pub use system::SystemTable;
 pub use tidemark_cluster::{Found as Founding, LONGEST_HOLD, MAX_PARTITIONS, REMOVED, Ticket};
 pub use tidemark_meta::{EpochRecord, Recovery, Setting};
+pub use tidemark_views::{types_after, used_columns};
 pub use transactions::OpenTransaction;
 pub use turns::{Renewal, Turn};
 pub use usage::{Files, Traffic};

@@ -32,6 +32,8 @@ const BYTES_PER_THREAD: usize = 256 << 20;
 const TABLE_BYTES: usize = 8 << 10;
 const VIEW_BYTES: usize = 160 << 10;
 const COLUMN_BYTES: usize = 512;
+/// Defaults and checks are kept only as text, in a few versions of the catalog.
+const BYTES_PER_RULE_BYTE: usize = 8;
 const BYTES_PER_QUERY_BYTE: usize = 64;
 const BYTES_PER_GRAPH_BYTE: usize = 4;
 
@@ -214,7 +216,11 @@ fn relation_bytes(relation: &Relation) -> usize {
         Kind::View { query, .. } => VIEW_BYTES + query.len() * BYTES_PER_QUERY_BYTE,
         _ => TABLE_BYTES,
     };
-    own + relation.columns.len() * COLUMN_BYTES
+    let seen: usize = relation.seen_columns.values().map(|it| it.columns.len()).sum();
+    let rules =
+        relation.design.defaults.values().chain(relation.design.checks.iter().map(|it| &it.sql));
+    own + (relation.columns.len() + seen) * COLUMN_BYTES
+        + rules.map(|sql| sql.len() * BYTES_PER_RULE_BYTE).sum::<usize>()
 }
 
 fn added_bytes(change: &Change) -> usize {
@@ -223,6 +229,7 @@ fn added_bytes(change: &Change) -> usize {
             relation_bytes(relation)
         }
         Change::AddColumn(..) => COLUMN_BYTES,
+        Change::Alter(it) => tidemark_base::codec::to_vec(&it.steps).len() * BYTES_PER_RULE_BYTE,
         Change::Transaction(TransactionStep::Prepare(_, definitions)) => {
             definitions.changes.iter().map(added_bytes).sum()
         }

@@ -73,7 +73,7 @@ impl Snapshot {
         &self.committed.record.queues
     }
 
-    pub(crate) fn record(&self) -> &EpochRecord {
+    pub fn record(&self) -> &EpochRecord {
         &self.committed.record
     }
 

@@ -14,6 +14,7 @@ use tidemark_catalog::{Catalog, Transaction, TransactionId};
 use tidemark_cluster::{Need, Subject, Trace, Unanswered};
 use tidemark_meta::Setting;
 use tidemark_net::Pace;
+use tidemark_sql::{Writer, Zone};
 use tidemark_storage::{
     Bindings, Header, NAME_SLACK, Outcome, Tables, Token, Write, find_name_entry,
     lower_retention_entry, producer_of, raise_retention_entry, rechecked_entry,
@@ -107,9 +108,12 @@ fn table_dropped() -> Error {
 
 /// Fails with `40001` if a write would mean something else by this catalog.
 pub fn check_bindings(bindings: &Bindings, catalog: &Catalog) -> Result<()> {
-    bindings.iter().try_for_each(|(&id, width)| match catalog.relations.get(&id) {
+    bindings.iter().try_for_each(|(&id, bound)| match catalog.relations.get(&id) {
         _ if catalog.was_dropped(id) => Err(table_dropped()),
-        Some(table) if width.is_some_and(|width| width < table.columns.len()) => {
+        Some(table) if bound.schema_version < table.schema_version => {
+            Err(Code::RETRY.error(format!("\"{}\" was altered during the write", table.name)))
+        }
+        Some(table) if bound.width.is_some_and(|width| width < table.columns.len()) => {
             Err(Code::RETRY.error(format!("\"{}\" gained a column during the write", table.name)))
         }
         _ => Ok(()),
@@ -120,6 +124,12 @@ impl Node {
     /// The error of a write that its epoch has rejected for what became of its rows.
     pub fn rejection() -> Error {
         Code::RETRY.error("could not serialize access due to concurrent update")
+    }
+
+    /// What defaults and checks see outside a planned statement. Their time is the newest epoch's.
+    pub fn writer(&self, zone: Zone, user: &str) -> Writer {
+        let epoch = self.known_record().map(|it| (it.epoch, it.now()));
+        Writer::new(epoch.unwrap_or_default(), zone, user)
     }
 
     pub fn batch_periods(&self) -> Arc<Periods> {

@@ -442,13 +442,10 @@ fn given_up(error: Error, has_sent: bool) -> Error {
 fn checked(prepared: &Prepared, batch: RecordBatch) -> Result<RecordBatch> {
     if let Action::Insert(table) | Action::Update(table) = &prepared.action {
         let mut columns = table.columns.iter().zip(batch.columns());
-        if let Some((column, _)) =
-            columns.find(|(column, array)| !column.nullable && array.null_count() > 0)
+        if let Some(at) =
+            columns.position(|(column, array)| !column.nullable && array.null_count() > 0)
         {
-            return Err(Code::NOT_NULL_VIOLATION.error(format!(
-                "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
-                column.name, table.name
-            )));
+            return Err(table.null_violation(at));
         }
     }
     relabel(batch, &prepared.schema)

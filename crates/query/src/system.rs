@@ -212,11 +212,12 @@ impl System {
                     rows.push(texts(&["tidemark", "public", name, "VIEW"]))
                 }
                 (Self::Tables, _) => rows.push(texts(&["tidemark", "public", name, "BASE TABLE"])),
-                (Self::Columns, _) => rows
-                    .extend((0..relation.columns.len()).map(|index| column_row(relation, index))),
+                (Self::Columns, _) => rows.extend(
+                    relation.visible().into_iter().map(|index| column_row(relation, index)),
+                ),
                 (Self::ViewSources, Kind::View { sources, .. }) => {
                     let row = |of| texts(&["tidemark", "public", name, "tidemark", "public", of]);
-                    rows.extend(sources.keys().map(|source| row(source)))
+                    rows.extend(sources.values().map(|id| row(&catalog.relations[id].name)))
                 }
                 (Self::PgMatviews, Kind::View { query, .. }) => {
                     rows.push(texts(&["public", name, query]))
@@ -262,7 +263,7 @@ fn texts(values: &[&str]) -> Row {
 }
 
 fn column_row(relation: &Relation, index: usize) -> Row {
-    let column = &relation.columns[index];
+    let (column, id) = (relation.declared(index), relation.design.id_at(index));
     let sizes: [Option<i32>; 3] = match column.data_type {
         ColumnType::Varchar { max_chars } => [max_chars.map(|chars| chars as i32), None, None],
         ColumnType::Numeric { precision, scale } => {
@@ -277,7 +278,7 @@ fn column_row(relation: &Relation, index: usize) -> Row {
     };
     let type_name = column.data_type.to_string();
     let mut row = texts(&["tidemark", "public", &relation.name, &column.name]);
-    row.extend([(index as i32 + 1).into(), ScalarValue::Utf8(None)]);
+    row.extend([(id as i32 + 1).into(), relation.default_at(index).into()]);
     row.extend(texts(&[
         if column.nullable { "YES" } else { "NO" },
         type_name.split('(').next().unwrap_or_default(),

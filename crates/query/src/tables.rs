@@ -82,12 +82,21 @@ fn table_of(relation: &Arc<Relation>, catalog: &Catalog) -> Result<Table> {
     }
     Ok(match (stored.get(relation.id), &relation.kind) {
         (Ok(own), _) if own.columns == relation.columns => of(own),
-        (Ok(own), _) => Table { stored_columns: Some(own.columns.clone()), ..of(own) },
+        (Ok(own), _) => Table { stored: Some(own.clone()), ..of(own) },
         (Err(_), Kind::View { query, sources }) => {
+            if !relation.seen_columns.is_empty() {
+                let construct = "reading a new view after altering what it reads";
+                return Err(tidemark_sql::refusal(construct, "COMMIT first"));
+            }
             // Its query is bound by name, and must find what gave the view its columns.
             for (name, id) in sources {
                 let width = relation.source_widths.get(id).copied().unwrap_or(0);
-                if !catalog.find(name).is_ok_and(|it| it.id == *id && it.columns.len() >= width) {
+                let is_same = |it: &Arc<Relation>| {
+                    it.id == *id
+                        && it.columns.len() >= width
+                        && relation.source_versions.get(id) == Some(&it.schema_version)
+                };
+                if !catalog.find(name).is_ok_and(is_same) {
                     let message = format!("\"{name}\" was changed during the transaction");
                     return Err(Code::RETRY.error(message));
                 }
@@ -148,8 +157,10 @@ impl Tables for Names<'_> {
 
 /// Every column of the catalog, which the gateway shows as `pg_attribute`.
 fn all_columns(catalog: &Catalog) -> Result<Table> {
-    let all =
-        || catalog.live().flat_map(|of| (1..).zip(&of.columns).map(move |it| (of, it.0, it.1)));
+    let listed =
+        catalog.live().flat_map(|of| of.declared_columns().map(move |it| (of, it.0, it.1)));
+    let listed = Vec::from_iter(listed);
+    let all = || listed.iter();
     let is_narrow = catalog.live().all(|relation| i32::try_from(relation.oid()).is_ok());
     let oid_type = if is_narrow { ColumnType::Int } else { ColumnType::BigInt };
     let oids = Int64Array::from(all().map(|it| it.0.oid() as i64).collect::<Vec<_>>());
@@ -159,6 +170,9 @@ fn all_columns(catalog: &Catalog) -> Result<Table> {
         Arc::new(Int32Array::from(all().map(|it| it.1).collect::<Vec<i32>>())),
         Arc::new(StringArray::from_iter(all().map(|it| Some(it.2.data_type.to_string())))),
         Arc::new(BooleanArray::from(all().map(|it| !it.2.nullable).collect::<Vec<_>>())),
+        Arc::new(StringArray::from_iter(
+            all().map(|(of, number, _)| of.default_at(of.position_of_id(*number as usize - 1))),
+        )),
     ];
     let columns = [
         ("attrelid", oid_type),
@@ -166,6 +180,7 @@ fn all_columns(catalog: &Catalog) -> Result<Table> {
         ("attnum", ColumnType::Int),
         ("type_name", ColumnType::Text),
         ("attnotnull", ColumnType::Boolean),
+        ("default_sql", ColumnType::Text),
     ];
     let columns = columns.map(|(name, data_type)| Column::new(name, data_type, true)).to_vec();
     let rows = RecordBatch::try_new(schema_of(&columns), arrays).map_err(Error::internal)?;

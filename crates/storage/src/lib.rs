@@ -71,4 +71,6 @@ pub use slice::{Amount, at_hand_after, slice_start};
 pub use tail::{Advance, OffsetStep, Range, Rewind, Salvage, SavedName, SavedWrite, SourceOffsets};
 pub use tokens::TOKEN_RETENTION;
 pub use upkeep::Oldest;
-pub use write::{Bindings, MAX_WRITE_BYTES, MAX_WRITE_ROWS, Write, WriteBuilder, WriteMark};
+pub use write::{
+    Binding, Bindings, MAX_WRITE_BYTES, MAX_WRITE_ROWS, Write, WriteBuilder, WriteMark,
+};

@@ -22,9 +22,22 @@ const MAX_KEYED_BYTES: usize = 512 << 20;
 /// How much of a write one entry carries.
 const CHUNK_BYTES: usize = 1 << 20;
 
-/// The tables that a write's statements name. Where another column would change what a statement
-/// means, the table has the number of columns that the statement saw.
-pub type Bindings = BTreeMap<RelationId, Option<usize>>;
+/// The tables that a write's statements name.
+pub type Bindings = BTreeMap<RelationId, Binding>;
+
+/// A table as a write's first statement saw it.
+#[derive(Clone, Copy, Debug)]
+pub struct Binding {
+    pub schema_version: u32,
+    /// Its number of columns, if another one would change what a statement means.
+    pub width: Option<usize>,
+}
+
+impl Binding {
+    pub fn to(table: &Relation) -> Self {
+        Self { schema_version: table.schema_version, width: None }
+    }
+}
 
 /// Gathers the rows of one statement or transaction.
 #[derive(Debug, Default)]

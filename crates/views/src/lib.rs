@@ -18,6 +18,7 @@ mod draft;
 mod eager;
 mod explain;
 mod expr;
+mod following;
 mod guards;
 mod heirs;
 mod normal;
@@ -46,6 +47,7 @@ use tidemark_sql::Zone;
 use crate::cohort::Copies;
 use crate::draft::Draft;
 use crate::explain::Explainer;
+pub use crate::following::{types_after, used_columns};
 use crate::normal::{Normal, normal_form, normalize, origins};
 use crate::tree::Types;
 pub use crate::unnest::unnest;
@@ -139,6 +141,7 @@ impl Planner {
         let mut view = Relation::new(name, columns.collect(), kind);
         view.time_zone = (zone != Zone::UTC).then(|| zone.into());
         let tables = view.sources().into_iter().map(|id| &catalog.relations[&id]);
+        view.source_versions = tables.clone().map(|it| (it.id, it.schema_version)).collect();
         let tables = tables.filter(|source| !source.is_view());
         view.source_widths = tables.map(|table| (table.id, table.columns.len())).collect();
         // All of it is tried, so that what cannot be kept is refused and never suspended.
@@ -231,13 +234,24 @@ impl Cache {
 
     fn graph(&mut self, catalog: &Catalog, id: CohortId) -> Result<(Arc<Graph>, Bytes)> {
         let cohort = &catalog.cohorts[&id];
-        // A graph holds its sources' retentions, which an upgrade lengthens.
-        let has_old_retentions = catalog.has_old_retentions();
+        // A graph holds the columns and retentions of its views and their sources.
+        let held = cohort
+            .views
+            .iter()
+            .flat_map(|id| catalog.relations[id].sources().into_iter().chain([*id]));
+        let versions = |catalog: &Catalog| {
+            let all = held.clone().map(|id| catalog.relations.get(&id));
+            Vec::from_iter(
+                all.map(|it| it.map(|it| (it.schema_version, it.former_retentions.len()))),
+            )
+        };
+        let (own_versions, has_old_retentions) = (versions(catalog), catalog.has_old_retentions());
         // A graph that was read after a rewiring names views that earlier epochs do not have.
         let is_alike = |planned: &&Planned| {
             planned.catalog.cohorts.get(&id).is_some_and(|known| known.rewired == cohort.rewired)
                 && planned.catalog.heir_in(id) == catalog.heir_in(id)
                 && planned.catalog.has_old_retentions() == has_old_retentions
+                && versions(&planned.catalog) == own_versions
         };
         let mut known = self.plans.iter().filter(is_alike).filter_map(|it| it.cohorts.get(&id));
         if let Some(known) = known.find(|it| cohort.graph.as_ref().is_none_or(|own| *own == it.1)) {

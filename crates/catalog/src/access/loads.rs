@@ -8,7 +8,7 @@ use tidemark_base::{Code, Result};
 use super::{Privilege, Rights};
 use crate::{Catalog, ColumnType, Kind, Relation};
 
-const NAME: &str = "tidemark_loads";
+pub(super) const NAME: &str = "tidemark_loads";
 /// That of PostgreSQL's first user object.
 const FIRST_OID: u64 = 16_384;
 

@@ -120,6 +120,9 @@ pub struct Grants {
     pub privileges: BTreeMap<RoleId, BTreeSet<Privilege>>,
     /// An older relation of the name, which the history may still show, is not covered.
     since: RelationId,
+    /// But this one is, which was given the name later.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    renamed: Option<RelationId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

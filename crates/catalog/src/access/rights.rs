@@ -34,17 +34,27 @@ impl Catalog {
     /// Checks that a relation's creator may create it, and makes it the owner of a new name.
     pub(crate) fn admit(&mut self, new: &Relation) -> Result<()> {
         let rights = self.rights(new.creator)?;
-        if !rights.is_administrator && rights.roles.is_disjoint(&self.access.creators) {
-            return Err(denied(" for schema public"));
-        }
+        rights.check_may_create()?;
         for source in new.sources() {
             rights.check_with(self.get(source)?, Privilege::Select, |_, _| Ok(()))?;
         }
         if self.defined().all(|other| other.name != new.name) {
             let since = self.last_relation.next();
-            let grants = Grants { owner: new.creator, privileges: Default::default(), since };
+            let grants =
+                Grants { owner: new.creator, privileges: Default::default(), since, renamed: None };
             Arc::make_mut(&mut self.access).grants.insert(new.name.clone(), grants);
         }
+        Ok(())
+    }
+
+    pub(crate) fn rename_grants(&mut self, old: &Relation, name: &str) -> Result<()> {
+        // Its views would see all roles' loads.
+        if name == super::loads::NAME {
+            return Err(Code(*b"42939").error(format!("the name \"{name}\" is reserved")));
+        }
+        let (since, all) = (self.last_relation.next(), &mut Arc::make_mut(&mut self.access).grants);
+        let grants = all.remove(&old.name).map(|it| Grants { since, renamed: Some(old.id), ..it });
+        all.extend(grants.map(|grants| (name.into(), grants)));
         Ok(())
     }
 
@@ -62,7 +72,9 @@ impl Catalog {
     }
 
     fn grants_on(&self, name: &str, id: RelationId) -> Result<&Grants> {
-        let grants = self.access.grants.get(name).filter(|grants| grants.since <= id);
+        let name = self.relations.get(&id).filter(|it| !it.dropped).map_or(name, |it| &it.name);
+        let grants =
+            self.access.grants.get(name).filter(|it| it.since <= id || it.renamed == Some(id));
         grants
             .ok_or_else(|| Code::UNDEFINED_TABLE.error(format!("relation \"{name}\" was dropped")))
     }
@@ -88,6 +100,14 @@ impl<'a> Rights<'a> {
         match self.is_administrator {
             true => Ok(()),
             false => Err(denied(&format!(": only an administrator may {action}"))),
+        }
+    }
+
+    /// For taking a name.
+    pub fn check_may_create(&self) -> Result<()> {
+        match !self.is_administrator && self.roles.is_disjoint(&self.catalog.access.creators) {
+            true => Err(denied(" for schema public")),
+            false => Ok(()),
         }
     }
 

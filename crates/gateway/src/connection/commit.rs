@@ -10,6 +10,7 @@ use tidemark_catalog::{Catalog, Definitions, overtaken};
 use tidemark_node::OpenTransaction;
 use tidemark_sql::refusal;
 
+use super::constraints::NewConstraints;
 use super::draft::Draft;
 use super::tentative::MAX_REDRAFTS;
 use super::{Connection, offload};
@@ -66,7 +67,7 @@ impl Connection {
             self.transaction.draft = Draft::default();
             let (notices, zone, only) =
                 (self.take_notices(), self.settings.zone, &draft.steps()[0]);
-            self.settings.zone = only.zone;
+            self.settings.zone = only.writer.zone;
             self.carry_out(&only.definition).await?;
             (self.settings.zone, self.notices) = (zone, notices);
             return Ok(());
@@ -131,14 +132,18 @@ impl Connection {
         }
         let unsaved = self.transaction.unsaved.as_ref();
         let is_lone = draft.steps().len() == 1 && unsaved.is_none() && draft.emptied.is_empty();
-        if is_lone && self.transaction.oids.is_empty() {
+        if is_lone && !draft.alters() && self.transaction.oids.is_empty() {
             return Ok(None);
         }
         let emptied: BTreeSet<_> =
             unsaved.iter().flat_map(|it| it.truncated.keys().copied()).collect();
         let bytes = unsaved.map_or(0, |it| it.memory.bytes());
+        let mut constraints = NewConstraints::of(draft.tables(), &before);
+        Box::pin(self.test_most_rows(&mut constraints)).await?;
         let mut open = node.begin_transaction(draft.creates(), bytes).await?;
-        let check = Box::pin(self.cut_together(&mut open, &emptied, [&before, &after])).await?;
+        let check =
+            Box::pin(self.cut_together(&mut open, &emptied, [&before, &after], constraints))
+                .await?;
         if check.is_some() {
             self.check_removals(&draft, &before)?;
         }

@@ -9,6 +9,7 @@
 //! Another's write between two such points would lose only some of its rows. So a commit with several
 //! locks the tables of the last two kinds before the fill starts, and then deletes the rows that the
 //! second kind has gained. No write to them then falls between any two of the points.
+//! The same lock ends the test of [new constraints](super::constraints).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use tidemark_node::{OpenTransaction, Snapshot};
 use tidemark_storage::identities;
 
 use super::Connection;
+use super::constraints::NewConstraints;
 use crate::statement::{Definition, quote};
 
 impl Connection {
@@ -32,6 +34,7 @@ impl Connection {
         open: &mut OpenTransaction,
         keyed: &BTreeSet<RelationId>,
         [before, after]: [&Catalog; 2],
+        mut constraints: NewConstraints,
     ) -> Result<Option<Change>> {
         let (mut deleted, mut refills) = (BTreeSet::new(), false);
         for step in self.transaction.draft.steps() {
@@ -47,10 +50,14 @@ impl Connection {
         }
         let dropped = before.live().filter(|it| !it.is_view() && after.get(it.id).is_err());
         let at_commit: BTreeSet<_> = dropped.map(|it| it.id).chain(keyed.iter().copied()).collect();
-        if usize::from(refills) + deleted.len() + usize::from(!at_commit.is_empty()) < 2 {
+        let tested = constraints.tables();
+        if usize::from(refills) + deleted.len() + usize::from(!at_commit.is_empty()) < 2
+            && tested.is_empty()
+        {
             return Ok(None);
         }
-        let snapshot = open.lock(&at_commit | &deleted).await?.with_held_rows();
+        let snapshot = open.lock(&(&at_commit | &deleted) | &tested).await?.with_held_rows();
+        self.test_the_rest(&mut constraints, &snapshot).await?;
         let mut emptied = BTreeSet::new();
         for stream in deleted {
             if self.delete_the_rest(stream, &snapshot).await? {

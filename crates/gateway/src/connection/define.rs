@@ -6,10 +6,9 @@ use std::time::Duration;
 use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::Relation;
 use tidemark_ingest::rows::find_columns;
-use tidemark_sql::allowing_for_zone;
 
 use super::draft::is_provisional;
-use super::{Connection, NOTICE};
+use super::{Connection, NOTICE, alter};
 use crate::lease::announce;
 use crate::statement::Definition::{self, *};
 use crate::statement::Needless;
@@ -30,6 +29,7 @@ impl Connection {
             (is_last && !self.has_changes(), self.transaction.is_drafting);
         let outcome = match definition {
             _ if is_drafting => self.draft(definition).await,
+            Alter(_) => self.draft_after_others(definition, true).await,
             _ if is_alone => self.carry_out(definition).await,
             // Whatever follows, the rows must still be there if that fails.
             _ if definition.removes_rows() => self.draft(definition).await,
@@ -65,10 +65,15 @@ impl Connection {
         let node = &self.shared.node.clone();
         self.awaits_outcome = true;
         let outcome = match definition {
-            CreateTable { table, .. } => {
-                let table = allowing_for_zone(Relation::clone(table), self.settings.zone);
-                node.create_table(Relation { creator: self.user.role, ..table }).await
+            CreateTable { table, rules, .. } => {
+                match alter::new_table(table, rules, &self.writer()) {
+                    Ok(table) => {
+                        node.create_table(Relation { creator: self.user.role, ..table }).await
+                    }
+                    Err(error) => Err(error),
+                }
             }
+            Alter(_) => Err(Error::internal("an ALTER has no transaction")),
             CreateView { name, query, options, .. } => {
                 self.create_view(name, query, options.clone()).await
             }
@@ -194,6 +199,20 @@ impl Connection {
                 let what = format!("use {}", command.tag());
                 self.authorize(|rights| rights.check_administrator(&what)).await?;
             }
+            Alter(command) => match self.catalog().await?.find(&command.name) {
+                Err(error) if command.if_exists => self.skip(error),
+                found => {
+                    let relation = found?;
+                    check_kind(
+                        relation,
+                        command.is_view || relation.is_view() && command.only_renames(),
+                    )?;
+                    let skipped =
+                        command.actions.iter().filter_map(|it| alter::reason_to_skip(relation, it));
+                    skipped.for_each(|reason| self.skip(reason));
+                    owned.push(Relation::clone(relation));
+                }
+            },
             Truncate { streams, .. } => ids.extend(streams),
             SetSystem(..) | SetCold(_) | AcceptClock | DrainNode(_) | RemoveNode(_) => {
                 self.authorize(|rights| rights.check_administrator("use ALTER SYSTEM")).await?;
@@ -206,7 +225,8 @@ impl Connection {
         let real = || owned.iter().filter(|it| !is_provisional(it.id));
         self.authorize(|rights| real().try_for_each(|it| rights.check_alterable(it))).await?;
         ids.extend(owned.iter().map(|relation| relation.id));
-        let unsaved = self.transaction.unsaved.as_ref();
+        let keeps_rows = matches!(definition, Alter(it) if it.new_name().is_some());
+        let unsaved = self.transaction.unsaved.as_ref().filter(|_| !keeps_rows);
         // A new table's rows can go with it, unless a savepoint may need them.
         let may_discard =
             matches!(definition, Drop { .. }) && self.transaction.savepoints.is_empty();

@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_base::{Code, RelationId, Result, env};
+use tidemark_base::{Code, Error, RelationId, Result, env};
 use tidemark_catalog::access::{self, Privilege, RoleId};
 use tidemark_catalog::{Catalog, Change, Definitions, Expired, Relation, overtaken};
-use tidemark_sql::{Zone, allowing_for_zone};
+use tidemark_sql::Writer;
 
-use super::{Connection, offload};
+use super::{Connection, alter, offload};
 use crate::statement::Definition::{self, *};
 
 const MAX_DEFINITIONS: usize = 10_000;
@@ -38,6 +38,8 @@ pub struct Draft {
     relations: BTreeMap<RelationId, Arc<Relation>>,
     /// Those of them that the transaction cannot read, as a step that is not tentative has touched them.
     sealed: BTreeSet<RelationId>,
+    /// The relations that an ALTER changes, as the steps found them.
+    found: BTreeMap<RelationId, Arc<Relation>>,
     /// The new tables that it has truncated, each with whether that forgets expired rows.
     pub emptied: BTreeMap<String, bool>,
     /// The tables of its CREATE TABLE AS, each with how many batches of rows that gave.
@@ -50,7 +52,7 @@ pub struct Draft {
 pub struct Step {
     pub definition: Definition,
     author: RoleId,
-    pub zone: Zone,
+    pub writer: Writer,
     pub targets: Vec<RelationId>,
     /// [Such steps](super::tentative) come before all others.
     pub is_tentative: bool,
@@ -60,6 +62,9 @@ impl Step {
     /// The catalog itself checks who creates a relation or changes a right.
     fn authorize(&self, targets: &[RelationId], catalog: &Catalog) -> Result<()> {
         let rights = catalog.rights(self.author)?;
+        if matches!(&self.definition, Alter(alter) if alter.new_name().is_some()) {
+            rights.check_may_create()?;
+        }
         targets.iter().try_for_each(|&id| match self.definition {
             Truncate { .. } => rights.check(catalog.get(id)?, Privilege::Truncate),
             _ => rights.check_alterable(catalog.get(id)?),
@@ -128,6 +133,24 @@ impl Draft {
         self.sealed.contains(&relation)
     }
 
+    pub fn alters(&self) -> bool {
+        !self.found.is_empty()
+    }
+
+    /// Fails if another connection has altered a relation that the steps alter too.
+    pub fn check_not_overtaken(&self, catalog: &Catalog) -> Result<()> {
+        for own in self.defined() {
+            let Ok(now) = catalog.get(own.id) else { continue };
+            let found = self.found.get(&own.id);
+            if found.unwrap_or(own).schema_version != now.schema_version
+                || found.is_some_and(|it| it.columns.len() != now.columns.len())
+            {
+                return Err(altered_first(now));
+            }
+        }
+        Ok(())
+    }
+
     /// How many of the steps are tentative.
     pub fn tentative(&self) -> usize {
         self.steps.partition_point(|step| step.is_tentative)
@@ -150,6 +173,14 @@ impl Draft {
     pub fn created(&self) -> impl Iterator<Item = &Relation> {
         let new = self.relations.range(RelationId(FIRST_PROVISIONAL_ID)..);
         new.map(|(_, it)| &**it).filter(|it| !it.dropped)
+    }
+
+    /// The same, as they were before any ALTER.
+    pub fn as_created(&self) -> impl Iterator<Item = &Relation> {
+        self.changes.iter().flatten().filter_map(|change| match &**change {
+            Change::Create(new) if !self.relations[&new.id].dropped => Some(new),
+            _ => None,
+        })
     }
 
     /// The relations of this catalog whose names the draft gives to new ones.
@@ -185,16 +216,18 @@ impl Draft {
 
     /// The draft with one more step, if that can follow the others in this catalog.
     fn with(mut self, step: Arc<Step>, catalog: Arc<Catalog>) -> Result<Self> {
-        let found = catalog.access.clone();
+        self.check_not_overtaken(&catalog)?;
+        let (found, stored) = (catalog.access.clone(), catalog.clone());
         let targets: Vec<_> = step.targets.iter().map(|id| self.id_of(*id)).collect();
         let (catalog, ids) = (self.over(catalog), targets.clone());
         step.authorize(&targets, &catalog)?;
         let mut change = match &step.definition {
-            CreateTable { table, .. } => {
-                Change::Create(allowing_for_zone(Relation::clone(table), step.zone))
+            CreateTable { table, rules, .. } => {
+                Change::Create(alter::new_table(table, rules, &step.writer)?)
             }
+            Alter(it) => Change::Alter(alter::plan(&catalog, ids[0], &it.actions, &step.writer)?),
             CreateView { name, query, options, .. } if !options.replaces || step.is_tentative => {
-                let view = options.clone().describe(&catalog, name, query, step.zone)?;
+                let view = options.clone().describe(&catalog, name, query, step.writer.zone)?;
                 let (rights, mut sources) =
                     (catalog.rights(step.author)?, view.sources().into_iter());
                 sources.try_for_each(|id| rights.check_all_rows(catalog.get(id)?))?;
@@ -223,14 +256,27 @@ impl Draft {
         }
         self.changes.push(Some(Arc::new(change.clone())));
         let altered = catalog.altered_keeping_id(change, &Expired::default())?;
+        let is_alter = matches!(step.definition, Alter(_));
         for old in catalog.defined() {
             let new = match altered.relations.get(&old.id).filter(|new| !new.dropped) {
-                Some(new) if targets.contains(&old.id) => new.clone(),
+                Some(new) if targets.contains(&old.id) || is_alter && !Arc::ptr_eq(old, new) => {
+                    new.clone()
+                }
                 Some(_) => continue,
                 None => Arc::new(Relation { dropped: true, ..Relation::clone(old) }),
             };
+            if let Some(forgets_expired) = self.emptied.remove(&old.name) {
+                self.emptied.insert(new.name.clone(), forgets_expired);
+            }
+            if let Some(stored) = stored.get(old.id).ok().filter(|_| is_alter) {
+                // An earlier step may have added a column to an older definition.
+                if !self.found.contains_key(&old.id) && !old.columns.starts_with(&stored.columns) {
+                    return Err(altered_first(stored));
+                }
+                self.found.entry(old.id).or_insert(stored.clone());
+            }
             self.relations.insert(old.id, new);
-            self.sealed.extend((!step.is_tentative).then_some(old.id));
+            self.sealed.extend((!step.is_tentative && !is_alter).then_some(old.id));
         }
         self.steps.push(step);
         Ok(Self { access: Some([found, altered.access]), version: env::random().max(1), ..self })
@@ -247,6 +293,7 @@ impl Draft {
     /// The same steps over a newer catalog, if they still do what the block saw them do. With
     /// `first_id`, the relations that they create get their real ids.
     pub fn repeated(&self, catalog: &Arc<Catalog>, first_id: Option<RelationId>) -> Result<Self> {
+        self.check_not_overtaken(catalog)?;
         let mut steps = self.steps.iter().cloned().zip(&self.changes);
         let (emptied, filled) = (self.emptied.clone(), self.filled.clone());
         let empty = Self { first_id, emptied, filled, ..Self::default() };
@@ -275,9 +322,14 @@ impl Draft {
         Definitions {
             changes: self.changes.iter().flatten().map(|change| Change::clone(change)).collect(),
             widths: self.tables().map(|table| (table.id, table.columns.len())).collect(),
+            versions: self.found.values().map(|it| (it.id, it.schema_version)).collect(),
             ..Definitions::default()
         }
     }
+}
+
+fn altered_first(relation: &Relation) -> Error {
+    Code::RETRY.error(format!("another connection has altered \"{}\"", relation.name))
 }
 
 impl Connection {
@@ -308,15 +360,15 @@ impl Connection {
         if is_tentative && !definition.can_wait() && Box::pin(self.is_needless(definition)).await? {
             return Ok(());
         }
-        if matches!(definition, Drop { .. }) && targets.is_empty() {
+        if matches!(definition, Drop { .. } | Alter(_)) && targets.is_empty() {
             return Ok(());
         }
         let mut own = definition.clone();
         if let Access(command) = &mut own {
             (command.change, command.password) = (self.access_change(command).await?, None);
         }
-        let (author, zone) = (self.user.role, self.settings.zone);
-        let step = Step { definition: own, author, zone, targets: targets.clone(), is_tentative };
+        let (author, writer) = (self.user.role, self.writer());
+        let step = Step { definition: own, author, writer, targets: targets.clone(), is_tentative };
         let (draft, catalog) = (self.transaction.draft.clone(), self.shared.node.catalog().await?);
         let is_gone = targets.iter().any(|id| catalog.was_dropped(*id) && !draft.touches(*id));
         if is_gone && !matches!(definition, Truncate { .. }) {

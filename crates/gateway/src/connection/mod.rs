@@ -13,7 +13,9 @@
 //! - Once a write has been handed to the node, only the node's answer or `40003` is reported.
 
 mod activity;
+mod alter;
 mod commit;
+mod constraints;
 mod contention;
 mod cursor;
 mod cutting;
@@ -240,7 +242,7 @@ impl Connection {
             Statement::Planned(..) => self.read(prepared, parameters).await.map(Reply::Rows),
             Statement::CopyFrom { table, columns, options } => {
                 let table = self.table_to_write(table, columns).await?;
-                let decoder = Decoder::new(table, columns, options.clone(), self.settings.zone)?;
+                let decoder = Decoder::new(table, columns, options.clone(), self.writer())?;
                 Ok(Reply::CopyIn(Box::new(decoder)))
             }
             Statement::CopyTo { options, subscription: Some((view, after)), .. } => {

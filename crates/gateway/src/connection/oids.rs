@@ -16,7 +16,7 @@ use super::tentative::created_first;
 use crate::pg_catalog::may_show_oids;
 use crate::statement::Statement;
 
-/// The ids that are used up, by their relations' provisional ids and names. No savepoint undoes them.
+/// The ids that are used up, by their relations' provisional ids and first names. No savepoint undoes them.
 #[derive(Default)]
 pub struct Oids(Mutex<BTreeMap<(RelationId, String), RelationId>>);
 
@@ -46,8 +46,8 @@ impl Oids {
 
     /// Fails if drafting again has lost a relation whose OID the client may have seen.
     pub fn check_kept(&self, old: &Draft, new: &Draft) -> Result<()> {
-        let mut kept = new.created();
-        let mut shown = old.created().filter(|it| self.get(it).is_some());
+        let mut kept = new.as_created();
+        let mut shown = old.as_created().filter(|it| self.get(it).is_some());
         let lost = shown.find(|old| !kept.any(|new| key(new) == key(old)));
         lost.map_or(Ok(()), |it| Err(created_first(&it.name)))
     }
@@ -61,7 +61,7 @@ impl Connection {
         mut catalog: Arc<Catalog>,
     ) -> Result<Arc<Catalog>> {
         let (draft, oids) = (&self.transaction.draft, &self.transaction.oids);
-        let lacking = || draft.created().filter(|it| oids.get(it).is_none());
+        let lacking = || draft.as_created().filter(|it| oids.get(it).is_none());
         if lacking().next().is_some() && statement.query().is_some_and(may_show_oids) {
             // A transaction that is given up does not return its ids.
             let begun = self.shared.node.begin_transaction(lacking().count() as u32, 0);
@@ -69,11 +69,9 @@ impl Connection {
             let reserved: Vec<_> = lacking().map(key).zip(ids).collect();
             oids.0.lock().extend(reserved);
         }
-        for ((id, name), oid_id) in oids.0.lock().iter() {
-            let own = Arc::make_mut(&mut catalog).relations.get_mut(id);
-            if let Some(relation) = own.filter(|it| it.name == *name) {
-                Arc::make_mut(relation).oid_id = Some(*oid_id);
-            }
+        for (id, oid_id) in draft.as_created().filter_map(|it| Some((it.id, oids.get(it)?))) {
+            let own = Arc::make_mut(&mut catalog).relations.entry(id);
+            own.and_modify(|relation| Arc::make_mut(relation).oid_id = Some(oid_id));
         }
         Ok(catalog)
     }

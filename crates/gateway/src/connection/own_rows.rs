@@ -48,6 +48,7 @@ impl Connection {
         if reached.is_empty() || unsaved.is_none() && draft.is_empty() {
             return Ok(Vec::new());
         }
+        draft.check_not_overtaken(&catalog)?;
         let (catalog, newest) = (draft.over(catalog), self.shared.node.known_catalog());
         let (reached, mut truncated) = (catalog.with_sources(reached), Vec::new());
         for relation in reached.iter().rev().map(|id| &catalog.relations[id]) {

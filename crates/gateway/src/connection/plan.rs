@@ -82,7 +82,9 @@ impl Prepared {
     pub(super) fn is_outdated(&self, catalog: &Catalog) -> bool {
         self.plan().is_ok_and(|plan| match &plan.action {
             Action::Insert(old) if plan.catalog_version < catalog.version => {
-                !catalog.get(old.id).is_ok_and(|table| table.columns == old.columns)
+                !catalog.get(old.id).is_ok_and(|it| {
+                    (it.schema_version, &it.columns) == (old.schema_version, &old.columns)
+                })
             }
             _ => false,
         })
@@ -328,11 +330,19 @@ impl Connection {
 
     /// Runs a query whose rows no client sees, and which so takes no right.
     pub(super) fn start_for_server(&self, sql: &str, snapshot: Arc<Snapshot>) -> Result<Rows> {
+        self.start_in(&snapshot.catalog.clone(), sql, None, snapshot)
+    }
+
+    pub(super) fn start_in(
+        &self,
+        catalog: &Catalog,
+        sql: &str,
+        time_zone: Option<String>,
+        snapshot: Arc<Snapshot>,
+    ) -> Result<Rows> {
         let query = statement::parse(sql)?.remove(0).query().cloned().ok_or_else(has_no_plan)?;
-        let (engine, settings) =
-            (&self.shared.engine, tidemark_query::Settings { time_zone: None });
-        let plan =
-            engine.prepare(&snapshot.catalog, query, &[], &settings, self.session().clone())?;
+        let (engine, settings) = (&self.shared.engine, tidemark_query::Settings { time_zone });
+        let plan = engine.prepare(catalog, query, &[], &settings, self.session().clone())?;
         Ok(engine.run(&plan.unconfined()?, Vec::new(), Some(snapshot)))
     }
 

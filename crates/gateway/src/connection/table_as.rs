@@ -45,7 +45,11 @@ impl Connection {
             draft.tables().find(|it| it.name == name && is_provisional(it.id)).map(|it| it.id)
         };
         let was_own = own(&self.transaction.draft).is_some();
-        self.define(&Definition::CreateTable { table: table.into(), if_not_exists }, false).await?;
+        self.define(
+            &Definition::CreateTable { table: table.into(), rules: Vec::new(), if_not_exists },
+            false,
+        )
+        .await?;
         if was_own || own(&self.transaction.draft).is_none() {
             return Ok(Reply::Done(TAG));
         }

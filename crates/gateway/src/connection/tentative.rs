@@ -101,7 +101,7 @@ impl Connection {
         let (old, mut unsaved) =
             (std::mem::take(&mut self.transaction.draft), self.transaction.unsaved.take());
         for (index, step) in old.steps().iter().enumerate() {
-            self.settings.zone = step.zone;
+            self.settings.zone = step.writer.zone;
             let next = self.transaction.draft.steps().len();
             let drafted = self.draft_as(&step.definition, step.is_tentative).await;
             // Another connection may have created the view that it was to create or replace.
@@ -147,7 +147,10 @@ impl Connection {
             // Rows that were read from one table say nothing of another.
             let was_read = transaction.may_conflict && !is_provisional(table.id);
             let new = catalog.find(&table.name).ok().filter(|new| new.id == table.id || !was_read);
-            let new = new.filter(|new| (&new.columns, &new.kind) == (&table.columns, &table.kind));
+            let new = new.filter(|new| {
+                (&new.columns, &new.kind, &new.design)
+                    == (&table.columns, &table.kind, &table.design)
+            });
             let altered = || Code::RETRY.error(format!("\"{}\" has been altered", table.name));
             match new {
                 Some(new) => _ = successors.insert(table.id, new.clone()),

@@ -14,7 +14,7 @@ use tidemark_base::{Code, Error, RelationId, Reservation, Result};
 use tidemark_catalog::{Catalog, Kind, Op, Relation};
 use tidemark_node::Deletions;
 use tidemark_sql::batch::size_bytes;
-use tidemark_storage::{Appended, Bindings, Misses, Write, WriteBuilder, WriteMark};
+use tidemark_storage::{Appended, Binding, Bindings, Misses, Write, WriteBuilder, WriteMark};
 
 use super::draft::{is_provisional, real_id};
 use super::parking::{Bulk, Parked};
@@ -97,7 +97,7 @@ impl Unsaved {
 
     /// Notes the table of a statement. `needs_width` says that another column would change its meaning.
     pub fn bind(&mut self, table: &Relation, needs_width: bool) {
-        let width = self.bindings.entry(table.id).or_default();
+        let Binding { width, .. } = self.bindings.entry(table.id).or_insert(Binding::to(table));
         *width = width.or(needs_width.then_some(table.columns.len()));
     }
 
@@ -122,7 +122,6 @@ impl Unsaved {
 
     pub fn push(&mut self, target: Target, rows: RecordBatch) -> Result<()> {
         let table = &target.table;
-        tidemark_ingest::rows::check(table, &rows)?;
         if target.is_by_key {
             self.list_keys(table, &rows)?;
         } else {
@@ -312,7 +311,10 @@ impl Unsaved {
         self.memory.resize(self.memory.bytes().saturating_sub(bytes + rehearsal.memory_bytes()));
         drop(rehearsal);
         let moved = |id: RelationId| successors.get(&id).map_or(id, |table| table.id);
-        self.bindings = self.bindings.iter().map(|(id, width)| (moved(*id), *width)).collect();
+        self.bindings = self.bindings.iter().map(|(id, it)| (moved(*id), *it)).collect();
+        for table in successors.values().filter(|table| !is_drafted(table.id)) {
+            self.bindings.entry(table.id).and_modify(|it| it.schema_version = table.schema_version);
+        }
         self.tables = self.tables.iter().map(|(id, is_keyed)| (moved(*id), *is_keyed)).collect();
         self.unlisted = self.unlisted.iter().copied().map(moved).collect();
         drafted.into_iter().try_for_each(|(target, rows)| {
@@ -332,10 +334,10 @@ impl Unsaved {
         self.end_run()?;
         self.rehearsal = WriteBuilder::new();
         self.bindings =
-            self.bindings.iter().map(|(id, width)| (real_id(*id, first_id), *width)).collect();
+            self.bindings.iter().map(|(id, it)| (real_id(*id, first_id), *it)).collect();
         for (Target { table: drafted, op, .. }, rows) in std::mem::take(&mut self.drafted) {
             let table = catalog.get(real_id(drafted.id, first_id))?;
-            if table.columns != drafted.columns {
+            if (&table.columns, &table.design) != (&drafted.columns, &drafted.design) {
                 return Err(Code::RETRY.error(format!("\"{}\" has been altered", table.name)));
             }
             self.builder.push(table, op, &rows)?;

@@ -10,12 +10,12 @@ use tidemark_base::{Code, Epoch, Error, Result, env};
 use tidemark_catalog::access::Privilege;
 use tidemark_catalog::{Op, Relation, TransactionId};
 use tidemark_ingest::copy::Decoder;
-use tidemark_ingest::rows::{find_columns, widened};
+use tidemark_ingest::rows::{check, find_columns, widened};
 use tidemark_node::{Snapshot, check_bindings};
 use tidemark_query::Action;
 use tidemark_sql::batch::size_bytes;
-use tidemark_sql::keeps_key;
 use tidemark_sql::sqlparser::ast;
+use tidemark_sql::{Writer, keeps_key};
 use tidemark_storage::IDENTITY_COLUMNS;
 use tokio::time::{Instant, timeout};
 
@@ -109,6 +109,10 @@ impl Connection {
         Target { table: table.clone(), op, is_drafted, is_by_key: false }
     }
 
+    pub fn writer(&self) -> Writer {
+        self.shared.node.writer(self.settings.zone, &self.user.name)
+    }
+
     async fn push_to(&mut self, target: Target, rows: RecordBatch) -> Result<u64> {
         let count = rows.num_rows() as u64;
         if count == 0 {
@@ -126,7 +130,11 @@ impl Connection {
             .make_room(&self.shared, RESERVED_PER_BYTE * bytes + RESERVED_PER_ROW * rows.num_rows())
             .await;
         let is_small = bytes <= MAX_INLINE_BYTES;
-        let push = move || Ok((unsaved.push(target, rows), unsaved));
+        let writer = (!matches!(target.op, Op::Delete { .. })).then(|| self.writer());
+        let push = move || {
+            let checked = writer.map_or(Ok(()), |writer| check(&target.table, &rows, &writer));
+            Ok((checked.and_then(|()| unsaved.push(target, rows)), unsaved))
+        };
         let (pushed, mut unsaved) = if is_small { push() } else { offload(push).await }?;
         unsaved.park(&self.shared);
         self.transaction.unsaved = Some(unsaved);
@@ -253,7 +261,11 @@ impl Connection {
                 count += match snapshot.as_ref().filter(|_| is_correction && table.is_stream()) {
                     Some(snapshot) => self.correct(table, snapshot, batch).await?,
                     None => {
-                        let batch = if today.is_some() { widened(batch, table)? } else { batch };
+                        let batch = if today.is_some() {
+                            widened(batch, table, &self.writer())?
+                        } else {
+                            batch
+                        };
                         self.push_to(Target { is_by_key, ..self.target(table, op) }, batch).await?
                     }
                 };
@@ -280,6 +292,7 @@ impl Connection {
     async fn table_today(&self, old: &Relation, insert: &Statement) -> Result<Arc<Relation>> {
         let catalog = self.catalog().await?;
         let what = match catalog.get(old.id) {
+            Ok(table) if table.schema_version != old.schema_version => "has been altered",
             Ok(table) if table.columns == old.columns || on_conflict(insert).is_none() => {
                 return Ok(table.clone());
             }

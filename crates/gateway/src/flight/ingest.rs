@@ -77,10 +77,10 @@ async fn add(
         let batch = batch_of(schema, batch.columns().to_vec(), batch.num_rows())?;
         return call.connection().insert(table, batch).await;
     }
-    let (target, zone) = (table.clone(), call.connection().settings().zone);
+    let (target, writer) = (table.clone(), call.connection().writer());
     let is_ready = |(array, column): (&ArrayRef, &Column)| fits(array, column.data_type);
     let is_quick = batch.columns().iter().zip(&table.columns).all(is_ready);
-    let conform = move || conform(&normalize(&batch)?, &target, zone, earlier_rows);
+    let conform = move || conform(&normalize(&batch)?, &target, &writer, earlier_rows);
     match if is_quick { conform() } else { offload(conform).await } {
         Ok(rows) => call.connection().insert(table, rows).await,
         Err(error) => Err(call.connection().unless_outdated(error).await),

@@ -55,7 +55,13 @@ pub fn tables(command: CommandGetTables, catalog: &Catalog) -> Result<RecordBatc
     let mut rows = command.into_builder();
     for relation in catalog.live() {
         let kind = if relation.is_view() { VIEW } else { TABLE };
-        rows.append(CATALOG, SCHEMA, &relation.name, kind, &schema_of(&relation.columns))?;
+        rows.append(
+            CATALOG,
+            SCHEMA,
+            &relation.name,
+            kind,
+            &schema_of(&Vec::from_iter(relation.declared_columns().map(|it| it.1))),
+        )?;
     }
     rows.build()
 }

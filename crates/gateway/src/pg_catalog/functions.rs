@@ -146,8 +146,10 @@ impl Expander<'_> {
             // Pools call it, and no connection can have such a lock.
             ("pg_advisory_unlock_all", []) => "''::text".into(),
             ("pg_is_in_recovery", []) => "false".into(),
-            ("obj_description" | "col_description" | "shobj_description", [_, ..])
-            | ("pg_get_expr", [_, ..]) => "NULL::text".into(),
+            ("obj_description" | "col_description" | "shobj_description", [_, ..]) => {
+                "NULL::text".into()
+            }
+            ("pg_get_expr", [_, ..]) => "$1::text".into(),
             ("pg_relation_size" | "pg_table_size" | "pg_total_relation_size", [relation]) => {
                 relation_size().replace("$1", &self.constant_oid(relation)?)
             }

@@ -39,8 +39,7 @@ pub const TYPES: [(Type, &str, i16); 15] = [
 ];
 
 /// The catalogs of features that Tidemark does not have, and the columns that tools join them by.
-const EMPTY: [(&str, &str); 16] = [
-    ("pg_attrdef", "oid adrelid adnum adbin:text"),
+const EMPTY: [(&str, &str); 15] = [
     ("pg_collation", "oid collname:text collnamespace"),
     ("pg_description", "objoid classoid objsubid description:text"),
     ("pg_enum", "oid enumtypid enumsortorder enumlabel:text"),
@@ -119,6 +118,11 @@ impl Expander<'_> {
             "pg_type" => types(),
             "pg_class" => classes(catalog),
             "pg_attribute" => attributes(catalog),
+            "pg_attrdef" => {
+                "SELECT 0 AS oid, attrelid AS adrelid, attnum AS adnum, default_sql AS adbin \
+                 FROM pg_catalog.pg_tidemark_columns WHERE default_sql IS NOT NULL"
+                    .into()
+            }
             "pg_index" => indexes(catalog),
             "pg_constraint" => constraints(catalog),
             "table_constraints" => values(
@@ -191,7 +195,8 @@ fn attributes(catalog: &Catalog) -> String {
         [by_type(|it| it.0.into()), by_type(|it| it.1.into()), by_type(|it| it.2.into())];
     format!(
         "SELECT attrelid, attname, attnum, {of} AS atttypid, {size} AS attlen, \
-         {modifier} AS atttypmod, attnotnull, false AS attisdropped, false AS atthasdef, \
+         {modifier} AS atttypmod, attnotnull, false AS attisdropped, \
+         default_sql IS NOT NULL AS atthasdef, \
          '' AS attidentity, '' AS attgenerated, 'p' AS attstorage, '' AS attcompression, \
          -1 AS attstattarget, 0 AS attcollation, NULL::text AS attacl \
          FROM pg_catalog.pg_tidemark_columns"

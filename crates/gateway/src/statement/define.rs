@@ -4,18 +4,16 @@ use tidemark_base::{Code, Error, NodeId, Result};
 use tidemark_catalog::{Column, ColumnType, Kind, MAX_COLUMNS, Relation, Retention};
 use tidemark_ingest::rows::find_columns;
 use tidemark_node::{Setting, ViewOptions};
-use tidemark_sql::sqlparser::ast::{self, ColumnOption, TableConstraint};
-use tidemark_sql::{column_type, identifier, refusal};
 
-use super::lexer::{Lexer, Token};
+use super::columns::{Elements, elements, new_column};
+use super::lexer::Lexer;
 use super::{
-    Definition, Statement, column_list, planned, quote, relation_name, session, with_data,
+    Definition, Statement, alter, column_list, planned, quote, relation_name, session, with_data,
 };
 use crate::cold;
 use crate::value::{excerpt, parse_duration, parse_retention};
 
 pub const MAX_NAME_BYTES: usize = 63;
-const HIDDEN_COLUMNS: [&str; 3] = ["_region", "_position", "_ordinal"];
 
 /// What follows WITH.
 #[derive(Clone, Debug, Default)]
@@ -73,9 +71,9 @@ pub fn parse(lexer: &mut Lexer) -> Result<Option<Definition>> {
     } else if lexer.words("create or replace materialized view") {
         create_view(lexer, true)?
     } else if lexer.words("alter materialized view") {
-        alter_view(lexer)?
+        alter::parse(lexer, true)?
     } else if lexer.words("alter table") {
-        alter_table(lexer)?
+        alter::parse(lexer, false)?
     } else if lexer.words("drop table") {
         drop(lexer, false)?
     } else if lexer.words("drop materialized view") {
@@ -98,9 +96,9 @@ fn create_table(lexer: &mut Lexer) -> Result<Definition> {
     }
     let storage = storage(lexer)?;
     refuse_clause(lexer)?;
-    let (columns, primary_key) = columns_and_key(body)?;
+    let Elements { columns, primary_key, rules } = elements(body)?;
     let table = table_of(name, columns, primary_key, storage)?;
-    Ok(Definition::CreateTable { table: table.into(), if_not_exists })
+    Ok(Definition::CreateTable { table: table.into(), rules, if_not_exists })
 }
 
 fn table_of(
@@ -155,14 +153,6 @@ fn table_of(
     Ok(table)
 }
 
-fn new_column(name: String, data_type: ColumnType, earlier: &[Column]) -> Result<Column> {
-    if HIDDEN_COLUMNS.contains(&&*name) || earlier.iter().any(|column| column.name == name) {
-        let message = format!("column \"{name}\" is reserved or specified more than once");
-        return Err(Code::DUPLICATE_COLUMN.error(message));
-    }
-    Ok(Column::new(check_name(name)?, data_type, true))
-}
-
 fn refuse_clause(lexer: &mut Lexer) -> Result<()> {
     let clauses =
         ["as", "of", "partition", "inherits", "using", "on commit", "tablespace", "without oids"];
@@ -172,45 +162,6 @@ fn refuse_clause(lexer: &mut Lexer) -> Result<()> {
         }
         None => Ok(()),
     }
-}
-
-fn columns_and_key(body: &str) -> Result<(Vec<Column>, Option<Vec<String>>)> {
-    let ast::Statement::CreateTable(table) = *planned(&format!("CREATE TABLE t ({body})"))? else {
-        return Err(Error::internal("a table's definition parsed as another statement"));
-    };
-    let (mut columns, mut keys) = (Vec::<Column>::new(), Vec::new());
-    // One more than may be is enough to refuse them.
-    for definition in table.columns.iter().take(MAX_COLUMNS + 1) {
-        let data_type = column_type(&definition.data_type)?;
-        let mut column = new_column(identifier(&definition.name), data_type, &columns)?;
-        for option in &definition.options {
-            match &option.option {
-                ColumnOption::Null => {}
-                ColumnOption::NotNull => column.nullable = false,
-                ColumnOption::PrimaryKey(_) => keys.push(vec![column.name.clone()]),
-                ColumnOption::Default(value) if value.to_string() == "NULL" => {}
-                other => {
-                    let advice =
-                        "a column can be NOT NULL or a PRIMARY KEY, and its default is NULL";
-                    return Err(refusal(format!("the column constraint {other}"), advice));
-                }
-            }
-        }
-        columns.push(column);
-    }
-    for constraint in &table.constraints {
-        let refused = || Error::unsupported(format!("the table constraint {constraint}"));
-        let TableConstraint::PrimaryKey(key) = constraint else { return Err(refused()) };
-        let names = key.columns.iter().map(|part| match &part.column.expr {
-            ast::Expr::Identifier(name) => Ok(identifier(name)),
-            _ => Err(refused()),
-        });
-        keys.push(names.collect::<Result<_>>()?);
-    }
-    if keys.len() > 1 {
-        return Err(Code::INVALID_TABLE_DEFINITION.error("multiple primary keys are not allowed"));
-    }
-    Ok((columns, keys.pop()))
 }
 
 fn create_view(lexer: &mut Lexer, replaces: bool) -> Result<Definition> {
@@ -322,47 +273,6 @@ fn drop(lexer: &mut Lexer, are_views: bool) -> Result<Definition> {
     Ok(Definition::Drop { names, are_views, if_exists, cascade })
 }
 
-fn alter_table(lexer: &mut Lexer) -> Result<Definition> {
-    let other = || Error::unsupported("ALTER TABLE other than adding one column that may be NULL");
-    lexer.words("only");
-    let table = relation_name(lexer)?;
-    if lexer.words("accept") {
-        return Ok(Definition::Accept { name: table, is_view: false });
-    }
-    if !lexer.words("add") {
-        return Err(other());
-    }
-    lexer.words("column");
-    let if_not_exists = lexer.words("if not exists");
-    let mut ahead = *lexer;
-    while !ahead.is_at_end() {
-        match ahead.next() {
-            Token::Symbol(b'(') => ahead.enclosed().map(|_| ())?,
-            Token::Symbol(b',') => return Err(other()),
-            _ => {}
-        }
-    }
-    match columns_and_key(&format!("{}\n", lexer.take_rest()))? {
-        (mut columns, None) if columns.len() == 1 && columns[0].nullable => {
-            Ok(Definition::AddColumn { table, column: columns.remove(0), if_not_exists })
-        }
-        _ => Err(other()),
-    }
-}
-
-fn alter_view(lexer: &mut Lexer) -> Result<Definition> {
-    let name = relation_name(lexer)?;
-    if lexer.words("suspend") {
-        Ok(Definition::SuspendView(name))
-    } else if lexer.words("resume") {
-        Ok(Definition::ResumeView(name))
-    } else if lexer.words("accept") {
-        Ok(Definition::Accept { name, is_view: true })
-    } else {
-        Err(Error::unsupported("ALTER MATERIALIZED VIEW other than SUSPEND, RESUME and ACCEPT"))
-    }
-}
-
 /// There are no sequences, foreign keys or child tables, so the clauses about them change nothing.
 pub fn truncate(lexer: &mut Lexer) -> Result<Statement> {
     lexer.words("table");
@@ -439,6 +349,6 @@ pub fn check_name(name: String) -> Result<String> {
     Ok(name)
 }
 
-fn invalid(message: String) -> Error {
+pub fn invalid(message: String) -> Error {
     Code::INVALID_PARAMETER.error(message)
 }

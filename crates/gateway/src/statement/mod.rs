@@ -4,6 +4,8 @@
 //! grammars, several of them ours alone, and are read here, so that ingest never builds a tree.
 
 mod access;
+mod alter;
+mod columns;
 mod cursor;
 mod define;
 mod kafka;
@@ -21,6 +23,7 @@ use tidemark_sql::sqlparser::ast;
 use tidemark_sql::{MAX_SQL_BYTES, lexer, refusal};
 
 pub use access::AccessCommand;
+pub use alter::{Action, Alter};
 pub use define::TableAs;
 pub use lexer::quote;
 use lexer::{Lexer, Token};
@@ -100,6 +103,8 @@ pub enum Statement {
 pub enum Definition {
     CreateTable {
         table: Box<Relation>,
+        /// What gives it its defaults and checks.
+        rules: Vec<Action>,
         if_not_exists: bool,
     },
     CreateView {
@@ -126,6 +131,7 @@ pub enum Definition {
         column: Column,
         if_not_exists: bool,
     },
+    Alter(Alter),
     /// Lifts a fence.
     Accept {
         name: String,
@@ -207,7 +213,8 @@ impl Definition {
             Self::Drop { are_views: false, .. } => "DROP TABLE",
             Self::Drop { are_views: true, .. } => "DROP MATERIALIZED VIEW",
             Self::Truncate { .. } | Self::EndTruncation(_) => "TRUNCATE TABLE",
-            Self::AddColumn { .. } => "ALTER TABLE",
+            Self::Alter(Alter { is_view: true, .. }) => "ALTER MATERIALIZED VIEW",
+            Self::AddColumn { .. } | Self::Alter(_) => "ALTER TABLE",
             Self::Accept { is_view: false, .. } => "ALTER TABLE",
             Self::Accept { is_view: true, .. } => "ALTER MATERIALIZED VIEW",
             Self::SuspendView(_) | Self::ResumeView(_) => "ALTER MATERIALIZED VIEW",

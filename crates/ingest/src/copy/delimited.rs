@@ -270,9 +270,13 @@ impl<'a> Record<'a> {
 
     fn push(&self, target: &mut Target) -> Result<()> {
         self.check_count(target)?;
-        let null = self.options.null.as_bytes();
+        let (null, default) = (self.options.null.as_bytes(), self.options.default.as_ref());
         for (index, raw) in self.fields.iter().enumerate() {
             let (field, value) = (&mut target.fields[index], self.value(raw));
+            if default.is_some_and(|default| self.raw(raw) == default.as_bytes()) {
+                target.push_default(index)?;
+                continue;
+            }
             let is_null = match self.raw(raw) == null {
                 true => !field.force_not_null,
                 false => field.force_null && value == null,

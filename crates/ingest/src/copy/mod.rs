@@ -14,10 +14,11 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Column, Relation};
-use tidemark_sql::value::{ColumnReader, Zone};
+use tidemark_sql::Writer;
+use tidemark_sql::value::ColumnReader;
 
 use crate::records::in_column;
-use crate::rows::{complete, find_columns, may_omit};
+use crate::rows::{complete, find_columns, may_omit, with_defaults};
 use delimited::LineEnd;
 pub use encode::Encoder;
 pub use options::{Columns, Header, Layout, Options, is_utf8};
@@ -57,6 +58,7 @@ enum Progress {
 /// The columns that are being filled.
 struct Target {
     table: Arc<Relation>,
+    writer: Writer,
     /// In the order in which they are sent.
     fields: Vec<Field>,
     rows: usize,
@@ -73,6 +75,9 @@ struct Target {
 struct Field {
     reader: ColumnReader,
     column: usize,
+    is_required: bool,
+    /// The rows of the batch that are to have the default.
+    defaulted: Vec<usize>,
     force_null: bool,
     force_not_null: bool,
 }
@@ -83,7 +88,7 @@ impl Decoder {
         table: Arc<Relation>,
         names: &[String],
         options: Arc<Options>,
-        zone: Zone,
+        writer: Writer,
     ) -> Result<Self> {
         let columns = find_columns(&table, names)?;
         let sent = || columns.iter().map(|&column| &table.columns[column]);
@@ -91,14 +96,17 @@ impl Decoder {
         options.force_not_null.check(sent())?;
         let fields =
             columns.iter().zip(sent()).map(|(&column, Column { name, data_type, .. })| Field {
-                reader: ColumnReader::new(*data_type, zone),
+                reader: ColumnReader::new(*data_type, writer.zone),
                 column,
+                is_required: table.is_required(column),
+                defaulted: Vec::new(),
                 force_null: options.force_null.contains(name),
                 force_not_null: options.force_not_null.contains(name),
             });
         let target = Target {
             fields: fields.collect(),
             table,
+            writer,
             rows: 0,
             line: 1,
             has_lines: true,
@@ -230,10 +238,20 @@ impl Target {
     }
 
     fn push_null(&mut self, field: usize) -> Result<()> {
-        if !self.column(field).nullable {
+        if self.fields[field].is_required {
             return Err(self.null_violation(self.column(field)));
         }
         self.fields[field].reader.push_null();
+        Ok(())
+    }
+
+    fn push_default(&mut self, field: usize) -> Result<()> {
+        let Field { column, reader, defaulted, .. } = &mut self.fields[field];
+        if self.table.default_at(*column).is_none() {
+            return self.push_null(field);
+        }
+        reader.push_null();
+        defaulted.push(self.rows);
         Ok(())
     }
 
@@ -244,7 +262,7 @@ impl Target {
         }
         let is_sent = |index| self.fields.iter().any(|field| field.column == index);
         let mut columns = self.table.columns.iter().enumerate();
-        let required = columns.find(|&(index, column)| !may_omit(column) && !is_sent(index));
+        let required = columns.find(|&(index, _)| !may_omit(&self.table, index) && !is_sent(index));
         required.map_or(Ok(()), |(_, column)| Err(self.null_violation(column)))
     }
 
@@ -268,8 +286,12 @@ impl Target {
 
     fn finish(&mut self) -> Result<RecordBatch> {
         let rows = std::mem::take(&mut self.rows);
-        let sent = self.fields.iter_mut().map(|field| (field.column, field.reader.finish()));
-        let arrays = complete(&self.table, sent, rows)?;
+        let sent = self.fields.iter_mut().map(|Field { column, reader, defaulted, .. }| {
+            let (array, defaulted) = (reader.finish(), std::mem::take(defaulted));
+            Ok((*column, with_defaults((&self.table, *column), array, &defaulted, &self.writer)?))
+        });
+        let sent = sent.collect::<Result<Vec<_>>>()?;
+        let arrays = complete(&self.table, sent, rows, &self.writer)?;
         RecordBatch::try_new(self.table.schema(), arrays).map_err(Error::internal)
     }
 

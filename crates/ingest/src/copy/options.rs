@@ -10,6 +10,8 @@ pub struct Options {
     pub header: Header,
     pub delimiter: u8,
     pub null: String,
+    /// A field that stands for its column's default.
+    pub default: Option<String>,
     pub quote: u8,
     pub escape: u8,
     pub force_quote: Columns,
@@ -92,6 +94,7 @@ impl Options {
             header: Header::Absent,
             delimiter,
             null: null.into(),
+            default: None,
             quote: b'"',
             escape: 0,
             force_quote: Columns::NONE,
@@ -126,6 +129,9 @@ impl Options {
             "header" if is_delimited => self.header = parse_header(&value, is_input)?,
             "delimiter" if is_delimited => self.delimiter = value.byte(name)?,
             "null" if is_delimited => self.null = value.single(name)?.into(),
+            "default" if is_delimited && is_input => {
+                self.default = Some(value.single(name)?.into())
+            }
             "quote" if is_csv => self.quote = value.byte(name)?,
             "escape" if is_csv => self.escape = value.byte(name)?,
             "force_quote" if is_csv && !is_input => self.force_quote = value,
@@ -158,6 +164,10 @@ impl Options {
             |&byte: &u8| [delimiter, b'\n', b'\r'].contains(&byte) || is_csv && byte == self.quote;
         if null.iter().any(is_special) {
             return Err(invalid("COPY null cannot hold the delimiter, the quote or a line end"));
+        }
+        let default = self.default.as_ref().map(String::as_bytes);
+        if default.is_some_and(|it| it == null || it.iter().any(is_special)) {
+            return Err(invalid("COPY default cannot be the null, or hold what that cannot"));
         }
         Ok(())
     }

@@ -1,6 +1,7 @@
 use arrow::compute::concat_batches;
 use bytes::BytesMut;
 use tidemark_catalog::{ColumnType, Kind};
+use tidemark_sql::Zone;
 use tidemark_sql::lexer::Lexer;
 use tidemark_sql::value::ColumnWriter;
 
@@ -18,7 +19,12 @@ fn decoder(table: &Arc<Relation>, clause: &str) -> Result<Decoder> {
     let lexer = &mut Lexer::new(clause);
     let columns = if clause.starts_with('(') { lexer.group(Lexer::name)? } else { Vec::new() };
     lexer.expect_words("from")?;
-    Decoder::new(table.clone(), &columns, read_options(lexer, true)?, Zone::UTC)
+    Decoder::new(
+        table.clone(),
+        &columns,
+        read_options(lexer, true)?,
+        Writer::new(Default::default(), Zone::UTC, ""),
+    )
 }
 
 fn load_in_pieces(clause: &str, data: &[u8], piece_bytes: usize) -> Result<RecordBatch> {

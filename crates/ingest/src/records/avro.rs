@@ -70,7 +70,7 @@ fn restate_types(schema: &mut Value) {
 /// The records have one schema, and either all or none are tombstones.
 pub fn decode(
     reading: &Reading,
-    table: &Relation,
+    target @ (table, _): Target,
     schemas: &AvroSchemas,
     records: &[Record],
     out: &mut Decoded,
@@ -85,7 +85,7 @@ pub fn decode(
         }
     }
     let fields = StructArray::from(decoder.flush().map_err(malformed)?.expect("it has rows"));
-    let mut push = |op, row: &StructArray| out.push(table, op, columns(reading, table, op, row)?);
+    let mut push = |op, row: &StructArray| out.push(target, op, columns(reading, target, op, row)?);
     if records[0].is_tombstone {
         return push(Op::Remove, &fields);
     } else if !reading.is_debezium {
@@ -107,7 +107,7 @@ pub fn decode(
 
 fn columns(
     reading: &Reading,
-    table: &Relation,
+    (table, writer): Target,
     op: Op,
     rows: &StructArray,
 ) -> Result<Vec<ArrayRef>> {
@@ -125,7 +125,7 @@ fn columns(
     if sent.is_empty() {
         return Err(lacks_columns(table));
     }
-    rows::complete(table, sent, rows.len())
+    rows::complete(table, sent, rows.len(), writer)
 }
 
 fn as_column(

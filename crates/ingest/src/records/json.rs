@@ -3,8 +3,6 @@
 use std::borrow::Cow;
 use std::collections::HashMap;
 
-use arrow::array::{ArrayRef, BooleanArray};
-use arrow::compute::kernels::zip::zip;
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{ColumnType, Op, Relation};
 use tidemark_sql::value::{
@@ -39,7 +37,7 @@ struct Filling {
 
 pub fn decode(
     reading: &Reading,
-    table: &Relation,
+    (table, writer): Target,
     records: &[Record],
     out: &mut Decoded,
 ) -> Result<()> {
@@ -57,12 +55,17 @@ pub fn decode(
             out.rejects.push((index, error));
         }
     }
-    let defaults = rows::complete(table, [], rows.removes.len())?;
-    let arrays = rows.columns.into_iter().zip(defaults).map(|(own, default)| own.finish(default));
+    let arrays = rows.columns.into_iter().enumerate().map(|(index, mut own)| {
+        rows::with_defaults((table, index), own.reader.finish(), &own.absent, writer)
+    });
     let (arrays, mut first) = (arrays.collect::<Result<Vec<_>>>()?, 0);
     for run in rows.removes.chunk_by(bool::eq) {
         let op = if run[0] { Op::Remove } else { Op::Insert };
-        out.push(table, op, arrays.iter().map(|it| it.slice(first, run.len())).collect())?;
+        out.push(
+            (table, writer),
+            op,
+            arrays.iter().map(|it| it.slice(first, run.len())).collect(),
+        )?;
         first += run.len();
     }
     Ok(())
@@ -73,16 +76,6 @@ impl Filling {
         self.reader.truncate(count);
         self.absent.pop_if(|row| *row == count);
         self.count = count;
-    }
-
-    fn finish(mut self, defaults: ArrayRef) -> Result<ArrayRef> {
-        let given = self.reader.finish();
-        if self.absent.is_empty() || defaults.null_count() == defaults.len() {
-            return Ok(given);
-        }
-        let mut is_absent = vec![false; self.count];
-        self.absent.into_iter().for_each(|row| is_absent[row] = true);
-        zip(&BooleanArray::from(is_absent), &defaults, &given).map_err(Error::internal)
     }
 }
 

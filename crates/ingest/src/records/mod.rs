@@ -15,12 +15,14 @@ use arrow::array::{ArrayRef, RecordBatch, make_array, new_null_array};
 pub use arrow::datatypes::TimeUnit;
 use tidemark_base::{Code, Error, Result, env};
 use tidemark_catalog::{Column, Kind, Op, Relation};
-use tidemark_sql::Zone;
 use tidemark_sql::batch::size_bytes;
+use tidemark_sql::{Writer, Zone};
 use tidemark_storage::{MAX_ROW_BYTES, WriteBuilder};
 
 pub use self::avro::{AvroSchemas, schema_id};
 use crate::{copy, names, rows};
+
+type Target<'a> = (&'a Relation, &'a Writer);
 
 pub enum Format {
     Json,
@@ -81,7 +83,7 @@ impl Reading {
     /// `schemas` has those that the records name, if they are Avro.
     pub fn decode(
         &self,
-        table: &Arc<Relation>,
+        (table, writer): (&Arc<Relation>, &Writer),
         schemas: &AvroSchemas,
         records: &[Record],
     ) -> Result<Decoded> {
@@ -93,14 +95,14 @@ impl Reading {
         let decode = |records: &[Record]| {
             let mut decoded = Decoded::default();
             env::contain(|| match &self.format {
-                Format::Json => json::decode(self, table, records, &mut decoded),
-                Format::Avro => avro::decode(self, table, schemas, records, &mut decoded),
+                Format::Json => json::decode(self, (table, writer), records, &mut decoded),
+                Format::Avro => avro::decode(self, (table, writer), schemas, records, &mut decoded),
                 Format::Csv { options, columns } => {
                     let lines =
-                        copy::Decoder::new(table.clone(), columns, options.clone(), self.zone);
+                        copy::Decoder::new(table.clone(), columns, options.clone(), writer.clone());
                     let values = records.iter().map(|it| it.value());
                     let rows = lines?.decode_each(values, &mut decoded.rejects)?;
-                    decoded.push(table, Op::Insert, rows.columns().into())
+                    decoded.push((table, writer), Op::Insert, rows.columns().into())
                 }
             })?;
             if self.is_debezium {
@@ -152,7 +154,7 @@ impl Decoded {
     }
 
     /// Adds rows that have all the table's columns. Of those that are removed, only the key counts.
-    fn push(&mut self, table: &Relation, op: Op, mut arrays: Vec<ArrayRef>) -> Result<()> {
+    fn push(&mut self, (table, writer): Target, op: Op, mut arrays: Vec<ArrayRef>) -> Result<()> {
         for (_, array) in arrays.iter_mut().enumerate().filter(|it| !is_needed(table, op, it.0)) {
             let zeros = new_null_array(array.data_type(), array.len()).to_data().into_builder();
             *array = make_array(zeros.nulls(None).build().map_err(Error::internal)?);
@@ -160,7 +162,7 @@ impl Decoded {
         let rows = rows::unchecked(arrays)?;
         match op {
             Op::Remove => WriteBuilder::check(table, &rows)?,
-            _ => rows::check(table, &rows)?,
+            _ => rows::check(table, &rows, writer)?,
         }
         if size_bytes(&rows) > MAX_ROW_BYTES / 2 {
             return Err(Code::LIMIT_EXCEEDED.error("the row is too long"));
@@ -178,7 +180,12 @@ fn is_needed(table: &Relation, op: Op, column: usize) -> bool {
 
 /// The column that a record's field fills. Other fields are left out.
 fn column_for(table: &Relation, field: &str) -> Option<usize> {
-    names::find_alike(table.columns.iter().map(|column| &*column.name), field)
+    let (visible, former) = (table.visible(), &table.design.former_names);
+    let own = names::find_alike(visible.iter().map(|at| &*table.columns[*at].name), field);
+    own.map(|index| visible[index]).or_else(|| {
+        let index = names::find_alike(former.keys().map(String::as_str), field)?;
+        former.values().nth(index).map(|id| table.position_of_id(*id))
+    })
 }
 
 /// What a change event of this kind does, and which of its fields has the row.

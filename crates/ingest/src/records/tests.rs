@@ -36,7 +36,9 @@ fn check(reading: &Reading, schemas: &AvroSchemas, cases: &[(Record, &str)]) {
     });
     for some in (1..=cases.len()).flat_map(|count| cases.windows(count)) {
         let (records, expected): (Vec<_>, Vec<_>) = some.iter().copied().unzip();
-        let Decoded { runs, rejects } = reading.decode(&table, schemas, &records).unwrap();
+        let writer = Writer::new(Default::default(), reading.zone, "");
+        let Decoded { runs, rejects } =
+            reading.decode((&table, &writer), schemas, &records).unwrap();
         let mut found = Vec::new();
         for (op, rows) in runs {
             WriteBuilder::new().push(&table, op, &rows).unwrap();

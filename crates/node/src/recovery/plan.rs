@@ -146,7 +146,9 @@ fn tables(catalog: &Catalog) -> impl Iterator<Item = &Arc<Relation>> {
 /// The tables and views that have been created, widened, truncated or dropped between two catalogs.
 fn redefined(earlier: &Catalog, catalog: &Catalog) -> BTreeSet<String> {
     let shapes = |catalog: &Catalog| {
-        let shape = |it: &Arc<Relation>| (it.id, it.name.clone(), it.columns.len(), it.truncations);
+        let shape = |it: &Arc<Relation>| {
+            (it.id, it.name.clone(), (it.columns.len(), it.schema_version), it.truncations)
+        };
         BTreeSet::from_iter(catalog.live().map(shape))
     };
     (&shapes(earlier) ^ &shapes(catalog)).into_iter().map(|(_, name, ..)| name).collect()

@@ -1,6 +1,7 @@
 //! INSERT, UPDATE and DELETE, each as a query for the whole rows to write.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use datafusion::logical_expr::{Distinct, DistinctOn, Expr, JoinType, LogicalPlan};
@@ -24,8 +25,10 @@ const MAX_WRITTEN_NULLS: usize = 10_000;
 struct Targets {
     relation: Arc<Relation>,
     source: Source,
-    /// The old values, by column.
+    /// The old values as they are stored, by position.
     old: Vec<Expr>,
+    /// Those of the visible columns.
+    visible: Vec<Expr>,
     key: Vec<usize>,
     /// A stream's hidden columns, which stand in for a key.
     identity: Vec<(Output, Expr)>,
@@ -52,11 +55,7 @@ impl Binder<'_> {
         }
         let listed = column_indexes(&relation, &insert.columns, Code::DUPLICATE_COLUMN)?;
         let targets = |width: usize| {
-            let available = if listed.is_empty() {
-                (0..relation.columns.len()).collect()
-            } else {
-                listed.clone()
-            };
+            let available = if listed.is_empty() { relation.visible() } else { listed.clone() };
             match width {
                 _ if width > available.len() => {
                     Err(Code::SYNTAX_ERROR.error("INSERT has more expressions than target columns"))
@@ -67,13 +66,15 @@ impl Binder<'_> {
                 _ => Ok(available),
             }
         };
-        let nulls: Vec<_> =
-            relation.columns.iter().map(|column| null_of(column.data_type)).collect();
         let rows = match insert.source.as_deref().map(|query| (query, plain_values(query))) {
-            None => self.constant_rows(vec![nulls], outputs(&relation))?,
-            // An expression for each NULL would take far more than the statement has reserved.
+            None => {
+                let row = self.defaults(&relation, &[])?;
+                self.constant_rows(vec![row], outputs(&relation))?
+            }
+            // An expression for each default would take far more than the statement has reserved.
             Some((_, Some(values)))
-                if values.rows.len() * nulls.len().saturating_sub(values_width(values)?)
+                if values.rows.len()
+                    * relation.columns.len().saturating_sub(values_width(values)?)
                     > MAX_WRITTEN_NULLS =>
             {
                 let (targets, all) = (targets(values_width(values)?)?, outputs(&relation));
@@ -88,7 +89,8 @@ impl Binder<'_> {
                     )?);
                 }
                 let listed = targets.iter().map(|&index| all[index].clone()).collect();
-                let (source, mut row) = (self.constant_rows(rows, listed)?, nulls);
+                let (source, mut row) =
+                    (self.constant_rows(rows, listed)?, self.defaults(&relation, targets)?);
                 for (value, &index) in source.values().into_iter().zip(targets) {
                     row[index] = value.expr;
                 }
@@ -96,7 +98,10 @@ impl Binder<'_> {
             }
             Some((_, Some(values))) => {
                 let (targets, scope) = (targets(values_width(values)?)?, Scope::default());
-                let mut rows = vec![nulls; values.rows.len()];
+                let mut rows = vec![
+                    self.defaults(&relation, &targets[..values_width(values)?])?;
+                    values.rows.len()
+                ];
                 for (row, written) in rows.iter_mut().zip(&values.rows) {
                     let new =
                         self.assigned(written.iter(), &targets, &relation, scope.at("VALUES"))?;
@@ -105,16 +110,25 @@ impl Binder<'_> {
                 self.constant_rows(rows, outputs(&relation))?
             }
             Some((query, None)) => {
-                let (source, mut row) = (self.query(query)?, nulls);
-                for (value, index) in
-                    source.open_values().into_iter().zip(targets(source.outputs.len())?)
-                {
+                let source = self.query(query)?;
+                let targets = targets(source.outputs.len())?;
+                let mut row = self.defaults(&relation, &targets[..source.outputs.len()])?;
+                for (value, index) in source.open_values().into_iter().zip(targets) {
                     row[index] = self.assign(value, &relation.columns[index])?;
                 }
                 self.whole_rows(source.plan, &relation, row)?
             }
         };
         Ok((Action::Insert(relation), rows))
+    }
+
+    /// A row of defaults. Those of the `given` positions are not needed, and are NULL.
+    fn defaults(&mut self, table: &Relation, given: &[usize]) -> Result<Vec<Expr>> {
+        let value = |at: usize| match table.default_at(at).is_some() && !given.contains(&at) {
+            true => self.default_at(table, at),
+            false => Ok(null_of(table.columns[at].data_type)),
+        };
+        (0..table.columns.len()).map(value).collect()
     }
 
     pub(super) fn update(&mut self, update: &ast::Update) -> Result<(Action, Rows)> {
@@ -154,7 +168,9 @@ impl Binder<'_> {
                 }
             }
         }
-        let mut row = targets.old.clone();
+        let positions = targets.relation.visible();
+        let mut row = self.defaults(&targets.relation, &positions)?;
+        positions.into_iter().zip(&targets.visible).for_each(|(at, old)| row[at] = old.clone());
         let indexes = column_indexes(&targets.relation, &names, Code::SYNTAX_ERROR)?;
         let sets_key = indexes.iter().any(|index| targets.key.contains(index));
         refuse(&[(sets_key, "UPDATE of a primary-key column")])?;
@@ -191,15 +207,18 @@ impl Binder<'_> {
         };
         let table = self.table(name)?;
         let relation = writable(&table, name)?;
-        let rows = self.scan(&table, &relation.name)?;
-        let old = rows.values().into_iter().map(|value| value.expr).collect();
-        let hidden = rows.plan.schema().iter().skip(rows.outputs.len()).filter_map(|column| {
-            let (name, data_type) =
-                (column.1.name().clone(), ColumnType::holding(column.1.data_type())?);
-            Some((Output { name, data_type, untyped: None }, Expr::from(column)))
-        });
+        let (rows, old, copies) = self.scan_with_stored(&table, &relation)?;
+        let visible = rows.values().into_iter().map(|value| value.expr).collect();
+        let named = rows.plan.schema().fields().len() - copies;
+        let hidden =
+            rows.plan.schema().iter().take(named).skip(rows.outputs.len()).filter_map(|column| {
+                let (name, data_type) =
+                    (column.1.name().clone(), ColumnType::holding(column.1.data_type())?);
+                Some((Output { name, data_type, untyped: None }, Expr::from(column)))
+            });
         let identity = hidden.collect();
         let mut source = aliased(rows, Some(relation.name.clone()), alias.as_ref())?;
+        Rc::make_mut(&mut source.1.columns).truncate(named);
         if !others.is_empty() {
             let others = self.from(others)?;
             source = self.join(source, others, JoinType::Inner, &ast::JoinConstraint::None)?;
@@ -211,15 +230,36 @@ impl Binder<'_> {
             relation,
             source,
             old,
+            visible,
             key: table.primary_key().to_vec(),
             identity,
             joined: !others.is_empty(),
         })
     }
 
+    /// A table's rows, their stored values, and how many last columns the plan has only for those.
+    fn scan_with_stored(
+        &mut self,
+        table: &Table,
+        relation: &Relation,
+    ) -> Result<(Rows, Vec<Expr>, usize)> {
+        if relation.design.hidden.is_empty() {
+            let rows = self.scan(table, &relation.name)?;
+            let values = rows.values().into_iter().map(|value| value.expr).collect();
+            return Ok((rows, values, 0));
+        }
+        let (stored, width) = (self.scan_stored(table, &relation.name)?, relation.columns.len());
+        let copies = stored.values[..width].iter().map(|it| it.clone().alias(self.fresh_name("")));
+        let copies = copies.collect();
+        let rows = self.visible_rows((table, relation), stored, width, copies)?;
+        let mut columns = rows.plan.schema().columns();
+        let values = columns.drain(columns.len() - width..).map(Expr::Column).collect();
+        Ok((rows, values, width))
+    }
+
     /// A row that joins several others is changed once, by any one of them.
     fn once_each(&mut self, targets: Targets, new: Option<Vec<Expr>>) -> Result<Rows> {
-        let Targets { relation, source, old, mut key, identity, joined } = targets;
+        let Targets { relation, source, old, mut key, identity, joined, .. } = targets;
         let mut rows = match relation.is_stream() {
             false => self.whole_rows(source.0, &relation, new.unwrap_or(old))?,
             true => {
@@ -254,7 +294,7 @@ impl Binder<'_> {
         })
     }
 
-    /// The values for some columns of one row. No column has a default but NULL. All are bound
+    /// The values for some columns of one row. All are bound
     /// before a column gives its type to a parameter, which another of them may use too.
     fn assigned<'s>(
         &mut self,
@@ -264,11 +304,11 @@ impl Binder<'_> {
         at: Place,
     ) -> Result<Vec<Expr>> {
         let columns = indexes.iter().map(|&index| &relation.columns[index]);
-        let values = written.into_iter().zip(columns.clone()).map(|(sql, column)| match sql {
+        let values = written.into_iter().zip(indexes).map(|(sql, &index)| match sql {
             Sql::Identifier(word)
                 if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default") =>
             {
-                Ok(Typed::new(null_of(column.data_type), column.data_type))
+                Ok(Typed::new(self.default_at(relation, index)?, relation.columns[index].data_type))
             }
             sql => self.expr(sql, at),
         });
@@ -276,7 +316,7 @@ impl Binder<'_> {
         values.into_iter().zip(columns).map(|(value, column)| self.assign(value, column)).collect()
     }
 
-    fn assign(&mut self, value: Typed, column: &Column) -> Result<Expr> {
+    pub(super) fn assign(&mut self, value: Typed, column: &Column) -> Result<Expr> {
         self.check_deduced(&value, column.data_type)?;
         if value
             .data_type
@@ -310,12 +350,7 @@ fn column_indexes(
     let mut indexes = Vec::new();
     for name in names {
         let name = name_parts(name)?.join(".");
-        let index =
-            relation.columns.iter().position(|column| column.name == name).ok_or_else(|| {
-                let message =
-                    format!("column \"{name}\" of relation \"{}\" does not exist", relation.name);
-                Code::UNDEFINED_COLUMN.error(message)
-            })?;
+        let index = relation.position_of(&name)?;
         if indexes.contains(&index) {
             return Err(if_repeated.error(format!("column \"{name}\" specified more than once")));
         }
@@ -373,7 +408,7 @@ fn kept_columns(on: &ast::OnInsert, table: &Relation, key: &[usize]) -> Option<V
     else {
         return None;
     };
-    let place = |name: &ast::Ident| table.columns.iter().position(|it| it.name == identifier(name));
+    let place = |name: &ast::Ident| table.position_of(&identifier(name)).ok();
     let copied = |assignment: &ast::Assignment| match (&assignment.target, &assignment.value) {
         (ast::AssignmentTarget::ColumnName(name), Sql::CompoundIdentifier(value)) => {
             let ([name], [row, column]) = (&name.0[..], &value[..]) else { return None };
@@ -385,5 +420,6 @@ fn kept_columns(on: &ast::OnInsert, table: &Relation, key: &[usize]) -> Option<V
     let key: BTreeSet<_> = key.iter().copied().collect();
     let target: Option<BTreeSet<_>> = target.iter().map(place).collect();
     let copied: BTreeSet<_> = assignments.iter().map(copied).collect::<Option<_>>()?;
-    (target? == key).then(|| (0..table.columns.len()).filter(|it| !copied.contains(it)).collect())
+    (target? == key)
+        .then(|| table.visible().into_iter().filter(|it| !copied.contains(it)).collect())
 }

@@ -44,7 +44,7 @@ impl Binder<'_> {
 
     /// To DataFusion a `timestamptz` constant equals the `timestamp` of the same number, so it would
     /// take two aggregates, keys or CASEs for one. Of such a pair, the later is marked.
-    fn tell_times_apart(&mut self, expr: Expr) -> Result<Expr> {
+    pub(super) fn tell_times_apart(&mut self, expr: Expr) -> Result<Expr> {
         let mut mark = |part| match part {
             Expr::Literal(ScalarValue::TimestampMicrosecond(time, zone), None) => {
                 let first = *self.constant_times.entry(time).or_insert(zone.is_some());

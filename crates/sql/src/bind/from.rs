@@ -289,8 +289,9 @@ impl Binder<'_> {
             }
             let all = table.columns.len();
             let width = self.widths.get(&relation.id).map_or(all, |width| all.min(*width));
-            if table.stored_columns.is_some() || width < all {
-                return self.reshaped(table, width, hint);
+            if table.stored.is_some() || width < all || !relation.design.hidden.is_empty() {
+                let stored = self.scan_stored(table, hint)?;
+                return self.visible_rows((table, relation), stored, width, Vec::new());
             }
         }
         let plan = self.scan_source(table.source.clone(), hint, table.primary_key())?;

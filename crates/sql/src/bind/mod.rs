@@ -27,12 +27,14 @@ mod ordering;
 mod parameters;
 mod patterns;
 mod query;
+mod rules;
 mod scalar;
 mod scope;
 mod select;
 mod series;
 mod sets;
 mod stand_in;
+mod stored;
 mod subquery;
 mod sums;
 mod ties;
@@ -54,6 +56,7 @@ use tidemark_catalog::{Column, ColumnType, Kind, Relation};
 use self::coerce::Typed;
 pub use self::dml::keeps_key;
 pub use self::expr::column_name;
+pub use self::rules::Writer;
 use self::subquery::Enclosing;
 pub use self::subquery::{as_subquery, outer_references};
 use crate::parse::too_deep;
@@ -87,8 +90,8 @@ pub struct Table {
     pub columns: Vec<Column>,
     /// `None` for a system table.
     pub relation: Option<Arc<Relation>>,
-    /// If no epoch has the table as it is defined, the columns that its source has in their place.
-    pub stored_columns: Option<Vec<Column>>,
+    /// If no epoch has the table as it is defined, the definition that its source has.
+    pub stored: Option<Arc<Relation>>,
     /// If no epoch has the view, a query that gives its rows.
     pub query: Option<String>,
 }
@@ -99,7 +102,7 @@ impl Table {
     }
 
     pub fn system(source: Arc<dyn TableSource>, columns: Vec<Column>) -> Self {
-        Self { source, columns, relation: None, stored_columns: None, query: None }
+        Self { source, columns, relation: None, stored: None, query: None }
     }
 
     fn primary_key(&self) -> &[usize] {

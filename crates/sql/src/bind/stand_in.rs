@@ -1,41 +1,15 @@
 //! Reading a relation as a transaction has defined it, though no epoch has that definition yet.
 
-use datafusion::logical_expr::Expr;
 use datafusion::sql::sqlparser::ast::Statement;
 use tidemark_base::{Error, Result};
 use tidemark_catalog::Relation;
 
-use super::coerce::null_of;
 use super::declared::Modifier;
-use super::{Binder, Output, Rows, Table, projection};
+use super::{Binder, Output, Rows};
 use crate::Zone;
 use crate::types::Context;
 
 impl Binder<'_> {
-    /// The rows of a table whose source has other columns than its reader sees. Those that the source
-    /// lacks are NULL.
-    pub(super) fn reshaped(&mut self, table: &Table, width: usize, hint: &str) -> Result<Rows> {
-        let scan = self.scan_source(table.source.clone(), hint, table.primary_key())?;
-        let stored = table.stored_columns.as_ref().unwrap_or(&table.columns);
-        let (own, wanted) = (scan.schema().columns(), &table.columns[..width]);
-        let mut values = Vec::new();
-        for column in wanted {
-            values.push(match stored.iter().position(|it| it == column) {
-                Some(index) => Expr::Column(own[index].clone()),
-                None => {
-                    let name = self.fresh_name(&column.name);
-                    let key = table.primary_key().iter().map(|&index| own[index].clone());
-                    self.scans.insert(name.clone(), key.collect());
-                    null_of(column.data_type).alias(name)
-                }
-            });
-        }
-        values.extend(own[stored.len()..].iter().cloned().map(Expr::Column));
-        let plan = projection(scan, values)?;
-        (0..width).for_each(|index| self.note_modifier(&plan, index, Modifier::Declared));
-        Ok(Rows { plan, outputs: wanted.iter().map(Output::of).collect() })
-    }
-
     /// The rows that a view would be filled with. Its query sees nothing of the statement around it.
     pub(super) fn written_out(&mut self, view: &Relation, query: &str) -> Result<Rows> {
         let statements = crate::parse(query)?;

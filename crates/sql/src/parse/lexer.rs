@@ -53,6 +53,11 @@ impl<'a> Lexer<'a> {
         (length > 0).then(|| &start[..length])
     }
 
+    /// How much follows the last token, blanks and comments included.
+    pub fn unread_bytes(self) -> usize {
+        self.rest.len()
+    }
+
     pub fn peek(mut self) -> Token<'a> {
         self.next()
     }

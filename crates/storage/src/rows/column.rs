@@ -224,7 +224,9 @@ impl<'a> Encoded<'a> {
 
 /// Decodes the same column of several parts into one array.
 pub fn decode(columns: &[Encoded], data_type: ColumnType) -> Result<ArrayRef> {
-    if columns.iter().any(|column| column.data_type() != data_type) {
+    // A text's limit may have been raised since.
+    let fits = |own: ColumnType| own == data_type || own.is_text() && data_type.is_text();
+    if !columns.iter().all(|column| fits(column.data_type())) {
         return Err(malformed(format_args!("a column is not of type {data_type}")));
     }
     let all = Columns::new(columns, data_type.arrow());

@@ -57,5 +57,5 @@ fn read_object(
             other => source.set(place, other),
         }
     }
-    source.table.check_places(&places)
+    source.take_places(&places)
 }

@@ -308,13 +308,14 @@ impl Load<'_> {
 
     fn check(&self, print: &mut Fingerprint) -> anyhow::Result<Checked> {
         let mut chunks = Vec::new();
-        let findings = self.read(Pass::Checking, async |chunk| {
+        let findings = self.read(Pass::Checking, async |mut chunk| {
             self.add_rows(&chunk, print)?;
             chunks.push((chunk.data.len(), xxh3_128(&chunk.data)));
             self.session.client.batch_execute("BEGIN").await.map_err(explain)?;
-            if let Err(error) = self.copy(chunk.data.into()).await.map_err(explain) {
+            let lines = std::mem::take(&mut chunk.lines);
+            if let Err(error) = self.copy(chunk.into_copied().into()).await.map_err(explain) {
                 return Err(self
-                    .locate(&error.to_string(), &chunk.lines)
+                    .locate(&error.to_string(), &lines)
                     .map_or(error, anyhow::Error::msg));
             }
             self.session.client.batch_execute("ROLLBACK").await.map_err(explain)
@@ -357,7 +358,7 @@ impl Load<'_> {
         let (mut start, mut loaded, mut expired) = (0, 0, 0);
         self.read_checked(Pass::Loading, checked, async |chunk| {
             let lengths: Vec<_> = chunk.rows().map(<[u8]>::len).collect();
-            let (data, end) = (Bytes::from(chunk.data), start + lengths.len() as i64);
+            let (data, end) = (Bytes::from(chunk.into_copied()), start + lengths.len() as i64);
             if self.table.is_keyed {
                 // COPY is prepared first, and a pooler must leave it on one connection.
                 self.session.client.batch_execute("BEGIN").await.map_err(explain)?;

@@ -149,11 +149,23 @@ pub struct Chunk {
     spellings: Vec<u8>,
     /// Where those of them begin that have the word of `--null` between blanks.
     padded_words: Vec<usize>,
+    /// Where the cells begin that are to have their defaults. They count as NULL in a file's identity.
+    defaults: Vec<usize>,
 }
 
 impl Chunk {
     pub fn of(data: Vec<u8>) -> Self {
         Self { data, ..Self::default() }
+    }
+
+    /// The data as it is sent.
+    pub fn into_copied(mut self) -> Vec<u8> {
+        for start in self.defaults {
+            if let Some(letter) = self.data.get_mut(start + 1) {
+                *letter = b'D';
+            }
+        }
+        self.data
     }
 
     pub fn rows(&self) -> impl Iterator<Item = &[u8]> {
@@ -243,6 +255,8 @@ pub struct Source<'a> {
     cells: Vec<(Content, String)>,
     /// The [`two_ways`] of those cells, if the rows are compared with a stream's earlier ones.
     ways: Vec<Option<[String; 2]>>,
+    /// Whether each of them has a default, and is left out.
+    defaulted: Vec<bool>,
     is_compared: bool,
     unit: &'static str,
     /// Columns, each with what follows its cells and their [`two_ways`].
@@ -305,6 +319,7 @@ pub fn read(
         notes: Vec::new(),
         cells,
         ways: vec![None; table.columns.len()],
+        defaulted: vec![false; table.columns.len()],
         is_compared: !table.is_keyed && pass != Pass::Loading,
         unit: options.unit_of(path),
         local_times: (0..table.columns.len()).filter(zoned).filter_map(follow).collect(),
@@ -350,11 +365,20 @@ impl Source<'_> {
     /// Checks which columns a file's fields fill.
     pub fn take_header(&mut self, places: &[Option<usize>]) -> anyhow::Result<()> {
         let columns = self.table.columns.iter().enumerate();
-        let absent = columns.filter(|(index, _)| !places.contains(&Some(*index)));
+        let absent =
+            columns.filter(|(index, it)| !it.has_default && !places.contains(&Some(*index)));
         let absent: Vec<_> = absent.map(|(_, column)| column.name.as_str()).collect();
         if !absent.is_empty() {
             self.notes
                 .push(format!("these are not in the file, and so NULL: {}", absent.join(", ")));
+        }
+        self.take_places(places)
+    }
+
+    /// The same without a note, for the rows from now on.
+    pub fn take_places(&mut self, places: &[Option<usize>]) -> anyhow::Result<()> {
+        for (index, column) in self.table.columns.iter().enumerate() {
+            self.defaulted[index] = column.has_default && !places.contains(&Some(index));
         }
         self.table.check_places(places)
     }
@@ -404,14 +428,15 @@ impl Source<'_> {
             keys.add(self.cells.iter().map(|(_, cell)| cell.as_str()));
         }
         let data = &mut self.chunk.data;
-        for ((content, cell), ways, column) in
-            izip!(&mut self.cells, &mut self.ways, &self.table.columns)
+        for ((content, cell), ways, column, is_defaulted) in
+            izip!(&mut self.cells, &mut self.ways, &self.table.columns, &self.defaulted)
         {
             let (start, content, ways) = (data.len(), std::mem::take(content), ways.take());
             match content {
                 Content::Value => escape(cell, data),
                 Content::Null | Content::NullWord { .. } => data.extend(NULL),
             }
+            self.chunk.defaults.extend(is_defaulted.then_some(start));
             if content == (Content::NullWord { is_padded: true }) {
                 self.chunk.padded_words.push(start);
             }

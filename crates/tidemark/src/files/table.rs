@@ -25,6 +25,7 @@ pub struct Column {
     pub sql_type: String,
     pub is_required: bool,
     pub is_key: bool,
+    pub has_default: bool,
 }
 
 /// What matters of a column's type to how its values are spelled.
@@ -44,9 +45,10 @@ impl Table {
     pub async fn find(client: &Client, name: &str) -> anyhow::Result<Self> {
         let sql = "SELECT c.oid::bigint AS id, a.attname::text, a.atttypid::bigint, a.attnotnull, \
             c.relhasindex, a.atttypmod::int, a.attnum::int, k.conkey::text, \
-            (c.relfilenode - c.oid)::bigint AS truncations, format_type(a.atttypid, a.atttypmod) \
+            (c.relfilenode - c.oid)::bigint AS truncations, format_type(a.atttypid, a.atttypmod), \
+            a.atthasdef \
             FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid \
-            LEFT JOIN pg_catalog.pg_constraint k ON k.conrelid = c.oid \
+            LEFT JOIN pg_catalog.pg_constraint k ON k.conrelid = c.oid AND k.contype = 'p' \
             WHERE c.relname = $1 AND c.relkind = 'r' AND a.attnum > 0 ORDER BY a.attnum";
         let bare = name.strip_prefix("public.").unwrap_or(name);
         for name in [name.to_owned(), bare.to_owned(), bare.to_lowercase()] {
@@ -61,6 +63,7 @@ impl Table {
                     data_type: column_type(&of, row.get(5)),
                     sql_type: row.get(9),
                     is_required: row.get(3),
+                    has_default: row.get(10),
                     is_key: key
                         .split(['{', ',', '}'])
                         .any(|it| it.parse() == Ok(row.get::<_, i32>(6))),
@@ -94,7 +97,9 @@ impl Table {
     /// The statement that takes rows with all its columns.
     pub fn copy_statement(&self) -> String {
         let columns: Vec<_> = self.columns.iter().map(|column| quote(&column.name)).collect();
-        format!("COPY {} ({}) FROM STDIN", quote(&self.name), columns.join(", "))
+        let with =
+            if self.columns.iter().any(|it| it.has_default) { r" (DEFAULT '\D')" } else { "" };
+        format!("COPY {} ({}) FROM STDIN{with}", quote(&self.name), columns.join(", "))
     }
 
     pub fn column(&self, name: &str) -> Option<usize> {

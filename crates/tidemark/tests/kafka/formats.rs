@@ -159,3 +159,23 @@ async fn avro_follows_new_schemas_and_waits_for_a_registry_that_is_away() {
         ["the registry has no Avro schema 7"]
     );
 }
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_source_follows_its_table_and_obeys_defaults_and_checks() {
+    let _broker = BROKER.read().await;
+    let (cluster, topic) = (one_node().await, Topic::new(1).await);
+    let table = "CREATE TABLE t (id int, kwh smallint NOT NULL, junk text NOT NULL)";
+    run(&cluster, &[table, &topic.source("format = 'json'")]).await;
+    topic.send([topic.record(r#"{"id":1,"kwh":1,"junk":""}"#)]).await;
+    catch_up(&cluster).await;
+    let alter =
+        "ALTER TABLE t DROP junk, ALTER kwh TYPE int, ADD CHECK (kwh > 0), ADD n int DEFAULT 7";
+    run(&cluster, &[alter, "ALTER TABLE t RENAME id TO meter"]).await;
+    let values =
+        [r#"{"id":2,"kwh":99999}"#, r#"{"id":3,"kwh":0}"#, r#"{"meter":4,"kwh":1,"n":null}"#];
+    topic.send(values.map(|it| topic.record(it))).await;
+    catch_up(&cluster).await;
+    assert_eq!(answer(&cluster, "TABLE t ORDER BY 1").await, ["1 1 7", "2 99999 7", "4 1 NULL"]);
+    assert_eq!(answer(&cluster, "SELECT code FROM s_rejects").await, ["23514"]);
+}

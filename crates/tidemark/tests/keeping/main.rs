@@ -1,5 +1,6 @@
 //! What outlives a cluster or a release: backups, and the stored format.
 
+mod altering;
 mod archive;
 mod backups;
 mod buckets;

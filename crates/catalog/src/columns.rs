@@ -1,0 +1,164 @@
+//! The columns that SQL sees of a table, and what new rows must have in them.
+//!
+//! A stored column keeps its position, its Arrow type and whether it can be NULL for good, so no
+//! stored byte ever changes its meaning. A column is changed by hiding positions and adding new ones:
+//!
+//! | change | what is stored from then on |
+//! |---|---|
+//! | Drop | A filler, at the hidden position |
+//! | Another type, or NULL allowed | The same, and the values at a new position with a [`Fallback`] |
+//! | Add with a default | The values at a new position with a fallback |
+//!
+//! A column's *id* is its first position.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Code, Error, Result};
+
+use crate::{Column, ColumnType, Relation};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Design {
+    /// Positions.
+    pub hidden: BTreeSet<usize>,
+    /// By position. The next one is a hidden *marker*, which is NULL in the rows that were written
+    /// without these two, and true in all others.
+    pub fallbacks: BTreeMap<usize, Fallback>,
+    /// SQL, by column id. It is read in its writer's time zone.
+    pub defaults: BTreeMap<usize, String>,
+    /// The ids of the columns that are `NOT NULL`, though they are stored as if they were not.
+    pub required: BTreeSet<usize>,
+    pub checks: Vec<Check>,
+    /// Renamed columns' ids. A source's records may still have these names.
+    pub former_names: BTreeMap<String, usize>,
+}
+
+/// A column's value in the rows that were written without its position.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Fallback {
+    Position(usize),
+    /// As text.
+    Value(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Check {
+    pub name: String,
+    pub sql: String,
+    /// The zone in which that is read, unless it is UTC.
+    pub time_zone: Option<String>,
+    /// The id of the column that each name in it means.
+    pub columns: BTreeMap<String, usize>,
+    /// False if it was added `NOT VALID`, so that earlier rows may fail it.
+    pub is_valid: bool,
+}
+
+/// A source's columns as a view's query knows them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SeenColumns {
+    pub columns: Vec<Column>,
+    pub design: Design,
+}
+
+impl Design {
+    /// The id of the column that is, or was, at a position.
+    pub fn id_at(&self, mut position: usize) -> usize {
+        while let Some(Fallback::Position(earlier)) = self.fallbacks.get(&position) {
+            position = *earlier;
+        }
+        position
+    }
+}
+
+impl Relation {
+    /// The positions of the columns that SQL sees, in its order.
+    pub fn visible(&self) -> Vec<usize> {
+        let mut positions = Vec::from_iter(0..self.columns.len());
+        if !self.design.hidden.is_empty() {
+            positions.retain(|position| !self.design.hidden.contains(position));
+            positions.sort_by_key(|position| self.design.id_at(*position));
+        }
+        positions
+    }
+
+    /// The column at a visible position, as SQL sees it.
+    pub fn declared(&self, position: usize) -> Column {
+        Column { nullable: !self.is_required(position), ..self.columns[position].clone() }
+    }
+
+    /// All of those, each with its `attnum`.
+    pub fn declared_columns(&self) -> impl Iterator<Item = (i32, Column)> {
+        self.visible().into_iter().map(|at| (self.design.id_at(at) as i32 + 1, self.declared(at)))
+    }
+
+    /// The position of the visible column of this name, or `42703`.
+    pub fn position_of(&self, name: &str) -> Result<usize> {
+        let position = self.columns.iter().position(|column| column.name == name);
+        position.filter(|position| !self.design.hidden.contains(position)).ok_or_else(|| {
+            let message = format!("column \"{name}\" of relation \"{}\" does not exist", self.name);
+            Code::UNDEFINED_COLUMN.error(message)
+        })
+    }
+
+    /// The position that a column has now.
+    pub fn position_of_id(&self, id: usize) -> usize {
+        let mut later = self.design.fallbacks.keys().copied();
+        later.rfind(|position| self.design.id_at(*position) == id).unwrap_or(id)
+    }
+
+    /// Whether a new row must not have NULL at a position.
+    pub fn is_required(&self, position: usize) -> bool {
+        let Design { required, hidden, .. } = &*self.design;
+        !self.columns[position].nullable
+            || required.contains(&self.design.id_at(position)) && !hidden.contains(&position)
+    }
+
+    pub fn null_violation(&self, position: usize) -> Error {
+        Code::NOT_NULL_VIOLATION.error(format!(
+            "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
+            self.columns[position].name, self.name
+        ))
+    }
+
+    /// The SQL for what a new row has at a position that its writer leaves out, unless that is NULL.
+    pub fn default_at(&self, position: usize) -> Option<&str> {
+        use ColumnType::{Date, Timestamp, TimestampTz};
+        let (design, column) = (&*self.design, &self.columns[position]);
+        if !design.hidden.contains(&position) {
+            return design.defaults.get(&design.id_at(position)).map(String::as_str);
+        }
+        match column.data_type {
+            _ if position > 0 && design.fallbacks.contains_key(&(position - 1)) => Some("true"),
+            _ if column.nullable => None,
+            Date | Timestamp | TimestampTz => Some("'2000-01-01'"),
+            _ => Some("'0'"),
+        }
+    }
+}
+
+impl ColumnType {
+    /// Whether another type holds each value of this one exactly.
+    pub fn widens_to(self, other: Self) -> bool {
+        use ColumnType::*;
+        // Before and after the point.
+        let digits = |of| match of {
+            SmallInt => Some((5, 0)),
+            Int => Some((10, 0)),
+            BigInt => Some((19, 0)),
+            Numeric { precision, scale } => Some((i32::from(precision) - i32::from(scale), scale)),
+            _ => None,
+        };
+        match (self, other) {
+            (Text | Varchar { .. }, Text | Varchar { max_chars: None }) => true,
+            (Varchar { max_chars: Some(own) }, Varchar { max_chars: Some(wider) }) => own <= wider,
+            (SmallInt, Int) | (SmallInt | Int, BigInt | Double) | (Real, Double) => true,
+            (Date, Timestamp) => true,
+            (_, AnyNumeric) if digits(self).is_some() => true,
+            (_, Numeric { .. }) => {
+                digits(self).zip(digits(other)).is_some_and(|(a, b)| a.0 <= b.0 && a.1 <= b.1)
+            }
+            _ => self == other,
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! From a table's stored columns to the ones that SQL sees. `catalog`'s `columns` has the rules.
+
+use datafusion::logical_expr::{Case, Expr, LogicalPlan};
+use tidemark_base::Result;
+use tidemark_catalog::{Fallback, Relation};
+
+use super::coerce::null_of;
+use super::declared::Modifier;
+use super::{Binder, Output, Rows, Table, Typed, projection};
+
+/// A scan, with a value for each position of its table, and then a stream's hidden columns.
+pub(super) struct StoredRows {
+    pub(super) plan: LogicalPlan,
+    pub(super) values: Vec<Expr>,
+}
+
+impl Binder<'_> {
+    /// The positions that only the reader's transaction has are NULL.
+    pub(super) fn scan_stored(&mut self, table: &Table, hint: &str) -> Result<StoredRows> {
+        let plan = self.scan_source(table.source.clone(), hint, table.primary_key())?;
+        let own = Vec::from_iter(plan.schema().columns().into_iter().map(Expr::Column));
+        let both = table.relation.as_ref().zip(table.stored.as_ref());
+        let place = |at: usize| match both {
+            None => Some(at),
+            // Another connection may have added columns too.
+            Some((new, old)) if new.schema_version == old.schema_version => {
+                old.columns.iter().position(|column| *column == new.columns[at])
+            }
+            Some((_, old)) => (at < old.columns.len()).then_some(at),
+        };
+        let value = |at| {
+            place(at).map_or_else(|| null_of(table.columns[at].data_type), |it| own[it].clone())
+        };
+        let hidden = &own[both.map_or(table.columns.len(), |(_, old)| old.columns.len())..];
+        let values = (0..table.columns.len()).map(value).chain(hidden.iter().cloned());
+        Ok(StoredRows { values: values.collect(), plan })
+    }
+
+    /// The visible columns among a table's first `width` positions. The plan also has the `further` values.
+    pub(super) fn visible_rows(
+        &mut self,
+        (table, relation): (&Table, &Relation),
+        StoredRows { plan, values }: StoredRows,
+        width: usize,
+        further: Vec<Expr>,
+    ) -> Result<Rows> {
+        let (mut exprs, mut outputs) = (Vec::new(), Vec::new());
+        for position in relation.visible().into_iter().filter(|position| *position < width) {
+            let column = &relation.columns[position];
+            outputs.push(Output::of(column));
+            exprs.push(match self.value_at(relation, position, &values)? {
+                stored @ Expr::Column(_) => stored,
+                computed => {
+                    let name = self.fresh_name(&column.name);
+                    let key = table.primary_key().iter().filter_map(|&at| values[at].try_as_col());
+                    self.scans.insert(name.clone(), key.cloned().collect());
+                    computed.alias(name)
+                }
+            });
+        }
+        exprs.extend(values[relation.columns.len()..].iter().cloned().chain(further));
+        let plan = projection(plan, exprs)?;
+        let modifier = if relation.is_view() { Modifier::Unknown } else { Modifier::Declared };
+        (0..outputs.len()).for_each(|index| self.note_modifier(&plan, index, modifier));
+        Ok(Rows { plan, outputs })
+    }
+
+    fn value_at(&mut self, table: &Relation, position: usize, stored: &[Expr]) -> Result<Expr> {
+        let earlier = match table.design.fallbacks.get(&position) {
+            None => return Ok(stored[position].clone()),
+            Some(Fallback::Value(text)) => Typed::untyped(Some(text.clone())),
+            Some(&Fallback::Position(at)) => {
+                let value = self.nested(|binder| binder.value_at(table, at, stored))?;
+                Typed::new(value, table.columns[at].data_type)
+            }
+        };
+        let earlier = self.convert(earlier, table.columns[position].data_type)?;
+        let arm = (stored[position + 1].clone().is_null().into(), earlier.into());
+        let case = Case::new(None, vec![arm], Some(stored[position].clone().into()));
+        self.tell_times_apart(Expr::Case(case))
+    }
+}
