@@ -196,6 +196,7 @@ const PARTIAL: &[&str] = &[
     "asin",
     "character",
     "div",
+    "from_char",
     "ln",
     "log",
     "log10",

@@ -338,7 +338,10 @@ impl Binder<'_> {
             ("date", [value]) => {
                 Ok(Some(Typed::new(self.cast(value.clone(), Date, Context::Explicit)?, Date)))
             }
-            ("to_timestamp", [_, _]) => Err(Error::unsupported("to_timestamp with a format")),
+            ("to_timestamp", [_, _]) => {
+                self.ours(Kernel::FromChar(self.zone), args, &[Text, Text], TimestampTz)
+            }
+            ("to_date", _) => self.ours(Kernel::FromChar(Zone::UTC), args, &[Text, Text], Date),
             ("to_timestamp", _) => self.ours(
                 self.kernel_of_format(Kernel::FromUnixSeconds),
                 args,

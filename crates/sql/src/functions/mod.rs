@@ -188,6 +188,8 @@ pub(crate) enum Kernel {
     NearestMath(Math),
     NearestPower,
     NearestAtan2,
+    /// A date or a time, from a text and its template.
+    FromChar(Zone),
 }
 
 impl Function {
@@ -275,6 +277,7 @@ impl Function {
             Kernel::IntervalRank => interval::rank(&args.array(0)?, returns),
             Kernel::IntervalOfRank => interval::of_rank(&args.array(0)?),
             Kernel::ToChar(zone) => to_char::to_char(args, zone, false),
+            Kernel::FromChar(zone) => to_char::from_char(args, zone, returns),
             Kernel::FractionalPart(unit, zone) => {
                 time::fractional_part(&args.array(0)?, unit, zone)
             }

@@ -49,6 +49,7 @@ impl Kernel {
             Kernel::IntervalRank => "interval_rank",
             Kernel::IntervalOfRank => "interval_of_rank",
             Kernel::ToChar(_) => "to_char",
+            Kernel::FromChar(_) => "from_char",
             Kernel::Age => "age",
             Kernel::WidthBucket => "width_bucket",
             Kernel::InitCap => "initcap",

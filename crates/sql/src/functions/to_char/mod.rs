@@ -1,16 +1,18 @@
-//! `to_char`: times and numbers as text, by a constant template.
+//! `to_char`: times and numbers as text, by a constant template. `read` goes the other way.
 
 mod number;
+mod read;
 mod time;
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringArray};
-use arrow::datatypes::{DataType, Float32Type, Float64Type, TimestampMicrosecondType};
+use arrow::datatypes::{DataType, Date32Type, Float32Type, Float64Type, TimestampMicrosecondType};
 use tidemark_base::{Code, Error, Result};
+use tidemark_catalog::ColumnType;
 
-use super::Args;
 use super::any_numeric::number_at;
+use super::{Args, finish_as};
 use crate::Zone;
 
 /// The value is a timestamp, a numeric or a float.
@@ -40,6 +42,33 @@ pub(super) fn to_char(args: &Args, zone: Zone, format_1: bool) -> Result<ArrayRe
             _ => return Ok(number_at(&values, row)?.map(|it| template.show_exact(&it))),
         };
         Ok(Some(template.show_float(value, digits as usize, format_1)))
+    })
+}
+
+/// `to_date` or `to_timestamp`, whose template may differ from row to row.
+pub(super) fn from_char(args: &Args, zone: Zone, returns: ColumnType) -> Result<ArrayRef> {
+    let constant =
+        args.constant(1).and_then(|it| it.try_as_str()?).map(read::Reader::new).transpose()?;
+    let texts = args.array(0)?;
+    let nulls = [
+        texts.logical_nulls(),
+        if constant.is_some() { None } else { args.array(1)?.logical_nulls() },
+    ];
+    let read = |row| {
+        let text = texts.as_string::<i32>().value(row);
+        match &constant {
+            Some(reader) => reader.read(text),
+            None => read::Reader::new(args.text(1, row).unwrap_or_default())?.read(text),
+        }
+    };
+    Ok(match returns {
+        ColumnType::Date => {
+            finish_as(args.build::<Date32Type>(&nulls, |row| Ok(read(row)?.local()?.0))?, returns)
+        }
+        _ => finish_as(
+            args.build::<TimestampMicrosecondType>(&nulls, |row| read(row)?.instant(zone))?,
+            returns,
+        ),
     })
 }
 

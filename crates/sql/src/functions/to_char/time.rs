@@ -3,6 +3,7 @@
 use chrono::{Datelike, NaiveDateTime, Timelike};
 use tidemark_base::Result;
 
+use super::read::is_separator;
 use super::{take_literal, take_pattern, unsupported};
 use crate::Zone;
 use crate::functions::time::calendar;
@@ -18,19 +19,21 @@ const JULIAN_ORIGIN: i32 = 1_721_425;
 /// The length of the longest name of a month or a day.
 const NAME_WIDTH: usize = 9;
 
-pub(super) struct Template(Vec<Part>);
+pub(super) struct Template(pub Vec<Part>);
 
-enum Part {
+pub(super) enum Part {
+    /// A blank or a mark, outside quotes.
+    Separator(String),
     Literal(String),
     Field(Field),
 }
 
-struct Field {
-    pattern: &'static str,
+pub(super) struct Field {
+    pub pattern: &'static str,
     is_lower: bool,
-    is_padded: bool,
+    pub is_padded: bool,
     /// Whether the suffix of an ordinal, if it has one, is in lower case.
-    ordinal: Option<bool>,
+    pub ordinal: Option<bool>,
 }
 
 enum Value {
@@ -49,7 +52,9 @@ impl Template {
             let prefix = take_pattern(&mut rest, "FM TM");
             let written = rest;
             let Some(pattern) = take_pattern(&mut rest, PATTERNS) else {
-                parts.push(Part::Literal(take_literal(&mut rest)));
+                let is_separator = rest.starts_with(|it| it != '"' && is_separator(it));
+                let text = take_literal(&mut rest);
+                parts.push(if is_separator { Part::Separator(text) } else { Part::Literal(text) });
                 continue;
             };
             if NOT_BUILT.contains(&pattern) {
@@ -70,7 +75,7 @@ impl Template {
         let time = calendar(zone.unwrap_or(Zone::UTC).to_local(micros)?)?;
         let instant = zone.map(|zone| (zone, micros.div_euclid(MICROS_PER_SECOND)));
         let texts = self.0.iter().map(|part| match part {
-            Part::Literal(text) => text.clone(),
+            Part::Separator(text) | Part::Literal(text) => text.clone(),
             Part::Field(field) => field.show(field.value(time, instant)),
         });
         Ok(texts.collect())
