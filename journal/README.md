@@ -93,6 +93,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [one-commit](one-commit.md) | A transaction commits once, and its name covers all of it |
 | [one-epoch](one-epoch.md) | One epoch for a transaction, and OIDs that last |
 | [drivers](drivers.md) | Definitions in transaction blocks, and the cost of a batch |
+| [schemas-and-plain-views](schemas-and-plain-views.md) | One text for a name, views that epochs never meet, and temporary tables |
 | [encryption](encryption.md) | TLS without certificates to manage |
 | [roles](roles.md) | When a `REVOKE` holds on every node |
 | [console](console.md) | One endpoint, and it is SQL |

@@ -52,6 +52,7 @@ impl Catalog {
             }
             if new.columns != old.columns {
                 self.check_sources_follow(&old, &new)?;
+                self.check_plain_readers(&new)?;
                 self.keep_readers_bound(&old, &new, &readers)?;
             }
             if new.retention != old.retention {

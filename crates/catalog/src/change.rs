@@ -68,6 +68,8 @@ pub enum Change {
     Cold(crate::ColdChange),
     /// Only as part of a transaction.
     Alter(Alterations),
+    /// Gives a plain view another query.
+    ReplacePlain(RelationId, Relation),
 }
 
 impl Change {
@@ -119,6 +121,7 @@ impl Catalog {
                     _ => next.replace(view, forgets_expired, expired)?,
                 }
             }
+            Change::ReplacePlain(id, view) => next.replace_plain(id, view)?,
             Change::Drop { ids, cascade } => next.drop_all(&ids, cascade)?,
             Change::Cancel(view) if self.is_pending(view) => next.withdraw(view),
             Change::Cancel(_) => {}
@@ -235,7 +238,7 @@ impl Catalog {
     ) -> RelationId {
         self.last_relation = self.last_relation.next();
         relation.id = self.last_relation;
-        if relation.is_view() {
+        if relation.is_materialized() {
             self.unfilled.insert(relation.id, Purpose::Create { statement, replaces });
         }
         self.relations.insert(relation.id, Arc::new(relation));
@@ -244,6 +247,7 @@ impl Catalog {
 
     pub(crate) fn check_sources(&self, view: &Relation) -> Result<()> {
         self.check_versions(&view.source_versions)?;
+        self.check_referents(view)?;
         view.sources().into_iter().try_for_each(|source| self.check_unfenced(source))?;
         view.sources().into_iter().try_for_each(|source| self.check_source(source))
     }
@@ -264,7 +268,7 @@ impl Catalog {
             self.get(id)?;
         }
         self.drop_sources_of(ids, cascade)?;
-        let doomed = self.with_dependents(ids.iter().copied().collect());
+        let doomed = self.with_all_dependents(ids.iter().copied().collect());
         // A replacement goes with the view that it was to replace.
         let is_named = |id: &RelationId| {
             let old = self.unfilled.get(id).and_then(Purpose::replaces);
@@ -272,10 +276,12 @@ impl Catalog {
         };
         if let Some(view) = doomed.iter().find(|id| !cascade && !is_named(id)) {
             let view = &self.relations[view];
-            let source = view.sources().into_iter().find(|source| doomed.contains(source));
+            let source = view.needs().into_iter().find(|source| doomed.contains(source));
             return Err(Code::DEPENDENT_OBJECTS.error(format!(
-                "cannot drop {} because materialized view {} depends on it; use CASCADE to drop that too",
-                self.relations[&source.unwrap_or(view.id)].name, view.name
+                "cannot drop {} because {} {} depends on it; use CASCADE to drop that too",
+                self.relations[&source.unwrap_or(view.id)].name,
+                view.sort().name(),
+                view.name
             )));
         }
         let replacements: Vec<_> =
@@ -295,7 +301,7 @@ impl Catalog {
     pub(crate) fn withdraw(&mut self, view: RelationId) {
         let Some(statement) = self.unfilled.get(&view).and_then(Purpose::statement) else { return };
         let created = self.unfilled.iter().filter(|(_, it)| it.statement() == Some(statement));
-        let created = self.with_dependents(created.map(|(id, _)| *id).collect());
+        let created = self.with_all_dependents(created.map(|(id, _)| *id).collect());
         created.into_iter().for_each(|id| self.remove(id));
     }
 

@@ -92,6 +92,15 @@ impl Relation {
         self.visible().into_iter().map(|at| (self.design.id_at(at) as i32 + 1, self.declared(at)))
     }
 
+    pub(crate) fn attnum_of(&self, name: &str) -> Result<i32> {
+        Ok(self.design.id_at(self.position_of(name)?) as i32 + 1)
+    }
+
+    pub(crate) fn has_attnum(&self, attnum: i32) -> bool {
+        let position = self.position_of_id(attnum as usize - 1);
+        position < self.columns.len() && !self.design.hidden.contains(&position)
+    }
+
     /// The position of the visible column of this name, or `42703`.
     pub fn position_of(&self, name: &str) -> Result<usize> {
         let position = self.columns.iter().position(|column| column.name == name);

@@ -231,6 +231,7 @@ impl Catalog {
                         self.renewals.get(&old).is_some_and(|it| it.statement == statement);
                     let why = self.stopped.remove(&old).filter(|_| is_renewal || view != statement);
                     stopped.extend(why.map(|why| (view, why)));
+                    self.hand_over(old, view);
                     self.remove(old);
                 }
                 _ => {}

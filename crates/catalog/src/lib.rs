@@ -16,6 +16,8 @@ mod holding;
 mod inheriting;
 mod lapsing;
 mod merging;
+pub mod names;
+mod plain_views;
 mod quarantine;
 mod recovering;
 mod replacing;
@@ -52,6 +54,7 @@ pub use former_retentions::FormerRetention;
 pub use history::{Emptying, Expired, Loss};
 pub use holding::is_of_a_row;
 pub use lapsing::Holders;
+pub use plain_views::Referent;
 pub use restoring::Origin;
 pub use retention::Retention;
 pub use sources::{KafkaOptions, Offsets, Source, SourceChange};
@@ -114,12 +117,19 @@ pub struct Catalog {
     pub sources: BTreeMap<RelationId, Arc<Source>>,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub cold: ColdSettings,
+    /// In a gateway's copy, that of the connection which uses it.
+    #[serde(skip)]
+    pub search_path: names::SearchPath,
+    /// In a copy that is [for one view](Self::as_seen_by), that view's own.
+    #[serde(skip)]
+    pub inlined: BTreeMap<String, Arc<Relation>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Relation {
     /// Assigned when the relation is created.
     pub id: RelationId,
+    /// Its [full name](names).
     pub name: String,
     /// As they are stored. SQL sees only [some](columns).
     pub columns: Vec<Column>,
@@ -186,6 +196,9 @@ pub struct Relation {
     /// Of a view: those of its sources whose columns have been altered since.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub seen_columns: BTreeMap<RelationId, Arc<SeenColumns>>,
+    /// Of a materialized view: the [plain views](plain_views) that names in its query meant.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub inlined: BTreeMap<String, Arc<Relation>>,
 }
 
 /// What a stream's last `TRUNCATE` removed.
@@ -205,6 +218,26 @@ pub enum Kind {
     Keyed { primary_key: Vec<usize> },
     /// A materialized view, with what each name in its query meant when it was created.
     View { query: String, sources: BTreeMap<String, RelationId> },
+    /// A view that [stores nothing](plain_views), likewise.
+    Plain { query: String, referents: BTreeMap<String, Referent> },
+}
+
+/// What statements call a relation.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Sort {
+    Table,
+    View,
+    MaterializedView,
+}
+
+impl Sort {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Table => "table",
+            Self::View => "view",
+            Self::MaterializedView => "materialized view",
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -236,6 +269,7 @@ impl Catalog {
         let mut named = self.defined().filter(|relation| relation.name == name);
         named.find(|relation| !self.is_pending(relation.id)).ok_or_else(|| {
             let yet = self.find_pending(name).map_or("", |_| " yet; it is being filled");
+            let name = names::shown(name);
             Code::UNDEFINED_TABLE.error(format!("relation \"{name}\" does not exist{yet}"))
         })
     }
@@ -263,7 +297,11 @@ impl Catalog {
             source.columns.truncate(view.source_widths.get(&id).copied().unwrap_or(usize::MAX));
             (id, Arc::new(source))
         };
-        Self { relations: view.sources().into_iter().map(narrowed).collect(), ..Self::default() }
+        Self {
+            relations: view.sources().into_iter().map(narrowed).collect(),
+            inlined: view.inlined.clone(),
+            ..Self::default()
+        }
     }
 
     /// Whether a relation is gone for good, as opposed to live or not yet created.
@@ -305,6 +343,7 @@ impl Relation {
             fence: None,
             clock: RetentionClock::Running,
             oid_id: None,
+            inlined: BTreeMap::new(),
             former_retentions: Vec::new(),
             cold_after: None,
             schema_version: 0,
@@ -333,8 +372,29 @@ impl Relation {
         if let Kind::Stream { shard_by } = self.kind { shard_by } else { None }
     }
 
+    pub fn sort(&self) -> Sort {
+        match self.kind {
+            Kind::Stream { .. } | Kind::Keyed { .. } => Sort::Table,
+            Kind::Plain { .. } => Sort::View,
+            Kind::View { .. } => Sort::MaterializedView,
+        }
+    }
+
+    /// Whether it is one, materialized or not.
     pub fn is_view(&self) -> bool {
-        matches!(self.kind, Kind::View { .. })
+        self.sort() != Sort::Table
+    }
+
+    pub fn is_materialized(&self) -> bool {
+        self.sort() == Sort::MaterializedView
+    }
+
+    /// A view's query, as it was written.
+    pub fn query(&self) -> Option<&str> {
+        match &self.kind {
+            Kind::View { query, .. } | Kind::Plain { query, .. } => Some(query),
+            _ => None,
+        }
     }
 
     pub(crate) fn rename_sources(&mut self, successors: &BTreeMap<RelationId, RelationId>) {
@@ -350,7 +410,10 @@ impl Relation {
     /// The relations that a view's query names. A table has none.
     pub fn sources(&self) -> Vec<RelationId> {
         match &self.kind {
-            Kind::View { sources, .. } => sources.values().copied().collect(),
+            Kind::View { sources, .. } => {
+                let mut seen = BTreeSet::new();
+                sources.values().copied().filter(|id| seen.insert(*id)).collect()
+            }
             _ => Vec::new(),
         }
     }

@@ -51,7 +51,7 @@ impl Catalog {
         expired: &Expired,
     ) -> Result<()> {
         let Ok(old) = self.find(&view.name).cloned() else { return self.create(view) };
-        if !old.is_view() {
+        if !old.is_materialized() {
             let message = format!("\"{}\" is not a materialized view", old.name);
             return Err(Code::WRONG_OBJECT_TYPE.error(message));
         }
@@ -140,6 +140,8 @@ impl Catalog {
             return Err(Code::INVALID_TABLE_DEFINITION.error(message));
         }
         self.check_sources(new)?;
+        let kept = old.columns.iter().zip(&new.columns).take_while(|(a, b)| a == b).count();
+        self.check_plain_readers(&Relation { columns: old.columns[..kept].into(), ..old.clone() })?;
         self.check_settled(affected)?;
         match affected.iter().find(|id| **id != old.id).filter(|_| old.columns != new.columns) {
             Some(reader) => Err(Code::DEPENDENT_OBJECTS.error(format!(

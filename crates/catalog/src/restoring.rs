@@ -84,6 +84,7 @@ impl Catalog {
             kept.rebuild_after_restore(view);
         }
         self.unfilled.keys().for_each(|view| kept.withdraw(*view));
+        self.live().filter(|it| it.temporary_schema().is_some()).for_each(|it| kept.remove(it.id));
         for relation in kept.relations.values_mut() {
             Arc::make_mut(relation).truncated = None;
         }

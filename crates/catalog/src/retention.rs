@@ -81,6 +81,33 @@ impl Retention {
         Duration::from_secs(self.secs).saturating_add(Duration::from_nanos(self.nanos.into()))
     }
 
+    /// An interval that gives this retention, unless that is [for ever](Self::FOREVER).
+    pub fn interval(self) -> Option<String> {
+        let Margin { for_months, follows_clocks, .. } = self.margin.unwrap_or_default();
+        let days = (self.secs < u64::MAX).then_some(if follows_clocks {
+            self.secs / DAY.as_secs()
+        } else {
+            0
+        })?;
+        let most = if for_months.is_zero() { 0 } else { days / 30 };
+        let months = (0..=most)
+            .rev()
+            .take(120)
+            .find(|it| margin_for_months(*it as i64) == for_months)
+            .unwrap_or(most);
+        let rest = self.secs - days * DAY.as_secs();
+        let parts = [
+            (months, "months"),
+            (days - 30 * months, "days"),
+            (rest / 3600, "hours"),
+            (rest % 3600, "seconds"),
+            (u64::from(self.nanos) / 1000, "microseconds"),
+        ];
+        let parts =
+            parts.iter().filter(|it| it.0 > 0).map(|(count, unit)| format!("{count} {unit}"));
+        Some(parts.collect::<Vec<_>>().join(" "))
+    }
+
     /// How long a new row is kept.
     pub fn length(self) -> Duration {
         let Margin { for_months, for_zone, .. } = self.margin.unwrap_or_default();

@@ -96,7 +96,8 @@ impl Relation {
 impl Catalog {
     /// The views that an earlier release defined, and no planner of this one has looked at.
     pub fn unreviewed(&self) -> impl Iterator<Item = &Arc<Relation>> {
-        let old = self.defined().filter(|it| it.is_view() && it.awaits_review(FORMAT_VERSION));
+        let old =
+            self.defined().filter(|it| it.is_materialized() && it.awaits_review(FORMAT_VERSION));
         old.filter(|it| !self.is_pending(it.id))
     }
 

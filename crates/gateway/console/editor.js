@@ -2,7 +2,7 @@
 
 import { card, fill, h } from "./dom.js";
 import { counted, duration } from "./format.js";
-import { events, newName, poll, quoted, result, select, send } from "./session.js";
+import { events, fullName, newName, poll, relation, result, select, send } from "./session.js";
 import { resultTable, table } from "./table.js";
 
 const MAX_ROWS = 1000;
@@ -126,11 +126,11 @@ async function cancel(own) {
   }
 }
 
-/** Adds a query of the relation below what is there, selected. @param {string} name */
+/** Adds a query of the relation below what is there, selected. @param {string} name As SQL. */
 function suggest(name) {
   const end = text.value.length;
   const before = text.value.trim() ? (text.value.trimEnd().endsWith(";") ? "\n" : ";\n") : "";
-  text.value += `${before}SELECT * FROM ${quoted(name)} LIMIT 100`;
+  text.value += `${before}SELECT * FROM ${name} LIMIT 100`;
   text.focus();
   text.setSelectionRange(end + before.length, text.value.length);
 }
@@ -143,11 +143,13 @@ export function editorPage(signal) {
     {
       name: "Name",
       value: ({ name }) => name,
-      cell: ({ name }) => h("button", { class: "link", click: () => suggest(name) }, name),
+      cell: ({ name }) =>
+        h("button", { class: "link", click: () => relation(name, signal).then(suggest) }, name),
     },
   ];
   const relations = table(columns, { empty: "There are no tables yet.", pageRows: 200 });
-  const sql = "SELECT table_name, table_type FROM information_schema.tables ORDER BY 1";
+  const sql = `SELECT ${fullName("table_schema", "table_name")}, table_type
+    FROM information_schema.tables ORDER BY 1`;
   const list = async () =>
     relations.show(await select(sql, { name: String, kind: String }, signal));
   poll(signal, list, 3000);

@@ -181,3 +181,23 @@ export async function poll(signal, step, usualRestMs = 1000) {
     await new Promise((resolve) => setTimeout(resolve, restMs));
   }
 }
+
+/**
+ * SQL for what the system tables call a relation, from the columns with its schema and its name.
+ * @param {string} schema
+ * @param {string} name
+ */
+export const fullName = (schema, name) => `concat(nullif(${schema}, 'public') || '.', ${name})`;
+
+/**
+ * SQL for the relation of such a name.
+ * @param {string} name
+ * @param {AbortSignal} signal
+ */
+export async function relation(name, signal) {
+  const [schema = "", ...rest] = name.split(".");
+  const sql = "SELECT nspname FROM pg_namespace WHERE nspname <> 'public'";
+  const schemas = rest.length ? await select(sql, { name: String }, signal) : [];
+  const isWithin = schemas.some((it) => it.name === schema);
+  return isWithin ? `${quoted(schema)}.${quoted(rest.join("."))}` : quoted(name);
+}

@@ -3,7 +3,7 @@
 import { chart } from "./chart.js";
 import { card, choice, figures, fill, h } from "./dom.js";
 import { bytes, compact, count, duration } from "./format.js";
-import { now, poll, quoted, result, select } from "./session.js";
+import { fullName, now, poll, quoted, relation, result, select } from "./session.js";
 import { isNumeric, resultTable } from "./table.js";
 import { readViews, viewLink } from "./views.js";
 
@@ -79,10 +79,11 @@ function liveChart(name, columns, signal) {
     const value = how.hidden ? "count(*)" : `${how.value}(${quoted(what.value)})`;
     const sample = sampler(picture);
     poll(own, async () => {
+      const view = await relation(name, own);
       const sql = time
-        ? `SELECT ${value}, extract(epoch FROM ${quoted(time.name)}) FROM ${quoted(name)}
+        ? `SELECT ${value}, extract(epoch FROM ${quoted(time.name)}) FROM ${view}
            WHERE ${quoted(time.name)} IS NOT NULL GROUP BY 2 ORDER BY 2 DESC LIMIT ${SHOWN_TIMES}`
-        : `SELECT ${value} FROM ${quoted(name)}`;
+        : `SELECT ${value} FROM ${view}`;
       const points = await select(sql, { value: parseFloat, time: Number }, own);
       if (time) picture.show(points.reverse());
       else sample(points[0]?.value ?? Number.NaN);
@@ -98,9 +99,9 @@ function liveChart(name, columns, signal) {
  * @param {string} name
  * @param {AbortSignal} signal
  */
-const someRows = (name, signal) =>
-  result(`SELECT * FROM ${quoted(name)} LIMIT ${SHOWN_ROWS}`, signal).catch((error) =>
-    error.cause === "42501" ? null : Promise.reject(error),
+const someRows = async (name, signal) =>
+  result(`SELECT * FROM ${await relation(name, signal)} LIMIT ${SHOWN_ROWS}`, signal).catch(
+    (error) => (error.cause === "42501" ? null : Promise.reject(error)),
   );
 
 /**
@@ -162,9 +163,10 @@ export function viewPage(signal, name) {
     fill(live, liveChart(name, some.columns, AbortSignal.any([signal, charting.signal])));
   });
   const describe = async () => {
-    const usage = "SELECT view_name, table_name FROM information_schema.view_table_usage";
+    const usage = `SELECT ${fullName("view_schema", "view_name")},
+      ${fullName("table_schema", "table_name")} FROM information_schema.view_table_usage`;
     fill(flow, ...lineage(name, await select(usage, { view: String, source: String }, signal)));
-    const sql = "SELECT matviewname, definition FROM pg_matviews";
+    const sql = `SELECT ${fullName("schemaname", "matviewname")}, definition FROM pg_matviews`;
     const all = await select(sql, { name: String, text: String }, signal);
     const text = all.find((view) => view.name === name)?.text ?? "";
     if (query.textContent !== text) fill(query, text);

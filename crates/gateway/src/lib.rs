@@ -8,6 +8,7 @@ mod admission;
 mod batching;
 mod cold;
 mod connection;
+mod definition_text;
 mod flight;
 mod freshness;
 mod http;
@@ -21,6 +22,7 @@ mod places;
 mod postgres;
 mod statement;
 mod subscription;
+mod temporary;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -74,6 +76,7 @@ struct Shared {
     metrics: metrics::Metrics,
     feeds: subscription::Feeds,
     sources: Arc<Sources>,
+    temporary_schemas: temporary::InUse,
     tasks: TaskTracker,
     /// Asks the listeners and the idle connections to stop.
     closing: CancellationToken,
@@ -102,6 +105,7 @@ impl Gateway {
             batcher,
             metrics: Default::default(),
             feeds: Default::default(),
+            temporary_schemas: Default::default(),
             tasks: TaskTracker::new(),
             closing: closed.child_token(),
             closed,
@@ -109,6 +113,7 @@ impl Gateway {
         let addresses = (sql.local_addr()?, http.local_addr()?, flight.local_addr()?);
         lease::hear_of_changes(&shared);
         shared.spawn(admission::keep_sweeping(shared.clone()));
+        shared.spawn(temporary::keep_sweeping(shared.clone()));
         shared.spawn(postgres::listen(sql, shared.clone()));
         shared.spawn(freshness::watch(shared.clone()));
         shared.spawn(shared.sources.clone().run());

@@ -178,6 +178,9 @@ fn readable(snapshot: &Snapshot, name: &str) -> Result<Arc<Relation>> {
     if view.is_stream() {
         return Err(Error::unsupported("SUBSCRIBE to a table without a primary key"));
     }
+    if view.is_plain_view() {
+        return Err(Error::unsupported("SUBSCRIBE to a view that is not materialized"));
+    }
     snapshot.catalog.check_unfenced(view.id)?;
     snapshot.view_error(view.id).cloned().map_or(Ok(view.clone()), Err)
 }

@@ -353,7 +353,7 @@ impl MetaState {
         let rebuilding = Code::RETRY.error("the view is being rebuilt after a loss of data");
         let mut errors = BTreeMap::new();
         self.catalogs.for_each(|catalog| {
-            let views = catalog.live().filter(|relation| relation.is_view());
+            let views = catalog.live().filter(|relation| relation.is_materialized());
             errors.extend(views.map(|view| (view.id, rebuilding.clone())));
         });
         (errors, catalog.rebuilt(&rebuilding))

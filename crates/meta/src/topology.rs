@@ -39,6 +39,10 @@ impl NodeRecord {
 }
 
 impl Topology {
+    pub fn has_forgotten(&self, node: NodeId) -> bool {
+        node <= self.last_node && !self.nodes.contains_key(&node)
+    }
+
     /// The topology of a new cluster, whose nodes are numbered from 1 in the order given.
     pub fn found(nodes: Vec<NodeRecord>, regions: u32, partitions: u32) -> Self {
         let mut topology = Self { version: 1, regions, partitions, ..Self::default() };

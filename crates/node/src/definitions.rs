@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tidemark_base::{CatalogVersion, Code, Error, NodeId, RelationId, Result, env};
 use tidemark_catalog::access::{AccessChange, RoleId};
+use tidemark_catalog::names::SearchPath;
 use tidemark_catalog::{
     Catalog, Change, Column, ColumnType, Emptying, Kind, Relation, Retention, Transaction,
 };
@@ -36,6 +37,7 @@ pub struct ViewOptions {
     /// Whether that may lose what expired rows gave it, or gave its readers.
     pub forgets_expired: bool,
     pub creator: RoleId,
+    pub search_path: SearchPath,
 }
 
 /// A view that has been defined, and may not be filled yet.
@@ -54,7 +56,8 @@ impl ViewOptions {
         query: &str,
         zone: Zone,
     ) -> Result<Relation> {
-        let mut view = Planner::default().define(catalog, name, query, zone)?;
+        let searched = catalog.searched_by(&self.search_path);
+        let mut view = Planner::default().define(&searched, name, query, zone)?;
         keep_text_types(catalog, &mut view);
         self.apply(&mut view).map(|()| allowing_for_zones_of_view(view, catalog, zone))
     }
@@ -139,7 +142,12 @@ fn columns_used_by(catalog: &Catalog, view: &Relation) -> Option<Vec<(RelationId
 
 impl Node {
     pub async fn create_table(&self, table: Relation) -> Result<()> {
-        let version = self.alter(Change::Create(table)).await?;
+        self.define(Change::Create(table)).await
+    }
+
+    /// Makes a change that needs nothing more than an epoch.
+    pub async fn define(&self, change: Change) -> Result<()> {
+        let version = self.alter(change).await?;
         self.take_effect(version).await.map_err(in_doubt)
     }
 

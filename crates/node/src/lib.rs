@@ -391,6 +391,11 @@ impl Node {
         cluster.topology().nodes.keys().copied().filter(|node| !news.down.contains(node)).collect()
     }
 
+    /// Whether a node is known to have been removed.
+    pub fn has_left(&self, node: NodeId) -> bool {
+        self.cluster().is_ok_and(|cluster| cluster.topology().has_forgotten(node))
+    }
+
     /// When this node last learned that one was removed.
     pub fn last_removal(&self) -> Option<tokio::time::Instant> {
         self.cluster().ok()?.last_removal()

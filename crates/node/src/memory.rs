@@ -213,7 +213,14 @@ fn catalog_bytes(catalog: &Catalog) -> usize {
 
 fn relation_bytes(relation: &Relation) -> usize {
     let own = match &relation.kind {
-        Kind::View { query, .. } => VIEW_BYTES + query.len() * BYTES_PER_QUERY_BYTE,
+        Kind::View { query, .. } => {
+            let inlined = relation.inlined.values().filter_map(|it| it.query()).map(str::len);
+            VIEW_BYTES + (query.len() + inlined.sum::<usize>()) * BYTES_PER_QUERY_BYTE
+        }
+        Kind::Plain { query, referents } => {
+            query.len()
+                + referents.values().map(|it| it.columns.len() * COLUMN_BYTES).sum::<usize>()
+        }
         _ => TABLE_BYTES,
     };
     let seen: usize = relation.seen_columns.values().map(|it| it.columns.len()).sum();

@@ -100,7 +100,7 @@ impl Node {
             problems.push(format!("no epoch has committed for {} s{why}", age.as_secs()));
         }
         let relations = || current.iter().flat_map(|current| current.catalog.live());
-        let views = relations().filter(|relation| relation.is_view()).count();
+        let views = relations().filter(|relation| relation.is_materialized()).count();
         Ok(Status {
             node_id: self.id(),
             coordinator: overview.coordinator,

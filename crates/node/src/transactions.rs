@@ -214,7 +214,7 @@ impl OpenTransaction {
     async fn try_prepare(&mut self, definitions: Definitions) -> Result<()> {
         let (node, id) = (self.node.clone(), self.id);
         let needs_rows = |change: &Change| match change {
-            Change::Create(relation) => relation.is_view(),
+            Change::Create(relation) => relation.is_materialized(),
             other => !other.truncates().is_empty(),
         };
         // A truncation removes the rows that epochs have taken in, and a view is filled from them.
@@ -255,7 +255,7 @@ impl OpenTransaction {
             match change {
                 Change::Drop { ids, .. } => dropped.extend(ids),
                 Change::AddColumn(table, _) => altered.push(*table),
-                Change::Create(view) if view.is_view() => views.push(view.id),
+                Change::Create(view) if view.is_materialized() => views.push(view.id),
                 _ => {}
             }
         }

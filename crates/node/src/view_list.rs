@@ -40,7 +40,7 @@ pub(crate) async fn views(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
     let catalog = &current.catalog;
     let expired = expired(catalog, &stats, current.record.pinned_at);
     let is_listed = |id| catalog.unfilled.get(&id).is_none_or(|it| it.replaces().is_none());
-    let views = catalog.defined().filter(|view| view.is_view() && is_listed(view.id));
+    let views = catalog.defined().filter(|view| view.is_materialized() && is_listed(view.id));
     let rows: Vec<_> = views
         .map(|view| {
             let filled = catalog.replacement_of(view.id).unwrap_or(view.id);

@@ -47,6 +47,7 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use futures::stream::BoxStream;
 use tidemark_base::{Budget, CatalogVersion, Code, NodeId, Result, env};
+use tidemark_catalog::access::User;
 use tidemark_catalog::{Catalog, Column, ColumnType, Relation};
 use tidemark_net::Request;
 use tidemark_node::{Node, Snapshot};
@@ -90,6 +91,8 @@ pub struct Prepared {
     pub inferred_modifiers: Vec<usize>,
     /// The tables and views that the statement reads.
     pub reads: Vec<Arc<Relation>>,
+    /// Those that its user must be allowed to read. A plain view stands for all that is behind it.
+    pub selects: Vec<Arc<Relation>>,
     /// Whether it depends on an epoch: it reads a relation, `now()` or `current_epoch()`.
     pub needs_snapshot: bool,
     /// Whether it reads its epoch's list of tables, views or columns.
@@ -129,6 +132,11 @@ impl Prepared {
         });
         bytes
     }
+}
+
+/// A new plain view, if its query is sound.
+pub fn plain_view(catalog: &Catalog, name: &str, query: &str, zone: Zone) -> Result<Relation> {
+    tidemark_sql::define_plain_view(name, query, &mut Names::new(catalog, &User::tidemark()), zone)
 }
 
 /// One node's part in queries: it runs its clients' statements, and other nodes' fragments.
@@ -195,7 +203,7 @@ impl Engine {
         let (sql, zone) = (excerpt(&statement), settings.zone()?);
         let signals = functions::extract(&mut statement, &session)?;
         let (explain, statement) = Explain::split(statement)?;
-        let mut names = Names(catalog, &session.client().user);
+        let mut names = Names::new(catalog, &session.client().user);
         let mut bound = tidemark_sql::bind(&statement, &mut names, parameter_hints, zone)?;
         if let Some(explain) = explain {
             explain.adapt(&mut bound)?;
@@ -227,6 +235,7 @@ impl Engine {
             parameters: bound.parameters,
             columns: bound.columns,
             inferred_modifiers: bound.inferred_modifiers,
+            selects: names.selected(&reads),
             reads,
             catalog_version: catalog.version,
             plan: bound.plan,

@@ -39,7 +39,7 @@ pub(crate) enum System {
     Sizes,
 }
 
-/// What the reader's own transaction has defined.
+/// What the reader's own transaction has defined, and which temporary tables are its own.
 #[derive(Debug)]
 pub(crate) struct Drafted {
     catalog: Catalog,
@@ -48,8 +48,9 @@ pub(crate) struct Drafted {
 
 impl Drafted {
     pub(crate) fn of(catalog: &Catalog) -> Option<Arc<Self>> {
-        let stored = catalog.transactions.stored.as_ref()?;
-        let new = catalog.live().filter(|it| it.is_view() && stored.get(it.id).is_err());
+        let has_temporary = catalog.search_path.temporary.is_some();
+        let stored = catalog.transactions.stored.as_deref().or(has_temporary.then_some(catalog))?;
+        let new = catalog.live().filter(|it| it.is_materialized() && stored.get(it.id).is_err());
         let new_views = new.map(|view| view.name.clone()).collect();
         Some(Arc::new(Self { catalog: catalog.clone(), new_views }))
     }
@@ -205,24 +206,30 @@ impl System {
 
     fn describe(self, catalog: &Catalog) -> Vec<Row> {
         let mut rows = Vec::new();
-        for relation in catalog.live() {
-            let name = relation.name.as_str();
+        for relation in catalog.listed() {
+            let (schema, name) = catalog.split(&relation.name);
+            let with = |more: Row| [texts(&["tidemark", schema, name]), more].concat();
             match (self, &relation.kind) {
-                (Self::Tables, Kind::View { .. }) => {
-                    rows.push(texts(&["tidemark", "public", name, "VIEW"]))
-                }
-                (Self::Tables, _) => rows.push(texts(&["tidemark", "public", name, "BASE TABLE"])),
+                (Self::Tables, _) => rows.push(with(texts(&[if relation.is_view() {
+                    "VIEW"
+                } else {
+                    "BASE TABLE"
+                }]))),
                 (Self::Columns, _) => rows.extend(
-                    relation.visible().into_iter().map(|index| column_row(relation, index)),
+                    relation.visible().into_iter().map(|index| with(column_row(relation, index))),
                 ),
-                (Self::ViewSources, Kind::View { sources, .. }) => {
-                    let row = |of| texts(&["tidemark", "public", name, "tidemark", "public", of]);
-                    rows.extend(sources.values().map(|id| row(&catalog.relations[id].name)))
+                (Self::ViewSources, _) => {
+                    let sources =
+                        relation.needs().into_iter().filter_map(|id| catalog.get(id).ok());
+                    let sources = sources.map(|it| catalog.split(&it.name));
+                    rows.extend(
+                        sources.map(|(schema, name)| with(texts(&["tidemark", schema, name]))),
+                    )
                 }
                 (Self::PgMatviews, Kind::View { query, .. }) => {
-                    rows.push(texts(&["public", name, query]))
+                    rows.push(texts(&[schema, name, query]))
                 }
-                (Self::PgTables, _) if !relation.is_view() => rows.push(texts(&["public", name])),
+                (Self::PgTables, _) if !relation.is_view() => rows.push(texts(&[schema, name])),
                 _ => {}
             }
         }
@@ -277,7 +284,7 @@ fn column_row(relation: &Relation, index: usize) -> Row {
         _ => [None; 3],
     };
     let type_name = column.data_type.to_string();
-    let mut row = texts(&["tidemark", "public", &relation.name, &column.name]);
+    let mut row = texts(&[&column.name]);
     row.extend([(id as i32 + 1).into(), relation.default_at(index).into()]);
     row.extend(texts(&[
         if column.nullable { "YES" } else { "NO" },

@@ -11,6 +11,7 @@ use datafusion::logical_expr::{
 };
 use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::access::User;
+use tidemark_catalog::names::shown;
 use tidemark_catalog::{Catalog, Column, ColumnType, Kind, Relation};
 use tidemark_sql::{Table, Tables, undefined_table};
 
@@ -88,16 +89,15 @@ fn table_of(relation: &Arc<Relation>, catalog: &Catalog) -> Result<Table> {
                 let construct = "reading a new view after altering what it reads";
                 return Err(tidemark_sql::refusal(construct, "COMMIT first"));
             }
-            // Its query is bound by name, and must find what gave the view its columns.
+            // Its query must find what gave the view its columns.
             for (name, id) in sources {
                 let width = relation.source_widths.get(id).copied().unwrap_or(0);
                 let is_same = |it: &Arc<Relation>| {
-                    it.id == *id
-                        && it.columns.len() >= width
+                    it.columns.len() >= width
                         && relation.source_versions.get(id) == Some(&it.schema_version)
                 };
-                if !catalog.find(name).is_ok_and(is_same) {
-                    let message = format!("\"{name}\" was changed during the transaction");
+                if !catalog.get(*id).is_ok_and(is_same) {
+                    let message = format!("\"{}\" was changed during the transaction", shown(name));
                     return Err(Code::RETRY.error(message));
                 }
             }
@@ -125,29 +125,66 @@ fn unexpired(view: &Relation, query: &str) -> String {
     )
 }
 
-pub(crate) struct Names<'a>(pub(crate) &'a Catalog, pub(crate) &'a User);
+pub(crate) struct Names<'a> {
+    catalog: &'a Catalog,
+    user: &'a User,
+    /// What was named with the user's own rights, and what with those of a plain view's owner.
+    by_user: Vec<Arc<Relation>>,
+    by_owners: Vec<RelationId>,
+}
+
+impl<'a> Names<'a> {
+    pub(crate) fn new(catalog: &'a Catalog, user: &'a User) -> Self {
+        Self { catalog, user, by_user: Vec::new(), by_owners: Vec::new() }
+    }
+
+    /// What the user must be allowed to read, if the statement reads these relations.
+    pub(crate) fn selected(&self, reads: &[Arc<Relation>]) -> Vec<Arc<Relation>> {
+        let is_own =
+            |id| !self.by_owners.contains(&id) || self.by_user.iter().any(|it| it.id == id);
+        let views = self.by_user.iter().filter(|it| it.is_plain_view());
+        reads.iter().filter(|it| is_own(it.id)).chain(views).cloned().collect()
+    }
+}
 
 impl Tables for Names<'_> {
+    fn table_in(&mut self, view: &Relation, _: &str, id: RelationId) -> Result<Table> {
+        let (relation, stored) = (self.catalog.get(id)?, self.catalog.transactions.stored.as_ref());
+        match view.is_plain_view() && stored.is_none_or(|it| it.get(view.id).is_ok()) {
+            true => self.by_owners.push(id),
+            false => self.by_user.push(relation.clone()),
+        }
+        table_of(relation, self.catalog)
+    }
+
+    fn current_schema(&self) -> Result<Option<&str>> {
+        Ok(self.catalog.current_schemas().next())
+    }
+
     fn table(&mut self, schema: Option<&str>, name: &str) -> Result<Table> {
-        if let (None, Ok(relation)) = (schema, self.0.find(name)) {
-            return table_of(relation, self.0);
+        if let Ok(relation) = self.catalog.look_up(schema, name) {
+            self.by_user.push(relation.clone());
+            return table_of(relation, self.catalog);
         }
         if (schema, name) == (Some("pg_catalog"), "pg_tidemark_columns") {
-            return all_columns(self.0);
+            return all_columns(self.catalog);
         }
         let table = System::find(schema.unwrap_or("pg_catalog"), name)?;
         if table.is_none() {
-            self.0.check_open()?;
+            self.catalog.check_open()?;
         }
         let table = table.ok_or_else(|| match schema {
             Some(schema) => undefined_table(&format!("{schema}.{name}")),
             None => undefined_table(name),
         })?;
-        Ok(Table::system(Arc::new(Source::System(table, Drafted::of(self.0))), table.columns()))
+        Ok(Table::system(
+            Arc::new(Source::System(table, Drafted::of(self.catalog))),
+            table.columns(),
+        ))
     }
 
     fn user(&self) -> Option<&str> {
-        Some(&self.1.name)
+        Some(&self.user.name)
     }
 
     fn ordinals(&mut self) -> Result<Arc<dyn TableSource>> {
@@ -158,7 +195,7 @@ impl Tables for Names<'_> {
 /// Every column of the catalog, which the gateway shows as `pg_attribute`.
 fn all_columns(catalog: &Catalog) -> Result<Table> {
     let listed =
-        catalog.live().flat_map(|of| of.declared_columns().map(move |it| (of, it.0, it.1)));
+        catalog.listed().flat_map(|of| of.declared_columns().map(move |it| (of, it.0, it.1)));
     let listed = Vec::from_iter(listed);
     let all = || listed.iter();
     let is_narrow = catalog.live().all(|relation| i32::try_from(relation.oid()).is_ok());

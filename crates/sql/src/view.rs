@@ -10,6 +10,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection, TableSource};
 use datafusion::sql::sqlparser::ast::Statement;
 use tidemark_base::{Code, Error, RelationId, Result};
+use tidemark_catalog::names::{PUBLIC, SYSTEM_SCHEMAS, shown, written};
 use tidemark_catalog::{Catalog, Column, Relation};
 
 use crate::bind::{Reading, Table, Tables, bind_view, undefined_table};
@@ -25,6 +26,7 @@ pub struct PlannedView {
     pub plan: LogicalPlan,
     pub columns: Vec<Column>,
     pub sources: BTreeMap<String, RelationId>,
+    pub inlined: BTreeMap<String, Arc<Relation>>,
     /// Why a new view could not have this query, which is bound as an earlier release did it.
     pub refusal: Option<Error>,
 }
@@ -126,18 +128,24 @@ fn plan(
     let [Statement::Query(query)] = statements.as_slice() else {
         return Err(Code::SYNTAX_ERROR.error("a view is defined by one query"));
     };
-    let mut tables = Sources { catalog, fixed: sources, used: BTreeMap::new() };
+    let mut tables =
+        Sources { catalog, fixed: sources, used: BTreeMap::new(), inlined: BTreeMap::new() };
     let (plan, columns, refusal) = bind_view(query, &mut tables, zone, reading, sources.is_some())?;
     if sources.is_none() {
         check_constants(&plan, query_bytes)?;
     }
+    check_column_names(&columns)?;
+    Ok(PlannedView { plan, columns, sources: tables.used, inlined: tables.inlined, refusal })
+}
+
+pub(crate) fn check_column_names(columns: &[Column]) -> Result<()> {
     for (index, column) in columns.iter().enumerate() {
         if columns[..index].iter().any(|earlier| earlier.name == column.name) {
             let message = format!("column \"{}\" specified more than once", column.name);
             return Err(Code::DUPLICATE_COLUMN.error(message));
         }
     }
-    Ok(PlannedView { plan, columns, sources: tables.used, refusal })
+    Ok(())
 }
 
 /// A view is admitted by the size of its SQL, and every node keeps many copies of its plan.
@@ -165,22 +173,61 @@ struct Sources<'a> {
     catalog: &'a Catalog,
     fixed: Option<&'a BTreeMap<String, RelationId>>,
     used: BTreeMap<String, RelationId>,
+    inlined: BTreeMap<String, Arc<Relation>>,
+}
+
+impl<'a> Sources<'a> {
+    /// What a name meant, if the view exists.
+    fn meant(&self, key: &str) -> Option<&'a Arc<Relation>> {
+        let source = self.fixed?.get(key).and_then(|id| self.catalog.relations.get(id));
+        source.or(self.catalog.inlined.get(key))
+    }
+
+    fn note(&mut self, key: String, relation: &Arc<Relation>) -> Table {
+        match relation.is_plain_view() {
+            true => _ = self.inlined.insert(key, relation.clone()),
+            false => _ = self.used.insert(key, relation.id),
+        }
+        Table::of(relation, Arc::new(RelationSource(relation.clone())))
+    }
 }
 
 impl Tables for Sources<'_> {
     fn table(&mut self, schema: Option<&str>, name: &str) -> Result<Table> {
-        if let Some(schema) = schema {
+        if let Some(schema) = schema.filter(|it| SYSTEM_SCHEMAS.contains(it)) {
             return Err(Error::unsupported(format!("a view over {schema}.{name}")));
         }
+        // `public.t` is noted as `t`, unless those can be two tables.
+        let whole = written(schema, name);
+        let is_short = schema == Some(PUBLIC)
+            && self.catalog.search_path.is_default()
+            && self.meant(&whole).is_none();
+        let key = if is_short { name.into() } else { whole };
         let relation = match self.fixed {
-            None => self.catalog.find(name)?,
-            Some(fixed) => {
-                let relation = fixed.get(name).and_then(|id| self.catalog.relations.get(id));
-                relation.ok_or_else(|| undefined_table(name))?
-            }
+            None => self.catalog.look_up(schema, name)?,
+            Some(_) => self.meant(&key).ok_or_else(|| undefined_table(name))?,
         };
-        self.used.insert(name.into(), relation.id);
-        Ok(Table::of(relation, Arc::new(RelationSource(relation.clone()))))
+        if relation.temporary_schema().is_some() {
+            return Err(Error::unsupported("a view over a temporary table"));
+        }
+        Ok(self.note(key, relation))
+    }
+
+    fn table_in(&mut self, view: &Relation, name: &str, id: RelationId) -> Result<Table> {
+        // No schema's name has a dot.
+        let key = written(Some(&format!("{}.", view.id)), name);
+        let relation = match self.fixed {
+            None => self.catalog.get(id)?,
+            Some(_) => self.meant(&key).ok_or_else(|| undefined_table(&shown(name)))?,
+        };
+        Ok(self.note(key, relation))
+    }
+
+    fn current_schema(&self) -> Result<Option<&str>> {
+        match self.catalog.current_schemas().next() {
+            Some(PUBLIC) => Ok(Some(PUBLIC)),
+            _ => Err(Error::unsupported("current_schema in a view")),
+        }
     }
 
     fn ordinals(&mut self) -> Result<Arc<dyn TableSource>> {

@@ -316,7 +316,7 @@ fn source(relation: &Relation) -> Facts {
     let (placed_by, unique_on) = match &relation.kind {
         Kind::Stream { shard_by } => (shard_by.map(|column| vec![column]), None),
         Kind::Keyed { primary_key } => (Some(primary_key.clone()), Some(primary_key.clone())),
-        Kind::View { .. } => (None, None),
+        Kind::View { .. } | Kind::Plain { .. } => (None, None),
     };
     let types = relation.columns.iter().map(|column| column.data_type.arrow()).collect();
     Facts { types, append_only: relation.is_stream(), placed_by, unique_on }

@@ -139,6 +139,7 @@ impl Planner {
         // As in PostgreSQL, a view promises nothing about NULL.
         let columns = planned.columns.into_iter().map(|column| Column { nullable: true, ..column });
         let mut view = Relation::new(name, columns.collect(), kind);
+        view.inlined = planned.inlined;
         view.time_zone = (zone != Zone::UTC).then(|| zone.into());
         let tables = view.sources().into_iter().map(|id| &catalog.relations[&id]);
         view.source_versions = tables.clone().map(|it| (it.id, it.schema_version)).collect();

@@ -8,8 +8,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, Result};
 
-use super::{Access, BUILT_IN, Privilege, Rights, Role, RoleId, Verifier};
-use crate::Catalog;
+use super::schemas::DUPLICATE_SCHEMA;
+use super::{
+    Access, BUILT_IN, Commented, DefaultsChange, Privilege, Rights, Role, RoleId, Verifier,
+};
+use crate::names::PUBLIC;
+use crate::{Catalog, Relation};
 
 /// Every node holds them all, in each recent version of the catalog.
 const MAX_ROLES: usize = 1000;
@@ -17,7 +21,7 @@ const MAX_ROLES: usize = 1000;
 const MAX_GRANTED_PAIRS: usize = 100_000;
 const INVALID_GRANT: Code = Code(*b"0LP01");
 const DUPLICATE_OBJECT: Code = Code(*b"42710");
-const RESERVED_NAME: Code = Code(*b"42939");
+pub(super) const RESERVED_NAME: Code = Code(*b"42939");
 const OBJECT_IN_USE: Code = Code(*b"55006");
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,17 +58,33 @@ pub enum AccessChange {
         value: Option<String>,
     },
     ResetDefaults(RoleName),
+    CreateSchema {
+        name: String,
+        owner: RoleName,
+        if_not_exists: bool,
+    },
+    DropSchema(String),
+    SetSchemaOwner(String, RoleName),
+    DefaultPrivileges(DefaultsChange),
+    Comment(Commented, String),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Grantable {
-    /// On these relations, or on all that there are.
+    /// On these relations, or on all that are in `public`.
     Privileges(BTreeSet<Privilege>, Option<Vec<String>>),
-    /// The right to create tables and views.
+    /// The right to create tables and views in `public`.
     Create,
-    /// The use of the one schema and the one database, which every role has.
+    /// The use of schemas and of the one database, which every role has.
     Usage,
     Membership(Vec<RoleName>),
+    /// On all that is in these schemas.
+    PrivilegesIn(BTreeSet<Privilege>, Vec<String>),
+    CreateIn(Vec<String>),
+    Database {
+        schemas: bool,
+        temporary_tables: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -93,11 +113,11 @@ impl RoleOptions {
 }
 
 /// A change in the making.
-struct Edit<'a> {
-    catalog: &'a Catalog,
+pub(super) struct Edit<'a> {
+    pub catalog: &'a Catalog,
     author: RoleId,
-    rights: Rights<'a>,
-    access: Access,
+    pub rights: Rights<'a>,
+    pub access: Access,
 }
 
 impl Catalog {
@@ -106,9 +126,10 @@ impl Catalog {
         let AccessChange::Grant(what, roles) = change else { return Ok(()) };
         let objects = match what {
             Grantable::Privileges(_, Some(names)) => distinct(names).count(),
-            Grantable::Privileges(_, None) => self.defined().count(),
+            Grantable::Privileges(_, None) | Grantable::PrivilegesIn(..) => self.defined().count(),
             Grantable::Membership(groups) => distinct(groups).count(),
-            Grantable::Create | Grantable::Usage => 1,
+            Grantable::CreateIn(schemas) => distinct(schemas).count(),
+            Grantable::Create | Grantable::Usage | Grantable::Database { .. } => 1,
         };
         let roles = distinct(roles).count();
         if roles > 1 && objects * roles > MAX_GRANTED_PAIRS {
@@ -129,7 +150,7 @@ impl Catalog {
         let (rights, view) = (self.rights(author)?, self.find_even_pending(relation));
         let (Ok(view), Ok((owner, _))) = (view, self.access.find(name)) else { return Ok(()) };
         let may_create = !BUILT_IN.contains(&&**name)
-            && !self.access.with_groups(owner).is_disjoint(&self.access.creators);
+            && self.access.may_create_in(self.split(relation).0, &self.access.with_groups(owner));
         if may_create || !view.is_view() || owner == author || owner == RoleId::PUBLIC {
             return Ok(());
         }
@@ -160,6 +181,16 @@ impl Catalog {
                 _ = edit.defaults_of(&role)?.remove(&name)
             }
             AccessChange::ResetDefaults(role) => edit.defaults_of(&role)?.clear(),
+            AccessChange::CreateSchema { name, owner, if_not_exists } => {
+                match edit.create_schema(name, &owner) {
+                    Err(error) if if_not_exists && error.code == DUPLICATE_SCHEMA => {}
+                    outcome => outcome?,
+                }
+            }
+            AccessChange::DropSchema(name) => edit.drop_schema(&name)?,
+            AccessChange::SetSchemaOwner(name, owner) => edit.set_schema_owner(&name, &owner)?,
+            AccessChange::DefaultPrivileges(change) => edit.set_default_privileges(&change)?,
+            AccessChange::Comment(on, text) => edit.comment(on, &text)?,
         }
         Ok(Arc::new(edit.access))
     }
@@ -167,14 +198,14 @@ impl Catalog {
 
 impl Edit<'_> {
     /// A role, or `PUBLIC`.
-    fn grantee(&self, name: &RoleName) -> Result<RoleId> {
+    pub fn grantee(&self, name: &RoleName) -> Result<RoleId> {
         match name {
             RoleName::Named(name) => Ok(self.access.find(name)?.0),
             RoleName::CurrentUser => Ok(self.author),
         }
     }
 
-    fn role(&self, name: &RoleName) -> Result<RoleId> {
+    pub fn role(&self, name: &RoleName) -> Result<RoleId> {
         self.grantee(name).and_then(check_not_public)
     }
 
@@ -247,7 +278,9 @@ impl Edit<'_> {
     }
 
     fn owned_by(&self, role: RoleId) -> Option<&String> {
-        self.access.grants.iter().find(|(_, grants)| grants.owner == role).map(|(name, _)| name)
+        let relations = self.access.grants.iter().map(|(name, it)| (name, it.owner));
+        let schemas = self.access.schemas.iter().map(|(name, it)| (name, it.owner));
+        relations.chain(schemas).find(|(_, owner)| *owner == role).map(|(name, _)| name)
     }
 
     fn dependence_on(&self, role: RoleId) -> Option<String> {
@@ -255,8 +288,8 @@ impl Edit<'_> {
             return Some(format!("owns {name}; drop that, or use REASSIGN OWNED"));
         }
         let granted = self.access.grants.iter().find(|(_, it)| it.privileges.contains_key(&role));
-        let schema = self.access.creators.contains(&role).then_some("schema public");
-        let object = granted.map(|(name, _)| &**name).or(schema)?;
+        let object =
+            granted.map(|(name, _)| name.clone()).or(self.access.other_privileges_of(role))?;
         Some(format!("has privileges on {object}; use REVOKE or DROP OWNED"))
     }
 
@@ -264,13 +297,40 @@ impl Edit<'_> {
     fn set_granted(&mut self, what: &Grantable, roles: &[RoleName], is_held: bool) -> Result<()> {
         let roles: Vec<_> =
             distinct(roles).map(|name| self.grantee(name)).collect::<Result<_>>()?;
+        let (catalog, public) = (self.catalog, [PUBLIC.to_owned()]);
+        let schemas = match what {
+            Grantable::PrivilegesIn(_, schemas) | Grantable::CreateIn(schemas) => &schemas[..],
+            _ => &public,
+        };
+        self.check_schemas(schemas)?;
+        let schemas: BTreeSet<_> = schemas.iter().map(String::as_str).collect();
         match what {
-            Grantable::Privileges(privileges, relations) => {
-                self.set_privileges(privileges, relations.as_deref(), &roles, is_held)?
+            Grantable::Privileges(privileges, Some(names)) => {
+                let named = distinct(names).map(|name| catalog.find_even_pending(name));
+                self.set_privileges(privileges, named.collect::<Result<_>>()?, &roles, is_held)?
             }
-            Grantable::Create => {
+            Grantable::Privileges(privileges, None) | Grantable::PrivilegesIn(privileges, _) => {
+                let within =
+                    catalog.defined().filter(|it| schemas.contains(catalog.split(&it.name).0));
+                self.set_privileges(privileges, within.collect(), &roles, is_held)?
+            }
+            Grantable::Create | Grantable::CreateIn(_) => {
+                for schema in schemas {
+                    let creators = self.creators_in(schema)?;
+                    roles.iter().for_each(|&role| include(creators, role, is_held));
+                }
+            }
+            Grantable::Database { schemas, temporary_tables } => {
                 self.rights.check_administrator("say who may create")?;
-                roles.iter().for_each(|&role| include(&mut self.access.creators, role, is_held));
+                let Access { schema_creators, temporary_creators, .. } = &mut self.access;
+                for (is_named, creators) in
+                    [(schemas, schema_creators), (temporary_tables, temporary_creators)]
+                {
+                    roles
+                        .iter()
+                        .filter(|_| *is_named)
+                        .for_each(|&role| include(creators, role, is_held));
+                }
             }
             Grantable::Usage if is_held => {}
             Grantable::Usage => return Err(Error::unsupported("revoking USAGE or CONNECT")),
@@ -285,17 +345,10 @@ impl Edit<'_> {
     fn set_privileges(
         &mut self,
         privileges: &BTreeSet<Privilege>,
-        names: Option<&[String]>,
+        relations: Vec<&Arc<Relation>>,
         roles: &[RoleId],
         is_held: bool,
     ) -> Result<()> {
-        let catalog = self.catalog;
-        let relations: Vec<_> = match names {
-            Some(names) => distinct(names)
-                .map(|name| catalog.find_even_pending(name))
-                .collect::<Result<_>>()?,
-            None => catalog.defined().collect(),
-        };
         for relation in relations {
             self.rights.check_owner(relation)?;
             let Some(grants) = self.access.grants.get_mut(&relation.name) else { continue };
@@ -342,6 +395,11 @@ impl Edit<'_> {
             let from = self.role(name)?;
             let owned = self.access.grants.values_mut().filter(|grants| grants.owner == from);
             owned.for_each(|grants| grants.owner = to);
+            self.access
+                .schemas
+                .values_mut()
+                .filter(|it| it.owner == from)
+                .for_each(|it| it.owner = to);
         }
         Ok(())
     }
@@ -355,7 +413,7 @@ impl Edit<'_> {
                     "DROP OWNED does not drop tables or views; drop {name}, or use REASSIGN OWNED"
                 )));
             }
-            self.access.creators.remove(&role);
+            self.access.revoke_other_privileges(role);
             self.access.grants.values_mut().for_each(|grants| _ = grants.privileges.remove(&role));
         }
         Ok(())
@@ -370,11 +428,11 @@ fn check_not_public(role: RoleId) -> Result<RoleId> {
 }
 
 /// The first of each, in order.
-fn distinct<T: Ord>(items: &[T]) -> impl Iterator<Item = &T> {
+pub(super) fn distinct<T: Ord>(items: &[T]) -> impl Iterator<Item = &T> {
     let mut seen = BTreeSet::new();
     items.iter().filter(move |item| seen.insert(*item))
 }
 
-fn include<T: Ord>(set: &mut BTreeSet<T>, item: T, is_included: bool) {
+pub(super) fn include<T: Ord>(set: &mut BTreeSet<T>, item: T, is_included: bool) {
     _ = if is_included { set.insert(item) } else { set.remove(&item) };
 }

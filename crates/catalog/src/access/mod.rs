@@ -3,8 +3,10 @@
 //! Rights are always those of the newest catalog, even for a read of an older epoch.
 
 mod change;
+mod comments;
 mod loads;
 mod rights;
+mod schemas;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -14,8 +16,10 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, RelationId, Result};
 
 pub use change::{AccessChange, Grantable, RoleName, RoleOptions};
+pub use comments::Commented;
 pub use loads::{load_id, loaded_oid};
 pub use rights::Rights;
+pub use schemas::{DefaultsChange, Schema};
 
 /// Never reused, so a connection does not outlive its role under a new role's name.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -73,11 +77,20 @@ pub struct Access {
     pub roles: BTreeMap<RoleId, Role>,
     /// By name, so that they pass to a view's replacement.
     pub grants: BTreeMap<String, Grants>,
-    /// Who may create tables and views.
+    /// Who may create tables and views in `public`.
     pub creators: BTreeSet<RoleId>,
     /// Makes up the salts of roles that do not exist. It comes with the first one that does.
     pub decoy_key: Option<[u8; 32]>,
     last_role: RoleId,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub schemas: BTreeMap<String, Schema>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    schema_creators: BTreeSet<RoleId>,
+    /// Who else may create temporary tables.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    temporary_creators: BTreeSet<RoleId>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    default_grants: BTreeMap<schemas::DefaultGrant, BTreeSet<Privilege>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -123,6 +136,9 @@ pub struct Grants {
     /// But this one is, which was given the name later.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     renamed: Option<RelationId>,
+    /// By `attnum`, which is 0 for the relation itself.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub(crate) comments: BTreeMap<i32, Arc<str>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -163,6 +179,10 @@ impl Default for Access {
             creators: BTreeSet::new(),
             decoy_key: None,
             last_role: RoleId::WRITE_ALL,
+            schemas: BTreeMap::new(),
+            schema_creators: BTreeSet::new(),
+            temporary_creators: BTreeSet::new(),
+            default_grants: BTreeMap::new(),
         }
     }
 }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use tidemark_base::{Code, Error, RelationId, Result};
 
 use super::{Grants, Privilege, RoleId};
-use crate::{Catalog, Kind, Relation};
+use crate::names::shown;
+use crate::{Catalog, Relation};
 
 /// What one role may do under one catalog.
 pub struct Rights<'a> {
@@ -34,14 +35,21 @@ impl Catalog {
     /// Checks that a relation's creator may create it, and makes it the owner of a new name.
     pub(crate) fn admit(&mut self, new: &Relation) -> Result<()> {
         let rights = self.rights(new.creator)?;
-        rights.check_may_create()?;
-        for source in new.sources() {
+        let (schema, _) = self.split(&new.name);
+        rights.check_may_create(schema)?;
+        for source in new.needs() {
             rights.check_with(self.get(source)?, Privilege::Select, |_, _| Ok(()))?;
         }
         if self.defined().all(|other| other.name != new.name) {
             let since = self.last_relation.next();
-            let grants =
-                Grants { owner: new.creator, privileges: Default::default(), since, renamed: None };
+            let privileges = self.access.default_privileges(new.creator, schema);
+            let grants = Grants {
+                owner: new.creator,
+                privileges,
+                comments: Default::default(),
+                since,
+                renamed: None,
+            };
             Arc::make_mut(&mut self.access).grants.insert(new.name.clone(), grants);
         }
         Ok(())
@@ -104,9 +112,9 @@ impl<'a> Rights<'a> {
     }
 
     /// For taking a name.
-    pub fn check_may_create(&self) -> Result<()> {
-        match !self.is_administrator && self.roles.is_disjoint(&self.catalog.access.creators) {
-            true => Err(denied(" for schema public")),
+    pub fn check_may_create(&self, schema: &str) -> Result<()> {
+        match !self.is_administrator && !self.catalog.access.may_create_in(schema, &self.roles) {
+            true => Err(denied(&format!(" for schema {schema}"))),
             false => Ok(()),
         }
     }
@@ -156,15 +164,15 @@ impl<'a> Rights<'a> {
         let (catalog, mut seen) = (self.catalog, BTreeSet::new());
         let (mut unchecked, mut next) = (Vec::new(), Some(relation));
         while let Some(view) = next {
-            if let Kind::View { sources, .. } = &view.kind
+            if view.is_view()
                 && let owner = catalog.grants_on(&view.name, view.id)?.owner
                 && owner != RoleId::TIDEMARK
                 && let owner = Self::of(catalog, owner)
                 && !owner.is_administrator
             {
-                for (name, &id) in sources {
+                for (name, id) in view.named() {
                     // A source that has been replaced since lives on under its name.
-                    let source = catalog.get(id).or_else(|_| catalog.find(name))?;
+                    let source = catalog.get(id).or_else(|_| catalog.find(&shown(name)))?;
                     if !owner.holds(catalog.grants_on(&source.name, id)?, Privilege::Select) {
                         let (source, view) = (title(source), title(view));
                         return Err(denied(&format!(" for {source}, to the owner of {view}")));
@@ -180,8 +188,7 @@ impl<'a> Rights<'a> {
 }
 
 fn title(relation: &Relation) -> String {
-    let kind = if relation.is_view() { "materialized view" } else { "table" };
-    format!("{kind} {}", relation.name)
+    format!("{} {}", relation.sort().name(), relation.name)
 }
 
 fn denied(ending: &str) -> Error {

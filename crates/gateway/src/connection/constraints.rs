@@ -13,7 +13,7 @@ use tidemark_catalog::{Catalog, Check, Fallback, Relation};
 use tidemark_node::Snapshot;
 
 use super::Connection;
-use crate::statement::quote;
+use crate::statement::{qualified, quote};
 
 /// The rest is read before writers wait, until that takes no longer than this, or this often.
 const SHORT_ROUND: Duration = Duration::from_secs(1);
@@ -131,7 +131,7 @@ impl Connection {
                 let sql = format!(
                     "SELECT 1 FROM (SELECT {columns} FROM {} WHERE {rest}) AS tested \
                      WHERE ({condition}) IS FALSE LIMIT 1",
-                    quote(&table.name)
+                    qualified(&catalog, &table.name)
                 );
                 let rows = self.start_in(&catalog, &sql, time_zone.clone(), snapshot.clone())?;
                 if rows.try_any(|batch| std::future::ready(batch.num_rows() > 0)).await? {

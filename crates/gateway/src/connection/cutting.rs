@@ -24,7 +24,7 @@ use tidemark_storage::identities;
 
 use super::Connection;
 use super::constraints::NewConstraints;
-use crate::statement::{Definition, quote};
+use crate::statement::{Definition, qualified};
 
 impl Connection {
     /// `keyed` are the keyed tables that the transaction truncates, and the catalogs are those without
@@ -74,7 +74,7 @@ impl Connection {
             return Ok(false);
         };
         let (deleted, mut has_rows) = (unsaved.deletions.rows_of(id), false);
-        let sql = format!("DELETE FROM {}", quote(&stream.name));
+        let sql = format!("DELETE FROM {}", qualified(&snapshot.catalog, &stream.name));
         let mut rows = self.start_for_server(&sql, snapshot.clone())?;
         while let Some(batch) = rows.try_next().await? {
             has_rows |= batch.num_rows() > 0;

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Code, Error, RelationId, Result};
-use tidemark_catalog::Relation;
+use tidemark_catalog::{Relation, Sort};
 use tidemark_ingest::rows::find_columns;
 
 use super::draft::is_provisional;
-use super::{Connection, NOTICE, alter};
+use super::{Connection, NOTICE, alter, offload};
 use crate::lease::announce;
 use crate::statement::Definition::{self, *};
 use crate::statement::Needless;
@@ -77,6 +77,16 @@ impl Connection {
             CreateView { name, query, options, .. } => {
                 self.create_view(name, query, options.clone()).await
             }
+            CreatePlainView(view) => {
+                let (view, role, zone) = (view.clone(), self.user.role, self.settings.zone);
+                let define = async {
+                    let catalog = node.catalog().await?;
+                    let change =
+                        move || view.change(&catalog, targets.first().copied(), role, zone);
+                    node.define(offload(change).await?).await
+                };
+                define.await
+            }
             Drop { .. } if targets.is_empty() => Ok(()),
             Drop { cascade, .. } => node.drop_relations(targets, *cascade).await,
             Truncate { streams, forgets_expired } => {
@@ -95,7 +105,10 @@ impl Connection {
             Kafka(command) => self.run_kafka_command(command).await,
             Access(command) => self.change_access(command).await,
         };
-        if outcome.is_ok() && matches!(definition, Drop { .. } | AddColumn { .. }) {
+        // A new table may hide one that is later in a search path.
+        let may_hide = matches!(definition, CreateTable { .. })
+            && !node.known_catalog().access.schemas.is_empty();
+        if outcome.is_ok() && (may_hide || matches!(definition, Drop { .. } | AddColumn { .. })) {
             self.announce_definition().await;
         }
         self.awaits_outcome = false;
@@ -160,7 +173,7 @@ impl Connection {
     pub(super) async fn skip_needless(&mut self, command: &Needless) -> Result<()> {
         let catalog = self.catalog().await?;
         for (table, columns) in &command.tables {
-            find_columns(catalog.find(table)?, columns)?;
+            find_columns(catalog.find(&catalog.resolve(table))?, columns)?;
         }
         self.skip(NOTICE.error(command.reason));
         Ok(())
@@ -177,23 +190,27 @@ impl Connection {
     ) -> Result<Vec<RelationId>> {
         let (mut ids, mut owned) = (Vec::new(), Vec::new());
         match definition {
-            Drop { names, are_views, if_exists, .. } => {
+            Drop { names, sort, if_exists, .. } => {
                 let catalog = self.catalog().await?;
                 for name in names {
                     match catalog.find_even_pending(name) {
                         Err(error) if *if_exists => self.skip(error),
-                        found => owned.push(check_kind(found?, *are_views)?.clone()),
+                        Err(error) => return Err(error),
+                        Ok(it) => owned.push(check_sort(it, sort.unwrap_or(it.sort()))?.clone()),
                     }
                 }
             }
             Accept { name, is_view } => {
-                owned.push(check_kind(self.catalog().await?.find(name)?, *is_view)?.clone());
+                let sort = if *is_view { Sort::MaterializedView } else { Sort::Table };
+                owned.push(check_sort(self.catalog().await?.find(name)?, sort)?.clone());
             }
             SuspendView(name) | ResumeView(name) => {
-                owned.push(check_kind(self.catalog().await?.find(name)?, true)?.clone());
+                owned.push(
+                    check_sort(self.catalog().await?.find(name)?, Sort::MaterializedView)?.clone(),
+                );
             }
             AddColumn { table, .. } => {
-                owned.push(check_kind(self.catalog().await?.find(table)?, false)?.clone());
+                owned.push(check_sort(self.catalog().await?.find(table)?, Sort::Table)?.clone());
             }
             Kafka(command) => {
                 let what = format!("use {}", command.tag());
@@ -203,10 +220,8 @@ impl Connection {
                 Err(error) if command.if_exists => self.skip(error),
                 found => {
                     let relation = found?;
-                    check_kind(
-                        relation,
-                        command.is_view || relation.is_view() && command.only_renames(),
-                    )?;
+                    let takes_any = command.sort == Sort::Table && command.only_renames();
+                    check_sort(relation, if takes_any { relation.sort() } else { command.sort })?;
                     let skipped =
                         command.actions.iter().filter_map(|it| alter::reason_to_skip(relation, it));
                     skipped.for_each(|reason| self.skip(reason));
@@ -220,7 +235,12 @@ impl Connection {
             CreateTable { table, .. } => {
                 self.authorize(|rights| rights.check_creatable(table)).await?;
             }
-            CreateView { .. } | EndTruncation(_) | Access(_) => {}
+            CreatePlainView(view) if view.replaces => {
+                if let Ok(old) = self.catalog().await?.find(&view.name) {
+                    owned.push(check_sort(old, Sort::View)?.clone());
+                }
+            }
+            CreateView { .. } | CreatePlainView(_) | EndTruncation(_) | Access(_) => {}
         }
         let real = || owned.iter().filter(|it| !is_provisional(it.id));
         self.authorize(|rights| real().try_for_each(|it| rights.check_alterable(it))).await?;
@@ -245,14 +265,17 @@ impl Connection {
         let snapshot = self.shared.node.flush().await?;
         let Some(view) = view else { return Ok(()) };
         let catalog = self.transaction.draft.over(snapshot.catalog.clone());
-        check_kind(catalog.find(view)?, true).map(|_| ())
+        check_sort(catalog.find(view)?, Sort::MaterializedView).map(|_| ())
     }
 }
 
-pub(super) fn check_kind(relation: &Relation, is_view: bool) -> Result<&Relation> {
-    if relation.is_view() != is_view {
-        let kind = if is_view { "materialized view" } else { "table" };
-        return Err(Code::WRONG_OBJECT_TYPE.error(format!("\"{}\" is not a {kind}", relation.name)));
+pub(super) fn check_sort(relation: &Relation, sort: Sort) -> Result<&Relation> {
+    if relation.sort() != sort {
+        return Err(Code::WRONG_OBJECT_TYPE.error(format!(
+            "\"{}\" is not a {}",
+            relation.name,
+            sort.name()
+        )));
     }
     Ok(relation)
 }

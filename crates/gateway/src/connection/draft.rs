@@ -36,7 +36,7 @@ pub struct Draft {
     first_id: Option<RelationId>,
     /// The relations that the steps create, alter, empty or drop, as they leave them.
     relations: BTreeMap<RelationId, Arc<Relation>>,
-    /// Those of them that the transaction cannot read, as a step that is not tentative has touched them.
+    /// Those of them that the transaction cannot read, as a step that is not tentative has changed them.
     sealed: BTreeSet<RelationId>,
     /// The relations that an ALTER changes, as the steps found them.
     found: BTreeMap<RelationId, Arc<Relation>>,
@@ -62,8 +62,10 @@ impl Step {
     /// The catalog itself checks who creates a relation or changes a right.
     fn authorize(&self, targets: &[RelationId], catalog: &Catalog) -> Result<()> {
         let rights = catalog.rights(self.author)?;
-        if matches!(&self.definition, Alter(alter) if alter.new_name().is_some()) {
-            rights.check_may_create()?;
+        if let Alter(alter) = &self.definition
+            && let Some(name) = alter.new_name()
+        {
+            rights.check_may_create(catalog.split(name).0)?;
         }
         targets.iter().try_for_each(|&id| match self.definition {
             Truncate { .. } => rights.check(catalog.get(id)?, Privilege::Truncate),
@@ -233,6 +235,9 @@ impl Draft {
                 sources.try_for_each(|id| rights.check_all_rows(catalog.get(id)?))?;
                 Change::Create(view)
             }
+            CreatePlainView(view) => {
+                view.change(&catalog, ids.first().copied(), step.author, step.writer.zone)?
+            }
             Drop { cascade, .. } => Change::Drop { ids, cascade: *cascade },
             AddColumn { column, .. } => Change::AddColumn(ids[0], column.clone()),
             Truncate { forgets_expired, .. } if !ids.iter().any(|&id| self.seals(id)) => {
@@ -252,7 +257,6 @@ impl Draft {
             relation.id = self.id_of(RelationId(FIRST_PROVISIONAL_ID + self.creates()));
             relation.creator = step.author;
             self.relations.insert(relation.id, Arc::new(relation.clone()));
-            self.sealed.extend((!step.is_tentative).then_some(relation.id));
         }
         self.changes.push(Some(Arc::new(change.clone())));
         let altered = catalog.altered_keeping_id(change, &Expired::default())?;
@@ -276,7 +280,8 @@ impl Draft {
                 self.found.entry(old.id).or_insert(stored.clone());
             }
             self.relations.insert(old.id, new);
-            self.sealed.extend((!step.is_tentative && !is_alter).then_some(old.id));
+            let is_readable = step.is_tentative || is_alter || old.is_plain_view();
+            self.sealed.extend((!is_readable).then_some(old.id));
         }
         self.steps.push(step);
         Ok(Self { access: Some([found, altered.access]), version: env::random().max(1), ..self })
@@ -333,9 +338,9 @@ fn altered_first(relation: &Relation) -> Error {
 }
 
 impl Connection {
-    /// The current catalog, with the block's own definitions.
+    /// The current catalog, with the block's own definitions and the connection's search path.
     pub async fn catalog(&self) -> Result<Arc<Catalog>> {
-        Ok(self.transaction.draft.over(self.shared.node.catalog().await?))
+        Ok(self.searching(self.transaction.draft.over(self.shared.node.catalog().await?)))
     }
 
     /// Makes the transaction's later definitions wait for its commit.

@@ -40,8 +40,11 @@ impl Connection {
         };
         let streams = streams.iter().filter_map(|id| catalog.get(*id).ok());
         let ids: Vec<_> = streams.map(|it| load_id(it.oid(), it.truncations)).collect();
-        let sql =
-            format!("SELECT * FROM {} WHERE table_id IN ('{}')", ledger.name, ids.join("','"));
+        let sql = format!(
+            "SELECT * FROM public.{} WHERE table_id IN ('{}')",
+            ledger.name,
+            ids.join("','")
+        );
         let records = self.read_for_server(&sql, snapshot).await?;
         Ok(Some(Loads { ledger: ledger.clone(), read_at, ids, records }))
     }

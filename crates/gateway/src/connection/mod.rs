@@ -26,6 +26,7 @@ mod kafka;
 mod late_rows;
 mod lists;
 mod loads;
+mod names;
 mod naming;
 mod oids;
 mod own_rows;
@@ -68,7 +69,7 @@ pub use lists::{find as list_parameters, list};
 pub use parking::Parking;
 pub use plan::Prepared;
 pub use repeats::WRONG_ROW_COUNT;
-pub use settings::{ISOLATION_LEVELS, Settings};
+pub use settings::{ISOLATION_LEVELS, Settings, duration_text};
 pub use transaction::Block;
 use transaction::Transaction;
 
@@ -103,6 +104,8 @@ pub struct Connection {
     unfilled_view: Option<tidemark_base::RelationId>,
     notices: Vec<Notice>,
     late_rows: late_rows::LateRows,
+    being_filled: Option<String>,
+    temporary: Option<crate::temporary::TemporarySchema>,
 }
 
 pub enum Reply {
@@ -155,6 +158,8 @@ impl Connection {
             unfilled_view: None,
             notices: Vec::new(),
             late_rows: Default::default(),
+            being_filled: None,
+            temporary: None,
         }
     }
 
@@ -164,7 +169,8 @@ impl Connection {
 
     /// Whether this node has heard of a relation of that name.
     pub fn knows(&self, name: &str) -> bool {
-        self.shared.node.known_catalog().find(name).is_ok()
+        let catalog = self.searching(self.shared.node.known_catalog());
+        catalog.find(&catalog.resolve(name)).is_ok()
     }
 
     pub fn take_notices(&mut self) -> Vec<Notice> {
@@ -246,7 +252,8 @@ impl Connection {
                 Ok(Reply::CopyIn(Box::new(decoder)))
             }
             Statement::CopyTo { options, subscription: Some((view, after)), .. } => {
-                let (first, later) = self.subscribe(prepared, view, *after).await?;
+                let view = self.resolve(view).await?;
+                let (first, later) = self.subscribe(prepared, &view, *after).await?;
                 Ok(Reply::CopyOut(first, options.clone(), Some(later)))
             }
             Statement::CopyTo { options, .. } => {
@@ -277,18 +284,29 @@ impl Connection {
                     .error("DISCARD ALL cannot run inside a transaction block"))
             }
             Statement::DiscardAll => {
-                (self.last_write, self.last_read_epoch) = (None, None);
+                (self.last_write, self.last_read_epoch, self.temporary) = (None, None, None);
                 self.reset(None).map(|()| Reply::Forget(None, "DISCARD ALL"))
             }
             Statement::Flush => self.flush(None).await.map(done("FLUSH")),
             Statement::Refresh(view) => {
-                self.flush(Some(view)).await.map(done("REFRESH MATERIALIZED VIEW"))
+                let view = self.resolve(view).await?;
+                self.flush(Some(&view)).await.map(done("REFRESH MATERIALIZED VIEW"))
             }
             Statement::Truncate { names, forgets_expired } => {
-                self.truncate(names, *forgets_expired, is_last).await
+                let catalog = self.catalog().await?;
+                let names: Vec<_> = names.iter().map(|name| catalog.resolve(name)).collect();
+                self.truncate(&names, *forgets_expired, is_last).await
             }
-            Statement::ExplainView(name) => self.explain_view(name).await.map(Reply::Rows),
+            Statement::ExplainView(name) => {
+                self.explain_view(&self.resolve(name).await?).await.map(Reply::Rows)
+            }
+            Statement::ShowCreate(name) => self.show_create(name).await.map(Reply::Rows),
             Statement::CreateTableAs(table) => self.create_table_as(table).await,
+            Statement::DropSchemas { names, if_exists, cascade } => {
+                Box::pin(self.drop_schemas(names, *if_exists, *cascade))
+                    .await
+                    .map(done("DROP SCHEMA"))
+            }
             Statement::Needless(it) => self.skip_needless(it).await.map(done(it.tag)),
             Statement::Declare { name, .. } => {
                 self.declare(name, prepared, parameters).await.map(done("DECLARE CURSOR"))
@@ -297,7 +315,8 @@ impl Connection {
             Statement::Close(name) => self.close(name.as_deref()).map(done("CLOSE CURSOR")),
             Statement::Define(definition) => {
                 self.naming.release();
-                self.define(definition, is_last).await.map(done(definition.tag()))
+                let definition = Box::pin(self.with_full_names(definition)).await?;
+                self.define(&definition, is_last).await.map(done(definition.tag()))
             }
         }
     }
@@ -312,7 +331,7 @@ impl Connection {
             self.naming.in_doubt = self.settings.write_id.clone();
         }
         self.abort();
-        self.unfilled_view = None;
+        (self.unfilled_view, self.being_filled) = (None, None);
         if std::mem::take(&mut self.awaits_outcome) {
             return Code::OUTCOME_UNKNOWN
                 .error(format!("{error}; the statement may yet take effect"));

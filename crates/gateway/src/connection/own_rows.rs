@@ -15,7 +15,7 @@ use tidemark_sql::sqlparser::ast::{self, Expr, visit_expressions, visit_relation
 use super::draft::is_provisional;
 use super::unsaved::changed_twice;
 use super::{Connection, Prepared};
-use crate::statement::{Statement, quote};
+use crate::statement::{Statement, qualified};
 
 fn refusal<T>(what: &str, how: &str) -> Result<T> {
     Err(Code::NOT_SUPPORTED.error(format!(
@@ -33,13 +33,12 @@ impl Connection {
         catalog: Arc<Catalog>,
     ) -> Result<Vec<Arc<Relation>>> {
         let (unsaved, draft) = (self.transaction.unsaved.as_ref(), &self.transaction.draft);
-        if plan.lists_catalog && draft.tentative() < draft.steps().len() {
-            return refusal("this list of tables", "a definition");
-        }
         if let Statement::CopyTo { subscription: Some((view, _)), .. } = statement
-            && draft.over(catalog.clone()).find(view).is_ok_and(|it| is_provisional(it.id))
+            && let own = self.searching(draft.over(catalog.clone()))
+            && let Ok(view) = own.find(&own.resolve(view))
+            && is_provisional(view.id)
         {
-            return refusal(&format!("\"{view}\""), "creating it");
+            return refusal(&format!("\"{}\"", view.name), "creating it");
         }
         let mut reached: Vec<RelationId> = plan.reads.iter().map(|relation| relation.id).collect();
         if let Action::Update(table) | Action::Delete(table) = &plan.action {
@@ -131,7 +130,7 @@ impl Connection {
 
     /// Fails if a read would find rows that its transaction's `TRUNCATE` is to remove.
     pub(super) async fn check_empty(&self, table: &Relation, at: &Arc<Snapshot>) -> Result<()> {
-        let sql = format!("SELECT 1 FROM {} LIMIT 1", quote(&table.name));
+        let sql = format!("SELECT 1 FROM {} LIMIT 1", qualified(&at.catalog, &table.name));
         match self.read_for_server(&sql, at.clone()).await?.iter().all(|it| it.num_rows() == 0) {
             true => Ok(()),
             false => refusal(&format!("\"{}\"", table.name), "truncating it"),

@@ -4,8 +4,7 @@ use std::ops::ControlFlow;
 
 use tidemark_catalog::Catalog;
 use tidemark_sql::sqlparser::ast::{
-    BinaryOperator as Op, Expr, ObjectName, ObjectNamePart, Query, SetExpr, Statement, Value,
-    Visit, Visitor,
+    BinaryOperator as Op, Expr, ObjectName, Query, SetExpr, Statement, Value, Visit, Visitor,
 };
 
 const MAX_PARTS: usize = 60;
@@ -41,8 +40,7 @@ impl Visitor for Check<'_> {
 
     fn pre_visit_relation(&mut self, name: &ObjectName) -> ControlFlow<()> {
         self.relations += 1;
-        let own_name = name.0.last().and_then(ObjectNamePart::as_ident);
-        let relation = own_name.and_then(|it| self.catalog.find(&it.value).ok());
+        let relation = crate::pg_catalog::relation_named(name, self.catalog);
         require(relation.is_some_and(|it| it.columns.len() <= MAX_COLUMNS))
     }
 

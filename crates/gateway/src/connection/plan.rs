@@ -12,6 +12,7 @@ use datafusion::common::ScalarValue;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tidemark_base::{Code, Error, RelationId, Reservation, Result, WriteAt, env};
+use tidemark_catalog::names::{SearchPath, written};
 use tidemark_catalog::{Catalog, Column, ColumnType, Kind, Relation};
 use tidemark_node::Snapshot;
 use tidemark_query::{Action, Prepared as Plan, Rows};
@@ -96,6 +97,7 @@ impl Prepared {
 struct Bound {
     plan: Arc<Plan>,
     zone: Zone,
+    search_path: SearchPath,
     draft: u64,
     lists: Vec<(usize, usize)>,
     /// The settings that it holds as constants, if it describes the server.
@@ -106,6 +108,7 @@ impl Bound {
     fn suits(&self, connection: &Connection) -> bool {
         let settings = &connection.settings;
         self.zone == settings.zone
+            && self.search_path == connection.search_path()
             && self.draft == connection.transaction.draft.version()
             && self.description.as_ref().is_none_or(|(own, _)| own.shows_same_as(settings))
     }
@@ -169,6 +172,7 @@ impl Connection {
                 Some(bound.plan.columns.clone())
             }
             (Statement::ExplainView(_), _) => Some(vec![super::views::plan_column()]),
+            (Statement::ShowCreate(_), _) => Some(vec![super::views::definition_column()]),
             (Statement::Show(name), _) => Some(show::columns(name)),
             _ => None,
         };
@@ -226,7 +230,8 @@ impl Connection {
         let bound = self.bind_or_refresh(statement, shape, &self.shared.node.known_catalog()).await;
         // What an INSERT reads may have been dropped or widened since.
         let is_new = |name: String| {
-            self.transaction.draft.tables().any(|it| it.name == name && is_provisional(it.id))
+            let own = self.searching(self.transaction.draft.over(self.shared.node.known_catalog()));
+            own.find(&own.resolve(&name)).is_ok_and(|it| is_provisional(it.id))
         };
         if bound.is_err()
             && (self.settings.read_epoch.is_some() || inserted_table(statement).is_some_and(is_new))
@@ -250,7 +255,9 @@ impl Connection {
         let bound = self.bind(statement, shape, catalog).await;
         let name = inserted_table(statement).filter(|_| self.settings.read_epoch.is_some());
         let (Err(error), Some(name)) = (&bound, name) else { return bound };
-        let Ok(table) = self.shared.node.catalog().await?.find(&name).cloned() else {
+        let current = self.searching(self.shared.node.catalog().await?);
+        let name = current.resolve(&name);
+        let Ok(table) = current.find(&name).cloned() else {
             return bound;
         };
         let mut mixed = Catalog::clone(catalog);
@@ -288,7 +295,8 @@ impl Connection {
         let (engine, settings) = (self.shared.engine.clone(), self.settings.clone());
         let (statement, Shape { hints, lists }) = (statement.clone(), shape.clone());
         let (draft, session) = (&self.transaction.draft, self.session().clone());
-        let (catalog, draft) = (draft.for_queries(catalog.clone()), draft.version());
+        let (catalog, draft) =
+            (self.searching(draft.for_queries(catalog.clone())), draft.version());
         let catalog = self.with_lasting_oids(&statement, catalog).await?;
         let is_quick = statement.query().is_some_and(|query| binds_quickly(query, &catalog))
             && lists.is_empty();
@@ -302,7 +310,14 @@ impl Connection {
             let plan = engine.prepare(&catalog, query, &hints, &meaning, session);
             let plan = if description.is_some() { plan.map_err(pg_catalog::excuse) } else { plan }?;
             let description = description.map(|description| (settings, description));
-            Ok(Bound { plan, zone, draft, lists, description })
+            Ok(Bound {
+                plan,
+                zone,
+                search_path: catalog.search_path.clone(),
+                draft,
+                lists,
+                description,
+            })
         };
         if is_quick { env::contain(bind) } else { offload(bind).await }
     }
@@ -342,7 +357,8 @@ impl Connection {
     ) -> Result<Rows> {
         let query = statement::parse(sql)?.remove(0).query().cloned().ok_or_else(has_no_plan)?;
         let (engine, settings) = (&self.shared.engine, tidemark_query::Settings { time_zone });
-        let plan = engine.prepare(catalog, query, &[], &settings, self.session().clone())?;
+        let catalog = catalog.searched_by(&self.search_path());
+        let plan = engine.prepare(&catalog, query, &[], &settings, self.session().clone())?;
         Ok(engine.run(&plan.unconfined()?, Vec::new(), Some(snapshot)))
     }
 
@@ -528,7 +544,8 @@ impl Connection {
 fn inserted_table(statement: &Statement) -> Option<String> {
     let ast::Statement::Insert(insert) = statement.query()? else { return None };
     let ast::TableObject::TableName(name) = &insert.table else { return None };
-    name.0.last()?.as_ident().map(identifier)
+    let mut parts = name.0.iter().rev().filter_map(|part| part.as_ident().map(identifier));
+    parts.next().map(|own| written(parts.next().as_deref(), &own))
 }
 
 fn count_parameters(query: &ast::Statement) -> usize {

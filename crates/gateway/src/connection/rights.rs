@@ -141,7 +141,7 @@ impl Connection {
             return Ok(());
         }
         // A new table has no rows, and a new view's sources are among these.
-        let reads = || plan.reads.iter().filter(|read| !is_provisional(read.id));
+        let reads = || plan.selects.iter().filter(|read| !is_provisional(read.id));
         self.authorize(|rights| reads().try_for_each(|read| rights.check(read, Privilege::Select)))
             .await
     }
@@ -179,6 +179,11 @@ impl Connection {
             AccessChange::SetOwner { .. } => {
                 self.catalog().await?.check_handover(self.user.role, &command.change)?
             }
+            AccessChange::CreateSchema { name, if_not_exists: true, .. }
+                if self.catalog().await?.access.schemas.contains_key(name) =>
+            {
+                self.skip(Code(*b"42P06").error(format!("schema \"{name}\" already exists")))
+            }
             AccessChange::DropRoles { names, if_exists: true } => {
                 let catalog = self.catalog().await?;
                 let missing = names.iter().filter_map(|name| catalog.access.find(name).err());
@@ -192,9 +197,13 @@ impl Connection {
     /// Returns once the change holds on every node.
     pub(super) async fn change_access(&mut self, command: &AccessCommand) -> Result<()> {
         let change = self.access_change(command).await?;
-        let (node, is_grant) = (&self.shared.node, matches!(change, AccessChange::Grant(..)));
+        let only_adds = matches!(
+            change,
+            AccessChange::Grant(..) | AccessChange::Comment(..) | AccessChange::CreateSchema { .. }
+        );
+        let node = &self.shared.node;
         node.change_access(self.user.role, change).await?;
-        match is_grant {
+        match only_adds {
             true => _ = lease::announce(node, lease::TERM).await,
             false => lease::outlast(node).await,
         }

@@ -6,10 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Code, Epoch, Error, Result};
+use tidemark_catalog::names::PUBLIC;
 use tidemark_ingest::copy::is_utf8;
 use tidemark_node::Setting;
 use tidemark_storage::MAX_NAME_BYTES;
 
+use crate::pg_catalog::shown as quote_if_needed;
 use crate::value::{Zone, excerpt, parse_boolean, parse_duration};
 
 pub const ISOLATION_LEVELS: [&str; 4] =
@@ -60,7 +62,7 @@ const KNOWN: [(&str, &str, Rule); 35] = [
     ("read_epoch", "", Rule::Own),
     ("read_fenced", "off", Rule::Own),
     ("row_security", "on", Rule::Any),
-    ("search_path", "public", Rule::Keeps(|path| path.split(',').any(|s| s.trim() == "public"))),
+    ("search_path", "public", Rule::Own),
     ("server_version_num", "160000", Rule::ReadOnly),
     ("statement_timeout", "0", Rule::Own),
     ("synchronous_commit", "on", Rule::Any),
@@ -76,6 +78,8 @@ pub struct Settings {
     pub read_epoch: Option<Epoch>,
     pub read_fenced: bool,
     pub zone: Zone,
+    /// `None` is `public` alone.
+    pub search_path: Option<Arc<[String]>>,
     pub statement_timeout: Option<Duration>,
     pub idle_timeout: Option<Duration>,
     pub idle_in_transaction_timeout: Option<Duration>,
@@ -92,6 +96,7 @@ impl Default for Settings {
             read_epoch: None,
             read_fenced: false,
             zone: Zone::UTC,
+            search_path: None,
             statement_timeout: None,
             idle_timeout: None,
             idle_in_transaction_timeout: None,
@@ -152,6 +157,7 @@ impl Settings {
                 self.zone = Zone::parse_setting_with_name(value)?;
                 return Some(zone_text(self.zone));
             }
+            "search_path" => return Some(self.set_search_path(value)),
             "read_epoch" if value.is_empty() => self.read_epoch = None,
             "read_epoch" => self.read_epoch = Some(Epoch(value.parse().ok()?)),
             "read_fenced" => {
@@ -170,6 +176,15 @@ impl Settings {
             }
         }
         Some(value.into())
+    }
+
+    fn set_search_path(&mut self, value: &str) -> String {
+        let names =
+            value.split(',').map(|it| it.trim().trim_matches('"')).filter(|it| !it.is_empty());
+        let own: Arc<[String]> =
+            names.clone().filter(|it| !it.starts_with("pg_")).map(Into::into).collect();
+        self.search_path = Some(own).filter(|own| own[..] != [PUBLIC]);
+        names.map(quote_if_needed).collect::<Vec<_>>().join(", ")
     }
 
     /// Whether SHOW certainly gives the same for both.

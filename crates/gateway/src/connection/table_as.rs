@@ -7,14 +7,16 @@ use super::draft::{Draft, is_provisional};
 use super::tentative::created_first;
 use super::transaction::Transaction;
 use super::{Connection, Prepared, Reply};
-use crate::statement::{self, Definition, TableAs, quote};
+use crate::statement::{self, Definition, TableAs, qualified};
 
 /// Of one that has made no table.
 const TAG: &str = "CREATE TABLE AS";
 
 impl Connection {
     pub(super) async fn create_table_as(&mut self, command: &TableAs) -> Result<Reply> {
-        let reply = match Box::pin(self.draft_and_fill(command)).await {
+        let mut command = command.clone();
+        command.name = self.name_for_new(&command.name).await?;
+        let reply = match Box::pin(self.draft_and_fill(&command)).await {
             Ok(reply) => reply,
             Err(error) => Box::pin(self.unless_repeat(error)).await.map(|()| Reply::Done(TAG))?,
         };
@@ -26,7 +28,7 @@ impl Connection {
 
     async fn draft_and_fill(&mut self, command: &TableAs) -> Result<Reply> {
         // The columns' types outlast the statement, so they must come from the current catalog.
-        self.catalog().await?;
+        let catalog = self.catalog().await?;
         let query = self.prepare_text(&command.query).await?;
         self.authorize_plan(&query, &*query.plan()?).await?;
         let not_a_query =
@@ -53,7 +55,10 @@ impl Connection {
         if was_own || own(&self.transaction.draft).is_none() {
             return Ok(Reply::Done(TAG));
         }
-        let reply = self.fill(&name, &query, &command.query).await?;
+        self.being_filled = Some(name.clone());
+        let reply = self.fill(&qualified(&catalog, &name), &query, &command.query).await;
+        self.being_filled = None;
+        let reply = reply?;
         let Transaction { draft, unsaved, .. } = &mut self.transaction;
         let filled = own(draft).zip(unsaved.as_mut());
         let Some((id, unsaved)) = filled.filter(|(id, it)| it.bindings.contains_key(id)) else {
@@ -69,7 +74,7 @@ impl Connection {
 
     /// `described` is the query as it gave the table its columns.
     async fn fill(&mut self, table: &str, described: &Prepared, query: &str) -> Result<Reply> {
-        let insert = format!("INSERT INTO {} SELECT * FROM ({query}\n) AS source", quote(table));
+        let insert = format!("INSERT INTO {table} SELECT * FROM ({query}\n) AS source");
         let insert = self.prepare_text(&insert).await?;
         let reply = self.write(&insert, Vec::new(), false).await?;
         let described = described.plan()?;

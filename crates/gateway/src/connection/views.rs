@@ -1,4 +1,4 @@
-//! The commands that last as long as a view takes to fill, and EXPLAIN of a view.
+//! The commands that last as long as a view takes to fill, and those that describe a relation.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -8,17 +8,22 @@ use arrow::datatypes::Schema;
 use futures::{StreamExt, stream};
 use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::access::Privilege;
-use tidemark_catalog::{Catalog, Change, Column, ColumnType, Emptying, overtaken};
+use tidemark_catalog::{Catalog, Change, Column, ColumnType, Emptying, Sort, overtaken};
 use tidemark_node::ViewOptions;
 
-use super::define::check_kind;
+use super::define::check_sort;
 use super::draft::is_provisional;
 use super::transaction::Transaction;
 use super::{Connection, Output, Reply};
-use crate::statement::{self, Definition, quote};
+use crate::definition_text;
+use crate::statement::{self, Definition, qualified};
 
 pub fn plan_column() -> Column {
     Column::new("QUERY PLAN", ColumnType::Text, false)
+}
+
+pub fn definition_column() -> Column {
+    Column::new("definition", ColumnType::Text, false)
 }
 
 impl Connection {
@@ -83,7 +88,7 @@ impl Connection {
         let (mut names, mut streams) = (Vec::new(), Vec::new());
         for name in all {
             let table = catalog.find(name)?;
-            check_kind(table, false)?;
+            check_sort(table, Sort::Table)?;
             self.authorize_write(table, Privilege::Truncate).await?;
             let Transaction { draft, unsaved, .. } = &mut self.transaction;
             let has_rows = unsaved.as_ref().is_some_and(|it| it.has_rows_of(table.id));
@@ -173,9 +178,10 @@ impl Connection {
 
     /// Returns how many rows each table had.
     async fn delete_all(&mut self, names: &[String], is_last: bool) -> Result<Vec<u64>> {
-        let mut counts = Vec::new();
+        let (catalog, mut counts) = (self.catalog().await?, Vec::new());
         for name in names {
-            let delete = statement::parse(&format!("DELETE FROM {}", quote(name)))?.remove(0);
+            let delete =
+                statement::parse(&format!("DELETE FROM {}", qualified(&catalog, name)))?.remove(0);
             let mut delete = self.prepare(delete, &[]).await?;
             delete.is_truncation = true;
             let reply = self.write(&delete, Vec::new(), is_last).await?;
@@ -190,10 +196,20 @@ impl Connection {
             return Err(Error::unsupported("explaining a view in the block that creates it"));
         }
         self.authorize(|rights| rights.check(&view, Privilege::Select)).await?;
-        let (text, column) = (self.shared.node.explain_view(name).await?, plan_column());
-        let lines = Arc::new(StringArray::from(text.lines().collect::<Vec<_>>()));
-        let rows = RecordBatch::try_new(Arc::new(Schema::new(vec![column.field()])), vec![lines]);
-        let rows = stream::iter([rows.map_err(Error::internal)]).boxed();
-        Ok(Output { columns: vec![column], rows, tag: Some("EXPLAIN") })
+        let text = self.shared.node.explain_view(name).await?;
+        Ok(texts(plan_column(), text.lines().collect(), "EXPLAIN"))
     }
+
+    pub(super) async fn show_create(&self, name: &str) -> Result<Output> {
+        let catalog = self.catalog().await?;
+        let text = definition_text::of(catalog.find(&catalog.resolve(name))?, &catalog);
+        Ok(texts(definition_column(), vec![&text], "SHOW"))
+    }
+}
+
+fn texts(column: Column, values: Vec<&str>, tag: &'static str) -> Output {
+    let values = Arc::new(StringArray::from(values));
+    let rows = RecordBatch::try_new(Arc::new(Schema::new(vec![column.field()])), vec![values]);
+    let rows = stream::iter([rows.map_err(Error::internal)]).boxed();
+    Output { columns: vec![column], rows, tag: Some(tag) }
 }

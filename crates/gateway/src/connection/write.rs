@@ -46,18 +46,25 @@ impl Connection {
         self.note_write(true);
         self.begin_write()?;
         let draft = &self.transaction.draft;
-        let table = match draft.over(self.shared.node.known_catalog()).find(name) {
+        let find = |catalog| {
+            let catalog = self.searching(draft.over(catalog));
+            catalog.find(&catalog.resolve(name)).cloned()
+        };
+        let table = match &find(self.shared.node.known_catalog()) {
             Ok(table)
                 if !table.is_view()
                     && (columns.is_empty() || find_columns(table, columns).is_ok()) =>
             {
                 table.clone()
             }
-            _ => draft.over(self.shared.node.catalog().await?).find(name)?.clone(),
+            _ => find(self.shared.node.catalog().await?)?,
         };
         if table.is_view() {
-            return Err(Code::WRONG_OBJECT_TYPE
-                .error(format!("cannot copy to materialized view \"{name}\"")));
+            return Err(Code::WRONG_OBJECT_TYPE.error(format!(
+                "cannot copy to {} \"{}\"",
+                table.sort().name(),
+                table.name
+            )));
         }
         self.authorize_write(&table, Privilege::Insert).await?;
         if table.is_load_ledger() {

@@ -7,6 +7,7 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Code, Error, Result};
+use tidemark_catalog::names::TEMPORARY;
 use tidemark_catalog::{Column, Relation};
 use tidemark_ingest::arrays::{conform, fits, holding, is_exact, normalize};
 use tidemark_sql::batch::batch_of;
@@ -15,11 +16,11 @@ use super::batches::Incoming;
 use super::metadata::check_catalog;
 use super::session::Call;
 use crate::connection::{WRONG_ROW_COUNT, offload};
-use crate::statement::{check_schema, quote};
+use crate::statement::{name_of_parts, quote, quote_written};
 
 pub async fn run(
     call: &mut Call,
-    command: CommandStatementIngest,
+    mut command: CommandStatementIngest,
     mut batches: Incoming,
     is_adbc: bool,
 ) -> Result<i64> {
@@ -27,12 +28,11 @@ pub async fn run(
     call.connection().note_write(true);
     named?;
     command.catalog.as_deref().filter(|name| !name.is_empty()).map_or(Ok(()), check_catalog)?;
-    command.schema.as_deref().filter(|schema| !schema.is_empty()).map_or(Ok(()), check_schema)?;
+    let schema = command.schema.take().filter(|schema| !schema.is_empty());
+    let schema = if command.temporary { Some(TEMPORARY.into()) } else { schema };
+    command.table = name_of_parts(&Vec::from_iter(schema.into_iter().chain([command.table])))?;
     call.transaction().check_id(command.transaction_id.as_ref())?;
     call.check_writable()?;
-    if command.temporary {
-        return Err(Error::unsupported("ingest into a temporary table"));
-    }
     let stated = command.options.get("rows").map(|rows| rows.parse::<u64>()).transpose();
     let stated =
         stated.map_err(|_| Code::INVALID_PARAMETER.error("the option rows must be a count"))?;
@@ -103,8 +103,11 @@ async fn create_if_asked(
                     outcome => return outcome,
                 }
             }
-            call.run_part(&format!("DROP TABLE IF EXISTS {}", quote(&command.table)), false)
-                .await?;
+            call.run_part(
+                &format!("DROP TABLE IF EXISTS {}", quote_written(&command.table)),
+                false,
+            )
+            .await?;
             ""
         }
         (TableNotExistOption::Create, TableExistsOption::Fail) => {
@@ -130,7 +133,10 @@ async fn create(
 ) -> Result<()> {
     let column = |field: &Arc<Field>| Ok(format!("{} {}", quote(field.name()), holding(field)?));
     let columns = schema.fields().iter().map(column).collect::<Result<Vec<_>>>()?.join(", ");
-    call.run_part(&format!("CREATE TABLE {guard} {} ({columns})", quote(&command.table)), false)
-        .await
-        .map(|_| ())
+    call.run_part(
+        &format!("CREATE TABLE {guard} {} ({columns})", quote_written(&command.table)),
+        false,
+    )
+    .await
+    .map(|_| ())
 }

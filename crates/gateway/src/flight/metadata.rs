@@ -6,11 +6,11 @@ use arrow_flight::sql::metadata::SqlInfoDataBuilder;
 use arrow_flight::sql::*;
 use tidemark_base::Code;
 use tidemark_catalog::Catalog;
+use tidemark_catalog::names::PUBLIC;
 
 use super::schema_of;
 
 const CATALOG: &str = "tidemark";
-const SCHEMA: &str = "public";
 const TABLE: &str = "TABLE";
 const VIEW: &str = "VIEW";
 
@@ -38,9 +38,10 @@ pub fn catalogs(command: CommandGetCatalogs) -> Result<RecordBatch> {
     rows.build()
 }
 
-pub fn schemas(command: CommandGetDbSchemas) -> Result<RecordBatch> {
+pub fn schemas(command: CommandGetDbSchemas, catalog: &Catalog) -> Result<RecordBatch> {
     let mut rows = command.into_builder();
-    rows.append(CATALOG, SCHEMA);
+    rows.append(CATALOG, PUBLIC);
+    catalog.access.schemas.keys().for_each(|schema| rows.append(CATALOG, schema));
     rows.build()
 }
 
@@ -53,15 +54,11 @@ pub fn table_types(command: CommandGetTableTypes) -> Result<RecordBatch> {
 
 pub fn tables(command: CommandGetTables, catalog: &Catalog) -> Result<RecordBatch> {
     let mut rows = command.into_builder();
-    for relation in catalog.live() {
+    for relation in catalog.listed() {
         let kind = if relation.is_view() { VIEW } else { TABLE };
-        rows.append(
-            CATALOG,
-            SCHEMA,
-            &relation.name,
-            kind,
-            &schema_of(&Vec::from_iter(relation.declared_columns().map(|it| it.1))),
-        )?;
+        let (schema, name) = catalog.split(&relation.name);
+        let columns = Vec::from_iter(relation.declared_columns().map(|it| it.1));
+        rows.append(CATALOG, schema, name, kind, &schema_of(&columns))?;
     }
     rows.build()
 }

@@ -130,7 +130,7 @@ impl FlightSqlService for Service {
         command: CommandGetDbSchemas,
         request: Request<FlightDescriptor>,
     ) -> Reply<FlightInfo> {
-        calls::describe(request, move |_| metadata::schemas(command)).await
+        calls::describe(request, move |catalog| metadata::schemas(command, catalog)).await
     }
 
     async fn get_flight_info_table_types(

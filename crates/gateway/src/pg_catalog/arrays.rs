@@ -79,6 +79,21 @@ impl Expander<'_> {
                 match (name.as_str(), &function.args) {
                     ("array_agg", _) => self.aggregate(function)?,
                     ("array", FunctionArguments::Subquery(query)) => self.collect(query)?,
+                    ("current_schemas", _) if arguments.len() == 1 => {
+                        let named = || self.catalog.current_schemas();
+                        let implied = self
+                            .catalog
+                            .search_path
+                            .temporary
+                            .as_deref()
+                            .into_iter()
+                            .chain(["pg_catalog"]);
+                        let (all, named) = (constant(implied.chain(named())), constant(named()));
+                        Some(Template::new(
+                            format!("CASE WHEN $1 THEN {all} ELSE {named} END"),
+                            arguments,
+                        ))
+                    }
                     _ => call(&name, &arguments)?.map(|sql| Template::new(sql, arguments)),
                 }
             }
@@ -241,11 +256,6 @@ fn call(name: &str, arguments: &[&Expr]) -> Result<Option<String>> {
         ("string_to_array", [_, _]) => {
             format!("CASE $1 WHEN '' THEN '' ELSE replace($1, $2, {END}) || {END} END")
         }
-        ("current_schemas", [_]) => format!(
-            "CASE WHEN $1 THEN {} ELSE {} END",
-            constant(["pg_catalog", "public"]),
-            constant(["public"])
-        ),
         ("parse_ident", [name]) => parts_of(name)?,
         ("unnest", [array]) if first.is_some() => element(array, &format!("{ELEMENTS}.n")),
         ("generate_subscripts", [_, _]) if let Some(first) = first => {

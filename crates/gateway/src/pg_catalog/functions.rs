@@ -2,10 +2,11 @@
 
 use pgwire::api::Type;
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::{Kind, Relation};
+use tidemark_catalog::{Catalog, Relation};
 use tidemark_sql::sqlparser::ast::*;
 use tidemark_sql::{column_type, identifier, keywords, parse_expr, parse_table, undefined_table};
 
+use super::listings::{comments, schema_oid};
 use super::tables::{DATABASE_OID, TYPES, keyed, oid};
 use super::{Expander, Template, bare, call_of, column_of, literal, text_of};
 use crate::connection::Settings;
@@ -13,7 +14,7 @@ use crate::postgres::describe;
 use crate::statement::quote;
 
 /// The OIDs of the catalog's own tables, and of those that descriptions refer to.
-const CATALOGS: [(&str, u64); 33] = [
+const CATALOGS: [(&str, u64); 34] = [
     ("pg_am", 2601),
     ("pg_attrdef", 2604),
     ("pg_attribute", 1249),
@@ -23,6 +24,7 @@ const CATALOGS: [(&str, u64); 33] = [
     ("pg_collation", 3456),
     ("pg_constraint", 2606),
     ("pg_database", 1262),
+    ("pg_depend", 2608),
     ("pg_description", 2609),
     ("pg_enum", 3501),
     ("pg_extension", 3079),
@@ -49,8 +51,14 @@ const CATALOGS: [(&str, u64); 33] = [
     ("pg_views", 12028),
 ];
 
-/// Where a name is looked for, in this order.
-const SCHEMAS: [&str; 2] = ["public", "pg_catalog"];
+/// A relation, a primary key, or a table of the catalog.
+struct Class<'a> {
+    schema: &'a str,
+    name: String,
+    oid: u64,
+    /// Whether its name alone means it.
+    is_visible: bool,
+}
 
 /// The OID that a parameter names or spells, or else an error.
 const RELATION_OID: &str = "coalesce(to_regclass($1), CAST(CAST($1 AS text) AS bigint))";
@@ -59,8 +67,8 @@ const SIZES: &str = "pg_catalog.pg_tidemark_sizes";
 
 /// Whether an expression makes its query one of the catalog, even if it names none of its tables.
 pub fn needs_catalog(expr: &Expr) -> bool {
-    const OTHERS: &str =
-        "current_schemas current_setting format_type quote_ident to_regclass to_regtype";
+    const OTHERS: &str = "col_description current_schemas current_setting format_type obj_description \
+        quote_ident to_regclass to_regtype";
     match expr {
         Expr::Function(_) => call_of(expr).is_some_and(|(name, _)| {
             name.starts_with("pg_") && name != "pg_typeof" || OTHERS.split(' ').any(|it| it == name)
@@ -129,7 +137,7 @@ impl Expander<'_> {
 
     fn call(&self, name: &str, arguments: &[&Expr]) -> Result<Option<String>> {
         Ok(Some(match (name, arguments) {
-            ("pg_table_is_visible", [_]) => is_listed(self.classes().map(|(_, oid)| oid)),
+            ("pg_table_is_visible", [_]) => self.is_visible(),
             ("pg_type_is_visible", [_]) => is_listed(TYPES.iter().map(|it| it.0.oid().into())),
             ("pg_encoding_to_char", [number])
                 if number.to_string() == "6"
@@ -146,12 +154,25 @@ impl Expander<'_> {
             // Pools call it, and no connection can have such a lock.
             ("pg_advisory_unlock_all", []) => "''::text".into(),
             ("pg_is_in_recovery", []) => "false".into(),
-            ("obj_description" | "col_description" | "shobj_description", [_, ..]) => {
-                "NULL::text".into()
+            ("obj_description", [_, ..]) => texts(
+                "$1",
+                comments(self.catalog).filter(|it| it.2 == 0).map(|it| (it.1, it.3.into())),
+            ),
+            ("col_description", [_, _]) => texts(
+                "concat_ws(' ', $1, $2)",
+                comments(self.catalog)
+                    .map(|(_, oid, at, text)| (format!("'{oid} {at}'"), text.into())),
+            ),
+            // No other connection's is listed.
+            ("pg_is_other_temp_schema", [_]) => "$1 <> $1".into(),
+            ("pg_my_temp_schema", []) => {
+                let own = self.catalog.search_path.temporary.as_ref();
+                own.map_or(0, |it| schema_oid(self.catalog, it)).to_string()
             }
             ("pg_get_expr", [_, ..]) => "$1::text".into(),
+            ("shobj_description", [_, ..]) => "NULL::text".into(),
             ("pg_relation_size" | "pg_table_size" | "pg_total_relation_size", [relation]) => {
-                relation_size().replace("$1", &self.constant_oid(relation)?)
+                relation_size().replace("$1", &self.sized(relation)?)
             }
             ("pg_indexes_size", [_]) => "0 * pg_table_size($1)".into(),
             ("pg_database_size", [_]) => format!(
@@ -160,21 +181,15 @@ impl Expander<'_> {
                 failure("no such database")
             ),
             ("pg_size_pretty", [_]) => size_pretty(),
-            ("pg_get_constraintdef", [_, ..]) => self.of_keys(|_| "PRIMARY KEY".into()),
+            ("pg_get_constraintdef", [_, ..]) => self.of_keys(|_, _| "PRIMARY KEY".into()),
             ("pg_get_indexdef", [_, _, _]) => {
                 format!("coalesce({}, {})", self.key_column(), self.of_keys(index))
             }
             ("pg_get_indexdef", [_]) => self.of_keys(index),
-            ("pg_get_viewdef", [named, ..]) => {
-                let query = |view: &Relation| match &view.kind {
-                    Kind::View { query, .. } => Some((oid(view), query.clone())),
-                    _ => None,
-                };
-                texts(
-                    &self.constant_oid(named)?,
-                    self.catalog.live().filter_map(|view| query(view)),
-                )
-            }
+            ("pg_get_viewdef", [named, ..]) => texts(
+                &self.constant_oid(named)?,
+                self.catalog.live().filter_map(|view| Some((oid(view), view.query()?.into()))),
+            ),
             ("format_type", [_, _]) => format_type(),
             ("to_regclass", [name]) if let Some(name) = text_of(name) => {
                 match self.relation_oid(name) {
@@ -233,11 +248,9 @@ impl Expander<'_> {
         }))
     }
 
-    fn of_keys(&self, start: fn(&str) -> String) -> String {
-        let definition = |(table, key): (&Relation, &[usize])| {
-            let names: Vec<_> =
-                key.iter().map(|&index| shown(&table.columns[index].name)).collect();
-            (oid(table) + 1, format!("{} ({})", start(&table.name), names.join(", ")))
+    fn of_keys(&self, start: fn(&Catalog, &Relation) -> String) -> String {
+        let definition = |(table, key)| {
+            (oid(table) + 1, key_definition(&start(self.catalog, table), table, key))
         };
         texts("$1", keyed(self.catalog).map(definition))
     }
@@ -252,13 +265,45 @@ impl Expander<'_> {
         texts("concat_ws(' ', $1, $2)", columns)
     }
 
-    /// The name and OID of each relation, primary key and catalog.
-    fn classes(&self) -> impl Iterator<Item = (String, u64)> {
-        SCHEMAS.into_iter().flat_map(|schema| self.classes_in(schema))
+    /// A user's relation comes before a catalog of its name, and hides it.
+    fn classes(&self) -> impl Iterator<Item = Class<'_>> {
+        let catalog = self.catalog;
+        let tables = catalog.listed().map(|it| (&**it, "", 0));
+        let own = tables.chain(keyed(catalog).map(|it| (it.0, "_pkey", 1))).map(
+            |(table, ending, step)| {
+                let (schema, name) = catalog.split(&table.name);
+                let is_visible = catalog.resolve(name) == table.name;
+                Class {
+                    schema,
+                    name: format!("{name}{ending}"),
+                    oid: oid(table) + step,
+                    is_visible,
+                }
+            },
+        );
+        own.chain(CATALOGS.map(|(name, oid)| Class {
+            schema: "pg_catalog",
+            name: name.into(),
+            oid,
+            is_visible: true,
+        }))
     }
 
     fn shown_classes(&self) -> impl Iterator<Item = (u64, String)> {
-        self.classes().map(|(name, oid)| (oid, shown(&name))).chain([(0, "-".into())])
+        let names = self.classes().map(|it| match it.is_visible {
+            true => (it.oid, shown(&it.name)),
+            false => (it.oid, format!("{}.{}", shown(it.schema), shown(&it.name))),
+        });
+        names.chain([(0, "-".into())])
+    }
+
+    fn is_visible(&self) -> String {
+        let (visible, hidden): (Vec<_>, Vec<_>) = self.classes().partition(|it| it.is_visible);
+        let is_among = |classes: &[Class]| is_listed(classes.iter().map(|it| it.oid));
+        match hidden.is_empty() {
+            true => is_among(&visible),
+            false => format!("coalesce({}, NOT {})", is_among(&visible), is_among(&hidden)),
+        }
     }
 
     /// SQL for the OID that a `regclass` or `regtype` shows as `$1`.
@@ -268,15 +313,6 @@ impl Expander<'_> {
         }
         let oids = self.shown_classes().map(|(oid, name)| (literal(&name), oid));
         format!("coalesce({}, CAST($1 AS bigint))", look_up("$1", oids, "int"))
-    }
-
-    fn classes_in(&self, schema: &str) -> Vec<(String, u64)> {
-        let relations = self.catalog.live().map(|it| (it.name.clone(), oid(it)));
-        let keys = keyed(self.catalog).map(|(it, _)| (format!("{}_pkey", it.name), oid(it) + 1));
-        match schema {
-            "public" => relations.chain(keys).collect(),
-            _ => CATALOGS.map(|(name, oid)| (name.into(), oid)).into(),
-        }
     }
 
     /// SQL for the argument `$1`, or for its OID if it is a constant that names a relation.
@@ -299,9 +335,9 @@ impl Expander<'_> {
         };
         let parts: Vec<_> = name.0.iter().filter_map(|it| it.as_ident().map(identifier)).collect();
         let (own, schema) = (parts.last(), parts.iter().rev().nth(1).map(String::as_str));
-        let path = SCHEMAS.into_iter().filter(|it| schema.is_none_or(|schema| schema == *it));
-        match path.flat_map(|it| self.classes_in(it)).find(|(name, _)| Some(name) == own) {
-            Some((_, oid)) => Ok(oid),
+        let is_meant = |it: &Class| schema.map_or(it.is_visible, |schema| schema == it.schema);
+        match self.classes().find(|it| Some(&it.name) == own && is_meant(it)) {
+            Some(class) => Ok(class.oid),
             None if schema == Some("system") || self.catalog_table(&name).is_some() => {
                 Err(Error::unsupported(format!("the OID of {text}")))
             }
@@ -309,18 +345,27 @@ impl Expander<'_> {
         }
     }
 
-    /// A user's relation hides a catalog of its name, and has the greater OID.
+    /// A name is looked up without the quotes that it does not need.
     fn to_regclass(&self) -> String {
-        let within = |schema: &str| {
-            let all = self.classes_in(schema).into_iter().flat_map(|(name, oid)| {
-                let plain = Some(name.clone()).filter(|name| is_plain(name));
-                plain.into_iter().chain([quote(&name)]).map(move |name| (literal(&name), oid))
-            });
-            let key = "CASE WHEN strpos($1, '\"') = 0 THEN lower($1) ELSE $1 END";
-            let key = format!("replace(replace({key}, '{schema}.', ''), '\"{schema}\".', '')");
-            look_up(&key, all, "int")
-        };
-        format!("greatest({})", SCHEMAS.map(within).join(", "))
+        let spelled = |name: &str| if is_plain(name) { name.into() } else { quote(name) };
+        let all = self.classes().flat_map(|it| {
+            let whole = format!("{}.{}", spelled(it.schema), spelled(&it.name));
+            let names = it.is_visible.then(|| spelled(&it.name)).into_iter().chain([whole]);
+            names.map(move |name| (literal(&name), it.oid))
+        });
+        let key = r#"CASE WHEN strpos($1, '"') = 0 THEN lower($1) ELSE $1 END"#;
+        let key = format!(r#"regexp_replace({key}, '^"([a-z_][a-z0-9_]*)"($|\.)', '\1\2')"#);
+        look_up(&format!(r#"regexp_replace({key}, '\."([a-z_][a-z0-9_]*)"$', '.\1')"#), all, "int")
+    }
+
+    /// SQL for what the size of the relation `$1` is listed under.
+    fn sized(&self, relation: &Expr) -> Result<String> {
+        match self.catalog.access.schemas.is_empty() && self.catalog.search_path.is_default() {
+            false if text_of(relation).is_none() => {
+                Ok("coalesce(to_regclass($1::text)::bigint::text, $1::text)".into())
+            }
+            _ => self.constant_oid(relation),
+        }
     }
 }
 
@@ -391,9 +436,15 @@ fn format_type() -> String {
         .replace("$2", "$2::int")
 }
 
-fn index(table: &str) -> String {
+pub fn index(catalog: &Catalog, table: &Relation) -> String {
+    let (schema, table) = catalog.split(&table.name);
     let name = shown(&format!("{table}_pkey"));
-    format!("CREATE UNIQUE INDEX {name} ON public.{} USING btree", shown(table))
+    format!("CREATE UNIQUE INDEX {name} ON {}.{} USING btree", shown(schema), shown(table))
+}
+
+pub fn key_definition(start: &str, table: &Relation, key: &[usize]) -> String {
+    let names: Vec<_> = key.iter().map(|&index| shown(&table.columns[index].name)).collect();
+    format!("{start} ({})", names.join(", "))
 }
 
 pub fn texts<K: ToString>(key: &str, entries: impl IntoIterator<Item = (K, String)>) -> String {
@@ -419,7 +470,7 @@ fn is_plain(name: &str) -> bool {
 }
 
 /// A name, quoted only if it needs to be.
-fn shown(name: &str) -> String {
+pub fn shown(name: &str) -> String {
     let is_keyword = keywords().any(|word| word == name);
     if is_plain(name) && !is_keyword { name.into() } else { quote(name) }
 }

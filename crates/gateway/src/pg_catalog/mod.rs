@@ -6,6 +6,7 @@
 //! | module | job |
 //! |---|---|
 //! | `tables` | the rows of the catalog's tables |
+//! | `listings` | those of schemas, views, comments and grants |
 //! | `functions` | its functions and casts |
 //! | `names` | where a `regclass` or `regtype` shows its name |
 //! | `roles` | roles, owners and grants |
@@ -13,18 +14,21 @@
 
 mod arrays;
 mod functions;
+mod listings;
 mod names;
 mod roles;
 mod tables;
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::Catalog;
+use tidemark_catalog::{Catalog, Relation};
 use tidemark_sql::sqlparser::ast::*;
 use tidemark_sql::{identifier, parse_expr, parse_table};
 
 use crate::connection::Settings;
+pub use functions::shown;
 
 /// How much SQL a query's templates may repeat. Nested ones multiply.
 const MAX_COPIED_BYTES: usize = 4 << 20;
@@ -49,7 +53,8 @@ pub fn excuse(error: Error) -> Error {
 
 /// Whether a statement may give or look up the OID of a relation.
 pub fn may_show_oids(statement: &Statement) -> bool {
-    const TABLES: &str = "pg_attribute pg_class pg_constraint pg_index";
+    const TABLES: &str =
+        "pg_attribute pg_class pg_constraint pg_depend pg_description pg_index pg_rewrite";
     let Statement::Query(query) = statement else { return false };
     let stop_if =
         |is_found| if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
@@ -80,10 +85,9 @@ pub fn expand(
     .is_break();
     let mut reads_table = false;
     let _ = visit_relations(query, |name| {
-        let own_name = name.0.last().and_then(ObjectNamePart::as_ident).map(identifier);
         match expander.catalog_table(name) {
             Some(_) => reads_table = true,
-            None => expander.has_arrays &= own_name.is_none_or(|it| catalog.find(&it).is_err()),
+            None => expander.has_arrays &= relation_named(name, catalog).is_none(),
         }
         ControlFlow::<()>::Continue(())
     });
@@ -214,7 +218,8 @@ impl Expander<'_> {
             Some("information_schema") => (!name.starts_with("pg_")).then_some(name),
             Some(_) => name.starts_with("pg_").then_some(name),
             None if self.named.0.contains(&name) => None,
-            None => (name.starts_with("pg_") && self.catalog.find(&name).is_err()).then_some(name),
+            None => (name.starts_with("pg_") && self.catalog.look_up(None, &name).is_err())
+                .then_some(name),
         }
     }
 
@@ -267,6 +272,13 @@ impl Expander<'_> {
     }
 }
 
+/// The table or view that a query's name means.
+pub fn relation_named<'c>(name: &ObjectName, catalog: &'c Catalog) -> Option<&'c Arc<Relation>> {
+    let mut parts = name.0.iter().rev().filter_map(ObjectNamePart::as_ident).map(identifier);
+    let own = parts.next()?;
+    catalog.look_up(parts.next().as_deref(), &own).ok()
+}
+
 fn parse<T>(sql: &str, read: fn(&str) -> Result<T>) -> Result<T> {
     read(sql).map_err(|_| Error::unsupported("this use of pg_catalog"))
 }
@@ -298,7 +310,9 @@ fn builtin_name(name: &ObjectName) -> Option<(String, Option<String>)> {
     let parts = name.0.iter().map(|part| part.as_ident().map(identifier));
     match &parts.collect::<Option<Vec<_>>>()?[..] {
         [name] => Some((name.clone(), None)),
-        [schema, name] if schema == "pg_catalog" || schema == "information_schema" => {
+        [schema, name] | [_, schema, name]
+            if schema == "pg_catalog" || schema == "information_schema" =>
+        {
             Some((name.clone(), Some(schema.clone())))
         }
         _ => None,
@@ -353,6 +367,6 @@ fn is_of_one_row(expr: &Expr) -> bool {
     }
 }
 
-fn literal(text: &str) -> String {
+pub fn literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }

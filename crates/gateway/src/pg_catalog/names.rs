@@ -375,10 +375,12 @@ impl Names<'_, '_> {
             let name = Expr::Identifier(Ident::with_quote('"', column));
             return Some(with_name(&name, &subquery.body.as_select()?.projection).is_some());
         }
-        let schema = table.0.iter().rev().nth(1).and_then(ObjectNamePart::as_ident);
-        let name =
-            last_part(table).filter(|_| schema.is_none_or(|it| identifier(it) == "public"))?;
-        Some(self.expander.catalog.find(&name).ok()?.columns.iter().any(|it| it.name == column))
+        Some(
+            super::relation_named(table, self.expander.catalog)?
+                .columns
+                .iter()
+                .any(|it| it.name == column),
+        )
     }
 
     fn columns(&mut self, query: &Query) -> Vec<Column> {

@@ -1,6 +1,6 @@
 //! Roles, owners and grants, as psql's `\du` and `\dp` ask for them. No verifier is shown.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_catalog::Relation;
 use tidemark_catalog::access::{Access, Grants, Privilege, Role, RoleId};
@@ -63,9 +63,9 @@ pub fn owner_and_list(access: &Access, relation: &Relation) -> (u64, String) {
     }
 }
 
-/// SQL for the `nspacl` of `public`.
-pub fn schema_list(access: &Access) -> String {
-    column(&of_schema(access))
+/// SQL for a schema's `nspacl`.
+pub fn schema_list(access: &Access, owner: RoleId, creators: &BTreeSet<RoleId>) -> String {
+    column(&of_schema(access, owner, creators))
 }
 
 /// As in PostgreSQL, a relation on which nothing is granted has no list.
@@ -82,11 +82,11 @@ fn of_relation(access: &Access, grants: &Grants) -> List {
     entries.collect()
 }
 
-fn of_schema(access: &Access) -> List {
-    let mut held: BTreeMap<_, _> = access.creators.iter().map(|role| (*role, "C")).collect();
+fn of_schema(access: &Access, owner: RoleId, creators: &BTreeSet<RoleId>) -> List {
+    let mut held: BTreeMap<_, _> = creators.iter().map(|role| (*role, "C")).collect();
     let of_all = if held.contains_key(&RoleId::PUBLIC) { "UC" } else { "U" };
-    held.extend([(RoleId::TIDEMARK, "UC"), (RoleId::PUBLIC, of_all)]);
-    held.into_iter().map(|(role, letters)| entry(access, role, letters, RoleId::TIDEMARK)).collect()
+    held.extend([(owner, "UC"), (RoleId::PUBLIC, of_all)]);
+    held.into_iter().map(|(role, letters)| entry(access, role, letters, owner)).collect()
 }
 
 fn entry(access: &Access, role: RoleId, letters: &str, grantor: RoleId) -> String {
@@ -123,7 +123,10 @@ impl Expander<'_> {
             // A role's name can hold any separator, so a list is looked up rather than split.
             ("array_to_string", [list, _]) if matches!(&*column_of(list)?, "relacl" | "nspacl") => {
                 let lists = access.grants.values().map(|grants| of_relation(access, grants));
-                let lists = lists.chain([of_schema(access)]).filter(|list| !list.is_empty());
+                let schemas =
+                    access.schemas.values().map(|it| of_schema(access, it.owner, &it.creators));
+                let public = of_schema(access, RoleId::TIDEMARK, &access.creators);
+                let lists = lists.chain(schemas).chain([public]).filter(|list| !list.is_empty());
                 let lines: BTreeMap<_, _> = lists.map(|it| (column(&it), it.join("\n"))).collect();
                 format!("replace({}, chr(10), $2)", texts("$1", lines))
             }

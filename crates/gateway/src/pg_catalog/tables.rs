@@ -6,16 +6,16 @@
 use std::collections::HashSet;
 
 use pgwire::api::Type;
-use tidemark_catalog::{Catalog, ColumnType, Kind, Relation};
+use tidemark_catalog::{Catalog, ColumnType, Kind, Relation, Sort};
 
+use super::functions::{index, key_definition};
+use super::listings::{self, CATALOG_OID, schema_and_name, schema_oid};
 use super::roles::{self, OWNER_OID};
 use super::{Expander, literal};
 use crate::connection::Settings;
 use crate::postgres::{array_of, describe};
 
 pub const DATABASE_OID: u64 = 1;
-const PUBLIC_OID: u64 = 2200;
-const CATALOG_OID: u64 = 11;
 const BTREE_OID: u64 = 403;
 const TABLESPACE_OID: u64 = 1663;
 
@@ -39,9 +39,8 @@ pub const TYPES: [(Type, &str, i16); 15] = [
 ];
 
 /// The catalogs of features that Tidemark does not have, and the columns that tools join them by.
-const EMPTY: [(&str, &str); 15] = [
+const EMPTY: &[(&str, &str)] = &[
     ("pg_collation", "oid collname:text collnamespace"),
-    ("pg_description", "objoid classoid objsubid description:text"),
     ("pg_enum", "oid enumtypid enumsortorder enumlabel:text"),
     ("pg_extension", "oid extname:text extversion:text"),
     ("pg_inherits", "inhrelid inhparent inhseqno"),
@@ -50,11 +49,9 @@ const EMPTY: [(&str, &str); 15] = [
     ("pg_proc", "oid proname:text pronamespace prokind:text"),
     ("pg_publication", "oid pubname:text"),
     ("pg_range", "rngtypid rngsubtype"),
-    ("pg_rewrite", "oid ev_class"),
     ("pg_sequence", "seqrelid"),
     ("pg_statistic_ext", "oid stxrelid"),
     ("pg_trigger", "oid tgrelid"),
-    ("pg_views", "schemaname:text viewname:text definition:text"),
 ];
 
 pub fn is_empty(table: &str) -> bool {
@@ -68,14 +65,24 @@ pub fn oid(relation: &Relation) -> u64 {
 
 /// The tables that have a primary key, and its columns.
 pub fn keyed(catalog: &Catalog) -> impl Iterator<Item = (&Relation, &[usize])> {
-    catalog.live().filter_map(|table| match &table.kind {
+    catalog.listed().filter_map(|table| match &table.kind {
         Kind::Keyed { primary_key } => Some((&**table, &primary_key[..])),
         _ => None,
     })
 }
 
-fn key_name(table: &Relation) -> String {
-    literal(&format!("{}_pkey", table.name))
+fn key_name(catalog: &Catalog, table: &Relation) -> String {
+    literal(&format!("{}_pkey", catalog.split(&table.name).1))
+}
+
+/// SQL for a key's schema and name, and then for its table's.
+fn key_and_table(catalog: &Catalog, table: &Relation) -> String {
+    let schema = literal(catalog.split(&table.name).0);
+    format!("{schema}, {}, {}", key_name(catalog, table), schema_and_name(catalog, table))
+}
+
+fn namespace(catalog: &Catalog, relation: &Relation) -> u64 {
+    schema_oid(catalog, catalog.split(&relation.name).0)
 }
 
 fn numbers(key: &[usize], separator: &str) -> String {
@@ -85,20 +92,7 @@ fn numbers(key: &[usize], separator: &str) -> String {
 impl Expander<'_> {
     pub(super) fn rows_of(&self, table: &str) -> Option<String> {
         let (catalog, access) = (self.catalog, &*self.catalog.access);
-        let schemas =
-            [(PUBLIC_OID, "public"), (CATALOG_OID, "pg_catalog"), (12, "information_schema")];
         Some(match table {
-            "pg_namespace" => values(
-                &format!("oid nspname:text nspacl:text nspowner={OWNER_OID}"),
-                schemas.map(|(oid, name)| match oid {
-                    PUBLIC_OID => format!("{oid}, '{name}', {}", roles::schema_list(access)),
-                    _ => format!("{oid}, '{name}', NULL"),
-                }),
-            ),
-            "schemata" => values(
-                "schema_name:text catalog_name=current_database()",
-                schemas.map(|(_, name)| literal(name)),
-            ),
             "pg_database" => values(
                 &format!(
                     "oid datname=current_database() datdba={OWNER_OID} encoding=6 datcollate='C' \
@@ -126,13 +120,24 @@ impl Expander<'_> {
             "pg_index" => indexes(catalog),
             "pg_constraint" => constraints(catalog),
             "table_constraints" => values(
-                "constraint_name:text table_name:text constraint_schema='public' \
-                 table_schema='public' constraint_type:text",
-                keyed(catalog).map(|(table, _)| {
-                    format!("{}, {}, 'PRIMARY KEY'", key_name(table), literal(&table.name))
-                }),
+                "constraint_schema:text constraint_name:text table_schema:text table_name:text \
+                 constraint_type:text",
+                keyed(catalog)
+                    .map(|(table, _)| format!("{}, 'PRIMARY KEY'", key_and_table(catalog, table))),
             ),
             "key_column_usage" => key_columns(catalog),
+            "pg_indexes" => values(
+                "schemaname:text tablename:text indexname:text indexdef:text",
+                keyed(catalog).map(|(table, key)| {
+                    let definition = literal(&key_definition(&index(catalog, table), table, key));
+                    format!(
+                        "{}, {}, {definition}",
+                        schema_and_name(catalog, table),
+                        key_name(catalog, table)
+                    )
+                }),
+            ),
+            _ if let Some(rows) = listings::rows_of(table, catalog) => rows,
             _ => values(EMPTY.iter().find(|(name, _)| *name == table)?.1, []),
         })
     }
@@ -157,35 +162,43 @@ fn types() -> String {
 }
 
 fn classes(catalog: &Catalog) -> String {
-    let relations = catalog.live().map(|relation| {
-        let kind = if relation.is_view() { 'm' } else { 'r' };
+    let relations = catalog.listed().map(|relation| {
+        let kind = match relation.sort() {
+            Sort::Table => 'r',
+            Sort::View => 'v',
+            Sort::MaterializedView => 'm',
+        };
         let is_keyed = matches!(relation.kind, Kind::Keyed { .. });
         let (owner, list) = roles::owner_and_list(&catalog.access, relation);
-        let name = literal(&relation.name);
+        let name = format!(
+            "{}, {}",
+            literal(catalog.split(&relation.name).1),
+            namespace(catalog, relation)
+        );
         let (oid, truncations) = (oid(relation), relation.truncations);
         format!("{oid}, {name}, '{kind}', {is_keyed}, 0, {owner}, {list}, {oid} + {truncations}")
     });
     let keys = keyed(catalog).map(|(table, _)| {
         let (owner, _) = roles::owner_and_list(&catalog.access, table);
         format!(
-            "{0}, {1}, 'i', false, {BTREE_OID}, {owner}, NULL, {0}",
+            "{0}, {1}, {2}, 'i', false, {BTREE_OID}, {owner}, NULL, {0}",
             oid(table) + 1,
-            key_name(table)
+            key_name(catalog, table),
+            namespace(catalog, table)
         )
     });
-    let columns = format!(
-        "oid relname:text relkind:text relhasindex:bool relam relowner relacl:text relfilenode \
-         relnamespace={PUBLIC_OID} relchecks=0 reltablespace=0 reloftype=0 reltoastrelid=0 \
+    let columns = "oid relname:text relnamespace \
+         relkind:text relhasindex:bool relam relowner relacl:text relfilenode \
+         relchecks=0 reltablespace=0 reloftype=0 reltoastrelid=0 \
          reltuples=-1 relpages=0 relpersistence='p' relreplident='d' relhasrules=false \
          relhastriggers=false relhassubclass=false relrowsecurity=false \
-         relforcerowsecurity=false relispartition=false reloptions=NULL::text"
-    );
-    values(&columns, relations.chain(keys))
+         relforcerowsecurity=false relispartition=false reloptions=NULL::text";
+    values(columns, relations.chain(keys))
 }
 
 /// The engine lists the columns, since they can be far too many to write out.
 fn attributes(catalog: &Catalog) -> String {
-    let types = catalog.live().flat_map(|it| &it.columns).map(|column| column.data_type);
+    let types = catalog.listed().flat_map(|it| &it.columns).map(|column| column.data_type);
     let types: HashSet<_> = types.chain([ColumnType::Int]).collect();
     let by_type = |fact: fn((u32, i16, i32)) -> i64| {
         let arms = types.iter().map(|&of| format!("WHEN '{of}' THEN {}", fact(describe(of))));
@@ -198,7 +211,7 @@ fn attributes(catalog: &Catalog) -> String {
          {modifier} AS atttypmod, attnotnull, false AS attisdropped, \
          default_sql IS NOT NULL AS atthasdef, \
          '' AS attidentity, '' AS attgenerated, 'p' AS attstorage, '' AS attcompression, \
-         -1 AS attstattarget, 0 AS attcollation, NULL::text AS attacl \
+         0 AS attndims, -1 AS attstattarget, 0 AS attcollation, NULL::text AS attacl \
          FROM pg_catalog.pg_tidemark_columns"
     )
 }
@@ -221,26 +234,25 @@ fn indexes(catalog: &Catalog) -> String {
 
 fn constraints(catalog: &Catalog) -> String {
     let rows = keyed(catalog).map(|(table, key)| {
-        let (name, key) = (key_name(table), numbers(key, ","));
+        let name = format!("{}, {}", key_name(catalog, table), namespace(catalog, table));
+        let key = numbers(key, ",");
         format!("{0}, {0}, {1}, {name}, '{{{key}}}'", oid(table) + 1, oid(table))
     });
-    let columns = format!(
-        "oid conindid conrelid conname:text conkey:text connamespace={PUBLIC_OID} contype='p' \
+    let columns = "oid conindid conrelid conname:text connamespace conkey:text contype='p' \
          condeferrable=false condeferred=false convalidated=true contypid=0 conparentid=0 \
-         confrelid=0 confupdtype='' confdeltype='' confkey=NULL::text"
-    );
-    values(&columns, rows)
+         confrelid=0 confupdtype='' confdeltype='' confkey=NULL::text";
+    values(columns, rows)
 }
 
 fn key_columns(catalog: &Catalog) -> String {
     let rows = keyed(catalog).flat_map(|(table, key)| {
         key.iter().zip(1..).map(move |(&index, position)| {
-            let (name, column) = (literal(&table.name), literal(&table.columns[index].name));
-            format!("{}, {name}, {column}, {position}", key_name(table))
+            let column = literal(&table.columns[index].name);
+            format!("{}, {column}, {position}", key_and_table(catalog, table))
         })
     });
-    let columns = "constraint_name:text table_name:text column_name:text ordinal_position \
-        constraint_schema='public' table_schema='public'";
+    let columns = "constraint_schema:text constraint_name:text table_schema:text table_name:text \
+        column_name:text ordinal_position";
     values(columns, rows)
 }
 

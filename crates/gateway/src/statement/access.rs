@@ -96,7 +96,7 @@ fn discreet(error: Error) -> Error {
     }
 }
 
-fn role_name(lexer: &mut Lexer) -> Result<RoleName> {
+pub fn role_name(lexer: &mut Lexer) -> Result<RoleName> {
     if ["current_user", "current_role", "session_user"].iter().any(|word| lexer.words(word)) {
         return Ok(RoleName::CurrentUser);
     }
@@ -104,7 +104,7 @@ fn role_name(lexer: &mut Lexer) -> Result<RoleName> {
 }
 
 /// Nothing depends on a grant, so CASCADE changes nothing.
-fn final_roles(lexer: &mut Lexer) -> Result<Vec<RoleName>> {
+pub fn final_roles(lexer: &mut Lexer) -> Result<Vec<RoleName>> {
     let roles = lexer.list(|lexer| {
         lexer.words("group");
         role_name(lexer)
@@ -214,7 +214,9 @@ fn password_text(lexer: &mut Lexer) -> Result<Option<Password>> {
 /// Reads up to the new owner's name, or takes nothing.
 fn alter_owner(lexer: &mut Lexer) -> Option<(&'static str, String)> {
     let mut ahead = *lexer;
-    let tag = ["ALTER TABLE", "ALTER MATERIALIZED VIEW"].into_iter().find(|it| ahead.words(it))?;
+    let tag = ["ALTER TABLE", "ALTER VIEW", "ALTER MATERIALIZED VIEW"]
+        .into_iter()
+        .find(|it| ahead.words(it))?;
     let relation = relation_name(&mut ahead).ok().filter(|_| ahead.words("owner to"))?;
     *lexer = ahead;
     Some((tag, relation))
@@ -248,25 +250,32 @@ fn grant(lexer: &mut Lexer, preposition: &str) -> Result<(Grantable, Vec<RoleNam
 }
 
 fn privileges_on(lexer: &mut Lexer, words: &[String]) -> Result<Grantable> {
-    let schemas = |lexer: &mut Lexer| lexer.list(|lexer| check_schema(&lexer.name()?));
+    let schemas = |lexer: &mut Lexer| {
+        lexer.list(|lexer| lexer.name().and_then(|it| check_schema(&it).map(|()| it)))
+    };
     let are_among = |known: &[&str], object: &str| {
         let unknown = words.iter().find(|word| !known.contains(&word.as_str()));
         unknown.map_or(Ok(()), |word| Err(no_such_privilege(word, object)))
     };
     if lexer.words("schema") {
-        schemas(lexer)?;
+        let schemas = schemas(lexer)?;
         are_among(&["all", "create", "usage"], "the schema")?;
         let is_usage = words.iter().all(|word| word == "usage");
-        return Ok(if is_usage { Grantable::Usage } else { Grantable::Create });
+        return Ok(if is_usage { Grantable::Usage } else { Grantable::CreateIn(schemas) });
     }
     if lexer.words("database") {
         lexer.list(Lexer::name)?;
-        return are_among(&["connect"], "the database").map(|()| Grantable::Usage);
+        are_among(&["all", "connect", "create", "temp", "temporary"], "the database")?;
+        let has = |start: &str| words.iter().any(|word| word == "all" || word.starts_with(start));
+        return Ok(match (has("create"), has("temp")) {
+            (false, false) => Grantable::Usage,
+            (schemas, temporary_tables) => Grantable::Database { schemas, temporary_tables },
+        });
     }
     let relations = if lexer.words("all tables in schema") {
-        schemas(lexer).map(|_| None)?
+        return Ok(Grantable::PrivilegesIn(table_privileges(words)?, schemas(lexer)?));
     } else if ["all", "sequence", "function"].iter().any(|kind| lexer.words(kind)) {
-        return Err(Error::unsupported("a privilege on anything but tables, views and the schema"));
+        return Err(Error::unsupported("a privilege on anything but tables, views and schemas"));
     } else {
         lexer.words("table");
         Some(lexer.list(relation_name)?)
@@ -274,7 +283,7 @@ fn privileges_on(lexer: &mut Lexer, words: &[String]) -> Result<Grantable> {
     Ok(Grantable::Privileges(table_privileges(words)?, relations))
 }
 
-fn table_privileges(words: &[String]) -> Result<BTreeSet<Privilege>> {
+pub fn table_privileges(words: &[String]) -> Result<BTreeSet<Privilege>> {
     if words == ["all"] {
         return Ok(Privilege::ALL.into());
     }

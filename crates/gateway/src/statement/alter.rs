@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_base::{Error, Result};
-use tidemark_catalog::{Column, ColumnType, Retention};
+use tidemark_catalog::{Column, ColumnType, Retention, Sort};
 use tidemark_sql::sqlparser::ast::Expr;
 use tidemark_sql::{column_type, identifier, parse_expr, refusal};
 
@@ -16,8 +16,8 @@ use crate::value::{parse_duration, parse_retention};
 #[derive(Clone, Debug)]
 pub struct Alter {
     pub name: String,
-    /// Whether the statement says so. `ALTER TABLE` renames views too.
-    pub is_view: bool,
+    /// What the statement says. `ALTER TABLE` renames views too.
+    pub sort: Sort,
     pub if_exists: bool,
     pub actions: Vec<Action>,
 }
@@ -48,13 +48,16 @@ impl Alter {
     }
 }
 
-/// Reads what follows ALTER TABLE or ALTER MATERIALIZED VIEW.
-pub fn parse(lexer: &mut Lexer, is_view: bool) -> Result<Definition> {
+/// Reads what follows ALTER TABLE, ALTER VIEW or ALTER MATERIALIZED VIEW.
+pub fn parse(lexer: &mut Lexer, sort: Sort) -> Result<Definition> {
+    let is_view = sort == Sort::MaterializedView;
     let if_exists = lexer.words("if exists");
     lexer.words("only");
     let name = relation_name(lexer)?;
     let actions = if lexer.words("rename") {
         vec![rename(lexer)?]
+    } else if sort == Sort::View {
+        return Err(Error::unsupported("ALTER VIEW other than RENAME and OWNER TO"));
     } else if !if_exists && lexer.words("accept") {
         return Ok(Definition::Accept { name, is_view });
     } else if !is_view {
@@ -80,7 +83,7 @@ pub fn parse(lexer: &mut Lexer, is_view: bool) -> Result<Definition> {
                 if_not_exists: *if_not_exists,
             }
         }
-        _ => Definition::Alter(Alter { name, is_view, if_exists, actions }),
+        _ => Definition::Alter(Alter { name, sort, if_exists, actions }),
     })
 }
 

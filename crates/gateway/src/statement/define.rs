@@ -1,9 +1,15 @@
 //! CREATE, DROP, ALTER and TRUNCATE.
 
-use tidemark_base::{Code, Error, NodeId, Result};
-use tidemark_catalog::{Column, ColumnType, Kind, MAX_COLUMNS, Relation, Retention};
+use tidemark_base::{Code, Error, NodeId, RelationId, Result};
+use tidemark_catalog::access::RoleId;
+use tidemark_catalog::names::{SearchPath, TEMPORARY, parts_of, written};
+use tidemark_catalog::{
+    Catalog, Change, Column, ColumnType, Kind, MAX_COLUMNS, Relation, Retention, Sort,
+};
 use tidemark_ingest::rows::find_columns;
 use tidemark_node::{Setting, ViewOptions};
+use tidemark_query::plain_view;
+use tidemark_sql::Zone;
 
 use super::columns::{Elements, elements, new_column};
 use super::lexer::Lexer;
@@ -27,12 +33,39 @@ struct Storage {
 }
 
 /// CREATE TABLE AS, whose columns are known once its query is bound.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct TableAs {
-    name: String,
+    pub name: String,
     storage: Storage,
     pub query: String,
     pub if_not_exists: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct PlainView {
+    pub name: String,
+    query: String,
+    pub replaces: bool,
+    pub search_path: SearchPath,
+}
+
+impl PlainView {
+    /// `old` is the view that it replaces, if any.
+    pub fn change(
+        &self,
+        catalog: &Catalog,
+        old: Option<RelationId>,
+        creator: RoleId,
+        zone: Zone,
+    ) -> Result<Change> {
+        let view =
+            plain_view(&catalog.searched_by(&self.search_path), &self.name, &self.query, zone)?;
+        let view = Relation { creator, ..view };
+        Ok(match old {
+            Some(id) => Change::ReplacePlain(id, view),
+            None => Change::Create(view),
+        })
+    }
 }
 
 impl TableAs {
@@ -48,13 +81,12 @@ impl TableAs {
 /// Reads CREATE TABLE AS, or takes nothing.
 pub fn create_table_as(lexer: &mut Lexer) -> Result<Option<TableAs>> {
     let mut ahead = *lexer;
-    if !ahead.words("create table") {
-        return Ok(None);
-    }
+    let Some(is_temporary) = begins_table(&mut ahead) else { return Ok(None) };
     let if_not_exists = ahead.words("if not exists");
-    let name = check_name(relation_name(&mut ahead)?)?;
+    let name = new_table_name(&mut ahead, is_temporary)?;
     let Ok(columns) = column_list(&mut ahead) else { return Ok(None) };
     let storage = storage(&mut ahead)?;
+    ahead.words("on commit preserve rows");
     if !ahead.words("as") {
         return Ok(None);
     }
@@ -64,20 +96,28 @@ pub fn create_table_as(lexer: &mut Lexer) -> Result<Option<TableAs>> {
 
 /// Reads such a command, or takes nothing.
 pub fn parse(lexer: &mut Lexer) -> Result<Option<Definition>> {
-    Ok(Some(if lexer.words("create table") {
-        create_table(lexer)?
+    Ok(Some(if let Some(is_temporary) = begins_table(lexer) {
+        create_table(lexer, is_temporary)?
+    } else if lexer.words("create view") {
+        create_plain_view(lexer, false)?
+    } else if lexer.words("create or replace view") {
+        create_plain_view(lexer, true)?
     } else if lexer.words("create materialized view") {
         create_view(lexer, false)?
     } else if lexer.words("create or replace materialized view") {
         create_view(lexer, true)?
     } else if lexer.words("alter materialized view") {
-        alter::parse(lexer, true)?
+        alter::parse(lexer, Sort::MaterializedView)?
+    } else if lexer.words("alter view") {
+        alter::parse(lexer, Sort::View)?
     } else if lexer.words("alter table") {
-        alter::parse(lexer, false)?
+        alter::parse(lexer, Sort::Table)?
     } else if lexer.words("drop table") {
-        drop(lexer, false)?
+        drop(lexer, Sort::Table)?
+    } else if lexer.words("drop view") {
+        drop(lexer, Sort::View)?
     } else if lexer.words("drop materialized view") {
-        drop(lexer, true)?
+        drop(lexer, Sort::MaterializedView)?
     } else if lexer.words("alter system") {
         alter_system(lexer)?
     } else {
@@ -85,9 +125,36 @@ pub fn parse(lexer: &mut Lexer) -> Result<Option<Definition>> {
     }))
 }
 
-fn create_table(lexer: &mut Lexer) -> Result<Definition> {
-    let if_not_exists = lexer.words("if not exists");
+/// Reads CREATE TABLE, or takes nothing. Says whether the table is temporary.
+pub fn begins_table(lexer: &mut Lexer) -> Option<bool> {
+    let mut ahead = *lexer;
+    ahead.words("create").then_some(())?;
+    let is_temporary =
+        ["temp", "temporary", "local temp", "local temporary"].iter().any(|it| ahead.words(it));
+    ahead.words("table").then(|| *lexer = ahead).map(|()| is_temporary)
+}
+
+fn new_table_name(lexer: &mut Lexer, is_temporary: bool) -> Result<String> {
     let name = check_name(relation_name(lexer)?)?;
+    match parts_of(&name) {
+        _ if !is_temporary => Ok(name),
+        (None | Some(TEMPORARY), own) => Ok(written(Some(TEMPORARY), own)),
+        _ => Err(Code::INVALID_TABLE_DEFINITION.error("a temporary table cannot have a schema")),
+    }
+}
+
+fn new_view_name(lexer: &mut Lexer) -> Result<String> {
+    match check_name(relation_name(lexer)?)? {
+        name if parts_of(&name).0.is_some_and(|it| it.starts_with(TEMPORARY)) => {
+            Err(Error::unsupported("a temporary view"))
+        }
+        name => Ok(name),
+    }
+}
+
+fn create_table(lexer: &mut Lexer, is_temporary: bool) -> Result<Definition> {
+    let if_not_exists = lexer.words("if not exists");
+    let name = new_table_name(lexer, is_temporary)?;
     refuse_clause(lexer)?;
     lexer.expect_symbol(b'(')?;
     let body = lexer.enclosed()?;
@@ -95,6 +162,7 @@ fn create_table(lexer: &mut Lexer) -> Result<Definition> {
         return Err(Error::unsupported("CREATE TABLE with LIKE"));
     }
     let storage = storage(lexer)?;
+    lexer.words("on commit preserve rows");
     refuse_clause(lexer)?;
     let Elements { columns, primary_key, rules } = elements(body)?;
     let table = table_of(name, columns, primary_key, storage)?;
@@ -166,7 +234,7 @@ fn refuse_clause(lexer: &mut Lexer) -> Result<()> {
 
 fn create_view(lexer: &mut Lexer, replaces: bool) -> Result<Definition> {
     let if_not_exists = !replaces && lexer.words("if not exists");
-    let name = check_name(relation_name(lexer)?)?;
+    let name = new_view_name(lexer)?;
     let columns = column_list(lexer)?;
     let Storage {
         shard_by,
@@ -193,6 +261,16 @@ fn create_view(lexer: &mut Lexer, replaces: bool) -> Result<Definition> {
         ..Default::default()
     };
     Ok(Definition::CreateView { name, query, options, if_not_exists })
+}
+
+fn create_plain_view(lexer: &mut Lexer, replaces: bool) -> Result<Definition> {
+    let (name, columns) = (new_view_name(lexer)?, column_list(lexer)?);
+    if lexer.words("with") {
+        return Err(Error::unsupported("an option of a view that is not materialized"));
+    }
+    lexer.expect_words("as")?;
+    let (query, search_path) = (defining_query(lexer, &columns)?, SearchPath::default());
+    Ok(Definition::CreatePlainView(PlainView { name, query, replaces, search_path }))
 }
 
 /// The query that follows AS, with its first columns under these names.
@@ -266,11 +344,11 @@ fn storage(lexer: &mut Lexer) -> Result<Storage> {
     Ok(storage)
 }
 
-fn drop(lexer: &mut Lexer, are_views: bool) -> Result<Definition> {
+fn drop(lexer: &mut Lexer, sort: Sort) -> Result<Definition> {
     let if_exists = lexer.words("if exists");
     let names = lexer.list(relation_name)?;
     let cascade = !lexer.words("restrict") && lexer.words("cascade");
-    Ok(Definition::Drop { names, are_views, if_exists, cascade })
+    Ok(Definition::Drop { names, sort: Some(sort), if_exists, cascade })
 }
 
 /// There are no sequences, foreign keys or child tables, so the clauses about them change nothing.
@@ -342,8 +420,9 @@ fn alter_system(lexer: &mut Lexer) -> Result<Definition> {
 }
 
 pub fn check_name(name: String) -> Result<String> {
-    if name.len() > MAX_NAME_BYTES {
-        let message = format!("the name {} is longer than {MAX_NAME_BYTES} bytes", excerpt(&name));
+    let (_, own) = parts_of(&name);
+    if own.len() > MAX_NAME_BYTES {
+        let message = format!("the name {} is longer than {MAX_NAME_BYTES} bytes", excerpt(own));
         return Err(Code(*b"42622").error(message));
     }
     Ok(name)

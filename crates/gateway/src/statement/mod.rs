@@ -10,13 +10,15 @@ mod cursor;
 mod define;
 mod kafka;
 mod needless;
+mod schemas;
 mod session;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Code, Epoch, Error, NodeId, RelationId, Reservation, Result};
-use tidemark_catalog::{Change, Column, Relation};
+use tidemark_catalog::names::{SYSTEM_SCHEMAS, parts_of, written};
+use tidemark_catalog::{Catalog, Change, Column, Relation, Sort};
 use tidemark_ingest::copy::{Options, read_options};
 use tidemark_node::{Setting, ViewOptions};
 use tidemark_sql::sqlparser::ast;
@@ -24,7 +26,7 @@ use tidemark_sql::{MAX_SQL_BYTES, lexer, refusal};
 
 pub use access::AccessCommand;
 pub use alter::{Action, Alter};
-pub use define::TableAs;
+pub use define::{PlainView, TableAs};
 pub use lexer::quote;
 use lexer::{Lexer, Token};
 pub use needless::Needless;
@@ -83,7 +85,13 @@ pub enum Statement {
         forgets_expired: bool,
     },
     ExplainView(String),
+    ShowCreate(String),
     CreateTableAs(TableAs),
+    DropSchemas {
+        names: Vec<String>,
+        if_exists: bool,
+        cascade: bool,
+    },
     Needless(Needless),
     Declare {
         name: String,
@@ -113,9 +121,11 @@ pub enum Definition {
         options: ViewOptions,
         if_not_exists: bool,
     },
+    CreatePlainView(PlainView),
     Drop {
         names: Vec<String>,
-        are_views: bool,
+        /// `None` if they may be of any.
+        sort: Option<Sort>,
         if_exists: bool,
         cascade: bool,
     },
@@ -210,10 +220,13 @@ impl Definition {
         match self {
             Self::CreateTable { .. } => "CREATE TABLE",
             Self::CreateView { .. } => "CREATE MATERIALIZED VIEW",
-            Self::Drop { are_views: false, .. } => "DROP TABLE",
-            Self::Drop { are_views: true, .. } => "DROP MATERIALIZED VIEW",
+            Self::CreatePlainView(_) => "CREATE VIEW",
+            Self::Drop { sort: None | Some(Sort::Table), .. } => "DROP TABLE",
+            Self::Drop { sort: Some(Sort::View), .. } => "DROP VIEW",
+            Self::Drop { sort: Some(Sort::MaterializedView), .. } => "DROP MATERIALIZED VIEW",
             Self::Truncate { .. } | Self::EndTruncation(_) => "TRUNCATE TABLE",
-            Self::Alter(Alter { is_view: true, .. }) => "ALTER MATERIALIZED VIEW",
+            Self::Alter(Alter { sort: Sort::View, .. }) => "ALTER VIEW",
+            Self::Alter(Alter { sort: Sort::MaterializedView, .. }) => "ALTER MATERIALIZED VIEW",
             Self::AddColumn { .. } | Self::Alter(_) => "ALTER TABLE",
             Self::Accept { is_view: false, .. } => "ALTER TABLE",
             Self::Accept { is_view: true, .. } => "ALTER MATERIALIZED VIEW",
@@ -277,7 +290,7 @@ pub fn attempts_write(sql: &str) -> bool {
         if lexer.words("with") {
             return has_any(lexer, |before| matches!(before, Token::Symbol(b'(' | b')')), &VERBS);
         }
-        if lexer.words("create table") {
+        if define::begins_table(&mut lexer).is_some() {
             return has_any(lexer, |_| true, &["select", "values"]);
         }
         lexer.words("truncate") || VERBS.iter().any(|verb| lexer.words(verb))
@@ -295,7 +308,16 @@ fn statement(lexer: &mut Lexer) -> Result<Statement> {
     if lexer.words("copy") {
         return copy(lexer);
     }
+    if ["show create table", "show create view", "show create materialized view"]
+        .iter()
+        .any(|it| lexer.words(it))
+    {
+        return relation_name(lexer).map(Statement::ShowCreate);
+    }
     if let Some(statement) = session::parse(lexer)? {
+        return Ok(statement);
+    }
+    if let Some(statement) = schemas::parse(lexer)? {
         return Ok(statement);
     }
     if let Some(command) = access::parse(lexer)? {
@@ -351,10 +373,7 @@ fn unsupported_command(lexer: &mut Lexer) -> Error {
     }
     let command = words.join(" ");
     let advice = match &*command {
-        "CREATE VIEW" | "CREATE OR REPLACE VIEW" | "ALTER VIEW" | "DROP VIEW" => {
-            "say MATERIALIZED VIEW, which here is always up to date"
-        }
-        "CREATE SCHEMA" | "CREATE DATABASE" => "there is one database, with the one schema public",
+        "CREATE DATABASE" => "there is one database; create a schema",
         "MERGE" => "INSERT replaces the row that has the same primary key",
         "SUBSCRIBE" => "say COPY (SUBSCRIBE view) TO STDOUT",
         _ => return Error::unsupported(command),
@@ -375,7 +394,7 @@ fn copy(lexer: &mut Lexer) -> Result<Statement> {
         let query = lexer.enclosed()?;
         subscription = subscribe(&mut Lexer::new(query))?;
         match &subscription {
-            Some((view, _)) => planned(&format!("SELECT * FROM {}", quote(view)))?,
+            Some((view, _)) => planned(&format!("SELECT * FROM {}", quote_written(view)))?,
             None => planned(query)?,
         }
     } else {
@@ -386,7 +405,7 @@ fn copy(lexer: &mut Lexer) -> Result<Statement> {
         }
         let columns: Vec<_> = columns.iter().map(|name| quote(name)).collect();
         let columns = if columns.is_empty() { "*".into() } else { columns.join(", ") };
-        planned(&format!("SELECT {columns} FROM {}", quote(&table)))?
+        planned(&format!("SELECT {columns} FROM {}", quote_written(&table)))?
     };
     if !matches!(*query, ast::Statement::Query(_)) {
         return Err(Error::unsupported("COPY of a statement that is not a query"));
@@ -410,23 +429,51 @@ fn subscribe(lexer: &mut Lexer) -> Result<Option<(String, Option<Epoch>)>> {
     if lexer.is_at_end() { Ok(Some((view, after))) } else { Err(lexer.unexpected()) }
 }
 
-/// Reads the name of a table or view. They are all in the schema `public`.
+/// Reads the name of a table or view, as it is [written].
 fn relation_name(lexer: &mut Lexer) -> Result<String> {
-    let first = lexer.name()?;
-    if !lexer.symbol(b'.') {
-        return Ok(first);
-    }
-    let name = lexer.name()?;
-    check_schema(&first).map(|()| name)
+    name_of_parts(&dotted_name(lexer)?)
 }
 
-pub fn check_schema(schema: &str) -> Result<()> {
-    match schema {
-        "public" => Ok(()),
-        "system" | "pg_catalog" => Err(Code::INSUFFICIENT_PRIVILEGE
-            .error(format!("the schema \"{schema}\" can only be read, with SELECT"))),
-        _ => Err(Code(*b"3F000").error(format!("schema \"{schema}\" does not exist"))),
+fn dotted_name(lexer: &mut Lexer) -> Result<Vec<String>> {
+    let mut parts = vec![lexer.name()?];
+    while lexer.symbol(b'.') {
+        parts.push(lexer.name()?);
     }
+    Ok(parts)
+}
+
+/// There is one database, whatever it is called.
+pub fn name_of_parts(parts: &[String]) -> Result<String> {
+    match parts {
+        _ if parts.iter().any(|it| it.contains('\0')) => {
+            Err(Code::SYNTAX_ERROR.error("a name has a zero byte"))
+        }
+        [own] => Ok(own.clone()),
+        [schema, own] | [_, schema, own] => {
+            check_schema(schema).map(|()| written(Some(schema), own))
+        }
+        _ => Err(Code::SYNTAX_ERROR.error("a table's name has one to three parts")),
+    }
+}
+
+/// SQL for a [written] name.
+pub fn quote_written(name: &str) -> String {
+    let (schema, own) = parts_of(name);
+    schema.map_or_else(|| quote(own), |schema| format!("{}.{}", quote(schema), quote(own)))
+}
+
+/// SQL that means the relation of a full name, whatever the search path is.
+pub fn qualified(catalog: &Catalog, name: &str) -> String {
+    let (schema, own) = catalog.split(name);
+    quote_written(&written(Some(schema), own))
+}
+
+fn check_schema(schema: &str) -> Result<()> {
+    if SYSTEM_SCHEMAS.contains(&schema) {
+        let message = format!("the schema \"{schema}\" can only be read, with SELECT");
+        return Err(Code::INSUFFICIENT_PRIVILEGE.error(message));
+    }
+    Ok(())
 }
 
 fn column_list(lexer: &mut Lexer) -> Result<Vec<String>> {

@@ -199,7 +199,7 @@ async fn a_held_epoch_gives_no_rows_under_a_name_that_its_block_has_changed() {
         (&again, "DROP TABLE t; SELECT * FROM t", "0A000"),
         (&again, "ALTER TABLE t ADD m int; SELECT * FROM t", "0A000"),
         (&again, "TRUNCATE other; SELECT * FROM t", "1"),
-        ("DROP TABLE t CASCADE", "CREATE TABLE t (n int); SELECT * FROM t", "0A000"),
+        ("DROP TABLE t CASCADE", "CREATE TABLE t (n int); SELECT count(*) FROM t", "0"),
         (&format!("{view} t WHERE n > 0"), "DROP MATERIALIZED VIEW v; SELECT * FROM v", "0A000"),
         (&format!("{view} other"), "TRUNCATE other; SELECT * FROM v", "0A000"),
     ] {
@@ -234,6 +234,33 @@ async fn a_text_whose_table_another_creates_first_neither_misses_its_rows_nor_ga
         ask(&cat, "ROLLBACK").await;
         assert_eq!(ask(&owner, "FLUSH; SELECT n FROM k").await, "1");
         ask(&owner, "DROP TABLE k").await;
+    }
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_definition_is_read_back_as_the_statement_that_makes_it() {
+    let (server, client) = Server::with("CREATE SCHEMA \"S\"").await;
+    for (name, rest) in [
+        (
+            "TABLE \"S\".\"order\"",
+            " (\n  ts date NOT NULL,\n  \"N\" numeric(5,1) DEFAULT 1.5\n) \
+             WITH (shard_by = 'N', time_column = 'ts', retention = '14 months 10 days')",
+        ),
+        (
+            "TABLE public.k",
+            " (\n  id integer NOT NULL,\n  PRIMARY KEY (id),\n  CONSTRAINT c CHECK (id > 0)\n)",
+        ),
+        ("VIEW public.v", " AS SELECT id FROM k"),
+        (
+            "MATERIALIZED VIEW public.m",
+            " WITH (time_column = 'ts', retention = '36 hours', state_limit = '5000000B') \
+             AS SELECT ts FROM \"S\".order",
+        ),
+    ] {
+        let definition = format!("CREATE {name}{rest}");
+        client.batch_execute(&definition).await.unwrap();
+        assert_eq!(ask(&client, &format!("SHOW CREATE {name}")).await, definition);
     }
     server.stop().await;
 }

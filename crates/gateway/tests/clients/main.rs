@@ -11,6 +11,7 @@ mod overtaken;
 mod rights;
 mod sessions;
 mod subscribe;
+mod temporary;
 
 use std::sync::Arc;
 use std::time::Duration;

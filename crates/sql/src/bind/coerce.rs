@@ -142,6 +142,7 @@ impl Binder<'_> {
             }
             (None, Expr::Literal(text, _)) => {
                 let refusal = || refusal_of_time(text.try_as_str()??).filter(|_| is_time(to));
+                let zone = self.zone_of_constants()?;
                 return cast_scalar(text, to, zone, explicit).map(lit).map_err(|error| {
                     refusal().filter(|_| error.code == Code::INVALID_DATETIME).unwrap_or(error)
                 });

@@ -217,7 +217,7 @@ impl Binder<'_> {
                 Some((Output { name, data_type, untyped: None }, Expr::from(column)))
             });
         let identity = hidden.collect();
-        let mut source = aliased(rows, Some(relation.name.clone()), alias.as_ref())?;
+        let mut source = aliased(rows, super::name_parts(name)?.pop(), alias.as_ref())?;
         Rc::make_mut(&mut source.1.columns).truncate(named);
         if !others.is_empty() {
             let others = self.from(others)?;

@@ -19,7 +19,6 @@ use crate::types::{Context, is_integer, is_text};
 use crate::value::{ALL_FIELDS, parse_interval};
 use crate::{column_type, identifier};
 
-const SCHEMAS: [&str; 4] = ["public", "system", "pg_catalog", "information_schema"];
 /// A CASE of constants repeats its operand for each arm, unless it passes both of these.
 const MAX_REPEATED_NODES: usize = 8;
 const MAX_REPEATING_ARMS: usize = 12;
@@ -82,12 +81,10 @@ impl Binder<'_> {
             Sql::Nested(inner) => self.expr(inner, at),
             Sql::Identifier(name) => self.column(at.scope, None, &identifier(name)),
             Sql::CompoundIdentifier(parts) => match parts.as_slice() {
-                [schema, table, _]
-                    if !self.format_1 && !SCHEMAS.contains(&&*identifier(schema)) =>
-                {
-                    Err(super::undefined_table(&format!("{schema}.{table}")))
-                }
-                [table, name] | [_, table, name] => {
+                [before @ .., table, name] if before.len() <= 2 => {
+                    if let Some(schema) = before.last().filter(|_| !self.format_1) {
+                        self.check_schema_of_column(&identifier(schema), &identifier(table))?;
+                    }
                     self.column(at.scope, Some(&identifier(table)), &identifier(name))
                 }
                 _ => Err(Error::unsupported(format!("the name {sql}"))),

@@ -12,6 +12,7 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::ast::{self, JoinOperator, TableFactor};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType;
+use tidemark_catalog::names::written;
 
 use super::call::function_name;
 use super::declared::Modifier;
@@ -261,9 +262,11 @@ impl Binder<'_> {
         }
         let table = self.table(name)?;
         let hint = alias.map_or_else(|| parts[parts.len() - 1].clone(), |it| identifier(&it.name));
-        let rows = self.scan(&table, &hint)?;
+        let rows = self.rows_named(written_name(name)?, &table, &hint)?;
+        let is_stored =
+            table.query.is_none() && !table.relation.is_some_and(|it| it.is_plain_view());
         let scan = match &rows.plan {
-            LogicalPlan::Projection(reshaped) if table.query.is_none() => &reshaped.input,
+            LogicalPlan::Projection(reshaped) if is_stored => &reshaped.input,
             plan => plan,
         };
         if let LogicalPlan::TableScan(scan) = scan {
@@ -273,13 +276,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn table(&mut self, name: &ast::ObjectName) -> Result<Table> {
-        match name_parts(name)?.as_slice() {
-            [name] => self.tables.table(None, name),
-            [schema, name] | [_, schema, name] => {
-                self.tables.table((schema != "public").then_some(schema), name)
-            }
-            _ => Err(Code::SYNTAX_ERROR.error(format!("improper qualified name: {name}"))),
-        }
+        self.table_named(&written_name(name)?)
     }
 
     pub(super) fn scan(&mut self, table: &Table, hint: &str) -> Result<Rows> {
@@ -413,6 +410,14 @@ impl Binder<'_> {
         let scope =
             Scope { tables: Vec::new(), columns: Rc::new(merged) }.beside(left)?.beside(right)?;
         Ok((scope, Some(self.connect(Operator::And, conditions)?.expr)))
+    }
+}
+
+fn written_name(name: &ast::ObjectName) -> Result<String> {
+    match name_parts(name)?.as_slice() {
+        [own] => Ok(written(None, own)),
+        [schema, own] | [_, schema, own] => Ok(written(Some(schema), own)),
+        _ => Err(Code::SYNTAX_ERROR.error(format!("improper qualified name: {name}"))),
     }
 }
 

@@ -26,6 +26,7 @@ mod operator;
 mod ordering;
 mod parameters;
 mod patterns;
+mod plain_view;
 mod query;
 mod rules;
 mod scalar;
@@ -56,6 +57,7 @@ use tidemark_catalog::{Column, ColumnType, Kind, Relation};
 use self::coerce::Typed;
 pub use self::dml::keeps_key;
 pub use self::expr::column_name;
+pub use self::plain_view::define_plain_view;
 pub use self::rules::Writer;
 use self::subquery::Enclosing;
 pub use self::subquery::{as_subquery, outer_references};
@@ -74,8 +76,15 @@ const MAX_WEIGHT: usize = 1_000_000;
 
 /// Where a statement's tables come from.
 pub trait Tables {
-    /// The table of that name. `schema` is `None` for `public`.
+    /// The table of that name.
     fn table(&mut self, schema: Option<&str>, name: &str) -> Result<Table>;
+    /// What a [written](tidemark_catalog::names::written) name in the query of a view means.
+    fn table_in(&mut self, _view: &Relation, name: &str, _id: RelationId) -> Result<Table> {
+        self.table(None, name)
+    }
+    fn current_schema(&self) -> Result<Option<&str>> {
+        Ok(Some(tidemark_catalog::names::PUBLIC))
+    }
     /// Who runs the statement. Nobody runs a view.
     fn user(&self) -> Option<&str> {
         None
@@ -234,6 +243,12 @@ struct Binder<'a> {
     declared: HashMap<Expr, declared::Modifier>,
     zone: Zone,
     zone_with_name: Zone,
+    /// The view whose query is being written out, if any.
+    within: Option<Arc<Relation>>,
+    /// Present while a plain view is being defined.
+    uses: Option<plain_view::Uses>,
+    /// For each table's own name so far, the full names that it has stood for.
+    full_names: BTreeMap<String, HashSet<String>>,
     parameters: Vec<Option<ColumnType>>,
     uses_epoch: bool,
     /// Within a view that is written out, how many of its sources' columns it sees.
@@ -322,6 +337,9 @@ impl<'a> Binder<'a> {
             declared: HashMap::new(),
             zone: zone.without_name(),
             zone_with_name: zone,
+            within: None,
+            uses: None,
+            full_names: BTreeMap::new(),
             parameters: Vec::new(),
             uses_epoch: false,
             widths: BTreeMap::new(),

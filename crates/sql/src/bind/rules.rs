@@ -142,9 +142,10 @@ impl Writer {
             }
             std::ops::ControlFlow::<()>::Continue(())
         });
+        let own = table.name.rsplit('.').next().unwrap_or_default();
         let stem = match Vec::from_iter(columns.keys())[..] {
-            [only] => format!("{}_{only}_check", table.name),
-            _ => format!("{}_check", table.name),
+            [only] => format!("{own}_{only}_check"),
+            _ => format!("{own}_check"),
         };
         let mut names = [stem.clone()].into_iter().chain((1..).map(|n| format!("{stem}{n}")));
         let name =

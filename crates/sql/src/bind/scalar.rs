@@ -129,7 +129,9 @@ impl Binder<'_> {
             ("version", []) => {
                 text(concat!("PostgreSQL 16.0 (Tidemark ", env!("CARGO_PKG_VERSION"), ")"))
             }
-            ("current_schema", []) => text("public"),
+            ("current_schema", []) => {
+                self.tables.current_schema()?.map_or(Typed::new(null_of(Text), Text), text)
+            }
             ("current_database" | "current_catalog", []) => text("tidemark"),
             ("current_user" | "session_user" | "current_role" | "user", []) => {
                 let in_view = || Error::unsupported(format!("{name} in a view"));

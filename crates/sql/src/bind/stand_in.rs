@@ -1,7 +1,8 @@
 //! Reading a relation as a transaction has defined it, though no epoch has that definition yet.
 
-use datafusion::sql::sqlparser::ast::Statement;
-use tidemark_base::{Error, Result};
+use std::sync::Arc;
+
+use tidemark_base::Result;
 use tidemark_catalog::Relation;
 
 use super::declared::Modifier;
@@ -10,22 +11,16 @@ use crate::Zone;
 use crate::types::Context;
 
 impl Binder<'_> {
-    /// The rows that a view would be filled with. Its query sees nothing of the statement around it.
-    pub(super) fn written_out(&mut self, view: &Relation, query: &str) -> Result<Rows> {
-        let statements = crate::parse(query)?;
-        let [Statement::Query(query)] = statements.as_slice() else {
-            return Err(Error::internal("a view is not one query"));
-        };
+    /// The rows that a view would be filled with.
+    pub(super) fn written_out(&mut self, view: &Arc<Relation>, query: &str) -> Result<Rows> {
         let zone = view.time_zone.as_deref().map_or(Ok(Zone::UTC), Zone::parse)?;
         let around = (
-            std::mem::take(&mut self.named_queries),
-            std::mem::take(&mut self.outer),
             std::mem::replace(&mut self.widths, view.source_widths.clone()),
             std::mem::replace(&mut self.zone, zone.without_name()),
             std::mem::replace(&mut self.zone_with_name, zone),
         );
-        let rows = self.query(query);
-        (self.named_queries, self.outer, self.widths, self.zone, self.zone_with_name) = around;
+        let rows = self.query_of(view, query);
+        (self.widths, self.zone, self.zone_with_name) = around;
         let (rows, mut values) = (rows?, Vec::new());
         for (value, column) in rows.values().into_iter().zip(&view.columns) {
             let value = self.convert_in(value, column.data_type, Context::Assignment)?;

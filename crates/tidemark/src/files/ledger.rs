@@ -17,10 +17,10 @@ use tokio_postgres::{Client, Error, Row};
 
 use super::table::Table;
 
-const CREATE: &str = "CREATE TABLE IF NOT EXISTS tidemark_loads (table_id text, digest text, \
+const CREATE: &str = "CREATE TABLE IF NOT EXISTS public.tidemark_loads (table_id text, digest text, \
     table_name text, file text, rows_saved bigint, rows_in_file bigint, sample text, \
     PRIMARY KEY (table_id, digest))";
-const DELETE: &str = "DELETE FROM tidemark_loads WHERE table_id = $1 AND digest = $2";
+const DELETE: &str = "DELETE FROM public.tidemark_loads WHERE table_id = $1 AND digest = $2";
 const MAX_TRIES: u32 = 50;
 const PAUSE: Duration = Duration::from_millis(10);
 
@@ -118,7 +118,7 @@ pub fn explain(error: Error) -> anyhow::Error {
 
 impl Ledger<'_> {
     pub async fn create(&self) -> anyhow::Result<()> {
-        let is_there = "SELECT 1 FROM pg_catalog.pg_class WHERE relname = 'tidemark_loads'";
+        let is_there = "SELECT 1 WHERE to_regclass('public.tidemark_loads') IS NOT NULL";
         // Even IF NOT EXISTS needs the right to create.
         if self.client.query_typed(is_there, &[]).await.map_err(explain)?.is_empty() {
             self.client.batch_execute(CREATE).await.map_err(explain).context(
@@ -131,14 +131,14 @@ impl Ledger<'_> {
 
     /// The loads into the table: all of them, or the one of these rows.
     pub async fn find(&self, digest: Option<&str>) -> Result<Vec<Record>, Error> {
-        let sql = "SELECT digest, file, rows_saved, rows_in_file, sample FROM tidemark_loads \
+        let sql = "SELECT digest, file, rows_saved, rows_in_file, sample FROM public.tidemark_loads \
             WHERE table_id = $1 AND digest = coalesce($2, digest) AND digest <> ''";
         self.records(sql, [&Some(self.table.id.as_str()), &digest]).await
     }
 
     /// The large sample of a load's values, if it has one.
     pub async fn values_of(&self, load: &Record) -> Result<Option<String>, Error> {
-        let sql = "SELECT digest, file, rows_saved, rows_in_file, sample FROM tidemark_loads \
+        let sql = "SELECT digest, file, rows_saved, rows_in_file, sample FROM public.tidemark_loads \
             WHERE table_id = $1 AND digest = $2";
         let id = self.values_id();
         Ok(self
@@ -189,7 +189,7 @@ impl Ledger<'_> {
         decide: impl Fn(Vec<Record>) -> (Option<Opening>, T),
         correct: impl AsyncFn(&T) -> anyhow::Result<()>,
     ) -> anyhow::Result<T> {
-        let ticket = "INSERT INTO tidemark_loads (table_id, digest) VALUES ($1, '')";
+        let ticket = "INSERT INTO public.tidemark_loads (table_id, digest) VALUES ($1, '')";
         self.until_committed(async || {
             self.client.execute_typed(ticket, &[(&self.table.id, Type::TEXT)]).await?;
             self.client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
@@ -266,7 +266,7 @@ impl Ledger<'_> {
 
     /// Says whether the record was still as it was read.
     async fn advance(&self, record: &Record, end: i64) -> Result<bool, Error> {
-        let sql = "UPDATE tidemark_loads SET rows_saved = $5 \
+        let sql = "UPDATE public.tidemark_loads SET rows_saved = $5 \
             WHERE table_id = $1 AND digest = $2 AND rows_saved = $3 AND sample = $4";
         let Record { digest, rows_saved, sample, .. } = record;
         Ok(self.client.execute(sql, &[&self.table.id, digest, rows_saved, sample, &end]).await? > 0)
@@ -275,7 +275,7 @@ impl Ledger<'_> {
     async fn insert(&self, id: &str, record: &Record) -> Result<u64, Error> {
         let Record { digest, file, rows_saved, rows_in_file, sample } = record;
         let name = &self.table.name;
-        let sql = "INSERT INTO tidemark_loads VALUES ($1, $2, $3, $4, $5, $6, $7)";
+        let sql = "INSERT INTO public.tidemark_loads VALUES ($1, $2, $3, $4, $5, $6, $7)";
         let values: [(&(dyn ToSql + Sync), _); _] = [
             (&id, Type::TEXT),
             (digest, Type::TEXT),

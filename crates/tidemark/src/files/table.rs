@@ -11,6 +11,7 @@ use super::explain;
 
 pub struct Table {
     pub name: String,
+    pub sql_name: String,
     /// Differs from that of any earlier table with this name, and changes with a `TRUNCATE`.
     pub id: String,
     pub columns: Vec<Column>,
@@ -46,10 +47,12 @@ impl Table {
         let sql = "SELECT c.oid::bigint AS id, a.attname::text, a.atttypid::bigint, a.attnotnull, \
             c.relhasindex, a.atttypmod::int, a.attnum::int, k.conkey::text, \
             (c.relfilenode - c.oid)::bigint AS truncations, format_type(a.atttypid, a.atttypmod), \
-            a.atthasdef \
+            a.atthasdef, c.oid::regclass::text AS sql_name \
             FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid \
             LEFT JOIN pg_catalog.pg_constraint k ON k.conrelid = c.oid AND k.contype = 'p' \
-            WHERE c.relname = $1 AND c.relkind = 'r' AND a.attnum > 0 ORDER BY a.attnum";
+            JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace \
+            WHERE concat(nullif(n.nspname, 'public') || '.', c.relname) = $1 \
+            AND c.relkind = 'r' AND a.attnum > 0 ORDER BY a.attnum";
         let bare = name.strip_prefix("public.").unwrap_or(name);
         for name in [name.to_owned(), bare.to_owned(), bare.to_lowercase()] {
             let rows = client.query_typed(sql, &[(&name, Type::TEXT)]).await.map_err(explain)?;
@@ -70,7 +73,13 @@ impl Table {
                 }
             };
             let (id, is_keyed) = (id_of(first), first.get(4));
-            return Ok(Self { name, id, columns: rows.iter().map(column).collect(), is_keyed });
+            return Ok(Self {
+                name,
+                sql_name: first.get("sql_name"),
+                id,
+                columns: rows.iter().map(column).collect(),
+                is_keyed,
+            });
         }
         bail!("there is no table \"{name}\"; create it first")
     }
@@ -79,14 +88,14 @@ impl Table {
     /// that holds an epoch is told how it was then.
     pub async fn is_unchanged(&self, client: &Client) -> Result<bool, tokio_postgres::Error> {
         let sql = "SELECT oid::bigint AS id, (relfilenode - oid)::bigint AS truncations \
-            FROM pg_catalog.pg_class WHERE relname = $1";
-        let rows = client.query_typed(sql, &[(&self.name, Type::TEXT)]).await?;
+            FROM pg_catalog.pg_class WHERE oid = to_regclass($1)";
+        let rows = client.query_typed(sql, &[(&self.sql_name, Type::TEXT)]).await?;
         Ok(rows.iter().any(|row| id_of(row) == self.id))
     }
 
     /// False for a role that may not read it.
     pub async fn is_seen_empty(&self, client: &Client) -> bool {
-        let sql = format!("SELECT 1 FROM {} LIMIT 1", quote(&self.name));
+        let sql = format!("SELECT 1 FROM {} LIMIT 1", self.sql_name);
         client.query_typed(&sql, &[]).await.is_ok_and(|rows| rows.is_empty())
     }
 
@@ -99,7 +108,7 @@ impl Table {
         let columns: Vec<_> = self.columns.iter().map(|column| quote(&column.name)).collect();
         let with =
             if self.columns.iter().any(|it| it.has_default) { r" (DEFAULT '\D')" } else { "" };
-        format!("COPY {} ({}) FROM STDIN{with}", quote(&self.name), columns.join(", "))
+        format!("COPY {} ({}) FROM STDIN{with}", self.sql_name, columns.join(", "))
     }
 
     pub fn column(&self, name: &str) -> Option<usize> {

@@ -99,7 +99,7 @@ async fn delete_one(
         });
     }
     let values = values.iter().map(|it| it as &(dyn ToSql + Sync)).collect_vec();
-    let mut rows = format!("FROM {} WHERE {}", quote(&table.name), conditions.join(" AND "));
+    let mut rows = format!("FROM {} WHERE {}", table.sql_name, conditions.join(" AND "));
     if !table.is_keyed {
         const PLACE: &str = "concat_ws(' ', _region, _position, _ordinal)";
         let first = client.query_opt(&format!("SELECT {PLACE} {rows} LIMIT 1"), &values).await?;

@@ -1,0 +1,142 @@
+//! From the names that a command has to [full names](tidemark_catalog::names). That is done once, as the
+//! command starts. A query's names are left to the binder.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use tidemark_base::{Error, Result};
+use tidemark_catalog::Catalog;
+use tidemark_catalog::access::{AccessChange, Commented, Grantable};
+use tidemark_catalog::names::{PUBLIC, SearchPath, TEMPORARY, parts_of, undefined_schema, written};
+use tidemark_kafka::Command;
+
+use super::Connection;
+use crate::statement::{AccessCommand, Action, Definition};
+use crate::temporary::TemporarySchema;
+
+impl Connection {
+    pub(super) fn search_path(&self) -> SearchPath {
+        let temporary = self.temporary.as_ref().map(|schema| schema.name.clone());
+        let meant =
+            |it: &String| if it == "$user" { self.user.name.to_string() } else { it.clone() };
+        let schemas = self.settings.search_path.as_ref().map(|all| all.iter().map(meant).collect());
+        SearchPath { temporary, schemas, skipped: self.being_filled.clone() }
+    }
+
+    /// A catalog in which names mean what they do for this connection.
+    pub(super) fn searching(&self, catalog: Arc<Catalog>) -> Arc<Catalog> {
+        match catalog.searched_by(&self.search_path()) {
+            Cow::Owned(own) => own.into(),
+            Cow::Borrowed(_) => catalog,
+        }
+    }
+
+    pub(super) async fn resolve(&self, name: &str) -> Result<String> {
+        Ok(self.catalog().await?.resolve(name))
+    }
+
+    pub(super) async fn name_for_new(&mut self, name: &str) -> Result<String> {
+        if parts_of(name).0 == Some(TEMPORARY) {
+            self.temporary.get_or_insert_with(|| TemporarySchema::new(self.shared.clone()));
+        }
+        self.catalog().await?.name_for_new(name)
+    }
+
+    pub(super) async fn with_full_names(&mut self, definition: &Definition) -> Result<Definition> {
+        use Definition::*;
+        let mut definition = definition.clone();
+        match &mut definition {
+            CreateTable { table, .. } => table.name = self.name_for_new(&table.name).await?,
+            CreateView { name, options, .. } => {
+                (*name, options.search_path) = (self.name_for_new(name).await?, self.search_path());
+            }
+            CreatePlainView(view) => {
+                (view.name, view.search_path) =
+                    (self.name_for_new(&view.name).await?, self.search_path());
+            }
+            Alter(command) => {
+                let catalog = self.catalog().await?;
+                command.name = catalog.resolve(&command.name);
+                if let [Action::Rename(name)] = &mut command.actions[..] {
+                    *name = catalog
+                        .name_for_new(&written(Some(catalog.split(&command.name).0), name))?;
+                }
+            }
+            Kafka(Command { action: tidemark_kafka::Action::Create { table, .. }, .. }) => {
+                let catalog = self.catalog().await?;
+                *table = catalog.resolve(table);
+                if catalog.find(table).is_ok_and(|it| it.temporary_schema().is_some()) {
+                    return Err(Error::unsupported("a source into a temporary table"));
+                }
+            }
+            _ => {}
+        }
+        let names = existing_names(&mut definition);
+        if !names.is_empty() {
+            let catalog = self.catalog().await?;
+            names.iter_mut().for_each(|name| *name = catalog.resolve(name));
+        }
+        Ok(definition)
+    }
+
+    /// A schema's relations are dropped in the same transaction as it is.
+    pub(super) async fn drop_schemas(
+        &mut self,
+        names: &[String],
+        if_exists: bool,
+        cascade: bool,
+    ) -> Result<()> {
+        for name in names {
+            let catalog = self.catalog().await?;
+            if if_exists && name != PUBLIC && !catalog.access.schemas.contains_key(name) {
+                self.skip(undefined_schema(name));
+                continue;
+            }
+            if cascade {
+                let within = catalog.defined().filter(|it| catalog.split(&it.name).0 == name);
+                let names = within.map(|it| it.name.clone()).collect();
+                self.define(
+                    &Definition::Drop { names, sort: None, if_exists: true, cascade },
+                    false,
+                )
+                .await?;
+            }
+            let change = AccessChange::DropSchema(name.clone());
+            self.define(
+                &Definition::Access(AccessCommand { tag: "DROP SCHEMA", change, password: None }),
+                false,
+            )
+            .await?;
+        }
+        Ok(())
+    }
+}
+
+fn existing_names(definition: &mut Definition) -> &mut [String] {
+    use {AccessChange::*, Definition::*};
+    std::slice::from_mut(match definition {
+        Drop { names, .. } => return names,
+        AddColumn { table: name, .. }
+        | Accept { name, .. }
+        | SuspendView(name)
+        | ResumeView(name) => name,
+        Access(command) => match &mut command.change {
+            Grant(Grantable::Privileges(_, Some(names)), _)
+            | Revoke(Grantable::Privileges(_, Some(names)), _) => return names,
+            SetOwner { relation: name, .. } | Comment(Commented::Relation(name, _), _) => name,
+            _ => return &mut [],
+        },
+        CreateTable { .. }
+        | CreateView { .. }
+        | CreatePlainView(_)
+        | Alter(_)
+        | SetCold(_)
+        | Kafka(_)
+        | Truncate { .. }
+        | EndTruncation(_)
+        | SetSystem(..)
+        | AcceptClock
+        | DrainNode(_)
+        | RemoveNode(_) => return &mut [],
+    })
+}

@@ -1,0 +1,7 @@
+name: metering
+profile: metering
+flags:
+  send_anonymous_usage_stats: false
+models:
+  +persist_docs: { relation: true, columns: true }
+  +grants: { select: [analyst] }

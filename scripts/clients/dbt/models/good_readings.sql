@@ -1,0 +1,1 @@
+select meter, ts, kwh from {{ source('raw', 'readings') }} where quality = 'A'

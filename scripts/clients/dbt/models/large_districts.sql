@@ -1,0 +1,2 @@
+{{ config(schema='reports') }}
+select district from {{ ref('districts') }} where kwh > 2

@@ -1,0 +1,98 @@
+"""dbt and DuckDB."""
+
+import json
+import os
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import psycopg
+import pytest
+from psycopg.conninfo import conninfo_to_dict
+
+from measure import binary
+
+from .conftest import Connection
+
+HERE = Path(__file__).parent
+
+ATTACH = """
+import duckdb, glob, sys, sysconfig
+db = duckdb.connect(config={"autoinstall_known_extensions": False})
+[extension] = glob.glob(sysconfig.get_path("purelib") + "/*/extensions/*/*.duckdb_extension")
+db.load_extension(extension)
+db.execute(f"ATTACH '{sys.argv[1]}' AS db (TYPE postgres)")
+db.execute("CREATE TABLE db.landing.made AS SELECT 3 AS meter, 'south' AS district")
+print(db.execute(sys.argv[2]).fetchall())
+"""
+
+
+@pytest.fixture(scope="session")
+def tools() -> Path:
+    venv = binary.ROOT / "target/client-tools"
+    subprocess.run([sys.executable, "-m", "venv", venv], check=True)
+    subprocess.run([venv / "bin/pip", "install", "--quiet", "-r", HERE / "tools.txt"], check=True)
+    return venv / "bin"
+
+
+@pytest.fixture
+def landing(url: str) -> Iterator[Connection]:
+    with psycopg.connect(url, autocommit=True) as db:
+        db.execute("""
+            CREATE ROLE analyst;
+            CREATE SCHEMA landing;
+            CREATE TABLE landing.readings (meter int, ts timestamptz, kwh int, quality text);
+            INSERT INTO landing.readings VALUES (1, '2026-10-01 12:00Z', 1, 'A'),
+                (3, '2026-10-02 12:00Z', 3, 'A'), (3, '2026-10-02 13:00Z', 90, 'E')
+        """)
+        yield db
+        db.execute("DROP SCHEMA IF EXISTS landing, analytics, analytics_reports CASCADE")
+        db.execute("DROP ROLE analyst")
+
+
+def test_dbt_builds_and_documents_a_project_twice(
+    url: str, landing: Connection, tools: Path, tmp_path: Path
+) -> None:
+    login = {f"DBT_{key.upper()}": str(value) for key, value in conninfo_to_dict(url).items()}
+    login["DBT_PASSWORD"] = landing.info.password
+    paths = {"DBT_LOG_PATH": str(tmp_path), "DBT_TARGET_PATH": str(tmp_path)}
+
+    def dbt(*words: str) -> None:
+        variables = {**os.environ, **login, **paths}
+        subprocess.run([tools / "dbt", *words], cwd=HERE / "dbt", env=variables, check=True)
+
+    def rows(query: str) -> list[tuple[object, ...]]:
+        return sorted(landing.execute(query.encode()).fetchall())
+
+    dbt("build")
+    assert rows("TABLE analytics_reports.large_districts") == [("south",)]
+    landing.execute("""
+        INSERT INTO landing.readings
+            VALUES (3, '2026-10-02 14:00Z', 4, 'A'), (2, '2026-10-03 12:00Z', 5, 'A');
+        UPDATE analytics.meter_history SET district = 'west' WHERE meter = 2
+    """)
+    for words in [["build"], ["run", "--full-refresh"]]:
+        dbt(*words)
+        assert rows("TABLE analytics.districts") == [("north", 2, 6), ("south", 2, 7)]
+        assert rows("TABLE analytics_reports.large_districts") == [("north",), ("south",)]
+        assert rows("SELECT meter, kwh FROM analytics.daily") == [(1, 1), (2, 5), (3, 7)]
+        assert rows("SELECT kwh FROM analytics.archive") == [(1,), (3,), (4,), (5,)]
+        assert rows("TABLE analytics.totals") == [(1, 1, 1), (2, 1, 5), (3, 3, 97)]
+        assert rows("TABLE analytics.good_totals") == [("north", 6), ("south", 7)]
+    history = "SELECT district, dbt_valid_to IS NULL FROM analytics.meter_history WHERE meter = 2"
+    assert rows(history) == [("north", True), ("west", False)]
+
+    dbt("docs", "generate")
+    nodes = json.loads((tmp_path / "catalog.json").read_text())["nodes"]
+    view, totals = nodes["model.metering.good_readings"], nodes["model.metering.totals"]
+    assert (view["metadata"]["type"], totals["metadata"]["type"]) == ("VIEW", "MATERIALIZED VIEW")
+    assert view["columns"]["meter"]["comment"] == "The meter's number"
+    assert totals["metadata"]["comment"] == "Always up to date."
+
+
+def test_duckdb_attaches(url: str, landing: Connection, tools: Path) -> None:
+    query = """SELECT district, sum(kwh) FROM db.landing.readings JOIN db.landing.made USING (meter)
+        WHERE quality = 'A' AND ts > '2026-01-01' GROUP BY 1"""
+    shown = subprocess.check_output([tools / "python", "-c", ATTACH, url, query], text=True)
+    assert shown == "[('south', 3)]\n"
