@@ -9,6 +9,7 @@
 
 #![allow(unsafe_code)]
 
+mod huge;
 mod program;
 mod recent;
 
@@ -152,8 +153,11 @@ unsafe fn move_block(
 /// Suits the allocator to a node's cap. If the program cannot start again, it runs on as it is.
 pub fn tune(memory_bytes: u64) -> std::io::Result<()> {
     let is_ample = memory_bytes >= AMPLE_MEMORY_BYTES;
-    #[cfg(target_os = "linux")]
-    let _ = nix::sys::prctl::set_thp_disable(!is_ample);
+    if is_ample {
+        huge::follow_supply()
+    } else {
+        huge::allow(false)
+    }
     let choice = CHOICE.to_str().expect("it is ASCII");
     let options = match is_ample {
         true => vec![
@@ -184,7 +188,16 @@ pub fn keep_trimming(memory_bytes: u64, resident_bytes: fn() -> u64) {
     let mut room_bytes = 0;
     loop {
         let to_fill = Duration::from_secs_f64(room_bytes as f64 / FASTEST_GROWTH_BYTES_PER_S);
-        std::thread::sleep(to_fill.clamp(period, TRIM_MIMALLOC_EVERY));
+        let pause = to_fill.clamp(period, TRIM_MIMALLOC_EVERY);
+        if memory_bytes < AMPLE_MEMORY_BYTES {
+            std::thread::sleep(pause);
+        } else {
+            let looks = pause.div_duration_f64(huge::LOOK_EVERY).ceil() as u32;
+            for _ in 0..looks {
+                std::thread::sleep(pause / looks);
+                huge::follow_supply();
+            }
+        }
         if program::resident_bytes() > memory_bytes / PROGRAM_DIVISOR {
             program::release();
         }
