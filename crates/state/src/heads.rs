@@ -1,6 +1,5 @@
 //! Several layers read as one: each key once, from the newest layer that has it.
 
-use std::cmp::Ordering;
 use std::sync::Arc;
 
 use tidemark_base::Result;
@@ -14,16 +13,20 @@ pub struct Heads {
     cursors: Vec<Cursor<Arc<Layer>>>,
     /// The cursors that are at the least key, newest first.
     least: Vec<usize>,
-    /// The cursor with the least key among the others. While the same cursors stay ahead of it,
-    /// as they do for long stretches, the others cost nothing.
-    runner_up: Option<usize>,
+    /// The others that are not at their end, descending by key and then oldest first. While the same
+    /// cursors stay ahead of the last, as they do for long stretches, these cost nothing.
+    waiting: Vec<usize>,
 }
 
 impl Heads {
     /// Starts at the first key of `layers`, which are oldest first.
     pub fn new(layers: &[Arc<Layer>]) -> Result<Self> {
         let cursors = layers.iter().rev().cloned().map(Cursor::new).collect::<Result<_>>()?;
-        let mut heads = Self { cursors, least: Vec::new(), runner_up: None };
+        let mut heads = Self {
+            cursors,
+            least: (0..layers.len()).collect(),
+            waiting: Vec::with_capacity(layers.len()),
+        };
         heads.rank();
         Ok(heads)
     }
@@ -39,6 +42,9 @@ impl Heads {
     }
 
     pub fn rewind(&mut self) -> Result<()> {
+        self.waiting.clear();
+        self.least.clear();
+        self.least.extend(0..self.cursors.len());
         self.cursors.iter_mut().try_for_each(Cursor::rewind).map(|()| self.rank())
     }
 
@@ -46,7 +52,9 @@ impl Heads {
     #[inline]
     pub fn catch_up(&mut self, key: &[u8]) -> Result<()> {
         if self.key().is_some_and(|least| compare(least, key).is_lt()) {
-            self.cursors.iter_mut().try_for_each(|cursor| cursor.catch_up(key).map(drop))?;
+            let Self { cursors, least, waiting } = self;
+            least.extend(std::iter::from_fn(|| waiting.pop_if(|it| cursors[*it].is_before(key))));
+            least.iter().try_for_each(|&cursor| cursors[cursor].catch_up(key).map(drop))?;
             self.rank();
         }
         Ok(())
@@ -59,7 +67,7 @@ impl Heads {
         }
         let key_of = |cursor: &usize| self.cursors[*cursor].key();
         let is_rank_unchanged = self.key().is_some_and(|key| {
-            let next = self.runner_up.as_ref().and_then(key_of);
+            let next = self.waiting.last().and_then(key_of);
             self.least[1..].iter().all(|other| key_of(other).is_some_and(|at| same(at, key)))
                 && next.is_none_or(|next| compare(key, next).is_lt())
         });
@@ -74,7 +82,7 @@ impl Heads {
         let &[cursor] = &self.least[..] else { return None };
         let cursor = &self.cursors[cursor];
         let (_, [_, last]) = cursor.whole_block()?;
-        let next = self.runner_up.and_then(|other| self.cursors[other].key());
+        let next = self.waiting.last().and_then(|&other| self.cursors[other].key());
         next.is_none_or(|next| last < next).then_some(cursor)
     }
 
@@ -83,26 +91,31 @@ impl Heads {
         self.winner().skip_block().map(|()| self.rank())
     }
 
+    /// Gives the cursors in `least` their new places, and finds those that are now the least.
     fn rank(&mut self) {
-        self.least.clear();
-        let (mut least, mut runner_up) = (None::<(&[u8], usize)>, None::<(&[u8], usize)>);
-        for (index, cursor) in self.cursors.iter().enumerate() {
-            let Some(key) = cursor.key() else { continue };
-            match least.map_or(Ordering::Less, |(least, _)| compare(key, least)) {
-                Ordering::Less => {
-                    runner_up = least.replace((key, index));
-                    self.least.clear();
-                    self.least.push(index);
-                }
-                Ordering::Equal => self.least.push(index),
-                Ordering::Greater
-                    if runner_up.is_none_or(|(next, _)| compare(key, next).is_lt()) =>
-                {
-                    runner_up = Some((key, index))
-                }
-                Ordering::Greater => {}
+        let Self { cursors, least, waiting } = self;
+        for index in least.drain(..) {
+            let Some(key) = cursors[index].key() else { continue };
+            let is_earlier = |other: usize| {
+                cursors[other]
+                    .key()
+                    .is_some_and(|at| compare(at, key).then(other.cmp(&index)).is_lt())
+            };
+            // The largest layer moves most often, and seldom goes far back.
+            let mut place = waiting.len();
+            waiting.push(index);
+            while place > 0 && is_earlier(waiting[place - 1]) {
+                waiting[place] = waiting[place - 1];
+                place -= 1;
             }
+            waiting[place] = index;
         }
-        self.runner_up = runner_up.map(|(_, index)| index);
+        let Some(key) = waiting.last().and_then(|&first| cursors[first].key()) else { return };
+        least.extend(waiting.pop());
+        while let Some(tied) =
+            waiting.pop_if(|it| cursors[*it].key().is_some_and(|at| same(at, key)))
+        {
+            least.push(tied);
+        }
     }
 }
