@@ -24,9 +24,6 @@ use tidemark_catalog::{Op, UTC};
 use tidemark_dataflow::Context;
 use tidemark_state::Store;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const DISTRICTS: i32 = 240;
 const BATCH_ROWS: usize = 8192;
 const KINDS: [&str; 4] = ["urban", "rural", "industrial", "solar"];
@@ -44,6 +41,7 @@ fn substation_count() -> usize {
 }
 
 fn main() {
+    tidemark_allocator::tune(16 << 30).unwrap();
     let mut engine = Engine::new(
         0,
         number("readers", 12),

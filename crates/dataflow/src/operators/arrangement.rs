@@ -2,6 +2,7 @@
 
 mod chunk;
 mod mirror;
+mod slots;
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +16,7 @@ use tidemark_state::{Guide, KeyRange, Next, Run, RunBuilder, Search, StateRead, 
 
 pub(crate) use self::chunk::{CHUNK_BYTES, Chunk, Values, get_chunks, scan_chunks};
 use self::mirror::Lagging;
-pub(crate) use self::mirror::Mirror;
+pub(crate) use self::slots::{Changed, Found, Mirror};
 use crate::row::byte_rows::ByteRows;
 use crate::row::order::Order;
 
@@ -112,6 +113,27 @@ impl Edits {
         merged
     }
 
+    /// Looks up ascending keys in an arrangement, as these edits leave it.
+    pub(crate) fn get_over(
+        &self,
+        (state, id): (&dyn StateRead, ArrangementId),
+        keys: &[&[u8]],
+        mut found: impl FnMut(usize, &[u8]),
+    ) -> Result<()> {
+        let (mut missing, mut at) = (Vec::new(), 0);
+        for (index, key) in keys.iter().enumerate() {
+            let is_edited;
+            (at, is_edited) = self.seek(at, key);
+            if !is_edited {
+                missing.push(index);
+            } else if let Some(value) = self.value(at) {
+                found(index, value);
+            }
+        }
+        let keys: Vec<&[u8]> = missing.iter().map(|&index| keys[index]).collect();
+        state.get_many(id, &keys, &mut |index, value| found(missing[index], value))
+    }
+
     /// Weaves these edits into a scan of some `ranges`.
     pub(crate) fn scan_over(
         &self,
@@ -179,13 +201,15 @@ pub(crate) struct Overlay {
 /// they go straight into the run that is staged.
 struct Written {
     run: OnceLock<Run>,
-    /// The same edits. At least one of the two is present.
+    /// The same edits. At least one of the three forms is present.
     edits: OnceLock<Edits>,
+    /// Only a mirror's have this one.
+    slots: Option<Changed>,
 }
 
 impl Written {
     fn of(sorted: Edits) -> Self {
-        Self { run: OnceLock::new(), edits: sorted.into() }
+        Self { run: OnceLock::new(), edits: sorted.into(), slots: None }
     }
 
     fn size_bytes(&self) -> usize {
@@ -194,7 +218,7 @@ impl Written {
 
     fn edits(&self) -> &Edits {
         self.edits.get_or_init(|| {
-            let mut edits = Edits::default();
+            let mut edits = self.slots.as_ref().map(Changed::edits).unwrap_or_default();
             if let Some(run) = self.run.get() {
                 run.for_each(|key, value| edits.push(key, value)).expect("it was built here");
             }
@@ -244,8 +268,9 @@ impl Overlay {
     /// The edits so far of the arrangements that it has not given before, if they take `min_bytes`.
     pub(crate) fn runs_ahead(&mut self, min_bytes: usize) -> BTreeMap<ArrangementId, Run> {
         let written = self.written.lock();
-        let new =
-            written.iter().filter(|(id, _)| !self.ahead.contains(id) && !self.is_mirrored(**id));
+        let new = written
+            .iter()
+            .filter(|(id, _)| !self.ahead.contains(id) && self.mirror_of(**id).is_none());
         if new.clone().map(|(_, it)| it.size_bytes()).sum::<usize>() < min_bytes {
             return BTreeMap::new();
         }
@@ -324,7 +349,7 @@ impl Arrangement<'_> {
     /// As [`Self::write`]. It is the quicker way, unless the edits are read in this epoch.
     pub fn write_run(&mut self, run: RunBuilder) {
         if !run.is_empty() {
-            self.put(Written { run: run.finish().into(), edits: OnceLock::new() });
+            self.put(Written { run: run.finish().into(), edits: OnceLock::new(), slots: None });
         }
     }
 
@@ -347,18 +372,7 @@ impl Arrangement<'_> {
         let Some(written) = &self.written else {
             return self.state.get_many(self.id, keys, &mut found);
         };
-        let (edits, mut missing, mut at) = (written.edits(), Vec::new(), 0);
-        for (index, key) in keys.iter().enumerate() {
-            let is_edited;
-            (at, is_edited) = edits.seek(at, key);
-            if !is_edited {
-                missing.push(index);
-            } else if let Some(value) = edits.value(at) {
-                found(index, value);
-            }
-        }
-        let keys: Vec<&[u8]> = missing.iter().map(|&index| keys[index]).collect();
-        self.state.get_many(self.id, &keys, &mut |index, value| found(missing[index], value))
+        written.edits().get_over((self.state, self.id), keys, found)
     }
 
     /// Copies the values of ascending `keys`, so that they can be taken in order.
@@ -381,7 +395,12 @@ impl Arrangement<'_> {
 
     /// The one with the next id.
     pub(crate) fn following(&self) -> Self {
-        self.beside(ArrangementId(self.id.0 + 1))
+        self.after(1)
+    }
+
+    /// The one whose id is so much greater.
+    pub(crate) fn after(&self, count: u8) -> Self {
+        self.beside(ArrangementId(self.id.0 + u64::from(count)))
     }
 
     /// Scans what was there before this epoch.

@@ -24,7 +24,7 @@ use tidemark_catalog::SUSPENDED;
 use tidemark_state::{KeyRange, Next};
 
 use super::{Describe, READ_BYTES_PER_MADE, ROW_OVERHEAD_BYTES, passing, reweighted};
-use crate::operators::pairs::{HALF_DONE, note_half_done};
+use crate::operators::pairs::{HALF_DONE, needs_no_pairs, note_half_done, note_left_rows};
 use crate::row::byte_rows::{append, same};
 use crate::row::order::Order;
 use crate::{
@@ -168,8 +168,14 @@ impl Operator for Joiner {
     fn run(&self, context: &mut Context, inputs: Vec<Batch>) -> Result<Batch> {
         let mut output = Vec::new();
         let mut bookmark = context.bookmark.take().map(|it| stored::from_slice(&it)).transpose()?;
+        if self.is_readable() {
+            note_left_rows(context, &inputs[LEFT]);
+        }
         for side in [RIGHT, LEFT].into_iter().filter(|&side| !inputs[side].is_empty()) {
-            let changes = self.without_null_keys(side, &inputs[side], &mut output);
+            let mut changes = self.without_null_keys(side, &inputs[side], &mut output);
+            if side == RIGHT && bookmark.is_none() && needs_no_pairs(context, &changes)? {
+                changes = self.store_replaced(context, &changes)?;
+            }
             self.turn(context, side, &changes, bookmark.take(), &mut output)?;
             if context.meter.has_stopped() {
                 return Ok(Batch::empty(&self.types));
@@ -185,15 +191,39 @@ impl Operator for Joiner {
 
     fn sides(&self) -> Option<Sides> {
         let [left, right] = &self.sides;
-        let is_by_time = matches!(*left.layout.keys(), [key] if matches!(left.layout.types()[key], DataType::Timestamp(..)));
-        let is_plain = self.kind == JoinKind::Inner && self.conditions.is_empty();
         let rows = |it: &Side| Multiset::new(it.layout.types(), it.layout.keys(), it.is_unique);
-        (is_by_time && is_plain && right.is_unique)
-            .then(|| Sides { left: rows(left), right: rows(right) })
+        self.is_readable().then(|| Sides { left: rows(left), right: rows(right) })
     }
 }
 
 impl Joiner {
+    /// Whether a view can be [read from its sides](super::pairs).
+    fn is_readable(&self) -> bool {
+        let [left, right] = &self.sides;
+        let is_by_time = matches!(*left.layout.keys(), [key] if matches!(left.layout.types()[key], DataType::Timestamp(..)));
+        let is_plain = self.kind == JoinKind::Inner && self.conditions.is_empty();
+        is_by_time && is_plain && right.is_unique
+    }
+
+    /// Stores the right rows that only replace one, and gives back the other changes.
+    fn store_replaced(&self, context: &mut Context, changes: &Batch) -> Result<Batch> {
+        let (changes, keys, _) = self.sides[RIGHT].consolidate(changes);
+        let (mut replaced, mut others) = (Vec::new(), Vec::new());
+        for same in Order::of(&keys).groups() {
+            let weight: i64 = same.iter().map(|&row| changes.weights[row as usize]).sum();
+            if weight == 0 { &mut replaced } else { &mut others }.extend(same);
+        }
+        let (rows, keys, entries) = self.sides[RIGHT].consolidate(&changes.take(&replaced));
+        let changed = Matched { matches: vec![0; rows.len()], rows };
+        self.sides[RIGHT].store(
+            &mut context.arrangement(RIGHT as u8),
+            &changed,
+            &keys,
+            &entries,
+        )?;
+        Ok(changes.take(&others))
+    }
+
     fn has_pairs(&self) -> bool {
         matches!(self.kind, JoinKind::Inner | JoinKind::Left | JoinKind::Full)
     }

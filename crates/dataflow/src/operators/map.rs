@@ -29,6 +29,8 @@ pub(crate) struct Mapper {
     pub reads: Vec<usize>,
     /// Whether it cannot fail, but by a result beyond the range of a double.
     pub is_tame: bool,
+    /// Whether it cannot fail at all, and costs next to nothing.
+    pub only_compares: bool,
 }
 
 impl Mapper {
@@ -41,6 +43,7 @@ impl Mapper {
         let mut computed = filter.iter().chain(columns).filter(|expr| !only_compares(expr));
         let (filter, columns) = (program.add_all(filter)?, program.add_all(columns)?);
         let reads = program.reads(&[&filter[..], &columns].concat());
+        let only_compares = computed.clone().next().is_none();
         let is_tame = computed.all(|expr| is_tame(expr, &schema_at(types, columns_of([expr]))));
         Ok(Self {
             program: Arc::new(program),
@@ -51,6 +54,7 @@ impl Mapper {
             copies,
             reads,
             is_tame,
+            only_compares,
         })
     }
 
@@ -77,6 +81,10 @@ impl Mapper {
             .iter()
             .map(|&input| self.copies.iter().position(|&copy| copy == Some(input)))
             .collect()
+    }
+
+    pub fn filter_reads(&self) -> Vec<usize> {
+        self.program.reads(&self.filter)
     }
 
     /// The input's columns that one column is made from.

@@ -14,7 +14,7 @@ use crate::row::meter::Meter;
 
 use crate::operators::aggregate::groups::Added;
 use crate::operators::aggregate::{Groups, Kept, KnownPartners};
-use crate::row::mail::Letters;
+use crate::operators::top::Offers;
 use crate::{Batch, Edits, Expiry, Lifetime, Rows, Sides, codec};
 
 /// An incremental operator. All that it remembers is in its arrangements, or in its inputs' origins.
@@ -119,6 +119,8 @@ pub(crate) struct Owed {
     pub targets: BTreeSet<ArrangementId>,
     /// The partial results of the epoch's rows, for the rollups of those targets.
     pub facts: BTreeMap<ArrangementId, Vec<Kept>>,
+    /// The epoch's rows for the mirrors of tops.
+    pub offers: BTreeMap<ArrangementId, Vec<Offers>>,
 }
 
 /// The part that corrections have in the turn of an aggregate or a top.
@@ -129,7 +131,7 @@ pub(crate) trait Mender {
 
     /// Notes what an epoch `offers` to a top's watched keys, and replaces the rows of the mended ones
     /// before the offers are taken. Returns the rows that came and went.
-    fn mend_top(&mut self, top: Arrangement, offers: &Letters) -> Result<Option<Batch>>;
+    fn mend_top(&mut self, top: Arrangement, offers: &[(&[u8], &[u8])]) -> Result<Option<Batch>>;
 }
 
 /// One vertex's view of one partition during one epoch.
@@ -137,6 +139,8 @@ pub struct Context<'a> {
     pub(crate) overlay: &'a Overlay,
     pub(crate) deferred: &'a dyn DeferredRows,
     pub(crate) owed: &'a Owed,
+    /// Its output goes only to tame views that count its rows, whatever a join's right side has in them.
+    pub(crate) is_only_counted: bool,
     pub(crate) partners: &'a KnownPartners,
     /// The vertex's groups that corrections watch or mend.
     pub(crate) mending: Option<&'a mut dyn Mender>,

@@ -2,21 +2,24 @@
 //!
 //! The join is inner, on one timestamp, with one right row for each. The view's entries are the left
 //! side's, and each is *completed* with its right row when it is read. So a right row that changes
-//! is one write, however many rows of the view it is in. The epoch still makes those pairs, since
-//! their errors, their count and their readers are as any view's.
+//! is one write, however many rows of the view it is in. The epoch makes those pairs only if
+//! they could change the view's errors or its count, or if it has readers.
 
 use tidemark_base::{ArrangementId, Result};
 use tidemark_state::{KeyRange, Next, StateRead};
 
 use crate::operators::arrangement::Chunk;
 use crate::row::byte_rows::{append, compare};
-use crate::{Arrangement, Batch, ByteRows, Edits, Multiset, Operator, codec};
+use crate::row::tame::are_moderate;
+use crate::{Arrangement, Batch, ByteRows, Context, Edits, Multiset, Operator, codec};
 
 /// The size of an encoded timestamp.
 pub(crate) const KEY_BYTES: usize = 9;
 /// The join's arrangements besides its left side.
 const RIGHT: u64 = 1;
 pub(crate) const HALF_DONE: u8 = 2;
+/// It has an entry if all left rows that the join has ever had are [moderate](are_moderate).
+const MODERATE: u8 = 3;
 
 /// Looks up ascending keys in an arrangement.
 pub(crate) type GetMany<'a> =
@@ -56,6 +59,29 @@ pub(crate) fn note_half_done(
         }),
     }
     notes.write(edits);
+}
+
+pub(super) fn note_left_rows(context: &mut Context, changes: &Batch) {
+    let mut edits = Edits::default();
+    if !is_moderate(changes) {
+        edits.delete(&[]);
+    } else if context.previous_now().is_none() {
+        edits.put(&[], &[1]);
+    }
+    context.arrangement(MODERATE).write(edits);
+}
+
+/// Whether nothing can tell if some of these right rows take the place of others.
+pub(super) fn needs_no_pairs(context: &mut Context, changes: &Batch) -> Result<bool> {
+    let mut is_marked = false;
+    if context.is_only_counted && is_moderate(changes) {
+        context.arrangement(MODERATE).get_many(&[&[]], |_, _| is_marked = true)?;
+    }
+    Ok(is_marked)
+}
+
+fn is_moderate(rows: &Batch) -> bool {
+    rows.columns.iter().all(|column| are_moderate(column))
 }
 
 impl Sides {

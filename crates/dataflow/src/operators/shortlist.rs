@@ -11,11 +11,11 @@ use arrow::array::{Array, ArrayRef};
 use arrow::compute::SortOptions;
 
 use crate::operators::aggregate::{Feeds, Grouped, extreme, route_groups};
-use crate::operators::top::{Chains, Ranking};
+use crate::operators::top::{Chains, Offers, Ranking};
 use crate::row::frame::{ExprId, Program, Selection};
 use crate::row::grouper::{KeyId, Numbering};
 use crate::row::mail::{Address, Outbox};
-use crate::{Batch, codec, take_rows};
+use crate::{Batch, ByteRows, codec, take_rows};
 
 /// A top over the rows that pass `filter`. None of its expressions can fail.
 #[derive(Clone, Debug)]
@@ -114,21 +114,41 @@ impl Shortlist {
         kept.into_iter().map(|at| rows[at as usize]).collect()
     }
 
-    pub fn send(self, numbering: &mut Numbering, from: Address, outbox: &mut Outbox) {
+    /// The rows that are still contenders: their groups, their weights, and the halves of their entries.
+    fn finalists(&self) -> Option<(Vec<u32>, Vec<i64>, [ByteRows; 2])> {
         let ranking = &*self.top.ranking;
         let (mut groups, mut batches, mut first) = (Vec::new(), Vec::new(), 0);
-        for batch in self.batches {
+        for batch in &self.batches {
             let listed = &self.listed[first..];
             let rows = keep(0..batch.len() as u32, |row| self.ranks.admits(listed[row as usize]));
             groups.extend(rows.iter().map(|&row| listed[row as usize].0));
             batches.push(batch.take(&rows));
             first += batch.len();
         }
-        let Some(types) = batches.first().map(Batch::types) else { return };
-        let rows = Batch::concat(&types, batches);
+        let rows = Batch::concat(&batches.first()?.types(), batches);
         let (order, rest) = rows.columns.split_at(ranking.order.len());
         let order = codec::encode_ordered(order, &ranking.options, rows.len());
         let rest = ranking.encode_rest(rest, rows.len());
+        Some((groups, rows.weights, [order, rest]))
+    }
+
+    /// For a top in this partition. All of its rows must have a weight of one.
+    pub fn offers(&self, numbering: &mut Numbering) -> Option<Offers> {
+        let (groups, weights, [order, rest]) = self.finalists()?;
+        debug_assert!(weights.iter().all(|weight| *weight == 1));
+        let mut keys = take_rows(&numbering.columns(self.key), &groups);
+        for key in keys.iter_mut().filter(|it| !codec::key_is_lossless(it.data_type())) {
+            let bytes = codec::encode_keys(std::slice::from_ref(key), key.len());
+            let decoded = codec::decode_keys(&[key.data_type().clone()], &mut bytes.slices());
+            *key = decoded.expect("they were just encoded").remove(0);
+        }
+        let entries = if rest.size_bytes() == 0 { order } else { order.joined_with(&rest) };
+        Some(Offers { keys, entries })
+    }
+
+    pub fn send(&self, numbering: &mut Numbering, from: Address, outbox: &mut Outbox) {
+        let Some((groups, weights, [order, rest])) = self.finalists() else { return };
+        let ranking = &*self.top.ranking;
         let (keys, count) = (numbering.columns(self.key), numbering.len(self.key));
         let (chains, mut members) = (Chains::new(&groups, count), Vec::new());
         let partitions = outbox.partitions();
@@ -136,7 +156,7 @@ impl Shortlist {
             members.clear();
             members.extend(chains.of(group));
             members.sort_unstable_by_key(|&row| (order.get(row), rest.get(row)));
-            let copies = |&row: &usize| std::iter::repeat_n(row, rows.weights[row] as usize);
+            let copies = |&row: &usize| std::iter::repeat_n(row, weights[row] as usize);
             for row in members.iter().flat_map(copies).take(ranking.limit) {
                 outbox.post(from, owner, key, |value| {
                     value.extend_from_slice(order.get(row));

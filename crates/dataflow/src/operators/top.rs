@@ -4,16 +4,19 @@
 //! give back. A key gives back nearly every double, so one is repeated only where it must be.
 //! Entries compare as bytes, and a key's stored value lists its least ones.
 
+use std::sync::Arc;
+
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::SortOptions;
 use arrow::datatypes::{DataType, Float64Type};
 use tidemark_base::Result;
 use tidemark_state::RunBuilder;
 
+use crate::operators::arrangement::{Changed, Found, Mirror};
 use crate::operators::multiset::assemble;
-use crate::row::mail::Letters;
+use crate::row::dictionary::NONE;
 use crate::row::order::Order;
-use crate::{Arrangement, Batch, ByteRows, Entries, Top, codec};
+use crate::{Arrangement, Batch, ByteRows, Entries, Top, codec, take_rows};
 
 #[derive(Debug)]
 pub(crate) struct Ranking {
@@ -74,9 +77,8 @@ impl Ranking {
     pub fn update(
         &self,
         arrangement: &mut Arrangement,
-        letters: &Letters,
+        letters: &[(&[u8], &[u8])],
     ) -> Result<(Entries, Vec<i64>)> {
-        let letters = letters.open()?;
         let offers = Order::by(letters.len(), |letter| letters[letter].0);
         let keys: Vec<&[u8]> = offers.groups().map(|equal| letters[equal[0] as usize].0).collect();
         let row_bytes = letters.first().map_or(0, |(key, entry)| key.len() + entry.len());
@@ -85,37 +87,70 @@ impl Ranking {
         let mut edits = RunBuilder::with_capacity(keys.len() * (row_bytes + 4));
         let (mut changes, mut weights) =
             (Entries(room(2 * keys.len())), Vec::with_capacity(2 * keys.len()));
-        // Each entry, with whether it is new. An old one goes first, so a tie changes nothing.
-        let mut entries: Vec<(&[u8], bool)> = Vec::new();
+        let mut contest = Contest::new(self.limit);
         for (group, key) in keys.iter().enumerate() {
-            entries.clear();
-            let mut old = stored.get(group).unwrap_or_default();
-            while !old.is_empty() {
-                entries.push((codec::take_bytes(&mut old)?, false));
-            }
-            for &letter in offers.group(group) {
-                let offer = letters[letter as usize].1;
-                let place = entries.partition_point(|entry| codec::compare(entry.0, offer).is_le());
-                if place < self.limit {
-                    entries.insert(place, (offer, true));
-                }
-            }
-            let changes_before = weights.len();
-            for (place, &(entry, is_new)) in entries.iter().enumerate() {
-                if is_new == (place < self.limit) {
-                    changes.push(key, entry);
-                    weights.push(if is_new { 1 } else { -1 });
-                }
-            }
-            if weights.len() > changes_before {
-                let kept = entries.iter().take(self.limit);
-                edits.put_with(key, |value| {
-                    kept.for_each(|(entry, _)| codec::put_bytes(value, entry))
-                });
+            let offers = offers.group(group).iter().map(|&letter| letters[letter as usize].1);
+            let note = |entry: &[u8], weight| {
+                changes.push(key, entry);
+                weights.push(weight);
+            };
+            if contest.run(stored.get(group).unwrap_or_default(), offers, note)? {
+                edits.put_with(key, |value| contest.encode(value));
             }
         }
         arrangement.write_run(edits);
         Ok((changes, weights))
+    }
+
+    /// The same for a mirror, which needs no key's bytes and no order.
+    pub fn offer(&self, mirror: &Arc<Mirror>, offers: &[&Offers]) -> Result<(Batch, Changed)> {
+        let keys = offers.iter().map(|it| Batch::new(it.keys.clone(), vec![1; it.entries.len()]));
+        let keys = Batch::concat(&self.types_of(&self.keys), keys.collect()).columns;
+        let mut entries = Vec::with_capacity(keys[0].len());
+        offers.iter().for_each(|it| entries.extend(it.entries.iter()));
+        let Found { numbers, count, slots } = mirror.find(&keys, entries.len());
+        // A pass of their own lets the loads from memory overlap.
+        let stored = Vec::from_iter(slots.iter().map(|&slot| mirror.value(slot)));
+        let (chains, mut contest) = (Chains::new(&numbers, count), Contest::new(self.limit));
+        let room = 2 * entries.len();
+        let (mut changes, mut rows, mut weights) =
+            (Vec::with_capacity(room), Vec::with_capacity(room), Vec::with_capacity(room));
+        let bytes = offers.iter().map(|it| it.entries.size_bytes() + it.entries.len()).sum();
+        let mut values = ByteRows::with_capacity(entries.len(), bytes);
+        let (mut changed, mut new) = (Vec::with_capacity(entries.len()), Vec::new());
+        for (row, number) in numbers.into_iter().map(|it| it as usize).enumerate() {
+            if chains.of(number).next() != Some(row) {
+                continue;
+            }
+            let note = |entry, weight| {
+                changes.push(entry);
+                rows.push(row as u32);
+                weights.push(weight);
+            };
+            if contest.run(stored[row], chains.of(number).map(|row| entries[row]), note)? {
+                values.push_with(|value| contest.encode(value));
+                changed.push(slots[row]);
+                new.extend((slots[row] == NONE).then_some(row as u32));
+            }
+        }
+        let new_keys = codec::encode_keys(&take_rows(&keys, &new), new.len());
+        let changes = self.decode_entries(take_rows(&keys, &rows), &mut changes, weights)?;
+        Ok((changes, Changed { mirror: Arc::clone(mirror), slots: changed, values, new_keys }))
+    }
+
+    pub fn offers_in(&self, letters: &[(&[u8], &[u8])]) -> Result<Offers> {
+        let mut keys = Vec::from_iter(letters.iter().map(|it| it.0));
+        let keys = codec::decode_keys(&self.types_of(&self.keys), &mut keys)?;
+        Ok(Offers { keys, entries: letters.iter().map(|it| it.1).collect() })
+    }
+
+    /// The rows that ascending keys have.
+    pub fn rows_of(&self, arrangement: &Arrangement, keys: &ByteRows) -> Result<Batch> {
+        let values = arrangement.values_of(&keys.slices())?;
+        self.decode_stored(
+            keys,
+            &(0..keys.len()).map(|at| values.get(at).unwrap_or_default()).collect(),
+        )
     }
 
     /// The rows that these stored values list.
@@ -132,6 +167,15 @@ impl Ranking {
     pub fn decode(&self, rows: &Entries, weights: Vec<i64>) -> Result<Batch> {
         let rows = &mut rows.0.slices();
         let keys = codec::decode_keys(&self.types_of(&self.keys), rows)?;
+        self.decode_entries(keys, rows, weights)
+    }
+
+    fn decode_entries(
+        &self,
+        keys: Vec<ArrayRef>,
+        rows: &mut [&[u8]],
+        weights: Vec<i64>,
+    ) -> Result<Batch> {
         let order = codec::decode_ordered(&self.types_of(&self.order), &self.options, rows)?;
         let (own, repeated) = self.rest.split_at(self.rest.len() - self.repeated);
         let rest = codec::decode_values(&self.types_of(own), rows)?;
@@ -148,6 +192,69 @@ impl Ranking {
             repeated.iter().zip(exact).for_each(|(&at, column)| changes.columns[at] = column);
         }
         Ok(changes)
+    }
+}
+
+/// Rows that could be among their keys' first, on their way to a top in the same partition.
+pub(crate) struct Offers {
+    /// As their bytes would give them back.
+    pub keys: Vec<ArrayRef>,
+    pub entries: ByteRows,
+}
+
+/// One key's entries in order, each with whether it is new.
+struct Contest<'a> {
+    limit: usize,
+    entries: Vec<(&'a [u8], bool)>,
+}
+
+impl<'a> Contest<'a> {
+    fn new(limit: usize) -> Self {
+        Self { limit, entries: Vec::new() }
+    }
+
+    /// Gives `note` each entry that comes or goes, with its weight, and says whether any did.
+    #[inline]
+    fn run(
+        &mut self,
+        mut stored: &'a [u8],
+        offers: impl Iterator<Item = &'a [u8]>,
+        mut note: impl FnMut(&'a [u8], i64),
+    ) -> Result<bool> {
+        let (limit, entries) = (self.limit, &mut self.entries);
+        entries.clear();
+        if limit == 1 && !stored.is_empty() {
+            let old = codec::take_bytes(&mut stored)?;
+            let best = offers
+                .fold(old, |best, it| if codec::compare(it, best).is_lt() { it } else { best });
+            let has_changed = !std::ptr::eq(best, old);
+            if has_changed {
+                note(best, 1);
+                note(old, -1);
+                entries.push((best, true));
+            }
+            return Ok(has_changed);
+        }
+        while !stored.is_empty() {
+            entries.push((codec::take_bytes(&mut stored)?, false));
+        }
+        for offer in offers {
+            // An old entry goes first, so a tie changes nothing.
+            let place = entries.partition_point(|entry| codec::compare(entry.0, offer).is_le());
+            entries.insert(place, (offer, true));
+            if entries.len() > limit
+                && let Some((beaten, false)) = entries.pop()
+            {
+                note(beaten, -1);
+            }
+        }
+        let new = entries.iter().filter(|entry| entry.1);
+        Ok(new.inspect(|entry| note(entry.0, 1)).count() > 0)
+    }
+
+    #[inline]
+    fn encode(&self, value: &mut Vec<u8>) {
+        self.entries.iter().for_each(|(entry, _)| codec::put_bytes(value, entry));
     }
 }
 

@@ -8,6 +8,7 @@ use tidemark_base::ArrangementId;
 use tidemark_catalog::Relation;
 
 use crate::operators::aggregate::{Combine, Interest, Kind as PartKind, Slot, Term};
+use crate::plan::derived::Derived;
 use crate::plan::gates::Name;
 use crate::plan::task::{Rank, Sender, View, Work};
 use crate::row::frame::ExprId;
@@ -50,14 +51,21 @@ pub(crate) struct Target {
     pub views: Vec<TaskId>,
 }
 
-/// A position among the combine's members or tops.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Debug)]
 pub(crate) enum Kind {
+    /// By its position among the combine's members or tops.
     Member(usize),
     Top(usize),
+    /// With the position of its top among the targets.
+    Derived(Box<(usize, Derived)>),
 }
 
 impl Deferral {
+    /// The target through which this one gets the stream's rows, which is itself unless it is derived.
+    pub fn source_of<'a>(&'a self, target: &'a Target) -> &'a Target {
+        if let Kind::Derived(it) = &target.kind { &self.targets[it.0] } else { target }
+    }
+
     /// The distinct keys by which some target can be deferred.
     pub fn keys(&self) -> BTreeSet<&[usize]> {
         self.targets.iter().filter_map(|target| target.key.as_deref()).collect()
@@ -81,14 +89,17 @@ impl Plan {
             };
             let takers =
                 followers[task].iter().flat_map(|it| [it].into_iter().chain(&followers[*it]));
+            let mut targets =
+                Vec::from_iter(takers.filter_map(|&it| self.target(combine, it, &followers[it])));
+            let tops = targets.iter().enumerate().filter(|it| it.1.key.is_some());
+            let derived = tops.flat_map(|top| self.derived_targets(top, &followers));
+            targets.extend(Vec::from_iter(derived));
             let deferral = Arc::new(Deferral {
                 queue: Name::Deferred(VertexId(vertex as usize)).queue(cohort),
                 stream: Arc::clone(&self.streams[stream]),
                 task,
                 combine: Arc::clone(combine),
-                targets: takers
-                    .filter_map(|&it| self.target(combine, it, &followers[it]))
-                    .collect(),
+                targets,
             });
             for (index, target) in deferral.targets.iter().enumerate() {
                 self.deferrals
@@ -97,6 +108,26 @@ impl Plan {
             }
             self.deferrals.all.push(deferral);
         }
+    }
+
+    fn derived_targets(
+        &self,
+        (index, top): (usize, &Target),
+        followers: &[Vec<TaskId>],
+    ) -> Vec<Target> {
+        let target = |(task, derived): (TaskId, Derived)| Target {
+            state: self.tasks[task].state,
+            task,
+            kind: Kind::Derived(Box::new((index, derived))),
+            key: top.key.clone(),
+            followed: Interest::default(),
+            is_facts: false,
+            needs_mirror: true,
+            exprs: Vec::new(),
+            views: Vec::new(),
+        };
+        let firsts = followers[top.task].iter();
+        firsts.filter_map(|&first| Derived::of(&self.tasks, followers, first)).map(target).collect()
     }
 
     /// What a task is to the combine's deferral, if it stores one of the combine's results.
@@ -136,16 +167,16 @@ impl Plan {
             views: Vec::new(),
         };
         let mut can_wait = !self.retentions.sweeps.contains_key(&target.state)
-            // A drain cannot be stopped, and one value of text can take any time.
-            && target.exprs.iter().map(|&it| combine.program.scalar(it)).all(|it| it.is_trivial() || !it.handles_text() && !it.is_lazy());
+            // A drain cannot be stopped.
+            && target.exprs.iter().all(|&it| combine.program.scalar(it).is_quick());
         let mut sees_all = false;
         for &follower in followers {
-            match (&self.tasks[follower].work, kind) {
+            match (&self.tasks[follower].work, &target.kind) {
                 (Work::View(View { stored, .. }), _) if stored.index.is_some() => can_wait = false,
                 (Work::View(View { stored, .. }), _) if !stored.mapper.is_tame => sees_all = true,
                 (Work::View(View { is_imported: false, .. }), _) => target.views.push(follower),
                 (Work::Probe(_), _) => target.is_facts = true,
-                (work, Kind::Member(member)) if let Some((mapper, wanted)) = work.mapping() => {
+                (work, &Kind::Member(member)) if let Some((mapper, wanted)) = work.mapping() => {
                     mapper.follow_groups(
                         &wanted,
                         &combine.members[member].schema,
@@ -175,6 +206,14 @@ impl Plan {
 }
 
 impl Target {
+    pub fn top(&self) -> Option<usize> {
+        if let Kind::Top(top) = self.kind { Some(top) } else { None }
+    }
+
+    pub fn derived(&self) -> Option<&Derived> {
+        if let Kind::Derived(it) = &self.kind { Some(&it.1) } else { None }
+    }
+
     pub fn member(&self) -> Option<usize> {
         if let Kind::Member(member) = self.kind { Some(member) } else { None }
     }
@@ -183,3 +222,9 @@ impl Target {
 /// One target of a deferral.
 #[derive(Clone, Debug)]
 pub(crate) struct Deferred(pub Arc<Deferral>, pub usize);
+
+impl Deferred {
+    pub fn target(&self) -> &Target {
+        &self.0.targets[self.1]
+    }
+}

@@ -274,7 +274,11 @@ impl<'a> Lowering<'a> {
                 let input_types = rows.into_iter().map(|rows| rows.types).collect();
                 (
                     self.push(
-                        Work::Operator(Apply { operator: Arc::clone(operator), input_types }),
+                        Work::Operator(Apply {
+                            operator: Arc::clone(operator),
+                            input_types,
+                            is_only_counted: false,
+                        }),
                         tasks,
                         inputs.is_empty(),
                     ),

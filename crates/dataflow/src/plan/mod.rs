@@ -4,6 +4,7 @@ pub(crate) mod best;
 pub(crate) mod contest;
 pub(crate) mod deferral;
 pub(crate) mod demand;
+pub(crate) mod derived;
 pub(crate) mod gates;
 pub(crate) mod graph;
 pub(crate) mod heritage;
@@ -12,6 +13,7 @@ pub(crate) mod lower;
 pub(crate) mod retention;
 pub(crate) mod schedule;
 pub(crate) mod task;
+pub(crate) mod threads;
 pub(crate) mod units;
 pub(crate) mod unplanned;
 
@@ -33,7 +35,7 @@ use crate::plan::import::Imports;
 use crate::plan::lower::Lowering;
 use crate::plan::retention::Retentions;
 use crate::plan::schedule::Schedule;
-use crate::plan::task::{Apply, READERS, Sender, Task, View, Work, narrow_merges};
+use crate::plan::task::{Apply, READERS, Sender, Task, View, Work, narrow_joins, narrow_merges};
 use crate::plan::unplanned::Unplanned;
 use crate::row::frame::ExprId;
 use crate::row::mail::TaskId;
@@ -96,6 +98,7 @@ impl Plan {
         Lowering::run(&mut plan, catalog, cohorts)?;
         unplanned.iter().for_each(|(&cohort, error)| plan.add_unplanned(catalog, cohort, error));
         narrow_merges(&mut plan.tasks);
+        narrow_joins(&mut plan.tasks);
         plan.imports.heritages =
             cohorts.iter().filter_map(|graph| Heritage::of(graph, &plan)).collect();
         plan.index();

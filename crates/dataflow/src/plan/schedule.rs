@@ -7,6 +7,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidemark_base::{Error, Result, env};
 
 use crate::plan::task::Task;
+use crate::plan::threads::side_by_side;
 use crate::row::mail::TaskId;
 
 /// The order among one stage's tasks, which it knows by their places in `tasks`.
@@ -87,18 +88,4 @@ impl Schedule {
         }
         changed.notify_all();
     }
-}
-
-/// Calls `serve` for each of `desks`, the first on this thread. If the system refuses a thread, its
-/// desk is left out, so the others must do its share.
-pub(crate) fn side_by_side<D: Send>(desks: &mut [D], serve: impl Fn(&mut D) + Sync) {
-    let (own, others) = desks.split_first_mut().expect("there is a desk");
-    std::thread::scope(|scope| {
-        for desk in others {
-            _ = std::thread::Builder::new()
-                .stack_size(env::STACK_BYTES)
-                .spawn_scoped(scope, || serve(desk));
-        }
-        serve(own);
-    });
 }

@@ -98,6 +98,7 @@ pub(crate) struct View {
 pub(crate) struct Apply {
     pub operator: Arc<dyn Operator>,
     pub input_types: Vec<Vec<DataType>>,
+    pub is_only_counted: bool,
 }
 
 #[derive(Debug)]
@@ -174,4 +175,21 @@ pub(crate) fn narrow_merges(tasks: &mut [Task]) {
 pub(crate) enum Sender {
     Rows(Need),
     Combine(Arc<Combine>),
+}
+
+/// Finds the joins whose pairs no task has a use for, beyond their number.
+pub(crate) fn narrow_joins(tasks: &mut [Task]) {
+    for id in 0..tasks.len() {
+        let (earlier, later) = tasks.split_at_mut(id + 1);
+        let Work::Operator(join) = &mut earlier[id].work else { continue };
+        let Some(sides) = join.operator.sides() else { continue };
+        let left_columns = sides.left.layout().types().len();
+        join.is_only_counted = later.iter().filter(|it| it.inputs.contains(&id)).all(|it| {
+            let Work::View(View { stored, is_imported: false, .. }) = &it.work else {
+                return false;
+            };
+            stored.mapper.is_tame
+                && stored.mapper.filter_reads().iter().all(|it| *it < left_columns)
+        });
+    }
 }

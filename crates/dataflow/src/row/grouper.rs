@@ -202,6 +202,10 @@ impl Grouper {
         self.0.len(self.1)
     }
 
+    pub fn size_bytes(&self) -> usize {
+        self.0.size_bytes()
+    }
+
     /// Each row's group.
     pub fn assign(&mut self, keys: &[ArrayRef], rows: usize) -> Vec<u32> {
         let numbers = self.0.assign(self.1, keys, rows, &mut Numbered::default());

@@ -139,6 +139,11 @@ impl Scalar {
         self.handles_text
     }
 
+    /// Whether every row takes little time. One value of text can take any.
+    pub(crate) fn is_quick(&self) -> bool {
+        self.is_trivial() || !self.handles_text() && !self.is_lazy()
+    }
+
     /// Whether one row can take any time and space, so that it is evaluated for no row in vain.
     pub(crate) fn is_lazy(&self) -> bool {
         self.is_lazy

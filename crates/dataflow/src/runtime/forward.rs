@@ -94,9 +94,8 @@ impl<'a> Needs<'a> {
     fn choose_key(&self, (step, route): (&Step, &[TaskId]), sample: &Batch) -> Option<Vec<usize>> {
         let deferrals =
             step.plan.deferrals.all.iter().filter(|it| route.binary_search(&it.task).is_ok());
-        let is_selective = step.duties.limits.deferral.is_selective;
-        let is_active =
-            deferrals.clone().any(|it| !is_selective || step.duties.queues.contains(&it.queue));
+
+        let is_active = is_deferring(step, route);
         let deferrable: BTreeSet<&[usize]> = deferrals.flat_map(|it| it.keys()).collect();
         // Owners judge for themselves whether it still pays.
         if is_active && deferrable.len() == 1 {
@@ -120,6 +119,14 @@ impl<'a> Needs<'a> {
         };
         (bytes as f64 > gain * raw_bytes as f64).then_some(key)
     }
+}
+
+/// Whether some owner defers rows of the stream with this route, and so has a combiner anyway.
+fn is_deferring(step: &Step, route: &[TaskId]) -> bool {
+    let mut own = step.plan.deferrals.all.iter().filter(|it| route.binary_search(&it.task).is_ok());
+    own.any(|it| {
+        !step.duties.limits.deferral.is_selective || step.duties.queues.contains(&it.queue)
+    })
 }
 
 /// One stream's rows at one reader.
@@ -168,8 +175,8 @@ impl Forwarder {
         let (chunk, rows) = (std::mem::take(&mut self.chunk), std::mem::take(&mut self.chunk_rows));
         self.chunk_bytes = 0;
         let is_unmade = matches!(self.choice, Choice::Unmade);
-        let is_selective = step.duties.limits.deferral.is_selective;
-        if rows == 0 || is_unmade && is_selective && rows < MIN_ROWS {
+
+        if rows == 0 || is_unmade && rows < MIN_ROWS && !is_deferring(step, route) {
             return chunk;
         }
         let needs = Needs::of(&step.plan, route);

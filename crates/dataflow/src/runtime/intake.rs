@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tidemark_base::{PartitionId, RelationId, Result, env};
 use tidemark_state::StateRead;
 
-use crate::plan::schedule::side_by_side;
+use crate::plan::threads::side_by_side;
 use crate::row::mail::{Address, Inbox, Outbox};
 use crate::runtime::deferral::{Deferring, Drain, Drained, Splitters};
 use crate::runtime::forward::{self, Forwarded};

@@ -112,7 +112,9 @@ impl Owner {
         inputs.iter().try_for_each(|parcel| run.inbox.receive(parcel))?;
         let mut parcels = Vec::new();
         if stage == READERS {
-            let mut deferring = Deferring::open(&run.step, &mut run.workspace, &mut run.inbox)?;
+            run.ledger = Ledger::load(&run.step.plan, &run.workspace)?;
+            let mut deferring =
+                Deferring::open(&run.step, &mut run.workspace, &mut run.inbox, &run.ledger)?;
             deferring.puts_off_drains = run.puts_off_drains;
             run.judge(&deferring.early)?;
             let (place, state) =
@@ -124,7 +126,7 @@ impl Owner {
             for (task, fault) in std::mem::take(&mut run.workspace.deferrals.losses) {
                 run.tally.lose(task, fault);
             }
-            run.ledger = Ledger::load(&run.step.plan, &run.workspace)?;
+
             work_off_backlogs(&run.step, &run.workspace, &mut run.ledger, &mut run.outbox)?;
             run.inbox.receive_own(&mut run.outbox, run.partition)?;
         } else {

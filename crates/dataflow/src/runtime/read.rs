@@ -35,23 +35,6 @@ const MAX_TESTS: usize = 3;
 const MIN_SKETCHED_BYTES: u64 = 1 << 20;
 
 impl Stored {
-    /// Gives `take` the entries that a read decodes, for those that it has scanned.
-    fn resolve(
-        &self,
-        state: &dyn StateRead,
-        scanned: Chunk,
-        take: &mut dyn FnMut(Chunk) -> Result<bool>,
-    ) -> Result<bool> {
-        let get: &GetMany = &|id, keys, found| state.get_many(id, keys, found);
-        match (&self.pairs, self.index) {
-            (Some(pairs), _) => take(pairs.complete(&scanned, (get, true))?),
-            (_, Some(_)) => {
-                get_chunks(&scanned.keys.slices(), |keys, found| get(self.state, keys, found), take)
-            }
-            _ => take(scanned),
-        }
-    }
-
     fn limits_of_key(&self, place: usize, conditions: &[&Expr]) -> Limits {
         let field = self.key_column(place).map(|column| self.schema.field(column));
         field.map(|field| Limits::of(field, conditions)).unwrap_or_default()
@@ -212,7 +195,7 @@ impl Read {
             let mut take = |chunk| self.emit(chunk, &mut keep);
             if entries > limit
                 || bytes > FEW_BYTES
-                || !(chunk.keys.is_empty() || self.stored.resolve(&**state, chunk, &mut take)?)
+                || !(chunk.keys.is_empty() || self.resolve(&**state, chunk, &mut take)?)
             {
                 return Ok(None);
             }
@@ -228,7 +211,35 @@ impl Read {
         emit: &mut dyn FnMut(RecordBatch) -> bool,
     ) -> Result<()> {
         let mut take = |chunk| self.emit(chunk, emit);
-        scan_chunks(|visit| self.scan(state, visit), |it| self.stored.resolve(state, it, &mut take))
+        scan_chunks(|visit| self.scan(state, visit), |it| self.resolve(state, it, &mut take))
+    }
+
+    /// Gives `take` the entries to decode, for those that have been scanned.
+    fn resolve(
+        &self,
+        state: &dyn StateRead,
+        scanned: Chunk,
+        take: &mut dyn FnMut(Chunk) -> Result<bool>,
+    ) -> Result<bool> {
+        if let Some(pairs) = &self.stored.pairs {
+            let get: &GetMany = &|id, keys, found| state.get_many(id, keys, found);
+            return take(pairs.complete(&scanned, (get, true))?);
+        }
+        if self.stored.index.is_none() {
+            return take(scanned);
+        }
+        // An index is never behind, but the entries that it lists may be.
+        let owed = self.deferred.as_ref().map(|(deferred, partitions)| {
+            let source = Source { state, partitions: *partitions, memory: &self.memory };
+            deferred.edits(source, &scanned.keys.iter().map(KeyRange::prefix).collect_vec())
+        });
+        let (edits, _reserved) = owed.transpose()?.unzip();
+        let edits = edits.unwrap_or_default();
+        get_chunks(
+            &scanned.keys.slices(),
+            |keys, found| edits.get_over((state, self.stored.state), keys, found),
+            take,
+        )
     }
 
     /// Decodes entries, and returns whether `emit` wants more.

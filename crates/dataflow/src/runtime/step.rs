@@ -147,6 +147,9 @@ impl Step {
             Work::View(View { stored, .. }) => stored.arrangements(),
             _ => Vec::new(),
         });
+        let deferred =
+            self.plan.deferrals.by_target.values().filter(|it| it.target().derived().is_some());
+        let read = read.chain(deferred.map(|it| it.0.source_of(it.target()).state));
         let read: BTreeSet<_> =
             read.chain(self.plan.deferrals.all.iter().map(|it| it.queue)).collect();
         changed.filter(|id| !read.contains(id)).copied().collect()

@@ -76,7 +76,9 @@ impl Tasks<'_> {
     pub fn run(&self, id: TaskId, outbox: &mut Outbox) -> Result<()> {
         let Self { step, .. } = self;
         let (task, mut shared) = (&step.plan.tasks[id], self.shared.lock());
-        let flows: Flows = task.inputs.iter().map(|&input| shared.take_flow(input)).collect();
+        let is_bypassed = self.workspace.deferrals.bypassed.contains(&id);
+        let flows: Flows =
+            task.inputs.iter().map(|&it| shared.take_flow(it).filter(|_| !is_bypassed)).collect();
         let follows_backlog = task.passes_on(shared.is_behind);
         shared.is_behind[id] |= follows_backlog;
         let mut mending = shared.mendings.remove(&task.state);
@@ -186,6 +188,7 @@ impl Tasks<'_> {
         let mended = mending.as_ref().map(Mending::keys).unwrap_or_default();
         let context = Context {
             deferred: step,
+            is_only_counted: matches!(&task.work, Work::Operator(it) if it.is_only_counted),
             owed: &self.workspace.owed,
             partners: &self.workspace.resident.partners,
             overlay: self.workspace,
@@ -210,7 +213,7 @@ impl Tasks<'_> {
             previous_pinned_at: (terms.previous_now == Some(step.previous_sql_now()))
                 .then_some(step.previous_now),
         };
-        let mut turn = Turn { id, task, context, tasks: self, outbox, flows };
+        let mut turn = Turn { id, task, context, tasks: self, outbox, flows, mended: &mended };
         let flow = task.work.executor().run(&mut turn)?;
         self.workspace.write_through(task.state, &mended)?;
 

@@ -27,11 +27,14 @@ CREATE MATERIALIZED VIEW often AS SELECT k, date_trunc('hour', ts) AS m, count(*
 CREATE MATERIALIZED VIEW over AS SELECT s.k, t.cap, max(x) AS hi FROM s JOIN t ON t.k = s.k GROUP BY 1, 2 HAVING max(x) > t.cap;
 CREATE MATERIALIZED VIEW teams AS SELECT team, date_trunc('minute', ts) AS m, sum(f) AS s, max(x) AS hi, min(f) AS lo FROM s JOIN t ON t.k = s.k GROUP BY 1, 2;
 CREATE MATERIALIZED VIEW newest AS SELECT DISTINCT ON (k, g) k, g, ts, f FROM s WHERE x > 9 ORDER BY k, g, ts DESC, f;
-CREATE MATERIALIZED VIEW spread AS SELECT k, sum(f) AS s, max(f) - min(f) AS width FROM newest GROUP BY 1;
+CREATE MATERIALIZED VIEW spread AS SELECT k, sum(f) AS s, max(f) - min(f) AS width FROM newest GROUP BY 1 HAVING count(*) >= 3;
 CREATE MATERIALIZED VIEW last_three AS SELECT k, ts, x FROM (SELECT k, ts, x, row_number() OVER (PARTITION BY k ORDER BY ts DESC, x) AS place FROM s) ranked WHERE place <= 3;
 CREATE MATERIALIZED VIEW of_last_three AS SELECT count(*) AS n, sum(x) AS xs FROM last_three;
 CREATE MATERIALIZED VIEW seen AS SELECT k, count(*) AS n, sum(x) AS xs, max(ts) AS last FROM s GROUP BY 1;
-CREATE MATERIALIZED VIEW busiest AS SELECT k, n FROM seen ORDER BY n DESC, k LIMIT 3;";
+CREATE MATERIALIZED VIEW busiest AS SELECT k, n FROM seen ORDER BY n DESC, k LIMIT 3;
+CREATE MATERIALIZED VIEW widest AS SELECT k, width FROM spread ORDER BY width DESC, k LIMIT 3;
+CREATE MATERIALIZED VIEW of_many AS SELECT k, g, min(f) AS lo, max(f) AS hi, sum(f) AS s FROM (SELECT DISTINCT ON (k, x) k, g, f FROM s WHERE k < 4 AND x < 300 ORDER BY k, x, ts DESC, f, g) many WHERE f > 50 GROUP BY 1, 2;
+CREATE MATERIALIZED VIEW of_all AS SELECT g, sum(lo) AS lo, sum(hi) AS hi, sum(s) AS s FROM of_many GROUP BY 1;";
 const KEYS: i32 = 40;
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -160,6 +163,70 @@ fn views_that_others_follow_in_full_are_seldom_rewritten_too() {
 }
 
 #[test]
+fn aggregates_over_latest_rows_wait_with_them() {
+    for seed in crate::seeds(2) {
+        let views: String = VIEWS.split_inclusive(';').skip(8).collect();
+        let mut world = world(seed, &views, false);
+        let diff = |world: &World| Diff::new(&world.engine.state().0, world.engine.id("of_many"));
+        for epoch in 0..24 {
+            // Few keys make groups of more values than a bag holds.
+            write(&mut world, if epoch % 2 == 0 { 4 } else { KEYS }, 1500);
+            // What was stored meanwhile must serve when it is read whole, and so waits no more.
+            world.engine.read_whole = (10..14)
+                .contains(&epoch)
+                .then(|| diff(&world).unwrap().arrangement())
+                .into_iter()
+                .collect();
+            world.commit_and_check(3 * SECOND);
+            for view in ["spread", "of_many"] {
+                let filter = [col("k").in_list(vec![lit(1), lit(3)], false)];
+                let [some, all] = [&filter[..], &[]].map(|filters| {
+                    let rows = rows_of(&world.engine.rows_within(view, filters).unwrap());
+                    sorted(
+                        rows.into_iter()
+                            .filter(|row| [1.into(), 3.into()].contains(&row[0]))
+                            .collect(),
+                    )
+                });
+                assert_eq!(some, all);
+            }
+            if epoch % 2 == 1 && !(9..16).contains(&epoch) {
+                assert!(entries_changed(&world, "spread") < KEYS as usize * 3 / 4, "epoch {epoch}");
+            }
+        }
+        drain(&mut world);
+    }
+}
+
+#[test]
+fn a_group_over_latest_rows_goes_with_its_last_row() {
+    let views: String = VIEWS.split_inclusive(';').filter(|it| it.contains(" of_many ")).collect();
+    let mut world = world(1, &views, false);
+    for g in 0..3i16 {
+        world.insert(
+            "s",
+            vec![vec![time(world.engine.now.0), 1.into(), g.into(), 7.into(), 99f64.into()]],
+        );
+        world.commit_and_check(SECOND);
+        assert!(world.engine.defers("of_many"));
+        drain(&mut world);
+    }
+}
+
+#[test]
+fn keys_that_take_a_while_to_repeat_are_deferred_too() {
+    let views: String = VIEWS.split_inclusive(';').filter(|it| it.contains(" low ")).collect();
+    let mut world = world(4, &views, true);
+    world.engine.is_unruly = false;
+    for _ in 0..24 {
+        write(&mut world, 40_000, 2000);
+        world.engine.commit(SECOND / 10);
+    }
+    assert!(world.engine.is_deferring());
+    world.check();
+}
+
+#[test]
 fn a_read_of_some_keys_or_times_has_their_rows() {
     // No task follows this one, so even the first rows of a minute wait.
     let mut world = world(1, VIEWS.split_inclusive(';').next().unwrap(), false);
@@ -217,7 +284,7 @@ fn the_changes_between_epochs_add_up_to_the_view() {
         write(&mut world, KEYS, 300);
         world.engine.commit(7 * SECOND);
         let (plan, after) = world.engine.state();
-        for view in ["by_minute", "latest", "newest", "seen"] {
+        for view in ["by_minute", "latest", "newest", "seen", "spread"] {
             assert!(world.engine.defers(view));
             let (diff, rows) =
                 (Diff::new(&plan, world.engine.id(view)).unwrap(), rows.entry(view).or_default());
@@ -298,6 +365,34 @@ fn a_view_fails_by_all_of_its_rows_and_not_by_those_that_are_merged() {
     world.insert("s", vec![row(1, 1, 0.0), row(0, 1, 0.0)]);
     world.commit_and_check(SECOND);
     assert_eq!(fault(&world, "ratio"), Some(Code::DIVISION_BY_ZERO));
+}
+
+#[test]
+fn a_share_fails_and_recovers_when_only_its_total_changes() {
+    for (part, others) in [(1e300, 1e-30), (1e30, 1e-300)] {
+        let mut world = world(1, "
+CREATE MATERIALIZED VIEW parts AS SELECT date_trunc('hour', ts) AS m, k, max(f) AS f FROM s WHERE g = 0 GROUP BY 1, 2;
+CREATE MATERIALIZED VIEW whole AS SELECT date_trunc('hour', ts) AS m, min(f) AS f FROM s GROUP BY 1;
+CREATE MATERIALIZED VIEW share AS SELECT p.m, k, p.f / nullif(w.f, 0) FROM parts p JOIN whole w ON p.m = w.m;", false);
+        for (g, f, fails) in [
+            (1i16, 2.0, false),
+            (0, part, false),
+            (1, 1.0, false),
+            (1, others, true),
+            (1, -1.0, false),
+            (1, -2.0, false),
+        ] {
+            world
+                .insert("s", vec![vec![time(START.0), 1.into(), g.into(), 1.into(), f64::into(f)]]);
+            world.engine.commit(SECOND);
+            assert_eq!(
+                world.engine.errors.contains_key(&world.engine.id("share")),
+                fails,
+                "{part} and {f}"
+            );
+        }
+        world.check();
+    }
 }
 
 #[test]

@@ -21,6 +21,7 @@ use super::merge::Audience;
 use super::states::States;
 use super::tally::{Candidates, Tally};
 use crate::operators::shortlist::Shortlist;
+use crate::operators::top::Offers;
 use crate::row::codec;
 use crate::row::dictionary::Dictionary;
 use crate::row::frame::{ExprId, Frame};
@@ -42,6 +43,7 @@ const LETTER_BYTES: usize = 64 << 10;
 #[derive(Default)]
 pub(crate) struct Scope {
     pub sendings: Vec<Sending>,
+    /// The rows for [`Audience::Others`] are a mirror's, and are [kept](Combiner::take_offers).
     pub tops: Vec<(usize, Audience)>,
     /// The members whose partial results are [kept](Combiner::take_kept), each with the parts wanted.
     pub kept: Vec<(usize, Arc<Layout>)>,
@@ -55,11 +57,11 @@ pub(crate) struct Sending {
 }
 
 impl Scope {
-    fn all(combine: &Combine) -> Self {
+    pub fn all(combine: &Combine, audience: Audience) -> Self {
         let whole = |(family, it): (_, &Family)| Sending {
             family,
             parts: Arc::clone(&it.layout),
-            audience: Audience::All,
+            audience,
         };
         let sendings = combine.families.iter().enumerate().map(whole).collect();
         Self {
@@ -97,6 +99,7 @@ pub(crate) struct Combiner {
     sent_bytes: usize,
     scope: Scope,
     kept: Vec<Kept>,
+    offers: Vec<(usize, Offers)>,
 }
 
 /// What has been combined and not yet sent.
@@ -104,8 +107,8 @@ struct Pending {
     memory: Memory,
     /// Finer ones first.
     tables: Vec<(Table, Tally)>,
-    /// Each with its port.
-    shortlists: Vec<(usize, Shortlist)>,
+    /// One for each of the scope's tops.
+    shortlists: Vec<Shortlist>,
 }
 
 struct Table {
@@ -135,7 +138,7 @@ struct Finished {
 
 impl Combiner {
     pub fn new(combine: &Arc<Combine>, task: usize) -> Self {
-        Self::within(combine, task, Scope::all(combine))
+        Self::within(combine, task, Scope::all(combine, Audience::All))
     }
 
     pub fn within(combine: &Arc<Combine>, task: usize, scope: Scope) -> Self {
@@ -151,6 +154,7 @@ impl Combiner {
             sent_bytes,
             scope,
             kept,
+            offers: Vec::new(),
         }
     }
 
@@ -163,10 +167,15 @@ impl Combiner {
         std::mem::take(&mut self.kept)
     }
 
+    /// The same for tops, each with its place among them.
+    pub fn take_offers(&mut self) -> Vec<(usize, Offers)> {
+        std::mem::take(&mut self.offers)
+    }
+
     /// How many groups the pending rows have, as the mean of all tables and tops.
     pub fn mean_groups(&self) -> usize {
         let Some(Pending { memory, tables, shortlists }) = &self.pending else { return 0 };
-        let keys = tables.iter().map(|it| it.0.key).chain(shortlists.iter().map(|it| it.1.key));
+        let keys = tables.iter().map(|it| it.0.key).chain(shortlists.iter().map(|it| it.key));
         let groups = keys.map(|key| memory.numbering.len(key)).collect_vec();
         groups.iter().sum::<usize>() / groups.len().max(1)
     }
@@ -191,7 +200,7 @@ impl Combiner {
         let mut feeds = Feeds::new(frame, weights, &mut pending.memory);
         pending.tables.iter_mut().for_each(|(_, tally)| tally.push(&mut feeds));
         if self.mask.as_ref().is_none_or(|mask| mask.has_tops) {
-            pending.shortlists.iter_mut().for_each(|(_, shortlist)| shortlist.push(&mut feeds));
+            pending.shortlists.iter_mut().for_each(|shortlist| shortlist.push(&mut feeds));
         }
         self.pending_bytes = pending.size_bytes();
         if self.pending_bytes >= MAX_BYTES {
@@ -218,8 +227,13 @@ impl Combiner {
                 self.kept.push(Kept { member, columns, states });
             }
         }
-        for (port, shortlist) in shortlists {
-            shortlist.send(&mut numbering, Address::new(self.task, port), outbox);
+        for (&(top, audience), shortlist) in self.scope.tops.iter().zip(shortlists) {
+            if audience == Audience::Others {
+                self.offers.extend(shortlist.offers(&mut numbering).map(|it| (top, it)));
+                continue;
+            }
+            let from = Address::new(self.task, audience.port(self.combine.port_of_top(top)));
+            shortlist.send(&mut numbering, from, outbox);
         }
     }
 }
@@ -271,12 +285,8 @@ impl Pending {
             let tally = Tally::new(key, &layout, own, is_ordered(purpose));
             tables.push((Table { keys, key, layout, parts, purpose, finer }, tally));
         }
-        let shortlist =
-            |(port, top)| (port, Shortlist::new(top, &combine.program, &mut memory.numbering));
-        let tops = scope
-            .tops
-            .iter()
-            .map(|&(top, it)| (it.port(combine.port_of_top(top)), &combine.tops[top]));
+        let shortlist = |top| Shortlist::new(top, &combine.program, &mut memory.numbering);
+        let tops = scope.tops.iter().map(|&(top, _)| &combine.tops[top]);
         Self { shortlists: tops.map(shortlist).collect(), memory, tables }
     }
 
@@ -285,7 +295,7 @@ impl Pending {
         let tables =
             self.tables.iter().map(|(table, tally)| tally.size_bytes(numbering.len(table.key)));
         numbering.size_bytes()
-            + tables.chain(self.shortlists.iter().map(|it| it.1.size_bytes())).sum::<usize>()
+            + tables.chain(self.shortlists.iter().map(Shortlist::size_bytes)).sum::<usize>()
     }
 }
 

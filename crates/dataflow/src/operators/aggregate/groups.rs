@@ -102,7 +102,7 @@ pub(crate) fn weight(version: u32) -> i64 {
 }
 
 impl Groups {
-    fn empty(schema: &Arc<Schema>, groups: usize) -> Self {
+    pub(super) fn empty(schema: &Arc<Schema>, groups: usize) -> Self {
         let (versions, exists) = (States::new(&schema.layout, 2 * groups), vec![false; 2 * groups]);
         let (schema, keys) = (Arc::clone(schema), ByteRows::default());
         Self {
@@ -139,20 +139,25 @@ impl Groups {
     /// Reads the groups with these ascending keys. Both versions start as the stored one.
     pub fn load(context: &mut Context, schema: &Arc<Schema>, mut keys: ByteRows) -> Result<Self> {
         Self::add_only_key(context, schema, &mut keys);
+        let mut groups = Self::read(&context.arrangement(0), schema, keys)?;
+        if let Some(expiry) = context.expiry {
+            groups.frozen = Some(expiry.expired(&groups.key_columns()?[expiry.column])?);
+        }
+        Ok(groups)
+    }
+
+    /// The same from any arrangement, of groups that do not expire.
+    pub fn read(arrangement: &Arrangement, schema: &Arc<Schema>, keys: ByteRows) -> Result<Self> {
         let (mut groups, mut outcome) = (Self::empty(schema, keys.len()), Ok(()));
         groups.bags[0] = Values::of(keys.len());
-        context.arrangement(0).get_many(&keys.slices(), |group, value| {
+        arrangement.get_many(&keys.slices(), |group, value| {
             match groups.start_as(group, value) {
                 Ok([]) => {}
                 Ok(bags) => groups.bags[0].set(group, bags),
                 Err(error) => outcome = Err(error),
             }
         })?;
-        let mut groups = outcome.map(|()| Self { keys, ..groups })?;
-        if let Some(expiry) = context.expiry {
-            groups.frozen = Some(expiry.expired(&groups.key_columns()?[expiry.column])?);
-        }
-        Ok(groups)
+        outcome.map(|()| Self { keys, ..groups })
     }
 
     /// Also loads those of some keys that it lacks. Its groups have no bags, and are not saved yet.
@@ -286,6 +291,10 @@ impl Groups {
 
     /// Writes the new versions that differ from the old.
     pub fn save(&mut self, arrangement: &mut Arrangement) {
+        arrangement.write_run(self.edits());
+    }
+
+    pub(super) fn edits(&mut self) -> RunBuilder {
         let (mut edits, keys) = (self.run_for(self.keys.len()), std::mem::take(&mut self.keys));
         for (group, key) in keys.iter().enumerate() {
             if self.frozen.as_ref().is_some_and(|frozen| frozen.value(group)) {
@@ -296,7 +305,7 @@ impl Groups {
             }
         }
         self.keys = keys;
-        arrangement.write_run(edits);
+        edits
     }
 
     pub fn key_columns(&self) -> Result<&[ArrayRef]> {

@@ -19,12 +19,26 @@ pub(super) const MAX_LOAD: u64 = 1 << (62 - LANE_BITS);
 const SHIFT_STEP: u32 = 4;
 /// The scale rises once more than one in this many of a batch's values is too large for it.
 const RARE: usize = 128;
+const SAMPLE_VALUES: usize = 64;
 
 /// The low lane counts `1 << self.0` of a sum's fixed units.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Scale(u32);
 
 impl Scale {
+    /// One that suits nearly all of the first few values. Raising a scale costs a slow pass.
+    fn guess(values: impl Iterator<Item = f64>) -> Self {
+        let sample =
+            values.take(SAMPLE_VALUES).map(f64::abs).filter(|it| *it < Self(MAX_SHIFT).limit());
+        let rank = |[first, second]: [f64; 2], it: f64| [first.max(it), second.max(first.min(it))];
+        Self::holding(sample.fold([0.0; 2], rank)[1])
+    }
+
+    fn holding(magnitude: f64) -> Self {
+        let mut all = (0..=MAX_SHIFT).step_by(SHIFT_STEP as usize).map(Self);
+        all.find(|scale| magnitude < scale.limit()).expect("the largest holds it")
+    }
+
     fn unit_exponent(self) -> i32 {
         self.0 as i32 - FRACTION_BITS
     }
@@ -129,7 +143,9 @@ impl Terms {
     }
 
     fn of_floats(values: impl ExactSizeIterator<Item = f64> + Clone, last: Self) -> Self {
-        let (scale, cut, mut lanes) = (last.scale, last.scale.cutter(), last.lanes);
+        let is_first = last.lanes.is_empty() && last.scale == Scale::default();
+        let scale = if is_first { Scale::guess(values.clone()) } else { last.scale };
+        let (cut, mut lanes) = (scale.cutter(), last.lanes);
         lanes.resize(values.len(), [0; 2]);
         let flaws = cut_all(values.clone(), &cut, &mut lanes);
         let mut terms = Self { scale, lanes, outliers: Vec::new() };
@@ -155,8 +171,7 @@ impl Terms {
             return terms;
         }
         let (_, &mut needed, _) = large.select_nth_unstable_by(rare, |a, b| b.total_cmp(a));
-        let mut larger = (scale.0..=MAX_SHIFT).step_by(SHIFT_STEP as usize).map(Scale);
-        let scale = larger.find(|scale| needed < scale.limit()).expect("the largest holds it");
+        let scale = Scale::holding(needed);
         Self::of_floats(values, Self { scale, ..terms })
     }
 

@@ -15,8 +15,10 @@ use crate::row::byte_rows::{append, same};
 use crate::row::mail::{Letters, TaskId};
 use crate::row::order::Order;
 
+use super::ordered::Home;
 use crate::operators::aggregate::marks::note_near_limit;
-use crate::{ByteRows, Context, codec};
+use crate::operators::arrangement::Values;
+use crate::{Arrangement, ByteRows, Context, Edits, codec};
 
 /// The size of an encoded timestamp.
 const TIME_KEY_BYTES: usize = 9;
@@ -151,14 +153,7 @@ impl Merge {
         is_queued: bool,
     ) -> Result<Groups> {
         if let Some(mut stored) = context.lagging() {
-            let (keys, added) =
-                self.coarsen(gathering.owed.as_ref().unwrap_or(&gathering.all), false)?;
-            Groups::add(
-                &mut stored,
-                (&self.schema, Some(&Interest::default())),
-                (&keys, None),
-                &added,
-            )?;
+            self.update_lagging(&mut stored, gathering.owed.as_ref().unwrap_or(&gathering.all))?;
         }
         let needs_all = self.is_ordered || context.mending.is_some();
         let is_owed = context.owed.targets.contains(&context.first_arrangement);
@@ -197,6 +192,40 @@ impl Merge {
         Ok(groups)
     }
 
+    /// Updates the stored form of an aggregate that has a mirror.
+    fn update_lagging(&self, stored: &mut Arrangement, family: &Gathered) -> Result<()> {
+        let (keys, added) = self.coarsen(family, self.is_ordered)?;
+        if !self.is_ordered {
+            let unseen = (&self.schema, Some(&Interest::default()));
+            return Groups::add(stored, unseen, (&keys, None), &added).map(drop);
+        }
+        let mut groups = Groups::read(stored, &self.schema, keys)?;
+        added.add_to(&mut groups);
+        self.order(Some(stored), &mut groups, family)?;
+        groups.save(stored);
+        Ok(())
+    }
+
+    /// The entries of groups that have had just these letters.
+    pub fn entries(&self, letters: &Letters) -> Result<Edits> {
+        let family = Gathered::new(&self.schema.layout, letters)?;
+        let (keys, added) = self.coarsen(&family, true)?;
+        let (mut groups, mut edits) = (Groups::empty(&self.schema, keys.len()), Edits::default());
+        (groups.bags[0], groups.keys) = (Values::of(keys.len()), keys);
+        added.add_to(&mut groups);
+        self.order(None, &mut groups, &family)?;
+        groups
+            .edits()
+            .finish()
+            .for_each(|key, value| value.into_iter().for_each(|it| edits.put(key, it)))?;
+        Ok(edits)
+    }
+
+    fn order(&self, home: Home, groups: &mut Groups, family: &Gathered) -> Result<()> {
+        let candidates = family.candidates.iter().copied().zip(family.values.iter());
+        if self.is_ordered { ordered::update(home, groups, candidates) } else { Ok(()) }
+    }
+
     /// Holds all the groups at once, so that their extremes can be replaced before they are written.
     /// Also returns what the mended ones were.
     fn update_all(
@@ -207,15 +236,11 @@ impl Merge {
         added: &Added,
     ) -> Result<(Groups, Option<Added>)> {
         let mut groups = Groups::load(context, &self.schema, keys)?;
-        for &(from, group) in &added.targets {
-            let new = groups::new(group as usize);
-            groups.versions.merge(new, &family.states, from as usize, &self.mapping, 1);
-        }
+        added.add_to(&mut groups);
         let mended = context.mending.as_mut().and_then(|it| it.mend_groups(&mut groups, added));
-        if self.is_ordered {
-            let candidates = family.candidates.iter().copied().zip(family.values.iter());
-            ordered::update(context, &mut groups, candidates)?;
-        }
+        let (overlay, state) = (context.overlay, context.first_arrangement);
+        let home = overlay.mirror_of(state).is_none().then(|| overlay.arrangement(state));
+        self.order(home.as_ref(), &mut groups, family)?;
         groups.save(&mut context.arrangement(0));
         Ok((groups, mended))
     }
@@ -255,5 +280,14 @@ impl Merge {
         }
         let (states, mapping) = (Arc::clone(&family.states), Arc::clone(&self.mapping));
         Ok((keys, Added { states, mapping, targets }))
+    }
+}
+
+impl Added {
+    fn add_to(&self, groups: &mut Groups) {
+        for &(from, group) in &self.targets {
+            let new = groups::new(group as usize);
+            groups.versions.merge(new, &self.states, from as usize, &self.mapping, 1);
+        }
     }
 }

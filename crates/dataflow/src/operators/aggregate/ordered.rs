@@ -18,11 +18,19 @@ use super::groups::{self, Groups};
 use super::layout::Slot;
 use crate::operators::arrangement::Values;
 use crate::row::codec::{malformed, put_bytes, take_bytes, take_varint};
-use crate::{ByteRows, Context, Edits, add_weights};
+use crate::{Arrangement, ByteRows, Edits, add_weights};
 
 /// Format 1 kept a group's bags here. They move when the group next changes.
 const FORMAT_1_BAGS: u8 = 1;
 const OVERFLOW: u8 = 2;
+
+/// The arrangement of stored groups. Those that are only in memory have none, and keep every value
+/// in their bags.
+pub(crate) type Home<'a> = Option<&'a Arrangement<'a>>;
+
+fn apart(home: Home<'_>, number: u8) -> Option<Arrangement<'_>> {
+    home.map(|it| it.after(number))
+}
 
 /// Changes to the overflow, whose keys are `group key | extreme | value`.
 #[derive(Default)]
@@ -57,8 +65,9 @@ impl Overflow {
         });
     }
 
-    fn write(self, context: &mut Context) -> Result<()> {
-        add_weights(&mut context.arrangement(OVERFLOW), &self.keys, &self.weights)
+    fn write(self, home: Home) -> Result<()> {
+        let overflow = apart(home, OVERFLOW).filter(|_| !self.keys.is_empty());
+        overflow.map_or(Ok(()), |mut it| add_weights(&mut it, &self.keys, &self.weights))
     }
 }
 
@@ -69,12 +78,13 @@ struct Extremes {
     twins: Vec<Option<usize>>,
     stored: Values,
     stored_apart: Values,
+    can_overflow: bool,
 }
 
 /// Applies each group's candidates, and sets the extremes of the groups' new versions. Candidates
 /// ascend by group, and each lists some `extreme's number | weight | value`.
 pub(crate) fn update<'a>(
-    context: &mut Context,
+    home: Home,
     groups: &mut Groups,
     candidates: impl Iterator<Item = (u32, &'a [u8])>,
 ) -> Result<()> {
@@ -82,17 +92,21 @@ pub(crate) fn update<'a>(
         slots: groups.schema.layout.extremes().map(|(_, slot, _)| slot).collect(),
         twins: groups.schema.layout.twins(),
         stored: std::mem::take(&mut groups.bags[0]),
-        stored_apart: context.arrangement(FORMAT_1_BAGS).values_of(&groups.keys.slices())?,
+        stored_apart: match apart(home, FORMAT_1_BAGS) {
+            Some(bags) => bags.values_of(&groups.keys.slices())?,
+            None => Values::of(groups.keys.len()),
+        },
+        can_overflow: home.is_some(),
     };
     groups.bags[1] = Values::like(&extremes.stored);
     let (candidates, refills) =
         (candidates.map(|(at, it)| (at as usize, it)), &mut ByteRows::default());
     if groups.schema.layout.has_long_extremes() {
-        let drained = extremes.apply::<&[u8]>(context, groups, candidates)?;
-        extremes.refill(context, groups, drained, refills)?;
+        let drained = extremes.apply::<&[u8]>(home, groups, candidates)?;
+        extremes.refill(home, groups, drained, refills)?;
     } else {
-        let drained = extremes.apply::<Word>(context, groups, candidates)?;
-        extremes.refill(context, groups, drained, refills)?;
+        let drained = extremes.apply::<Word>(home, groups, candidates)?;
+        extremes.refill(home, groups, drained, refills)?;
     }
     groups.bags[0] = extremes.stored;
     Ok(())
@@ -105,7 +119,7 @@ impl Extremes {
     /// Stores the groups that need no refill.
     fn apply<'a, V: Value<'a>>(
         &'a self,
-        context: &mut Context,
+        home: Home,
         groups: &mut Groups,
         candidates: impl Iterator<Item = (usize, &'a [u8])>,
     ) -> Result<Drained<V>> {
@@ -134,8 +148,10 @@ impl Extremes {
                 false => self.store(groups, group, &bags),
             }
         }
-        context.arrangement(FORMAT_1_BAGS).write(moved);
-        overflow.write(context).map(|()| drained)
+        if let Some(mut bags) = apart(home, FORMAT_1_BAGS) {
+            bags.write(moved);
+        }
+        overflow.write(home).map(|()| drained)
     }
 
     /// Applies each extreme's changes to one group's bags.
@@ -155,7 +171,8 @@ impl Extremes {
                 bag.add(changes[at].iter().copied(), spill);
                 continue;
             };
-            let has_all = earlier[twin].overflowed_weight == 0 && !earlier[twin].is_overfull();
+            let has_all = earlier[twin].overflowed_weight == 0
+                && !(self.can_overflow && earlier[twin].is_overfull());
             if bag.is_mirror {
                 bag.values
                     .extend(earlier[twin].values.iter().rev().filter(|_| !has_all).map(mirrored));
@@ -167,7 +184,7 @@ impl Extremes {
                 bag.values.clear();
             }
         }
-        for (at, bag) in bags.iter_mut().enumerate() {
+        for (at, bag) in bags.iter_mut().enumerate().filter(|_| self.can_overflow) {
             bag.trim(|value, weight| overflow.add(Prefix(key, at), value, weight));
         }
     }
@@ -175,7 +192,7 @@ impl Extremes {
     /// Fills these groups' drained bags from the overflow, and stores them.
     fn refill<'a, V: Value<'a>>(
         &self,
-        context: &mut Context,
+        home: Home,
         groups: &mut Groups,
         mut drained: Drained<V>,
         entries: &'a mut ByteRows,
@@ -189,7 +206,7 @@ impl Extremes {
             empty.extend(bags.map(|(bag, at)| (bag, Prefix(groups.keys.get(*group), at))));
         }
         let ranges: Vec<KeyRange> = empty.iter().map(|(_, prefix)| prefix.range()).collect();
-        let takers = best_overflowed(context, &ranges, entries)?;
+        let takers = best_overflowed(home, &ranges, entries)?;
         for (range, mut entry) in takers.into_iter().zip(entries.iter()) {
             let (bag, prefix) = &mut empty[range];
             let (value, weight) = (V::of(take_bytes(&mut entry)?), take_varint(&mut entry)?);
@@ -198,7 +215,7 @@ impl Extremes {
             overflow.add(*prefix, value, -weight);
         }
         drained.iter().for_each(|(group, bags)| self.store(groups, *group, bags));
-        overflow.write(context)
+        overflow.write(home)
     }
 
     /// Gives a group its new bags, and makes their best values its new extremes.
@@ -222,13 +239,9 @@ impl Extremes {
 }
 
 /// Reads a bagful from the front of each range, as `value | weight`. Returns each entry's range.
-fn best_overflowed(
-    context: &mut Context,
-    ranges: &[KeyRange],
-    entries: &mut ByteRows,
-) -> Result<Vec<usize>> {
+fn best_overflowed(home: Home, ranges: &[KeyRange], entries: &mut ByteRows) -> Result<Vec<usize>> {
     let mut takers = Vec::new();
-    context.arrangement(OVERFLOW).scan(ranges, |range, key, weight| {
+    apart(home, OVERFLOW).ok_or_else(malformed)?.scan(ranges, |range, key, weight| {
         entries.push_with(|entry| {
             put_bytes(entry, &key[ranges[range].start.len()..]);
             entry.extend_from_slice(weight);

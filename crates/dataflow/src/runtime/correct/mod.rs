@@ -44,7 +44,7 @@ pub use rescan::{Age, Findings, Inquiry, KeyValues, Postponement, Rescan};
 pub(crate) use watch::Mending;
 
 use crate::operators::ids::cohort_of;
-use crate::plan::schedule::side_by_side;
+use crate::plan::threads::side_by_side;
 use crate::row::mail::{Outbox, Port};
 use crate::{Batch, Step, codec};
 

@@ -16,7 +16,6 @@ use crate::operators::aggregate::{Groups, States};
 use crate::operators::operator::Mender;
 use crate::plan::best::Best;
 use crate::plan::contest::{Form, Site, best_in};
-use crate::row::mail::Letters;
 use crate::{Arrangement, Batch, Edits, Entries, codec};
 
 /// A watch that is not a group's, and says only that its correction is postponed.
@@ -139,12 +138,12 @@ impl Mender for Mending {
     fn mend_top(
         &mut self,
         mut arrangement: Arrangement,
-        offers: &Letters,
+        offers: &[(&[u8], &[u8])],
     ) -> Result<Option<Batch>> {
         let Mending { site, watches, mends } = self;
         let (site, mends) = (Arc::clone(site), std::mem::take(mends));
         let Form::Top(ranking) = &site.form else { return Ok(None) };
-        for (key, entry) in offers.open()? {
+        for &(key, entry) in offers {
             let own = watches.get_mut(key).into_iter().flat_map(BTreeMap::values_mut);
             own.for_each(|watch| watch.note_added(0, entry, ranking.limit));
         }

@@ -9,34 +9,26 @@
 //! stored form. No rows of theirs wait, since their stripes are held.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_base::{ArrangementId, Code, Result, env};
+use tidemark_base::{ArrangementId, Code, Error, Result, env};
 use tidemark_catalog::SUSPENDED;
-use tidemark_state::KeyRange;
+use tidemark_state::{KeyRange, Next, StateRead, Visit};
 
 use crate::Step;
 use crate::operators::arrangement::Mirror;
-use crate::plan::deferral::{Deferral, Target};
-use crate::plan::schedule::side_by_side;
-use crate::row::mail::TaskId;
+use crate::plan::deferral::{Deferral, Deferred, Target};
+use crate::plan::threads::side_by_side;
 use crate::runtime::workspace::Workspace;
 
 /// Each change drains a whole queue, so a target that could not have a mirror gets none for this long.
 pub(super) const PAUSE: Duration = Duration::from_secs(300);
-/// A mirror is copied in each epoch, so it takes at most this part of what its queue may.
-const PART_OF_QUEUE: u64 = 16;
+/// A new owner makes a mirror in one epoch, so it takes at most this part of what its queue may.
+const PART_OF_QUEUE: u64 = 4;
 /// The stored size also counts entries that wait to be merged away.
 const STORED_PART_OF_QUEUE: u64 = 2;
-
-/// A mirror that an epoch needs.
-pub(super) struct Needed {
-    pub state: ArrangementId,
-    pub task: TaskId,
-    /// Whether rows wait after the epoch.
-    pub lags: bool,
-}
 
 impl Deferral {
     /// The targets that need a mirror and cannot have one now.
@@ -56,32 +48,47 @@ impl Deferral {
 }
 
 /// Gives the overlay its mirrors, and makes those that are not remembered on up to so many threads.
-pub(super) fn install(
-    step: &Step,
-    workspace: &mut Workspace,
-    needed: Vec<Needed>,
-    threads: usize,
-) -> Result<()> {
-    let mut known = std::mem::take(&mut workspace.resident.mirrors);
-    let missing = Vec::from_iter(needed.iter().filter(|it| !known.contains_key(&it.state)));
-    let mut made = Vec::from_iter((0..missing.len().clamp(1, threads)).map(|_| Vec::new()));
-    let (missing, state) = (Mutex::new(missing), (workspace.committed(), step.partitions));
-    side_by_side(&mut made, |made| {
-        for it in std::iter::from_fn(|| missing.lock().pop()) {
-            let make =
-                || Mirror::of(|visit| step.plan.scan(state, it.state, &[KeyRange::all()], visit));
-            made.push((it, env::contain(make)));
-        }
-    });
-    for (it, mirror) in made.into_iter().flatten() {
-        match mirror {
-            Err(bug) if step.duties.isolates_bugs && bug.code == Code::INTERNAL => {
-                workspace.deferrals.losses.push((it.task, SUSPENDED.error(bug.message)));
+pub(super) fn install(step: &Step, workspace: &mut Workspace, threads: usize) -> Result<()> {
+    let Workspace { overlay, deferrals, resident, .. } = workspace;
+    let mut known = std::mem::take(&mut resident.mirrors);
+    known.retain(|state, _| deferrals.mirrored.contains(state));
+    let missing = deferrals.mirrored.iter().filter(|it| !known.contains_key(it));
+    let missing = missing.map(|state| &step.plan.deferrals.by_target[state]);
+    let (derived, direct): (Vec<_>, _) = missing.partition(|it| it.target().derived().is_some());
+    for missing in [direct, derived] {
+        let mut made = Vec::from_iter((0..missing.len().clamp(1, threads)).map(|_| Vec::new()));
+        let (missing, state) = (Mutex::new(missing), overlay.committed());
+        side_by_side(&mut made, |made| {
+            for it in std::iter::from_fn(|| missing.lock().pop()) {
+                made.push((it.target(), env::contain(|| make((step, state), it, &known))));
             }
-            mirror => _ = known.insert(it.state, mirror?),
+        });
+        for (it, mirror) in made.into_iter().flatten() {
+            match mirror {
+                Err(bug) if step.duties.isolates_bugs && bug.code == Code::INTERNAL => {
+                    deferrals.losses.push((it.task, SUSPENDED.error(bug.message)));
+                }
+                mirror => _ = known.insert(it.state, Arc::new(mirror?)),
+            }
         }
     }
-    let with_mirror = |it: &Needed| Some((it.state, (known.remove(&it.state)?, it.lags)));
-    workspace.mirror(BTreeMap::from_iter(needed.iter().filter_map(with_mirror)));
+    overlay.mirror(known);
     Ok(())
+}
+
+fn make(
+    (step, state): (&Step, &dyn StateRead),
+    deferred: &Deferred,
+    known: &BTreeMap<ArrangementId, Arc<Mirror>>,
+) -> Result<Mirror> {
+    let (target, mut mirror, all) = (deferred.target(), Mirror::default(), [KeyRange::all()]);
+    if let Some(derived) = target.derived() {
+        let top = known.get(&deferred.0.source_of(target).state);
+        let top = top.ok_or_else(|| Error::internal("a top has no mirror"))?;
+        mirror.apply(&derived.recompute(|visit| (top.scan(&all, visit), Ok(())).1)?);
+    } else {
+        let visit: &mut Visit = &mut |_, key, value| (mirror.push(key, value), Next::Continue).1;
+        step.plan.scan((state, step.partitions), target.state, &all, visit)?;
+    }
+    Ok(mirror)
 }

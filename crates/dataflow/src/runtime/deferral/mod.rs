@@ -43,6 +43,7 @@ mod split;
 mod turn;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_base::{ArrangementId, Budget, PartitionId, Reservation, Timestamp};
@@ -71,7 +72,7 @@ pub struct Resident {
     /// By queue.
     queues: BTreeMap<ArrangementId, Remembered>,
     pub(crate) partners: KnownPartners,
-    pub(crate) mirrors: BTreeMap<ArrangementId, Mirror>,
+    pub(crate) mirrors: BTreeMap<ArrangementId, Arc<Mirror>>,
     /// No mirror is made before this, since memory was short.
     mirrorless_until: Timestamp,
     reserved: Option<Reservation>,
@@ -84,6 +85,7 @@ struct Remembered {
     rows: u64,
     /// Deferring did not pay, and is not tried again before this.
     paused_until: Timestamp,
+    deferring_since: Option<Timestamp>,
     /// For how many epochs in a row there have been enough rows to defer.
     streak: u32,
     /// For how many epochs in a row it has not paid.
@@ -109,7 +111,7 @@ impl Resident {
         let bytes: usize = prefilters
             .map(prefilter::Prefilter::size_bytes)
             .chain(partners)
-            .chain(self.mirrors.values().map(Mirror::size_bytes))
+            .chain(self.mirrors.values().map(|it| it.size_bytes()))
             .sum();
         self.reserved = None;
         // The rest of the budget is for what the epoch's tasks make.

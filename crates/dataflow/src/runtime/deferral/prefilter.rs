@@ -69,6 +69,7 @@ impl Prefilter {
             let keys = match target.kind {
                 Kind::Member(member) => combine.members[member].keys.all(),
                 Kind::Top(top) => combine.tops[top].keys(),
+                Kind::Derived(_) => continue,
             };
             key = number(&keys[..terms.key.len()]);
             let Kind::Member(member) = target.kind else { continue };

@@ -9,15 +9,16 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use itertools::Itertools;
-use tidemark_base::{ArrangementId, Budget, PartitionId, Reservation, Result};
-use tidemark_state::{KeyRange, StateRead, Visit};
+use tidemark_base::{ArrangementId, Budget, PartitionId, Reservation, Result, stop};
+use tidemark_state::{KeyRange, Next, StateRead, Visit};
 
 use super::queue::{Chunks, Header, Terms};
 use super::stripes_of;
 use crate::operators::aggregate::{Combiner, Kept, Schema, States};
 use crate::operators::arrangement::edits_of;
 use crate::operators::operator::DeferredRows;
-use crate::plan::deferral::{Deferral, Deferred, Kind, Target};
+use crate::plan::deferral::{Deferral, Deferred, Kind};
+use crate::plan::derived::Derived;
 use crate::row::frame::{Frame, take_columns};
 use crate::row::grouper::Grouper;
 use crate::row::limits::{STRIPES, unlimited};
@@ -42,21 +43,15 @@ struct Wanted {
 }
 
 impl Deferred {
-    fn target(&self) -> &Target {
-        &self.0.targets[self.1]
-    }
-
     pub fn queue(&self) -> ArrangementId {
         self.0.queue
     }
 
     /// Whether it may be owed one of these queues, and these ranges are not of single values of its key.
     pub fn is_whole(&self, ranges: &[KeyRange], queues: &BTreeSet<ArrangementId>) -> bool {
-        self.target().key.as_ref().filter(|_| queues.contains(&self.0.queue)).is_some_and(|key| {
-            let types =
-                key.iter().map(|&it| self.0.stream.columns[it].data_type.arrow()).collect_vec();
-            fixed_columns(&ranges.iter().collect_vec(), &types).is_none()
-        })
+        self.target().key.is_some()
+            && queues.contains(&self.0.queue)
+            && fixed_columns(&ranges.iter().collect_vec(), &self.key_types()).is_none()
     }
 
     /// As [`StateRead::scan`], with the rows that wait.
@@ -79,6 +74,10 @@ impl Deferred {
         else {
             return Ok((edits, reserved));
         };
+        if let Some(derived) = target.derived() {
+            let edits = self.recompute(derived, source, ranges)?;
+            return reserved.try_grow_or_overdraw(edits.size_bytes()).map(|()| (edits, reserved));
+        }
         let Wanted { stripes, mut keys } = self.wanted((&header, terms), ranges, source.partitions);
         let (combine, scope) = (&deferral.combine, deferral.read_scope(target, debt));
         let (mut combiner, reads) =
@@ -91,6 +90,7 @@ impl Deferred {
             working.try_grow_or_overdraw(stripe.bytes as usize)?;
             let chunks = Chunks::load(source.state, deferral.queue, (number, stripe))?;
             chunks.for_each((terms, &reads), |mut columns, mut rows| {
+                stop::check()?;
                 if let Some((keys, count)) = &mut keys {
                     let key = terms.key.iter().map(|&it| Arc::clone(&columns[it])).collect_vec();
                     let numbers = (0..).zip(keys.assign(&key, rows));
@@ -117,6 +117,28 @@ impl Deferred {
         Ok((edits.sorted(), reserved))
     }
 
+    /// Replaces all groups of those values of the queue's key that some ranges reach.
+    fn recompute(&self, derived: &Derived, source: Source, ranges: &[KeyRange]) -> Result<Edits> {
+        let ranges = match fixed_columns(&ranges.iter().collect_vec(), &self.key_types()) {
+            Some((_, prefixes)) => prefixes.into_iter().dedup().map(KeyRange::prefix).collect(),
+            None => vec![KeyRange::all()],
+        };
+        let (top, mut edits) = (self.0.source_of(self.target()).state, Edits::default());
+        let top = self.0.targets.iter().position(|it| it.state == top).expect("it is a target");
+        source.state.scan(self.target().state, &ranges, &mut |_, key, _| {
+            edits.delete(key);
+            Next::Continue
+        })?;
+        let top = Self(Arc::clone(&self.0), top);
+        edits.extend(&derived.recompute(|visit| top.scan(source, &ranges, visit))?);
+        Ok(edits.sorted())
+    }
+
+    fn key_types(&self) -> Vec<DataType> {
+        let key = self.target().key.iter().flatten();
+        key.map(|&it| self.0.stream.columns[it].data_type.arrow()).collect()
+    }
+
     /// Merges what has been combined with the stored entries.
     fn finish(
         &self,
@@ -134,8 +156,9 @@ impl Deferred {
                 let mut inbox = Inbox::default();
                 inbox.receive_own(outbox, PartitionId(0))?;
                 let letters = inbox.take(Address::new(*task, combine.port_of_top(top)));
-                combine.tops[top].ranking.update(arrangement, &letters).map(drop)
+                combine.tops[top].ranking.update(arrangement, &letters.open()?).map(drop)
             }
+            Kind::Derived(_) => unreachable!("it is recomputed"),
         })
     }
 
@@ -151,6 +174,7 @@ impl Deferred {
                 (combine.members[member].keys.all(), combine.members[member].keys.time)
             }
             Kind::Top(top) => (combine.tops[top].keys(), None),
+            Kind::Derived(_) => return all,
         };
         let (types, mut ranges) = (combine.program.types_of(&keys), ranges.iter().collect_vec());
         if let Some((_, bucket)) = bucket.filter(|(_, it)| Some(it.column) == terms.time)

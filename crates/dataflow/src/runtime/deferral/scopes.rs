@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::queue::{Debt, Terms};
 use crate::operators::aggregate::{Audience, Layout, Scope, Sending, Slot};
-use crate::plan::deferral::{Deferral, Kind, Target};
+use crate::plan::deferral::{Deferral, Target};
 
 impl Deferral {
     /// What every row gets in its epoch: the targets that are not owed, the mirrors, the parts that are
@@ -102,6 +102,5 @@ fn tops_of<'a>(
     targets: impl IntoIterator<Item = &'a Target>,
     audience: Audience,
 ) -> impl Iterator<Item = (usize, Audience)> {
-    let top = |target: &Target| if let Kind::Top(top) = target.kind { Some(top) } else { None };
-    targets.into_iter().filter_map(top).map(move |top| (top, audience))
+    targets.into_iter().filter_map(Target::top).map(move |top| (top, audience))
 }

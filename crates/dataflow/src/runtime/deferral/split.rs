@@ -14,6 +14,7 @@ use tidemark_sql::batch::columns_bytes;
 use super::prefilter::{PROMPT, Prefilter};
 use super::queue::{Debt, Terms};
 use crate::operators::aggregate::{Combiner, Kept};
+use crate::operators::top::Offers;
 use crate::plan::deferral::{Deferral, Kind, Target};
 use crate::row::batch::joined;
 use crate::row::frame::{ExprId, Frame, Selection};
@@ -76,6 +77,7 @@ impl Splitter {
         combiner.flush(outbox);
         let mut sorter = self.sorter.lock();
         sorter.facts.extend(combiner.take_kept());
+        sorter.offers.extend(combiner.take_offers());
         sorter.spent += spent;
     }
 }
@@ -83,6 +85,7 @@ impl Splitter {
 /// What the threads that take one queue's rows share.
 pub(super) struct Sorter {
     facts: Vec<Kept>,
+    offers: Vec<(usize, Offers)>,
     spent: Duration,
     deferral: Arc<Deferral>,
     partitions: u32,
@@ -126,6 +129,7 @@ pub(super) struct Split {
     pub records: Vec<ArrayRef>,
     pub least_time: i64,
     pub facts: Vec<Kept>,
+    pub offers: Vec<(usize, Offers)>,
     /// What their expressions took.
     pub spent: Duration,
 }
@@ -148,6 +152,7 @@ impl Sorter {
             started: None,
             has_declined: false,
             facts: Vec::new(),
+            offers: Vec::new(),
             spent: Duration::ZERO,
         }
     }
@@ -224,12 +229,13 @@ impl Sorter {
     fn choose<'a>(&'a self, frame: &Frame) -> Option<Terms> {
         let (Deferral { targets, combine, stream, .. }, Intent { key, excluded, .. }) =
             (&*self.deferral, &self.plan);
-        let (left_out, able): (Vec<&Target>, Vec<&Target>) = targets
+        let (left_out, mut able): (Vec<&Target>, Vec<&Target>) = targets
             .iter()
             .filter(|it| {
                 it.key.as_ref() == Some(key) && (!self.is_selective || self.pays(it, frame))
             })
             .partition(|it| excluded.contains(&it.state));
+        able.retain(|it| !excluded.contains(&self.deferral.source_of(it).state));
         let exprs = able.iter().flat_map(|it| &it.exprs).copied().collect_vec();
         let column = |column: usize| (column, stream.columns[column].data_type);
         let mut buckets = able.iter().filter_map(|it| combine.members[it.member()?].keys.time);
@@ -265,6 +271,7 @@ impl Sorter {
             Selection::union(frame.rows, passed.iter()).count() * FEW_ROWS >= frame.rows
         };
         match target.kind {
+            Kind::Derived(_) => self.pays(self.deferral.source_of(target), frame),
             Kind::Top(top) => is_common(vec![&combine.tops[top].filter]),
             Kind::Member(member) => {
                 let parts = &combine.members[member].schema.layout.parts;
@@ -295,6 +302,7 @@ impl Sorter {
             starts,
             least_time: started.least_time,
             facts: std::mem::take(&mut self.facts),
+            offers: std::mem::take(&mut self.offers),
             spent: self.spent,
         };
         (Some(prefilter), Some(split))

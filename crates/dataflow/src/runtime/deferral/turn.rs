@@ -12,10 +12,9 @@ use tidemark_base::{
 };
 use tidemark_catalog::SUSPENDED;
 
-use super::mirrors::{self, Needed};
 use super::queue::{Debt, Header, Hold, Stripe, Terms};
 use super::split::{Intent, Sorter, Split};
-use super::{Drain, Drained, Remembered, Splitter, stripes_of};
+use super::{Drain, Drained, Remembered, Splitter, mirrors, stripes_of};
 use crate::operators::aggregate::marks::is_near_limit;
 use crate::plan::deferral::Deferral;
 use crate::plan::gates::Mode;
@@ -26,6 +25,7 @@ use crate::operators::ids::{cohort_of, errors_of};
 use crate::operators::operator::Owed;
 use crate::plan::task::Work;
 use crate::row::mail::{Inbox, Outbox, Port, TaskId};
+use crate::runtime::backlog::Ledger;
 use crate::runtime::lane::Bill;
 use crate::runtime::workspace::Workspace;
 use crate::{Batch, ByteRows, Step};
@@ -39,6 +39,8 @@ const MIN_EPOCHS: u32 = 3;
 /// Deferring is given up for this long after so many epochs in which it did not pay.
 const PAUSE: Duration = Duration::from_secs(60);
 const MAX_STRIKES: u32 = 8;
+/// Half of the rows must wait, but only one in this many during the first cycle.
+const WAITING_ONE_IN_AT_FIRST: usize = 8;
 /// Rewriting a group costs about as much as deferring this many rows.
 const ROWS_PER_GROUP: usize = 16;
 /// A drain of a whole cycle's rows must leave at most this share of them as groups.
@@ -48,7 +50,7 @@ const MAX_EXPRESSIONS_PER_ROW: Duration = Duration::from_micros(1);
 /// After a gap, an epoch drains no more than it would after one this long, and a little more.
 const LONGEST_GAP: Duration = Duration::from_secs(1);
 
-/// What an epoch's report says of its deferrals.
+/// What the first stage has settled about an epoch's deferrals.
 #[derive(Default)]
 pub(crate) struct Summary {
     /// The queues that readers should forward rows to.
@@ -57,6 +59,10 @@ pub(crate) struct Summary {
     pub faults: Vec<(TaskId, Error)>,
     /// Those whose mirrors could not be made, because of a bug.
     pub losses: Vec<(TaskId, Error)>,
+    /// The targets that have a mirror in this epoch.
+    pub mirrored: BTreeSet<ArrangementId>,
+    /// The tasks that get no input, since a top feeds their [derived](crate::plan::derived) aggregate.
+    pub bypassed: Vec<TaskId>,
 }
 
 /// Tells the owners of a guarded write's deleted rows which stripes those are in. Every owner also
@@ -120,7 +126,12 @@ impl Splitters {
 }
 
 impl Deferring {
-    pub fn open(step: &Step, workspace: &mut Workspace, inbox: &mut Inbox) -> Result<Self> {
+    pub fn open(
+        step: &Step,
+        workspace: &mut Workspace,
+        inbox: &mut Inbox,
+        ledger: &Ledger,
+    ) -> Result<Self> {
         let letters = inbox.take(Port::Retractions.into());
         let retractions = letters.open()?.into_iter().map(|(_, value)| stored::from_slice(value));
         let retractions: Vec<(WriteAt, RelationId, Vec<usize>, u64)> = retractions.try_collect()?;
@@ -129,7 +140,13 @@ impl Deferring {
             std::mem::take(&mut workspace.resident.queues),
         );
         for deferral in &step.plan.deferrals.all {
-            let remembered = remembered.remove(&deferral.queue).unwrap_or_default();
+            let mut remembered = remembered.remove(&deferral.queue).unwrap_or_default();
+            for gate in ledger.headers.keys().map(|&id| &step.plan.gates[id]) {
+                let targets = deferral.targets.iter();
+                let behind = targets
+                    .filter(|it| it.derived().is_some_and(|it| it.tasks.contains(&gate.task)));
+                remembered.excluded.extend(behind.map(|it| (it.state, step.now + PAUSE)));
+            }
             let mut queue = Queue::open(step, workspace, deferral, remembered)?;
             for (at, stream, key, stripes) in &retractions {
                 if *stream == deferral.stream.id && queue.hold(key, *stripes, step.now) {
@@ -201,7 +218,7 @@ impl Deferring {
         workspace: &mut Workspace,
         (bill, outbox): (&mut Bill, &mut Outbox),
     ) -> Result<()> {
-        let (mut owed, mut summary, mut needed) = (Owed::default(), Summary::default(), Vec::new());
+        let (mut owed, mut summary) = (Owed::default(), Summary::default());
         for mut queue in self.queues {
             if workspace.corrections.is_watching() {
                 queue.extend_holds(step.now);
@@ -215,14 +232,14 @@ impl Deferring {
                     queue.finish(step, workspace, (&mut owed, &mut summary), outbox)
                 });
             }
-            needed.extend(queue.mirrors());
+
             queue.remembered.streak =
                 if queue.has_rows { queue.remembered.streak.saturating_add(1) } else { 0 };
             queue.remembered.rows = queue.header.stripes.iter().map(|stripe| stripe.rows).sum();
             workspace.resident.queues.insert(queue.deferral.queue, queue.remembered);
         }
         (workspace.owed, workspace.deferrals) = (owed, summary);
-        mirrors::install(step, workspace, needed, threads)
+        mirrors::install(step, workspace, threads)
     }
 }
 
@@ -270,17 +287,6 @@ impl Queue {
             drained: BTreeMap::new(),
             fault: None,
         })
-    }
-
-    /// The mirrors of the rows that waited before this epoch, or that wait after it.
-    fn mirrors(&self) -> impl Iterator<Item = Needed> {
-        let (terms, lags) = (
-            self.before.terms.as_ref().or(self.header.terms.as_ref()),
-            self.header.terms.is_some(),
-        );
-        let targets = self.deferral.targets.iter();
-        let mirrored = targets.filter(move |it| terms.is_some_and(|terms| terms.mirrors(it.state)));
-        mirrored.map(move |it| Needed { state: it.state, task: it.task, lags })
     }
 
     /// Holds stripes for a retraction, and says whether its rows may be among those that wait. No
@@ -338,7 +344,11 @@ impl Queue {
     fn judge(&mut self, step: &Step, split: &Split) {
         let (waiting, rows) = (split.starts[STRIPES], split.starts[STRIPES + 1]);
         let groups = split.keys * split.terms.owed.len();
-        let pays = waiting * 2 >= rows
+        // A prefilter lets each group's first row through, so it takes a while to meet them all.
+        let age = step.now.since(*self.remembered.deferring_since.get_or_insert(step.now));
+        let one_in =
+            if age < step.duties.limits.deferral.cycle { WAITING_ONE_IN_AT_FIRST } else { 2 };
+        let pays = waiting * one_in >= rows
             && rows <= groups * ROWS_PER_GROUP
             && split.spent <= MAX_EXPRESSIONS_PER_ROW * rows.max(BATCH_ROWS) as u32;
         self.remembered.strikes = if pays { 0 } else { self.remembered.strikes + 1 };
@@ -411,17 +421,24 @@ impl Queue {
         if let Some(terms) = split.as_ref().map(|it| &it.terms).or(self.header.terms.as_ref()) {
             for target in deferral.targets.iter().filter(|it| terms.owes(it.state)) {
                 owed.targets.extend((!terms.mirrors(target.state)).then_some(target.state));
+                summary.mirrored.extend(terms.mirrors(target.state).then_some(target.state));
+                summary.bypassed.extend(target.derived().map(|it| it.tasks[0]));
                 summary.faults.extend(self.fault.clone().map(|fault| (target.task, fault)));
             }
         }
         let run = self.header.update(&self.before, &self.drained, (split.as_ref(), step.now));
         workspace.arrangement(deferral.queue).write_run(run);
         if step.now < self.remembered.paused_until {
-            self.remembered.prefilter = None;
+            (self.remembered.prefilter, self.remembered.deferring_since) = (None, None);
         } else if split.is_some() || self.header.terms.is_some() {
             summary.active.push(deferral.queue);
         }
-        for kept in split.into_iter().flat_map(|split| split.facts) {
+        let Some(Split { facts, offers, .. }) = split else { return };
+        for (top, offers) in offers {
+            let target = deferral.targets.iter().find(|it| it.top() == Some(top));
+            owed.offers.entry(target.expect("it is owed").state).or_default().push(offers);
+        }
+        for kept in facts {
             let target = deferral.targets.iter().find(|it| it.member() == Some(kept.member));
             owed.facts.entry(target.expect("it is owed").state).or_default().push(kept);
         }

@@ -2,17 +2,18 @@
 
 mod groups;
 mod rows;
+mod top;
 
 use std::sync::Arc;
 
 use tidemark_base::Result;
 
-use crate::Context;
 use crate::operators::aggregate::met::Untaken;
 use crate::operators::flow::{Flow, Flows};
 use crate::plan::task::{Sender, Task, Work};
 use crate::row::mail::{Address, Letters, Outbox, TaskId};
 use crate::runtime::turn::Tasks;
+use crate::{ByteRows, Context};
 
 /// A task's work. Its [turn](super::turn) meters it, and decides how much of its input it gets.
 pub(crate) trait Execute {
@@ -67,6 +68,8 @@ pub(crate) struct Turn<'a, 'b> {
     pub outbox: &'a mut Outbox,
     /// One for each of its inputs.
     pub flows: Flows,
+    /// The keys of its groups that corrections mend, ascending.
+    pub mended: &'a ByteRows,
 }
 
 impl<'a> Turn<'a, '_> {

@@ -3,13 +3,12 @@
 use tidemark_base::Result;
 
 use super::{Execute, Turn};
-use crate::operators::aggregate::Audience;
 use crate::operators::flow::{Flow, post_rows, receive_rows};
 use crate::operators::map::Mapper;
 use crate::operators::stored::Stored;
 use crate::operators::table::Table;
 use crate::plan::import::Import;
-use crate::plan::task::{Apply, Rank, View};
+use crate::plan::task::{Apply, View};
 use crate::row::limits::BATCH_ROWS;
 use crate::row::mail::Address;
 use crate::runtime::backlog::{Copiers, park};
@@ -143,22 +142,5 @@ impl Execute for Multiset {
 
     fn can_be_undone(&self) -> bool {
         true
-    }
-}
-
-impl Execute for Rank {
-    fn run(&self, turn: &mut Turn) -> Result<Option<Flow>> {
-        let [all, owed, others] = [Audience::All, Audience::Owed, Audience::Others]
-            .map(|it| turn.letters(0, it.port(self.port)));
-        let (ranking, context) = (&self.ranking, &mut turn.context);
-        if let Some(mut stored) = context.lagging() {
-            ranking.update(&mut stored, &[all.clone(), owed].into_iter().collect())?;
-        }
-        let (letters, top) =
-            ([all, others].into_iter().collect(), context.overlay.arrangement(turn.task.state));
-        let mended = context.mending.as_mut().map_or(Ok(None), |it| it.mend_top(top, &letters))?;
-        let (rows, weights) = ranking.update(&mut context.arrangement(0), &letters)?;
-        let changes = mended.into_iter().chain([ranking.decode(&rows, weights)?]);
-        give(Batch::concat(&turn.task.types, changes.collect()))
     }
 }

@@ -1,0 +1,190 @@
+//! The entries of a [mirror](super::mirror), which are changed in place.
+//!
+//! Each key has a *slot* for as long as the mirror lasts. It is found by the key's bytes, or far
+//! quicker by its columns, since their numbering outlives the epoch too.
+
+use std::sync::Arc;
+
+use arrow::array::ArrayRef;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use tidemark_state::{KeyRange, Next, Visit};
+
+use super::Edits;
+use crate::row::byte_rows::{compare, same};
+use crate::row::dictionary::NONE;
+use crate::row::grouper::Grouper;
+use crate::{ByteRows, codec, take_rows};
+
+/// Empty if the key has no entry. No top or group is stored as nothing.
+type Value = SmallVec<[u8; 32]>;
+
+/// All entries of one arrangement.
+#[derive(Default)]
+pub(crate) struct Mirror {
+    keys: ByteRows,
+    values: Vec<Value>,
+    /// The slots in the order of their keys.
+    sorted: Vec<u32>,
+    spilled_bytes: usize,
+    /// The keys that were asked for by their columns, and the slots of those that had one.
+    numbered: Mutex<Option<(Grouper, Vec<u32>)>>,
+}
+
+/// Where some rows' keys are.
+pub(crate) struct Found {
+    /// Equal keys have equal numbers, which are below `count`.
+    pub numbers: Vec<u32>,
+    pub count: usize,
+    /// `NONE` for a new key.
+    pub slots: Vec<u32>,
+}
+
+/// New values for distinct keys, in no order.
+pub(crate) struct Changed {
+    pub mirror: Arc<Mirror>,
+    pub slots: Vec<u32>,
+    pub values: ByteRows,
+    /// One for each slot that is `NONE`.
+    pub new_keys: ByteRows,
+}
+
+impl Mirror {
+    pub fn size_bytes(&self) -> usize {
+        let each = size_of::<(Value, usize, u32)>();
+        let numbered = self.numbered.lock().as_ref().map_or(0, |it| it.0.size_bytes());
+        self.keys.size_bytes() + self.values.len() * each + self.spilled_bytes + numbered
+    }
+
+    /// Adds an entry whose key is after all others.
+    pub fn push(&mut self, key: &[u8], value: &[u8]) {
+        let slot = self.add(key, value);
+        self.sorted.push(slot);
+    }
+
+    #[inline]
+    pub fn value(&self, slot: u32) -> &[u8] {
+        self.values.get(slot as usize).map_or(&[], |value| value)
+    }
+
+    pub fn find(&self, keys: &[ArrayRef], rows: usize) -> Found {
+        let mut numbered = self.numbered.lock();
+        let types = || keys.iter().map(|it| it.data_type().clone()).collect_vec();
+        let (grouper, known) = numbered.get_or_insert_with(|| (Grouper::new(&types()), Vec::new()));
+        let numbers = grouper.assign(keys, rows);
+        known.resize(grouper.len(), NONE);
+        let mut slots = numbers.iter().map(|&number| known[number as usize]).collect_vec();
+        let unknown = (0..).zip(&slots).filter(|it| *it.1 == NONE).map(|it| it.0).collect_vec();
+        if !unknown.is_empty() {
+            let encoded = codec::encode_keys(&take_rows(keys, &unknown), unknown.len());
+            for (row, key) in unknown.into_iter().map(|row| row as usize).zip(encoded.iter()) {
+                slots[row] = self.seek(0, key).1.unwrap_or(NONE);
+                known[numbers[row] as usize] = slots[row];
+            }
+        }
+        Found { numbers, count: known.len(), slots }
+    }
+
+    pub(super) fn get_many(&self, keys: &[&[u8]], found: &mut dyn FnMut(usize, &[u8])) {
+        let mut at = 0;
+        for (index, key) in keys.iter().enumerate() {
+            let slot;
+            (at, slot) = self.seek(at, key);
+            if let Some(value @ [_, ..]) = slot.map(|slot| self.value(slot)) {
+                found(index, value);
+            }
+        }
+    }
+
+    pub fn scan(&self, ranges: &[KeyRange], visit: &mut Visit) {
+        for (index, range) in ranges.iter().enumerate() {
+            let slots = self.sorted[self.seek(0, &range.start).0..].iter();
+            let entries = slots.map(|&slot| (self.keys.get(slot as usize), self.value(slot)));
+            for (key, value) in entries.take_while(|entry| range.reaches(entry.0)) {
+                match if value.is_empty() { Next::Continue } else { visit(index, key, value) } {
+                    Next::Continue => {}
+                    Next::NextRange => break,
+                    Next::Stop => return,
+                }
+            }
+        }
+    }
+
+    /// Takes ascending edits.
+    pub fn apply(&mut self, edits: &Edits) {
+        let (mut at, mut new) = (0, Vec::new());
+        for (key, value) in edits.keys.iter().zip(edits.values.iter()) {
+            let slot;
+            (at, slot) = self.seek(at, key);
+            match slot {
+                Some(slot) => self.set(slot, value),
+                None => new.push((at, self.add(key, value))),
+            }
+        }
+        let mut end = self.sorted.len();
+        self.sorted.resize(end + new.len(), 0);
+        for (earlier, &(at, slot)) in new.iter().enumerate().rev() {
+            self.sorted.copy_within(at..end, at + earlier + 1);
+            (self.sorted[at + earlier], end) = (slot, at);
+        }
+    }
+
+    fn add(&mut self, key: &[u8], value: &[u8]) -> u32 {
+        let slot = self.values.len() as u32;
+        self.keys.push(key);
+        self.values.push(Value::new());
+        self.set(slot, value);
+        slot
+    }
+
+    #[inline]
+    fn set(&mut self, slot: u32, value: &[u8]) {
+        let own = &mut self.values[slot as usize];
+        if own.len() == value.len() {
+            return own.copy_from_slice(value);
+        }
+        let spilled = |it: &Value| if it.spilled() { it.len() } else { 0 };
+        let old = std::mem::replace(own, Value::from_slice(value));
+        self.spilled_bytes = self.spilled_bytes + spilled(own) - spilled(&old);
+    }
+
+    /// Gallops from a place in `sorted` to the first key at or after `key`. Also gives the slot of `key`.
+    #[inline]
+    fn seek(&self, mut from: usize, key: &[u8]) -> (usize, Option<u32>) {
+        let is_before = |slot: &u32| compare(self.keys.get(*slot as usize), key).is_lt();
+        let mut stride = 1;
+        while self.sorted.get(from + stride - 1).is_some_and(is_before) {
+            (from, stride) = (from + stride, stride * 2);
+        }
+        let end = self.sorted.len().min(from + stride - 1);
+        let at = from + self.sorted[from..end].partition_point(is_before);
+        (at, self.sorted.get(at).copied().filter(|&slot| same(self.keys.get(slot as usize), key)))
+    }
+}
+
+impl Changed {
+    /// The same as ascending edits.
+    pub(super) fn edits(&self) -> Edits {
+        let (mut edits, mut new_keys) = (Edits::default(), self.new_keys.iter());
+        for (&slot, value) in self.slots.iter().zip(self.values.iter()) {
+            let known = (slot != NONE).then(|| self.mirror.keys.get(slot as usize));
+            edits.put(known.or_else(|| new_keys.next()).expect("each has its key"), value);
+        }
+        edits.sorted()
+    }
+
+    /// `mirror` is the only other reference to its own.
+    pub(super) fn apply(self, mirror: &mut Arc<Mirror>) {
+        drop(self.mirror);
+        let mirror = Arc::get_mut(mirror).expect("it is not shared");
+        let (mut new, mut new_keys) = (Edits::default(), self.new_keys.iter());
+        for (slot, value) in self.slots.into_iter().zip(self.values.iter()) {
+            match slot {
+                NONE => new.put(new_keys.next().expect("each has its key"), value),
+                _ => mirror.set(slot, value),
+            }
+        }
+        mirror.apply(&new.sorted());
+    }
+}
