@@ -115,11 +115,9 @@ def start(folder: Path) -> Iterator[Store]:
         -master.telemetry=false -master.volumeSizeLimitMB=1000 -volume.max=1000
         -volume.minFreeSpace=0 -filer.localSocket=filer.sock -s3.localSocket=s3.sock""".split()
     command = [program(), "server", *flags, *(f"-{name}={port}" for name, port in ports.items())]
-    # Asked for several volumes at once, a new server takes no write for a quarter of a minute.
-    variables = {"WEED_MASTER_VOLUME_GROWTH_COPY_1": "1", "HOME": str(folder)}
     with (
         (folder / "log").open("w") as log,
-        subprocess.Popen(command, cwd=folder, env=variables, stdout=log, stderr=log) as server,
+        subprocess.Popen(command, cwd=folder, stdout=log, stderr=log) as server,
     ):
         try:
             store, deadline = Store(ports["s3.port"], secret), time.monotonic() + 300
@@ -140,7 +138,9 @@ def takes_writes(store: Store) -> bool:
     with suppress(OSError):
         socket.create_connection((HOST, store.port)).close()
         store.files.create_dir(BUCKET)
-        with store.files.open_output_stream(f"{BUCKET}/probe") as probe:
-            probe.write(bytes(1 << 20))
+        # A new server takes one write, and then none for a quarter of a minute.
+        for number in range(3):
+            with store.files.open_output_stream(f"{BUCKET}/probe{number}") as probe:
+                probe.write(bytes(1 << 20))
         return True
     return False
