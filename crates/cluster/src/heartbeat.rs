@@ -16,6 +16,7 @@ use crate::joining::introduce_peers;
 use crate::lookup::Committed;
 use crate::offset::ClockOffset;
 use crate::routing::Search;
+use crate::witnesses::Witnesses;
 use crate::{Cluster, GroupOverview, NodeOverview, NodeState, Overview, requests};
 
 pub(crate) const REPORT_EVERY: Duration = Duration::from_millis(200);
@@ -395,6 +396,7 @@ impl Cluster {
     pub(crate) async fn keep_following(self: Arc<Self>) {
         let mut updates = self.known();
         let (mut targeted, mut write_off) = (None::<Arc<Topology>>, None);
+        let mut witnesses = Witnesses::default();
         while updates.changed().await.is_ok() {
             let Known { mut topology, news, current, heard_at, .. } =
                 updates.borrow_and_update().clone();
@@ -422,6 +424,7 @@ impl Cluster {
             }
             if let Some(topology) = &targeted {
                 self.retarget_strays(topology);
+                witnesses.revise(self.id(), &self.host, topology, &news.down);
                 self.stop_if_succeeded(topology);
             }
             if current.is_none_or(|(current, _)| current.record.epoch < news.epoch)

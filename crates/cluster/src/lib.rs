@@ -25,6 +25,7 @@ mod roster;
 mod rounds;
 mod routing;
 mod slow;
+mod witnesses;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

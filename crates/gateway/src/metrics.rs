@@ -121,6 +121,11 @@ impl Page {
             "Rows that wait to be merged into large views",
             node.deferred_rows() as f64,
         );
+        self.put(
+            "tidemark_witness_votes",
+            "Groups in which it votes for a node that is away",
+            node.witness_votes() as f64,
+        );
         self.put("tidemark_ready", "Whether this node has caught up", shared.is_ready().into());
         self.put(
             "tidemark_connections",

@@ -344,7 +344,7 @@ mod tests {
     #[test]
     fn a_restarted_leaders_last_entries_count_only_if_no_later_term_was_pinned() {
         let [last, trusted, trusted_if_deposed, start] = [9, 9, 5, 0].map(Position);
-        let extent = Extent { term: 3, last, trusted, trusted_if_deposed, start };
+        let extent = Extent { term: 3, last, trusted, trusted_if_deposed, start, start_term: 0 };
         let newest = EpochRecord { ends: vec![Position(8)], ..EpochRecord::default() };
         let histories: [(&[_], _); 4] =
             [(&[(3, 8)], 9), (&[(3, 6), (4, 8)], 6), (&[(3, 7)], 7), (&[(4, 8)], 5)];

@@ -33,7 +33,7 @@ pub(crate) fn is_due(cluster: &Cluster, replicas: &Replicas) -> bool {
     let topology = cluster.topology();
     cluster.host().statuses().into_iter().any(|(group, status)| {
         topology.replicas(group).len() > 1
-            && (status.health.is_damaged() || replicas.is_damaged(group))
+            && (status.health.needs_repair() || replicas.is_damaged(group))
     })
 }
 

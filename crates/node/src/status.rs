@@ -10,6 +10,7 @@ use tidemark_catalog::Catalog;
 use tidemark_cluster::{GroupOverview, NodeOverview, NodeState, Overview, REMOVED, requests};
 use tidemark_meta::{EpochRecord, Skew, Topology};
 use tidemark_net::Net;
+use tidemark_replication::Health;
 
 use crate::Node;
 
@@ -120,6 +121,13 @@ impl Node {
                 .chain(record.and_then(describe_leap))
                 .collect(),
         })
+    }
+
+    /// The groups in which this node has a vote as a witness.
+    pub fn witness_votes(&self) -> usize {
+        let statuses = self.cluster().into_iter().flat_map(|it| it.host().statuses());
+        let witnessed = statuses.filter(|(_, status)| status.health == Health::Witness);
+        witnessed.flat_map(|it| it.1.members).filter(|it| it.node == self.id() && it.voter).count()
     }
 
     /// A disk without a free byte silences its node's reports, and can leave the meta group without

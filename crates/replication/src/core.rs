@@ -27,7 +27,7 @@ use crate::store::{Base, Record};
 use crate::transfer::Offer;
 use crate::wire::{Body, Envelope, Header};
 use crate::writer::Synced;
-use crate::{Applied, Extent, Health, Refusal, Revival, Status};
+use crate::{Applied, Extent, Health, Refusal, Revival, StandIn, Status};
 
 /// How often replays are saved, logs are truncated and unneeded pulses are stopped.
 const UPKEEP_TICKS: u64 = 10;
@@ -52,6 +52,7 @@ pub(crate) struct Core {
     pub context: Context,
     slots: BTreeMap<GroupId, Slot>,
     targets: BTreeMap<GroupId, Vec<NodeId>>,
+    stand_ins: BTreeMap<GroupId, StandIn>,
     /// Where each group's log ended when this node started, until a checkpoint of that is begun.
     replays: BTreeMap<GroupId, u64>,
     /// They are saved one at a time, since the node is busy catching up.
@@ -74,6 +75,7 @@ impl Core {
             context,
             slots,
             targets,
+            stand_ins: BTreeMap::new(),
             replays,
             is_saving_replay,
             distrusted,
@@ -160,7 +162,8 @@ impl Core {
                 let new_life = || Life { number: self.context.new_life(), on_probation: true };
                 let life = closed.life.unwrap_or_else(new_life);
                 let target = self.targets.get(&group).cloned().unwrap_or_default();
-                let replica = Replica::new(group, *closed, life, target, &mut self.context);
+                let mut replica = Replica::new(group, *closed, life, target, &mut self.context);
+                replica.stand_in = self.stand_ins.get(&group).copied();
                 Some(Slot::Running(Box::new(replica)))
             }
             Ok(Outcome::Removed(id)) => Some(Slot::Removed(id)),
@@ -342,6 +345,15 @@ impl Core {
         self.targets.insert(group, nodes);
     }
 
+    pub fn set_stand_in(&mut self, group: GroupId, stand_in: Option<StandIn>) {
+        if let Some(Slot::Running(replica)) = self.slots.get_mut(&group) {
+            replica.stand_in = stand_in;
+            replica.acquaintances().for_each(|node| self.context.links.want(node));
+        }
+        self.stand_ins.remove(&group);
+        self.stand_ins.extend(stand_in.map(|it| (group, it)));
+    }
+
     pub fn set_damaged(&mut self, group: GroupId, is_damaged: bool) {
         if let Some((replica, context)) = self.touch(group) {
             replica.set_damaged(is_damaged, context);
@@ -442,6 +454,10 @@ impl Core {
                     if replica.is_removed {
                         let id = self.close(group).record.id;
                         self.begin(group, Change::Remove(id), None);
+                        None
+                    } else if let Some(base) = replica.becomes_witness.take() {
+                        let closed = self.close(group);
+                        self.begin(group, Change::Witness { closed, base }, None);
                         None
                     } else {
                         Some(replica.status(&self.context))

@@ -23,7 +23,8 @@ use crate::stock::Stocks;
 use crate::store::Record;
 use crate::transfer::{Offer, Transfers};
 use crate::{
-    Applied, Extent, MAX_ENTRY_BYTES, MAX_PROPOSAL_BYTES, Machines, Refusal, Revival, Status,
+    Applied, Extent, MAX_ENTRY_BYTES, MAX_PROPOSAL_BYTES, Machines, Refusal, Revival, StandIn,
+    Status,
 };
 
 /// This node's replicas. They stop when the last clone is dropped.
@@ -249,6 +250,12 @@ impl Host {
         self.0.inbox.post(move |driver| driver.core.set_target(group, nodes));
     }
 
+    /// Tells which node should take the vote of one that is away, as a witness. It keeps that vote
+    /// until a full replica can have it, whatever is told later.
+    pub fn set_stand_in(&self, group: GroupId, stand_in: Option<StandIn>) {
+        self.0.inbox.post(move |driver| driver.core.set_stand_in(group, stand_in));
+    }
+
     /// Says how long a voter that is silent, and not known to have exited, keeps its vote. Until
     /// this is called, that is for ever.
     pub fn write_off_after(&self, silence: Duration) {
@@ -333,8 +340,12 @@ impl Host {
     /// What this node's log has after the end of another replica's, as far as it can be read and up
     /// to about `max_bytes`. Changes of membership are left blank.
     pub async fn sequel(&self, group: GroupId, other: Extent, max_bytes: usize) -> Vec<Bytes> {
-        let own = self.extent(group).await.filter(|own| own.start < other.last);
-        let (mut next, end) = (other.last.0, own.map_or(0, |own| own.last.0 + 1));
+        let own = self.extent(group).await;
+        let meets = |own: &Extent| {
+            own.start < other.last || (own.start, own.start_term) == (other.last, other.term)
+        };
+        let Some(own) = own.filter(meets) else { return Vec::new() };
+        let (mut next, end) = (other.last.0.max(own.start.0 + 1), own.last.0 + 1);
         let (mut sequel, mut bytes) = (Vec::new(), 0);
         while next < end && bytes < max_bytes {
             let Ok(entries) = self.0.log.read(group, next..next + 1, 1).await else { break };

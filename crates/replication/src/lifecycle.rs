@@ -45,6 +45,11 @@ pub(crate) enum Change {
         base: Base,
         checkpoint: Checkpoint,
     },
+    /// Deletes the machine, and begins the log at `base`.
+    Witness {
+        closed: Closed,
+        base: Base,
+    },
     /// Gives up the entries after `last`, and starts a new life.
     Cut {
         closed: Closed,
@@ -133,6 +138,10 @@ impl Lifecycle {
             Change::Install { closed, base, checkpoint } => {
                 self.install(group, closed, base, checkpoint).await
             }
+            Change::Witness { closed: Closed { record, life, .. }, base } => {
+                let record = self.rebase(group, Record { is_witness: true, ..record }, base).await;
+                Ok(Outcome::Opened(Box::new(Closed { life, ..self.witness(group, record).await })))
+            }
             Change::Cut { mut closed, last } => {
                 closed.record.shape.cut_after(last);
                 self.writer.save(closed.record.to_write(group)).await;
@@ -152,11 +161,6 @@ impl Lifecycle {
 
     async fn open(&self, group: GroupId, record: Record, positions: Range<u64>) -> Result<Outcome> {
         let (start, expected) = (record.shape.start.position, record.shape.positions());
-        let opening =
-            match start > 0 && self.with_machines(move |it| it.lacks_checkpoint(group)).await {
-                true => Err(Code::CORRUPTED.error("its checkpoint is missing")),
-                false => self.open_machine(group).await,
-            };
         // Entries that are missing fail when they are read, like damaged ones. But the log must be
         // able to take any that could follow or replace them.
         let first_held = if positions.is_empty() { expected.end } else { positions.start };
@@ -167,6 +171,14 @@ impl Lifecycle {
         if expected.is_empty() && !positions.is_empty() {
             self.wipe(group, &record).await;
         }
+        if record.is_witness && can_append {
+            return Ok(Outcome::Opened(self.witness(group, record).await.into()));
+        }
+        let opening =
+            match start > 0 && self.with_machines(move |it| it.lacks_checkpoint(group)).await {
+                true => Err(Code::CORRUPTED.error("its checkpoint is missing")),
+                false => self.open_machine(group).await,
+            };
         let damage = match opening {
             Err(error) if error.code == Code::CORRUPTED => error.message,
             Err(error) => return Ok(Outcome::Failed(error)),
@@ -198,6 +210,13 @@ impl Lifecycle {
         Ok(Outcome::Opened(Box::new(Closed { health, ..Closed::new(record, machine) })))
     }
 
+    /// Deletes whatever a witness has of a machine. Nothing then holds its log back.
+    async fn witness(&self, group: GroupId, record: Record) -> Closed {
+        self.destroy(group).await;
+        let machine = Arc::new(Unopened(Position(u64::MAX)));
+        Closed { record, machine, applied: 0, health: Health::Witness, life: None }
+    }
+
     async fn empty(&self, group: GroupId, record: Record) -> Result<Closed> {
         self.wipe(group, &record).await;
         Ok(Closed::new(record, self.open_afresh(group).await?))
@@ -216,7 +235,7 @@ impl Lifecycle {
         // Without this, a crash between the next two steps would look like lost data.
         let intent = Record { installing: Some(base.clone()), ..closed.record.clone() };
         self.writer.save(intent.to_write(group)).await;
-        let is_unopened = closed.health == Health::Unopened;
+        let is_unopened = closed.health >= Health::Unopened;
         let restored = async {
             let machine =
                 if is_unopened { self.open_afresh(group).await? } else { closed.machine.clone() };
@@ -233,7 +252,8 @@ impl Lifecycle {
             }
         };
         self.with_machines(move |it| it.note_restored(group)).await;
-        let (applied, record) = (base.mark.position, self.rebase(group, closed.record, base).await);
+        let record = Record { is_witness: false, ..closed.record };
+        let (applied, record) = (base.mark.position, self.rebase(group, record, base).await);
         let (health, life) = (Health::Sound, closed.life);
         Ok(Outcome::Opened(Box::new(Closed { record, machine, applied, health, life })))
     }
@@ -250,7 +270,7 @@ impl Lifecycle {
     async fn salvage(&self, group: GroupId, mut closed: Closed) -> Result<Closed> {
         match closed.health {
             Health::Sound | Health::Damaged => Ok(closed),
-            Health::Unopened => self.empty(group, closed.record.emptied()).await,
+            Health::Unopened | Health::Witness => self.empty(group, closed.record.emptied()).await,
             Health::Stalled => {
                 let (machine, position) = (closed.machine.clone(), closed.applied);
                 if let Err(error) = env::blocking(move || machine.checkpoint()).await {

@@ -42,10 +42,13 @@ pub(crate) struct Record {
     /// shrinks to one voter, so if `membership` has only this one, the log is half fetched.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub has_followed: bool,
+    /// It has no machine.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub is_witness: bool,
 }
 
 /// Where a log starts when a checkpoint takes the place of its entries.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Base {
     pub mark: Mark,
     pub membership: Membership,
@@ -67,6 +70,7 @@ impl Record {
             contacts,
             installing,
             has_followed: false,
+            is_witness: false,
         }
     }
 

@@ -51,6 +51,8 @@ pub enum Health {
     Stalled,
     /// Its machine could not be opened, or does not meet its log.
     Unopened,
+    /// It has no machine, and keeps only the log, in place of a replica that is away.
+    Witness,
 }
 
 impl Health {
@@ -58,10 +60,21 @@ impl Health {
         self != Self::Sound
     }
 
+    pub fn needs_repair(self) -> bool {
+        self.is_damaged() && self != Self::Witness
+    }
+
     /// Whether its machine takes the entries that are committed.
     pub fn applies(self) -> bool {
         self < Self::Stalled
     }
+}
+
+/// Who is to take the vote of a replica that is away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StandIn {
+    pub absent: NodeId,
+    pub witness: NodeId,
 }
 
 /// A proposal that is committed, and applied on this node.
@@ -117,7 +130,7 @@ pub struct Status {
 pub struct Member {
     pub node: NodeId,
     pub voter: bool,
-    /// Alive, off probation and close behind the leader. Only the leader knows this.
+    /// Alive, off probation, close behind the leader and no witness. Only the leader knows this.
     pub caught_up: bool,
     /// Only the leader knows this of others.
     pub is_damaged: bool,
@@ -134,8 +147,10 @@ pub struct Extent {
     pub trusted: Position,
     /// The same, if there has been a later term. It may have led in its last before it restarted.
     pub trusted_if_deposed: Position,
-    /// The entry just before its first.
+    /// These two are of the entry just before its first.
     pub start: Position,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub start_term: u64,
 }
 
 /// What a replica appends to its log as it goes on alone.

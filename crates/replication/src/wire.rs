@@ -13,6 +13,7 @@ use crate::Health;
 use crate::delays::Stamps;
 use crate::log::Space;
 use crate::membership::{Membership, ReplicaId};
+use crate::store::Base;
 use crate::syncs::DiskSpeed;
 
 pub(crate) const FRAMES: Service = Service(100);
@@ -135,6 +136,8 @@ pub(crate) enum Body {
     Removed,
     /// The sender takes no part, because a leader's log lacks what is committed in its own.
     Disputed,
+    /// The receiver is to be a witness, whose log begins here.
+    Witness(Box<Base>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -194,6 +197,11 @@ impl Envelope {
                         entry.term > 0
                             && (!entry.is_membership || Membership::decode(&entry.payload).is_ok())
                     })
+            }
+            Body::Witness(base) => {
+                (1..MAX_NUMBER).contains(&base.mark.position)
+                    && (1..=self.term).contains(&base.mark.term)
+                    && base.membership.check().is_ok()
             }
             _ => true,
         };

@@ -9,7 +9,9 @@ use tidemark_base::machine::StateMachine;
 use tidemark_base::{GroupId, NodeId, PartitionId, Position, RegionId, Result};
 use tidemark_net::Net;
 use tidemark_net::sim::Network;
-use tidemark_replication::{Host, Log, Machines, Member, Pace, Refusal, Status, Stored};
+use tidemark_replication::{
+    Health, Host, Log, Machines, Member, Pace, Refusal, StandIn, Status, Stored,
+};
 use tokio::time::sleep;
 
 use crate::check::{self, ensure};
@@ -37,6 +39,7 @@ struct Shared {
     acknowledged: BTreeMap<GroupId, Position>,
     /// For each replica that may be on probation, what was acknowledged before its node started.
     owed: BTreeMap<(usize, GroupId), Position>,
+    uses_witnesses: bool,
     proposals: u64,
     refused: BTreeSet<Bytes>,
     /// How many storms have ended, and which groups have saved and read since the last did.
@@ -82,7 +85,21 @@ impl Groups {
             if one_in(2) {
                 host.set_target(group, self.shared.lock().targets[&group].clone());
             }
+            if host.status(group).is_some_and(|it| !it.on_probation && it.health == Health::Witness)
+            {
+                let owed = self.shared.lock().owed.remove(&(node, group));
+                let last = host.extent(group).await.map(|extent| extent.last);
+                ensure!(
+                    ProbationEndsWhole,
+                    last.is_none() || last >= owed,
+                    "{group}'s witness lacks {owed:?}"
+                );
+                check::note("witnesses", ());
+            }
             let leads = host.status(group).filter(|status| status.leader == Some(id));
+            if let Some(status) = leads.as_ref().filter(|_| self.shared.lock().uses_witnesses) {
+                host.set_stand_in(group, self.stand_in(group, status));
+            }
             if let Some(Status { term, .. }) = leads {
                 let first = *self.shared.lock().leaders.entry((group, term)).or_insert_with(|| {
                     check::note("terms led", term);
@@ -94,6 +111,16 @@ impl Groups {
                 requests.spawn(self.clone().request(host.clone(), group));
             }
         }
+    }
+
+    /// Far hastier than a cluster: any member that lags gets a witness, and each term another.
+    fn stand_in(&self, group: GroupId, status: &Status) -> Option<StandIn> {
+        let shared = self.shared.lock();
+        let target = &shared.targets[&group];
+        let absent = status.members.iter().find(|it| !it.caught_up && target.contains(&it.node))?;
+        let others = (1..=shared.hosts.len() as u32).map(NodeId).filter(|it| !target.contains(it));
+        let witness = others.cycle().nth(status.term as usize % 2)?;
+        Some(StandIn { absent: absent.node, witness })
     }
 
     async fn request(self, host: Host, group: GroupId) {
@@ -166,6 +193,10 @@ impl Scenario for Groups {
         self.shared.lock().targets[&group].iter().map(|node| node.index() - 1).collect()
     }
 
+    fn use_witnesses(&mut self) {
+        self.shared.lock().uses_witnesses = true;
+    }
+
     fn probe(&self, node: usize, service: Service) -> impl Future<Output = bool> + Send + use<> {
         let (groups, host) = (self.clone(), self.host(node));
         async move {
@@ -206,7 +237,9 @@ impl Scenario for Groups {
         let Shared { hosts, owed, .. } = &mut *self.shared.lock();
         let Some(host) = &hosts[node] else { return };
         owed.retain(|&(debtor, group), &mut owed| {
-            let status = || host.status(group).filter(|status| !status.on_probation);
+            // A witness's log may begin at its end. `run_node` asks it where that is.
+            let status =
+                || host.status(group).filter(|it| !it.on_probation && it.health != Health::Witness);
             let Some(Status { applied, .. }) = (debtor == node).then(status).flatten() else {
                 return true;
             };

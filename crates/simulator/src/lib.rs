@@ -18,6 +18,7 @@ mod storm;
 mod toy;
 mod world;
 mod wrong_clock;
+mod zones;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
@@ -69,6 +70,18 @@ pub fn run_roaming(seed: u64) -> Report {
 /// Runs one seed under a partial partition that one node bridges, and demands service all along.
 pub fn run_bridged(seed: u64) -> Report {
     run_under(seed, roaming::run_bridged, roaming::run_bridged)
+}
+
+/// Runs one seed's storm with witnesses.
+pub fn run_witnessed(seed: u64) -> Report {
+    run_under(seed, zones::run_storm, zones::run_storm)
+}
+
+/// Runs whole nodes, loses one and then a zone, and demands service of every group.
+pub fn run_with_two_faults(seed: u64) -> Report {
+    env::simulate(<_>::default());
+    env::seed_random(seed);
+    run_scenario(zones::run_two_faults)
 }
 
 /// Runs whole nodes, of which one has a clock that is far ahead, and demands the true time.

@@ -7,7 +7,10 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use parking_lot::Mutex;
-use tidemark_simulator::{Counts, Kind, Report, Violation, run, run_roaming, where_and_when};
+use tidemark_simulator::{
+    Counts, Kind, Report, Violation, run, run_roaming, run_with_two_faults, run_witnessed,
+    where_and_when,
+};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
@@ -29,6 +32,12 @@ struct Args {
     /// Only partitions and pauses, one after another, through which each majority must serve.
     #[arg(long)]
     roaming: bool,
+    /// Witnesses take the votes of nodes that are away.
+    #[arg(long, conflicts_with = "roaming")]
+    witnesses: bool,
+    /// A node is lost and then a zone, through which every group must serve.
+    #[arg(long, conflicts_with_all = ["roaming", "witnesses"])]
+    two_faults: bool,
     /// Defaults to the number of cores.
     #[arg(long)]
     threads: Option<std::num::NonZeroUsize>,
@@ -83,7 +92,12 @@ fn main() -> ExitCode {
         let seeds = offsets.take_while(|&it| it < args.seeds).map(|it| args.from.wrapping_add(it));
         let wanted = seeds.filter(|&seed| args.only.is_none_or(|kind| kind == Kind::of(seed)));
         for seed in wanted.take_while(|_| totals.lock().failures < args.max_failures) {
-            let report = if args.roaming { run_roaming(seed) } else { run(seed) };
+            let report = match args {
+                Args { roaming: true, .. } => run_roaming(seed),
+                Args { witnesses: true, .. } => run_witnessed(seed),
+                Args { two_faults: true, .. } => run_with_two_faults(seed),
+                _ => run(seed),
+            };
             totals.lock().add(seed, report);
         }
     };

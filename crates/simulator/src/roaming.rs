@@ -73,7 +73,7 @@ pub fn run_bridged<S: Scenario>(world: &mut World<S>) {
     world.scenario.conclude();
 }
 
-fn reconnect<S: Scenario>(world: &mut World<S>) {
+pub fn reconnect<S: Scenario>(world: &mut World<S>) {
     world.network.heal();
     (0..world.nodes.len()).for_each(|node| world.resume(node, one_in(2)));
 }
@@ -85,6 +85,12 @@ fn divide<S: Scenario>(world: &mut World<S>) -> Vec<usize> {
     fastrand::shuffle(&mut side);
     let away = side.split_off(fastrand::usize(side.len() / 2 + 1..side.len()));
     tracing::info!(?side, "the fault moves");
+    part(world, &side, away);
+    side
+}
+
+/// Pauses each node that is to be `away`, or cuts it off from `side`.
+pub fn part<S: Scenario>(world: &mut World<S>, side: &[usize], away: Vec<usize>) {
     for far in away {
         if one_in(3) {
             check::note("fault: pause", ());
@@ -92,12 +98,11 @@ fn divide<S: Scenario>(world: &mut World<S>) -> Vec<usize> {
             continue;
         }
         check::note("fault: split", ());
-        for &near in &side {
+        for &near in side {
             world.network.cut(&address(near), &address(far));
             world.network.cut(&address(far), &address(near));
         }
     }
-    side
 }
 
 fn has_majority<S: Scenario>(world: &World<S>, side: &[usize], group: GroupId) -> bool {
@@ -124,10 +129,20 @@ fn demand_refusal<S: Scenario>(world: &mut World<S>, side: &[usize], until: Dura
 }
 
 fn demand_service<S: Scenario>(world: &mut World<S>, side: &[usize], until: Duration) {
+    let mut groups = world.scenario.groups();
+    groups.retain(|group| has_majority(world, side, *group));
+    demand(world, side, &groups, until);
+}
+
+/// Each `owed` group must serve the nodes of `side`, and epochs must commit if that is all of them.
+pub fn demand<S: Scenario>(
+    world: &mut World<S>,
+    side: &[usize],
+    owed: &[GroupId],
+    until: Duration,
+) {
     let groups = world.scenario.groups();
-    let has_majority = |group: &&GroupId| has_majority(world, side, **group);
-    let mut owed: BTreeSet<_> =
-        groups.iter().filter(has_majority).copied().map(Service::Group).collect();
+    let mut owed: BTreeSet<_> = owed.iter().copied().map(Service::Group).collect();
     if owed.len() == groups.len() && S::HAS_EPOCHS {
         owed.insert(Service::Epoch);
     }

@@ -45,6 +45,9 @@ pub trait Scenario: 'static {
     /// Called before any node starts.
     fn keep_default_settings(&mut self) {}
 
+    /// Has witnesses take the votes of nodes that are away. Called before any node starts.
+    fn use_witnesses(&mut self);
+
     /// Asks a running node for something, and tells whether it was given.
     fn probe(&self, node: usize, service: Service)
     -> impl Future<Output = bool> + Send + use<Self>;

@@ -1,7 +1,8 @@
 //! The quick seeds.
 
 use tidemark_simulator::{
-    Counts, run, run_bridged, run_roaming, run_with_refusals, run_with_wrong_clock,
+    Counts, run, run_bridged, run_roaming, run_with_refusals, run_with_two_faults,
+    run_with_wrong_clock, run_witnessed,
 };
 
 fn run_all(seeds: impl Iterator<Item = u64>, must_happen: &[&str]) {
@@ -34,6 +35,24 @@ fn a_majority_serves_while_partitions_move() {
         assert_eq!(report.violation, None, "seed {seed}");
         assert!(report.counts.keys().any(|kind| kind.starts_with("fault")), "seed {seed}");
     }
+}
+
+#[test]
+fn witnesses_keep_the_promises() {
+    for seed in 0..100 {
+        assert_eq!(run_witnessed(seed).violation, None, "seed {seed}");
+    }
+}
+
+#[test]
+fn every_group_serves_after_the_loss_of_a_node_and_then_a_zone() {
+    let mut counts = Counts::new();
+    for seed in 0..30 {
+        let report = run_with_two_faults(seed);
+        assert_eq!(report.violation, None, "seed {seed}");
+        counts.extend(report.counts);
+    }
+    assert!(counts.contains_key("witnesses"));
 }
 
 #[test]

@@ -3,6 +3,8 @@
 #[path = "healing/fences.rs"]
 mod fences;
 mod harness;
+#[path = "healing/zones.rs"]
+mod zones;
 
 use harness::load::Load;
 use harness::{Cluster, eventually, rows};

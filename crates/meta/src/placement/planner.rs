@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{Discriminant, discriminant};
 
-use tidemark_base::{GroupId, Map, NodeId, codec, stable_hash};
+use tidemark_base::{GroupId, Map, NodeId, Set, codec, stable_hash};
 
 use super::{MANY_NODES, REPLICAS, Sites};
 use crate::Topology;
@@ -54,9 +54,9 @@ pub fn improve(topology: &Topology, health: &Health) -> Vec<(GroupId, Vec<NodeId
     let mut changes = Vec::new();
     for step in Step::ALL {
         // Most groups have the same replicas as many others.
-        let mut stuck = BTreeSet::new();
+        let mut stuck = Set::default();
         for (&group, replicas) in &topology.placement {
-            let likeness = (matches!(group, GroupId::Region(_)), planner.weight(group), replicas);
+            let likeness = (discriminant(&group), planner.weight(group), replicas);
             let is_starved = replicas.iter().any(|node| health.starved.contains(&(group, *node)));
             if stuck.contains(&likeness) && !is_starved
                 || step != Step::Repair && !planner.is_calm(group, replicas)

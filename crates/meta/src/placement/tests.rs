@@ -175,3 +175,16 @@ fn peers_stay_few_while_hosts_are_lost_return_and_are_added() {
     assert!(loads.iter().all(|load| (40..=70).contains(load)), "{loads:?}");
     assert!(most_peers(&topology) <= 18, "{}", most_peers(&topology));
 }
+
+#[test]
+fn partitions_leave_the_founders_as_the_cluster_grows() {
+    let record = |n| NodeRecord::new(format!("host{n}:1"), format!("zone{}", n % 3));
+    let mut topology = Topology::found((0..3).map(record).collect(), 12, 12);
+    (3..24).for_each(|n| _ = topology.join(record(n)));
+    settle(&mut topology, &[]);
+    let placed = || topology.partition_ids().map(|id| topology.replicas(GroupId::State(id)));
+    for node in topology.nodes.keys() {
+        assert!(placed().filter(|nodes| nodes.contains(node)).count() <= 2, "{topology:?}");
+        assert!(placed().filter(|nodes| nodes[0] == *node).count() <= 1, "{topology:?}");
+    }
+}

@@ -10,7 +10,7 @@ use tidemark_base::{Code, Epoch, GroupId, NodeId, Position, Result, Timestamp};
 use tidemark_catalog::Catalog;
 use tidemark_cluster::requests;
 use tidemark_meta::{EpochRecord, Settings, Topology};
-use tidemark_replication::{Extent, Status};
+use tidemark_replication::{Extent, Health, Status};
 use tokio::time::{Instant, sleep};
 
 use crate::Node;
@@ -29,6 +29,9 @@ pub(super) struct Holding {
     leads: bool,
     /// Its machine takes its log's entries. One that does not is revived only if there is no other.
     applies: bool,
+    /// It has only a log, and so cannot be revived.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    is_witness: bool,
     pub extent: Extent,
     pub members: Vec<NodeId>,
 }
@@ -117,7 +120,8 @@ impl Node {
             let extent = cluster.host().extent(group).await?;
             let (leads, applies) = (status.leads, status.health.applies());
             let members = status.members.iter().map(|member| member.node).collect();
-            Some((group, Holding { node: self.id(), leads, applies, extent, members }))
+            let is_witness = status.health == Health::Witness;
+            Some((group, Holding { node: self.id(), leads, applies, is_witness, extent, members }))
         };
         let holdings = Vec::from_iter(cluster.host().statuses().into_iter().map(holding));
         let news = cluster.news();
@@ -190,7 +194,7 @@ impl Node {
             holdings.retain(|(group, _)| topology.placement.contains_key(group));
             holdings.sort_by_key(|(_, holding)| holding.rank());
             survey.stopped.extend(holdings.iter().filter(|(_, it)| !it.applies).cloned());
-            survey.groups.extend(holdings);
+            survey.groups.extend(holdings.into_iter().filter(|(_, it)| !it.is_witness));
             match topology.placement.keys().find(|group| !survey.groups.contains_key(group)) {
                 Some(group) if is_last => {
                     let why =
@@ -229,7 +233,8 @@ mod tests {
                 trusted: Position(trusted),
                 ..Extent::default()
             };
-            Holding { node: NodeId(1), leads: false, applies, extent, members: Vec::new() }.rank()
+            let (leads, is_witness, members) = (false, false, Vec::new());
+            Holding { node: NodeId(1), leads, applies, is_witness, extent, members }.rank()
         };
         let worst_first = [
             rank(false, 9, 99, 50),

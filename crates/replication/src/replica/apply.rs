@@ -18,7 +18,7 @@ use crate::log::Space;
 use crate::membership::{Membership, ReplicaId};
 use crate::store::weight;
 use crate::wire::{Mark, is_membership, new_entry};
-use crate::{Applied, Refusal, Timing};
+use crate::{Applied, Health, Refusal, Timing};
 
 /// How long a proposal outlives its leadership, in case the next leader commits it.
 const ORPHAN_TICKS: u32 = 5;
@@ -233,6 +233,7 @@ impl Replica {
         let for_dead = store.position_before_last(retained_bytes);
         let for_live = store.position_before_last(retained_bytes * LIVE_RETENTION_FACTOR);
         let unneeded = match &self.leader {
+            _ if self.damage.health == Health::Witness => self.floor,
             // The checkpoint that is to mend this replica must still meet its log.
             None if self.damage.leader_health < self.damage.health => for_live,
             None => self.floor.max(for_dead),

@@ -14,6 +14,7 @@ use tidemark_base::env;
 
 use self::dispute::Dispute;
 use super::Replica;
+use crate::Health;
 use crate::context::Context;
 use crate::links::{DEAD_TICKS, DISK_STUCK_TICKS};
 use crate::log::Space;
@@ -80,6 +81,7 @@ impl Replica {
         };
         let rank = self.membership.all_voters().filter(is_ahead).count() as u32;
         let is_reluctant = self.shuns_lead(context) || context.links.own.space != Space::Plenty;
+        let is_reluctant = is_reluctant && !self.has_only_a_witness(context);
         let reluctance =
             RELUCTANT_TICKS * (u32::from(is_reluctant) + u32::from(!self.health().applies()));
         self.election.countdown = Some(rank * RANK_TICKS + reluctance);
@@ -195,9 +197,10 @@ impl Replica {
             // Of two candidates, the one that the other would vote for tries again first.
             self.election.countdown = self.election.countdown.map(|it| it.min(SPLIT_TICKS));
         }
-        // One that takes no entries would only hand back, perhaps to this same candidate.
-        let is_holding_back =
-            self.election.failures == 0 && self.shuns_lead(context) && self.health().applies();
+        // One that takes no entries would only hand back, perhaps to this same candidate. But
+        // a witness has only two fellows, and that may be the only one left.
+        let is_of_use = self.health().applies() || self.health() == Health::Witness;
+        let is_holding_back = self.election.failures == 0 && self.shuns_lead(context) && is_of_use;
         if is_trial && is_holding_back && (own.0, own.1) > (last.term, last.position) {
             // The candidate may not win without this replica, which must then run, reluctant or not.
             self.election.countdown = self.election.countdown.map(|it| it.min(SPLIT_TICKS));

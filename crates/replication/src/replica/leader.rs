@@ -377,7 +377,7 @@ impl Replica {
                 && std::mem::take(&mut follower.needs_heartbeat)
             {
                 let (to, releases) = (follower.id, follower.life.filter(|_| is_released));
-                let (commit, floor) = (self.committed(), self.floor);
+                let (commit, floor) = (self.committed(), self.floor_for(to));
                 self.send(to, Body::Heartbeat { round, began, commit, floor, releases }, context);
             }
         }

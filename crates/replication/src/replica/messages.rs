@@ -33,6 +33,7 @@ impl Replica {
             Body::Campaign { .. } => self.on_campaign(envelope, context),
             Body::Vote { .. } => self.on_vote(envelope),
             Body::Hail => self.on_hail(from, term, context),
+            Body::Witness(base) => self.on_witness((from, term), *base, context),
             Body::TakeOver if self.life.on_probation || self.shuns_lead(context) => {}
             Body::Accepted { .. } | Body::Rejected { .. } | Body::Confirmed { .. }
                 if self.leader.is_some() && term == self.term() =>
@@ -143,7 +144,7 @@ impl Replica {
                 if is_trial { MsgRequestPreVoteResponse } else { MsgRequestVoteResponse }
             }
             Body::TakeOver => MsgTimeoutNow,
-            Body::Hail | Body::Removed | Body::Disputed => return,
+            Body::Hail | Body::Removed | Body::Disputed | Body::Witness(_) => return,
         };
         self.node.raft.step(m).expect("the library refuses only proposals");
     }
@@ -154,11 +155,12 @@ impl Replica {
         let committed = Mark { position: m.commit, term: m.commit_term };
         let is_trial = matches!(m.msg_type, MsgRequestPreVote | MsgRequestPreVoteResponse);
         let body = match m.msg_type {
+            MsgAppend if self.awaits_base(ReplicaId::from_raft(m.to)) => return None,
             MsgAppend => Body::Append {
                 previous: logged,
                 entries: m.entries.into_iter().map(WireEntry::new).collect(),
                 commit: m.commit,
-                floor: self.floor,
+                floor: self.floor_for(ReplicaId::from_raft(m.to)),
                 pace: self.pace,
             },
             MsgAppendResponse if m.reject => {

@@ -22,6 +22,7 @@ mod messages;
 mod reads;
 mod steering;
 mod transfers;
+mod witness;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -41,10 +42,10 @@ use crate::context::{Context, Job};
 use crate::lifecycle::Closed;
 use crate::log::Write;
 use crate::membership::{Membership, ReplicaId};
-use crate::store::{Record, Store};
+use crate::store::{Base, Record, Store};
 use crate::wire::{Body, Envelope, Mark};
 use crate::writer::Ticket;
-use crate::{Extent, Member, Status};
+use crate::{Extent, Health, Member, StandIn, Status};
 
 /// Appends on their way to one follower.
 const MAX_INFLIGHT_APPENDS: usize = 64;
@@ -61,6 +62,7 @@ pub(crate) struct Replica {
     pub life: Life,
     /// The nodes that should hold the group, the preferred leader first. Empty if not known.
     pub target: Vec<NodeId>,
+    pub stand_in: Option<StandIn>,
     pub membership: Membership,
     contacts: Vec<NodeId>,
     node: RawNode<Store>,
@@ -98,6 +100,8 @@ pub(crate) struct Replica {
     damage: Damage,
     /// Set when the replica learns that it has left the group.
     pub is_removed: bool,
+    /// Set when it is to give up its machine, and begin its log anew.
+    pub becomes_witness: Option<Base>,
 }
 
 /// A stretch in which a replica forgets nothing. Installing a checkpoint does not end it.
@@ -139,6 +143,7 @@ impl Replica {
             id: record.id,
             life,
             target,
+            stand_in: None,
             membership: Membership::default(),
             contacts: record.contacts,
             node,
@@ -165,6 +170,7 @@ impl Replica {
             counted_cache_bytes: 0,
             damage: Damage::new(health, machine_opened_at),
             is_removed: false,
+            becomes_witness: None,
         };
         replica.set_membership(record.membership, context);
         replica.start_waiting(context);
@@ -207,7 +213,8 @@ impl Replica {
     pub fn acquaintances(&self) -> impl Iterator<Item = NodeId> {
         let replicas = self.membership.members().chain(self.known_leader()).map(|id| id.node);
         let others = self.contacts.iter().chain(&self.target).copied();
-        replicas.chain(others).filter(|&node| node != self.id.node)
+        let witness = self.stand_in.map(|it| it.witness);
+        replicas.chain(others).chain(witness).filter(|&node| node != self.id.node)
     }
 
     /// Whether a checkpoint at `mark` would add nothing to this log.
@@ -227,11 +234,12 @@ impl Replica {
     }
 
     pub fn is_caught_up(&self) -> bool {
+        let is_placed = self.target.contains(&self.id.node);
         !self.life.on_probation
-            && self.health().applies()
+            && (self.health().applies() || self.health() == Health::Witness && !is_placed)
             && (self.known_leader().is_some() || self.leaderless_ticks <= HANDOVER_TICKS)
             && self.committed() - self.applied() <= CAUGHT_UP_ENTRIES
-            && (self.membership.has_full_vote(self.id) || !self.target.contains(&self.id.node))
+            && (self.membership.has_full_vote(self.id) || !is_placed)
     }
 
     /// Whether its leader has committed entries that it has yet to get.
@@ -244,15 +252,17 @@ impl Replica {
     }
 
     pub fn status(&self, context: &Context) -> Status {
+        let health = |id| match self.leader.as_ref().and_then(|leader| leader.follower(id)) {
+            Some(follower) => follower.health,
+            None if id == self.id => self.health(),
+            None => Health::Sound,
+        };
         let member = |id: ReplicaId| Member {
             node: id.node,
             // A vote is neither gained nor given up until the joint membership is left.
             voter: self.membership.has_full_vote(id) || self.membership.outgoing.contains(&id),
-            caught_up: self.is_member_caught_up(id, context),
-            is_damaged: match self.leader.as_ref().and_then(|leader| leader.follower(id)) {
-                Some(follower) => follower.health.is_damaged(),
-                None => id == self.id && self.health().is_damaged(),
-            },
+            caught_up: self.is_member_caught_up(id, context) && health(id) != Health::Witness,
+            is_damaged: health(id).needs_repair(),
         };
         Status {
             leader: self.known_leader().map(|id| id.node),
@@ -289,6 +299,7 @@ impl Replica {
             trusted: Position(trusted),
             trusted_if_deposed: Position(if_deposed),
             start: Position(raft.raft_log.first_index() - 1),
+            start_term: self.node.store().shape.start.term,
         }
     }
 
@@ -427,6 +438,7 @@ impl Replica {
             contacts: self.contacts.clone(),
             installing: None,
             has_followed: self.has_followed,
+            is_witness: self.health() == Health::Witness,
         }
     }
 

@@ -5,6 +5,7 @@
 //! that is written off loses its vote, so that the others can be unanimous without it; but a group
 //! that has two voters never has fewer. One that is merely out of reach keeps it, or two voters
 //! would be left to face the next partition. A leader never removes itself: it hands over first.
+//! A [witness](super::witness) has a vote only while no full replica can have it.
 //!
 //! The lead goes to the target's first node, but away from any that is draining, damaged, on a slow
 //! disk, or shorter of space than another. It does not go back to one that limps. The meta group's lead
@@ -153,21 +154,28 @@ impl Replica {
             let follower = leader.follower(*id);
             follower.is_none_or(|it| it.dead_ticks < DEMOTION_TICKS || !it.is_written_off(context))
         };
+        let witness = now.members().find(|id| self.stands_in(*id) && is_caught_up(id));
+        let is_relieved = |id: ReplicaId| {
+            witness.and(self.stand_in).is_some_and(|it| it.absent == id.node)
+                && leader.follower(id).is_some_and(|it| it.dead_ticks > 0)
+        };
         let (mut voters, mut spares): (Vec<_>, Vec<_>) = (now.voters.iter().copied())
             .filter(keeps_vote)
-            .partition(|&id| id == self.id || self.is_wanted(id.node));
+            .partition(|&id| id == self.id || self.is_wanted(id.node) && !is_relieved(id));
+        spares.extend(witness.filter(|id| !now.is_voter(*id)));
         let is_sound =
             |id: ReplicaId| leader.follower(id).is_some_and(|it| !it.health.is_damaged());
         let is_ready =
             |id: &&ReplicaId| self.is_wanted(id.node) && is_caught_up(id) && is_sound(**id);
         voters.extend(now.learners.iter().filter(is_ready));
         let missing = self.target.len().max(2).saturating_sub(voters.len());
-        spares.sort_by_key(|id| !is_caught_up(id));
+        spares.sort_by_key(|&id| (!is_caught_up(&id), leader.is_witness(id), !self.stands_in(id)));
         voters.extend(spares.into_iter().take(missing));
         let is_same = voters.len() == now.voters.len() && voters.iter().all(|&id| now.is_voter(id));
         // A change must not leave the group in the hands of replicas that cannot carry it.
         let sound = voters.iter().filter(|id| is_caught_up(id)).count();
-        if is_same || voters.len() < 2 || 2 * sound <= voters.len() {
+        let full = voters.iter().filter(|id| is_caught_up(id) && !leader.is_witness(**id)).count();
+        if is_same || full < 2 || 2 * sound <= voters.len() {
             return None;
         }
         let learners = now.learners.iter().copied().filter(|id| !voters.contains(id)).collect();
@@ -177,13 +185,14 @@ impl Replica {
     fn change_of_learners(&self, context: &Context) -> Option<Membership> {
         let now = &self.membership;
         let mut learners = now.learners.clone();
-        learners.retain(|id| self.is_wanted(id.node));
+        learners.retain(|id| self.is_wanted(id.node) || self.stands_in(*id));
         let is_missing = |node: &&NodeId| {
             context.links.is_alive(**node) && now.members().all(|id| id.node != **node)
         };
         let room = MAX_MEMBERS.saturating_sub(now.voters.len() + learners.len());
         let generation = now.generation + 1;
-        let missing = self.target.iter().filter(is_missing).take(room);
+        let witness = self.stand_in.map(|it| it.witness).filter(|node| !self.is_wanted(*node));
+        let missing = self.target.iter().chain(&witness).filter(is_missing).take(room);
         learners.extend(missing.map(|&node| ReplicaId { node, generation }));
         (learners != now.learners).then(|| Membership { learners, ..now.clone() })
     }

@@ -24,8 +24,12 @@ pub(super) enum Transfer {
 impl Replica {
     pub(super) fn begin_transfers(&mut self, context: &mut Context) {
         let (start, term) = (self.node.store().shape.start.position, self.term());
+        self.start_witnesses(context);
+        let followers = self.leader.iter().flat_map(|leader| &leader.followers);
+        let witnesses =
+            Vec::from_iter(followers.filter(|it| self.needs_no_machine(it)).map(|it| it.id));
         let Some(leader) = &mut self.leader else { return };
-        for follower in &mut leader.followers {
+        for follower in leader.followers.iter_mut().filter(|it| !witnesses.contains(&it.id)) {
             let is_beyond_log = || {
                 let progress = self.node.raft.prs().get(follower.id.to_raft());
                 progress.is_some_and(|progress| progress.next_idx <= start)

@@ -28,6 +28,7 @@ use crate::pick;
 use crate::roaming::Service;
 use crate::toy::Histories;
 use crate::world::{Scenario, address};
+use crate::zones::zone_of;
 
 #[derive(Clone)]
 pub struct Nodes {
@@ -44,6 +45,7 @@ struct Shared {
     is_founding_begun: bool,
     keeps_default_settings: bool,
     refuses_some_changes: bool,
+    has_zones: bool,
     last_number: u64,
     /// The newest acknowledged write of each region.
     acknowledged: Vec<WriteAt>,
@@ -88,10 +90,11 @@ impl Nodes {
             Database::new(disk.clone(), self.histories.clone(), self.corrections.clone());
         database.refuses_some_changes = self.shared.lock().refuses_some_changes;
         let database = Arc::new(database);
+        let zone = self.shared.lock().has_zones.then(|| zone_of(node).to_string());
         let joined = Cluster::join(Config {
             is_copy: false,
             net: net.clone(),
-            zone: String::new(),
+            zone: zone.unwrap_or_default(),
             seeds: (0..count).filter(|&other| other != node).map(address).collect(),
             log: Arc::new(disk.log.clone()),
             tenant: database.clone(),
@@ -158,6 +161,10 @@ impl Scenario for Nodes {
 
     fn keep_default_settings(&mut self) {
         self.shared.lock().keeps_default_settings = true;
+    }
+
+    fn use_witnesses(&mut self) {
+        self.shared.lock().has_zones = true;
     }
 
     fn probe(&self, node: usize, service: Service) -> impl Future<Output = bool> + Send + use<> {
