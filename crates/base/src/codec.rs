@@ -2,8 +2,8 @@
 //!
 //! Payloads are postcard, which stores no names. A sealed value is decoded with its own version in
 //! force, so one type reads every version: a field that came later is marked with [`since_4`] or
-//! the like, and takes no bytes in older data. What has no seal of its own has no version, and
-//! cannot gain fields.
+//! the like, and takes no bytes in older data. A message between nodes is `version (1) | payload`,
+//! and is read in the same way. What is neither has no version, and cannot gain fields.
 
 use std::cell::Cell;
 
@@ -11,16 +11,17 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{Code, Result};
+use crate::{Code, Result, release};
 
-/// The version of the stored format that is written. Every earlier one is read too.
+/// The newest version of the stored format and of the protocol. Every earlier format is read too.
+/// What is written has the version that is [in force](release::in_force).
 pub const FORMAT_VERSION: u8 = 4;
 /// What sealing adds to a payload.
 pub const TRAILER_BYTES: usize = 5;
 
 thread_local! {
-    /// The version of what this thread is decoding. Serde has no other way to tell a field.
-    static DECODING: Cell<u8> = const { Cell::new(FORMAT_VERSION) };
+    /// The version of what this thread is encoding or decoding. Serde has no other way to tell a field.
+    static AT_HAND: Cell<u8> = const { Cell::new(FORMAT_VERSION) };
 }
 
 /// Decodes a field that format 1 lacks, and gives its default there. The `default` is for JSON:
@@ -54,15 +55,15 @@ where
     since(4, deserializer)
 }
 
-fn since<'de, D, T>(version: u8, deserializer: D) -> Result<T, D::Error>
+pub(crate) fn since<'de, D, T>(version: u8, deserializer: D) -> Result<T, D::Error>
 where
     D: Deserializer<'de>,
     T: Deserialize<'de> + Default,
 {
-    if DECODING.get() < version { Ok(T::default()) } else { T::deserialize(deserializer) }
+    if AT_HAND.get() < version { Ok(T::default()) } else { T::deserialize(deserializer) }
 }
 
-/// The contents of a sealed value whose checksum is right.
+/// The contents of a message, or of a sealed value whose checksum is right.
 #[derive(Clone, Copy)]
 pub struct Payload<'a> {
     pub bytes: &'a [u8],
@@ -76,17 +77,42 @@ impl<'a> Payload<'a> {
         Ok(Self { bytes, version: Seal::of(bytes).check(trailer)? })
     }
 
+    /// Opens a [`message`] from a node of this cluster, whose version is thereby in force here too.
+    pub fn from_peer(message: &'a [u8]) -> Result<Self> {
+        Self::from_stranger(message).inspect(|payload| release::adopt(payload.version))
+    }
+
+    /// Opens a [`message`] from somebody who may belong to another cluster.
+    pub fn from_stranger(message: &'a [u8]) -> Result<Self> {
+        match message.split_first() {
+            Some((&version @ 1..=FORMAT_VERSION, bytes)) => Ok(Self { bytes, version }),
+            _ => Err(Code::PROTOCOL_VIOLATION.error("a message has an unknown version")),
+        }
+    }
+
     /// Decodes a value from the front, and returns what follows it.
     pub fn split<T: DeserializeOwned>(self) -> Result<(T, &'a [u8])> {
-        struct Restore(u8);
-        impl Drop for Restore {
-            fn drop(&mut self) {
-                DECODING.set(self.0);
-            }
-        }
-        let _outer = Restore(DECODING.replace(self.version));
-        split(self.bytes)
+        in_version(self.version, || split(self.bytes))
     }
+
+    pub fn decode<T: DeserializeOwned>(self) -> Result<T> {
+        self.split().map(|(value, _)| value)
+    }
+}
+
+pub(crate) fn version_at_hand() -> u8 {
+    AT_HAND.get()
+}
+
+fn in_version<T>(version: u8, work: impl FnOnce() -> T) -> T {
+    struct Restore(u8);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            AT_HAND.set(self.0);
+        }
+    }
+    let _outer = Restore(AT_HAND.replace(version));
+    work()
 }
 
 /// The checksum of a payload, which may come in pieces.
@@ -111,7 +137,7 @@ impl Seal {
 
     /// What follows the payload.
     pub fn trailer(self) -> [u8; TRAILER_BYTES] {
-        self.trailer_in(FORMAT_VERSION)
+        self.trailer_in(release::in_force())
     }
 
     fn trailer_in(mut self, version: u8) -> [u8; TRAILER_BYTES] {
@@ -133,7 +159,7 @@ impl Seal {
     }
 }
 
-/// Closes a payload with its version and checksum.
+/// Closes a payload that is the same in every version.
 pub fn seal(mut payload: Vec<u8>) -> Bytes {
     payload.extend(Seal::of(&payload).trailer());
     payload.into()
@@ -172,12 +198,27 @@ pub fn split<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8])> {
 
 /// Encodes and seals a value.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    seal(to_vec(value))
+    encode_with(value, |_| {})
+}
+
+/// Seals a value together with the bytes that `append` adds after it.
+pub fn encode_with<T: Serialize + ?Sized>(value: &T, append: impl FnOnce(&mut Vec<u8>)) -> Bytes {
+    let version = release::in_force();
+    let mut payload = in_version(version, || to_vec(value));
+    append(&mut payload);
+    payload.extend(Seal::of(&payload).trailer_in(version));
+    payload.into()
+}
+
+/// Encodes a value for another node. The connection adds the checksum.
+pub fn message<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    let version = release::in_force();
+    in_version(version, || to_vec(&(version, value)))
 }
 
 /// Checks and decodes what [`encode`] made.
 pub fn decode<T: DeserializeOwned>(sealed: &[u8]) -> Result<T> {
-    Payload::of(sealed)?.split().map(|(value, _)| value)
+    Payload::of(sealed)?.decode()
 }
 
 #[cfg(test)]
@@ -208,6 +249,16 @@ mod tests {
             let refusal = unseal(&sealed_in(version, &7)).unwrap_err().message;
             assert!(refusal.contains(&format!("format version {version},")));
         }
+    }
+
+    #[test]
+    fn an_added_field_is_left_out_of_an_earlier_version() {
+        #[derive(Debug, PartialEq, Serialize, Deserialize)]
+        struct Grown(u8, #[serde(with = "release::Added::<4>")] u8, u8);
+        assert_eq!(in_version(4, || to_vec(&Grown(1, 2, 3))), [1, 2, 3]);
+        let bytes = &in_version(3, || to_vec(&Grown(1, 2, 3)));
+        assert_eq!(bytes, &[1, 3]);
+        assert_eq!(Payload { bytes, version: 3 }.decode(), Ok(Grown(1, 0, 3)));
     }
 
     #[test]

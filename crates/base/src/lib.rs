@@ -11,6 +11,7 @@ pub mod ids;
 pub mod intents;
 pub mod machine;
 pub mod parcel;
+pub mod release;
 pub mod rows;
 pub mod shelf;
 pub mod stop;

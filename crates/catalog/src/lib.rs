@@ -336,7 +336,7 @@ impl Relation {
             source_widths: BTreeMap::new(),
             standing: Standing::Current,
             truncations: 0,
-            reviewed_in: tidemark_base::codec::FORMAT_VERSION,
+            reviewed_in: tidemark_base::release::in_force(),
             expires_with: BTreeSet::new(),
             was_swept_by_key: false,
             adds_up: false,

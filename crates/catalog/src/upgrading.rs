@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::codec::FORMAT_VERSION;
+use tidemark_base::release;
 use tidemark_base::{CohortId, Error, RelationId};
 
 use crate::{Catalog, Cohort, ColumnType, Expired, Relation};
@@ -96,8 +96,9 @@ impl Relation {
 impl Catalog {
     /// The views that an earlier release defined, and no planner of this one has looked at.
     pub fn unreviewed(&self) -> impl Iterator<Item = &Arc<Relation>> {
-        let old =
-            self.defined().filter(|it| it.is_materialized() && it.awaits_review(FORMAT_VERSION));
+        let old = self
+            .defined()
+            .filter(|it| it.is_materialized() && it.awaits_review(release::in_force()));
         old.filter(|it| !self.is_pending(it.id))
     }
 

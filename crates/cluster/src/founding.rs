@@ -16,6 +16,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tidemark_base::codec::FORMAT_VERSION;
 use tidemark_base::{ClusterId, Code, Error, Result, SLOTS, env};
 use tidemark_meta::{NodeRecord, Topology};
 use tidemark_net::Net;
@@ -64,6 +65,9 @@ struct Reserved {
     /// Its seeds, then the nodes that have it as theirs.
     acquaintances: Vec<String>,
     past: Past,
+    /// The latest version that its release knows.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    newest_format: u8,
 }
 
 /// What a node's log is from, if it has lost only its identity.
@@ -192,7 +196,12 @@ impl Lobby {
         state.reserved = Some((founder, Instant::now()));
         state.waiting.retain(|_, at| at.elapsed() < WAITING_FOR);
         let acquaintances = self.seeds.iter().chain(state.waiting.keys()).cloned().collect();
-        Ok(Reserved { node: self.me.clone(), acquaintances, past: self.past })
+        Ok(Reserved {
+            node: self.me.clone(),
+            acquaintances,
+            past: self.past,
+            newest_format: FORMAT_VERSION,
+        })
     }
 
     async fn enlist(self: Arc<Self>, Enlist { founder, welcome }: Enlist) -> Result<()> {
@@ -223,7 +232,10 @@ impl Lobby {
         if !request.is_private {
             sleep_until(self.opened + LISTENING_FOR).await;
         }
-        let (nodes, logged): (Vec<_>, Vec<_>) = self.reserve_all().await?.into_iter().unzip();
+        let reserved = self.reserve_all().await?;
+        let format = reserved.iter().map(|it| it.newest_format).fold(FORMAT_VERSION, u8::min);
+        let (nodes, logged): (Vec<_>, Vec<_>) =
+            reserved.into_iter().map(|it| (it.node, it.past)).unzip();
         if let Some(wanted) = request.nodes.filter(|wanted| nodes.len() < *wanted) {
             let message = format!("only {} of {wanted} nodes are running", nodes.len());
             return Err(Code::NOT_READY.error(message));
@@ -239,7 +251,9 @@ impl Lobby {
         let groups = (nodes.len() as u32 * GROUPS_PER_NODE).max(MIN_DEFAULT_GROUPS);
         let regions = request.regions.unwrap_or(groups);
         let partitions = request.partitions.unwrap_or(groups.min(MAX_DEFAULT_PARTITIONS));
-        let topology = Arc::new(Topology::found(nodes, regions, partitions));
+        let mut topology = Topology::found(nodes, regions, partitions);
+        topology.format = format;
+        let topology = Arc::new(topology);
         let welcome = Welcome { cluster, topology: topology.clone() };
         let enlist = || Enlist { founder: self.me.address.clone(), welcome: welcome.clone() };
         let calls: Vec<_> = topology
@@ -252,7 +266,7 @@ impl Lobby {
     }
 
     /// Reserves this node's seeds, in order, then itself and whoever any of them knows.
-    async fn reserve_all(&self) -> Result<Vec<(NodeRecord, Past)>> {
+    async fn reserve_all(&self) -> Result<Vec<Reserved>> {
         let mut next: Vec<_> = self.seeds.iter().chain([&self.me.address]).cloned().collect();
         let (mut asked, mut nodes) = (BTreeSet::new(), Vec::new());
         while !next.is_empty() {
@@ -261,10 +275,10 @@ impl Lobby {
             let calls = next.iter().map(|address| self.net.call_address(address, reserve()));
             let answers = try_join_all(calls).await?;
             next.clear();
-            for Reserved { node, acquaintances, past } in answers {
-                next.extend(acquaintances);
-                if nodes.iter().all(|(known, _)| *known != node) {
-                    nodes.push((node, past));
+            for mut answer in answers {
+                next.append(&mut answer.acquaintances);
+                if nodes.iter().all(|known: &Reserved| known.node != answer.node) {
+                    nodes.push(answer);
                 }
             }
         }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use tidemark_base::{NodeId, env};
 use tidemark_meta::{Command, MetaState, Recover, Setting, Topology, placement};
 
-use crate::Cluster;
 use crate::roster::Roster;
+use crate::{Cluster, Upgrade};
 
 /// Long enough for the reports to show the effect of the last change.
 const HEAL_EVERY: Duration = Duration::from_secs(1);
@@ -43,6 +43,15 @@ impl Cluster {
         };
         if let Some(node) = self.as_leader(returned).ok()? {
             return Some(Command::Recover(Recover::Returned(node)));
+        }
+        let finish = |state: &MetaState, roster: &mut Roster| {
+            let Upgrade { format, .. } =
+                Upgrade::of(state, roster).filter(|it| it.wait.is_zero())?;
+            tracing::info!(format, "finishing the upgrade");
+            Some(Command::FinishUpgrade { version: state.topology.version, format })
+        };
+        if let Some(command) = self.as_leader(finish).ok()? {
+            return Some(command);
         }
         let look = |state: &MetaState, roster: &mut Roster| {
             let (topology, patience) = (&state.topology, state.settings.get(Setting::ReplaceAfter));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Attempt, Epoch, GroupId, NodeId, Result, Timestamp};
+use tidemark_base::{Attempt, Epoch, GroupId, NodeId, Result, Timestamp, codec, release};
 use tidemark_meta::{NodeRecord, Setting, Settings, Topology};
 use tidemark_replication::Member;
 use tokio::sync::watch;
@@ -118,6 +118,9 @@ pub(crate) struct Report {
     pub wall_clock: Timestamp,
     /// The oldest epoch that a read on this node still needs.
     pub oldest_held: Option<Epoch>,
+    /// The latest version that its release knows.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub newest_format: u8,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -256,7 +259,13 @@ impl Cluster {
             leader: status.leader,
             members: status.members,
         });
-        Overview { coordinator: None, nodes, groups: groups.collect(), trouble: None }
+        Overview {
+            coordinator: None,
+            nodes,
+            groups: groups.collect(),
+            trouble: None,
+            upgrade: None,
+        }
     }
 
     /// Waits until a new meta leader has heard from every node that it does not count as down.
@@ -354,6 +363,7 @@ impl Cluster {
             memory_bytes: self.replicas.tenant.memory_bytes(),
             wall_clock: Timestamp::now(),
             oldest_held: self.lookups.oldest_held(),
+            newest_format: codec::FORMAT_VERSION,
         };
         let search = Search { patience, is_stubborn: true, trace: None };
         let asked = Instant::now();
@@ -382,6 +392,7 @@ impl Cluster {
         self.known.send_if_modified(|known| {
             let is_newer = topology.version > known.topology.version;
             if is_newer {
+                release::adopt(topology.format);
                 introduce_peers(&self.net, topology);
                 if known.topology.nodes.keys().any(|node| !topology.nodes.contains_key(node)) {
                     known.removal_at = Some(Instant::now());

@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout};
 use crate::heartbeat::{Horizon, News, REPORT_EVERY, Report};
 use crate::lookup::Need;
 use crate::roster::Roster;
-use crate::{Cluster, Outlook, Overview};
+use crate::{Cluster, Outlook, Overview, Upgrade};
 
 /// An open read keeps its epoch readable for at most this long.
 pub const LONGEST_HOLD: Duration = Duration::from_secs(600);
@@ -219,6 +219,7 @@ impl Cluster {
             nodes: roster.nodes(&state.topology),
             groups: if with_groups { roster.groups(&state.topology) } else { Vec::new() },
             trouble: self.leader.trouble().map(|(error, _)| error),
+            upgrade: Upgrade::of(state, roster),
         })
     }
 

@@ -25,13 +25,14 @@ mod roster;
 mod rounds;
 mod routing;
 mod slow;
+mod upgrade;
 mod witnesses;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_base::{Budget, GroupId, NodeId, Result, Shelf};
+use tidemark_base::{Budget, GroupId, NodeId, Result, Shelf, release};
 use tidemark_meta::NodeRecord;
 use tidemark_net::Net;
 use tidemark_replication::{Host, Log};
@@ -50,6 +51,7 @@ pub use replicas::Tenant;
 pub use roster::{GroupOverview, NodeOverview, NodeState, Outlook, Overview};
 pub use routing::Unanswered;
 pub use slow::{Slow, Step, Subject, Trace};
+pub use upgrade::Upgrade;
 
 use crate::joining::Identity;
 use crate::replicas::Replicas;
@@ -118,12 +120,14 @@ impl Cluster {
     /// Waits until this node is part of a founded cluster, and starts its replicas and services.
     pub async fn join(config: Config) -> Result<Arc<Self>> {
         let record = NodeRecord::new(config.net.address(), &config.zone);
+        upgrade::adopt_stored(&config.identity, &*config.log);
         folder::serve_pedigree(&config.net, &config.log, config.identity.clone(), config.is_copy);
         let admission = joining::admission(&config, record).await?;
         let (identity, topology) = (admission.identity, admission.topology);
         let Config { net, mut seeds, log, tenant, identity: shelf, meta, .. } = config;
         founding::refuse_founding(&net);
         folder::check_cluster(&*log, identity.cluster)?;
+        release::adopt(topology.format);
         // Whoever founds a cluster on copies has accepted them.
         if config.is_copy && admission.founding.is_none() {
             seeds.extend(folder::await_originals(&net, &*log, identity, &topology, &seeds).await);
@@ -133,7 +137,7 @@ impl Cluster {
         net.set_identity(identity.cluster, identity.node);
         joining::introduce_peers(&net, &topology);
         // Older releases refuse a folder by its identity, so that is the first thing written in
-        // this release's format. A founder has none until its groups exist.
+        // the cluster's format. A founder has none until its groups exist.
         let is_founder = admission.founding.is_some();
         if !is_founder {
             joining::save(shelf.clone(), identity, topology.clone()).await?;

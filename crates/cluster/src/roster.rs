@@ -11,9 +11,9 @@ use tidemark_meta::{NodeRecord, Tenure, Topology};
 use tidemark_replication::Member;
 use tokio::time::Instant;
 
-use crate::LONGEST_HOLD;
 use crate::clocks::Clocks;
 use crate::heartbeat::{Horizon, Led, Report};
+use crate::{LONGEST_HOLD, Upgrade};
 
 /// A node that has not reported for this long is down.
 const DOWN_AFTER: Duration = Duration::from_millis(1500);
@@ -55,6 +55,8 @@ pub struct Overview {
     pub groups: Vec<GroupOverview>,
     /// Why the last attempt at an epoch failed, if it did.
     pub trouble: Option<tidemark_base::Error>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub upgrade: Option<Upgrade>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -123,6 +125,8 @@ pub(crate) struct Roster {
     agreed: Option<(Timestamp, Instant)>,
     /// The nodes that are down and the horizon, as last worked out.
     pub digest: Option<(Instant, BTreeSet<NodeId>, Option<Horizon>)>,
+    /// Since when every node has had a release that is later than the cluster's format.
+    pub upgraded_since: Option<Instant>,
 }
 
 impl Roster {
@@ -142,6 +146,7 @@ impl Roster {
             slow_disks: BTreeSet::new(),
             agreed,
             digest,
+            upgraded_since: None,
         }
     }
 
@@ -193,6 +198,11 @@ impl Roster {
 
     pub fn is_down(&self, node: NodeId) -> bool {
         self.silence(node) >= self.down_after || self.absent.contains(&node)
+    }
+
+    /// The latest version that a node knows, unless it is down.
+    pub fn newest_format(&self, node: NodeId) -> Option<u8> {
+        Some(self.reports.get(&node).filter(|_| !self.is_down(node))?.1.newest_format)
     }
 
     /// The nodes that have not reported yet, and may well be up.

@@ -15,7 +15,6 @@ use tidemark_base::{Code, Error, Result, codec};
 
 use crate::{ExchangeId, Pool};
 
-const VERSION: u8 = 1;
 /// What a block costs beside its payload, so that empty ones are bounded too.
 pub const BLOCK_OVERHEAD_BYTES: u64 = 128;
 /// The most blocks that a channel has announced and not acknowledged.
@@ -126,7 +125,7 @@ pub struct Incarnation(pub u64);
 
 /// Encodes messages, of which only the last may be a block. The payload is not copied.
 pub fn encode(incarnation: Incarnation, messages: &[Message]) -> Vec<Bytes> {
-    let mut envelope = codec::to_vec(&(VERSION, incarnation, messages));
+    let mut envelope = codec::message(&(incarnation, messages));
     envelope.extend((envelope.len() as u32).to_le_bytes());
     let payload = messages.last().and_then(Message::block).map(|block| block.payload.clone());
     payload.into_iter().chain([envelope.into()]).collect()
@@ -138,10 +137,8 @@ pub fn decode(packet: &Bytes) -> Result<(Incarnation, Vec<Message>)> {
     let (rest, length) = packet.split_last_chunk().ok_or_else(malformed)?;
     let start =
         rest.len().checked_sub(u32::from_le_bytes(*length) as usize).ok_or_else(malformed)?;
-    let (incarnation, mut messages): (_, Vec<Message>) = match rest[start..].split_first() {
-        Some((&VERSION, envelope)) => codec::from_slice(envelope)?,
-        _ => return Err(violation("a packet is of an unknown version")),
-    };
+    let (incarnation, mut messages): (_, Vec<Message>) =
+        codec::Payload::from_peer(&rest[start..])?.decode()?;
     let (last, others) = messages.split_last_mut().ok_or_else(malformed)?;
     if others.iter().any(|message| message.block().is_some()) {
         return Err(malformed());

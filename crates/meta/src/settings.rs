@@ -23,16 +23,19 @@ pub enum Setting {
     ViewTimeLimit,
     /// How long writes must have been few before rows other than bulk loads go to their homes.
     CompactionDelay,
+    /// How long every node must have run a new release before there is no way back.
+    FinishUpgradeAfter,
 }
 
 impl Setting {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::EpochInterval,
         Self::EpochHistory,
         Self::WriteIdRetention,
         Self::ReplaceAfter,
         Self::ViewTimeLimit,
         Self::CompactionDelay,
+        Self::FinishUpgradeAfter,
     ];
 
     pub fn name(self) -> &'static str {
@@ -43,6 +46,7 @@ impl Setting {
             Self::ReplaceAfter => "replace_after",
             Self::ViewTimeLimit => "view_time_limit",
             Self::CompactionDelay => "compaction_delay",
+            Self::FinishUpgradeAfter => "finish_upgrade_after",
         }
     }
 
@@ -53,7 +57,7 @@ impl Setting {
     pub fn default_value(self) -> Duration {
         match self {
             Self::EpochInterval => AUTOMATIC,
-            Self::EpochHistory | Self::ReplaceAfter => 60 * SECOND,
+            Self::EpochHistory | Self::ReplaceAfter | Self::FinishUpgradeAfter => 60 * SECOND,
             Self::WriteIdRetention => 3600 * SECOND,
             Self::ViewTimeLimit => 10 * SECOND,
             Self::CompactionDelay => 300 * SECOND,
@@ -71,7 +75,7 @@ impl Setting {
             Self::EpochHistory | Self::ReplaceAfter => SECOND..=DAY,
             Self::WriteIdRetention => SECOND..=366 * DAY,
             Self::ViewTimeLimit => MILLISECOND..=DAY,
-            Self::CompactionDelay => SECOND..=366 * DAY,
+            Self::CompactionDelay | Self::FinishUpgradeAfter => SECOND..=366 * DAY,
         }
     }
 

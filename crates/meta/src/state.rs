@@ -68,6 +68,11 @@ pub enum Command {
     Keep(NodeId, Option<Epoch>),
     /// An operator's word that the current epoch's `now()` is right.
     AcceptClock,
+    /// Every node in the topology of `version` has a release that knows this format.
+    FinishUpgrade {
+        version: u64,
+        format: u8,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -207,7 +212,10 @@ impl MetaState {
                 topology.placement.extend(groups);
                 forget.into_iter().for_each(|node| topology.forget(node));
             }
-            Command::Place { .. } => {}
+            Command::FinishUpgrade { version, format } if version == self.topology.version => {
+                self.reshape().format = format;
+            }
+            Command::Place { .. } | Command::FinishUpgrade { .. } => {}
             Command::Set(setting, value) => self.settings.set(setting, value)?,
             Command::Alter { request, change } => {
                 return self.alter_once(request, change);

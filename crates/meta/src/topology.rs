@@ -18,6 +18,9 @@ pub struct Topology {
     /// The first node of each list should lead. A group's leader moves its members there.
     pub placement: BTreeMap<GroupId, Vec<NodeId>>,
     last_node: NodeId,
+    /// The [version](tidemark_base::release) that every node has, and is to write.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub format: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,12 +8,13 @@
 use std::io::IoSlice;
 
 use bytes::{Buf, BufMut, Bytes};
+use tidemark_base::codec::FORMAT_VERSION;
+use tidemark_base::release::{self, OLDEST_WRITTEN};
 use tidemark_base::{Code, Error, Result};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::Service;
 
-const PROTOCOL_VERSION: u8 = 4;
 pub const HEADER_BYTES: usize = 24;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,7 +76,7 @@ impl Frame {
         let mut header = [0; HEADER_BYTES];
         let (fields, own_checksum) = header.split_at_mut(HEADER_BYTES - 4);
         let mut out = &mut *fields;
-        out.put_u8(PROTOCOL_VERSION);
+        out.put_u8(release::in_force());
         out.put_u8(self.kind as u8);
         out.put_u16_le(self.service.0);
         out.put_u32_le(self.payload_bytes() as u32);
@@ -93,9 +94,9 @@ impl Header {
             return Err(violation("a frame's header does not match its checksum"));
         }
         let version = fields.get_u8();
-        if version != PROTOCOL_VERSION {
+        if !(OLDEST_WRITTEN..=FORMAT_VERSION).contains(&version) {
             return Err(Code::NOT_SUPPORTED.error(format!(
-                "the peer speaks protocol version {version}, and this release speaks version {PROTOCOL_VERSION}"
+                "the peer speaks protocol version {version}, and this release speaks version {FORMAT_VERSION}"
             )));
         }
         let kind = KINDS.get(usize::from(fields.get_u8()));

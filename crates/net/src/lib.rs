@@ -31,6 +31,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tidemark_base::codec::Payload;
 use tidemark_base::{ClusterId, NodeId, Result, codec};
 use tokio::runtime::Handle;
 
@@ -62,6 +63,10 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     const SERVICE: Service;
     const LANE: Lane;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+fn read<T: DeserializeOwned>(message: &[u8], is_peer: bool) -> Result<T> {
+    if is_peer { Payload::from_peer(message) } else { Payload::from_stranger(message) }?.decode()
 }
 
 /// A node's place on the network. It shuts down when its last clone is dropped.
@@ -202,10 +207,12 @@ impl Net {
         request: R,
         pace: Pace,
     ) -> Result<R::Reply> {
-        let payload = codec::to_vec(&request).into();
+        let payload = codec::message(&request).into();
         drop(request);
+        // A node's seeds may be of any cluster. A command talks to only one.
+        let is_peer = matches!(to, Target::Node(_)) || self.address().is_empty();
         let reply = self.router().link(to, R::LANE)?.call(R::SERVICE, payload, pace).await?;
-        codec::from_slice(&reply)
+        read(&reply, is_peer)
     }
 
     /// Sets the handler of a call, which runs in a task of its own. A caller without an identity
@@ -216,8 +223,8 @@ impl Net {
         F: Future<Output = Result<R::Reply>> + Send + 'static,
     {
         let erased = move |from, request: Bytes| {
-            let reply = codec::from_slice(&request).map(|request| handler(from, request));
-            async move { Ok(codec::to_vec(&reply?.await?).into()) }.boxed()
+            let reply = read(&request, from != NodeId(0)).map(|request| handler(from, request));
+            async move { Ok(codec::message(&reply?.await?).into()) }.boxed()
         };
         self.router().set_call_handler(R::SERVICE, std::any::type_name::<R>(), Arc::new(erased));
     }

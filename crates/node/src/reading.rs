@@ -141,7 +141,8 @@ impl Dataflow {
     ) -> Result<(Reading, Vec<Parcel>)> {
         let mut shares = Vec::new();
         for bytes in ranges {
-            let ranges: Vec<(RegionId, Vec<SavedWrite>)> = codec::from_slice(&bytes)?;
+            let ranges: Vec<(RegionId, Vec<SavedWrite>)> =
+                codec::Payload::from_peer(&bytes)?.decode()?;
             let share = |(region, writes)| Share { region, writes };
             shares.extend(ranges.into_iter().map(share));
         }
@@ -190,7 +191,7 @@ fn uncombined(shares: &mut [Share]) -> Option<Vec<Parcel>> {
     let written = shares.iter_mut().filter(|share| !share.writes.is_empty());
     let ranges: Vec<_> =
         written.map(|share| (share.region, std::mem::take(&mut share.writes))).collect();
-    let parcel = || Parcel { partition: Parcel::UNCOMBINED, bytes: codec::to_vec(&ranges).into() };
+    let parcel = || Parcel { partition: Parcel::UNCOMBINED, bytes: codec::message(&ranges).into() };
     Some((!ranges.is_empty()).then(parcel).into_iter().collect())
 }
 

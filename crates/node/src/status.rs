@@ -7,7 +7,9 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Epoch, GroupId, NodeId, Result};
 use tidemark_catalog::Catalog;
-use tidemark_cluster::{GroupOverview, NodeOverview, NodeState, Overview, REMOVED, requests};
+use tidemark_cluster::{
+    GroupOverview, NodeOverview, NodeState, Overview, REMOVED, Upgrade, requests,
+};
 use tidemark_meta::{EpochRecord, Skew, Topology};
 use tidemark_net::Net;
 use tidemark_replication::Health;
@@ -40,6 +42,12 @@ pub struct Status {
     /// Whose rows do not expire for now, and why, a sentence each.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub holds: Vec<String>,
+    /// The version of the stored format and the protocol that the node writes.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub format: u8,
+    /// What a rolling upgrade waits for.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub upgrade: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -113,6 +121,8 @@ impl Node {
             views,
             nodes: overview.nodes.iter().map(|node| describe(node, &overview.groups)).collect(),
             problems,
+            format: tidemark_base::release::in_force(),
+            upgrade: overview.upgrade.as_ref().map(describe_upgrade),
             holds: current
                 .iter()
                 .flat_map(|it| {
@@ -147,6 +157,16 @@ impl Node {
         self.net.serve_with(self, |node, _, _: IsShortOfSpace| async move {
             Ok(node.cluster()?.host().is_short_of_space())
         });
+    }
+}
+
+fn describe_upgrade(Upgrade { format, awaited, wait }: &Upgrade) -> String {
+    match awaited.first() {
+        Some(first) => format!(
+            "to format {format}; nodes that are down or have the earlier release: {}, first node {first}",
+            awaited.len()
+        ),
+        None => format!("to format {format}; nodes can go back for another {} s", wait.as_secs()),
     }
 }
 
@@ -241,7 +261,13 @@ mod tests {
             let members = (1..).zip(damaged).map(member).collect();
             let groups =
                 vec![GroupOverview { group: GroupId::Meta, leader: Some(NodeId(1)), members }];
-            let overview = Overview { coordinator: None, nodes: Vec::new(), groups, trouble: None };
+            let overview = Overview {
+                coordinator: None,
+                nodes: Vec::new(),
+                groups,
+                trouble: None,
+                upgrade: None,
+            };
             problems(&overview, topology, &EpochRecord::default())
         };
         let (short, damaged) =

@@ -20,7 +20,6 @@ pub(crate) const FRAMES: Service = Service(100);
 pub(crate) const OFFERS: Service = Service(101);
 pub(crate) const CHUNKS: Service = Service(102);
 
-const VERSION: u8 = 1;
 /// No position or term comes near this, so sums of them cannot overflow.
 const MAX_NUMBER: u64 = 1 << 62;
 
@@ -210,19 +209,15 @@ impl Envelope {
 }
 
 pub(crate) fn encode(header: &Header, envelopes: &[Envelope]) -> Vec<Bytes> {
-    let head = Bytes::from(codec::to_vec(&(VERSION, header, envelopes)));
+    let head = Bytes::from(codec::message(&(header, envelopes)));
     let payloads = envelopes.iter().flat_map(Envelope::entries).map(|entry| entry.payload.clone());
     [head].into_iter().chain(payloads.filter(|payload| !payload.is_empty())).collect()
 }
 
 pub(crate) fn decode(sender: NodeId, frame: &Bytes) -> Result<(Header, Vec<Envelope>)> {
     let malformed = || Code::PROTOCOL_VIOLATION.error("a replication frame is malformed");
-    let (&version, rest) = frame.split_first().ok_or_else(malformed)?;
-    if version != VERSION {
-        return Err(Code::NOT_SUPPORTED
-            .error(format!("a peer speaks replication version {version}, and we {VERSION}")));
-    }
-    let ((header, mut envelopes), rest) = codec::split::<(Header, Vec<Envelope>)>(rest)?;
+    let ((header, mut envelopes), rest) =
+        codec::Payload::from_peer(frame)?.split::<(Header, Vec<Envelope>)>()?;
     let mut payloads = frame.slice(frame.len() - rest.len()..);
     for envelope in &mut envelopes {
         if let Body::Append { entries, .. } = &mut envelope.body {

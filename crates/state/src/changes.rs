@@ -176,12 +176,13 @@ impl Staging {
             self.header.chunks = self.header.chunk + chunks;
         }
         let entry = |_| {
-            let mut entry = codec::to_vec(&self.header);
             let bytes = rest.remaining_bytes.min(CHUNK_BYTES);
-            entry.reserve_exact(bytes + 8);
-            rest.copy_into(&mut entry, bytes);
+            let entry = codec::encode_with(&self.header, |entry| {
+                entry.reserve_exact(bytes + 8);
+                rest.copy_into(entry, bytes);
+            });
             self.header.chunk += 1;
-            codec::seal(entry)
+            entry
         };
         (0..chunks).map(entry).collect()
     }

@@ -46,11 +46,11 @@ pub(crate) enum Entry {
 
 impl Entry {
     pub fn seal(&self, payload: &[u8]) -> Bytes {
-        let mut bytes = codec::to_vec(self);
-        // The spare bytes take the seal's trailer without a second copy.
-        bytes.reserve_exact(payload.len() + 8);
-        bytes.extend_from_slice(payload);
-        codec::seal(bytes)
+        codec::encode_with(self, |bytes| {
+            // The spare bytes take the seal's trailer without a second copy.
+            bytes.reserve_exact(payload.len() + 8);
+            bytes.extend_from_slice(payload);
+        })
     }
 }
 
@@ -210,7 +210,7 @@ pub fn rewind_entry(rewind: Rewind) -> Bytes {
 
 /// A write's last entry, for a gateway that has checked the write against a newer catalog.
 pub fn rechecked_entry(last: &[u8], catalog: CatalogVersion) -> Result<Bytes> {
-    let (Entry::Write { header, chunks }, payload) = codec::split(codec::unseal(last)?)? else {
+    let (Entry::Write { header, chunks }, payload) = codec::Payload::of(last)?.split()? else {
         return Err(Error::internal("the entry closes no write"));
     };
     Ok(Entry::Write { header: Header { catalog, ..header }, chunks }.seal(payload))

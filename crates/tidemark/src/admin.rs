@@ -184,6 +184,7 @@ fn print_status(status: &Status) {
         row([&id, &node.address, &node.zone, &node.state, &memory, &replicas, &leads]);
     }
     status.problems.iter().for_each(|problem| say(format_args!("problem: {problem}")));
+    status.upgrade.iter().for_each(|upgrade| say(format_args!("upgrading {upgrade}")));
     status.holds.iter().for_each(|hold| say(format_args!("held: {hold}")));
 }
 

@@ -59,6 +59,7 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     process::raise_file_limit();
+    tidemark_base::release::hold_back();
     let one_thread = || tokio::runtime::Builder::new_current_thread().enable_all().build();
     let all_threads = tokio::runtime::Runtime::new;
     match command {

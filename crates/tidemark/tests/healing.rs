@@ -3,6 +3,8 @@
 #[path = "healing/fences.rs"]
 mod fences;
 mod harness;
+#[path = "healing/upgrading.rs"]
+mod upgrading;
 #[path = "healing/zones.rs"]
 mod zones;
 

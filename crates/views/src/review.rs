@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Case, Expr, LogicalPlan};
-use tidemark_base::codec::FORMAT_VERSION;
+use tidemark_base::release;
 use tidemark_base::{CohortId, RelationId, Result, env};
 use tidemark_catalog::{Catalog, Cohort, ColumnType, PlanReport, Relation, Standing};
 use tidemark_dataflow::{Call, Function};
@@ -22,7 +22,7 @@ use crate::normal::{bind, normal_form, normal_form_of};
 use crate::{Graphs, Rules, cohort, heirs, stored};
 
 pub fn review(catalog: &Catalog, graphs: &Graphs) -> PlanReport {
-    let mut report = PlanReport { reviewed_in: FORMAT_VERSION, ..PlanReport::default() };
+    let mut report = PlanReport { reviewed_in: release::in_force(), ..PlanReport::default() };
     // An earlier release's fill may be under way, so a view's home is not all that counts.
     let (mut inherited, mut unproved) = (BTreeMap::new(), BTreeSet::new());
     for (&id, cohort) in catalog.cohorts.iter().filter(|it| it.1.layout < Cohort::LAYOUT) {

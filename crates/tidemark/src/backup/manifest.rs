@@ -8,13 +8,13 @@ use bytes::Bytes;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use tidemark_base::codec::FORMAT_VERSION;
 use tidemark_base::{RegionId, RelationId, env};
 use tidemark_node::backup::{Contents, Outline, Stretch};
 
 use super::place::Place;
 
 pub const NAME: &str = "manifest.json";
-const FORMAT: u32 = 4;
 
 #[derive(Deserialize)]
 struct Versioned {
@@ -23,7 +23,7 @@ struct Versioned {
 
 #[derive(Serialize, Deserialize)]
 struct Sealed {
-    format: u32,
+    format: u8,
     /// Of the text of `backup`.
     sha256: String,
     backup: Box<RawValue>,
@@ -31,6 +31,9 @@ struct Sealed {
 
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
+    /// The version that its cluster wrote.
+    #[serde(skip)]
+    pub format: u8,
     /// Backups are counted from one in each place. Formats 1 to 3 had no numbers.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub number: u32,
@@ -58,7 +61,7 @@ impl Manifest {
     pub async fn write(&self, place: &Place, folder: &str) -> anyhow::Result<()> {
         let text = serde_json::to_string_pretty(self)?;
         let sha256 = sha256(text.clone().into()).await;
-        let sealed = Sealed { format: FORMAT, sha256, backup: RawValue::from_string(text)? };
+        let sealed = Sealed { format: self.format, sha256, backup: RawValue::from_string(text)? };
         place.put(&format!("{folder}{NAME}"), serde_json::to_vec_pretty(&sealed)?.into()).await
     }
 
@@ -69,14 +72,14 @@ impl Manifest {
         let damaged = || format!("{path} in {place} is damaged");
         let Versioned { format } = serde_json::from_slice(&text).with_context(damaged)?;
         ensure!(
-            (1..=FORMAT).contains(&format),
-            "the backup has format version {format}, and this release reads versions 1 to {FORMAT}"
+            (1..=FORMAT_VERSION.into()).contains(&format),
+            "the backup has format version {format}, and this release reads versions 1 to {FORMAT_VERSION}"
         );
         let sealed: Sealed = serde_json::from_slice(&text).with_context(damaged)?;
         let text = sealed.backup.get();
         let is_whole = sha256(text.to_owned().into()).await == sealed.sha256;
         ensure!(is_whole, "{}: it does not match its checksum", damaged());
-        serde_json::from_str(text).with_context(damaged)
+        Ok(Self { format: sealed.format, ..serde_json::from_str(text).with_context(damaged)? })
     }
 
     /// How many rows each table has, unless it has none.

@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use tidemark_base::Code;
+use tidemark_base::{Code, release};
 use tidemark_catalog::Relation;
 use tidemark_net::{Net, Request};
 use tidemark_node::backup::{
@@ -83,6 +83,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (outline, may_forget) = (&manifest.outline, args.forget_expired);
     let mut nodes =
         Nodes { net: Net::client(&secret), addresses, rooms: Vec::new(), turn: 0.into() };
+    if manifest.format > release::in_force() {
+        // Any answer tells the cluster's version.
+        nodes.call(Duration::ZERO, || RoomForFiles).await.context("cannot restore")?;
+        release::require(manifest.format, "this backup")?;
+    }
     if let Some(table) = table {
         return restore_table(nodes, (&place, &manifest), &table, &args).await;
     }

@@ -188,7 +188,7 @@ async fn copy_epoch(
         _ => format!("the backup is unfinished, and the earlier ones in {place} are unchanged"),
     })?;
     files.sort_by(|a, b| a.path.cmp(&b.path));
-    Ok(Manifest { number, outline, files })
+    Ok(Manifest { format: tidemark_base::release::in_force(), number, outline, files })
 }
 
 /// A node that does not hear this lets go of the epoch by itself.

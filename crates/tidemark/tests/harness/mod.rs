@@ -21,12 +21,17 @@ use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
+pub const BINARY: &str = env!("CARGO_BIN_EXE_tidemark");
 pub const PATIENCE: Duration = Duration::from_secs(90);
 const LOG_LINES: usize = 30;
 
-/// The binary, without whatever credentials the developer's shell has.
 pub fn tidemark() -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_tidemark"));
+    program(BINARY)
+}
+
+/// A binary, without whatever credentials the developer's shell has.
+pub fn program(binary: &str) -> Command {
+    let mut command = Command::new(binary);
     command.env_remove("TIDEMARK_SECRET").env_remove("TIDEMARK_PASSWORD").stdin(Stdio::null());
     command
 }
@@ -196,8 +201,12 @@ impl Cluster {
 
     /// The same with these variables in the environment, which the nodes inherit.
     pub async fn start_with(variables: &[(&str, &str)], arguments: &[&str]) -> Self {
+        Self::start_by(BINARY, variables, arguments).await
+    }
+
+    pub async fn start_by(binary: &str, variables: &[(&str, &str)], arguments: &[&str]) -> Self {
         let dir = TempDir::with_prefix("tidemark-test-").unwrap();
-        let up = Self::spawn_up(dir.path(), variables, arguments);
+        let up = Self::spawn_up(binary, dir.path(), variables, arguments);
         let mut cluster = Self { up, restarted: Vec::new(), nodes: Vec::new(), dir };
         cluster.await_up().await;
         cluster
@@ -209,14 +218,19 @@ impl Cluster {
     }
 
     pub async fn reopen_with(&mut self, variables: &[(&str, &str)]) {
-        self.up = Self::spawn_up(self.dir.path(), variables, &[]);
+        self.up = Self::spawn_up(BINARY, self.dir.path(), variables, &[]);
         self.await_up().await;
     }
 
-    fn spawn_up(dir: &Path, variables: &[(&str, &str)], arguments: &[&str]) -> Process {
+    fn spawn_up(
+        binary: &str,
+        dir: &Path,
+        variables: &[(&str, &str)],
+        arguments: &[&str],
+    ) -> Process {
         let log = dir.join("up.log");
         File::create(&log).unwrap();
-        let mut up = tidemark();
+        let mut up = program(binary);
         up.args(["up", "--port", "0", "--dir"]).arg(dir).args(arguments);
         Process::spawn(up.envs(variables.iter().copied()), &log)
     }
@@ -252,11 +266,21 @@ impl Cluster {
 
     /// Runs a command, such as `status`, with this cluster's `--dir`.
     pub fn command(&self, arguments: &[&str]) -> Output {
-        tidemark().args(arguments).arg("--dir").arg(self.dir.path()).output().unwrap()
+        self.command_by(BINARY, arguments)
+    }
+
+    pub fn command_by(&self, binary: &str, arguments: &[&str]) -> Output {
+        program(binary).args(arguments).arg("--dir").arg(self.dir.path()).output().unwrap()
     }
 
     pub async fn status(&self) -> serde_json::Value {
-        let ask = async || serde_json::from_slice(&self.command(&["status", "--json"]).stdout).ok();
+        self.status_by(BINARY).await
+    }
+
+    pub async fn status_by(&self, binary: &str) -> serde_json::Value {
+        let ask = async || {
+            serde_json::from_slice(&self.command_by(binary, &["status", "--json"]).stdout).ok()
+        };
         eventually("a node gives the status", ask).await
     }
 
@@ -299,7 +323,7 @@ impl Cluster {
     /// Starts a node by its `argv`.
     pub fn restart(&mut self, index: usize) {
         let node = &mut self.nodes[index];
-        let process = Process::spawn(tidemark().args(&node.argv[1..]), &node.log);
+        let process = Process::spawn(program(&node.argv[0]).args(&node.argv[1..]), &node.log);
         node.pid = process.id();
         self.restarted.push(process);
     }

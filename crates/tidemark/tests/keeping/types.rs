@@ -1,21 +1,57 @@
 //! Postcard stores no names, so a type's fields and variants, in their order, are the format. The
 //! archive cannot have a value of every variant, and has no message between nodes. So
-//! `format-3.types` lists every type that is stored or sent, as the last release declared it.
-//! A type may since have gained marked fields, and variants at its end.
+//! `format-N.types` lists every type that is stored or sent, and every call, as the last release
+//! declared them. A type may since have gained marked fields, and variants at its end.
+//!
+//! If that release serves beside this one, it must also read what this one writes. A new field must
+//! then be left out until the upgrade is finished, and a new variant or call must wait for that.
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
 use itertools::Itertools;
+use tidemark_base::codec::FORMAT_VERSION;
+use tidemark_base::release::OLDEST_WRITTEN;
 
 use crate::harness::load::files;
 
-const RECORD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/keeping/format-3.types");
+const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/keeping");
 /// What these serialize is neither kept by a cluster nor sent between its nodes.
 const OUTSIDE: [&str; 4] = ["bench", "gateway", "history", "simulator"];
-/// What marks a field that the last release lacks.
-const LATER: &str = r#"#[serde(default, deserialize_with = "tidemark_base::codec::since_4")]"#;
+
+/// What marks a field that the release of a version lacks.
+fn later_mark(released: u8) -> String {
+    let next = released + 1;
+    match released < OLDEST_WRITTEN {
+        true => {
+            format!(r#"#[serde(default, deserialize_with = "tidemark_base::codec::since_{next}")]"#)
+        }
+        false => format!(r#"#[serde(default, with = "tidemark_base::release::Added::<{next}>")]"#),
+    }
+}
+
+/// Whether a new variant or request can never reach the release of a version.
+fn is_kept_from(released: u8, declaration: &str) -> bool {
+    released < OLDEST_WRITTEN || declaration.contains(&format!("Since<{}>", released + 1))
+}
+
+/// Each call of a `requests!`, with its reply, number and lane.
+fn calls(source: &str) -> Vec<String> {
+    let lists = source.split("requests! {\n").skip(1).filter_map(|it| it.split("\n}").next());
+    let calls = lists.flat_map(|list| list.split_terminator(';'));
+    calls.map(|call| format!("call {}", call.split_whitespace().join(" "))).collect()
+}
+
+/// Splits off the first field or variant of a list.
+fn split_first(list: &str) -> (&str, &str) {
+    let mut depth = 0;
+    let end = list.find(|next| {
+        depth += i32::from("<([{".contains(next)) - i32::from(">)]}".contains(next));
+        depth < 0 || depth == 0 && next == ','
+    });
+    list.split_at(list[..end.unwrap()].trim_end().len())
+}
 
 /// Each type that derives `Deserialize`, on one line, without comments or visibility.
 fn declarations(source: &str) -> Vec<String> {
@@ -33,26 +69,48 @@ fn declarations(source: &str) -> Vec<String> {
     source.split("\n#[derive(").skip(1).filter_map(declaration).collect()
 }
 
-fn without_later_fields(declaration: &str) -> String {
-    let Some((before, field)) = declaration.split_once(LATER) else { return declaration.into() };
-    let mut depth = 0;
-    let end = field.find(|next| {
-        depth += i32::from("<([".contains(next)) - i32::from(">)]}".contains(next));
-        depth < 0 || depth == 0 && next == ','
-    });
-    let after = &field[field[..end.unwrap()].trim_end().len()..];
-    without_later_fields(&match after.strip_prefix(", ") {
+fn without_fields(mark: &str, declaration: &str) -> String {
+    let Some((before, field)) = declaration.split_once(mark) else { return declaration.into() };
+    let after = split_first(field).1;
+    let rest = match after.strip_prefix(", ") {
         Some(after) => format!("{before}{after}"),
         None => format!("{}{after}", before.trim_end_matches(", ")),
-    })
+    };
+    without_fields(mark, &rest)
 }
 
-/// Whether a type still reads what was written under its recorded declaration.
-fn reads(declaration: &str, recorded: &str) -> bool {
-    let declaration = without_later_fields(declaration);
-    let added = declaration.strip_prefix(recorded.strip_suffix(" }").unwrap_or(recorded));
-    declaration == recorded
-        || recorded.contains(" enum ") && added.is_some_and(|it| it.starts_with(", "))
+/// Whether a type still agrees with its declaration in the release of a version.
+fn agrees(declaration: &str, recorded: &str, released: u8) -> bool {
+    let declaration = without_fields(&later_mark(released), declaration);
+    let open = recorded.strip_suffix(" }").filter(|_| recorded.contains(" enum "));
+    let Some(mut added) = open.and_then(|it| declaration.strip_prefix(it)) else {
+        return declaration == recorded;
+    };
+    while let Some((variant, rest)) = added.strip_prefix(", ").map(split_first)
+        && is_kept_from(released, variant)
+    {
+        added = rest;
+    }
+    added == " }"
+}
+
+/// The recorded lines that have changed, and the new calls that the release could be sent.
+fn breaches(types: &BTreeSet<String>, recorded: &str, released: u8) -> Vec<String> {
+    let is_kept =
+        |line: &str| types.contains(line) || types.iter().any(|it| agrees(it, line, released));
+    let is_too_soon = |line: &&String| {
+        let Some((owner, call)) = line.split_once(": call ") else { return false };
+        let name = call.split(' ').next();
+        let is_request = |it: &&String| {
+            let words =
+                it.split([' ', '(', ';']).skip_while(|word| !["struct", "enum"].contains(word));
+            it.starts_with(owner) && { words }.nth(1) == name
+        };
+        let request = types.iter().find(is_request).map_or("", String::as_str);
+        !recorded.lines().contains(line.as_str()) && !is_kept_from(released, request)
+    };
+    let changed = recorded.lines().filter(|line| !is_kept(line)).map(String::from);
+    changed.chain(types.iter().filter(is_too_soon).cloned()).collect()
 }
 
 #[test]
@@ -65,26 +123,49 @@ fn a_type_may_only_gain_marked_fields_and_last_variants() {
         ("a: enum E { A(u8), B { x: u8, y: u8 } }", choice, false),
         ("a: enum E { A(u8), C, B { x: u8 } }", choice, false),
     ] {
-        assert_eq!(reads(&declaration.replace('@', LATER), recorded), is_read, "{declaration}");
+        let declaration = declaration.replace('@', &later_mark(3));
+        assert_eq!(agrees(&declaration, recorded, 3), is_read, "{declaration}");
     }
 }
 
 #[test]
-fn stored_and_sent_types_extend_those_of_version_3() {
+fn nothing_new_may_reach_a_release_that_serves_beside_this_one() {
+    let recorded = "a: call S => E, 1, Bulk\na: struct S { x: u8 }\na: enum E { A }";
+    for (old, new, is_allowed) in [
+        ("x: u8", "x: u8, @ y: u8", true),
+        ("x: u8", &format!("x: u8, {} y: u8", later_mark(3)), false),
+        ("A }", "A, B($), C { x: u8, y: $ } }", true),
+        ("A }", "A, B($), C }", false),
+        ("=> E", "=> u8", false),
+        ("Bulk", "Bulk\na: call T => E, 2, Bulk\na: struct T($);", true),
+        ("Bulk", "Bulk\na: call T => E, 2, Bulk\na: struct T;", false),
+    ] {
+        let new = new.replace('@', &later_mark(OLDEST_WRITTEN));
+        let new = new.replace('$', &format!("Since<{}>", OLDEST_WRITTEN + 1));
+        let types = recorded.replace(old, &new).lines().map(String::from).collect();
+        assert_eq!(breaches(&types, recorded, OLDEST_WRITTEN).is_empty(), is_allowed, "{new}");
+    }
+}
+
+#[test]
+fn stored_and_sent_types_extend_those_of_the_last_release() {
     let mut types = BTreeSet::new();
     for folder in Path::new(env!("CARGO_MANIFEST_DIR")).join("..").read_dir().unwrap().flatten() {
         let name = folder.file_name().into_string().unwrap();
         for file in files(&folder.path().join("src"), "rs") {
-            let found = declarations(&fs::read_to_string(file).unwrap());
-            types.extend(found.iter().map(|declaration| format!("{name}: {declaration}")));
+            let source = fs::read_to_string(file).unwrap();
+            let found = declarations(&source).into_iter().chain(calls(&source));
+            types.extend(found.map(|declaration| format!("{name}: {declaration}")));
         }
     }
     types.retain(|line| !OUTSIDE.iter().any(|name| line.starts_with(name)));
+    let record = |version| format!("{FOLDER}/format-{version}.types");
     if std::env::var_os("TIDEMARK_RECORD").is_some() {
-        fs::write(RECORD, types.iter().join("\n") + "\n").unwrap();
+        files(Path::new(FOLDER), "types").iter().for_each(|old| fs::remove_file(old).unwrap());
+        fs::write(record(FORMAT_VERSION), types.iter().join("\n") + "\n").unwrap();
     }
-    let recorded = fs::read_to_string(RECORD).unwrap();
-    let is_read = |line: &str| types.contains(line) || types.iter().any(|it| reads(it, line));
-    let changed = recorded.lines().filter(|line| !is_read(line)).join("\n");
+    let read = |version| Some((fs::read_to_string(record(version)).ok()?, version));
+    let (recorded, released) = read(FORMAT_VERSION).or(read(FORMAT_VERSION - 1)).unwrap();
+    let changed = breaches(&types, &recorded, released).join("\n");
     assert!(changed.is_empty(), "these have changed; docs/format.md says what to do:\n{changed}");
 }

@@ -1,0 +1,131 @@
+//! Two builds of neighbouring versions in one cluster. `scripts/rolling-upgrade` makes the other.
+
+use std::process::Output;
+
+use nix::sys::signal::Signal;
+
+use crate::harness::ledger::Ledger;
+use crate::harness::load::Load;
+use crate::harness::{BINARY, Cluster, eventually, program};
+
+/// The binary that a variable names, or else this build's.
+fn binary(variable: &str) -> String {
+    std::env::var(variable).unwrap_or_else(|_| BINARY.into())
+}
+
+struct Fleet {
+    cluster: Cluster,
+    load: Load,
+    ledger: Ledger,
+}
+
+impl Fleet {
+    async fn advance(&mut self, when: &str) {
+        self.load.advance(when).await;
+        self.ledger.advance(&self.cluster, when).await;
+    }
+
+    async fn stop(&mut self, index: usize, signal: Signal) {
+        self.cluster.nodes[index].signal(signal);
+        self.cluster.await_exit(index).await;
+    }
+
+    async fn start(&mut self, index: usize, binary: &str) {
+        self.cluster.nodes[index].argv[0] = binary.into();
+        self.cluster.restart(index);
+        self.cluster.await_ready().await;
+        self.advance(&format!("once node {} runs {binary}", index + 1)).await;
+    }
+
+    async fn swap(&mut self, index: usize, signal: Signal, binary: &str) {
+        self.stop(index, signal).await;
+        self.start(index, binary).await;
+    }
+
+    /// The others send it checkpoints of all its groups.
+    async fn empty(&mut self, index: usize, binary: &str) {
+        self.stop(index, Signal::SIGKILL).await;
+        std::fs::remove_dir_all(&self.cluster.nodes[index].dir).unwrap();
+        self.start(index, binary).await;
+    }
+
+    async fn alter(&self, change: &str) -> Result<(), tokio_postgres::Error> {
+        self.cluster.connect(0).await.batch_execute(&format!("ALTER SYSTEM {change}")).await
+    }
+
+    async fn await_upgrade(&self, words: &str) {
+        let says = async || self.cluster.status().await["upgrade"].as_str()?.find(words);
+        eventually(&format!("status says {words}"), says).await;
+    }
+}
+
+fn assert_refused(output: &Output, words: &str) {
+    assert!(String::from_utf8_lossy(&output.stderr).contains(words), "{output:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs a second build"]
+async fn two_releases_serve_together_until_all_nodes_have_the_later() {
+    use Signal::{SIGKILL, SIGTERM};
+    let (old, new) = (&binary("TIDEMARK_EARLIER"), &binary("TIDEMARK_LATER"));
+    let cluster = Cluster::start_by(old, &[], &["--regions", "4", "--partitions", "4"]).await;
+    let (load, ledger) = (Load::start(&cluster).await, Ledger::start(&cluster).await);
+    let format = cluster.status().await["format"].as_u64().unwrap();
+    let backup = |name| cluster.dir.path().join(name).display().to_string();
+    let (early_backup, late_backup) = (backup("early"), backup("late"));
+    let mut fleet = Fleet { cluster, load, ledger };
+    fleet.alter("SET finish_upgrade_after = '1 day'").await.unwrap();
+
+    fleet.swap(0, SIGTERM, new).await;
+    fleet.await_upgrade("earlier release: 2").await;
+    fleet.empty(0, new).await;
+    fleet.swap(1, SIGKILL, new).await;
+    for index in 0..3 {
+        fleet.cluster.nodes[index].signal(Signal::SIGSTOP);
+        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        fleet.cluster.nodes[index].signal(Signal::SIGCONT);
+        fleet.cluster.await_ready().await;
+        fleet.advance("after a pause among two releases").await;
+    }
+    fleet.empty(2, old).await;
+    fleet.swap(2, SIGTERM, new).await;
+    fleet.await_upgrade("can go back").await;
+    assert!(fleet.cluster.command_by(new, &["backup", &early_backup]).status.success());
+    // The made-up release logs this statement by a new command.
+    let has_new_command = std::env::var_os("TIDEMARK_LATER").is_some();
+    let refusal = fleet.alter("ACCEPT CLOCK").await.err();
+    assert_eq!(
+        refusal.map(|it| it.code().unwrap().code() == "55000"),
+        has_new_command.then_some(true)
+    );
+
+    for binary in [old, new] {
+        for (index, signal) in [SIGKILL, SIGTERM, SIGKILL].into_iter().enumerate() {
+            fleet.swap(index, signal, binary).await;
+        }
+    }
+    assert_eq!(fleet.cluster.status().await["format"], format);
+    fleet.alter("SET finish_upgrade_after = '1s'").await.unwrap();
+    let is_finished =
+        async || (fleet.cluster.status_by(new).await["format"] == format + 1).then_some(());
+    eventually("the upgrade is finished", is_finished).await;
+    fleet.advance("as the upgrade is finished").await;
+    fleet.alter("ACCEPT CLOCK").await.unwrap();
+
+    fleet.cluster.kill(&[0, 1, 2]).await;
+    let too_late = program(old).args(&fleet.cluster.nodes[0].argv[1..]).output().unwrap();
+    assert_refused(&too_late, &format!("has format version {}", format + 1));
+    (0..3).for_each(|index| fleet.cluster.restart(index));
+    fleet.advance("on logs with entries of both versions").await;
+    assert!(fleet.cluster.command_by(new, &["backup", &late_backup]).status.success());
+    fleet.load.finish().await;
+    fleet.ledger.finish(&fleet.cluster).await;
+
+    let earlier = Cluster::start_by(old, &[], &["--nodes", "1"]).await;
+    assert_refused(
+        &earlier.command_by(new, &["restore", &late_backup]),
+        "has not finished its upgrade",
+    );
+    let restored = earlier.command_by(old, &["restore", &early_backup]);
+    assert!(restored.status.success(), "{restored:?}");
+}
