@@ -38,6 +38,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [moving-partitions](moving-partitions.md) | Which dead voter loses its vote, so that a majority always serves |
 | [witnesses](witnesses.md) | A vote without a copy, so that a dead machine and then a zone stop nothing |
 | [rolling-upgrades](rolling-upgrades.md) | One version for a cluster, which new nodes write until all are new |
+| [splits](splits.md) | Adding regions without moving a row |
 | [healing](healing.md) | A node's identity, placement, and going on without a majority |
 | [full-disks](full-disks.md) | Epochs that need no room, so that `DROP` and expiry can make some: built, and taken back |
 | [damage](damage.md) | Replacing a damaged replica before deleting it |

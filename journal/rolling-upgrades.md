@@ -35,7 +35,9 @@ The test of types knows whether the last release can serve beside this one. If s
 The second build is this tree with its version raised and a field added to 19 types. A patch would break whenever a constructor changed, so a script puts the new
 field behind each type's first, by a serde attribute.
 
-Neither sees a change of meaning: another lowering of a graph into stages, other bytes in a parcel, or a DataFusion whose plans are encoded otherwise. For those
+A correction carries a hash of its table's encoded definition, which a new field would have changed on new nodes alone. It now hashes the version in force.
+
+Neither test sees a change of meaning: another lowering of a graph into stages, other bytes in a parcel, or a DataFusion whose plans are encoded otherwise. For those
 the same test runs against the last real release, as soon as there is one that qualifies.
 
 | under | an upgrade |

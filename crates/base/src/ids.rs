@@ -115,9 +115,8 @@ pub struct Pin {
 pub const SLOTS: u32 = 1 << 20;
 
 impl RegionId {
-    /// The home of a producer or of a `shard_by` value, given as its text.
+    /// The home of a producer or of a `shard_by` value, given as its text, before any split.
     pub fn home_of(text: &str, regions: u32) -> Self {
-        let slot = crate::stable_hash(text.as_bytes()) % u64::from(SLOTS);
-        Self((slot * u64::from(regions) / u64::from(SLOTS)) as u32)
+        crate::Homes::from(regions).of(crate::HomeKey::of(text))
     }
 }

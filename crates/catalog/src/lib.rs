@@ -248,6 +248,11 @@ pub struct Column {
 }
 
 impl Catalog {
+    /// No table or view so far has had a higher id.
+    pub fn last_relation(&self) -> RelationId {
+        self.last_relation
+    }
+
     /// The relations that users can read, in order of creation.
     pub fn live(&self) -> impl Iterator<Item = &Arc<Relation>> {
         self.defined().filter(|relation| !self.is_pending(relation.id))

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::codec::FORMAT_VERSION;
 use tidemark_base::{ClusterId, Code, Error, Result, SLOTS, env};
-use tidemark_meta::{NodeRecord, Topology};
+use tidemark_meta::{GROUPS_PER_NODE, NodeRecord, Topology};
 use tidemark_net::Net;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
@@ -37,7 +37,6 @@ const LISTENING_FOR: Duration = Duration::from_secs(3);
 const SEEDS_ASKED: usize = 4;
 /// Each is sent the whole topology.
 const ENLISTED_AT_ONCE: usize = 128;
-const GROUPS_PER_NODE: u32 = 4;
 const MIN_DEFAULT_GROUPS: u32 = 12;
 /// Owners exchange all to all at every stage, and a view is read from all of them.
 const MAX_DEFAULT_PARTITIONS: u32 = 24;

@@ -53,6 +53,10 @@ impl Cluster {
         if let Some(command) = self.as_leader(finish).ok()? {
             return Some(command);
         }
+        if let Some(step) = self.as_leader(|state, roster| self.next_growth(state, roster)).ok()? {
+            tracing::info!(?step, "adding regions");
+            return Some(Command::Grow(step));
+        }
         let look = |state: &MetaState, roster: &mut Roster| {
             let (topology, patience) = (&state.topology, state.settings.get(Setting::ReplaceAfter));
             (topology.clone(), roster.health(topology, patience), have_left(topology, roster))

@@ -56,7 +56,12 @@ pub struct Known {
 fn placed_on(node: NodeId, topology: &Topology) -> Arc<[GroupId]> {
     let wanted = topology.wanted_replicas();
     let is_due = |nodes: &[NodeId]| nodes.contains(&node) || nodes.len() < wanted;
-    topology.placement.iter().filter(|(_, nodes)| is_due(nodes)).map(|it| *it.0).collect()
+    topology
+        .placement
+        .iter()
+        .filter(|(group, nodes)| is_due(nodes) && !topology.is_unused(**group))
+        .map(|it| *it.0)
+        .collect()
 }
 
 impl Known {
@@ -457,6 +462,7 @@ impl Cluster {
     }
 
     fn retarget(&self, old: Option<&Topology>, new: &Topology) {
+        self.host.set_unused(new.unused().map(|(group, _)| *group).collect());
         for (&group, nodes) in &new.placement {
             let was_mine = old.is_some_and(|old| old.replicas(group).contains(&self.id()));
             if was_mine || nodes.contains(&self.id()) {

@@ -11,6 +11,7 @@ mod draining;
 mod fills;
 mod folder;
 mod founding;
+mod growing;
 mod healer;
 mod heartbeat;
 mod joining;
@@ -189,6 +190,7 @@ impl Cluster {
         cluster.serve_reports();
         cluster.serve_draining();
         cluster.serve_newcomers();
+        cluster.serve_growth();
         cluster.serve_slow();
         cluster.serve_clock();
         tokio::spawn(cluster.clone().keep_reporting());

@@ -223,8 +223,16 @@ impl Cluster {
 
     /// For each region, a position at or after every write that was saved before this call.
     pub async fn read_indexes(&self) -> Result<Vec<WriteAt>> {
+        let known = self.topology().regions;
+        let (current, mut indexes) =
+            futures::try_join!(self.current(), self.read_indexes_of(0..known))?;
+        indexes.extend(self.read_indexes_of(known..current.record.homes().regions).await?);
+        Ok(indexes)
+    }
+
+    async fn read_indexes_of(&self, regions: std::ops::Range<u32>) -> Result<Vec<WriteAt>> {
         let mut by_node = BTreeMap::<_, Vec<_>>::new();
-        for region in self.topology().region_ids() {
+        for region in regions.map(RegionId) {
             let leader = self.candidate(GroupId::Region(region), None, &[]);
             by_node.entry(leader.unwrap_or(self.id())).or_default().push(region);
         }

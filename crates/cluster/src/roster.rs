@@ -127,6 +127,8 @@ pub(crate) struct Roster {
     pub digest: Option<(Instant, BTreeSet<NodeId>, Option<Horizon>)>,
     /// Since when every node has had a release that is later than the cluster's format.
     pub upgraded_since: Option<Instant>,
+    /// How many nodes there are, and since when.
+    pub nodes_since: (u32, Instant),
 }
 
 impl Roster {
@@ -147,6 +149,7 @@ impl Roster {
             agreed,
             digest,
             upgraded_since: None,
+            nodes_since: (0, since),
         }
     }
 
@@ -306,6 +309,11 @@ impl Roster {
             }
         }
         leaders
+    }
+
+    /// The groups that have a leader of a later term.
+    pub fn led_after(&self, term: u64) -> impl Iterator<Item = GroupId> {
+        self.leaders().into_iter().filter(move |(_, leader)| leader.0 > term).map(|it| it.0)
     }
 
     pub fn outlook(&self, topology: &Topology) -> Outlook {

@@ -65,7 +65,10 @@ fn choose(
             Some(StandIn { absent, witness: witness_for(absent, topology, down)? })
         })
     };
-    let mine = topology.placement.iter().filter(|(_, replicas)| replicas.contains(&me));
+    let mine = topology
+        .placement
+        .iter()
+        .filter(|(group, replicas)| replicas.contains(&me) && !topology.is_unused(**group));
     mine.filter_map(|(group, replicas)| Some((*group, stand_in(replicas)?))).collect()
 }
 

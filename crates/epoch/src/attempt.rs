@@ -185,6 +185,7 @@ impl<'a> Attempt<'a> {
             failing: last.failing().collect(),
             width: throttle.width(failures),
             backlog_share: throttle.backlog_share(),
+            homes: last.homes(),
         };
         Ok(Self {
             cluster,
@@ -310,7 +311,7 @@ impl<'a> Attempt<'a> {
             Ok::<_, Error>((self.start_reads(tasks), readers))
         };
         let (reads, readers) =
-            assign(self.topology.region_ids().collect(), &mut readings, suspects)?;
+            assign((0..self.job.homes.regions).map(RegionId).collect(), &mut readings, suspects)?;
         let (mut running, mut choose) = (FuturesUnordered::from_iter(reads), Some(choose));
         // A reader that is an owner too is never replaced.
         match choose.take_if(|_| readers.iter().all(|(_, node)| self.job.owners.contains(node))) {

@@ -7,8 +7,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    ArrangementId, Attempt, NodeId, Parcel, PartitionId, Pin, Position, RegionId, RelationId,
-    Result, WriteAt, env,
+    ArrangementId, Attempt, Homes, NodeId, Parcel, PartitionId, Pin, Position, RegionId,
+    RelationId, Result, WriteAt, env,
 };
 use tidemark_meta::{Fed, Intake, OpenAttempt, OwnerReport, Staged, TransactionId};
 
@@ -32,6 +32,9 @@ pub struct Job {
     pub width: f64,
     /// The same for the slices of views that are behind.
     pub backlog_share: f64,
+    /// As the last epoch has them.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub homes: Homes,
 }
 
 impl Job {

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    ArrangementId, Attempt, CatalogVersion, Code, CohortId, Cut, Decision, Epoch, Error,
-    PartitionId, Pin, Position, RegionId, RelationId, Result, Timestamp, WriteAt, codec,
+    ArrangementId, Attempt, CatalogVersion, Code, CohortId, Cut, Decision, Epoch, Error, Homes,
+    PartitionId, Pin, Position, RegionId, RelationId, Result, Split, Timestamp, WriteAt, codec,
     stable_hash,
 };
 use tidemark_catalog::{Backlog, PlanReport, Slice, TransactionId, ViewReport};
@@ -20,7 +20,7 @@ use tidemark_catalog::{Backlog, PlanReport, Slice, TransactionId, ViewReport};
 use crate::leaps::{Skew, now_of};
 use crate::listing::Listing;
 use crate::reports::{backlogs, view_errors};
-use crate::{Fed, Strays};
+use crate::{Fed, Strays, Topology};
 
 /// Epochs are listed for this long, or for the history if that is longer.
 pub(crate) const LISTED_FOR: Duration = Duration::from_secs(11 * 60);
@@ -63,6 +63,8 @@ pub struct EpochRecord {
     pub queues: BTreeSet<ArrangementId>,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub skew: Option<Skew>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub splits: Vec<Split>,
 }
 
 /// A partition's last committed changes: their version, and where they end in its log.
@@ -84,6 +86,21 @@ impl EpochRecord {
         now_of(self.pinned_at, self.skew)
     }
 
+    pub fn homes(&self) -> Homes {
+        Homes { regions: self.ends.len() as u32, splits: self.splits.clone() }
+    }
+
+    /// A region that was added later has nothing in this epoch.
+    pub fn end(&self, region: RegionId) -> Position {
+        self.ends.get(region.index()).copied().unwrap_or_default()
+    }
+
+    /// Gives it the regions of a topology.
+    pub fn set_regions(&mut self, topology: &Topology) {
+        self.ends.resize(topology.regions as usize, Position(0));
+        self.splits.clone_from(&topology.splits);
+    }
+
     pub fn covers(&self, write: WriteAt) -> bool {
         self.ends.get(write.region.index()).is_some_and(|end| write.position <= *end)
     }
@@ -91,7 +108,7 @@ impl EpochRecord {
     /// A region as this epoch has it.
     pub fn cut(&self, region: RegionId) -> Cut {
         let enacted = self.decision(region).enacted.into_iter().map(|(at, _)| at).collect();
-        let (end, rejected) = (self.ends[region.index()], self.rejected_in(region));
+        let (end, rejected) = (self.end(region), self.rejected_in(region));
         Cut { epoch: self.epoch, end, rejected, enacted }
     }
 
@@ -442,6 +459,7 @@ impl Epochs {
         EpochRecord {
             enacted,
             strays,
+            splits: last.splits.clone(),
             epoch: open.epoch,
             attempt: open.attempt,
             attempts: u32::try_from(open.attempt.0 - last.attempt.0).unwrap_or(u32::MAX),
@@ -496,6 +514,11 @@ impl Epochs {
 
     pub(crate) fn forget_recent_strays(&mut self) {
         self.listing.current_mut().strays.forget_recent();
+    }
+
+    /// Puts the regions that have come into use in the record that has just been made.
+    pub(crate) fn add_regions(&mut self, topology: &Topology) {
+        self.listing.current_mut().set_regions(topology);
     }
 
     /// Takes dropped tables out of the record that has just been made.

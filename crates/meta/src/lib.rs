@@ -7,6 +7,7 @@ mod arising;
 mod epochs;
 mod expiring;
 mod fills;
+mod growing;
 mod lapsing;
 mod leaps;
 mod listing;
@@ -32,6 +33,7 @@ pub use epochs::{
 };
 pub use expiring::expired;
 pub use fills::{Fed, Progress};
+pub use growing::{GROUPS_PER_NODE, Grow, Growth};
 pub use leaps::{Skew, Tenure};
 pub use machine::MetaMachine;
 pub use recovering::{Erased, Recover, Recovering, Recovery, RecoveryPlan};

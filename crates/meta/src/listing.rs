@@ -18,7 +18,8 @@ use crate::EpochRecord;
 
 /// The newest records are those that nodes ask for, and stay whole.
 const WHOLE_RECORDS: usize = if cfg!(test) { 2 } else { 16 };
-/// So does one in this many, which bounds the work of making any other whole again.
+/// So does one in this many, which bounds the work of making any other whole again, and the
+/// last before regions are added.
 const WHOLE_ONE_IN: u64 = if cfg!(test) { 5 } else { 128 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -84,7 +85,7 @@ impl Listing {
         self.records.push_back(Arc::new(record));
         let Some(place) = self.records.len().checked_sub(WHOLE_RECORDS + 1) else { return };
         let (old, next) = (&self.records[place], &self.records[place + 1]);
-        if !old.epoch.0.is_multiple_of(WHOLE_ONE_IN) {
+        if !old.epoch.0.is_multiple_of(WHOLE_ONE_IN) && old.ends.len() == next.ends.len() {
             self.advances.insert(old.epoch, Advances::between(&old.ends, &next.ends));
             Arc::make_mut(&mut self.records[place]).ends = Vec::new();
         }

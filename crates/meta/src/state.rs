@@ -17,7 +17,7 @@ use crate::recovering::{Recover, Recovering, halted};
 use crate::transactions::Transactions;
 use crate::views::Views;
 use crate::{
-    Commit, Epochs, Intake, NodeRecord, OpenAttempt, Rebase, RelationStats, Restore, Setting,
+    Commit, Epochs, Grow, Intake, NodeRecord, OpenAttempt, Rebase, RelationStats, Restore, Setting,
     Settings, Topology,
 };
 
@@ -73,6 +73,7 @@ pub enum Command {
         version: u64,
         format: u8,
     },
+    Grow(Grow),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -191,6 +192,7 @@ impl MetaState {
             | Command::Begin { .. }
             | Command::Commit(_)
             | Command::Place { .. }
+            | Command::Grow(_)
             | Command::Restore(_)
                 if self.recovering.is_halted =>
             {
@@ -209,13 +211,14 @@ impl MetaState {
             Command::Remove(node) => self.reshape().start_leaving(node)?,
             Command::Place { version, groups, forget } if version == self.topology.version => {
                 let topology = self.reshape();
-                topology.placement.extend(groups);
+                topology.place(groups);
                 forget.into_iter().for_each(|node| topology.forget(node));
             }
             Command::FinishUpgrade { version, format } if version == self.topology.version => {
                 self.reshape().format = format;
             }
             Command::Place { .. } | Command::FinishUpgrade { .. } => {}
+            Command::Grow(step) => self.grow(step)?,
             Command::Set(setting, value) => self.settings.set(setting, value)?,
             Command::Alter { request, change } => {
                 return self.alter_once(request, change);
@@ -396,6 +399,7 @@ impl MetaState {
         self.advance_transactions(commit);
         self.stats.retain(|id, _| !catalog.was_dropped(*id));
         self.epochs.retain_tables(|id| !catalog.was_dropped(id));
+        self.epochs.add_regions(&self.topology);
         self.epochs.trim(LISTED_FOR.max(self.settings.get(Setting::EpochHistory)));
         let now = self.epochs.current().clock;
         self.kept.retain(|_, (_, at)| now.saturating_sub(*at) < LISTED_FOR);

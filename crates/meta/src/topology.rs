@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, GroupId, NodeId, PartitionId, RegionId, Result};
+use tidemark_base::{Code, GroupId, Homes, NodeId, PartitionId, RegionId, Result, Split};
 
+use crate::Growth;
 use crate::placement::{self, REPLICAS};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -21,6 +22,10 @@ pub struct Topology {
     /// The [version](tidemark_base::release) that every node has, and is to write.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub format: u8,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub splits: Vec<Split>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub growth: Growth,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,7 +58,12 @@ impl Topology {
             topology.join(node);
         }
         topology.placement = placement::initial(&topology);
+        topology.growth.sized_for = topology.staying_nodes();
         topology
+    }
+
+    pub fn homes(&self) -> Homes {
+        Homes { regions: self.regions, splits: self.splits.clone() }
     }
 
     pub fn region_ids(&self) -> impl Iterator<Item = RegionId> + use<> {
@@ -86,7 +96,12 @@ impl Topology {
     pub(crate) fn add_partition_groups(&mut self, partitions: u32) {
         let mut staying = Self { partitions, ..self.clone() };
         staying.nodes.retain(|_, node| !node.leaving);
-        for (group, nodes) in placement::initial(&staying) {
+        self.place_groups_of(&staying);
+    }
+
+    /// Places the groups that only a larger topology has, as its founding would.
+    pub(crate) fn place_groups_of(&mut self, larger: &Self) {
+        for (group, nodes) in placement::initial(larger) {
             self.placement.entry(group).or_insert(nodes);
         }
     }

@@ -28,7 +28,7 @@ pub(crate) fn stop_before_due(
 /// its statement did not know, if it truncates a table that has since gained views to fill again, or if
 /// it is part of a load that a truncation has overtaken.
 pub(crate) fn rejection(
-    Planned { step, catalog }: &Planned,
+    Planned { step, catalog, .. }: &Planned,
     at: WriteAt,
     write: &SavedWrite,
 ) -> Result<Option<Vec<Parcel>>> {

@@ -48,6 +48,7 @@ pub(crate) struct Dataflow {
 pub(crate) struct Planned {
     pub step: Arc<Step>,
     pub catalog: Arc<Catalog>,
+    pub homes: tidemark_base::Homes,
 }
 
 impl Dataflow {
@@ -128,7 +129,7 @@ impl Dataflow {
                 job.owners.len() as u32,
                 duties,
             );
-            Ok(Planned { step, catalog })
+            Ok(Planned { step, catalog, homes: job.homes.clone() })
         });
         Ok(last.insert((attempt, planned.await?)).1.clone())
     }
@@ -165,7 +166,7 @@ impl Dataflow {
         is_empty: bool,
     ) -> Pending<'a, Box<dyn Fragment>> {
         Box::pin(async move {
-            let Planned { step, catalog } = self.plan(job).await?;
+            let Planned { step, catalog, .. } = self.plan(job).await?;
             let state = self.replicas.store(partition)?.at(base.version)?;
             let most = (self.budgets.threads / self.owned(job)).clamp(1, MAX_STAGE_THREADS);
             let mut owner = Owner::new(

@@ -3,9 +3,11 @@
 //! A gateway checks a write against the catalog that it already knows, so that writes need no
 //! message to the meta group. Whoever changes a table tells every region instead, before it returns.
 
+use std::ops::Range;
+
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_base::{GroupId, RegionId, RelationId, Result};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use tidemark_base::{GroupId, RegionId, RelationId, Result, WriteAt};
 use tidemark_meta::Command;
 use tidemark_storage::{drop_tables_entry, outdate_entry};
 
@@ -28,8 +30,13 @@ impl Node {
     /// Tells one region of dropped tables.
     pub(crate) async fn fence_in(&self, region: RegionId, tables: &[RelationId]) -> Result<()> {
         let entries = Vec::from_iter(tables.chunks(TABLES_AT_ONCE).map(drop_tables_entry));
-        let logged = self.cluster()?.propose(GroupId::Region(region), &entries).await;
-        logged.map(drop).map_err(|why| why.cause)
+        self.log_in(region, &entries).await.map(drop)
+    }
+
+    /// Logs entries that do no harm if they are repeated.
+    pub(crate) async fn log_in(&self, region: RegionId, entries: &[Bytes]) -> Result<WriteAt> {
+        let logged = self.cluster()?.propose(GroupId::Region(region), entries).await;
+        logged.map(|it| WriteAt { region, position: it.position }).map_err(|why| why.cause)
     }
 
     /// Has every region refuse writes to these tables from gateways that know less than this one.
@@ -42,14 +49,16 @@ impl Node {
 
     pub(crate) async fn tell_regions(&self, entry: Bytes) -> Result<()> {
         let (cluster, entries) = (self.cluster()?, &[entry]);
-        let tell = |region| async move {
-            cluster
-                .propose(GroupId::Region(region), entries)
-                .await
-                .map(drop)
-                .map_err(|why| why.cause)
+        let tell = |regions: Range<u32>| {
+            let tell = |id| self.log_in(RegionId(id), entries).map_ok(drop);
+            stream::iter(regions).map(Ok).try_for_each_concurrent(REGIONS_AT_ONCE, tell)
         };
-        let regions = stream::iter(cluster.topology().region_ids()).map(Ok);
-        regions.try_for_each_concurrent(REGIONS_AT_ONCE, tell).await
+        // A region that is added later learns what it must refuse from its parent.
+        let mut untold = 0..cluster.topology().regions;
+        while !untold.is_empty() {
+            tell(untold.clone()).await?;
+            untold = untold.end..cluster.current().await?.record.homes().regions;
+        }
+        Ok(())
     }
 }

@@ -32,6 +32,7 @@ mod shipping;
 mod sizes;
 mod slow;
 mod sources;
+mod splitting;
 pub mod stamp;
 mod status;
 mod system;
@@ -223,6 +224,7 @@ impl Node {
         node.serve_changes();
         node.serve_whole_reads();
         node.serve_sizes();
+        node.serve_splits();
         node.serve_backups();
         node.serve_cold();
         node.serve_exchange_stats();
@@ -290,6 +292,7 @@ impl Node {
         tokio::spawn(upkeep::run(cluster.clone(), replicas, dataflow, reserve, expirer.clone()));
         tokio::spawn(cold::keep_tending(Arc::downgrade(&self), (cluster.clone(), expirer), dir));
         tokio::spawn(corrections::move_strays(Arc::downgrade(&self), cluster.clone()));
+        tokio::spawn(splitting::keep_splitting(Arc::downgrade(&self), cluster.clone()));
         tokio::spawn(backup::keep_founding(Arc::downgrade(&self)));
         self.phase.send_replace(Phase::Open);
         // The sender lives as long as the cluster does.

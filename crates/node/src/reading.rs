@@ -155,7 +155,7 @@ impl Dataflow {
         shares: Vec<Share>,
         mut reading: Reading,
     ) -> Result<(Reading, Vec<Parcel>)> {
-        let (planned, regions) = (self.plan(job).await?, self.cluster.topology().regions);
+        let planned = self.plan(job).await?;
         let max_threads = self.budgets.threads;
         let rows: u64 = shares.iter().map(Share::rows).sum();
         let wanted = rows.div_ceil(ROWS_PER_THREAD).min(shares.len() as u64);
@@ -170,7 +170,7 @@ impl Dataflow {
                 (self.replicas.clone(), planned.clone(), pieces.clone());
             compute_off_thread(move || {
                 let taken = std::iter::from_fn(|| pieces.lock().pop());
-                Feed::new(planned, regions, max_threads).run(&replicas, taken)
+                Feed::new(planned, max_threads).run(&replicas, taken)
             })
         });
         let mut parcels = Vec::new();
@@ -200,7 +200,6 @@ struct Feed {
     planned: Planned,
     reader: Reader,
     intake: BTreeMap<RelationId, Intake>,
-    regions: u32,
     max_threads: usize,
     /// What the notes of corrections call for.
     noted: Vec<Parcel>,
@@ -215,9 +214,9 @@ struct Appends<'a> {
 }
 
 impl Feed {
-    fn new(planned: Planned, regions: u32, max_threads: usize) -> Self {
+    fn new(planned: Planned, max_threads: usize) -> Self {
         let reader = Reader::new(planned.step.clone());
-        Self { reader, planned, intake: BTreeMap::new(), regions, max_threads, noted: Vec::new() }
+        Self { reader, planned, intake: BTreeMap::new(), max_threads, noted: Vec::new() }
     }
 
     fn run(
@@ -292,7 +291,7 @@ impl Feed {
         intake.add(Intake { rows: count, oldest, ..Intake::default() });
         if let (Kind::Stream { shard_by: Some(key) }, Op::Insert) = (&table.kind, op)
             && !intake.strays.contains(&at.region)
-            && !all_at_home(rows.column(*key), at.region, self.regions)?
+            && !all_at_home(rows.column(*key), (table.id, at.region), &self.planned.homes)?
         {
             intake.strays.insert(at.region);
         }

@@ -77,6 +77,10 @@ impl Snapshot {
         &self.committed.record
     }
 
+    pub fn homes(&self) -> tidemark_base::Homes {
+        self.committed.record.homes()
+    }
+
     /// The regions that may hold rows of a stream away from their home, ascending.
     pub fn strays(&self, table: RelationId) -> impl Iterator<Item = RegionId> {
         self.committed.record.strays.regions(table)

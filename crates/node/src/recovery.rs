@@ -299,7 +299,7 @@ fn revival(
     let whole_through = match entries.is_empty() {
         // The other log has this one's end too, so that was not overruled.
         false => last,
-        true if terms.is_empty() || pinned >= newest.ends[region.index()] => extent.trusted,
+        true if terms.is_empty() || pinned >= newest.end(region) => extent.trusted,
         // The rest was pinned in a later term, or in one that is not known.
         true => extent.trusted_if_deposed.max(pinned).min(extent.trusted),
     };

@@ -198,8 +198,7 @@ fn maintain(
             let leader = cluster.host().status(GroupId::Region(*id)).and_then(|it| it.leader);
             region.expect_shipments(leader.is_some_and(|leader| leader != cluster.id()));
             let expired = expirer.expire((*id, region), current, oldest, replicas);
-            let flush =
-                region.maintain(current.record.ends[id.index()], &current.catalog, oldest)?;
+            let flush = region.maintain(current.record.end(*id), &current.catalog, oldest)?;
             if let Some(flush) = flush.filter(Flush::is_worth_shipping) {
                 tokio::spawn(shipping::ship(cluster.clone(), *id, flush));
             }
@@ -216,7 +215,7 @@ fn maintain(
 fn settle(cluster: &Arc<Cluster>, replicas: &Replicas, record: &EpochRecord) {
     for (group, replica) in replicas.all() {
         let Machine::Region(id, region) = replica.machine else { continue };
-        let end = record.ends[id.index()];
+        let end = record.end(id);
         let mut entries = Vec::new();
         if region.needs_settling(end) {
             entries.push(settle_entry(end, &record.rejected_in(id)));

@@ -17,13 +17,14 @@ use tidemark_net::Pace;
 use tidemark_sql::{Writer, Zone};
 use tidemark_storage::{
     Bindings, Header, NAME_SLACK, Outcome, Tables, Token, Write, find_name_entry,
-    lower_retention_entry, producer_of, raise_retention_entry, rechecked_entry,
+    lower_retention_entry, producer_of, raise_retention_entry, rechecked_entry, rerouted_entry,
 };
 use tokio::time::{Instant, sleep};
 
 use crate::Node;
 use crate::paces::{Periods, Surroundings};
 use crate::reads::EPOCH_PATIENCE;
+use crate::splitting::{Route, being_split};
 
 /// How often, and how long, a write asks again while a racing one of its name awaits its verdict.
 const UNDECIDED_PAUSE: Duration = Duration::from_millis(50);
@@ -41,6 +42,14 @@ pub struct Saved {
     /// That other write's [`Write::unsure_rows`].
     pub first_rows: Option<u32>,
     pub pace: Pace,
+}
+
+/// A region's last word on a write, or on a question about a name.
+enum Answer {
+    Saved(Saved),
+    NameIsFree,
+    /// It has saved nothing, and may no longer be the producer's home.
+    HasSplit,
 }
 
 /// What a write takes for granted of the catalog.
@@ -146,9 +155,9 @@ impl Node {
         name: Option<String>,
         connection_producer: &str,
     ) -> Result<Saved> {
-        let region = self.region_of(name.as_deref().map_or(connection_producer, producer_of))?;
+        let route = self.route_of(name.as_deref().map_or(connection_producer, producer_of))?;
         let retention = self.cluster()?.news().settings.get(Setting::WriteIdRetention);
-        self.save_for(region, write, name, connection_producer, retention + NAME_SLACK).await
+        self.save_for(route, write, name, connection_producer, retention + NAME_SLACK).await
     }
 
     /// Brings the names that are already saved under a new `write_id_retention`, which `set` stores.
@@ -189,25 +198,28 @@ impl Node {
     /// Saves a write in a region, and keeps its name for this long.
     pub(crate) async fn save_for(
         &self,
-        region: RegionId,
+        route: impl Into<Route>,
         write: Write,
         name: Option<String>,
         connection_producer: &str,
         name_retention: Duration,
     ) -> Result<Saved> {
+        let route @ Route { region, .. } = route.into();
         let slow_from = if awaits_epoch(&write) { SLOW_WITH_EPOCH_FROM } else { SLOW_FROM };
         let mut trace = self.cluster()?.trace(Subject::Write(region, None), "catalog", slow_from);
         let saving =
-            self.save_traced(region, write, name, connection_producer, name_retention, &mut trace);
+            self.save_traced(route, write, name, connection_producer, name_retention, &mut trace);
         let saved = saving.await;
-        trace.subject = Subject::Write(region, saved.as_ref().ok().map(|it| it.at.position));
+        trace.subject = saved.as_ref().map_or(Subject::Write(region, None), |it| {
+            Subject::Write(it.at.region, Some(it.at.position))
+        });
         trace.error = saved.as_ref().err().map(|error| error.code);
         saved
     }
 
     async fn save_traced(
         &self,
-        region: RegionId,
+        mut route: Route,
         mut write: Write,
         name: Option<String>,
         connection_producer: &str,
@@ -218,7 +230,7 @@ impl Node {
         let terms = Terms { bindings: &bindings, transaction: write.transaction() };
         let producer = name.as_deref().map_or(connection_producer, producer_of).to_owned();
         let follows = if write.touches_keyed() { self.epoch_to_follow().await? } else { Epoch(0) };
-        let open = self.tokens.open(region);
+        let mut open = self.tokens.open(route.region);
         let header = Header {
             name,
             catalog: self.check_terms(terms).await?,
@@ -230,9 +242,10 @@ impl Node {
             advance: write.advance.take(),
             logged_at: self.log_time()?,
             name_retention,
+            splits: route.splits,
         };
         trace.begin("encoding", Some(cluster.id()));
-        let (entries, is_guarded) = (write.entries(&header), write.is_guarded());
+        let (mut entries, is_guarded) = (write.entries(&header), write.is_guarded());
         let (awaits_epoch, has_waited, ticket) =
             (awaits_epoch(&write), write.has_waited, write.ticket);
         // The entries are a copy, and a write's memory is reserved only once.
@@ -246,9 +259,20 @@ impl Node {
             trace.begin("batching", Some(cluster.id()));
             sleep(self.paces.periods.until_next()).await;
         }
-        let saved = self.append(region, entries, pace, terms, Some(trace)).await?;
+        let saved = loop {
+            match self.append(route, &mut entries, pace, terms, Some(trace)).await? {
+                Answer::Saved(saved) => break saved,
+                Answer::NameIsFree => {
+                    return Err(Error::internal("a write got the answer to a question"));
+                }
+                Answer::HasSplit => route = self.reroute(&producer, route).await?,
+            }
+            open = self.tokens.open(route.region);
+            for entry in &mut entries {
+                *entry = rerouted_entry(entry, (open.token, open.oldest), route.splits)?;
+            }
+        };
         drop(open);
-        let saved = saved.ok_or_else(|| Error::internal("a write got the answer to a question"))?;
         self.paces.end(&producer);
         if let Some(ticket) = ticket {
             cluster.land(ticket, Some(saved.at).filter(|_| !saved.is_repeat));
@@ -284,18 +308,33 @@ impl Node {
     pub async fn find_repeat(&self, name: &str, bindings: &Bindings) -> Result<Option<Saved>> {
         // No write has had this id, so the region lists the name's tables. They may all be lost.
         let tables = bindings.keys().copied().chain([RelationId(u32::MAX)]);
-        let question = find_name_entry(name, Tables::new(tables, None));
-        let (region, terms) =
-            (self.region_of(producer_of(name))?, Terms { bindings, transaction: None });
-        let repeat = self.append(region, vec![question], Pace::Prompt, terms, None).await?;
-        if let Some(repeat) = repeat {
-            self.await_covering(repeat.at).await?;
+        let (tables, terms) = (Tables::new(tables, None), Terms { bindings, transaction: None });
+        let mut route = self.route_of(producer_of(name))?;
+        loop {
+            let question = &mut [find_name_entry(name, tables.clone(), route.splits)];
+            match self.append(route, question, Pace::Prompt, terms, None).await? {
+                Answer::Saved(repeat) => {
+                    return self.await_covering(repeat.at).await.map(|()| Some(repeat));
+                }
+                Answer::NameIsFree => return Ok(None),
+                Answer::HasSplit => route = self.reroute(producer_of(name), route).await?,
+            }
         }
-        Ok(repeat)
     }
 
-    pub(crate) fn region_of(&self, producer: &str) -> Result<RegionId> {
-        self.cluster().map(|_| RegionId::home_of(producer, self.regions()))
+    /// Waits until a region has had a split. It is asked with small entries, as the write may be large.
+    async fn await_split(&self, route: Route) -> Result<()> {
+        let (started, question) =
+            (Instant::now(), [find_name_entry("", Tables::default(), route.splits)]);
+        while started.elapsed() < UNDECIDED_PATIENCE {
+            sleep(UNDECIDED_PAUSE + started.elapsed() / 4).await;
+            let asked = self.cluster()?.propose(GroupId::Region(route.region), &question).await;
+            match Outcome::decode(&asked.map_err(|why| why.cause)?.reply)? {
+                Outcome::Misrouted { splits } if Some(splits) < route.splits => {}
+                _ => return Ok(()),
+            }
+        }
+        Err(being_split(route.region))
     }
 
     /// Names expire by the cluster's own clock, which no node's wall clock can move. For them it has
@@ -334,21 +373,21 @@ impl Node {
         check_bindings(terms.bindings, &catalog).map(|()| catalog.version)
     }
 
-    /// Logs a write, or a question about a name, to which the answer may be `None`.
+    /// Logs a write, or a question about a name.
     async fn append(
         &self,
-        region: RegionId,
-        mut entries: Vec<Bytes>,
+        route @ Route { region, .. }: Route,
+        entries: &mut [Bytes],
         pace: Pace,
         terms: Terms<'_>,
         mut trace: Option<&mut Trace<'_>>,
-    ) -> Result<Option<Saved>> {
+    ) -> Result<Answer> {
         let cluster = self.cluster()?;
         let started = Instant::now();
         let mut is_retry = false;
         loop {
             let group = GroupId::Region(region);
-            let applied = cluster.propose_at(pace, group, &entries, trace.as_deref_mut()).await;
+            let applied = cluster.propose_at(pace, group, entries, trace.as_deref_mut()).await;
             let applied = applied.map_err(|why| {
                 Unanswered { in_doubt: why.in_doubt || is_retry, ..why }.of_write()
             })?;
@@ -357,12 +396,24 @@ impl Node {
                 outcome => (outcome, None),
             };
             let saved = |position, is_repeat| {
-                Ok(Some(Saved { at: WriteAt { region, position }, is_repeat, first_rows, pace }))
+                Ok(Answer::Saved(Saved {
+                    at: WriteAt { region, position },
+                    is_repeat,
+                    first_rows,
+                    pace,
+                }))
             };
             match outcome {
                 Outcome::Counted { .. } => return Err(Error::internal("a name has two counts")),
                 Outcome::Saved(position) => return saved(position, false),
-                Outcome::NameIsFree => return Ok(None),
+                Outcome::NameIsFree => return Ok(Answer::NameIsFree),
+                Outcome::Misrouted { splits } if Some(splits) > route.splits => {
+                    return Ok(Answer::HasSplit);
+                }
+                Outcome::Misrouted { .. } => {
+                    trace.iter_mut().for_each(|trace| trace.begin("split", None));
+                    Box::pin(self.await_split(route)).await.map_err(in_doubt)?;
+                }
                 Outcome::Duplicate => return saved(applied.position, true),
                 Outcome::DuplicateFor(tables) => {
                     let catalog = self.catalog().await?;

@@ -77,7 +77,11 @@ pub(crate) fn fixes_keys(
 }
 
 /// The homes of the values that a filter confines a stream's `shard_by` to, if it does.
-pub(crate) fn homes(relation: &Relation, filter: &Filter, regions: u32) -> Option<Vec<u32>> {
+pub(crate) fn homes(
+    relation: &Relation,
+    filter: &Filter,
+    homes: &tidemark_base::Homes,
+) -> Option<Vec<u32>> {
     let Kind::Stream { shard_by: Some(shard_by) } = relation.kind else { return None };
     let data_type = relation.columns[shard_by].data_type.arrow();
     let home = |value: &Value| {
@@ -90,13 +94,14 @@ pub(crate) fn homes(relation: &Relation, filter: &Filter, regions: u32) -> Optio
             }
             _ => return None,
         };
-        Some(tidemark_storage::homes(&key, regions).ok()?.first()?.0)
+        tidemark_storage::map_keys(&key, |key| key).ok()?.pop()
     };
     let listed = |condition: &Condition| match &condition.test {
         Test::OneOf(values) if condition.column == shard_by => values.iter().map(home).collect(),
         _ => None,
     };
-    filter.conditions.iter().filter_map(listed).min_by_key(Vec::len)
+    let keys = filter.conditions.iter().filter_map(listed).min_by_key(Vec::len)?.into_iter();
+    Some(keys.flat_map(|key| homes.all_of(key, relation.id)).map(|home| home.0).collect())
 }
 
 /// A test of one column that every row passes for which `condition` is true.

@@ -48,11 +48,23 @@ enum Slot {
     Broken(String),
 }
 
+impl Slot {
+    /// That of its replica, if a later one could take its place now.
+    fn generation(&self) -> Option<u32> {
+        match self {
+            Self::Running(replica) => Some(replica.id.generation),
+            Self::Removed(id) => Some(id.generation),
+            Self::Changing(_) | Self::Broken(_) => None,
+        }
+    }
+}
+
 pub(crate) struct Core {
     pub context: Context,
     slots: BTreeMap<GroupId, Slot>,
     targets: BTreeMap<GroupId, Vec<NodeId>>,
     stand_ins: BTreeMap<GroupId, StandIn>,
+    pub unused: BTreeSet<GroupId>,
     /// Where each group's log ended when this node started, until a checkpoint of that is begun.
     replays: BTreeMap<GroupId, u64>,
     /// They are saved one at a time, since the node is busy catching up.
@@ -76,6 +88,7 @@ impl Core {
             slots,
             targets,
             stand_ins: BTreeMap::new(),
+            unused: BTreeSet::new(),
             replays,
             is_saving_replay,
             distrusted,
@@ -182,14 +195,19 @@ impl Core {
         self.touched.insert(group);
     }
 
-    pub fn found(&mut self, group: GroupId, nodes: Vec<NodeId>, done: Done) {
+    pub fn found(&mut self, group: GroupId, nodes: Vec<NodeId>, generation: u32, done: Done) {
         self.targets.entry(group).or_insert_with(|| nodes.clone());
         match self.slots.get_mut(&group) {
             // A founder that was quicker has already had it made.
             Some(Slot::Changing(waiting)) => waiting.push(done),
-            Some(_) => self.done.push((done, Ok(()))),
-            None => {
-                let id = ReplicaId { node: self.context.node, generation: 1 };
+            Some(slot) if slot.generation().is_none_or(|here| here >= generation) => {
+                self.done.push((done, Ok(())));
+            }
+            _ => {
+                if self.touch(group).is_some() {
+                    self.close(group);
+                }
+                let id = ReplicaId { node: self.context.node, generation };
                 self.begin(group, Change::Found { nodes, id }, Some(done));
             }
         }
@@ -226,16 +244,13 @@ impl Core {
                 let (replica, context) = self.touch(group).expect("it is running");
                 return replica.receive(envelope, context);
             }
-            Some(Slot::Running(replica)) => replica.id.generation,
-            Some(Slot::Removed(id)) => id.generation,
-            Some(Slot::Changing(_) | Slot::Broken(_)) => return,
-            None => 0,
+            slot => slot.map_or(Some(0), Slot::generation),
         };
         let invites = matches!(
             envelope.body,
             Body::Append { .. } | Body::Heartbeat { .. } | Body::Campaign { .. }
         );
-        if invites && to.generation > generation_here {
+        if invites && generation_here.is_some_and(|here| to.generation > here) {
             // A node is given a new id only after its old one was removed.
             if self.touch(group).is_some() {
                 self.close(group);
@@ -484,8 +499,10 @@ impl Core {
             Slot::Removed(_) => true,
             Slot::Changing(_) | Slot::Broken(_) => false,
         };
-        let mut expected = self.targets.iter().filter(|it| it.1.contains(&self.context.node));
-        self.slots.values().all(is_ready)
+        let is_used = |group| !self.unused.contains(group);
+        let mut expected =
+            self.targets.iter().filter(|it| is_used(it.0) && it.1.contains(&self.context.node));
+        self.slots.iter().all(|(group, slot)| is_ready(slot) || !is_used(group))
             && expected.all(|(group, _)| matches!(self.slots.get(group), Some(Slot::Running(_))))
     }
 }

@@ -149,10 +149,17 @@ impl Host {
     /// This is only for founding a cluster, and may be repeated. Every other replica is made by a
     /// message from its group.
     pub async fn found(&self, groups: Vec<(GroupId, Vec<NodeId>)>) -> Result<()> {
-        groups.iter().try_for_each(|(_, nodes)| Membership::founding(nodes).check())?;
+        self.found_in(0, groups).await
+    }
+
+    /// As [`Self::found`]. The groups of a later round take the place of those of earlier ones, and
+    /// have none of their entries. So they may be founded again on other nodes until they are used.
+    pub async fn found_in(&self, round: u32, groups: Vec<(GroupId, Vec<NodeId>)>) -> Result<()> {
+        let generation = crate::founding_term(round);
+        groups.iter().try_for_each(|(_, nodes)| Membership::founding(nodes, generation).check())?;
         let here = groups.into_iter().filter(|(_, nodes)| nodes.contains(&self.0.node));
         let found = |(group, nodes)| {
-            request(&self.0.inbox, move |core, done| core.found(group, nodes, done))
+            request(&self.0.inbox, move |core, done| core.found(group, nodes, generation, done))
         };
         try_join_all(here.map(found)).await.map(drop)
     }
@@ -254,6 +261,11 @@ impl Host {
     /// until a full replica can have it, whatever is told later.
     pub fn set_stand_in(&self, group: GroupId, stand_in: Option<StandIn>) {
         self.0.inbox.post(move |driver| driver.core.set_stand_in(group, stand_in));
+    }
+
+    /// Names the groups that are not in use yet, which [`Self::is_caught_up`] leaves out.
+    pub fn set_unused(&self, groups: BTreeSet<GroupId>) {
+        self.0.inbox.post(move |driver| driver.core.unused = groups);
     }
 
     /// Says how long a voter that is silent, and not known to have exited, keeps its vote. Until

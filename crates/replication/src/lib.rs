@@ -36,6 +36,7 @@ mod writer;
 
 pub use courier::{Courier, Loan};
 pub use host::Host;
+pub use lifecycle::founding_term;
 pub use log::{DiskLog, Limits, Log, MemoryLog, Reserve, Space, Stored, Write};
 pub use pedigree::Pedigree;
 pub use stock::STOCK_FOLDER;

@@ -26,6 +26,11 @@ pub(crate) const FORCED_LEAP: u32 = 1 << 16;
 /// Empty entries in one write of padding.
 const PADDING_ENTRIES: u64 = 65_536;
 
+/// The term, and the generation, with which a group is founded in a round.
+pub fn founding_term(round: u32) -> u32 {
+    1 + round * FORCED_LEAP
+}
+
 pub(crate) type Done = oneshot::Sender<Result<()>>;
 
 pub(crate) enum Change {
@@ -129,8 +134,12 @@ impl Lifecycle {
             }
             Change::Open { record, positions } => self.open(group, record, positions).await,
             Change::Found { nodes, id } => {
-                let mut record = Record { term: 1, ..Record::blank(id, Vec::new()) };
-                let entries = vec![record.decree(Membership::founding(&nodes))];
+                if id.generation > founding_term(0) {
+                    self.destroy(group).await;
+                }
+                let mut record =
+                    Record { term: id.generation.into(), ..Record::blank(id, Vec::new()) };
+                let entries = vec![record.decree(Membership::founding(&nodes, id.generation))];
                 self.writer.save(Write { entries, wipes: true, ..record.to_write(group) }).await;
                 Ok(opened(record, self.open_machine(group).await?))
             }

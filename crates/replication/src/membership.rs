@@ -42,9 +42,9 @@ pub(crate) struct Membership {
 
 impl Membership {
     /// A group's first membership, which is also its first entry.
-    pub fn founding(nodes: &[NodeId]) -> Self {
-        let voters = nodes.iter().map(|&node| ReplicaId { node, generation: 1 }).collect();
-        Self { position: 1, generation: 1, voters, ..Self::default() }
+    pub fn founding(nodes: &[NodeId], generation: u32) -> Self {
+        let voters = nodes.iter().map(|&node| ReplicaId { node, generation }).collect();
+        Self { position: 1, generation, voters, ..Self::default() }
     }
 
     pub fn decode(entry: &[u8]) -> Result<Self> {

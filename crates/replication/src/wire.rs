@@ -242,7 +242,7 @@ mod tests {
     fn append() -> Envelope {
         let id = |node| ReplicaId { node: NodeId(node), generation: 1 };
         let at = Mark { position: 5, term: 2 };
-        let membership = codec::to_vec(&Membership::founding(&[NodeId(1)]));
+        let membership = codec::to_vec(&Membership::founding(&[NodeId(1)], 1));
         let entries = [(false, b"tide".to_vec()), (false, vec![]), (true, membership)]
             .map(|(is_membership, data)| WireEntry::new(new_entry(at, is_membership, data.into())));
         let body = Body::Append {

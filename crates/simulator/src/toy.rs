@@ -19,13 +19,24 @@ const CHECKPOINT_EVERY: u32 = 24;
 /// For each position, the first entry that was applied there, and a hash of all so far.
 type History = Vec<(Bytes, u64)>;
 
+/// Also has the number of regions at the founding, if more can be added.
 #[derive(Clone, Default)]
-pub struct Histories(Arc<Mutex<BTreeMap<GroupId, History>>>);
+pub struct Histories(Arc<Mutex<BTreeMap<GroupId, History>>>, Option<u32>);
 
 impl Histories {
+    pub fn with_regions(regions: u32) -> Self {
+        Self(Arc::default(), Some(regions))
+    }
+
     fn witness(&self, group: GroupId, position: Position, entry: &Bytes, hash: u64) {
         let mut groups = self.0.lock();
         let history = groups.entry(group).or_default();
+        // An added region may be founded again, until its first write.
+        let is_added =
+            matches!((group, self.1), (GroupId::Region(id), Some(first)) if id.0 >= first);
+        if is_added && !entry.is_empty() && history.iter().all(|(entry, _)| entry.is_empty()) {
+            history.truncate(position.index() - 1);
+        }
         if history.len() + 1 == position.index() {
             check::note("entries", hash);
             history.push((entry.clone(), hash));

@@ -1,4 +1,4 @@
-//! Runs in which witnesses take the votes of nodes that are away.
+//! Runs in which witnesses take the votes of nodes that are away. Their operators also add regions.
 
 use std::time::Duration;
 

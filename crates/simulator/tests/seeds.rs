@@ -1,11 +1,11 @@
 //! The quick seeds.
 
 use tidemark_simulator::{
-    Counts, run, run_bridged, run_roaming, run_with_refusals, run_with_two_faults,
+    Counts, Report, run, run_bridged, run_roaming, run_with_refusals, run_with_two_faults,
     run_with_wrong_clock, run_witnessed,
 };
 
-fn run_all(seeds: impl Iterator<Item = u64>, must_happen: &[&str]) {
+fn run_all(run: fn(u64) -> Report, seeds: impl Iterator<Item = u64>, must_happen: &[&str]) {
     let mut counts = Counts::new();
     for seed in seeds {
         let report = run(seed);
@@ -17,12 +17,17 @@ fn run_all(seeds: impl Iterator<Item = u64>, must_happen: &[&str]) {
 
 #[test]
 fn replication_keeps_its_word() {
-    run_all((1..200).step_by(2), &["writes", "reads", "writes in doubt", "checkpoints installed"]);
+    run_all(
+        run,
+        (1..200).step_by(2),
+        &["writes", "reads", "writes in doubt", "checkpoints installed"],
+    );
 }
 
 #[test]
 fn whole_nodes_keep_the_promises() {
     run_all(
+        run,
         (0..100).step_by(2),
         &["writes", "flushes", "queries", "partitions compared", "truncations"],
     );
@@ -38,21 +43,13 @@ fn a_majority_serves_while_partitions_move() {
 }
 
 #[test]
-fn witnesses_keep_the_promises() {
-    for seed in 0..100 {
-        assert_eq!(run_witnessed(seed).violation, None, "seed {seed}");
-    }
+fn witnesses_and_added_regions_keep_the_promises() {
+    run_all(run_witnessed, 0..100, &["witnesses", "added regions written to"]);
 }
 
 #[test]
 fn every_group_serves_after_the_loss_of_a_node_and_then_a_zone() {
-    let mut counts = Counts::new();
-    for seed in 0..30 {
-        let report = run_with_two_faults(seed);
-        assert_eq!(report.violation, None, "seed {seed}");
-        counts.extend(report.counts);
-    }
-    assert!(counts.contains_key("witnesses"));
+    run_all(run_with_two_faults, 0..30, &["witnesses"]);
 }
 
 #[test]

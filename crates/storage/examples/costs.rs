@@ -101,6 +101,7 @@ fn round(catalog: &Catalog, batches: &[RecordBatch], times: &mut Times) -> Resul
             follows: Default::default(),
             advance: None,
             misses: Default::default(),
+            splits: None,
             tables: Default::default(),
             catalog: Default::default(),
             name,

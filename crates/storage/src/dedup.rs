@@ -278,6 +278,11 @@ impl Dedup {
         self.watch.is_some()
     }
 
+    /// Adopted names have no positions here, so no earlier position can be answered for.
+    pub fn watch_from(&mut self, position: Position) {
+        self.watch.iter_mut().for_each(|watch| watch.since = position);
+    }
+
     /// The names that the writes up to `end` have saved, if the later ones can be told from them.
     pub fn names_through(&self, end: Position) -> Option<NamesThrough> {
         let watch = self.watch.as_ref().filter(|watch| watch.since <= end)?;

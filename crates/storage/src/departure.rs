@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::compute::{cast, interleave};
 use arrow::datatypes::{DataType, Int64Type};
-use tidemark_base::{Error, Map, Position, RegionId, Result, RowSet, Timestamp, WriteAt};
+use tidemark_base::{Error, Homes, Map, Position, RegionId, Result, RowSet, Timestamp, WriteAt};
 use tidemark_catalog::{Op, Relation};
 
 use crate::guests::{self, IDENTITY_COLUMNS, identities};
 use crate::rows::batch_of;
-use crate::{Filter, Piece, Write, WriteBuilder, all_at_home, homes};
+use crate::{Filter, Piece, Write, WriteBuilder, all_at_home, map_keys};
 
 /// Some of a region's strays, encoded for their homes.
 #[derive(Default)]
@@ -37,7 +37,7 @@ impl Departure {
     pub fn gather(
         (stream, has_expired): (&Relation, impl Fn(i64, WriteAt) -> bool),
         pieces: &[Piece],
-        regions: u32,
+        homes: &Homes,
         max_bytes: usize,
         deadline: Timestamp,
     ) -> Result<Self> {
@@ -46,16 +46,20 @@ impl Departure {
         let columns: Vec<_> = (width..width + IDENTITY_COLUMNS).chain(0..width).collect();
         let (mut strays, mut rest_from) = (Strays::default(), None);
         'pieces: for piece in pieces {
-            if piece.is_known_home(regions) || is_at_home(piece, stream, key, regions)? {
+            if piece.is_known_home(homes.regions) || is_at_home(piece, stream, key, homes)? {
                 continue;
             }
+            let destination = |key| {
+                let own = homes.all_of(key, stream.id).find(|home| *home == piece.region);
+                own.unwrap_or_else(|| homes.of(key))
+            };
             for batch in piece.read(stream, &columns, &Filter::default()) {
                 if strays.bytes >= max_bytes {
                     rest_from = Some(piece.first);
                     break 'pieces;
                 }
                 let batch = batch?;
-                let mut homes = homes(batch.column(IDENTITY_COLUMNS + key), regions)?;
+                let mut homes = map_keys(batch.column(IDENTITY_COLUMNS + key), destination)?;
                 if let Some(time) = stream.retention.and(stream.time_column) {
                     let times = cast(batch.column(IDENTITY_COLUMNS + time), &DataType::Int64);
                     let times = times.map_err(Error::internal)?;
@@ -79,9 +83,9 @@ impl Departure {
     }
 }
 
-fn is_at_home(piece: &Piece, stream: &Relation, key: usize, regions: u32) -> Result<bool> {
+fn is_at_home(piece: &Piece, stream: &Relation, key: usize, homes: &Homes) -> Result<bool> {
     for keys in piece.read(stream, &[key], &Filter::default()) {
-        if !all_at_home(keys?.column(0), piece.region, regions)? {
+        if !all_at_home(keys?.column(0), (stream.id, piece.region), homes)? {
             return Ok(false);
         }
     }

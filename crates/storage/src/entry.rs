@@ -18,30 +18,67 @@ use crate::cold::Step;
 use crate::intents::Intent;
 use crate::name_tables::Tables;
 use crate::names::SavedNames;
-use crate::tail::{Advance, Rewind};
+use crate::tail::{Advance, Heritage, Rewind};
 
 /// The longest name of a write.
 pub const MAX_NAME_BYTES: usize = 512;
+/// So many of the longest names fit a log entry.
+pub const NAMES_PER_ENTRY: usize = 1024;
 
 /// New kinds go at the end, because the index of each is stored.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Entry {
-    Chunk { token: Token, index: u32 },
-    Write { header: Header, chunks: u32 },
-    Settle { through: Position, rejected: Vec<Position> },
+    Chunk {
+        token: Token,
+        index: u32,
+    },
+    Write {
+        header: Header,
+        chunks: u32,
+    },
+    Settle {
+        through: Position,
+        rejected: Vec<Position>,
+    },
     DropTables(Vec<RelationId>),
     Intend(Intent),
     Decide(Decision),
-    Outdate { tables: Vec<RelationId>, before: CatalogVersion },
-    FindName { name: String, tables: Tables },
+    Outdate {
+        tables: Vec<RelationId>,
+        before: CatalogVersion,
+    },
+    FindName {
+        name: String,
+        tables: Tables,
+        #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+        splits: Option<u32>,
+    },
     WatchNames,
-    AdoptNames { names: Vec<SavedNames>, logged_at: Timestamp },
-    Halt { recovery: u64, whole_through: Option<Position> },
+    AdoptNames {
+        names: Vec<SavedNames>,
+        logged_at: Timestamp,
+    },
+    Halt {
+        recovery: u64,
+        whole_through: Option<Position>,
+    },
     Rewind(Rewind),
-    RaiseRetention { to: Duration, logged_at: Timestamp },
-    LowerRetention { to: Duration, logged_at: Timestamp },
-    Cold { stream: RelationId, version: Position, at: Timestamp, step: Step },
+    RaiseRetention {
+        to: Duration,
+        logged_at: Timestamp,
+    },
+    LowerRetention {
+        to: Duration,
+        logged_at: Timestamp,
+    },
+    Cold {
+        stream: RelationId,
+        version: Position,
+        at: Timestamp,
+        step: Step,
+    },
     NoteBackup(BackupId),
+    Split(Heritage),
 }
 
 impl Entry {
@@ -80,6 +117,9 @@ pub struct Header {
     pub misses: Misses,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub advance: Option<Advance>,
+    /// The number of splits by which its gateway has found its producer to be at home here, if it has.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub splits: Option<u32>,
 }
 
 /// The tables in which a write's statements found no row to change, each with the epoch that was
@@ -129,6 +169,8 @@ pub enum Outcome {
     Counted { duplicate: Box<Outcome>, rows: u32 },
     /// It does not begin at the offsets where its source's last write ended. Nothing was saved.
     OutOfSequence,
+    /// The region has had this many splits, and its gateway went by another number. Nothing was saved.
+    Misrouted { splits: u32 },
 }
 
 impl Outcome {
@@ -169,8 +211,8 @@ pub fn outdate_entry(tables: &[RelationId], before: CatalogVersion) -> Bytes {
 }
 
 /// Asks whether a write of this name, to these tables, would be a repeat.
-pub fn find_name_entry(name: &str, tables: Tables) -> Bytes {
-    Entry::FindName { name: name.into(), tables }.seal(&[])
+pub fn find_name_entry(name: &str, tables: Tables, splits: Option<u32>) -> Bytes {
+    Entry::FindName { name: name.into(), tables, splits }.seal(&[])
 }
 
 /// Readies the region to give its names as of a later epoch, for a backup.
@@ -183,7 +225,7 @@ pub fn note_backup_entry(backup: BackupId) -> Bytes {
     Entry::NoteBackup(backup).seal(&[])
 }
 
-/// Saves names from a backup.
+/// Saves names from a backup, or from the region that this one was split from.
 pub fn adopt_names_entry(names: Vec<SavedNames>, logged_at: Timestamp) -> Bytes {
     Entry::AdoptNames { names, logged_at }.seal(&[])
 }
@@ -206,6 +248,28 @@ pub fn halt_entry(recovery: u64, whole_through: Option<Position>) -> Bytes {
 /// Ends a halt.
 pub fn rewind_entry(rewind: Rewind) -> Bytes {
     Entry::Rewind(rewind).seal(&[])
+}
+
+/// Has the region take only the writes that are routed by this many splits, unless it has had more.
+pub fn split_entry(heritage: Heritage) -> Bytes {
+    Entry::Split(heritage).seal(&[])
+}
+
+/// An entry of a write, for another region.
+pub fn rerouted_entry(
+    entry: &[u8],
+    (token, oldest_open): (Token, u64),
+    splits: Option<u32>,
+) -> Result<Bytes> {
+    let (entry, payload) = codec::Payload::of(entry)?.split()?;
+    let entry = match entry {
+        Entry::Chunk { index, .. } => Entry::Chunk { token, index },
+        Entry::Write { header, chunks } => {
+            Entry::Write { header: Header { token, oldest_open, splits, ..header }, chunks }
+        }
+        _ => return Err(Error::internal("the entry is of no write")),
+    };
+    Ok(entry.seal(payload))
 }
 
 /// A write's last entry, for a gateway that has checked the write against a newer catalog.

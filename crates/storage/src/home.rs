@@ -5,36 +5,41 @@
 use arrow::array::{Array, AsArray, PrimitiveArray};
 use arrow::datatypes::ArrowPrimitiveType;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use tidemark_base::{Error, RegionId, Result};
+use tidemark_base::{Error, HomeKey, Homes, RegionId, RelationId, Result};
 
 use crate::filter::{OnIntegers, with_integers};
 
-/// The home of each value. NULL counts as the empty text.
-pub fn homes(keys: &dyn Array, regions: u32) -> Result<Vec<RegionId>> {
-    let mut homes = Vec::with_capacity(keys.len());
-    visit_homes(keys, regions, |home| {
-        homes.push(home);
+/// The newest home of each value. NULL counts as the empty text.
+pub fn homes(keys: &dyn Array, homes: &Homes) -> Result<Vec<RegionId>> {
+    map_keys(keys, |key| homes.of(key))
+}
+
+/// What a function gives for the hash of each value.
+pub fn map_keys<T: Copy>(keys: &dyn Array, of: impl Fn(HomeKey) -> T) -> Result<Vec<T>> {
+    let mut found = Vec::with_capacity(keys.len());
+    visit_keys(keys, |key, rows| {
+        found.resize(found.len() + rows, of(key));
         true
     })?;
-    Ok(homes)
+    Ok(found)
 }
 
-/// Whether every value has that home. It stops at the first that has not.
-pub fn all_at_home(keys: &dyn Array, region: RegionId, regions: u32) -> Result<bool> {
-    visit_homes(keys, regions, |home| home == region)
-}
-
-/// Visits the homes in order while `visit` is true, and says whether it always was.
-fn visit_homes(
+/// Whether a region is a home of all these values of a table. It stops at the first that it is not.
+pub fn all_at_home(
     keys: &dyn Array,
-    regions: u32,
-    mut visit: impl FnMut(RegionId) -> bool,
+    (table, region): (RelationId, RegionId),
+    homes: &Homes,
 ) -> Result<bool> {
+    visit_keys(keys, |key, _| homes.all_of(key, table).any(|home| home == region))
+}
+
+/// Visits runs of equal values in order while `visit` is true, and says whether it always was.
+fn visit_keys(keys: &dyn Array, mut visit: impl FnMut(HomeKey, usize) -> bool) -> Result<bool> {
     if let Some(text) = keys.as_string_opt::<i32>() {
-        return Ok(text.iter().all(|key| visit(RegionId::home_of(key.unwrap_or(""), regions))));
+        return Ok(text.iter().all(|key| visit(HomeKey::of(key.unwrap_or("")), 1)));
     }
     if keys.data_type().is_integer()
-        && let Some(all) = with_integers(keys, IntegerHomes { regions, visit: &mut visit })
+        && let Some(all) = with_integers(keys, IntegerKeys(&mut visit))
     {
         return Ok(all);
     }
@@ -42,29 +47,24 @@ fn visit_homes(
     let text = ArrayFormatter::try_new(keys, &options).map_err(Error::internal)?;
     // A time too far off to be shown counts as NULL.
     let text = |row| text.value(row).try_to_string().unwrap_or_default();
-    Ok((0..keys.len()).all(|row| visit(RegionId::home_of(&text(row), regions))))
+    Ok((0..keys.len()).all(|row| visit(HomeKey::of(&text(row)), 1)))
 }
 
-struct IntegerHomes<F> {
-    regions: u32,
-    visit: F,
-}
+struct IntegerKeys<F>(F);
 
-impl<F: FnMut(RegionId) -> bool> OnIntegers for IntegerHomes<F> {
+impl<F: FnMut(HomeKey, usize) -> bool> OnIntegers for IntegerKeys<F> {
     type Output = bool;
 
     /// Equal keys come in runs, and each run is hashed once.
     fn run<T: ArrowPrimitiveType<Native: Into<i64>>>(mut self, keys: &PrimitiveArray<T>) -> bool {
-        let (null_home, mut text) = (RegionId::home_of("", self.regions), itoa::Buffer::new());
-        let mut last = (None, null_home);
-        keys.iter().all(|key| {
-            let key = key.map(Into::<i64>::into);
-            if key != last.0 {
-                let home = key.map(|key| RegionId::home_of(text.format(key), self.regions));
-                last = (key, home.unwrap_or(null_home));
+        let (mut keys, mut text) = (keys.iter().peekable(), itoa::Buffer::new());
+        while let Some(key) = keys.next() {
+            let rows = 1 + std::iter::from_fn(|| keys.next_if_eq(&key)).count();
+            if !self.0(HomeKey::of(key.map_or("", |key| text.format(key.into()))), rows) {
+                return false;
             }
-            (self.visit)(last.1)
-        })
+        }
+        true
     }
 }
 
@@ -100,7 +100,11 @@ mod tests {
         ];
         for (value, data_type, text) in cases {
             let key = arrow::compute::cast(&StringArray::from(vec![value]), &data_type).unwrap();
-            assert_eq!(homes(&key, 12_000).unwrap(), [RegionId::home_of(text, 12_000)], "{text}");
+            assert_eq!(
+                homes(&key, &12_000.into()).unwrap(),
+                [RegionId::home_of(text, 12_000)],
+                "{text}"
+            );
         }
     }
 
@@ -111,9 +115,12 @@ mod tests {
         let long = Int64Array::from(vec![Some(17), Some(17), None, Some(-4)]);
         let text = StringArray::from(vec![Some("17"), Some("17"), None, Some("-4")]);
         for keys in [&short as &dyn Array, &long, &text] {
-            assert_eq!(homes(keys, 12_000).unwrap(), expected);
-            assert!(all_at_home(&keys.slice(0, 2), expected[0], 12_000).unwrap());
-            assert!(!all_at_home(keys, expected[0], 12_000).unwrap());
+            assert_eq!(homes(keys, &12_000.into()).unwrap(), expected);
+            assert!(
+                all_at_home(&keys.slice(0, 2), (RelationId(1), expected[0]), &12_000.into())
+                    .unwrap()
+            );
+            assert!(!all_at_home(keys, (RelationId(1), expected[0]), &12_000.into()).unwrap());
         }
     }
 }

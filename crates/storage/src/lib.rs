@@ -51,15 +51,16 @@ pub use cold::{Goal, Listed, Moment, ObjectFile, Objects, Plan, Sweep};
 pub use dedup::{NAME_SLACK, NamesThrough};
 pub use departure::Departure;
 pub use entry::{
-    Header, MAX_NAME_BYTES, Misses, Outcome, Token, adopt_names_entry, decide_entry,
-    drop_tables_entry, find_name_entry, halt_entry, intend_entry, lower_retention_entry,
-    note_backup_entry, outdate_entry, producer_of, raise_retention_entry, rechecked_entry,
-    rewind_entry, scoped_name, settle_entry, watch_names_entry,
+    Header, MAX_NAME_BYTES, Misses, NAMES_PER_ENTRY, Outcome, Token, adopt_names_entry,
+    decide_entry, drop_tables_entry, find_name_entry, halt_entry, intend_entry,
+    lower_retention_entry, note_backup_entry, outdate_entry, producer_of, raise_retention_entry,
+    rechecked_entry, rerouted_entry, rewind_entry, scoped_name, settle_entry, split_entry,
+    watch_names_entry,
 };
 pub use expiry::{Remains, Summarize};
 pub use filter::{Condition, Filter, Test, Value};
 pub use guests::{IDENTITY_COLUMNS, guests_of, identities};
-pub use home::{all_at_home, homes};
+pub use home::{all_at_home, homes, map_keys};
 pub use intents::{Intent, MOVE_LIFE};
 pub use name_tables::Tables;
 pub use names::SavedNames;
@@ -68,7 +69,9 @@ pub use rows::{MAX_ROW_BYTES, Part, column, working_bytes};
 pub use scan::{Batches, Piece};
 pub use ship::Flush;
 pub use slice::{Amount, at_hand_after, slice_start};
-pub use tail::{Advance, OffsetStep, Range, Rewind, Salvage, SavedName, SavedWrite, SourceOffsets};
+pub use tail::{
+    Advance, Heritage, OffsetStep, Range, Rewind, Salvage, SavedName, SavedWrite, SourceOffsets,
+};
 pub use tokens::TOKEN_RETENTION;
 pub use upkeep::Oldest;
 pub use write::{

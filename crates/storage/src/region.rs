@@ -217,6 +217,15 @@ impl Region {
         self.contents.lock().tail.backups.contains(&backup)
     }
 
+    /// How many splits it has had.
+    pub fn splits(&self) -> u32 {
+        self.contents.lock().tail.splits
+    }
+
+    pub fn heritage(&self) -> crate::Heritage {
+        self.contents.lock().tail.heritage()
+    }
+
     /// Whether the tails of the regions that share the budget are past it, so that the node
     /// should refuse writes.
     pub fn is_over_budget(&self) -> bool {

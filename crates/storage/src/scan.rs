@@ -158,7 +158,7 @@ impl Piece {
 
     /// Whether its rows are known, without reading them, to be at home among so many regions.
     pub(crate) fn is_known_home(&self, regions: u32) -> bool {
-        matches!(&self.contents, Contents::Object(it) if it.object.is_home_among == regions)
+        matches!(&self.contents, Contents::Object(it) if (1..=regions).contains(&it.object.is_home_among))
     }
 
     /// How large the writes were that its rows came in, on average.

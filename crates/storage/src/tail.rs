@@ -10,6 +10,7 @@
 
 mod offsets;
 mod rewind;
+mod split;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -27,6 +28,7 @@ use self::offsets::SavedOffsets;
 pub use self::offsets::{Advance, OffsetStep, SourceOffsets};
 use self::rewind::Undo;
 pub use self::rewind::{Rewind, Salvage, SavedName};
+pub use self::split::Heritage;
 use crate::cold::ColdStream;
 use crate::dedup::{Dedup, NamesThrough};
 use crate::entry::{Entry, Header, Outcome, Token};
@@ -133,6 +135,8 @@ pub(crate) struct Tail {
     /// The last backups whose epochs this log has, as it had them then.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub backups: VecDeque<BackupId>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub splits: u32,
 }
 
 /// The chunks so far of a write that is not closed yet.
@@ -225,14 +229,17 @@ impl Tail {
             Ok((Entry::Intend(intent), _)) => self.intents.open(position, intent),
             Ok((Entry::Decide(decision), _)) => self.decide(&decision),
             Ok((Entry::Outdate { tables, before }, _)) => self.outdate(tables, before),
-            Ok((Entry::FindName { name, tables }, _)) => {
-                let outcome = self.find_name(&name, &tables, filed).unwrap_or(Outcome::NameIsFree);
-                return Outcome::encode(&Ok(outcome));
+            Ok((Entry::FindName { name, tables, splits }, _)) => {
+                let found =
+                    self.check_route(splits).or_else(|| self.find_name(&name, &tables, filed));
+                return Outcome::encode(&Ok(found.unwrap_or(Outcome::NameIsFree)));
             }
+            Ok((Entry::Split(heritage), _)) => self.split(heritage),
             Ok((Entry::WatchNames, _)) => self.dedup.watch(position),
             Ok((Entry::AdoptNames { names, logged_at }, _)) => {
                 self.dedup.advance(logged_at);
                 names.into_iter().for_each(|names| self.dedup.adopt(names));
+                self.dedup.watch_from(position);
             }
             Ok((Entry::RaiseRetention { to, logged_at }, _)) => {
                 self.dedup.raise_retention(to, logged_at)
@@ -322,7 +329,8 @@ impl Tail {
         if let Some(position) = self.dedup.position_of(header.token) {
             return Some(Outcome::Saved(position));
         }
-        self.find_name(header.name.as_ref()?, &header.tables, filed)
+        let find_name = || self.find_name(header.name.as_ref()?, &header.tables, filed);
+        self.check_route(header.splits).or_else(find_name)
     }
 
     /// A name is forgotten once all its write's tables are dropped, since no row of it is left.

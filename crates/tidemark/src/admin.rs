@@ -52,7 +52,7 @@ impl Target {
 
 #[derive(clap::Args)]
 pub struct InitArgs {
-    /// How many regions the cluster has, for good [default: four a node, and at least 12]
+    /// How many regions the cluster starts with [default: four a node, and at least 12]
     #[arg(long, value_name = "N", value_parser = parse_regions())]
     regions: Option<u32>,
     /// How many shares the state of views is kept in, for good [default: four a node, from 12 to 24]

@@ -2,6 +2,8 @@
 
 #[path = "healing/fences.rs"]
 mod fences;
+#[path = "healing/growing.rs"]
+mod growing;
 mod harness;
 #[path = "healing/upgrading.rs"]
 mod upgrading;

@@ -99,6 +99,7 @@ impl Connection {
             Accept { .. } => node.accept(targets[0]).await,
             SetSystem(setting, value) => node.set_setting(*setting, *value).await,
             SetCold(change) => node.change_cold(change.clone()).await,
+            SetRegions(regions) => node.set_regions(*regions).await,
             AcceptClock => node.accept_clock().await,
             DrainNode(id) => node.drain_node(*id).await,
             RemoveNode(id) => node.remove_node(*id).await,
@@ -229,7 +230,8 @@ impl Connection {
                 }
             },
             Truncate { streams, .. } => ids.extend(streams),
-            SetSystem(..) | SetCold(_) | AcceptClock | DrainNode(_) | RemoveNode(_) => {
+            SetSystem(..) | SetRegions(_) | SetCold(_) | AcceptClock | DrainNode(_)
+            | RemoveNode(_) => {
                 self.authorize(|rights| rights.check_administrator("use ALTER SYSTEM")).await?;
             }
             CreateTable { table, .. } => {

@@ -135,6 +135,7 @@ fn existing_names(definition: &mut Definition) -> &mut [String] {
         | Truncate { .. }
         | EndTruncation(_)
         | SetSystem(..)
+        | SetRegions(_)
         | AcceptClock
         | DrainNode(_)
         | RemoveNode(_) => return &mut [],

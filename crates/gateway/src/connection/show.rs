@@ -121,6 +121,7 @@ impl Connection {
             "last_read_epoch" => {
                 self.last_read_epoch.map(|epoch| epoch.to_string()).unwrap_or_default()
             }
+            "regions" => self.shared.node.snapshot(&[]).await?.homes().regions.to_string(),
             "transaction_isolation" => self.transaction.isolation.into(),
             "transaction_read_only" => on_or_off(self.transaction.read_only).into(),
             _ if cold::NAMES.contains(&name) => {

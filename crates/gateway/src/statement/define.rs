@@ -387,6 +387,13 @@ fn alter_system(lexer: &mut Lexer) -> Result<Definition> {
     if lexer.words("remove node") {
         return node(lexer).map(Definition::RemoveNode);
     }
+    if lexer.words("set regions") {
+        if !lexer.words("to") {
+            lexer.expect_symbol(b'=')?;
+        }
+        let count = lexer.value()?.parse().map(Definition::SetRegions);
+        return count.map_err(|_| invalid("regions must be a whole number".into()));
+    }
     let is_reset = lexer.words("reset");
     if !is_reset {
         lexer.expect_words("set")?;

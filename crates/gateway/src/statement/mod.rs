@@ -151,6 +151,7 @@ pub enum Definition {
     ResumeView(String),
     SetSystem(Setting, Duration),
     SetCold(tidemark_catalog::ColdChange),
+    SetRegions(u32),
     AcceptClock,
     DrainNode(NodeId),
     RemoveNode(NodeId),
@@ -208,6 +209,7 @@ impl Definition {
             Self::Kafka(_) => false,
             Self::Accept { .. } | Self::SuspendView(_) | Self::ResumeView(_) => false,
             Self::SetSystem(..)
+            | Self::SetRegions(_)
             | Self::SetCold(_)
             | Self::AcceptClock
             | Self::DrainNode(_)
@@ -232,6 +234,7 @@ impl Definition {
             Self::Accept { is_view: true, .. } => "ALTER MATERIALIZED VIEW",
             Self::SuspendView(_) | Self::ResumeView(_) => "ALTER MATERIALIZED VIEW",
             Self::SetSystem(..)
+            | Self::SetRegions(_)
             | Self::SetCold(_)
             | Self::AcceptClock
             | Self::DrainNode(_)

@@ -230,6 +230,7 @@ impl<'a> Planner<'a> {
 
     fn is_calm(&self, group: GroupId, replicas: &[NodeId]) -> bool {
         !self.health.unsettled.contains(&group)
+            && !self.topology.is_unused(group)
             && replicas.iter().all(|node| self.health.usable.contains(node) && self.is_free(*node))
     }
 
@@ -255,6 +256,9 @@ impl<'a> Planner<'a> {
 
     /// Replaces one lost, leaving or starved replica, or adds one that the cluster was too small for.
     fn repair(&self, group: GroupId, replicas: &[NodeId]) -> Option<Vec<NodeId>> {
+        if self.topology.is_unused(group) && self.topology.growth.replaced.contains(&group) {
+            return None;
+        }
         let is_gone =
             |node: &&NodeId| self.health.lost.contains(node) || self.topology.nodes[node].leaving;
         let starved = replicas.iter().find(|node| self.health.starved.contains(&(group, **node)));

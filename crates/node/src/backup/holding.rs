@@ -98,12 +98,16 @@ impl Holds {
 
 impl Node {
     pub(super) async fn begin_backup(self: Arc<Self>) -> Result<Begun> {
+        let mut regions = self.regions();
         self.tell_regions(watch_names_entry()).await?;
         let (flushed, started) = (self.flush().await?.epoch, Instant::now());
         loop {
             match self.hold_everywhere(flushed).await {
                 Err(error) if error.code == Code::RETRY && started.elapsed() < BEGIN_WITHIN => {
-                    sleep(BEGIN_PAUSE).await
+                    sleep(BEGIN_PAUSE).await;
+                    if std::mem::replace(&mut regions, self.regions()) != regions {
+                        self.tell_regions(watch_names_entry()).await?;
+                    }
                 }
                 Err(error) => return Err(error),
                 Ok(begun) => {
@@ -131,7 +135,7 @@ impl Node {
         let mut begun = Begun { outline, shares: BTreeMap::new(), nodes: Vec::new() };
         let mut missing: BTreeSet<_> = topology.placement.keys().copied().collect();
         missing.retain(|group| match group {
-            GroupId::Region(_) => true,
+            GroupId::Region(region) => region.index() < snapshot.record().ends.len(),
             GroupId::State(partition) => partition.0 < snapshot.partitions(),
             GroupId::Meta => false,
         });

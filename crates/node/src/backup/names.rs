@@ -11,13 +11,11 @@ use tidemark_base::{Error, GroupId, RegionId, RelationId, Result};
 use tidemark_catalog::Catalog;
 use tidemark_cluster::Unanswered;
 use tidemark_storage::{
-    NAME_SLACK, NamesThrough, SavedNames, Tables, adopt_names_entry, drop_tables_entry,
+    NAME_SLACK, NAMES_PER_ENTRY, NamesThrough, SavedNames, Tables, adopt_names_entry,
+    drop_tables_entry,
 };
 
 use crate::Node;
-
-/// So many of the longest names fit a log entry.
-const NAMES_AT_ONCE: usize = 1024;
 
 /// Gives the names in batches, without those whose tables are all gone.
 pub fn read(
@@ -31,7 +29,7 @@ pub fn read(
             waiting.push(names);
         }
         match waiting.len() {
-            NAMES_AT_ONCE => emit(to_rows(&std::mem::take(&mut waiting))?),
+            NAMES_PER_ENTRY => emit(to_rows(&std::mem::take(&mut waiting))?),
             _ => Ok(()),
         }
     })?;
@@ -88,7 +86,7 @@ impl Node {
         for mut names in names {
             // The first write after the restore moves the region's clock by a whole step.
             names.retention += NAME_SLACK;
-            by_region.entry(self.region_of(names.producer())?).or_default().push(names);
+            by_region.entry(self.route_of(names.producer())?.region).or_default().push(names);
         }
         let (catalog, now) = (self.known_catalog(), self.log_time()?);
         for (region, names) in by_region {
@@ -98,7 +96,7 @@ impl Node {
             let dropped =
                 (!dropped.is_empty()).then(|| drop_tables_entry(&Vec::from_iter(dropped)));
             let entries =
-                names.chunks(NAMES_AT_ONCE).map(|some| adopt_names_entry(some.into(), now));
+                names.chunks(NAMES_PER_ENTRY).map(|some| adopt_names_entry(some.into(), now));
             let entries = dropped.into_iter().chain(entries).collect_vec();
             let logged = self.cluster()?.propose(GroupId::Region(region), &entries).await;
             logged.map_err(Unanswered::of_write)?;

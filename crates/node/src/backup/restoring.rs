@@ -279,20 +279,20 @@ impl Node {
             Some(_) => {}
         }
         let (decoder, regions, budget) =
-            (Decoder::new(parquet)?, self.regions(), &self.budgets.queries);
+            (Decoder::new(parquet)?, &self.homes()?, &self.budgets.queries);
         let load_group = async |group: usize| {
             let _memory = budget.reserve(GROUP_MEMORY_BYTES.min(budget.limit_bytes())).await?;
-            let (decoder, catalog) = (decoder.clone(), catalog.clone());
+            let (decoder, catalog, regions) = (decoder.clone(), catalog.clone(), regions.clone());
             if contents == Contents::Names {
                 return self
                     .adopt_names(compute_off_thread(move || decoder.names(group)).await?)
                     .await;
             }
-            let anywhere = RegionId(((number as usize + group) % regions as usize) as u32);
+            let anywhere = RegionId(((number as usize + group) % regions.regions as usize) as u32);
             let writes = compute_off_thread(move || match contents {
                 Contents::Table(id) | Contents::Tier(id, _) => {
                     let table = catalog.get(id)?;
-                    writes_of(table, &decoder.rows(group, table)?, regions, anywhere)
+                    writes_of(table, &decoder.rows(group, table)?, &regions, anywhere)
                 }
                 Contents::Names => Ok(Vec::new()),
                 Contents::State(partition) => {
@@ -377,7 +377,7 @@ impl Node {
 fn writes_of(
     table: &Relation,
     rows: &RecordBatch,
-    regions: u32,
+    regions: &tidemark_base::Homes,
     anywhere: RegionId,
 ) -> Result<Vec<(RegionId, Write)>> {
     let write = |rows: &RecordBatch| {

@@ -113,7 +113,7 @@ impl Tender {
             cut: record.cut(id),
             now: record.pinned_at,
             oldest: oldest_readable(&known.news, record),
-            regions: node.regions(),
+            homes: record.homes(),
         };
         let visit = Visit { node, tender: self.clone(), id, region, current, moment };
         let mut has_worked = false;

@@ -21,16 +21,17 @@ use std::time::Duration;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Code, Epoch, Error, GroupId, Map, Ordinals, RegionId, RelationId, Reservation, Result, RowSet,
-    Timestamp, WriteAt, codec, env, stable_hash,
+    Code, Epoch, Error, GroupId, Homes, Map, Ordinals, RegionId, RelationId, Reservation, Result,
+    RowSet, Timestamp, WriteAt, codec, env, stable_hash,
 };
 use tidemark_catalog::{Catalog, Change, Relation};
 use tidemark_dataflow::correct::{LONGEST_CORRECTION, Note};
 use tidemark_epoch::compute_off_thread;
 use tidemark_sql::batch::size_bytes;
-use tidemark_storage::{Intent, Write, guests_of, homes, identities, intend_entry};
+use tidemark_storage::{Intent, Write, guests_of, identities, intend_entry, map_keys};
 use tokio::time::{Instant, sleep};
 
 pub(crate) use expiring::Expirer;
@@ -63,7 +64,7 @@ pub struct Deletions {
     /// The oldest epoch that was read. Holding it keeps the later ones readable too.
     read: Option<Arc<Snapshot>>,
     definitions: BTreeMap<RelationId, u64>,
-    /// A row is listed where it was written, and at its home, where it may have been moved.
+    /// A row is listed where it was written, and at its homes, where it may have been moved.
     rows: BTreeMap<Place, Map<WriteAt, Vec<u32>>>,
     spared: Spared,
     /// For the epoch that takes them, which cannot do so in slices.
@@ -81,13 +82,22 @@ struct Envelope {
     definitions: BTreeMap<RelationId, u64>,
 }
 
+impl Envelope {
+    /// Mixes the number of splits into the fingerprints, or takes it out again. A correction from
+    /// before a split would miss the rows that have been moved to their new homes.
+    fn mixed_with(mut self, homes: &Homes) -> Self {
+        self.definitions.values_mut().for_each(|it| *it ^= u64::from(homes.split_count()) << 32);
+        self
+    }
+}
+
 /// Half a hash of a stream's definition, and then the number of the newest cohort.
 fn fingerprint(catalog: &Catalog, stream: &Relation) -> u64 {
     let newest_cohort = catalog.cohorts.keys().next_back().map_or(0, |cohort| cohort.0);
     // The count rises in the very epoch of a `TRUNCATE` that is a correction.
     let stream = Relation { truncations: 0, ..stream.clone() };
     // A recovery abandons all intents, so no write that names some may outlast it.
-    stable_hash(&codec::to_vec(&(stream, catalog.version.era()))) << 32 | u64::from(newest_cohort)
+    stable_hash(&codec::message(&(stream, catalog.version.era()))) << 32 | u64::from(newest_cohort)
 }
 
 /// The same for a write that takes no expired row, to which a hold's start or end makes no difference.
@@ -134,11 +144,12 @@ impl Deletions {
             *read = fingerprint(&snapshot.catalog, stored) >> 32 << 32 | u64::from(*read as u32);
         }
         self.spared.add(&snapshot.catalog, stream, columns)?;
-        let regions = snapshot.record().ends.len() as u32;
-        let homes = stream.shard_by().map(|key| homes(&columns[key], regions)).transpose()?;
+        let keys = stream.shard_by().map(|key| map_keys(&columns[key], |key| key)).transpose()?;
+        let homes = snapshot.homes();
         for (row, (at, ordinal)) in identities(&columns[stream.columns.len()..]).enumerate() {
-            let home = homes.as_ref().map(|homes| homes[row]).filter(|home| *home != at.region);
-            let places = home.map(|home| (guests_of(stream.id), home)).into_iter();
+            let all = keys.iter().flat_map(|keys| homes.all_of(keys[row], stream.id)).dedup();
+            let places =
+                all.filter(|home| *home != at.region).map(|home| (guests_of(stream.id), home));
             for place in places.chain([(stream.id, at.region)]) {
                 self.rows.entry(place).or_default().entry(at).or_default().push(ordinal);
             }
@@ -233,7 +244,9 @@ impl Node {
         let _held = (deletions.read.clone(), deletions.memory.clone());
         let spared = Some(&deletions.spared).filter(|it| !it.is_empty());
         let spared = spared.map(codec::to_vec).unwrap_or_default();
-        let (mut envelope, rows) = deletions.finish();
+        let homes = deletions.read.as_ref().map(|read| read.homes()).unwrap_or_default();
+        let (envelope, rows) = deletions.finish();
+        let mut envelope = envelope.mixed_with(&homes);
         let (started, mut intended, mut postponed_in, mut rescans) =
             (Instant::now(), None, Epoch(0), 0);
         loop {

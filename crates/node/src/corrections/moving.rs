@@ -17,8 +17,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{
-    Epoch, GroupId, Ordinals, Position, RegionId, RelationId, Result, RowSet, Timestamp, WriteAt,
-    codec, env,
+    Epoch, GroupId, Homes, Ordinals, Position, RegionId, RelationId, Result, RowSet, Timestamp,
+    WriteAt, codec, env,
 };
 use tidemark_catalog::Relation;
 use tidemark_cluster::{Cluster, Committed};
@@ -178,8 +178,7 @@ impl Mover {
         (id, region): (RelationId, RegionId),
         takes_all: bool,
     ) -> Result<()> {
-        let (stream, end) =
-            (snapshot.catalog.get(id)?.clone(), snapshot.record().ends[region.index()]);
+        let (stream, end) = (snapshot.catalog.get(id)?.clone(), snapshot.record().end(region));
         // A move passes over expired strays, which a hold shows and lookups must still find.
         if stream.hold.is_some() || snapshot.lacks_holds() {
             return Ok(());
@@ -198,7 +197,9 @@ impl Mover {
 
         let deadline = Timestamp(snapshot.pinned_at.0.saturating_add(MOVE_LIFE.as_micros() as i64));
         let cutoff = Cutoff::under(&stream, None, snapshot.pinned_at);
-        let mut departure = node.gather(region, (stream.clone(), cutoff), pieces, deadline).await?;
+        let mut departure = node
+            .gather((region, snapshot.homes()), (stream.clone(), cutoff), pieces, deadline)
+            .await?;
         let homes = departure.arrivals.len();
         if homes > SLIVERS.0 && departure.count() < homes as u64 * SLIVERS.1 {
             departure = Departure::default();
@@ -223,7 +224,12 @@ impl Mover {
                 ..Note::default()
             };
             let definitions = [(id, fingerprint(&snapshot.catalog, &stream))].into();
-            node.make_move((id, region), departure, Envelope { note, definitions }).await?;
+            node.make_move(
+                (id, region),
+                departure,
+                Envelope { note, definitions }.mixed_with(&snapshot.homes()),
+            )
+            .await?;
         }
         progress.bulk = through.max(progress.bulk);
         progress.all = if is_thorough { through } else { progress.all };
@@ -239,7 +245,7 @@ impl Node {
 
     async fn gather(
         &self,
-        region: RegionId,
+        (region, homes): (RegionId, Homes),
         (stream, cutoff): (Arc<Relation>, Option<Cutoff>),
         pieces: Vec<Piece>,
         deadline: Timestamp,
@@ -247,13 +253,13 @@ impl Node {
         if pieces.is_empty() {
             return Ok(Departure::default());
         }
-        let (budget, regions) = (&self.budgets.queries, self.regions());
+        let budget = &self.budgets.queries;
         let max_bytes = MAX_MOVE_BYTES.min(budget.limit_bytes() / MOVES_PER_BUDGET);
         let mut memory = budget.charge(0);
         memory.try_grow(max_bytes)?;
         let gather = move || {
             let has_expired = |time, at| cutoff.as_ref().is_some_and(|it| it.covers(time, at));
-            Departure::gather((&stream, has_expired), &pieces, regions, max_bytes, deadline)
+            Departure::gather((&stream, has_expired), &pieces, &homes, max_bytes, deadline)
         };
         self.replicas.watch_for_damage(GroupId::Region(region), compute_off_thread(gather).await)
     }

@@ -29,6 +29,7 @@ pub(crate) fn read_note(
         return Ok((report_decided(&planned.step, &decided), Spared::default()));
     }
     let (envelope, rest) = codec::split::<Envelope>(note)?;
+    let envelope = envelope.mixed_with(&planned.homes);
     let spared = if rest.is_empty() { Spared::default() } else { codec::from_slice(rest)? };
     let parts = |cohort: CohortId, visit: &mut dyn FnMut(RelationId, Op, &RecordBatch)| {
         let all = write.parts.iter().enumerate();

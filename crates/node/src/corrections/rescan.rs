@@ -22,7 +22,7 @@ use tidemark_dataflow::correct::{
 };
 use tidemark_dataflow::{Expiry, Plan};
 use tidemark_epoch::compute_off_thread;
-use tidemark_storage::{Condition, Filter, Piece, Remains, Test, Value, homes};
+use tidemark_storage::{Condition, Filter, Piece, Remains, Test, Value, map_keys};
 
 use super::expiring::{given_to, read_whole};
 use super::legacy::{Legacy, gap_for};
@@ -145,7 +145,7 @@ impl Node {
 
     /// The regions that may hold the rows of a rescan's groups, or have held them.
     fn regions_for(&self, snapshot: &Snapshot, rescan: &Rescan) -> Result<BTreeSet<RegionId>> {
-        let mut regions = BTreeSet::new();
+        let (mut regions, homes) = (BTreeSet::new(), snapshot.homes());
         for (id, keys) in rescan.streams()? {
             let source = Source::new(snapshot.catalog.get(id)?, &keys, snapshot.pinned_at);
             // A region whose strays have expired is no longer listed, but must tell of the gap.
@@ -153,10 +153,13 @@ impl Node {
                 && source.expiry.is_some_and(|it| source.reaches_back_to(it.oldest_kept));
             let shard_by = source.stream.shard_by().filter(|_| !may_have_lost_strays);
             match keys.iter().find(|key| Some(key.column) == shard_by && key.is_exact()) {
-                Some(key) => regions.extend(
-                    homes(&key.values, self.regions())?.into_iter().chain(snapshot.strays(id)),
-                ),
-                None => regions.extend((0..self.regions()).map(RegionId)),
+                Some(key) => {
+                    let keys = map_keys(&key.values, |key| key)?.into_iter();
+                    regions.extend(
+                        keys.flat_map(|key| homes.all_of(key, id)).chain(snapshot.strays(id)),
+                    );
+                }
+                None => regions.extend((0..homes.regions).map(RegionId)),
             }
         }
         Ok(regions)

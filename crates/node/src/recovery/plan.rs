@@ -245,9 +245,16 @@ impl Node {
         (newest, catalog): Known,
     ) -> Result<RecoveryPlan> {
         let cluster = self.cluster()?;
+        // Regions that were added after an epoch are empty in it.
+        let widened = |mut record: Arc<EpochRecord>| {
+            Arc::make_mut(&mut record).set_regions(&cluster.topology());
+            record
+        };
+        let newest = widened(newest);
         let (current, mut survivors) =
             (cluster.current().await?.record.clone(), self.survivors(survey).await?);
         let (common, since) = self.common_epoch(&mut survivors, &newest, current.epoch).await?;
+        let common = common.map(widened);
         let mut stuck = match &common {
             Some(common) => survivors.stuck_after(common),
             None => tables(&catalog).map(|table| table.id).collect(),

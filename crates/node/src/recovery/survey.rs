@@ -191,11 +191,16 @@ impl Node {
             if cluster.topology().nodes != topology.nodes {
                 continue;
             }
-            holdings.retain(|(group, _)| topology.placement.contains_key(group));
+            let is_used = |group: &GroupId| !topology.is_unused(*group);
+            holdings.retain(|(group, _)| topology.placement.contains_key(group) && is_used(group));
             holdings.sort_by_key(|(_, holding)| holding.rank());
             survey.stopped.extend(holdings.iter().filter(|(_, it)| !it.applies).cloned());
             survey.groups.extend(holdings.into_iter().filter(|(_, it)| !it.is_witness));
-            match topology.placement.keys().find(|group| !survey.groups.contains_key(group)) {
+            match topology
+                .placement
+                .keys()
+                .find(|group| is_used(group) && !survey.groups.contains_key(group))
+            {
                 Some(group) if is_last => {
                     let why =
                         format!("no running node has a replica of {group}; start one that has");

@@ -78,7 +78,7 @@ impl Fragment {
         relation: &Relation,
     ) -> Result<Self> {
         scan.filters.retain(codec::can_send_expr);
-        let (snapshot, regions) = (context.snapshot()?, context.engine.node.regions());
+        let snapshot = context.snapshot()?;
         let mut is_narrow = snapshot.estimated_rows(relation.id) <= CHEAP_ROWS;
         let (mut keys, mut bounds_time) = (Keys::default(), false);
         let units = match relation.kind {
@@ -88,16 +88,18 @@ impl Fragment {
                 // A home follows from a value's text, and 0 equals -0 as 1 day does 24 hours.
                 let is_exact =
                     |key: usize| key_is_lossless(&relation.columns[key].data_type.arrow());
-                if let Some(key) = shard_by.filter(|&key| units.is_empty() && is_exact(key)) {
+                let homes = snapshot.homes();
+                let has_one_home = units.is_empty() && homes.are_single(relation.id);
+                if let Some(key) = shard_by.filter(|&key| has_one_home && is_exact(key)) {
                     let name = &relation.columns[key].name;
                     let column = scan.projected_schema.iter().find(|(_, it)| it.name() == name);
                     keys = Keys::of(column.map(Expr::from).as_slice());
                 }
                 bounds_time =
                     filter.conditions.iter().any(|it| Some(it.column) == relation.time_column);
-                let homes = prune::homes(relation, &filter, regions);
-                is_narrow |= homes.is_some();
-                units.extend(homes.unwrap_or_else(|| (0..regions).collect()));
+                let sought = prune::homes(relation, &filter, &homes);
+                is_narrow |= sought.is_some();
+                units.extend(sought.unwrap_or_else(|| (0..homes.regions).collect()));
                 units.sort_unstable();
                 units.dedup();
                 units
@@ -194,7 +196,7 @@ impl Fragment {
             epoch: context.snapshot().map(|snapshot| snapshot.epoch).unwrap_or_default(),
             shows_held_rows: context.snapshot().is_ok_and(|snapshot| snapshot.shows_held_rows),
             plan: codec::encode(&self.plan)?,
-            inputs: self.wire_inputs(units.len() > MAX_DIRECT_TASKS)?,
+            inputs: self.wire_inputs(context, units.len() > MAX_DIRECT_TASKS)?,
             method: self.method_for(context, &over),
             over,
             sink,
@@ -206,12 +208,14 @@ impl Fragment {
         Launch::new(context, job, units, &self.plan, inputs)
     }
 
-    fn wire_inputs(&self, routes: bool) -> Result<BTreeMap<usize, Input>> {
+    fn wire_inputs(&self, context: &Context, routes: bool) -> Result<BTreeMap<usize, Input>> {
         let input = |(held, usage): &(Arc<Held>, Use)| {
             let input = match (*usage, held.collected()) {
                 (Use::Broadcast { home_key }, Some(rows)) => Input::Inline {
                     blocks: blocks::encode_all(&rows.batches)?,
-                    home_key: home_key.filter(|_| routes),
+                    home_key: home_key
+                        .filter(|_| routes)
+                        .zip(context.snapshot().ok().map(|it| it.homes())),
                 },
                 (Use::Broadcast { .. }, None) => Input::Broadcast(held.holdings()),
                 (Use::Repeated, _) => Input::Repeated(held.holdings()),

@@ -155,12 +155,12 @@ impl Dispatch {
     fn new(engine: Arc<Engine>, job: Job) -> Result<Arc<Self>> {
         let mut routed = BTreeMap::new();
         for (stage, input) in &job.inputs {
-            if let Input::Inline { blocks, home_key: Some(key) } = input
+            if let Input::Inline { blocks, home_key: Some((key, homes)) } = input
                 && !blocks.is_empty()
             {
                 let batches = blocks.iter().map(|block| blocks::decode(block));
                 let rows = blocks::concat(&batches.collect::<Result<Vec<_>>>()?)?;
-                let homes = tidemark_storage::homes(rows.column(*key), engine.node.regions())?;
+                let homes = tidemark_storage::homes(rows.column(*key), homes)?;
                 routed.insert(*stage, (rows, homes));
             }
         }

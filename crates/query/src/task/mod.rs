@@ -90,7 +90,7 @@ impl Stripe {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Input {
     /// Every task gets these. With `home_key`, it gets those whose key has its home among its units.
-    Inline { blocks: Vec<Bytes>, home_key: Option<usize> },
+    Inline { blocks: Vec<Bytes>, home_key: Option<(usize, tidemark_base::Homes)> },
     /// Every task fetches all of these.
     Broadcast(Vec<Holding>),
     /// Every plan of every task streams all of these.

@@ -81,7 +81,9 @@ impl Client {
     }
 
     async fn write(&self) -> Result<()> {
-        let region = RegionId(fastrand::u32(..self.nodes.regions));
+        let regions =
+            self.cluster.newest_known().map_or(self.nodes.regions, |it| it.record.homes().regions);
+        let region = RegionId(fastrand::u32(..regions));
         let write = self.nodes.shared.lock().new_number();
         self.save(region, write).await.map(drop)
     }
@@ -96,8 +98,14 @@ impl Client {
         let at = WriteAt { region, position: codec::from_slice(&applied.reply)? };
         let is_there = self.nodes.logged_in(region, at.position).any(|it| it == write);
         ensure!(AnswerIsTrue, is_there, "write {write} is not at {at:?}");
-        let newest = &mut self.nodes.shared.lock().acknowledged[region.index()];
-        *newest = at.max(*newest);
+        let acknowledged = &mut self.nodes.shared.lock().acknowledged;
+        match acknowledged.iter_mut().find(|it| it.region == region) {
+            Some(newest) => *newest = at.max(*newest),
+            None => {
+                acknowledged.push(at);
+                check::note("added regions written to", region);
+            }
+        }
         Ok(at)
     }
 
@@ -170,7 +178,7 @@ impl Client {
             |(region, end): (u32, &Position)| self.nodes.writes_in(RegionId(region), *end);
         let writes: Vec<_> = (0..).zip(&record.ends).flat_map(of_region).collect();
         let starts =
-            (0..self.nodes.regions).map(|id| (id, fills::start_in(&catalog, RegionId(id))));
+            (0..record.homes().regions).map(|id| (id, fills::start_in(&catalog, RegionId(id))));
         let truncated: BTreeSet<_> =
             starts.flat_map(|(id, start)| of_region((id, &start))).collect();
         let kept: Vec<_> = writes.iter().filter(|it| !truncated.contains(it)).copied().collect();

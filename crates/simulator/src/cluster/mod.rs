@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tidemark_base::{Budget, Epoch, GroupId, PartitionId, Position, RegionId, Timestamp, WriteAt};
 use tidemark_cluster::{Cluster, Config, DIRECT_NODES, Found, Need};
 use tidemark_exchange::{Exchange, Limits};
-use tidemark_meta::{Command, EpochRecord, Setting};
+use tidemark_meta::{Command, EpochRecord, Grow, Setting};
 use tidemark_net::Net;
 use tidemark_net::sim::Network;
 use tidemark_replication::Host;
@@ -138,7 +138,7 @@ impl Scenario for Nodes {
         Self {
             regions,
             partitions,
-            histories: Histories::default(),
+            histories: Histories::with_regions(regions),
             corrections: Corrections::default(),
             shared: Arc::new(shared.into()),
         }
@@ -206,6 +206,10 @@ impl Scenario for Nodes {
 
     fn operate(&mut self, node: usize) {
         let Some(cluster) = self.shared.lock().clusters[node].clone() else { return };
+        if self.shared.lock().has_zones && crate::one_in(2) {
+            let wanted = cluster.topology().regions + 1;
+            return drop(tokio::spawn(command(cluster, Command::Grow(Grow::Want(wanted)))));
+        }
         let interval = Duration::from_millis(pick(&[200, 1000, 3000]));
         match fastrand::u32(..5) {
             0 => tokio::spawn(command(cluster.clone(), Command::Remove(cluster.id()))),
@@ -233,6 +237,9 @@ impl Scenario for Nodes {
         let unserved = ["writes", "flushes"].into_iter().find(|kind| !shared.served.contains(kind));
         let unready = shared.clusters.iter().position(|node| !is_ready(node));
         let what = unserved.map(|kind| format!("there have been no {kind}"));
+        let mut members = shared.clusters.iter().flatten().filter(|it| !it.is_removed());
+        let is_growing = members.any(|it| it.topology().growth.wanted > it.topology().regions);
+        let what = what.or(is_growing.then(|| "regions are still being added".into()));
         what.or(unready.map(|node| format!("node {} is not caught up", node + 1)))
     }
 

@@ -32,7 +32,7 @@ fn costs_by_the_number_of_objects() {
             ..(**table).clone()
         });
         let (now, oldest) = (Timestamp(0), Default::default());
-        let moment = Moment { cut: cut.clone(), now, oldest, regions: 1 };
+        let moment = Moment { cut: cut.clone(), now, oldest, homes: 1.into() };
         let log = |entry| region.apply(region.applied().next(), entry);
         let replace = |added| {
             let (version, through) = (region.applied(), cut.end);

@@ -30,7 +30,7 @@ pub(crate) struct Object {
     pub width: u16,
     /// It has no row that this epoch or an earlier one has deleted. A recovery takes that back.
     pub purged_through: Option<Epoch>,
-    /// A number of regions with which all its rows are at home, or zero.
+    /// A number of regions with which all its rows are at home, or zero. No split changes that.
     pub is_home_among: u32,
     /// The greatest value of the time column, unless a row has none.
     pub newest: Option<i64>,

@@ -49,7 +49,7 @@ pub struct Moment {
     pub cut: Cut,
     pub now: Timestamp,
     pub oldest: Oldest,
-    pub regions: u32,
+    pub homes: tidemark_base::Homes,
 }
 
 /// When a value of a stream's time column begins.

@@ -106,15 +106,19 @@ impl Plan {
         if kept.true_count() == 0 {
             return Ok(None);
         }
-        let (rows, regions) = (Survivors { all, kept }, self.moment.regions);
+        let (rows, homes) = (Survivors { all, kept }, &self.moment.homes);
         let is_home = match table.shard_by() {
-            Some(key) => all_at_home(&rows.column(&table, key)?, region.id, regions)?,
+            Some(key) => all_at_home(
+                &rows.column(&table, key)?,
+                (crate::guests::host_of(table.id).unwrap_or(table.id), region.id),
+                homes,
+            )?,
             None => true,
         };
         let (info, trailer, contents) = encode_object(&table, &rows)?;
         let name = self.names.pop().ok_or_else(|| Error::internal("an object has no name"))?;
         let (object, is_home_among) =
-            (Object::new(name, &table, &info, trailer), if is_home { regions } else { 0 });
+            (Object::new(name, &table, &info, trailer), if is_home { homes.regions } else { 0 });
         self.replacement.added.push(Object { purged_through, is_home_among, ..object });
         Ok(Some((self.list.url(name), contents)))
     }

@@ -54,6 +54,7 @@ pub fn flushed(count: i64) -> Aged {
         follows,
         advance: None,
         misses: Default::default(),
+        splits: None,
     };
     let entries =
         write.finish().entries(&header).into_iter().chain(std::iter::repeat(<_>::default()));

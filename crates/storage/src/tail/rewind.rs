@@ -109,7 +109,7 @@ pub(super) struct Undo {
     recovery: u64,
     pub is_halted: bool,
     whole_through: Option<Position>,
-    resumed_at: Epoch,
+    pub resumed_at: Epoch,
     /// The latest guarded writes, in order. Every replica has the same.
     accepted: VecDeque<Accepted>,
     accepted_bytes: usize,

@@ -121,7 +121,7 @@ impl Group {
     fn moment(&self, lag: u64) -> Moment {
         let (epoch, oldest) = (self.epoch(), self.epoch().saturating_sub(HISTORY_EPOCHS + lag));
         let oldest = Oldest { epoch: Epoch(oldest), pinned_at: pinned_at(oldest) };
-        Moment { cut: self.cut(epoch), now: pinned_at(epoch), oldest, regions: 4 }
+        Moment { cut: self.cut(epoch), now: pinned_at(epoch), oldest, homes: 4.into() }
     }
 
     fn log(&mut self, entry: Bytes) -> Position {

@@ -43,9 +43,14 @@ pub fn arrival_of(write: WriteBuilder, at: Position, deadline: i64) -> (Write, R
     source.apply(at, entries(&write.finish(), None, 1).remove(0));
     let cut = Cut::through(at);
     let pieces = source.scan(&table, &cut).unwrap();
-    let departure =
-        Departure::gather((&table, |_, _| false), &pieces, REGIONS, 1 << 20, Timestamp(deadline))
-            .unwrap();
+    let departure = Departure::gather(
+        (&table, |_, _| false),
+        &pieces,
+        &REGIONS.into(),
+        1 << 20,
+        Timestamp(deadline),
+    )
+    .unwrap();
     let home = |id: i64| RegionId::home_of(&(id * 31 % 17).to_string(), REGIONS);
     let (all, leaving) =
         (rows(&source, &cut, &Filter::default()), departure.rows.values().next().unwrap());

@@ -102,6 +102,7 @@ fn entries(write: &Write, name: Option<&str>, sequence: u64) -> Vec<Bytes> {
         follows: Default::default(),
         advance: write.advance.clone(),
         misses: write.misses.clone(),
+        splits: None,
     })
 }
 

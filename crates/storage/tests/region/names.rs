@@ -23,6 +23,7 @@ fn header(name: Option<&str>, sequence: u64, oldest_open: u64, seconds: i64) -> 
         follows: Default::default(),
         advance: None,
         misses: Default::default(),
+        splits: None,
     }
 }
 

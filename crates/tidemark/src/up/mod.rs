@@ -39,7 +39,7 @@ pub struct Args {
     /// How many nodes to run; one is unreplicated [default: 3]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=2000))]
     nodes: Option<u16>,
-    /// How many regions the cluster has, for good [default: four a node, and at least 12]
+    /// How many regions the cluster starts with [default: four a node, and at least 12]
     #[arg(long, value_name = "N", value_parser = admin::parse_regions())]
     regions: Option<u32>,
     /// How many shares the state of views is kept in, for good [default: four a node, from 12 to 24]

@@ -34,7 +34,7 @@ impl Fleet {
         self.cluster.nodes[index].argv[0] = binary.into();
         self.cluster.restart(index);
         self.cluster.await_ready().await;
-        self.advance(&format!("once node {} runs {binary}", index + 1)).await;
+        self.load.advance(&format!("once node {} runs {binary}", index + 1)).await;
     }
 
     async fn swap(&mut self, index: usize, signal: Signal, binary: &str) {
@@ -79,14 +79,16 @@ async fn two_releases_serve_together_until_all_nodes_have_the_later() {
     fleet.swap(0, SIGTERM, new).await;
     fleet.await_upgrade("earlier release: 2").await;
     fleet.empty(0, new).await;
+    fleet.advance("with one node of the later release").await;
     fleet.swap(1, SIGKILL, new).await;
     for index in 0..3 {
         fleet.cluster.nodes[index].signal(Signal::SIGSTOP);
         tokio::time::sleep(std::time::Duration::from_secs(3)).await;
         fleet.cluster.nodes[index].signal(Signal::SIGCONT);
         fleet.cluster.await_ready().await;
-        fleet.advance("after a pause among two releases").await;
+        fleet.load.advance("after a pause among two releases").await;
     }
+    fleet.advance("with one node of the earlier release").await;
     fleet.empty(2, old).await;
     fleet.swap(2, SIGTERM, new).await;
     fleet.await_upgrade("can go back").await;
@@ -103,6 +105,7 @@ async fn two_releases_serve_together_until_all_nodes_have_the_later() {
         for (index, signal) in [SIGKILL, SIGTERM, SIGKILL].into_iter().enumerate() {
             fleet.swap(index, signal, binary).await;
         }
+        fleet.advance(&format!("once all run {binary}")).await;
     }
     assert_eq!(fleet.cluster.status().await["format"], format);
     fleet.alter("SET finish_upgrade_after = '1s'").await.unwrap();

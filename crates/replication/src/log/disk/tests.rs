@@ -314,7 +314,7 @@ fn the_marker_after_a_sole_voters_entries_is_synced_too() {
         let log = DiskLog::open(dir.path()).unwrap().inner;
         let mut record = Record::blank(ReplicaId { node: NodeId(1), generation: 1 }, Vec::new());
         let nodes = Vec::from_iter((1..=voters).map(NodeId));
-        let entries = vec![record.decree(Membership::founding(&nodes))];
+        let entries = vec![record.decree(Membership::founding(&nodes, 1))];
         SYNCS.set(0);
         log.write(&[Write { entries, ..record.to_write(group(0)) }]).unwrap();
         assert_eq!(SYNCS.get(), syncs, "{voters} voters");

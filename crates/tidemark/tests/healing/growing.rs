@@ -1,0 +1,166 @@
+//! Regions are added to a running cluster.
+
+use std::fs;
+
+use itertools::Itertools;
+
+use crate::await_answer;
+use crate::harness::ledger::Ledger;
+use crate::harness::load::{Load, Roaming};
+use crate::harness::{Cluster, eventually, rows};
+
+/// Saves, or sends again, one named write of each of 40 producers. Its row has the producer as key.
+async fn write_round(client: &mut Roaming, table: &str, round: u32) {
+    for key in 0..40 {
+        let insert = format!("INSERT INTO {table} VALUES ({key}, {round})");
+        client.run(&[format!("SET write_id = '{key}:{round}'"), insert]).await;
+    }
+}
+
+async fn ask(client: &mut Roaming, sql: &str) -> String {
+    client.run(&["FLUSH".into(), sql.into()]).await.join("\n")
+}
+
+fn create(table: &str) -> String {
+    format!("CREATE TABLE {table} (key int, round int) WITH (shard_by = 'key')")
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn names_hold_and_lookups_find_all_rows_across_splits() {
+    let cluster = Cluster::start(&["--regions", "2"]).await;
+    let client = &mut Roaming::new(&cluster, 0);
+    ask(client, &create("early")).await;
+    write_round(client, "early", 0).await;
+    for (round, regions) in [(1, 5), (2, 20)] {
+        ask(client, &format!("ALTER SYSTEM SET regions = {regions}")).await;
+        for round in 0..=round {
+            client.move_on();
+            write_round(client, "early", round).await;
+        }
+    }
+    assert_eq!(ask(client, "SHOW regions").await, "20");
+    let rounds = "SELECT count(*), max(_region) >= 2, max(_region) >= 5 FROM early GROUP BY round ORDER BY round";
+    assert_eq!(ask(client, rounds).await, "40 f f\n40 t f\n40 t t");
+    ask(client, &create("late")).await;
+    write_round(client, "late", 3).await;
+    for key in 0..40 {
+        assert_eq!(
+            ask(client, &format!("SELECT count(*) FROM early WHERE key = {key}")).await,
+            "3"
+        );
+    }
+    let joined = "SELECT DISTINCT count(*) FROM early JOIN late USING (key) GROUP BY key";
+    assert_eq!(ask(client, joined).await, "3");
+    for regions in ["19", "100000", "many"] {
+        let refusal =
+            rows(&cluster.connect(0).await, &format!("ALTER SYSTEM SET regions = {regions}")).await;
+        assert_eq!(refusal.unwrap_err().code().unwrap().code(), "22023");
+    }
+
+    let backup = cluster.dir.path().join("backup").display().to_string();
+    assert!(cluster.command(&["backup", &backup]).status.success());
+    let other = Cluster::start(&["--nodes", "1", "--regions", "1"]).await;
+    let client = &mut Roaming::new(&other, 0);
+    ask(client, "ALTER SYSTEM SET regions = 3").await;
+    assert!(other.command(&["restore", &backup]).status.success());
+    for round in 0..3 {
+        write_round(client, "early", round).await;
+    }
+    assert_eq!(ask(client, "SELECT DISTINCT count(*) FROM early GROUP BY key").await, "3");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn regions_are_added_under_load_whatever_is_killed_at_each_step() {
+    let mut cluster = Cluster::start(&["--regions", "2", "--partitions", "3"]).await;
+    let (mut load, mut ledger) = (Load::start(&cluster).await, Ledger::start(&cluster).await);
+    let steps = ["placing", "founding", "using", "splitting"].into_iter();
+    let kills = steps.flat_map(|step| [(step, false), (step, true)]);
+    for ((step, kills_all), regions) in kills.zip([3, 4, 5, 6, 8, 10, 20, 40]) {
+        let logs = Vec::from_iter(cluster.nodes.iter().map(|node| node.log.clone()));
+        let logged = |words: &str| -> usize {
+            logs.iter().map(|log| fs::read_to_string(log).unwrap().matches(words).count()).sum()
+        };
+        let (placed, used) = (logged("step=Place"), logged("step=Use"));
+        let newest = cluster.nodes[0].dir.join(format!("replicas/region-{}", regions - 1));
+        let victims = if kills_all { vec![0, 1, 2] } else { vec![cluster.coordinator().await] };
+        let (mut operator, sql) =
+            (Roaming::new(&cluster, 0), format!("ALTER SYSTEM SET regions = {regions}"));
+        let asking = tokio::spawn(async move { operator.run(&[sql]).await });
+        let has_begun = || match step {
+            "placing" => logged("step=Place") > placed,
+            "founding" => newest.exists(),
+            "using" => logged("step=Use") > used,
+            _ => asking.is_finished(),
+        };
+        eventually(&format!("it is {step}"), async || has_begun().then_some(())).await;
+        cluster.kill(&victims).await;
+        victims.iter().for_each(|&index| cluster.restart(index));
+        asking.await.unwrap();
+        cluster.await_ready().await;
+        load.advance(&format!("with {regions} regions")).await;
+        ledger.advance(&cluster, &format!("with {regions} regions")).await;
+    }
+    await_answer(&cluster, "SELECT max(_region) > 1 FROM events", "t").await;
+    load.finish().await;
+    ledger.finish(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cluster_is_recovered_after_a_split_and_split_after_a_recovery() {
+    let mut cluster = Cluster::start(&["--regions", "2", "--partitions", "2"]).await;
+    let client = &mut Roaming::new(&cluster, 0);
+    ask(client, &create("t")).await;
+    write_round(client, "t", 0).await;
+    ask(client, "ALTER SYSTEM SET regions = 4").await;
+    write_round(client, "t", 1).await;
+    cluster.kill(&[1, 2]).await;
+    let recovered = cluster.command(&["recover", "--accept-data-loss"]);
+    assert!(recovered.status.success(), "{recovered:?}");
+    for index in [1, 2] {
+        fs::remove_dir_all(&cluster.nodes[index].dir).unwrap();
+        cluster.restart(index);
+    }
+    ask(client, "ALTER SYSTEM SET regions = 8").await;
+    for round in 0..3 {
+        write_round(client, "t", round).await;
+    }
+    assert_eq!(ask(client, "SELECT count(*), max(_region) > 3 FROM t").await, "120 t");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cluster_whose_nodes_have_doubled_adds_regions_by_itself() {
+    let mut cluster =
+        Cluster::start(&["--nodes", "6", "--regions", "1", "--partitions", "1"]).await;
+    cluster.kill(&[0, 1, 2, 3, 4, 5]).await;
+    let seeds = cluster.nodes[..3].iter().map(|node| &node.address).join(",");
+    for node in &mut cluster.nodes {
+        fs::remove_dir_all(&node.dir).unwrap();
+        let flag = node.argv.iter().position(|word| word == "--join").unwrap();
+        node.argv[flag + 1].clone_from(&seeds);
+    }
+    (0..3).for_each(|index| cluster.restart(index));
+    let init = async || cluster.command(&["init", "--nodes", "3"]).status.success().then_some(());
+    eventually("three nodes found a cluster", init).await;
+    let client = &mut Roaming::new(&cluster, 0);
+    ask(client, &create("t")).await;
+    write_round(client, "t", 0).await;
+    assert_eq!(ask(client, "SHOW regions").await, "12");
+    (3..6).for_each(|index| cluster.restart(index));
+    await_answer(&cluster, "SHOW regions", "24").await;
+    for round in 0..2 {
+        write_round(client, "t", round).await;
+    }
+    assert_eq!(ask(client, "SELECT count(*), max(_region) >= 12 FROM t").await, "80 t");
+
+    // A plan counts its regions unless the gateway has them all.
+    let mut counted = Vec::new();
+    for key in 0..40 {
+        let lookup = format!("SELECT count(DISTINCT _region) FROM t WHERE key = {key}");
+        let plan = client.run(&[format!("EXPLAIN ANALYZE {lookup}")]).await.concat();
+        let used = client.run(&[lookup]).await.concat();
+        counted.extend(
+            plan.contains("region(s)").then(|| plan.contains(&format!("over {used} region(s)"))),
+        );
+    }
+    assert_eq!(counted.into_iter().dedup().collect_vec(), [true], "a lookup reads only its homes");
+}
