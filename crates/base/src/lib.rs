@@ -13,6 +13,7 @@ pub mod intents;
 pub mod machine;
 pub mod parcel;
 pub mod release;
+pub mod room;
 pub mod rows;
 pub mod shelf;
 pub mod stop;

@@ -147,12 +147,15 @@ impl Crew {
         work.workers -= 1;
     }
 
-    /// Segments go only after a checkpoint without them, which must not wait for room or a flush.
+    /// Files go only after a checkpoint without them, which must not wait for room or a flush.
     fn free_room(&self, replica: &Replica) -> Result<()> {
         let is_open = replica.life.is_open.lock();
         match &replica.machine {
             Machine::Region(_, region) if *is_open && region.has_files_to_free() => {
                 self.reserve.write().lend(|| region.checkpoint().map(drop))
+            }
+            Machine::State(_, store) if *is_open && store.has_files_to_free() => {
+                self.reserve.write().lend(|| store.checkpoint().map(drop))
             }
             _ => Ok(()),
         }

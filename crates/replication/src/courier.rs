@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::direct::Aligned;
 use tidemark_base::fs::read_error;
 use tidemark_base::machine::{Checkpoint, Shipment};
+use tidemark_base::room::Room;
 use tidemark_base::{Code, NodeId, Position, Result, env};
 use tidemark_net::{Lane, Net, Request, Service};
 use tokio::time::{Instant, sleep};
@@ -235,7 +236,11 @@ impl Courier {
                 continue;
             }
             let (new_path, stock) = (path.clone(), stock.cloned());
-            let file = Arc::new(env::blocking(move || File::create_new(new_path)).await?);
+            let create = move || {
+                Room::at(new_path.parent().unwrap_or(&new_path)).check(length)?;
+                File::create_new(new_path)
+            };
+            let file = Arc::new(env::blocking(create).await?);
             for offset in (0..length).step_by(CHUNK_BYTES as usize) {
                 let pull = Pull { loan: loan.number, file: index, offset };
                 self.paced(priority, self.copy_chunk(from, pull, file.clone(), length)).await?;

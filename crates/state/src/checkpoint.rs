@@ -67,43 +67,86 @@ fn addresses<'a>(versions: impl Iterator<Item = &'a Arc<Version>>) -> Set<*const
     versions.flat_map(|version| version.layers()).map(Arc::as_ptr).collect()
 }
 
-/// Puts an image's data on disk and syncs it. No file that it lies in may be written to again.
-pub fn save(image: &Image, files: &mut Files) -> Result<Saved> {
-    let layers = distinct_layers(image.versions.values());
-    let mut live_bytes = BTreeMap::<FileName, u64>::new();
-    for extent in layers.iter().filter_map(|layer| layer.extent()) {
-        *live_bytes.entry(extent.file.name).or_default() += extent.bytes;
-    }
-    let stays = |extent: &Extent| {
-        live_bytes[&extent.file.name] >= MIN_LIVE_BYTES.max(extent.file.bytes() / 2)
-    };
-    let mut named = BTreeMap::new();
-    let mut locate = |Extent { file, offset, bytes }| {
-        let location = Location { file: file.name, offset, bytes };
-        named.insert(file.name, file);
-        location
-    };
-    let (mut short_lived, mut long_lived, mut located) = (None, None, Vec::new());
-    let lasting = addresses(image.versions.range(image.progress.committed..).map(|(_, it)| it));
-    for layer in &layers {
-        let is_history = !lasting.contains(&Arc::as_ptr(layer));
-        let extent = match layer.extent().filter(|extent| is_history || stays(extent)) {
-            Some(extent) => extent,
-            None if is_history || layer.is_from_log() => layer.write_to(files, &mut short_lived)?,
-            None => layer.write_to(files, &mut long_lived)?,
-        };
-        located.push((locate(extent), layer.origin));
-    }
-    let write_chunk = |chunk: &Bytes| {
-        files.append(&mut short_lived, &codec::seal(chunk.to_vec())).map(&mut locate)
-    };
-    let chunks = image.chunks.iter().map(write_chunk).collect::<Result<_>>()?;
-    named.values().for_each(|file| file.sync());
+/// A checkpoint that is about to be saved.
+pub struct Draft<'a> {
+    image: &'a Image,
+    layers: Vec<(Arc<Layer>, Target)>,
+}
 
-    let versions = outlines(&image.versions, &layers);
-    let manifest =
-        codec::encode(&Manifest { progress: image.progress, layers: located, versions, chunks });
-    Ok(Saved { manifest, files: named })
+/// Where a layer is to lie.
+enum Target {
+    Stays(Extent),
+    ShortLived,
+    LongLived,
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(image: &'a Image) -> Self {
+        let layers = distinct_layers(image.versions.values());
+        let mut live_bytes = BTreeMap::<FileName, u64>::new();
+        for extent in layers.iter().filter_map(|layer| layer.extent()) {
+            *live_bytes.entry(extent.file.name).or_default() += extent.bytes;
+        }
+        let stays = |extent: &Extent| {
+            live_bytes[&extent.file.name] >= MIN_LIVE_BYTES.max(extent.file.bytes() / 2)
+        };
+        let lasting = addresses(image.versions.range(image.progress.committed..).map(|(_, it)| it));
+        let target = |layer: Arc<Layer>| {
+            let is_history = !lasting.contains(&Arc::as_ptr(&layer));
+            match layer.extent().filter(|extent| is_history || stays(extent)) {
+                Some(extent) => (layer, Target::Stays(extent)),
+                None if is_history || layer.is_from_log() => (layer, Target::ShortLived),
+                None => (layer, Target::LongLived),
+            }
+        };
+        Self { image, layers: layers.into_iter().map(target).collect() }
+    }
+
+    /// How much it has to write.
+    pub fn bytes(&self) -> u64 {
+        let moved = self.layers.iter().filter(|(_, target)| !matches!(target, Target::Stays(_)));
+        let chunks = self.image.chunks.iter().map(|chunk| chunk.len() as u64);
+        moved.map(|(layer, _)| layer.bytes).chain(chunks).sum()
+    }
+
+    /// The size of those of the last checkpoint's files that this one lets go.
+    pub fn freed_bytes(&self, last: &[Arc<DataFile>]) -> u64 {
+        let kept = self.layers.iter().filter_map(|(_, target)| match target {
+            Target::Stays(extent) => Some(extent.file.name),
+            _ => None,
+        });
+        let kept: Set<_> = kept.collect();
+        last.iter().filter(|file| !kept.contains(&file.name)).map(|file| file.bytes()).sum()
+    }
+
+    /// Puts the data on disk and syncs it. No file that it lies in may be written to again.
+    pub fn save(self, files: &mut Files) -> Result<Saved> {
+        let mut named = BTreeMap::new();
+        let mut locate = |Extent { file, offset, bytes }| {
+            let location = Location { file: file.name, offset, bytes };
+            named.insert(file.name, file);
+            location
+        };
+        let (mut short_lived, mut long_lived, mut located) = (None, None, Vec::new());
+        let (layers, targets): (Vec<_>, Vec<_>) = self.layers.into_iter().unzip();
+        for (layer, target) in layers.iter().zip(targets) {
+            let extent = match target {
+                Target::Stays(extent) => extent,
+                Target::ShortLived => layer.write_to(files, &mut short_lived)?,
+                Target::LongLived => layer.write_to(files, &mut long_lived)?,
+            };
+            located.push((locate(extent), layer.origin));
+        }
+        let write_chunk = |chunk: &Bytes| {
+            files.append(&mut short_lived, &codec::seal(chunk.to_vec())).map(&mut locate)
+        };
+        let chunks = self.image.chunks.iter().map(write_chunk).collect::<Result<_>>()?;
+        named.values().for_each(|file| file.sync());
+
+        let (progress, versions) = (self.image.progress, outlines(&self.image.versions, &layers));
+        let manifest = codec::encode(&Manifest { progress, layers: located, versions, chunks });
+        Ok(Saved { manifest, files: named })
+    }
 }
 
 /// The files that a sealed manifest names, each once.

@@ -15,6 +15,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::fs::{PacedFile, read_error};
 use tidemark_base::machine::KnownFile;
+use tidemark_base::room::Room;
 use tidemark_base::{Budget, Result, env};
 
 use crate::run::malformed;
@@ -23,7 +24,7 @@ const EXTENSION: &str = "runs";
 /// The most that is read at once to be copied or checked.
 pub const PIECE_BYTES: u64 = if cfg!(test) { 100 } else { 4 << 20 };
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FileName(u64);
 
 impl FileName {
@@ -121,6 +122,10 @@ impl Files {
 
     pub fn disk_bytes(&self) -> u64 {
         self.files.values().filter_map(|handles| handles.last()).map(|file| file.bytes()).sum()
+    }
+
+    pub fn room(&self) -> Room {
+        Room::at(&self.dir)
     }
 
     /// Appends to the file in `slot`, which is created if there is none.

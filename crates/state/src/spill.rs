@@ -97,6 +97,7 @@ impl Spill {
     fn evict(&mut self, files: &mut Files, layer: &Layer, keep_filters: bool) -> Result<()> {
         if layer.extent().is_none() {
             self.file.take_if(|file| file.bytes() >= MAX_FILE_BYTES);
+            files.room().check(layer.bytes)?;
             layer.write_to(files, &mut self.file)?;
         }
         layer.evict(keep_filters);

@@ -14,7 +14,7 @@ use tidemark_base::direct::OnDisk;
 use tidemark_base::machine::{Checkpoint, KnownFile, StateMachine};
 use tidemark_base::{ArrangementId, Attempt, Budget, Position, Result, codec, env, fs};
 
-use crate::checkpoint::{self, Saved};
+use crate::checkpoint::{self, Draft, Saved};
 use crate::compaction::{Compaction, SIEVE_LAYERS, Site};
 use crate::files::{DataFile, Extent, Files};
 use crate::ledger::{Image, Ledger, Tip};
@@ -63,6 +63,7 @@ struct Upkeep {
     last_checkpoint: Mark,
     /// The ledger's total at the last call to `maintain`.
     logged_bytes: usize,
+    lacks_room_to_free: bool,
 }
 
 impl Upkeep {
@@ -129,8 +130,15 @@ impl Store {
         let ledger = Ledger::new(image, &budget);
         let (compaction, spill, last_checkpoint) =
             (Compaction::default(), Spill::default(), Mark::of(&ledger));
-        let upkeep =
-            Upkeep { files, compaction, spill, durable_files, last_checkpoint, logged_bytes: 0 };
+        let upkeep = Upkeep {
+            files,
+            compaction,
+            spill,
+            durable_files,
+            last_checkpoint,
+            logged_bytes: 0,
+            lacks_room_to_free: false,
+        };
         Ok(Self {
             durable_position: ledger.applied().0.into(),
             ledger: Mutex::new(ledger),
@@ -201,6 +209,11 @@ impl Store {
         scrub.run(pace)
     }
 
+    /// Whether the last checkpoint failed for want of room, and would have freed more than it took.
+    pub fn has_files_to_free(&self) -> bool {
+        self.upkeep.lock().lacks_room_to_free
+    }
+
     pub fn tip(&self) -> Tip {
         self.ledger.lock().tip()
     }
@@ -242,7 +255,15 @@ impl Store {
         drop(ledger);
         // The log before the checkpoint goes, and no other replica is sure to keep these.
         image.versions.extend(history.iter().map(|(attempt, it)| (*attempt, it.as_history())));
-        let saved = checkpoint::save(&image, &mut upkeep.files)?;
+        let (draft, mut room) = (Draft::new(&image), upkeep.files.room());
+        let frees_room = draft.freed_bytes(&upkeep.durable_files) > draft.bytes();
+        if frees_room {
+            room.slack_bytes = 0;
+        }
+        let fits = room.check(draft.bytes());
+        upkeep.lacks_room_to_free = frees_room && fits.is_err();
+        fits?;
+        let saved = draft.save(&mut upkeep.files)?;
         self.commit(upkeep, &saved, mark)?;
         Ok((image.progress.applied, saved))
     }

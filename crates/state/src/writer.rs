@@ -46,6 +46,7 @@ impl RunWriter {
     }
 
     fn write(&mut self, files: &mut Files) -> Result<()> {
+        files.room().check(self.builder.closed_bytes() as u64)?;
         files.append(&mut self.file, self.builder.closed())?;
         self.builder.drain();
         let (filters, index) = self.builder.take_summaries();

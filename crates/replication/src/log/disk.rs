@@ -25,6 +25,7 @@ use raft::eraftpb::Entry;
 use raft_engine::internals::LogQueue;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize, RecoveryMode};
 use serde::{Deserialize, Serialize};
+use tidemark_base::room::{MAX_SLACK_BYTES, Room};
 use tidemark_base::{
     ClusterId, Code, Error, GroupId, PartitionId, RegionId, Result, codec, env, fs,
 };
@@ -49,8 +50,6 @@ const PATIENT_GARBAGE_RATIO: u64 = 128;
 const YOUNG_FOR: Duration = Duration::from_secs(150);
 /// While purges fail, the log is searched for damage this often.
 const SEARCH_EVERY: Duration = Duration::from_secs(30);
-/// Space is low below this, or below a tenth of a smaller disk. It is exhausted at a quarter of it.
-const SLACK_BYTES: u64 = 1 << 30;
 const RECORD_KEY: &[u8] = b"record";
 const SYNCED_KEY: &[u8] = b"synced";
 const CLUSTER_KEY: &[u8] = b"cluster";
@@ -379,7 +378,7 @@ impl Inner {
         for extent in self.extents.lock().values().flatten() {
             *live.entry(extent.file).or_default() += extent.bytes;
         }
-        let has_room = free_bytes > SLACK_BYTES + (active - first) * FILE_BYTES;
+        let has_room = free_bytes > MAX_SLACK_BYTES + (active - first) * FILE_BYTES;
         let can_wait = has_room && self.age_of(first).is_some_and(|age| age < YOUNG_FOR);
         let ratio = if can_wait { PATIENT_GARBAGE_RATIO } else { GARBAGE_RATIO };
         let (mut live_bytes, mut last) = (0, None);
@@ -420,15 +419,6 @@ impl Inner {
         }
     }
 
-    /// The bytes that are free, and those of the whole disk.
-    #[allow(clippy::unnecessary_cast, reason = "the types differ between systems")]
-    fn room(&self) -> (u64, u64) {
-        nix::sys::statvfs::statvfs(&self.dir).map_or((u64::MAX, u64::MAX), |disk| {
-            let block_bytes = disk.fragment_size() as u64;
-            (disk.blocks_available() as u64 * block_bytes, disk.blocks() as u64 * block_bytes)
-        })
-    }
-
     fn reserve(&self) -> Reserve {
         Reserve(self.dir.with_extension("reserve"))
     }
@@ -450,7 +440,7 @@ impl Inner {
     fn reclaim(&self) -> Space {
         // The engine panics on a failed read or write here. It has then deleted nothing.
         let purge = || {
-            self.purge(self.room().0);
+            self.purge(Room::at(&self.dir).free_bytes);
             Ok(())
         };
         if let Err(error) = env::contain(purge) {
@@ -458,8 +448,7 @@ impl Inner {
             self.find_damage();
         }
         self.cache.trim(&self.dir, self.engine.file_span(LogQueue::Append));
-        let (free_bytes, disk_bytes) = self.room();
-        let slack = SLACK_BYTES.min(disk_bytes / 10);
+        let Room { free_bytes, slack_bytes: slack } = Room::at(&self.dir);
         if (slack * 2..slack * 4).contains(&free_bytes) {
             self.reserve().set_aside(slack / 2);
             self.reserve_for_deletions().set_aside(slack / 4);

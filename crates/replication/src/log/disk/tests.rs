@@ -160,7 +160,7 @@ fn young_entries_are_copied_only_when_room_is_short() {
         write(0, at, FILE_BYTES as usize / 20, None);
         write(1, at, FILE_BYTES as usize, Some(at));
     }
-    let (ample, short) = (2 * SLACK_BYTES, SLACK_BYTES);
+    let (ample, short) = (2 * MAX_SLACK_BYTES, MAX_SLACK_BYTES);
     assert_eq!(log.last_dead_file(ample), None);
     assert!(log.last_dead_file(short).is_some());
     write(0, 21, 1, Some(20));
@@ -182,7 +182,7 @@ fn dead_files_go_though_every_start_finds_live_entries() {
         let log = DiskLog::open(dir.path()).unwrap().inner;
         append(&log, 0, at, FILE_BYTES as usize / 2, at.checked_sub(8));
         append(&log, 1, at, 10, None);
-        log.purge(SLACK_BYTES);
+        log.purge(MAX_SLACK_BYTES);
         let (first, active) = log.engine.file_span(LogQueue::Append);
         assert!(active - first <= 6, "{first}..={active} at entry {at}");
     }
