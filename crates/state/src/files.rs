@@ -10,8 +10,10 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::fs::{PacedFile, read_error};
 use tidemark_base::machine::KnownFile;
@@ -23,6 +25,10 @@ use crate::run::malformed;
 const EXTENSION: &str = "runs";
 /// The most that is read at once to be copied or checked.
 pub const PIECE_BYTES: u64 = if cfg!(test) { 100 } else { 4 << 20 };
+/// The log's syncs wait behind ours, so a file is synced each time that it has grown by a little.
+const BURST_BYTES: Range<usize> = 2 << 20..32 << 20;
+/// Where a sync is slow whatever its size, bursts grow until a node writes this fast.
+const LEAST_BYTES_PER_S: f64 = (64 << 20) as f64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FileName(u64);
@@ -56,6 +62,15 @@ impl DataFile {
         if self.paced.unsynced_bytes() > 0 {
             halt_unless_synced(self.paced.sync());
         }
+    }
+
+    /// Syncs while no other store does, and returns how much to write before the next time.
+    fn sync_in_turn(&self) -> usize {
+        static TURN: Mutex<()> = Mutex::new(());
+        let (_turn, started) = (TURN.lock(), Instant::now());
+        self.sync();
+        let bytes = started.elapsed().as_secs_f64() * LEAST_BYTES_PER_S;
+        (bytes as usize).clamp(BURST_BYTES.start, BURST_BYTES.end)
     }
 }
 
@@ -112,12 +127,19 @@ pub struct Files {
     pub written_bytes: u64,
     /// For what the kernel may not have written yet.
     pub unsynced: Budget,
+    burst_bytes: usize,
 }
 
 impl Files {
     pub fn new(dir: &Path) -> Self {
         let unsynced = Budget::new("unwritten state", usize::MAX);
-        Self { dir: dir.to_owned(), files: BTreeMap::new(), written_bytes: 0, unsynced }
+        Self {
+            dir: dir.to_owned(),
+            files: BTreeMap::new(),
+            written_bytes: 0,
+            unsynced,
+            burst_bytes: BURST_BYTES.start,
+        }
     }
 
     pub fn disk_bytes(&self) -> u64 {
@@ -139,6 +161,9 @@ impl Files {
         halt_unless_synced(file.paced.wrote(bytes.len(), false));
         file.bytes.fetch_add(bytes.len() as u64, Relaxed);
         self.written_bytes += bytes.len() as u64;
+        if file.paced.unsynced_bytes() >= self.burst_bytes {
+            self.burst_bytes = file.sync_in_turn();
+        }
         Ok(Extent { file, offset, bytes: bytes.len() as u64 })
     }
 

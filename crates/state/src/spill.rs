@@ -4,8 +4,6 @@
 //! history, then the newest versions' layers, then their filters, then their indexes. History
 //! goes youngest first. Whatever is written expires at a fixed age, so the oldest would free its
 //! memory soonest anyway, and writing it first ends in writing everything.
-//!
-//! Spill files are synced only if a checkpoint comes to need them, or too much is unwritten.
 
 use std::sync::Arc;
 
