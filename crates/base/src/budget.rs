@@ -83,6 +83,10 @@ impl Budget {
 }
 
 impl Reservation {
+    pub fn budget(&self) -> &Budget {
+        &self.budget
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }

@@ -6,6 +6,7 @@
 use std::any::Any;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
 
@@ -25,6 +26,11 @@ pub trait StateMachine: Send + Sync + 'static {
         Ok(self.apply(position, entry))
     }
 
+    /// As [`Self::try_apply`], for an entry that the log has synced at a known place.
+    fn apply_logged(&self, position: Position, entry: Bytes, _at: Logged) -> Result<Bytes> {
+        self.try_apply(position, entry)
+    }
+
     /// Whether it holds so much that a follower should take no more entries for now. It must make
     /// room by itself, without them.
     fn is_full(&self) -> bool {
@@ -34,7 +40,12 @@ pub trait StateMachine: Send + Sync + 'static {
     /// The position of the last checkpoint that is safely on disk.
     fn durable_position(&self) -> Position;
 
-    /// Saves a checkpoint of everything applied so far, and returns it. Blocks.
+    /// Saves a checkpoint of everything applied so far. Blocks.
+    fn save_checkpoint(&self) -> Result<()> {
+        self.checkpoint().map(drop)
+    }
+
+    /// Saves one that another replica can take, and returns it. Blocks.
     fn checkpoint(&self) -> Result<Checkpoint>;
 
     /// Durably replaces the whole state with another replica's checkpoint, moving its files, which
@@ -46,6 +57,29 @@ pub trait StateMachine: Send + Sync + 'static {
     /// has to be sent twice. Blocks.
     fn recognize(&self, _manifest: &Bytes) -> Result<Vec<KnownFile>> {
         Ok(Vec::new())
+    }
+}
+
+/// Where some bytes lie in the log. They stay there for as long as the file has a name, so a machine
+/// may keep them by a hard link. The log deletes its own name whenever it likes.
+#[derive(Clone, Debug)]
+pub struct Logged {
+    pub file: Arc<LogFile>,
+    pub offset: u64,
+}
+
+/// A file that all groups append to.
+#[derive(Debug, Default)]
+pub struct LogFile {
+    pub path: PathBuf,
+    pub bytes: AtomicU64,
+    /// How much of it the machines would like to keep. A link keeps the rest too.
+    pub wanted_bytes: AtomicU64,
+}
+
+impl Logged {
+    pub fn plus(&self, bytes: usize) -> Self {
+        Self { file: self.file.clone(), offset: self.offset + bytes as u64 }
     }
 }
 

@@ -45,7 +45,9 @@ async fn keep_scrubbing(cluster: Arc<Cluster>, replicas: Arc<Replicas>) {
         let groups: Vec<_> = replicas.all().into_iter().map(|(group, _)| group).collect();
         for group in groups {
             let Some(replica) = replicas.get(group) else { continue };
-            if env::blocking(move || scrub(&replica)).await.is_ok() {
+            let was_damaged = replica.life.is_damaged.load(SeqCst)
+                || cluster.host().status(group).is_some_and(|it| it.health.is_damaged());
+            if env::blocking(move || scrub(&replica, was_damaged)).await.is_ok() {
                 cluster.host().mark_sound(group);
             }
         }
@@ -53,15 +55,15 @@ async fn keep_scrubbing(cluster: Arc<Cluster>, replicas: Arc<Replicas>) {
     }
 }
 
-fn scrub(replica: &Replica) -> Result<()> {
+fn scrub(replica: &Replica, was_damaged: bool) -> Result<()> {
     let pace = |bytes: u64| {
         std::thread::sleep(Duration::from_secs_f64(bytes as f64 / SCRUB_BYTES_PER_S));
     };
     let checked = match &replica.machine {
         Machine::Region(_, region) => region.scrub(&|bytes| pace(bytes.max(SCRUB_LEAST_BYTES))),
-        Machine::State(_, store) => store.scrub(&pace),
+        Machine::State(_, store) => store.scrub(was_damaged, &pace),
     };
-    if checked.is_ok() {
+    if checked.is_ok() && was_damaged {
         // The damaged file, if there was one, has expired or been dropped.
         replica.life.is_damaged.store(false, SeqCst);
     }

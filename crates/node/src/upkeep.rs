@@ -155,7 +155,7 @@ impl Crew {
                 self.reserve.write().lend(|| region.checkpoint().map(drop))
             }
             Machine::State(_, store) if *is_open && store.has_files_to_free() => {
-                self.reserve.write().lend(|| store.checkpoint().map(drop))
+                self.reserve.write().lend(|| store.save_checkpoint())
             }
             _ => Ok(()),
         }

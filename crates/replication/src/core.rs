@@ -283,9 +283,9 @@ impl Core {
     pub fn on_synced(&mut self, synced: Synced) {
         self.context.links.own.unsynced_ticks = 0;
         self.context.unsynced_bytes -= synced.bytes;
-        for (group, ticket) in synced.tickets {
+        for (group, ticket, places) in synced.tickets {
             if let Some((replica, context)) = self.touch(group) {
-                replica.on_synced(ticket, context);
+                replica.on_synced(ticket, places, context);
             }
         }
     }

@@ -277,7 +277,7 @@ impl Driver {
                 self.spawn(change, move |it, outcome| it.core.on_changed(group, outcome));
             }
             Job::Save { group, machine } => {
-                let save = env::blocking(move || machine.checkpoint().map(drop));
+                let save = env::blocking(move || machine.save_checkpoint());
                 self.spawn(save, move |it, saved| it.core.on_saved(group, saved));
             }
             Job::Checkpoint { errand, machine } => {

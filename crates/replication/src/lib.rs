@@ -37,7 +37,7 @@ mod writer;
 pub use courier::{Courier, Loan};
 pub use host::Host;
 pub use lifecycle::founding_term;
-pub use log::{DiskLog, Limits, Log, MemoryLog, Reserve, Space, Stored, Write};
+pub use log::{DiskLog, Limits, Log, MemoryLog, Placed, Reserve, Space, Stored, Write};
 pub use pedigree::Pedigree;
 pub use stock::STOCK_FOLDER;
 pub use tidemark_net::Pace;

@@ -10,8 +10,9 @@ use std::time::Duration;
 use tidemark_base::{Code, GroupId, Set, env};
 use tidemark_net::{Gather, Pace};
 use tokio::sync::oneshot;
+use tokio::time::sleep;
 
-use crate::log::{Log, Write};
+use crate::log::{Log, Placed, Write};
 use crate::syncs::SyncTimer;
 
 /// A write of at most this size is small.
@@ -34,7 +35,7 @@ pub(crate) struct Ticket(pub u64);
 /// What one sync saved.
 #[derive(Default)]
 pub(crate) struct Synced {
-    pub tickets: Vec<(GroupId, Ticket)>,
+    pub tickets: Vec<(GroupId, Ticket, Vec<Placed>)>,
     /// The size of the writes with those tickets.
     pub bytes: usize,
 }
@@ -86,12 +87,14 @@ async fn run(log: Arc<dyn Log>, Writer { incoming, timer }: Writer, report: impl
         let (writes, receipts): (Vec<_>, Vec<_>) = take_batch(&mut queue).into_iter().unzip();
         let writes = Arc::new(writes);
         timer.start();
-        while let Err(error) = log.write(writes.clone()).await {
-            if error.code != Code::DISK_FULL {
-                env::halt(format_args!("the log cannot be written: {error}"));
+        let mut places = vec![Vec::new(); writes.len()];
+        loop {
+            match log.write(writes.clone()).await {
+                Ok(placed) => break placed.into_iter().for_each(|it| places[it.write].push(it)),
+                // Meanwhile the disk counts as stuck, and the node as dead.
+                Err(error) if error.code == Code::DISK_FULL => sleep(FULL_DISK_RETRY).await,
+                Err(error) => env::halt(format_args!("the log cannot be written: {error}")),
             }
-            // Meanwhile the disk counts as stuck, and the node as dead.
-            tokio::time::sleep(FULL_DISK_RETRY).await;
         }
         let took = timer.stop();
         if took >= SLOW_SYNC {
@@ -99,11 +102,11 @@ async fn run(log: Arc<dyn Log>, Writer { incoming, timer }: Writer, report: impl
             tracing::warn!(?took, bytes, "the disk is slow to sync the log");
         }
         let mut synced = Synced::default();
-        for (write, receipt) in writes.iter().zip(receipts) {
+        for ((write, receipt), places) in writes.iter().zip(receipts).zip(places) {
             match receipt {
                 Receipt::Signal(signal) => _ = signal.send(()),
                 Receipt::Ticket(ticket) => {
-                    synced.tickets.push((write.group, ticket));
+                    synced.tickets.push((write.group, ticket, places));
                     synced.bytes += write.bytes();
                 }
             }

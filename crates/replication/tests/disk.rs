@@ -8,9 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use raft::eraftpb::Entry;
 use tidemark_base::machine::{Checkpoint, StateMachine};
-use tidemark_base::{ClusterId, Code, GroupId, NodeId, Position, RegionId, Result};
+use tidemark_base::{ClusterId, Code, GroupId, NodeId, PartitionId, Position, RegionId, Result};
 use tidemark_net::Net;
-use tidemark_replication::{DiskLog, Host, Log, Machines, Stored, Write};
+use tidemark_replication::{DiskLog, Host, Log, Machines, Placed, Stored, Write};
 
 const BUSY: GroupId = GroupId::Region(RegionId(7));
 
@@ -47,6 +47,24 @@ async fn a_write_that_does_not_meet_the_log_is_refused_and_changes_nothing() {
     drop(log);
     let stored = DiskLog::open(dir.path()).unwrap().stored();
     assert_eq!(stored, [Stored { group: BUSY, record: "1".into(), positions: 4..8 }]);
+}
+
+#[tokio::test]
+async fn the_log_says_where_each_payload_of_view_state_lies() {
+    let dir = tempfile::tempdir().unwrap();
+    let [one, other] = [1, 2].map(|id| GroupId::State(PartitionId(id)));
+    // The large ones reach a second file, and the small ones share a batch.
+    for (first, bytes) in (1..).step_by(3).zip([9, 300, 5 << 20, 1, 400 << 10]) {
+        let log = DiskLog::open(dir.path()).unwrap();
+        let writes = [BUSY, one, other].map(|group| append(group, first..first + 3, 1, bytes));
+        let placed = log.write(Arc::new(writes.into())).await.unwrap();
+        let expected = [1, 2].into_iter().flat_map(|it| (first..first + 3).map(move |at| (it, at)));
+        assert!(placed.iter().map(|it| (it.write, it.position)).eq(expected));
+        for Placed { position, at, .. } in placed {
+            let file = std::fs::read(&at.file.path).unwrap();
+            assert!(file[at.offset as usize..][..bytes] == vec![position as u8; bytes]);
+        }
+    }
 }
 
 #[tokio::test]

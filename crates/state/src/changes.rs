@@ -2,6 +2,7 @@
 //!
 //! The changes are laid out in *parts* of `outline | run | run | ...`, and each is cut into chunks. An
 //! entry is `header | chunk`, sealed. An outline ends with a list of the transient runs, if there are any.
+//! Chunks end between runs where they can, so that a run can be read from the log's file as it lies.
 //!
 //! Parts may be logged while the rest is still being computed. A later part's run takes the place of
 //! an earlier one's, and a run of no bytes withdraws it.
@@ -11,12 +12,15 @@ use std::ops::Range;
 
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
+use tidemark_base::machine::Logged;
 use tidemark_base::{ArrangementId, Attempt, Result, codec};
 
 use crate::run::{Run, malformed};
 
 /// Keeps an entry well under the log's limit, and lets replication start early.
 const CHUNK_BYTES: usize = if cfg!(test) { 700 } else { 2 << 20 };
+/// A run of up to this size is never cut.
+const MAX_WHOLE_RUN_BYTES: usize = 3 * CHUNK_BYTES;
 
 /// What one attempt changes in one partition. The drops come first, then the runs.
 #[derive(Clone, Debug, Default)]
@@ -55,6 +59,19 @@ pub(crate) struct Header {
     pub chunks: u32,
 }
 
+/// The part of an entry that follows its header.
+#[derive(Clone)]
+pub(crate) struct Chunk {
+    pub bytes: Bytes,
+    pub logged: Option<Logged>,
+}
+
+/// An attempt's changes as they come out of the log, and where it has those runs that are in one piece.
+pub(crate) struct Received {
+    pub changes: Changes,
+    pub logged: BTreeMap<ArrangementId, Logged>,
+}
+
 const MORE_TO_COME: u32 = u32::MAX;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -83,9 +100,9 @@ impl Changes {
 
     /// Rebuilds the changes from all their chunks. Each run gets an allocation of its own, so that
     /// a small one that lives long does not hold a whole entry.
-    pub(crate) fn from_chunks(chunks: &[Bytes]) -> Result<Self> {
-        let mut rest = Concatenation::new(chunks.iter().map(|chunk| &chunk[..]).collect());
-        let mut changes = Self::default();
+    pub(crate) fn from_chunks(chunks: &[Chunk]) -> Result<Received> {
+        let mut rest = Concatenation::new(chunks.iter().map(|chunk| &chunk.bytes[..]).collect());
+        let (mut runs, mut logged) = (BTreeMap::new(), BTreeMap::new());
         loop {
             let outline_bytes = rest.take(4)?.get_u32_le();
             let outline = rest.take(outline_bytes as usize)?;
@@ -93,19 +110,23 @@ impl Changes {
             let transient: Vec<ArrangementId> =
                 if transient.is_empty() { Vec::new() } else { codec::from_slice(transient)? };
             for (id, bytes) in outline.run_bytes {
+                let at = rest.reversed.last().filter(|left| (1..=left.len()).contains(&bytes));
+                let at = at.and_then(|left| {
+                    let chunk = &chunks[chunks.len() - rest.reversed.len()];
+                    Some(chunk.logged.as_ref()?.plus(chunk.bytes.len() - left.len()))
+                });
+                match at {
+                    Some(at) => logged.insert(id, at),
+                    None => logged.remove(&id),
+                };
                 match bytes {
-                    0 => changes.runs.remove(&id),
-                    _ => changes
-                        .runs
-                        .insert(id, Run::decode(rest.take(bytes)?, transient.contains(&id))?),
+                    0 => runs.remove(&id),
+                    _ => runs.insert(id, Run::decode(rest.take(bytes)?, transient.contains(&id))?),
                 };
             }
             if rest.remaining_bytes == 0 {
-                return Ok(Self {
-                    dropped: outline.dropped,
-                    internal: outline.internal,
-                    ..changes
-                });
+                let changes = Self { runs, dropped: outline.dropped, internal: outline.internal };
+                return Ok(Received { changes, logged });
             }
         }
     }
@@ -170,13 +191,11 @@ impl Staging {
         let outline_bytes = (outline.len() as u32).to_le_bytes();
         let mut parts = vec![&outline_bytes[..], &outline];
         parts.extend(runs.iter().map(|(_, run)| &run.encoded()[..]));
-        let mut rest = Concatenation::new(parts);
-        let chunks = rest.remaining_bytes.div_ceil(CHUNK_BYTES) as u32;
+        let (sizes, mut rest) = (chunk_sizes(&parts), Concatenation::new(parts));
         if is_last {
-            self.header.chunks = self.header.chunk + chunks;
+            self.header.chunks = self.header.chunk + sizes.len() as u32;
         }
-        let entry = |_| {
-            let bytes = rest.remaining_bytes.min(CHUNK_BYTES);
+        let entry = |bytes| {
             let entry = codec::encode_with(&self.header, |entry| {
                 entry.reserve_exact(bytes + 8);
                 rest.copy_into(entry, bytes);
@@ -184,14 +203,29 @@ impl Staging {
             self.header.chunk += 1;
             entry
         };
-        (0..chunks).map(entry).collect()
+        sizes.into_iter().map(entry).collect()
     }
 }
 
+fn chunk_sizes(pieces: &[&[u8]]) -> Vec<usize> {
+    let mut sizes = Vec::new();
+    for piece in pieces {
+        let most = if piece.len() > MAX_WHOLE_RUN_BYTES { CHUNK_BYTES } else { usize::MAX };
+        for bytes in piece.chunks(most).map(<[u8]>::len) {
+            match sizes.last_mut() {
+                Some(open) if *open + bytes <= CHUNK_BYTES => *open += bytes,
+                _ => sizes.push(bytes),
+            }
+        }
+    }
+    sizes
+}
+
 /// Checks an entry, and splits it into its header and chunk.
-pub(crate) fn open_entry(entry: &Bytes) -> Result<(Header, Bytes)> {
+pub(crate) fn open_entry(entry: &Bytes, at: Option<Logged>) -> Result<(Header, Chunk)> {
     let (header, chunk) = codec::Payload::of(entry)?.split()?;
-    Ok((header, entry.slice_ref(chunk)))
+    let logged = at.map(|at| at.plus(chunk.as_ptr().addr() - entry.as_ptr().addr()));
+    Ok((header, Chunk { bytes: entry.slice_ref(chunk), logged }))
 }
 
 /// Slices that are read as one.

@@ -1,71 +1,24 @@
-//! Checkpoints: a manifest that names where each layer of some versions lies.
+//! What a checkpoint writes, and where.
 //!
-//! A checkpoint writes only the layers that are not yet on disk. Layers from the log die young, so
-//! they get a file apart from merged ones, and a layer that is to last moves out of a file that is
-//! mostly dead.
+//! It writes only the layers that are not yet on disk. History mostly is, in the log's files, which
+//! the store then [links](crate::files) to. A layer that outlives the history around it is copied out.
+//!
+//! Layers from the log die young, so they get a file apart from merged ones, and a layer that is
+//! to last moves out of a file that is mostly dead.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use tidemark_base::{ArrangementId, Attempt, Budget, Map, Result, Set, codec};
+use tidemark_base::{Map, Result, Set, codec};
 
 use crate::files::{DataFile, Extent, FileName, Files};
-use crate::layer::{Layer, Origin};
-use crate::ledger::{Image, Progress};
-use crate::run::malformed;
-use crate::version::{Stack, Version, distinct_layers};
+use crate::layer::Layer;
+use crate::ledger::Image;
+use crate::manifest::Saved;
+use crate::version::distinct_layers;
 
 /// A file with less than this in use is not worth keeping open.
 const MIN_LIVE_BYTES: u64 = if cfg!(test) { 300 } else { 256 << 10 };
-
-#[derive(Serialize, Deserialize)]
-struct Manifest {
-    progress: Progress,
-    layers: Vec<(Location, Origin)>,
-    versions: BTreeMap<Attempt, Outline>,
-    /// Each is sealed.
-    chunks: Vec<Location>,
-}
-
-/// A version, by how it differs from the one before it in the manifest.
-#[derive(Serialize, Deserialize)]
-struct Outline {
-    /// Each is a list of places among the manifest's layers, which is empty if the stack is gone.
-    stacks: Vec<(ArrangementId, Vec<usize>)>,
-    internal: Vec<ArrangementId>,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Location {
-    file: FileName,
-    offset: u64,
-    bytes: u64,
-}
-
-/// A sealed manifest, and the files that it names.
-#[derive(Clone)]
-pub struct Saved {
-    pub manifest: Bytes,
-    pub files: BTreeMap<FileName, Arc<DataFile>>,
-}
-
-impl Saved {
-    /// Where its layers lie.
-    pub fn runs(&self) -> Result<Vec<Extent>> {
-        let manifest: Manifest = codec::decode(&self.manifest)?;
-        let extent = |(at, _): (Location, _)| {
-            let file = self.files.get(&at.file).ok_or_else(|| malformed("a file is missing"))?;
-            Extent::new(file.clone(), at.offset, at.bytes)
-        };
-        manifest.layers.into_iter().map(extent).collect()
-    }
-}
-
-fn addresses<'a>(versions: impl Iterator<Item = &'a Arc<Version>>) -> Set<*const Layer> {
-    versions.flat_map(|version| version.layers()).map(Arc::as_ptr).collect()
-}
 
 /// A checkpoint that is about to be saved.
 pub struct Draft<'a> {
@@ -80,146 +33,71 @@ enum Target {
     LongLived,
 }
 
+impl Target {
+    fn file(&self) -> Option<FileName> {
+        if let Self::Stays(extent) = self { Some(extent.file.name) } else { None }
+    }
+}
+
 impl<'a> Draft<'a> {
-    pub fn new(image: &'a Image) -> Self {
-        let layers = distinct_layers(image.versions.values());
-        let mut live_bytes = BTreeMap::<FileName, u64>::new();
-        for extent in layers.iter().filter_map(|layer| layer.extent()) {
-            *live_bytes.entry(extent.file.name).or_default() += extent.bytes;
-        }
-        let stays = |extent: &Extent| {
-            live_bytes[&extent.file.name] >= MIN_LIVE_BYTES.max(extent.file.bytes() / 2)
+    /// It names no link that is as old as `link_life`.
+    pub fn new(image: &'a Image, files: &mut Files, link_life: Duration) -> Self {
+        let lasting = distinct_layers(image.versions.values());
+        let mut seen: Set<_> = lasting.iter().map(Arc::as_ptr).collect();
+        let history = image.history.values().flat_map(|step| step.layers());
+        let history = history.filter(|layer| seen.insert(Arc::as_ptr(layer))).cloned();
+        let mut live_bytes = Map::<FileName, u64>::default();
+        let mut locate = |layer: Arc<Layer>| {
+            let extent = if link_life.is_zero() { layer.extent() } else { layer.link(files) };
+            let extent = extent.filter(|it| !it.file.is_link || it.file.age() < link_life);
+            extent.iter().for_each(|it| *live_bytes.entry(it.file.name).or_default() += it.bytes);
+            (layer, extent.map_or(Target::ShortLived, Target::Stays))
         };
-        let lasting = addresses(image.versions.range(image.progress.committed..).map(|(_, it)| it));
-        let target = |layer: Arc<Layer>| {
-            let is_history = !lasting.contains(&Arc::as_ptr(&layer));
-            match layer.extent().filter(|extent| is_history || stays(extent)) {
-                Some(extent) => (layer, Target::Stays(extent)),
-                None if is_history || layer.is_from_log() => (layer, Target::ShortLived),
-                None => (layer, Target::LongLived),
-            }
+        let mut layers: Vec<_> = history.map(&mut locate).collect();
+        let lasting: Vec<_> = lasting.into_iter().map(locate).collect();
+        let has_history: Set<_> = layers.iter().filter_map(|(_, target)| target.file()).collect();
+        let stays = |file: &DataFile| match file.is_link {
+            true => has_history.contains(&file.name),
+            false => live_bytes[&file.name] >= MIN_LIVE_BYTES.max(file.bytes() / 2),
         };
-        Self { image, layers: layers.into_iter().map(target).collect() }
+        layers.extend(lasting.into_iter().map(|(layer, target)| match target {
+            Target::Stays(extent) if stays(&extent.file) => (layer, Target::Stays(extent)),
+            _ if layer.is_from_log() => (layer, Target::ShortLived),
+            _ => (layer, Target::LongLived),
+        }));
+        Self { image, layers }
     }
 
     /// How much it has to write.
     pub fn bytes(&self) -> u64 {
-        let moved = self.layers.iter().filter(|(_, target)| !matches!(target, Target::Stays(_)));
+        let moved = self.layers.iter().filter(|(_, target)| target.file().is_none());
         let chunks = self.image.chunks.iter().map(|chunk| chunk.len() as u64);
         moved.map(|(layer, _)| layer.bytes).chain(chunks).sum()
     }
 
     /// The size of those of the last checkpoint's files that this one lets go.
     pub fn freed_bytes(&self, last: &[Arc<DataFile>]) -> u64 {
-        let kept = self.layers.iter().filter_map(|(_, target)| match target {
-            Target::Stays(extent) => Some(extent.file.name),
-            _ => None,
-        });
-        let kept: Set<_> = kept.collect();
+        let kept: Set<_> = self.layers.iter().filter_map(|(_, target)| target.file()).collect();
         last.iter().filter(|file| !kept.contains(&file.name)).map(|file| file.bytes()).sum()
     }
 
-    /// Puts the data on disk and syncs it. No file that it lies in may be written to again.
+    /// Puts the data on disk and syncs it. No file of the store's own that it lies in may be
+    /// written to again.
     pub fn save(self, files: &mut Files) -> Result<Saved> {
-        let mut named = BTreeMap::new();
-        let mut locate = |Extent { file, offset, bytes }| {
-            let location = Location { file: file.name, offset, bytes };
-            named.insert(file.name, file);
-            location
-        };
-        let (mut short_lived, mut long_lived, mut located) = (None, None, Vec::new());
-        let (layers, targets): (Vec<_>, Vec<_>) = self.layers.into_iter().unzip();
-        for (layer, target) in layers.iter().zip(targets) {
+        let (mut short_lived, mut long_lived, mut layers) = (None, None, Vec::new());
+        for (layer, target) in self.layers {
             let extent = match target {
                 Target::Stays(extent) => extent,
                 Target::ShortLived => layer.write_to(files, &mut short_lived)?,
                 Target::LongLived => layer.write_to(files, &mut long_lived)?,
             };
-            located.push((locate(extent), layer.origin));
+            layers.push((layer, extent));
         }
-        let write_chunk = |chunk: &Bytes| {
-            files.append(&mut short_lived, &codec::seal(chunk.to_vec())).map(&mut locate)
-        };
-        let chunks = self.image.chunks.iter().map(write_chunk).collect::<Result<_>>()?;
-        named.values().for_each(|file| file.sync());
-
-        let (progress, versions) = (self.image.progress, outlines(&self.image.versions, &layers));
-        let manifest = codec::encode(&Manifest { progress, layers: located, versions, chunks });
-        Ok(Saved { manifest, files: named })
+        let sealed = self.image.chunks.iter().map(|chunk| codec::seal(chunk.to_vec()));
+        let chunks = sealed.map(|it| files.append(&mut short_lived, &it)).collect::<Result<_>>()?;
+        let saved = Saved::new(self.image, layers, chunks);
+        saved.files.values().for_each(|file| file.sync());
+        files.sync_links();
+        Ok(saved)
     }
-}
-
-/// The files that a sealed manifest names, each once.
-pub fn file_names(manifest: &[u8]) -> Result<Vec<FileName>> {
-    let manifest: Manifest = codec::decode(manifest)?;
-    let locations = manifest.layers.iter().map(|(location, _)| location).chain(&manifest.chunks);
-    let mut names: Vec<_> = locations.map(|location| location.file).collect();
-    names.sort_unstable();
-    names.dedup();
-    Ok(names)
-}
-
-/// Opens a checkpoint whose files are in the store's folder. Only the indexes are read.
-pub fn load(sealed: Bytes, files: &mut Files, budget: &Budget) -> Result<(Image, Saved)> {
-    let adopt = |name| Ok((name, files.adopt(name)?));
-    let named: BTreeMap<_, _> =
-        file_names(&sealed)?.into_iter().map(adopt).collect::<Result<_>>()?;
-    let manifest: Manifest = codec::decode(&sealed)?;
-    let extent = |at: Location| Extent::new(named[&at.file].clone(), at.offset, at.bytes);
-    let open = |(at, origin)| Layer::on_disk(extent(at)?, origin, budget);
-    let layers: Vec<_> = manifest.layers.into_iter().map(open).collect::<Result<_>>()?;
-    // The first ones' indexes may have taken the room that the last ones' pages need.
-    for layer in layers.iter().take_while(|_| budget.is_exceeded()) {
-        layer.evict_index()?;
-    }
-    let read_chunk = |at: Location| {
-        let sealed = extent(at)?.read(0, at.bytes as usize)?;
-        Ok(sealed.slice_ref(codec::unseal(&sealed)?))
-    };
-    let chunks = manifest.chunks.into_iter().map(read_chunk).collect::<Result<_>>()?;
-
-    let versions = rebuild(manifest.versions, &layers);
-    let versions = versions.filter(|versions| versions.contains_key(&manifest.progress.committed));
-    let versions = versions.ok_or_else(|| malformed("a manifest is inconsistent"))?;
-    Ok((
-        Image { progress: manifest.progress, versions, chunks },
-        Saved { manifest: sealed, files: named },
-    ))
-}
-
-fn outlines(
-    versions: &BTreeMap<Attempt, Arc<Version>>,
-    layers: &[Arc<Layer>],
-) -> BTreeMap<Attempt, Outline> {
-    let places: Map<_, _> = layers.iter().map(Arc::as_ptr).zip(0..).collect();
-    let mut last = Arc::<Version>::default();
-    let outline = |(&attempt, version): (&Attempt, &Arc<Version>)| {
-        let gone = last.stacks.keys().filter(|id| !version.stacks.contains_key(id));
-        let changed =
-            version.stacks.keys().filter(|id| !std::ptr::eq(last.stack(**id), version.stack(**id)));
-        let stack =
-            |id| version.stack(id).iter().map(|layer| places[&Arc::as_ptr(layer)]).collect();
-        let stacks = gone.chain(changed).map(|&id| (id, stack(id))).collect();
-        last = version.clone();
-        (attempt, Outline { stacks, internal: version.internal.clone() })
-    };
-    versions.iter().map(outline).collect()
-}
-
-fn rebuild(
-    outlines: BTreeMap<Attempt, Outline>,
-    layers: &[Arc<Layer>],
-) -> Option<BTreeMap<Attempt, Arc<Version>>> {
-    let mut stacks = BTreeMap::new();
-    let version = |(attempt, outline): (Attempt, Outline)| {
-        for (id, places) in outline.stacks {
-            let stack: Option<Stack> = places.iter().map(|&at| layers.get(at).cloned()).collect();
-            match places.is_empty() {
-                true => stacks.remove(&id),
-                false => stacks.insert(id, stack?),
-            };
-        }
-        Some((attempt, Arc::new(Version { stacks: stacks.clone(), internal: outline.internal })))
-    };
-    outlines.into_iter().map(version).collect()
 }

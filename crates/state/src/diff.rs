@@ -29,7 +29,8 @@ pub fn changed_keys(
         _ => old.iter().chain(new).collect(),
     };
     let own = candidates.into_iter().filter(|layer| !(has(old, layer) && has(new, layer)));
-    let mut heads = Heads::new(&own.cloned().collect::<Vec<_>>())?;
+    let own = own.map(|layer| layer.open().map(|()| layer.clone()));
+    let mut heads = Heads::new(&own.collect::<Result<Vec<_>>>()?)?;
     heads.catch_up(start)?;
     while heads.key().is_some_and(&mut *visit) {
         heads.advance()?;

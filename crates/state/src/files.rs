@@ -2,27 +2,34 @@
 //!
 //! A file is appended to by one writer and then never changes. Names are random, so replicas can
 //! adopt each other's files. A file is deleted when no layer or checkpoint holds it.
+//!
+//! A *link* is another name for one of the log's files, in which runs lie among all groups' entries.
+//! The log may still append to it, and it never leaves its node.
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::fs::{PacedFile, read_error};
-use tidemark_base::machine::KnownFile;
+use tidemark_base::machine::{KnownFile, LogFile, Logged};
 use tidemark_base::room::Room;
-use tidemark_base::{Budget, Result, env};
+use tidemark_base::{Budget, Result, Set, env};
 
 use crate::run::malformed;
 
 const EXTENSION: &str = "runs";
+const LINK_EXTENSION: &str = "link";
+/// A file of the log is linked to only if the stores want one byte in this many.
+const MAX_BYTES_PER_WANTED: u64 = 3;
 /// The most that is read at once to be copied or checked.
 pub const PIECE_BYTES: u64 = if cfg!(test) { 100 } else { 4 << 20 };
 /// The log's syncs wait behind ours, so a file is synced each time that it has grown by a little.
@@ -41,20 +48,30 @@ impl FileName {
     }
 
     pub fn in_dir(self, dir: &Path) -> PathBuf {
-        dir.join(format!("{:016x}.{EXTENSION}", self.0))
+        self.path(dir, false)
+    }
+
+    fn path(self, dir: &Path, is_link: bool) -> PathBuf {
+        dir.join(format!("{:016x}.{}", self.0, if is_link { LINK_EXTENSION } else { EXTENSION }))
     }
 }
 
 pub struct DataFile {
     pub name: FileName,
     pub path: PathBuf,
-    paced: PacedFile,
+    pub is_link: bool,
+    opened_at: Instant,
+    paced: Arc<PacedFile>,
     bytes: AtomicU64,
 }
 
 impl DataFile {
     pub fn bytes(&self) -> u64 {
         self.bytes.load(Relaxed)
+    }
+
+    pub fn age(&self) -> Duration {
+        self.opened_at.elapsed()
     }
 
     /// Makes a finished file's contents durable.
@@ -79,6 +96,22 @@ fn halt_unless_synced(outcome: std::io::Result<()>) {
     if let Err(error) = outcome {
         env::halt(format!("cannot sync a file of view state: {error}"));
     }
+}
+
+pub fn is_worth_linking(file: &LogFile) -> bool {
+    file.wanted_bytes.load(Relaxed) * MAX_BYTES_PER_WANTED >= file.bytes.load(Relaxed)
+}
+
+/// Every store of a node links to the same files, so they share one descriptor for each.
+fn share(file: PacedFile, metadata: &fs::Metadata) -> Arc<PacedFile> {
+    static OPEN: Mutex<BTreeMap<(u64, u64), Weak<PacedFile>>> = Mutex::new(BTreeMap::new());
+    let (mut open, inode) = (OPEN.lock(), (metadata.dev(), metadata.ino()));
+    open.get(&inode).and_then(Weak::upgrade).unwrap_or_else(|| {
+        let file = Arc::new(file);
+        open.retain(|_, file| file.strong_count() > 0);
+        open.insert(inode, Arc::downgrade(&file));
+        file
+    })
 }
 
 /// A part of a file.
@@ -124,6 +157,8 @@ pub struct Files {
     pub dir: PathBuf,
     /// A name has several handles if it was adopted again while it was in use.
     files: BTreeMap<FileName, Vec<Arc<DataFile>>>,
+    /// By the log's own names, which ascend.
+    links: BTreeMap<OsString, Weak<DataFile>>,
     pub written_bytes: u64,
     /// For what the kernel may not have written yet.
     pub unsynced: Budget,
@@ -136,6 +171,7 @@ impl Files {
         Self {
             dir: dir.to_owned(),
             files: BTreeMap::new(),
+            links: BTreeMap::new(),
             written_bytes: 0,
             unsynced,
             burst_bytes: BURST_BYTES.start,
@@ -167,29 +203,53 @@ impl Files {
         Ok(Extent { file, offset, bytes: bytes.len() as u64 })
     }
 
+    /// Keeps a part of one of the log's files, unless that has gone or is mostly of no use.
+    pub fn link(&mut self, Logged { file: log, offset }: &Logged, bytes: u64) -> Option<Extent> {
+        let file = self.links.get(log.path.as_os_str()).and_then(Weak::upgrade).or_else(|| {
+            let name = is_worth_linking(log).then(|| FileName(env::random()))?;
+            let path = name.path(&self.dir, true);
+            fs::hard_link(&log.path, &path).ok()?;
+            let file = self.adopt(name, true).inspect_err(|_| _ = fs::remove_file(path)).ok()?;
+            self.links.retain(|_, file| file.strong_count() > 0);
+            self.links.insert(log.path.clone().into(), Arc::downgrade(&file));
+            Some(file)
+        })?;
+        file.bytes.fetch_max(offset + bytes, Relaxed);
+        Some(Extent { file, offset: *offset, bytes })
+    }
+
+    /// The log has synced every run that is linked to, but perhaps not its note of the last sync.
+    /// Without that, damage could pass for a torn write, and be cut off with sound runs after it.
+    pub fn sync_links(&self) {
+        if let Some(newest) = self.links.values().rev().find_map(Weak::upgrade) {
+            halt_unless_synced(newest.paced.file.sync_all());
+        }
+    }
+
     /// Opens a synced file that is in the folder.
-    pub fn adopt(&mut self, name: FileName) -> Result<Arc<DataFile>> {
-        let path = name.in_dir(&self.dir);
+    pub fn adopt(&mut self, name: FileName, is_link: bool) -> Result<Arc<DataFile>> {
+        let path = name.path(&self.dir, is_link);
         let file = File::open(&path).map_err(|error| read_error(&path, error))?;
-        let bytes = file.metadata()?.len();
-        Ok(self.register(name, file, bytes))
+        self.register(name, file, is_link)
     }
 
     /// Deletes the files that nothing holds.
     pub fn collect(&mut self) -> Result<()> {
-        let mut unheld = self.files.extract_if(.., |_, handles| {
-            handles.retain(|file| Arc::strong_count(file) > 1);
-            handles.is_empty()
+        let mut unheld = Vec::new();
+        self.files.retain(|_, handles| {
+            let last = handles.extract_if(.., |file| Arc::strong_count(file) == 1).last();
+            unheld.extend(last.filter(|_| handles.is_empty()).map(|file| file.path.clone()));
+            !handles.is_empty()
         });
-        Ok(unheld.try_for_each(|(name, _)| fs::remove_file(name.in_dir(&self.dir)))?)
+        Ok(unheld.iter().map(fs::remove_file).fold(Ok(()), std::io::Result::and)?)
     }
 
     /// Deletes the data files that an earlier process left and no checkpoint names.
     pub fn remove_strays(&self) -> Result<()> {
-        let known: Vec<_> = self.files.keys().map(|name| name.in_dir(&self.dir)).collect();
+        let known: Set<_> = self.files.values().flatten().map(|file| &file.path).collect();
         for entry in fs::read_dir(&self.dir)? {
             let path = entry?.path();
-            if path.extension().is_some_and(|extension| extension == EXTENSION)
+            if path.extension().is_some_and(|it| it == EXTENSION || it == LINK_EXTENSION)
                 && !known.contains(&path)
             {
                 fs::remove_file(path)?;
@@ -201,14 +261,14 @@ impl Files {
     fn create(&mut self) -> Result<Arc<DataFile>> {
         let name = FileName(env::random());
         let file = File::create_new(name.in_dir(&self.dir))?;
-        Ok(self.register(name, file, 0))
+        self.register(name, file, false)
     }
 
-    fn register(&mut self, name: FileName, file: File, bytes: u64) -> Arc<DataFile> {
-        let paced = PacedFile::new(file, &self.unsynced);
-        let file =
-            Arc::new(DataFile { name, path: name.in_dir(&self.dir), paced, bytes: bytes.into() });
-        self.files.entry(file.name).or_default().push(file.clone());
-        file
+    fn register(&mut self, name: FileName, file: File, is_link: bool) -> Result<Arc<DataFile>> {
+        let (metadata, paced) = (file.metadata()?, PacedFile::new(file, &self.unsynced));
+        let paced = if is_link { share(paced, &metadata) } else { Arc::new(paced) };
+        let (path, bytes) = (name.path(&self.dir, is_link), metadata.len().into());
+        let file = DataFile { name, path, is_link, opened_at: Instant::now(), paced, bytes };
+        Ok(self.files.entry(name).or_default().push_mut(Arc::new(file)).clone())
     }
 }

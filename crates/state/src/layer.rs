@@ -1,17 +1,21 @@
 //! A run that a store holds: in memory, on disk or both. Its contents never change, but its place
 //! does, under its readers' feet. So does that of its filters and of its index.
+//!
+//! Most of history is never read, so after a restart its layers are *unopened*: nothing is known of
+//! them but their places.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
+use tidemark_base::machine::Logged;
 use tidemark_base::{Budget, Reservation, Result, codec};
 
-use crate::files::{DataFile, Extent, Files, PIECE_BYTES};
+use crate::files::{DataFile, Extent, Files, PIECE_BYTES, is_worth_linking};
 use crate::run::{
-    BLOCK_BYTES, Contents, Index, MIN_PAGE_BYTES, Pages, Run, Section, Source, Totals,
+    BLOCK_BYTES, Contents, Fingerprint, Index, MIN_PAGE_BYTES, Pages, Run, Section, Source, Totals,
 };
 use crate::spill::has_room;
 
@@ -31,49 +35,87 @@ pub enum Origin {
 pub struct Layer {
     pub origin: Origin,
     pub bytes: u64,
+    /// Formats 1 to 3 saved none, and a merge's own file needs none.
+    pub fingerprint: Option<Fingerprint>,
+    shape: OnceLock<Shape>,
+    place: RwLock<Place>,
+}
+
+struct Shape {
     totals: Totals,
     /// Where in the run its index is.
     index_at: Range<u64>,
-    place: RwLock<Place>,
 }
 
 /// At least one of `memory` and `disk` is set.
 struct Place {
     memory: Option<Bytes>,
     disk: Option<Extent>,
+    /// Where the log has had it, until it has a place on disk.
+    logged: Option<Logged>,
     /// A part of `memory`, a copy that outlives it, or nothing if even that was too much.
     filters: Option<Bytes>,
-    index: Contents,
+    index: Option<Contents>,
     charge: Reservation,
 }
 
 impl Layer {
-    pub fn in_memory(run: &Run, origin: Origin, budget: &Budget) -> Arc<Self> {
+    pub fn in_memory(
+        run: &Run,
+        origin: Origin,
+        logged: Option<Logged>,
+        budget: &Budget,
+    ) -> Arc<Self> {
         let (index, encoded) = (run.index().clone(), run.encoded().clone());
         // The run was built here, or has just come out of a checksummed entry.
         let (totals, bytes) = (index.totals, encoded.len() as u64);
         let (offset, filters_bytes) = totals.filters_extent();
         let index_at = offset + filters_bytes as u64..bytes - size_of::<u32>() as u64;
+        let fingerprint = Fingerprint::read(bytes, |at, bytes| run.read_bytes(at, bytes)).ok();
         let (filters, charge) = (Some(encoded.slice(offset as usize..)), budget.charge(0));
-        let index = Contents::Whole(index);
-        let place = Place { memory: Some(encoded), disk: None, filters, index, charge }.into();
-        Self { origin, bytes, totals, index_at, place }.charged()
+        let (memory, index) = (Some(encoded), Some(Contents::Whole(index)));
+        let place = Place { memory, disk: None, logged, filters, index, charge }.into();
+        Self { origin, bytes, fingerprint, shape: Shape { totals, index_at }.into(), place }
+            .charged()
     }
 
-    /// Reads the index of a run on disk, but not yet its filters.
-    pub fn on_disk(extent: Extent, origin: Origin, budget: &Budget) -> Result<Arc<Self>> {
-        let (read, bytes) = (|offset, bytes| extent.read(offset, bytes), extent.bytes);
-        let index_at = Index::locate(bytes, read)?;
-        let (totals, index) = if is_pageable(&index_at) && !has_room_for(&index_at, budget) {
+    /// A run on disk, which must be [opened](Self::open) before it is read.
+    pub fn unopened(
+        extent: Extent,
+        fingerprint: Option<Fingerprint>,
+        origin: Origin,
+        budget: &Budget,
+    ) -> Arc<Self> {
+        let (bytes, disk, charge) = (extent.bytes, Some(extent), budget.charge(0));
+        let place = Place { memory: None, disk, logged: None, filters: None, index: None, charge };
+        Self { origin, bytes, fingerprint, shape: OnceLock::new(), place: place.into() }.charged()
+    }
+
+    /// Reads its index if that has not been done, but not yet its filters.
+    #[inline]
+    pub fn open(&self) -> Result<()> {
+        if self.shape.get().is_some() { Ok(()) } else { self.read_index() }
+    }
+
+    fn read_index(&self) -> Result<()> {
+        let read = |offset, bytes| self.read_unchecked(offset, bytes);
+        self.fingerprint.iter().try_for_each(|it| it.check(self.bytes, read))?;
+        let index_at = Index::locate(self.bytes, read)?;
+        let has_room = has_room_for(&index_at, self.place.read().charge.budget());
+        let (totals, index) = if is_pageable(&index_at) && !has_room {
             let pages = Pages::read(index_at.clone(), read)?;
             (pages.totals, Contents::Paged(pages.into()))
         } else {
             let index = Index::read(index_at.clone(), read)?;
             (index.totals, Contents::Whole(index.into()))
         };
-        let (disk, charge) = (Some(extent), budget.charge(0));
-        let place = Place { memory: None, disk, filters: None, index, charge }.into();
-        Ok(Self { origin, bytes, totals, index_at, place }.charged())
+        self.change_place(|place| place.index = Some(index));
+        self.shape.get_or_init(|| Shape { totals, index_at });
+        Ok(())
+    }
+
+    fn shape(&self) -> &Shape {
+        self.shape.get().expect("a layer is opened before it is read")
     }
 
     fn charged(self) -> Arc<Self> {
@@ -86,11 +128,11 @@ impl Layer {
     }
 
     pub fn entries(&self) -> u64 {
-        self.totals.entries
+        self.shape().totals.entries
     }
 
     pub fn deletes(&self) -> u64 {
-        self.totals.deletes
+        self.shape().totals.deletes
     }
 
     pub fn is_in_memory(&self) -> bool {
@@ -101,22 +143,40 @@ impl Layer {
         self.place.read().disk.clone()
     }
 
+    /// Its place on disk, which may have to become the one that it has in the log.
+    pub fn link(&self, files: &mut Files) -> Option<Extent> {
+        let logged = match &*self.place.read() {
+            Place { disk: None, logged, .. } => logged.clone()?,
+            Place { disk, .. } => return disk.clone(),
+        };
+        let extent = files.link(&logged, self.bytes)?;
+        let mut place = self.place.write();
+        (place.disk, place.logged) = (Some(extent.clone()), None);
+        Some(extent)
+    }
+
+    /// Whether it would take a write to give it a place on disk.
+    pub fn needs_writing(&self) -> bool {
+        let Place { disk, logged, .. } = &*self.place.read();
+        disk.is_none() && !logged.as_ref().is_some_and(|at| is_worth_linking(&at.file))
+    }
+
     pub fn filters_in_memory(&self) -> Option<Bytes> {
         self.place.read().filters.clone()
     }
 
     fn filters_bytes(&self) -> usize {
-        self.totals.filters_extent().1
+        self.shape().totals.filters_extent().1
     }
 
     /// Brings its index into memory, and then its filters, as far as there is room.
     pub fn load_summaries(&self, budget: &Budget) -> Result<()> {
         let read = |offset, bytes| self.read_unchecked(offset, bytes);
-        if self.is_paged() && has_room_for(&self.index_at, budget) {
-            let index = Index::read(self.index_at.clone(), read)?;
-            self.change_place(|place| place.index = Contents::Whole(index.into()));
+        if self.is_paged() && has_room_for(&self.shape().index_at, budget) {
+            let index = Index::read(self.shape().index_at.clone(), read)?;
+            self.change_place(|place| place.index = Some(Contents::Whole(index.into())));
         }
-        let (offset, bytes) = self.totals.filters_extent();
+        let (offset, bytes) = self.shape().totals.filters_extent();
         if self.filters_in_memory().is_none() && has_room(budget, bytes) {
             let sealed = read(offset, bytes)?;
             let filters = sealed.slice_ref(codec::unseal(&sealed)?);
@@ -134,7 +194,7 @@ impl Layer {
             let piece = files.append(slot, &piece)?;
             whole.get_or_insert(Extent { bytes: self.bytes, ..piece });
         }
-        self.change_place(|place| place.disk.clone_from(&whole));
+        self.change_place(|place| (place.disk, place.logged) = (whole.clone(), None));
         Ok(whole.expect("a run has at least an index"))
     }
 
@@ -155,16 +215,16 @@ impl Layer {
 
     /// Leaves the index of a run that has been evicted on disk, if that frees anything.
     pub fn evict_index(&self) -> Result<()> {
-        if is_pageable(&self.index_at) && !self.is_paged() {
+        if self.shape.get().is_some_and(|it| is_pageable(&it.index_at)) && !self.is_paged() {
             let read = |offset, bytes| self.read_unchecked(offset, bytes);
-            let pages = Pages::read(self.index_at.clone(), read)?;
-            self.change_place(|place| place.index = Contents::Paged(pages.into()));
+            let pages = Pages::read(self.shape().index_at.clone(), read)?;
+            self.change_place(|place| place.index = Some(Contents::Paged(pages.into())));
         }
         Ok(())
     }
 
     fn is_paged(&self) -> bool {
-        matches!(self.place.read().index, Contents::Paged(_))
+        matches!(self.place.read().index, Some(Contents::Paged(_)))
     }
 
     fn change_place(&self, change: impl FnOnce(&mut Place)) {
@@ -172,11 +232,12 @@ impl Layer {
         change(&mut place);
         let held_bytes = place.memory.as_ref().or(place.filters.as_ref()).map_or(0, Bytes::len);
         // Long keys may compress to nothing, and a merge has two copies of one from every layer.
-        let long_bytes = self.totals.widest_keys_bytes.saturating_sub(2 * BLOCK_BYTES);
-        let held_bytes = held_bytes + place.memory.as_ref().map_or(0, |_| 2 * long_bytes);
+        let long_bytes = || self.shape().totals.widest_keys_bytes.saturating_sub(2 * BLOCK_BYTES);
+        let held_bytes = held_bytes + place.memory.as_ref().map_or(0, |_| 2 * long_bytes());
         let index_bytes = match &place.index {
-            Contents::Whole(index) => index.heap_bytes(),
-            Contents::Paged(pages) => pages.heap_bytes(),
+            Some(Contents::Whole(index)) => index.heap_bytes(),
+            Some(Contents::Paged(pages)) => pages.heap_bytes(),
+            None => 0,
         };
         place.charge.resize(size_of::<Self>() + size_of::<Index>() + index_bytes + held_bytes);
     }
@@ -213,7 +274,7 @@ fn has_room_for(index_at: &Range<u64>, budget: &Budget) -> bool {
 
 impl Source for Arc<Layer> {
     fn contents(&self) -> Contents {
-        self.place.read().index.clone()
+        self.place.read().index.clone().expect("a layer is opened before it is read")
     }
 
     fn read_bytes(&self, offset: u64, bytes: usize) -> Result<Bytes> {

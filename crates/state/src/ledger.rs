@@ -5,23 +5,28 @@
 //! A reply depends only on `Progress`, the newest two versions and the open chunks, which are all
 //! in a checkpoint, so every replica gives the same one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::slice;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Attempt, Budget, Code, Position, Reservation, Result};
+use tidemark_base::{Attempt, Budget, Code, Position, Reservation, Result, Set};
 
-use crate::changes::Header;
+use crate::Staged;
+use crate::changes::{Chunk, Header, Received};
+use crate::history::{Effect, History, Step, Steps, replay};
 use crate::layer::{Layer, Origin};
 use crate::merge::Merge;
+use crate::spill::LARGE_LAYER_BYTES;
 use crate::version::{Version, too_old};
-use crate::{Changes, Staged};
 
 /// A version keeps its internal arrangements while it is among this many newest, so that work that
 /// began at the current epoch can finish.
 const WHOLE_VERSIONS: usize = if cfg!(test) { 2 } else { 8 };
+/// Of the older ones, one in this many stays in memory as it was, so that reads need few steps.
+const VERSIONS_PER_SHORTCUT: usize = if cfg!(test) { 4 } else { 32 };
 /// A smaller run is kept in any case. Epochs that small may follow each other in milliseconds.
 const MIN_SHED_BYTES: usize = if cfg!(test) { 1 } else { 32 << 10 };
 
@@ -48,7 +53,8 @@ pub struct Tip {
 #[derive(Clone)]
 pub struct Image {
     pub progress: Progress,
-    /// The last committed version, the pending one if there is one, and perhaps history.
+    pub history: Steps,
+    /// The last committed version, and the pending one if there is one.
     pub versions: BTreeMap<Attempt, Arc<Version>>,
     /// The first chunks of the latest attempt, while the rest are to come.
     pub chunks: Vec<Bytes>,
@@ -57,14 +63,39 @@ pub struct Image {
 impl Default for Image {
     fn default() -> Self {
         let versions = [(Attempt(0), Arc::default())].into();
-        Self { progress: Progress::default(), versions, chunks: Vec::new() }
+        Self { progress: Progress::default(), history: Steps::new(), versions, chunks: Vec::new() }
+    }
+}
+
+/// A version, or the work of making it, which needs no lock.
+pub enum Found {
+    Version(Arc<Version>),
+    Steps(Vec<Arc<Step>>),
+}
+
+impl Found {
+    pub fn into_version(self) -> Arc<Version> {
+        match self {
+            Self::Version(version) => version,
+            Self::Steps(steps) => replay(&steps).into(),
+        }
     }
 }
 
 pub struct Ledger {
     progress: Progress,
+    /// The newest versions, and before them some *shortcuts*, which `history` has too.
     versions: BTreeMap<Attempt, Arc<Version>>,
-    chunks: Vec<Bytes>,
+    history: History,
+    /// Of the versions that `history` has yet to record.
+    effects: BTreeMap<Attempt, Effect>,
+    /// No version is needed that had been replaced by this attempt.
+    oldest: Attempt,
+    /// The versions before this are shortcuts, and how many have had the chance to become one.
+    shed: (Attempt, usize),
+    /// The large layers that merges have replaced, each with the number of attempts by then.
+    replaced: VecDeque<(usize, Weak<Layer>)>,
+    chunks: Vec<Chunk>,
     chunks_charge: Reservation,
     /// Every layer and its size, oldest first, including those that only a reader still holds.
     layers: Vec<(Weak<Layer>, u64)>,
@@ -78,15 +109,21 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn new(image: Image, budget: &Budget) -> Self {
-        let Image { progress, versions, chunks } = image;
-        let layers =
-            crate::version::distinct_layers(versions.values()).iter().map(listing).collect();
+        let Image { progress, history, versions, chunks } = image;
+        let (mut seen, older) = (Set::default(), history.values().flat_map(|step| step.layers()));
+        let layers = older.chain(versions.values().flat_map(|version| version.layers()));
+        let layers = layers.filter(|it| seen.insert(Arc::as_ptr(it))).map(listing).collect();
         let chunks_charge = budget.charge(chunks.iter().map(Bytes::len).sum());
         let budget = budget.clone();
         Self {
             progress,
             versions,
-            chunks,
+            history: History::of(history),
+            effects: BTreeMap::new(),
+            oldest: Attempt(0),
+            shed: Default::default(),
+            replaced: VecDeque::new(),
+            chunks: chunks.into_iter().map(|bytes| Chunk { bytes, logged: None }).collect(),
             chunks_charge,
             layers,
             budget,
@@ -104,23 +141,80 @@ impl Ledger {
         self.progress.applied = position;
     }
 
-    pub fn image(&self) -> Image {
+    /// The last committed version, and the pending one.
+    pub fn newest(&self) -> BTreeMap<Attempt, Arc<Version>> {
         let newest = self.versions.range(self.progress.committed..);
-        let versions = newest.map(|(attempt, version)| (*attempt, version.clone())).collect();
-        Image { progress: self.progress, versions, chunks: self.chunks.clone() }
+        newest.map(|(attempt, version)| (*attempt, version.clone())).collect()
     }
 
-    /// The versions before the last committed one.
-    pub fn history(&self) -> BTreeMap<Attempt, Arc<Version>> {
-        let older = self.versions.range(..self.progress.committed);
-        older.map(|(attempt, version)| (*attempt, version.clone())).collect()
+    /// What a checkpoint saves. Later history rests on its committed version, which is then on disk.
+    pub fn image(&mut self) -> Image {
+        self.record();
+        self.history.start_at(self.oldest, None);
+        let (committed, version) = self.committed();
+        if self.history.last() != Some(committed) {
+            self.history.record(committed, &version, None);
+        }
+        // The log before the checkpoint goes, and no other replica is sure to keep these.
+        let history = self.history.steps.range(..committed).map(|(at, it)| (*at, it.clone()));
+        let chunks = self.chunks.iter().map(|chunk| chunk.bytes.clone()).collect();
+        let (progress, versions) = (self.progress, self.newest());
+        Image { progress, history: history.collect(), versions, chunks }
     }
 
-    /// Takes history's internal arrangements out, and returns what held them for the caller to drop.
-    pub fn shed(&mut self) -> Vec<Arc<Version>> {
-        let older = self.versions.values_mut().rev().skip(WHOLE_VERSIONS);
-        let whole = older.filter(|version| version.has_internal());
-        whole.map(|version| std::mem::replace(version, version.as_history())).collect()
+    fn record(&mut self) {
+        let committed = self.progress.committed;
+        let first = self.history.last().map_or(Attempt(0), |last| last.next().min(committed));
+        for (attempt, version) in self.versions.range(first..committed) {
+            self.history.record(*attempt, version, self.effects.remove(attempt));
+        }
+        self.effects.retain(|attempt, _| *attempt >= committed);
+    }
+
+    /// Takes out the versions that had been replaced by `oldest`, or most of them, and leaves those
+    /// behind the newest to the history. Returns what held their layers, for the caller to drop.
+    pub fn expire(&mut self, oldest: Attempt, keeps_shortcuts: bool) -> impl Sized + use<> {
+        // Looking at every layer is dear, so the dead go only when they would make the list grow.
+        if self.layers.len() > self.layers.capacity() / 4 * 3 {
+            self.layers.retain(|(layer, _)| layer.strong_count() > 0);
+            self.layers.reserve(self.layers.len());
+        }
+        self.record();
+        self.oldest = oldest.min(self.progress.committed);
+        let (mut steps, mut versions) = (Steps::new(), Vec::new());
+        if let Some((&first, version)) = self.versions.range(..=self.oldest).next_back() {
+            steps = match first == self.progress.committed {
+                true => std::mem::take(&mut self.history).steps,
+                false => self.history.start_at(first, Some(version)),
+            };
+            versions.extend(self.versions.extract_if(..first, |_, _| true).map(|it| it.1));
+        }
+        if !keeps_shortcuts {
+            steps.append(&mut self.history.start_at(self.oldest, None));
+        }
+        self.shed(keeps_shortcuts, &mut versions);
+        (steps, versions)
+    }
+
+    fn shed(&mut self, keeps_shortcuts: bool, gone: &mut Vec<Arc<Version>>) {
+        let Some(&end) = self.versions.keys().nth_back(WHOLE_VERSIONS - 1) else { return };
+        let (start, count) = &mut self.shed;
+        let end = end.max(*start);
+        let older = if keeps_shortcuts { *start } else { Attempt(0) }..end;
+        for (attempt, version) in Vec::from_iter(self.versions.extract_if(older, |_, _| true)) {
+            *count += 1;
+            if keeps_shortcuts && count.is_multiple_of(VERSIONS_PER_SHORTCUT) {
+                self.versions.insert(attempt, version.as_history());
+            }
+            gone.push(version);
+        }
+        *start = end;
+    }
+
+    /// The large layers that have left the newest versions for history since the last call.
+    pub fn take_replaced(&mut self) -> Vec<Arc<Layer>> {
+        let count = self.replaced.partition_point(|it| it.0 + WHOLE_VERSIONS <= self.attempts);
+        self.replaced.drain(..count).filter_map(|(_, layer)| layer.upgrade()).collect()
     }
 
     pub fn committed(&self) -> (Attempt, Arc<Version>) {
@@ -138,14 +232,23 @@ impl Ledger {
         self.attempts - self.maintained_attempts
     }
 
-    pub fn version_count(&self) -> usize {
-        self.versions.len()
+    pub fn has_history(&self) -> bool {
+        self.history.steps.range(..self.progress.committed).next().is_some()
     }
 
-    pub fn at(&self, attempt: Attempt) -> Result<Arc<Version>> {
-        match self.versions.get(&attempt) {
-            Some(version) => Ok(version.clone()),
-            None if attempt == Attempt(0) => Ok(Arc::default()),
+    pub fn version_count(&self) -> usize {
+        let steps = &self.history.steps;
+        steps.len() + self.versions.keys().filter(|it| !steps.contains_key(it)).count()
+    }
+
+    pub fn find(&self, attempt: Attempt) -> Result<Found> {
+        let known = self.versions.range(..=attempt).next_back();
+        if let Some((_, version)) = known.filter(|(known, _)| **known == attempt) {
+            return Ok(Found::Version(version.clone()));
+        }
+        match self.history.path_to(attempt, known) {
+            Some(steps) => Ok(Found::Steps(steps)),
+            None if attempt == Attempt(0) => Ok(Found::Version(Arc::default())),
             None if attempt < self.progress.latest => Err(too_old()),
             None => {
                 Err(Code::NOT_READY.error("this replica does not yet have the views at that epoch"))
@@ -154,7 +257,7 @@ impl Ledger {
     }
 
     /// All of an attempt's chunks, if this is the last and the others are here.
-    pub fn ended_by(&self, header: &Header, chunk: &Bytes) -> Option<Vec<Bytes>> {
+    pub fn ended_by(&self, header: &Header, chunk: &Chunk) -> Option<Vec<Chunk>> {
         let earlier = self.chunks.get(..header.chunk as usize)?;
         (earlier.len() + 1 >= header.chunks as usize)
             .then(|| [earlier, slice::from_ref(chunk)].concat())
@@ -162,8 +265,8 @@ impl Ledger {
 
     /// Takes one entry, and what the chunks that it ends decode to. The reply to any but an
     /// attempt's last is `Incomplete` at best.
-    pub fn stage(&mut self, header: Header, chunk: Bytes, changes: Option<Changes>) -> Staged {
-        self.logged_bytes += chunk.len();
+    pub fn stage(&mut self, header: Header, chunk: Chunk, changes: Option<Received>) -> Staged {
+        self.logged_bytes += chunk.bytes.len();
         let Tip { committed, pending, highest_seen: latest } = self.tip();
         if header.attempt < latest || header.attempt <= header.base {
             return Staged::Stale;
@@ -177,17 +280,18 @@ impl Ledger {
             return Staged::UnknownBase;
         } else if let Some(pending) = pending {
             self.versions.remove(&pending);
+            self.effects.remove(&pending);
         }
         if header.attempt > latest || header.chunk == 0 {
             self.chunks.clear();
         }
         self.progress.latest = header.attempt;
         let staged = self.add_chunk(header, chunk, changes);
-        self.chunks_charge.resize(self.chunks.iter().map(Bytes::len).sum());
+        self.chunks_charge.resize(self.chunks.iter().map(|chunk| chunk.bytes.len()).sum());
         staged
     }
 
-    fn add_chunk(&mut self, header: Header, chunk: Bytes, changes: Option<Changes>) -> Staged {
+    fn add_chunk(&mut self, header: Header, chunk: Chunk, changes: Option<Received>) -> Staged {
         if header.chunk as usize != self.chunks.len() {
             return Staged::Incomplete;
         }
@@ -196,18 +300,25 @@ impl Ledger {
             return Staged::Incomplete;
         }
         self.chunks.clear();
-        let Some(changes) = changes else { return Staged::Incomplete };
+        let Some(Received { changes, mut logged }) = changes else { return Staged::Incomplete };
         let mut version = Version::clone(&self.versions[&header.base]);
         version.stacks.retain(|id, _| !changes.dropped.iter().any(|range| range.contains(id)));
         let is_large =
             |id: &_| changes.runs.get(id).is_some_and(|run| run.encoded_bytes() >= MIN_SHED_BYTES);
         version.internal = changes.internal.iter().copied().filter(is_large).collect();
+        let mut layers = BTreeMap::new();
         for (arrangement, run) in &changes.runs {
             let origin = if run.is_transient { Origin::Transient } else { Origin::Log };
-            let layer = Layer::in_memory(run, origin, &self.budget);
+            let at = logged.remove(arrangement);
+            if let Some(at) = at.as_ref().filter(|_| !version.internal.contains(arrangement)) {
+                at.file.wanted_bytes.fetch_add(run.encoded_bytes() as u64, Relaxed);
+            }
+            let layer = Layer::in_memory(run, origin, at, &self.budget);
             self.layers.push(listing(&layer));
+            layers.insert(*arrangement, layer.clone());
             version.push(*arrangement, layer);
         }
+        self.effects.insert(header.attempt, Effect { dropped: changes.dropped, layers });
         self.versions.insert(header.attempt, Arc::new(version));
         self.attempts += 1;
         Staged::Yes
@@ -216,6 +327,8 @@ impl Ledger {
     /// Puts a merge's result in place of its inputs, in the versions that have its shadows.
     pub fn install(&mut self, merge: &Merge, output: Option<Arc<Layer>>) {
         self.layers.extend(output.as_ref().map(listing));
+        let large = merge.inputs.iter().filter(|layer| layer.bytes >= LARGE_LAYER_BYTES);
+        self.replaced.extend(large.map(|layer| (self.attempts, Arc::downgrade(layer))));
         for (_, version) in self.versions.range_mut(merge.since..) {
             if let Some(start) = version.locate(merge.arrangement, &merge.inputs) {
                 Arc::make_mut(version).replace(
@@ -226,21 +339,6 @@ impl Ledger {
                 );
             }
         }
-    }
-
-    /// Takes out the versions that had been replaced by `oldest`, for the caller to drop.
-    pub fn expire(&mut self, oldest: Attempt) -> BTreeMap<Attempt, Arc<Version>> {
-        // Looking at every layer is dear, so the dead go only when they would make the list grow.
-        if self.layers.len() > self.layers.capacity() / 4 * 3 {
-            self.layers.retain(|(layer, _)| layer.strong_count() > 0);
-            self.layers.reserve(self.layers.len());
-        }
-        let reachable = self.versions.range(..=oldest.min(self.progress.committed));
-        let Some(first_kept) = reachable.map(|(attempt, _)| *attempt).next_back() else {
-            return BTreeMap::new();
-        };
-        let kept = self.versions.split_off(&first_kept);
-        std::mem::replace(&mut self.versions, kept)
     }
 
     /// Every layer of at least this size that is alive, oldest first.

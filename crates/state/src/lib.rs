@@ -5,6 +5,7 @@
 //! keeps those runs as they are, each as a layer on top of its arrangement's stack, so applying
 //! costs nothing for each key. A version is a set of stacks and never changes; versions share
 //! their layers. [`Store::maintain`] merges layers, moves them to disk and saves checkpoints.
+//! Older versions rest on the runs as the log has them, so history is not written a second time.
 
 mod changes;
 mod checkpoint;
@@ -12,8 +13,10 @@ mod compaction;
 mod diff;
 mod files;
 mod heads;
+mod history;
 mod layer;
 mod ledger;
+mod manifest;
 mod memory;
 mod merge;
 mod order;

@@ -10,25 +10,32 @@ use tidemark_base::direct::OnDisk;
 use tidemark_base::fs::read_error;
 
 use crate::files::{DataFile, Extent, FileName, PIECE_BYTES};
-use crate::run::{Index, Pages};
+use crate::run::{Fingerprint, Index, Pages};
 
 /// The pace is kept in steps of about this much.
 const STEP_BYTES: u64 = 1 << 20;
 
 /// Runs to check, each once. A slow check must not keep dead files on the disk, so it holds none.
-pub struct Scrub(BTreeMap<(FileName, u64), (Weak<DataFile>, u64)>);
+pub struct Scrub(BTreeMap<(FileName, u64), Unchecked>);
+
+struct Unchecked {
+    file: Weak<DataFile>,
+    bytes: u64,
+    fingerprint: Option<Fingerprint>,
+}
 
 impl Scrub {
-    pub fn new(runs: impl IntoIterator<Item = Extent>) -> Self {
-        let place =
-            |Extent { file, offset, bytes }| ((file.name, offset), (Arc::downgrade(&file), bytes));
+    pub fn new(runs: impl IntoIterator<Item = (Extent, Option<Fingerprint>)>) -> Self {
+        let place = |(Extent { file, offset, bytes }, fingerprint)| {
+            ((file.name, offset), Unchecked { file: Arc::downgrade(&file), bytes, fingerprint })
+        };
         Self(runs.into_iter().map(place).collect())
     }
 
     /// Tells `pace` of the bytes that it reads.
     pub fn run(self, pace: &dyn Fn(u64)) -> Result<()> {
         let mut last = None;
-        for ((name, offset), (file, bytes)) in self.0 {
+        for ((name, offset), Unchecked { file, bytes, fingerprint }) in self.0 {
             let Some(file) = file.upgrade() else { continue };
             let open = || OnDisk::open(&file.path).map_err(|error| read_error(&file.path, error));
             // Blocks and the index that lists them lie apart, and each is read ahead.
@@ -36,18 +43,24 @@ impl Scrub {
                 Some((last_name, disk)) if last_name == name => disk,
                 _ => [open()?, open()?],
             };
-            check(&Extent { file, offset, bytes }, &disk, pace)?;
+            check(&Extent { file, offset, bytes }, fingerprint, &disk, pace)?;
             last = Some((name, disk));
         }
         Ok(())
     }
 }
 
-fn check(run: &Extent, [index, data]: &[OnDisk; 2], pace: &dyn Fn(u64)) -> Result<()> {
+fn check(
+    run: &Extent,
+    fingerprint: Option<Fingerprint>,
+    [index, data]: &[OnDisk; 2],
+    pace: &dyn Fn(u64),
+) -> Result<()> {
     let read_from = |disk: &OnDisk, offset: u64, bytes| {
         disk.read(run.offset + offset, bytes).map_err(|error| read_error(&run.file.path, error))
     };
     let read = |offset, bytes| read_from(index, offset, bytes);
+    fingerprint.iter().try_for_each(|it| it.check(run.bytes, read))?;
     let (pages, mut paced) = (Pages::read(Index::locate(run.bytes, read)?, read)?, 0);
     for page in 0..pages.count() {
         for block in &pages.page(page, read)?.blocks {

@@ -21,13 +21,18 @@ const HISTORY_EIGHTHS: usize = 6;
 const NEWEST_EIGHTHS: usize = 7;
 const FILTER_EIGHTHS: usize = 8;
 
-/// History is seldom read, so above this its large layers leave memory once they are on disk anyway.
+/// History is seldom read, so above this its large layers leave memory if they are on disk anyway.
 /// Writing the others too would stall the log's syncs; `journal/rounds.md` has the figures.
 const AMPLE_BYTES: usize = if cfg!(test) { 100_000 } else { 512 << 20 };
-const LARGE_LAYER_BYTES: u64 = if cfg!(test) { 300 } else { 32 << 10 };
+pub const LARGE_LAYER_BYTES: u64 = if cfg!(test) { 300 } else { 32 << 10 };
 
 fn room_below(budget: &Budget, eighths: usize) -> Option<usize> {
     (budget.limit_bytes() / 8 * eighths).checked_sub(budget.used_bytes())
+}
+
+/// Whether layers that a sieve would free may wait for more of their kind.
+pub fn is_roomy(budget: &Budget) -> bool {
+    room_below(budget, HISTORY_EIGHTHS - 1).is_some()
 }
 
 /// Whether an index or filters of this size may come into memory.
@@ -46,15 +51,17 @@ impl Spill {
         self.file = None;
     }
 
-    /// The size from which layers may have to leave memory now, if any may.
-    pub fn least_bytes(budget: &Budget) -> Option<u64> {
-        match room_below(budget, HISTORY_EIGHTHS) {
-            None => Some(0),
-            Some(_) => (budget.used_bytes() > AMPLE_BYTES).then_some(LARGE_LAYER_BYTES),
-        }
+    /// Whether any layer may have to leave memory now.
+    pub fn is_pressed(budget: &Budget) -> bool {
+        room_below(budget, HISTORY_EIGHTHS).is_none()
     }
 
-    /// `layers` are those of [`Self::least_bytes`], oldest first. `newest` are those of the newest versions.
+    /// Whether the large layers of history should.
+    pub fn has_ample(budget: &Budget) -> bool {
+        budget.used_bytes() > AMPLE_BYTES
+    }
+
+    /// `layers` are those that may leave, oldest first. `newest` are those of the newest versions.
     pub fn relieve(
         &mut self,
         files: &mut Files,
@@ -63,12 +70,12 @@ impl Spill {
         newest: &[Arc<Layer>],
     ) -> Result<()> {
         let is_over = |eighths| room_below(budget, eighths).is_none();
-        if Self::least_bytes(budget).is_some() {
+        if !layers.is_empty() {
             let is_newest: Set<_> = newest.iter().map(Arc::as_ptr).collect();
             let (newest, history): (Vec<_>, Vec<_>) =
                 layers.iter().partition(|layer| is_newest.contains(&Arc::as_ptr(layer)));
             let is_saved = |layer: &Layer| layer.extent().is_some();
-            for layer in history.iter().filter(|layer| is_saved(layer)) {
+            for layer in history.iter().filter(|layer| layer.link(files).is_some()) {
                 layer.evict(false);
             }
             let cold =
@@ -93,7 +100,7 @@ impl Spill {
     }
 
     fn evict(&mut self, files: &mut Files, layer: &Layer, keep_filters: bool) -> Result<()> {
-        if layer.extent().is_none() {
+        if layer.link(files).is_none() {
             self.file.take_if(|file| file.bytes() >= MAX_FILE_BYTES);
             files.room().check(layer.bytes)?;
             layer.write_to(files, &mut self.file)?;

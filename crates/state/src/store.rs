@@ -9,19 +9,21 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tidemark_base::direct::OnDisk;
-use tidemark_base::machine::{Checkpoint, KnownFile, StateMachine};
+use tidemark_base::machine::{Checkpoint, KnownFile, Logged, StateMachine};
 use tidemark_base::{ArrangementId, Attempt, Budget, Position, Result, codec, env, fs};
 
-use crate::checkpoint::{self, Draft, Saved};
+use crate::checkpoint::Draft;
 use crate::compaction::{Compaction, SIEVE_LAYERS, Site};
 use crate::files::{DataFile, Extent, Files};
+use crate::layer::Layer;
 use crate::ledger::{Image, Ledger, Tip};
-use crate::run::malformed;
+use crate::manifest::{self, Saved};
+use crate::run::{Fingerprint, malformed};
 use crate::scrub::Scrub;
-use crate::spill::Spill;
-use crate::version::distinct_layers;
+use crate::spill::{LARGE_LAYER_BYTES, Spill, is_roomy};
+use crate::version::{Version, distinct_layers};
 use crate::{Changes, Staged, StateRead, changes};
 
 const MANIFEST: &str = "manifest";
@@ -34,6 +36,12 @@ const CHECKPOINT_LOG_BYTES: usize = if cfg!(test) { 1000 } else { 64 << 20 };
 const MAX_LOG_BYTES: usize = 512 << 20;
 const MAX_LOG_ENTRIES: u64 = 4096;
 const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(60);
+/// A link also keeps other groups' dead entries, so history that lasts longer than this is copied out.
+const LINK_LIFE: Duration = Duration::from_secs(150);
+/// Upkeep goes on between the copies of so much out of links.
+const COPY_BYTES: u64 = if cfg!(test) { 2000 } else { 32 << 20 };
+/// Younger history would mostly be gone before it could be mended. Its reads are checked in any case.
+const SCRUBBED_FROM: Duration = Duration::from_secs(300);
 
 pub struct Store {
     ledger: Mutex<Ledger>,
@@ -64,14 +72,24 @@ struct Upkeep {
     /// The ledger's total at the last call to `maintain`.
     logged_bytes: usize,
     lacks_room_to_free: bool,
+    /// A checkpoint has put layers on disk since memory was last relieved.
+    has_saved: bool,
 }
 
 impl Upkeep {
+    /// A store that has gone quiet must still let the log's files go.
+    fn is_checkpoint_due(&self, ledger: &Ledger) -> bool {
+        let has_links = || self.durable_files.iter().any(|file| file.is_link);
+        let is_old = self.last_checkpoint.at.elapsed() >= MAX_CHECKPOINT_AGE * 5 / 4;
+        self.last_checkpoint.is_checkpoint_due(ledger)
+            || (is_old || !ledger.has_history()) && has_links()
+    }
+
     /// The runs that a restart would open.
-    fn saved_runs(&self) -> Result<Vec<Extent>> {
+    fn saved_runs(&self) -> Result<Vec<(Extent, Option<Fingerprint>)>> {
         let dir = &self.files.dir;
         let Some(manifest) = read_manifest(dir)? else { return Ok(vec![]) };
-        let present = self.durable_files.iter().filter(|file| file.name.in_dir(dir).exists());
+        let present = self.durable_files.iter().filter(|file| file.path.exists());
         let files = present.map(|file| (file.name, file.clone())).collect();
         Saved { manifest, files }.runs()
     }
@@ -123,7 +141,7 @@ impl Store {
         let mut files = Files::new(dir);
         let (mut image, mut durable_files) = (Image::default(), Vec::new());
         if let Some(manifest) = read_manifest(dir)? {
-            let (loaded, saved) = checkpoint::load(manifest, &mut files, &budget)?;
+            let (loaded, saved) = manifest::load(manifest, &mut files, &budget)?;
             (image, durable_files) = (loaded, saved.files.into_values().collect());
         }
         files.remove_strays()?;
@@ -138,6 +156,7 @@ impl Store {
             last_checkpoint,
             logged_bytes: 0,
             lacks_room_to_free: false,
+            has_saved: false,
         };
         Ok(Self {
             durable_position: ledger.applied().0.into(),
@@ -162,7 +181,12 @@ impl Store {
     ///
     /// Fails with `72000` if it has expired.
     pub fn at(&self, version: Attempt) -> Result<Arc<dyn StateRead>> {
-        Ok(self.ledger.lock().at(version)?)
+        Ok(self.version(version)?)
+    }
+
+    fn version(&self, version: Attempt) -> Result<Arc<Version>> {
+        let found = self.ledger.lock().find(version)?;
+        Ok(found.into_version())
     }
 
     /// Visits in order, from `start` on and while `visit` is true, at least the keys in which the
@@ -174,7 +198,7 @@ impl Store {
         start: &[u8],
         visit: &mut dyn FnMut(&[u8]) -> bool,
     ) -> Result<()> {
-        let [base, version] = versions.map(|version| self.ledger.lock().at(version));
+        let [base, version] = versions.map(|version| self.version(version));
         crate::diff::changed_keys([&*base?, &*version?], arrangement, start, visit)
     }
 
@@ -182,15 +206,14 @@ impl Store {
     /// so. The version that was current at `oldest`, and all later ones, stay readable.
     pub fn maintain(&self, oldest: Attempt) -> Result<()> {
         let upkeep = &mut *self.upkeep.lock();
-        let expired = self.ledger.lock().expire(oldest);
-        let shed = self.ledger.lock().shed();
-        drop((expired, shed));
+        let expired = self.ledger.lock().expire(oldest, !Spill::is_pressed(&self.budget));
+        drop(expired);
         let attempts = self.ledger.lock().attempts;
         // A step that fails, as on a full disk, must not hold up those that free something.
         let relieved_early = if self.budget.is_exceeded() { self.relieve(upkeep) } else { Ok(()) };
         let merged = self.merge(upkeep);
-        let is_due = upkeep.last_checkpoint.is_checkpoint_due(&self.ledger.lock());
-        let saved = if is_due { self.save(upkeep).map(drop) } else { Ok(()) };
+        let is_due = upkeep.is_checkpoint_due(&self.ledger.lock());
+        let saved = if is_due { self.save(upkeep, LINK_LIFE).map(drop) } else { Ok(()) };
         let relieved = self.relieve(upkeep);
         let collected = upkeep.files.collect();
         self.ledger.lock().maintained_attempts = attempts;
@@ -200,13 +223,18 @@ impl Store {
         relieved_early.and(merged).and(saved).and(relieved).and(collected)
     }
 
-    /// Checks the last checkpoint and every layer on disk, and tells `pace` of the bytes that it
-    /// reads. Blocks. Fails with `XX001` at the first damage.
-    pub fn scrub(&self, pace: &dyn Fn(u64)) -> Result<()> {
+    /// Checks the manifest and the layers on disk that are to last, or all of them if it `is_thorough`.
+    /// Tells `pace` of the bytes that it reads. Blocks. Fails with `XX001` at the first damage.
+    pub fn scrub(&self, is_thorough: bool, pace: &dyn Fn(u64)) -> Result<()> {
         let saved = self.upkeep.lock().saved_runs()?;
-        let layers = self.ledger.lock().layers(0);
-        let scrub = Scrub::new(layers.into_iter().filter_map(|layer| layer.extent()).chain(saved));
-        scrub.run(pace)
+        let placed = |layer: Arc<Layer>| Some((layer.extent()?, layer.fingerprint));
+        let all = if is_thorough { self.ledger.lock().layers(0) } else { Vec::new() };
+        let newest = self.ledger.lock().newest();
+        let lasting = distinct_layers(newest.values()).into_iter().filter_map(placed);
+        drop(newest);
+        let runs = saved.into_iter().filter(|it| is_thorough || it.0.file.age() >= SCRUBBED_FROM);
+        let runs = runs.chain(lasting.filter(|it| !it.0.file.is_link));
+        Scrub::new(runs.chain(all.into_iter().filter_map(placed))).run(pace)
     }
 
     /// Whether the last checkpoint failed for want of room, and would have freed more than it took.
@@ -230,32 +258,37 @@ impl Store {
         let logged_bytes = self.ledger.lock().logged_bytes;
         let new_bytes = logged_bytes - std::mem::replace(&mut upkeep.logged_bytes, logged_bytes);
         let mut site = self.site(&mut upkeep.files);
-        site.sieve(SIEVE_LAYERS)?;
+        site.sieve(if is_roomy(&self.budget) { 2 * SIEVE_LAYERS } else { SIEVE_LAYERS })?;
         upkeep.compaction.merge_tiers(&mut site, new_bytes)
     }
 
     fn relieve(&self, upkeep: &mut Upkeep) -> Result<()> {
-        let ledger = self.ledger.lock();
-        let layers = Spill::least_bytes(&self.budget).map_or(Vec::new(), |it| ledger.layers(it));
-        let (image, versions) = (ledger.image(), ledger.version_count());
+        let mut ledger = self.ledger.lock();
+        let (replaced, has_saved) = (ledger.take_replaced(), std::mem::take(&mut upkeep.has_saved));
+        let layers = match Spill::has_ample(&self.budget) {
+            _ if Spill::is_pressed(&self.budget) => ledger.layers(0),
+            true if has_saved => ledger.layers(LARGE_LAYER_BYTES),
+            true => replaced,
+            false => Vec::new(),
+        };
+        let (newest, versions) = (ledger.newest(), ledger.version_count());
         drop(ledger);
-        let newest = distinct_layers(image.versions.values());
+        let newest = distinct_layers(newest.values());
         let relieved = upkeep.spill.relieve(&mut upkeep.files, &self.budget, &layers, &newest);
         let mut stats = self.stats.lock();
         (stats.versions, stats.layers) = (versions, newest.len());
         relieved
     }
 
-    fn save(&self, upkeep: &mut Upkeep) -> Result<(Position, Saved)> {
+    fn save(&self, upkeep: &mut Upkeep, link_life: Duration) -> Result<(Position, Saved)> {
         // What is shadowed need not be written.
         self.site(&mut upkeep.files).sieve(2)?;
         upkeep.spill.close_file();
-        let ledger = self.ledger.lock();
-        let (mut image, history, mark) = (ledger.image(), ledger.history(), Mark::of(&ledger));
+        let mut ledger = self.ledger.lock();
+        let (image, mark) = (ledger.image(), Mark::of(&ledger));
         drop(ledger);
-        // The log before the checkpoint goes, and no other replica is sure to keep these.
-        image.versions.extend(history.iter().map(|(attempt, it)| (*attempt, it.as_history())));
-        let (draft, mut room) = (Draft::new(&image), upkeep.files.room());
+        let draft = Draft::new(&image, &mut upkeep.files, link_life);
+        let mut room = upkeep.files.room();
         let frees_room = draft.freed_bytes(&upkeep.durable_files) > draft.bytes();
         if frees_room {
             room.slack_bytes = 0;
@@ -265,7 +298,42 @@ impl Store {
         fits?;
         let saved = draft.save(&mut upkeep.files)?;
         self.commit(upkeep, &saved, mark)?;
+        upkeep.has_saved = true;
         Ok((image.progress.applied, saved))
+    }
+
+    /// Gives the layers that lie in the log's files a place in the store's own.
+    fn copy_out(&self) -> Result<()> {
+        let is_linked = |layer: &Arc<Layer>| layer.extent().is_some_and(|at| at.file.is_link);
+        let layers = self.ledger.lock().layers(0);
+        let mut linked = layers.into_iter().filter(is_linked).peekable();
+        while linked.peek().is_some() {
+            let (mut upkeep, mut file, mut bytes) = (self.upkeep.lock(), None, 0);
+            while let Some(layer) = linked.next_if(|_| bytes < COPY_BYTES) {
+                upkeep.files.room().check(layer.bytes)?;
+                bytes += layer.write_to(&mut upkeep.files, &mut file)?.bytes;
+            }
+            MutexGuard::unlock_fair(upkeep);
+        }
+        Ok(())
+    }
+
+    fn take_entry(&self, position: Position, entry: Bytes, at: Option<Logged>) -> Bytes {
+        let opened = (!entry.is_empty()).then(|| changes::open_entry(&entry, at));
+        // Copying an attempt's runs takes long enough to hold up every read, so it has no lock.
+        let last = opened.as_ref().and_then(|opened| opened.as_ref().ok());
+        let chunks = last.and_then(|(header, chunk)| self.ledger.lock().ended_by(header, chunk));
+        let changes = chunks.as_ref().and_then(|chunks| Changes::from_chunks(chunks).ok());
+        let mut ledger = self.ledger.lock();
+        ledger.set_applied(position);
+        match opened {
+            None => Bytes::new(),
+            Some(Ok((header, chunk))) => codec::encode(&ledger.stage(header, chunk, changes)),
+            Some(Err(error)) => {
+                tracing::error!(%position, %error, "an entry of view state is unreadable");
+                codec::encode(&Staged::Incomplete)
+            }
+        }
     }
 
     /// Makes a checkpoint, whose files are synced, the one that the store reopens at.
@@ -284,21 +352,11 @@ impl Store {
 
 impl StateMachine for Store {
     fn apply(&self, position: Position, entry: Bytes) -> Bytes {
-        let opened = (!entry.is_empty()).then(|| changes::open_entry(&entry));
-        // Copying an attempt's runs takes long enough to hold up every read, so it has no lock.
-        let last = opened.as_ref().and_then(|opened| opened.as_ref().ok());
-        let chunks = last.and_then(|(header, chunk)| self.ledger.lock().ended_by(header, chunk));
-        let changes = chunks.as_ref().and_then(|chunks| Changes::from_chunks(chunks).ok());
-        let mut ledger = self.ledger.lock();
-        ledger.set_applied(position);
-        match opened {
-            None => Bytes::new(),
-            Some(Ok((header, chunk))) => codec::encode(&ledger.stage(header, chunk, changes)),
-            Some(Err(error)) => {
-                tracing::error!(%position, %error, "an entry of view state is unreadable");
-                codec::encode(&Staged::Incomplete)
-            }
-        }
+        self.take_entry(position, entry, None)
+    }
+
+    fn apply_logged(&self, position: Position, entry: Bytes, at: Logged) -> Result<Bytes> {
+        Ok(self.take_entry(position, entry, Some(at)))
     }
 
     /// Open chunks never spill, so only what the next `maintain` will meet counts.
@@ -310,16 +368,22 @@ impl StateMachine for Store {
         Position(self.durable_position.load(SeqCst))
     }
 
+    fn save_checkpoint(&self) -> Result<()> {
+        self.save(&mut self.upkeep.lock(), LINK_LIFE).map(drop)
+    }
+
+    /// The log's files have other groups' entries, so this one has no links.
     fn checkpoint(&self) -> Result<Checkpoint> {
+        self.copy_out()?;
         let upkeep = &mut *self.upkeep.lock();
-        let (position, Saved { manifest, files }) = self.save(upkeep)?;
+        let (position, Saved { manifest, files }) = self.save(upkeep, Duration::ZERO)?;
         let paths = files.keys().map(|name| name.in_dir(&upkeep.files.dir)).collect();
         Ok(Checkpoint { position, manifest, files: paths, hold: Some(Arc::new(files)) })
     }
 
     fn recognize(&self, manifest: &Bytes) -> Result<Vec<KnownFile>> {
         let dir = self.upkeep.lock().files.dir.clone();
-        Ok(checkpoint::file_names(manifest)?.into_iter().map(|name| name.known_in(&dir)).collect())
+        Ok(manifest::file_names(manifest)?.into_iter().map(|name| name.known_in(&dir)).collect())
     }
 
     fn restore(&self, checkpoint: Checkpoint) -> Result<()> {
@@ -327,17 +391,16 @@ impl StateMachine for Store {
         // Damage must not spread by repair, and a file may replace one of the same name here.
         if let Some(dir) = checkpoint.files.first().and_then(|path| path.parent()) {
             let (_, offered) =
-                checkpoint::load(checkpoint.manifest.clone(), &mut Files::new(dir), &self.budget)?;
+                manifest::load(checkpoint.manifest.clone(), &mut Files::new(dir), &self.budget)?;
             Scrub::new(offered.runs()?).run(&|_| ())?;
         }
-        for name in checkpoint::file_names(&checkpoint.manifest)? {
+        for name in manifest::file_names(&checkpoint.manifest)? {
             let target = name.in_dir(&upkeep.files.dir);
             let source =
                 checkpoint.files.iter().find(|path| path.file_name() == target.file_name());
             std::fs::rename(source.ok_or_else(|| malformed("a checkpoint lacks a file"))?, target)?;
         }
-        let (image, saved) =
-            checkpoint::load(checkpoint.manifest, &mut upkeep.files, &self.budget)?;
+        let (image, saved) = manifest::load(checkpoint.manifest, &mut upkeep.files, &self.budget)?;
         let ledger = Ledger::new(image, &self.budget);
         self.commit(upkeep, &saved, Mark::of(&ledger))?;
         (upkeep.compaction, upkeep.spill, upkeep.logged_bytes) = Default::default();

@@ -16,6 +16,7 @@ use crate::{
     Changes, KeyRange, MemoryState, Next, Run, RunBuilder, Sketches, Staged, StateRead, Store,
 };
 
+mod links;
 mod searches;
 
 const ARRANGEMENTS: u64 = 3;
@@ -137,7 +138,13 @@ enum Op {
     Maintain {
         versions_kept: usize,
     },
+    Save,
+    /// Saves one to be sent.
     Checkpoint,
+    /// The log deletes its old files.
+    Purge,
+    /// Other groups append so much before each entry from now on.
+    Crowd(usize),
     Reopen,
     /// Replaces the replica with the other one, restored from it.
     Restore,
@@ -154,9 +161,12 @@ fn ops() -> impl Strategy<Value = Vec<Op>> {
         20 => begin.prop_map(|(seed, entries, commits)| Op::Begin { seed, entries, commits }),
         4 => Just(Op::Continue),
         2 => any::<usize>().prop_map(Op::Repeat),
-        14 => (1..20usize).prop_map(|versions_kept| Op::Maintain { versions_kept }),
+        14 => prop_oneof![1 => 1..20usize, 2 => Just(40)].prop_map(|versions_kept| Op::Maintain { versions_kept }),
+        2 => Just(Op::Save),
         1 => Just(Op::Checkpoint),
-        1 => Just(Op::Reopen),
+        1 => Just(Op::Purge),
+        1 => prop_oneof![3 => 0..99usize, 1 => Just(9000)].prop_map(Op::Crowd),
+        2 => Just(Op::Reopen),
         1 => Just(Op::Restore),
         1 => Just(Op::Hold),
     ];
@@ -169,6 +179,7 @@ struct Harness {
     budget: Budget,
     sketches: Sketches,
     log: Vec<Bytes>,
+    log_files: links::LogFiles,
     /// The committed versions that must be readable.
     models: BTreeMap<Attempt, MemoryState>,
     attempt: Attempt,
@@ -189,6 +200,7 @@ impl Harness {
             budget,
             sketches: Sketches::new(Budget::new("tests", 3000 + budget_bytes / 8)),
             log: Vec::new(),
+            log_files: links::LogFiles::new(),
             models,
             attempt: Attempt(0),
             open: None,
@@ -199,14 +211,7 @@ impl Harness {
     fn run(&mut self, op: Op) {
         match op {
             Op::Begin { seed, entries, commits } => {
-                let (changes, (&base, model)) = (
-                    random_changes(&mut Rng::with_seed(seed)),
-                    self.models.last_key_value().unwrap(),
-                );
-                let mut model = model.clone();
-                model.apply(&changes);
-                self.attempt = self.attempt.next();
-                self.open = Some((changes.entries(self.attempt, base), model, commits));
+                self.begin(random_changes(&mut Rng::with_seed(seed)), commits);
                 self.proceed(entries);
             }
             Op::Continue => self.proceed(usize::MAX),
@@ -219,6 +224,9 @@ impl Harness {
                 self.keep_versions(versions_kept);
                 self.store.maintain(*self.models.keys().next().unwrap()).unwrap();
             }
+            Op::Save => self.store.save_checkpoint().unwrap(),
+            Op::Purge => self.log_files.purge(),
+            Op::Crowd(bytes) => self.log_files.foreign_bytes = bytes,
             Op::Checkpoint => {
                 assert_eq!(self.store.checkpoint().unwrap().position.index(), self.log.len())
             }
@@ -231,10 +239,23 @@ impl Harness {
         }
     }
 
+    fn begin(&mut self, changes: Changes, commits: bool) {
+        let (&base, model) = self.models.last_key_value().unwrap();
+        let mut model = model.clone();
+        model.apply(&changes);
+        self.attempt = self.attempt.next();
+        self.open = Some((changes.entries(self.attempt, base), model, commits));
+    }
+
     fn proceed(&mut self, count: usize) {
         let Some((mut entries, model, commits)) = self.open.take() else { return };
         let rest = entries.split_off(count.min(entries.len()));
-        let reply = apply_all(&self.store, &mut self.log, &entries);
+        let mut reply = None;
+        for entry in entries {
+            self.log.push(entry.clone());
+            let (position, at) = (Position(self.log.len() as u64), self.log_files.append(&entry));
+            reply = Staged::decode(&self.store.apply_logged(position, entry, at).unwrap()).ok();
+        }
         if !rest.is_empty() {
             self.open = Some((rest, model, commits));
             return;
@@ -281,6 +302,18 @@ impl Harness {
         {
             assert!(observe(&*state, seed).unwrap() == observe(model, seed).unwrap());
             searches::compare(&*state, model, &self.sketches, seed);
+        }
+        let mut pair = self.models.iter().skip(seed as usize % self.models.len());
+        let (Some(old), Some(new)) = (pair.next(), pair.next()) else { return };
+        let (id, mut changed) = (ArrangementId(seed % ARRANGEMENTS), Vec::new());
+        let mut note = |key: &[u8]| {
+            changed.push(key.to_vec());
+            true
+        };
+        self.store.changed_keys([*old.0, *new.0], id, &[], &mut note).unwrap();
+        for (key, value) in new.1.arrangements.get(&id).into_iter().flatten() {
+            let before = old.1.arrangements.get(&id).and_then(|entries| entries.get(key));
+            assert!(before == Some(value) || changed.binary_search(key).is_ok());
         }
     }
 }
@@ -515,7 +548,7 @@ fn state_whose_indexes_alone_would_pass_its_budgets_stays_within_them() {
     assert_eq!(unsynced.used_bytes(), 0);
     let store = open();
     assert!(!budget.is_exceeded(), "{} bytes", budget.used_bytes());
-    store.scrub(&|_| ()).unwrap();
+    store.scrub(false, &|_| ()).unwrap();
     for seed in 0..20 {
         assert!(observe(&*store.at(Attempt(last.into())).unwrap(), seed) == observe(&model, seed));
     }
@@ -595,7 +628,7 @@ fn a_scrub_reads_the_disk_and_not_the_page_cache() {
     // This is nothing on a file system that has no disk, or a kernel that does not count.
     let whole =
         fetched_by(&|| drop(tidemark_base::direct::OnDisk::open(&path).unwrap().read_all()));
-    assert!(fetched_by(&|| store.scrub(&|_| ()).unwrap()) >= whole);
+    assert!(fetched_by(&|| store.scrub(false, &|_| ()).unwrap()) >= whole);
 }
 
 /// The seals of the entry and of the run's index are repaired, so that the mutations reach the

@@ -46,11 +46,11 @@ impl Version {
         version
     }
 
-    /// An arrangement's layers, unless they have been given up.
+    /// Opens an arrangement's layers, unless they have been given up.
     pub fn readable(&self, arrangement: ArrangementId) -> Result<&[Arc<Layer>]> {
         match self.stack(arrangement) {
             [] if self.internal.contains(&arrangement) => Err(too_old()),
-            stack => Ok(stack),
+            stack => stack.iter().try_for_each(|layer| layer.open()).map(|()| stack),
         }
     }
 

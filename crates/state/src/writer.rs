@@ -62,7 +62,7 @@ impl RunWriter {
         }
         if self.file.is_none() {
             let run = self.builder.finish().trimmed();
-            return Ok(Some(Layer::in_memory(&run, Origin::Merge, budget)));
+            return Ok(Some(Layer::in_memory(&run, Origin::Merge, None, budget)));
         }
         self.builder.close_block();
         self.write(files)?;
@@ -71,7 +71,8 @@ impl RunWriter {
         let too_large = |_| Code::LIMIT_EXCEEDED.error("a run of view state is too large");
         let length = u32::try_from(bytes).map_err(too_large)?.to_le_bytes();
         let Extent { file, .. } = files.append(&mut self.file, &length)?;
-        Layer::on_disk(Extent::whole(file), Origin::Merge, budget).map(Some)
+        let layer = Layer::unopened(Extent::whole(file), None, Origin::Merge, budget);
+        layer.open().map(|()| Some(layer))
     }
 }
 

@@ -7,6 +7,8 @@ mod folders;
 mod harness;
 #[path = "crashes/names.rs"]
 mod names;
+#[path = "crashes/old_epochs.rs"]
+mod old_epochs;
 #[cfg(target_os = "linux")]
 #[path = "crashes/slow_disk.rs"]
 mod slow_disk;

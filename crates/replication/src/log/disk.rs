@@ -30,11 +30,12 @@ use tidemark_base::{
     ClusterId, Code, Error, GroupId, PartitionId, RegionId, Result, codec, env, fs,
 };
 
+use super::batch::Batch;
 use super::cache::PageCache;
-use super::files::Files;
+use super::files::{Files, LastAppend};
 use super::reserve::Reserve;
 use super::tail::Keys;
-use super::{Limits, Log, Space, Stored, Write, tail};
+use super::{Limits, Log, Placed, Space, Stored, Write, tail};
 
 const FILE_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 32 << 20 };
 /// Appends are cut into batches of about this size. Each thread keeps the last batch that it read.
@@ -69,7 +70,8 @@ struct Inner {
     engine: Engine<Files>,
     dir: PathBuf,
     /// Kept for their buffers.
-    batches: Mutex<(LogBatch, LogBatch)>,
+    batches: Mutex<(Batch, Batch)>,
+    last_append: LastAppend,
     extents: Mutex<Extents>,
     /// All are saved once in each file, and a group's last with each append, for the next start.
     extents_saved_in: AtomicU64,
@@ -91,7 +93,7 @@ struct Extent {
     bytes: u64,
 }
 
-struct Entries;
+pub(super) struct Entries;
 
 impl MessageExt for Entries {
     type Entry = Entry;
@@ -107,7 +109,8 @@ impl DiskLog {
     /// A log that is damaged, and not just torn, is moved to a folder beside it, with the
     /// extension `damaged`, and the node starts with an empty one.
     pub fn open(dir: &Path) -> Result<Self> {
-        let engine = match open_engine(dir) {
+        let last_append = LastAppend::default();
+        let engine = match open_engine(dir, &last_append) {
             Err(error) if error.code == Code::CORRUPTED => {
                 let aside = dir.with_added_extension("damaged");
                 tracing::error!(%error, ?aside, "the log is damaged, and is set aside");
@@ -119,7 +122,7 @@ impl DiskLog {
                     )?;
                 }
                 std::fs::rename(dir, &aside)?;
-                open_engine(dir)?
+                open_engine(dir, &last_append)?
             }
             opened => opened?,
         };
@@ -129,6 +132,7 @@ impl DiskLog {
             engine,
             dir,
             batches,
+            last_append,
             extents,
             extents_saved_in: <_>::default(),
             purging,
@@ -194,7 +198,7 @@ pub(super) fn file_path(dir: &Path, file: u64) -> PathBuf {
     dir.join(format!("{file:016}.raftlog"))
 }
 
-fn open_engine(dir: &Path) -> Result<Engine<Files>> {
+fn open_engine(dir: &Path, last_append: &LastAppend) -> Result<Engine<Files>> {
     fs::create_dir(dir)?;
     tail::settle(dir, Keys { closing: RECORD_KEY, synced: SYNCED_KEY })?;
     let name = dir.to_str().ok_or_else(|| Code::IO_ERROR.error("the log's path is not UTF-8"))?;
@@ -208,7 +212,8 @@ fn open_engine(dir: &Path) -> Result<Engine<Files>> {
         recovery_mode: RecoveryMode::AbsoluteConsistency,
         ..Config::default()
     };
-    let open = || Engine::open_with_file_system(config, Arc::new(Files(dir.into())));
+    let files = Files { dir: dir.into(), last_append: last_append.clone() };
+    let open = || Engine::open_with_file_system(config, Arc::new(files));
     let engine =
         env::contain(|| open().map_err(|failure| read_error(dir, failure))).map_err(|error| {
             // The engine panics at a hole in a group's entries. Its other panics are not about damage.
@@ -240,7 +245,7 @@ fn read_error(dir: &Path, failure: raft_engine::Error) -> Error {
     }
 }
 
-fn engine_id(group: GroupId) -> u64 {
+pub(super) fn engine_id(group: GroupId) -> u64 {
     match group {
         GroupId::Meta => 1 << 32,
         GroupId::Region(id) => 2 << 32 | u64::from(id.0),
@@ -258,15 +263,15 @@ fn group_of(engine_id: u64) -> Option<GroupId> {
 }
 
 impl Inner {
-    fn write(&self, writes: &[Write]) -> raft_engine::Result<()> {
+    fn write(&self, writes: &[Write]) -> raft_engine::Result<Vec<Placed>> {
         // A batch that fails is spoilt, so it goes back only after a success.
         let (mut appends, mut closing) = std::mem::take(&mut *self.batches.lock());
         if writes.is_empty() {
             // The engine returns from an empty write, and so from its `sync`, without syncing.
-            closing.put(PROBE_ID, RECORD_KEY.into(), Vec::new())?;
+            closing.items.put(PROBE_ID, RECORD_KEY.into(), Vec::new())?;
         }
-        let (mut replaced, mut room) = (Vec::new(), SHARED_BATCH_BYTES);
-        for write in writes {
+        let (mut placed, mut replaced, mut room) = (Vec::new(), Vec::new(), SHARED_BATCH_BYTES);
+        for (index, write) in writes.iter().enumerate() {
             let id = engine_id(write.group);
             let only_appends = !write.wipes && !replaced.contains(&id) && self.extends(write)?;
             let room_left = room.checked_sub(write.bytes());
@@ -278,32 +283,38 @@ impl Inner {
                     bytes >= APPEND_BATCH_BYTES
                 };
                 for entries in write.entries.split_inclusive(is_last) {
-                    appends.add_entries::<Entries>(id, entries)?;
-                    self.engine.write(&mut appends, false)?;
+                    appends.add_entries(index, write.group, entries)?;
+                    placed.extend(self.append(&mut appends, false)?);
                 }
             } else {
                 replaced.push(id);
                 if write.wipes {
-                    closing.add_command(id, Command::Clean);
+                    closing.items.add_command(id, Command::Clean);
                 }
-                closing.add_entries::<Entries>(id, &write.entries)?;
+                closing.add_entries(index, write.group, &write.entries)?;
             }
             if let Some(through) = write.truncates_through {
-                closing.add_command(id, Command::Compact { index: through + 1 });
+                closing.items.add_command(id, Command::Compact { index: through + 1 });
             }
-            closing.put(id, RECORD_KEY.into(), write.record.to_vec())?;
+            closing.items.put(id, RECORD_KEY.into(), write.record.to_vec())?;
         }
-        self.count(writes, &mut closing)?;
-        self.engine.write(&mut closing, true)?;
+        self.count(writes, &mut closing.items)?;
+        placed.extend(self.append(&mut closing, true)?);
         let must_mark = writes.iter().any(|write| write.is_only_copy && !write.entries.is_empty());
-        closing.put(PROBE_ID, SYNCED_KEY.into(), Vec::new())?;
-        match self.engine.write(&mut closing, must_mark) {
+        closing.items.put(PROBE_ID, SYNCED_KEY.into(), Vec::new())?;
+        match self.append(&mut closing, must_mark) {
             Ok(_) => *self.batches.lock() = (appends, closing),
             Err(error) if must_mark => return Err(error),
             // A full disk may have no room for it.
             Err(_) => {}
         }
-        Ok(())
+        Ok(placed)
+    }
+
+    fn append(&self, batch: &mut Batch, syncs: bool) -> raft_engine::Result<Vec<Placed>> {
+        let bytes = self.engine.write(&mut batch.items, syncs)?;
+        let last = self.last_append.lock().take().filter(|(_, written)| *written == bytes);
+        Ok(batch.take_places(last.map(|(start, _)| start)))
     }
 
     /// Whether a write replaces no entry. The engine would save one that does not meet its
@@ -493,7 +504,7 @@ impl Log for DiskLog {
         })
     }
 
-    fn write(&self, writes: Arc<Vec<Write>>) -> BoxFuture<'static, Result<()>> {
+    fn write(&self, writes: Arc<Vec<Write>>) -> BoxFuture<'static, Result<Vec<Placed>>> {
         self.run(move |inner| match inner.write(&writes).map_err(error) {
             Err(full) if full.code == Code::DISK_FULL && inner.reserve().release() => {
                 inner.write(&writes).map_err(error)

@@ -1,12 +1,15 @@
-//! The engine's way to its files, which sees two moments that the engine does not tell of: a sync
-//! that fails, and the deletion of a file whose live entries have been copied.
+//! The engine's way to its files, which sees what the engine does not tell of: where a batch lands,
+//! a sync that fails, and the deletion of a file whose live entries have been copied.
 
-use std::io;
+use std::io::{self, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission};
+use parking_lot::Mutex;
+use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission, WriteExt};
 use tidemark_base::env;
+use tidemark_base::machine::{LogFile, Logged};
 
 use super::tail;
 
@@ -15,10 +18,53 @@ type Plain = DefaultFileSystem;
 #[cfg(test)]
 thread_local!(pub static SYNCS: std::cell::Cell<u32> = const { std::cell::Cell::new(0) });
 
-/// Holds the log's folder.
-pub struct Files(pub PathBuf);
+/// Where the last batch of appends begins, and its size.
+pub type LastAppend = Arc<Mutex<Option<(Logged, usize)>>>;
 
-pub struct File<H = <Plain as FileSystem>::Handle>(Arc<H>);
+pub struct Files {
+    pub dir: PathBuf,
+    pub last_append: LastAppend,
+}
+
+pub struct File<H = <Plain as FileSystem>::Handle>(Arc<H>, PathBuf);
+
+pub struct Writer {
+    plain: <Plain as FileSystem>::Writer,
+    next: Logged,
+    /// `None` for a file of rewrites.
+    last_append: Option<LastAppend>,
+}
+
+impl Write for Writer {
+    fn write(&mut self, batch: &[u8]) -> io::Result<usize> {
+        let bytes = self.plain.write(batch)?;
+        self.last_append.iter().for_each(|last| *last.lock() = Some((self.next.clone(), bytes)));
+        self.next.offset += bytes as u64;
+        self.next.file.bytes.store(self.next.offset, Relaxed);
+        Ok(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.plain.flush()
+    }
+}
+
+impl Seek for Writer {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        self.plain.seek(to).inspect(|offset| self.next.offset = *offset)
+    }
+}
+
+impl WriteExt for Writer {
+    fn truncate(&mut self, offset: usize) -> io::Result<()> {
+        self.plain.truncate(offset)?;
+        self.plain.stream_position().map(|offset| self.next.offset = offset)
+    }
+
+    fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
+        self.plain.allocate(offset, size)
+    }
+}
 
 impl<H: Handle> Handle for File<H> {
     fn truncate(&self, offset: usize) -> io::Result<()> {
@@ -40,19 +86,21 @@ impl<H: Handle> Handle for File<H> {
 impl FileSystem for Files {
     type Handle = File;
     type Reader = <Plain as FileSystem>::Reader;
-    type Writer = <Plain as FileSystem>::Writer;
+    type Writer = Writer;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<File> {
-        DefaultFileSystem.create(path).map(|file| File(file.into()))
+        DefaultFileSystem.create(&path).map(|file| File(file.into(), path.as_ref().into()))
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<File> {
-        DefaultFileSystem.open(path, permission).map(|file| File(file.into()))
+        DefaultFileSystem
+            .open(&path, permission)
+            .map(|file| File(file.into(), path.as_ref().into()))
     }
 
     /// The engine has synced its rewrites by now, and writes none meanwhile.
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
-        tail::mark_rewrites(&self.0);
+        tail::mark_rewrites(&self.dir);
         DefaultFileSystem.delete(path)
     }
 
@@ -65,7 +113,15 @@ impl FileSystem for Files {
     }
 
     fn new_writer(&self, file: Arc<File>) -> io::Result<Self::Writer> {
-        DefaultFileSystem.new_writer(file.0.clone())
+        let is_for_appends = file.1.extension().is_some_and(|it| it == "raftlog");
+        Ok(Writer {
+            plain: DefaultFileSystem.new_writer(file.0.clone())?,
+            next: Logged {
+                file: LogFile { path: file.1.clone(), ..<_>::default() }.into(),
+                offset: 0,
+            },
+            last_append: is_for_appends.then(|| self.last_append.clone()),
+        })
     }
 }
 
@@ -93,6 +149,6 @@ mod tests {
     #[should_panic(expected = "node halted: the log cannot be synced")]
     fn a_failed_sync_stops_the_node_whatever_its_error_says() {
         env::simulate(tidemark_base::Timestamp(0));
-        _ = File(Arc::new(Failing)).sync();
+        _ = File(Arc::new(Failing), PathBuf::new()).sync();
     }
 }

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use raft::eraftpb::Entry;
 use tidemark_base::{ClusterId, Code, GroupId, Result, env};
 
-use super::{Limits, Log, Space, Stored, Write};
+use super::{Limits, Log, Placed, Space, Stored, Write};
 
 /// How often a hung write looks whether it may go on.
 const HUNG_POLL: Duration = Duration::from_millis(50);
@@ -132,7 +132,7 @@ impl Log for MemoryLog {
         Box::pin(std::future::ready(Ok(())))
     }
 
-    fn write(&self, writes: Arc<Vec<Write>>) -> BoxFuture<'static, Result<()>> {
+    fn write(&self, writes: Arc<Vec<Write>>) -> BoxFuture<'static, Result<Vec<Placed>>> {
         let log = self.clone();
         Box::pin(async move {
             log.half_latency().await;
@@ -147,7 +147,7 @@ impl Log for MemoryLog {
                 log.0.lock().groups.entry(write.group).or_default().apply(write);
             }
             log.half_latency().await;
-            Ok(())
+            Ok(Vec::new())
         })
     }
 

@@ -3,6 +3,7 @@
 //! For each group there is a run of entries and one small record that describes it. They are
 //! written together, and every write is synced.
 
+mod batch;
 mod cache;
 mod disk;
 mod files;
@@ -20,6 +21,7 @@ pub use memory::MemoryLog;
 use raft::eraftpb::Entry;
 pub use reserve::Reserve;
 use serde::{Deserialize, Serialize};
+use tidemark_base::machine::Logged;
 use tidemark_base::{ClusterId, Error, GroupId, Result};
 
 pub trait Log: Send + Sync + 'static {
@@ -36,7 +38,7 @@ pub trait Log: Send + Sync + 'static {
 
     /// Saves the writes in order, all or none, with one sync. It syncs even if there are none.
     /// Only one runs at a time. After `DISK_FULL` it may be tried again.
-    fn write(&self, writes: Arc<Vec<Write>>) -> BoxFuture<'static, Result<()>>;
+    fn write(&self, writes: Arc<Vec<Write>>) -> BoxFuture<'static, Result<Vec<Placed>>>;
 
     /// Reads entries from the start of `positions`: about `max_bytes` of them, and at least one.
     fn read(
@@ -84,6 +86,16 @@ pub struct Write {
     pub record: Bytes,
     /// No other voter will have these entries, so damage to them must never pass for a torn write.
     pub is_only_copy: bool,
+}
+
+/// Where the payload of an entry has been saved. A log need not tell.
+#[derive(Clone, Debug)]
+pub struct Placed {
+    /// Which of the writes had the entry.
+    pub write: usize,
+    pub position: u64,
+    pub term: u64,
+    pub at: Logged,
 }
 
 impl Write {

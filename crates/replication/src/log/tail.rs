@@ -21,7 +21,7 @@ use std::path::{Path, PathBuf};
 use tidemark_base::{Code, Result, codec, fs};
 
 const FILE_HEADER_BYTES: usize = 69;
-const BATCH_HEADER_BYTES: usize = 16;
+pub const BATCH_HEADER_BYTES: usize = 16;
 const REWRITES: &str = "rewrite";
 const MARK: &str = "rewritten";
 

@@ -150,11 +150,13 @@ impl Replica {
             let is_for_machine = next > self.machine_opened_at && self.health().applies();
             if !is_for_machine && !self.node.store().shape.changes.contains(&next) {
                 self.node.advance_apply_to(next);
+                self.places.remove(&next);
                 continue;
             }
             let Some(entry) = self.node.store().get(next).cloned() else { return };
             let at = Mark { position: entry.index, term: entry.term };
             self.node.advance_apply_to(at.position);
+            let place = self.places.remove(&next).filter(|place| place.term == at.term);
             let mut payload = entry.data.clone();
             if is_membership(&entry) {
                 self.apply_membership(at.position, &std::mem::take(&mut payload), context);
@@ -163,7 +165,11 @@ impl Replica {
                 continue;
             }
             let position = Position(at.position);
-            let reply = match self.machine.try_apply(position, payload) {
+            let applied = match place {
+                Some(place) => self.machine.apply_logged(position, payload, place.at),
+                None => self.machine.try_apply(position, payload),
+            };
+            let reply = match applied {
                 Ok(reply) => reply,
                 Err(error) => {
                     self.stall(at.position - 1, &error, context);

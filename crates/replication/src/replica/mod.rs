@@ -24,7 +24,7 @@ mod steering;
 mod transfers;
 mod witness;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use raft::eraftpb::ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
@@ -40,7 +40,7 @@ use self::election::Election;
 use self::leader::Leader;
 use crate::context::{Context, Job};
 use crate::lifecycle::Closed;
-use crate::log::Write;
+use crate::log::{Placed, Write};
 use crate::membership::{Membership, ReplicaId};
 use crate::store::{Base, Record, Store};
 use crate::wire::{Body, Envelope, Mark};
@@ -87,6 +87,8 @@ pub(crate) struct Replica {
     /// How far every member's log reaches, as a leader last said.
     floor: u64,
     unsynced: VecDeque<Unsynced>,
+    /// Where the log has synced the entries that are not applied yet, by position.
+    places: BTreeMap<u64, Placed>,
     synced_term: u64,
     /// The node that has most lately told of a sync of this group's entries.
     last_synced: NodeId,
@@ -161,6 +163,7 @@ impl Replica {
             proposed_bytes: 0,
             floor: 0,
             unsynced: VecDeque::new(),
+            places: BTreeMap::new(),
             synced_term: record.term,
             last_synced: record.id.node,
             pace: Pace::Prompt,
@@ -357,7 +360,10 @@ impl Replica {
         self.forget_follower(node);
     }
 
-    pub fn on_synced(&mut self, ticket: Ticket, context: &mut Context) {
+    pub fn on_synced(&mut self, ticket: Ticket, places: Vec<Placed>, context: &mut Context) {
+        if self.unsynced.iter().any(|own| own.ticket == ticket) {
+            self.places.extend(places.into_iter().map(|place| (place.position, place)));
+        }
         while let Some(synced) = self.unsynced.pop_front_if(|first| first.ticket <= ticket) {
             (self.synced_term, self.last_synced) = (synced.term, self.id.node);
             self.node.on_persist_ready(synced.ready_number);

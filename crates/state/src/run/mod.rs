@@ -18,7 +18,8 @@ mod section;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
+use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, Result};
 
 pub(crate) use builder::BLOCK_BYTES;
@@ -35,6 +36,28 @@ pub struct Run {
     index: Arc<Index>,
     /// See [`RunBuilder::transient`]. It is stored beside the run.
     pub(crate) is_transient: bool,
+}
+
+/// The checksum of a run's index, which has those of all its blocks.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Fingerprint([u8; 4]);
+
+impl Fingerprint {
+    /// It is followed by the index's length.
+    const FROM_END_BYTES: u64 = 8;
+
+    pub fn read(run_bytes: u64, read: impl Fn(u64, usize) -> Result<Bytes>) -> Result<Self> {
+        let offset = run_bytes.checked_sub(Self::FROM_END_BYTES);
+        let mut stored = read(offset.ok_or_else(|| malformed("a run is too short"))?, 4)?;
+        Ok(Self(stored.get_u32().to_be_bytes()))
+    }
+
+    pub fn check(self, run_bytes: u64, read: impl Fn(u64, usize) -> Result<Bytes>) -> Result<()> {
+        match Self::read(run_bytes, read)? == self {
+            true => Ok(()),
+            false => Err(malformed("a run is not the one that was saved")),
+        }
+    }
 }
 
 impl Run {
