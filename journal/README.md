@@ -40,7 +40,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [rolling-upgrades](rolling-upgrades.md) | One version for a cluster, which new nodes write until all are new |
 | [splits](splits.md) | Adding regions without moving a row |
 | [healing](healing.md) | A node's identity, placement, and going on without a majority |
-| [full-disks](full-disks.md) | Epochs that need no room, so that `DROP` and expiry can make some: built, and taken back |
+| [full-disks](full-disks.md) | Epochs that need no room, so that `DROP` and expiry can make some |
 | [damage](damage.md) | Replacing a damaged replica before deleting it |
 | [recovery](recovery.md) | Returning every group to one epoch after a loss of data, and fencing what cannot be known |
 | [exchange](exchange.md) | Moving blocks in bounded memory, and never twice |

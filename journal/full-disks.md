@@ -1,9 +1,5 @@
 # Epochs on full disks
 
-**This was built in `4340817c`, and taken back.** Its own test on real disks failed in the first whole run of CI: with all 100 views behind, `DROP` got `40003`,
-"cannot stage changes: the disks that hold state-3 are nearly full", and the nodes had no byte left to flush. The cause is not known. A second reader also found
-its tests weaker than the three scripts that they replaced: none had 1,000 regions, or deferred rows on real nodes. The rest of this page describes that commit.
-
 ## The problem
 
 Only an epoch makes room: it commits a `DROP`, and moves the time by which rows expire. With under a quarter of the free-space limit left, a
@@ -22,6 +18,8 @@ An attempt without rows that finds the disks full is followed by one that *lacks
 | Deferred rows | They wait, unless some task would now see more of their aggregate than when they were deferred, or a sum is near its type's limit. |
 | The commit | It has no empty pins, and names a view that is behind once. One without pins is taken at any size. |
 | Entries in flight as the disks filled | A full follower takes them, if no majority has room and it has all that is committed. |
+| The owners | They stay. An attempt that finds the disks full blames no node. |
+| Flushes, merges, spills, checkpoints and copies | They leave an eighth of the free-space limit to the log. A checkpoint that frees more than it writes may use that too. |
 
 Nothing new is stored. A paused gate and a waiting queue are states that kills, fills, `TRUNCATE`, backups and `recover` already meet.
 Commits of formats 1 to 3 are replayed under the old rule, which demands every pin.
@@ -45,10 +43,21 @@ three epochs with rows in a row, and a note of fatal work that the extra one was
 - Each partition reported each view that was behind, so by a count of its fields a commit for 100 views and 12 partitions had over 100 KB. They are now folded, and such epochs are a second apart.
 - We took those commits for the reason that expired segments stayed in a new test. The test had forgotten that `epoch_history` keeps them for a minute more.
 
+## Taken back once
+
+The first build (`4340817c`) failed its own test in one whole run of CI: `DROP` got `40003`, "cannot stage changes", and the nodes had no byte left. There were two faults.
+
+- **Blame moved partitions to a replica that was behind.** Disks do not fill at one moment, so the first node misses some large entries, and cannot fetch them.
+  The coordinator suspected each owner that reported full disks, and so came to that node by the third attempt, the very one that needs no room.
+  It failed for another reason, and all began again with rows. With disks that fill two seconds apart, the old code gave that error at the first try. Filled at once, it did not.
+- **Checkpoints took the last byte** a minute after the last write. We guessed first that this was the cause, since the failed run's logs were full of it. But a minute is
+  also how long `DROP` waits, and the test failed again once this was mended.
+
+The test now fills one disk first, and drops a table both at once and after every replica has tried to save. The cases of 1,000 regions, of a window that empties, and of deferred rows each have a test on real nodes.
+
 ## What is left
 
-- About a minute after the last write, flushes and checkpoints still try to save what the logs hold, and can take the last byte. Epochs went on for the 35 s that we
-  watched after that. In the end they depend on the log's reserve, which a disk that filled in one leap lacks.
+- The log's last room is not endless. With 100 views behind it takes a commit of several kilobytes each second, so by arithmetic 128 MiB last for some hours.
 - A view's own expired rows are hidden, but deleting them takes room.
 - A definition that must store much in its own epoch still stops epochs until there is room, such as a view over deferred rows that is created on full disks.
   By the 180 bytes above, so would about a hundred different `now()` filters that pause at once. Neither was run.

@@ -17,6 +17,5 @@ attempt adds nothing to them. An owner knows it by its empty list of readings, s
 to the owner. The finder's script did, on three nodes: it failed without the fix, and held in 4 runs of 4 with it. In one of those the view was compared with its query,
 on the full disks and after space was freed.
 
-**Still open.** A drain that cannot wait stops the epochs as before. [A script](../../scripts/bugs/open/forced_drain_stops_drop_on_full_disks.py) shows that for the
-`DROP` of one of two views that the rows wait for. By the code, whatever else closes a queue does the same: frequent whole reads, a subscription, or eight failed attempts in a row.
-[A higher limit](expiring_view_stops_drop_on_full_disks.md) mends the script, but takes the disks' last room.
+**A second cause.** Whatever closed a queue still forced a drain, such as the `DROP` of one of two views that the rows waited for.
+An attempt that [lacks room](../full-disks.md) now lets them wait. `rows_stay_deferred_whichever_of_their_views_are_dropped` in `views` fails without that.

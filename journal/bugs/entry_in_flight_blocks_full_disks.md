@@ -11,5 +11,3 @@
 **Cost.** What was in flight comes out of that follower's last room.
 
 **Test.** `entries_in_flight_as_the_disks_fill_do_not_block_the_small_ones` in `replication`, which fails without the fix.
-
-**Open again.** The fix and its test were [taken back](../full-disks.md) with the change that they were part of.

@@ -37,6 +37,11 @@ pub trait StateMachine: Send + Sync + 'static {
         false
     }
 
+    /// Whether no room can be made without this entry, so that full disks take it whatever its size.
+    fn is_essential(&self, _entry: &Bytes) -> bool {
+        false
+    }
+
     /// The position of the last checkpoint that is safely on disk.
     fn durable_position(&self) -> Position;
 

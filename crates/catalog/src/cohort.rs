@@ -133,7 +133,7 @@ impl ViewReport {
     pub fn is_plain(&self) -> bool {
         let Self { id, cohort, row_delta, cpu, readers_cpu, slowest_reader, state_bytes, .. } =
             *self;
-        let rest = Self::default();
+        let rest = Self { backlog: self.backlog, ..Self::default() };
         *self
             == Self { id, cohort, row_delta, cpu, readers_cpu, slowest_reader, state_bytes, ..rest }
     }
@@ -148,6 +148,7 @@ impl ViewReport {
         self.readers_cpu = spent - self.cpu;
         self.row_delta += other.row_delta;
         self.state_bytes += other.state_bytes;
+        self.backlog = self.backlog.into_iter().chain(other.backlog).reduce(crate::Backlog::plus);
     }
 
     pub fn has_news(&self) -> bool {

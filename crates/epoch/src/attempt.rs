@@ -56,6 +56,26 @@ pub struct Summary {
     pub is_lagging: bool,
 }
 
+/// What an attempt goes without, so that it needs less room.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Saving {
+    Nothing,
+    Rows,
+    /// Also what the passing of time, backlogs and fills would change of views.
+    RowsAndViews,
+}
+
+impl Saving {
+    /// What is left to try if this has found the disks full.
+    pub fn more(self) -> Option<Self> {
+        match self {
+            Self::Nothing => Some(Self::Rows),
+            Self::Rows => Some(Self::RowsAndViews),
+            Self::RowsAndViews => None,
+        }
+    }
+}
+
 pub struct Attempt<'a> {
     cluster: &'a Cluster,
     topology: Arc<Topology>,
@@ -132,7 +152,7 @@ impl<'a> Attempt<'a> {
         suspects: &Suspects,
         laggards: &Laggards,
         throttle: &Throttle,
-        is_empty: bool,
+        saving: Saving,
     ) -> Result<Self, Error> {
         let (began, outlook) = (Instant::now(), cluster.outlook().map_err(deposed)?);
         let topology = cluster.read_as_leader(|state| state.topology.clone()).map_err(deposed)?;
@@ -186,6 +206,7 @@ impl<'a> Attempt<'a> {
             width: throttle.width(failures),
             backlog_share: throttle.backlog_share(),
             homes: last.homes(),
+            lacks_room: saving == Saving::RowsAndViews,
         };
         Ok(Self {
             cluster,
@@ -196,7 +217,7 @@ impl<'a> Attempt<'a> {
             has_new_cohort,
             has_backlogs,
             squads,
-            is_empty,
+            is_empty: saving != Saving::Nothing,
             late_quotas,
             job,
         })
@@ -250,7 +271,7 @@ impl<'a> Attempt<'a> {
         let commit = Commit {
             epoch,
             attempt,
-            pins,
+            pins: pins.into_iter().filter(|pin| pin.start != pin.end).collect(),
             lagging_regions: lagging,
             settled,
             intake,

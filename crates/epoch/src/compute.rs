@@ -35,6 +35,9 @@ pub struct Job {
     /// As the last epoch has them.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub homes: Homes,
+    /// Even an attempt without rows has found the disks full, so views put off all that they can.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub lacks_room: bool,
 }
 
 impl Job {

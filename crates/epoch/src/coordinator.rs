@@ -4,7 +4,8 @@
 //! if that time has passed.
 //!
 //! Room is made by epochs: those that drop or truncate, and those that let rows expire. So an attempt
-//! that finds the disks full is followed by one that takes in no rows.
+//! that finds the disks full is followed by one that takes in no rows, and if need be by one that
+//! also leaves views behind.
 
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -17,7 +18,7 @@ use tidemark_cluster::{Cluster, LIMPING_RESTS_FOR, Subject};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::assign::Suspects;
-use crate::attempt::{Attempt, SUSPECT_FOR, Setback, Summary};
+use crate::attempt::{Attempt, SUSPECT_FOR, Saving, Setback, Summary};
 use crate::laggards::Laggards;
 use crate::pacing::Pacer;
 use crate::protocol::Ping;
@@ -29,6 +30,8 @@ const POLL: Duration = Duration::from_millis(20);
 const FIRST_REPORTS_WITHIN: Duration = Duration::from_millis(500);
 /// The pause after a failed attempt doubles up to this.
 const LONGEST_BACKOFF: Duration = Duration::from_millis(320);
+/// The pause after an epoch that has left views behind for want of room. Each takes a little more.
+const FULL_DISKS_PAUSE: Duration = Duration::from_secs(1);
 /// Nodes that answer the coordinator, but cannot reach a peer that they need, are passed over for this long.
 const ESTRANGED_FOR: Duration = Duration::from_secs(15);
 
@@ -48,8 +51,8 @@ struct Coordinator<'a> {
     pacer: Pacer,
     throttle: Throttle,
     last_commit: Instant,
-    /// Why the last attempt failed, if that was for want of room and it took in rows.
-    full_disks: Option<Error>,
+    /// Why the last attempt failed, if that was for want of room, and what the next goes without.
+    full_disks: Option<(Error, Saving)>,
 }
 
 impl<'a> Coordinator<'a> {
@@ -80,11 +83,16 @@ impl<'a> Coordinator<'a> {
         }
         let (mut backoff, mut late_at) = (Duration::ZERO, None);
         while self.leads() {
-            let started = Instant::now();
-            match self.attempt(*late_at.get_or_insert(started + self.pacer.late_after())).await {
+            let (started, (full_disks, saving)) = (Instant::now(), self.full_disks.take().unzip());
+            let saving = saving.unwrap_or(Saving::Nothing);
+            let late = *late_at.get_or_insert(started + self.pacer.late_after());
+            match self.attempt(late, saving, full_disks).await {
                 Ok(summary) => {
                     (self.last_commit, backoff, late_at) = (Instant::now(), Duration::ZERO, None);
                     self.pacer.note(started.elapsed(), summary);
+                    if saving == Saving::RowsAndViews {
+                        sleep(FULL_DISKS_PAUSE).await;
+                    }
                     self.wait_until_due(started).await;
                 }
                 Err(()) => {
@@ -110,12 +118,16 @@ impl<'a> Coordinator<'a> {
         }
     }
 
-    async fn attempt(&mut self, late_at: Instant) -> Result<Summary, ()> {
+    async fn attempt(
+        &mut self,
+        late_at: Instant,
+        saving: Saving,
+        full_disks: Option<Error>,
+    ) -> Result<Summary, ()> {
         let cluster = self.cluster;
         let mut trace = cluster.trace(Subject::Epoch(None), "begin", self.pacer.slow_from());
-        let full_disks = self.full_disks.take();
         let Self { suspects, laggards, throttle, .. } = &*self;
-        let begun = Attempt::begin(cluster, suspects, laggards, throttle, full_disks.is_some());
+        let begun = Attempt::begin(cluster, suspects, laggards, throttle, saving);
         let (outcome, owners) = match begun.await {
             Ok(attempt) => {
                 let outcome = tokio::select! {
@@ -134,7 +146,7 @@ impl<'a> Coordinator<'a> {
         drop(trace);
         let failure = outcome.as_ref().err().map(|setback| setback.failure.error.clone());
         let needs_room = outcome.as_ref().is_err_and(|setback| setback.failure.needs_room);
-        self.full_disks = failure.clone().filter(|_| needs_room && full_disks.is_none());
+        self.full_disks = failure.clone().filter(|_| needs_room).zip(saving.more());
         // Those who wait for their rows are still told why.
         self.cluster.leader().conclude(failure.or(full_disks));
         match outcome {
@@ -174,7 +186,8 @@ impl<'a> Coordinator<'a> {
 
     /// The node that reports a failure is often only the first to suffer from another's.
     async fn find_culprits(&mut self, setback: Setback, owners: Vec<NodeId>) {
-        let Some(reporter) = setback.node else { return };
+        // Full disks are no owner's fault, and the next replica may have had no room to keep up.
+        let Some(reporter) = setback.node.filter(|_| !setback.failure.needs_room) else { return };
         if setback.failure.is_cut_off {
             return self.suspects.add(reporter, ESTRANGED_FOR);
         }

@@ -160,7 +160,7 @@ impl OpenAttempt {
 pub struct Commit {
     pub epoch: Epoch,
     pub attempt: Attempt,
-    /// One for each region, in order.
+    /// In the order of their regions. Since format 4, the empty ones are left out of the log.
     pub pins: Vec<Pin>,
     pub lagging_regions: u32,
     /// The settle entries inside the pins: their regions now know the verdicts up to these.
@@ -385,6 +385,17 @@ impl Epochs {
         })
     }
 
+    /// Gives each region that a commit leaves out an empty pin, at its last end.
+    pub(crate) fn add_empty_pins(&self, commit: &mut Commit) {
+        let mut given = std::mem::take(&mut commit.pins).into_iter().peekable();
+        for (region, &end) in (0..).map(RegionId).zip(&self.current().ends) {
+            let pin = given.next_if(|pin| pin.region == region);
+            commit.pins.push(pin.unwrap_or(Pin { region, start: end, end }));
+        }
+        // These are out of order, so the commit rule refuses them.
+        commit.pins.extend(given);
+    }
+
     /// Applies the commit rule. Returns false for a repeat of a commit that has succeeded.
     pub fn commit(&mut self, commit: &Commit) -> Result<bool> {
         if self.listing.peek(commit.epoch).is_some_and(|record| record.attempt == commit.attempt) {
@@ -568,6 +579,25 @@ mod tests {
         let record = epochs.current();
         assert_eq!((record.epoch, record.attempts, record.ends[0]), (Epoch(1), 2, Position(7)));
         assert_eq!(record.pinned_at, Timestamp(9));
+    }
+
+    #[test]
+    fn a_commit_may_leave_out_only_its_empty_pins() {
+        let mut epochs = Epochs::new(2, 2, Timestamp(0));
+        let cases: [(_, &[usize], _); 5] = [
+            (3, &[0], true),
+            (3, &[], true),
+            (5, &[], false),
+            (5, &[1, 0], false),
+            (5, &[0, 1], true),
+        ];
+        for (end, kept, is_right) in cases {
+            let mut commit = attempt(&mut epochs, end);
+            commit.pins = kept.iter().map(|&region| commit.pins[region]).collect();
+            epochs.add_empty_pins(&mut commit);
+            assert_eq!(epochs.commit(&commit).is_ok(), is_right, "{kept:?} to {end}");
+            assert_eq!(epochs.current().ends[0] == Position(end), is_right);
+        }
     }
 
     #[test]

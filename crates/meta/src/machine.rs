@@ -5,7 +5,7 @@ use parking_lot::{Mutex, RwLock};
 use tidemark_base::machine::{Checkpoint, StateMachine};
 use tidemark_base::{Position, Result, Shelf, codec, env};
 
-use crate::MetaState;
+use crate::{Command, MetaState};
 
 pub struct MetaMachine {
     applied: RwLock<(Position, MetaState)>,
@@ -49,6 +49,11 @@ impl StateMachine for MetaMachine {
             Ok(command) => codec::encode(&state.apply(command)),
             Err(error) => env::halt(format_args!("meta entry {position} is unreadable: {error}")),
         }
+    }
+
+    /// An epoch without rows is what lets a `DROP` or an expiry take effect.
+    fn is_essential(&self, entry: &Bytes) -> bool {
+        matches!(codec::decode(entry), Ok(Command::Commit(commit)) if commit.pins.is_empty())
     }
 
     fn durable_position(&self) -> Position {

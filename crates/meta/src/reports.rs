@@ -1,6 +1,6 @@
 //! Adding up what the owners report of their partitions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_base::{Code, Error, Map, RelationId};
 use tidemark_catalog::{Backlog, SUSPENDED, Slice, ViewReport};
@@ -12,6 +12,11 @@ impl OwnerReport {
     /// partition. Their totals and the longest delay stay the same. The cohort that takes a `slice`
     /// is left alone, since its next one is sized by each partition's time.
     pub fn fold_views(owners: &mut [Self], slice: Option<Slice>) {
+        // Every partition says the same of a view that is behind.
+        let mut behind = BTreeSet::new();
+        for owner in owners.iter_mut() {
+            owner.errors.retain(|it| it.1.code != Code::RETRY || behind.insert(it.clone()));
+        }
         let Some((first, others)) = owners.split_first_mut() else { return };
         let can_fold =
             |it: &ViewReport| it.is_plain() && slice.is_none_or(|slice| slice.cohort != it.cohort);
@@ -50,6 +55,20 @@ mod tests {
     use tidemark_base::CohortId;
 
     use super::*;
+
+    #[test]
+    fn a_view_that_is_behind_in_every_partition_is_reported_once() {
+        let (id, since) = (RelationId(1), Default::default());
+        let backlog = Some(Backlog { rows: 2, bytes: 30, since, is_in_order: false });
+        let views = vec![ViewReport { id, backlog, ..ViewReport::default() }];
+        let errors = vec![(id, Backlog::error("v"))];
+        let owners = vec![OwnerReport { views, errors, ..OwnerReport::default() }; 3];
+        let mut folded = owners.clone();
+        OwnerReport::fold_views(&mut folded, None);
+        assert_eq!(backlogs(&folded), backlogs(&owners));
+        assert_eq!(view_errors(&folded), view_errors(&owners));
+        assert!(folded[1..].iter().all(|owner| *owner == OwnerReport::default()));
+    }
 
     #[test]
     fn folding_keeps_each_views_totals_its_longest_delay_and_its_troubles() {

@@ -244,7 +244,12 @@ impl MetaState {
                 let catalog = self.catalog().version;
                 return Ok(Reply::Begun(self.epochs.begin((now, skew), catalog, slice)));
             }
-            Command::Commit(commit) => self.commit(&commit)?,
+            Command::Commit(mut commit) => {
+                if !self.replays_before(4) {
+                    self.epochs.add_empty_pins(&mut commit);
+                }
+                self.commit(&commit)?;
+            }
             Command::Fenced(tables) => self.unfenced.retain(|_, id| !tables.contains(id)),
             Command::Rebase(rebase) => self.rebase(&rebase),
             Command::Restore(step) => return self.restore(step),

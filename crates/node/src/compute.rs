@@ -118,6 +118,7 @@ impl Dataflow {
                 fatal,
                 read_whole,
                 failing,
+                lacks_room: job.lacks_room,
                 leaps: [last_now.since(before), job.open.now().since(now)],
             };
             let step = Step::new(

@@ -171,7 +171,7 @@ pub(crate) fn is_membership(entry: &Entry) -> bool {
 }
 
 impl Envelope {
-    fn entries(&self) -> &[WireEntry] {
+    pub fn entries(&self) -> &[WireEntry] {
         match &self.body {
             Body::Append { entries, .. } => entries,
             _ => &[],

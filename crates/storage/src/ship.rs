@@ -13,6 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::machine::Shipment;
+use tidemark_base::room::Room;
 use tidemark_base::{Code, Position, RelationId, Reservation, Result, codec};
 use tidemark_catalog::Catalog;
 
@@ -115,6 +116,7 @@ impl Region {
             return Err(Code::CORRUPTED.error("files are missing"));
         }
         let segments = segments.into_iter().zip(&shipment.files).map(|(info, contents)| {
+            Room::at(&self.dir).check(contents.len() as u64)?;
             let file = OwnedFile::create(&self.dir, segment::EXTENSION, contents, self.caching())?;
             let segment = Arc::new(Segment::new(info, file));
             segment.verify_contents(contents).map(|()| segment)

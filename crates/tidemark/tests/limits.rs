@@ -1,5 +1,7 @@
 //! A node stays within its memory, and survives damaged files, a full disk and malformed frames.
 
+#[path = "limits/full_disks.rs"]
+mod full_disks;
 mod harness;
 #[path = "limits/history.rs"]
 mod history;
@@ -388,7 +390,11 @@ impl Drop for Disk {
 }
 
 async fn start_on_small_disks() -> (Cluster, Vec<Disk>) {
-    let mut cluster = Cluster::start(&["--memory", "512MiB"]).await;
+    start_on_small_disks_with(&["--memory", "512MiB"]).await
+}
+
+async fn start_on_small_disks_with(arguments: &[&str]) -> (Cluster, Vec<Disk>) {
+    let mut cluster = Cluster::start(arguments).await;
     let mut disks = Vec::new();
     for index in 0..3 {
         cluster.kill(&[index]).await;

@@ -154,6 +154,8 @@ pub struct Context<'a> {
     pub(crate) partitions: u32,
     pub(crate) now: Timestamp,
     pub(crate) previous_now: Option<Timestamp>,
+    /// The operators that [follow the clock](Operator::follows_clock) do not run in this epoch.
+    pub(crate) lacks_room: bool,
     /// No later `now()` is before this.
     pub(crate) pinned_at: Timestamp,
     /// The same as of its last run, if that was in the last epoch.

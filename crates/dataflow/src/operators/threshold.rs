@@ -153,6 +153,9 @@ impl Hider {
 
     /// Decides whether the cutoff moves in this epoch, and with how many spare rows.
     fn plan_move(&self, context: &Context, state: &mut State) -> Result<Option<Least>> {
+        if context.lacks_room && matches!(self.spec.wanted, Wanted::Due { .. }) {
+            return Ok(None);
+        }
         let limits = &context.meter.allowance().limits;
         let max_bytes = (limits.free_bytes + limits.bytes) as u64;
         let (least, bytes) = (self.least(context)?, self.origins[0].stored_bytes(context));

@@ -31,7 +31,7 @@ impl Heritage {
     ) -> Result<()> {
         let (plan, cohort) = (&step.plan, step.plan.tasks[self.copy].cohort);
         let slice = step.duties.slice.filter(|it| Some(it.cohort) == cohort && it.has_read_all);
-        let Some(slice) = slice else { return Ok(()) };
+        let Some(slice) = slice.filter(|_| !step.duties.lacks_room) else { return Ok(()) };
         let Some(start) = cursor_of(&overlay.arrangement(self.cursor))? else { return Ok(()) };
         let was_kept = step.previous.relations.contains_key(&self.bequest.old);
         let old = state_of(self.bequest.from.0, self.bequest.from.1);

@@ -150,7 +150,9 @@ impl Owner {
         let run = self.run.take().filter(|run| run.next_stage == run.step.stages());
         let mut run =
             run.ok_or_else(|| Error::internal("an epoch is finished before its last stage"))?;
-        run.sweep()?;
+        if !run.step.duties.lacks_room {
+            run.sweep()?;
+        }
         let plan = &run.step.plan;
         run.ledger.save(plan, &run.workspace, run.step.sql_now());
         let gates = run.ledger.headers.keys().map(|&id| &plan.gates[id]);

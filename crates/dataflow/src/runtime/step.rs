@@ -32,6 +32,9 @@ pub struct Duties {
     pub read_whole: BTreeSet<ArrangementId>,
     /// The views that the last epoch left failing by their own query.
     pub failing: BTreeSet<RelationId>,
+    /// The disks are full, and the epoch has no rows. Backlogs, imports and sweeps wait, and the
+    /// views that change with `now()` fall behind, so that next to nothing is stored.
+    pub lacks_room: bool,
     /// By how much SQL's `now()` is ahead of the last epoch's `pinned_at`, and of this one's.
     pub leaps: [Duration; 2],
 }
@@ -88,7 +91,12 @@ impl Step {
     }
 
     pub(crate) fn mode(&self, gate: &Gate) -> Mode {
-        if self.duties.fatal.contains(&gate.queue) { Mode::Paused } else { gate.mode }
+        match gate.mode {
+            _ if self.duties.fatal.contains(&gate.queue) => Mode::Paused,
+            _ if self.duties.lacks_room && gate.follows_clock => Mode::Paused,
+            Mode::Running if self.duties.lacks_room => Mode::Coasting,
+            mode => mode,
+        }
     }
 
     /// Whether rows of a stream wait where a correction cannot be judged or cannot follow them.
@@ -112,7 +120,8 @@ impl Step {
 
     /// How many rows of history this epoch gives a task's cohort.
     pub(crate) fn slice_rows(&self, task: &Task) -> u64 {
-        self.duties.slice.filter(|slice| Some(slice.cohort) == task.cohort).map_or(0, |it| it.rows)
+        let slice = self.duties.slice.filter(|_| !self.duties.lacks_room);
+        slice.filter(|slice| Some(slice.cohort) == task.cohort).map_or(0, |it| it.rows)
     }
 
     /// If a task's source has been replaced since the last epoch: the old view and the new one.

@@ -209,6 +209,7 @@ impl Tasks<'_> {
                 .map(|sweep| sweep.expiry(expiry_clock)),
             oldest: None,
             previous_now: terms.previous_now,
+            lacks_room: step.duties.lacks_room,
             pinned_at: step.now,
             previous_pinned_at: (terms.previous_now == Some(step.previous_sql_now()))
                 .then_some(step.previous_now),

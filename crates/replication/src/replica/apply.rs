@@ -53,11 +53,13 @@ impl Replica {
             _ = answer.send(Err(full_disks.map_or_else(|| self.not_leader(), Refusal::Busy)));
             return;
         }
+        let room = self
+            .check_space(payload_bytes, context)
+            .or_else(|_| self.check_space(self.inessential_bytes(payloads.iter()), context));
         let mut entries: Vec<_> =
             payloads.into_iter().map(|data| new_entry(Mark::default(), false, data)).collect();
         let bytes = entries.iter().map(weight).sum();
-        if let Err(error) = self.check_space(payload_bytes, context).and(self.admit(bytes, context))
-        {
+        if let Err(error) = room.and(self.admit(bytes, context)) {
             _ = answer.send(Err(Refusal::Busy(error)));
             return;
         }
@@ -95,7 +97,12 @@ impl Replica {
         refused.filter(|error| error.code == Code::DISK_FULL)
     }
 
-    fn check_space(&self, payload_bytes: usize, context: &Context) -> Result<(), Error> {
+    /// The size of some entries, as it counts on a full disk.
+    pub(super) fn inessential_bytes<'a>(&self, payloads: impl Iterator<Item = &'a Bytes>) -> usize {
+        payloads.filter(|it| !self.machine.is_essential(it)).map(Bytes::len).sum()
+    }
+
+    pub(super) fn check_space(&self, payload_bytes: usize, context: &Context) -> Result<(), Error> {
         let tolerated = match self.group {
             GroupId::Region(_) if payload_bytes > BOOKKEEPING_BYTES => Space::Plenty,
             // Flushes can exhaust a disk after writes are refused. Only a DROP, the epoch that commits

@@ -5,6 +5,7 @@ use raft::eraftpb::MessageType::{
     MsgAppend, MsgAppendResponse, MsgHeartbeat, MsgHeartbeatResponse, MsgRequestPreVote,
     MsgRequestPreVoteResponse, MsgRequestVote, MsgRequestVoteResponse, MsgTimeoutNow,
 };
+use tidemark_base::Code;
 
 use super::Replica;
 use crate::context::Context;
@@ -47,8 +48,7 @@ impl Replica {
 
     /// Takes an append or a heartbeat.
     fn follow(&mut self, mut envelope: Envelope, context: &mut Context) {
-        let (leader, term, payload_bytes) =
-            (envelope.from, envelope.term, envelope.payload_bytes());
+        let (leader, term) = (envelope.from, envelope.term);
         // A leader that cannot hear us, or cannot write, must not hold off an election.
         if !context.links.is_alive(leader.node) {
             return;
@@ -56,10 +56,7 @@ impl Replica {
         if let Body::Heartbeat { commit, .. } | Body::Append { commit, .. } = envelope.body {
             self.heard_commit = self.heard_commit.max((term, commit));
         }
-        let has_no_room = context.unsynced_bytes > context.limits.unsynced_bytes
-            || context.links.own.space == Space::Exhausted
-            || self.health().applies() && self.machine.is_full();
-        if has_no_room && payload_bytes > ESSENTIAL_APPEND_BYTES && self.known_leader().is_some() {
+        if self.known_leader().is_some() && !self.has_room_for(&envelope, context) {
             return;
         }
         let (floor, heartbeat) = match &mut envelope.body {
@@ -94,6 +91,19 @@ impl Replica {
             // It only says that no later term has been seen, so it need not wait for the disk.
             self.send(leader, Body::Confirmed { round, commit: self.committed() }, context);
         }
+    }
+
+    fn has_room_for(&self, append: &Envelope, context: &Context) -> bool {
+        let is_busy = context.unsynced_bytes > context.limits.unsynced_bytes
+            || self.health().applies() && self.machine.is_full();
+        if !is_busy && context.links.own.space != Space::Exhausted {
+            return true;
+        }
+        let bytes = self.inessential_bytes(append.entries().iter().map(|entry| &entry.payload));
+        // The leader takes no more of such entries, and nothing can commit before those in flight.
+        let is_in_flight = self.last_position() >= self.heard_commit.1
+            && self.check_space(bytes, context).is_err_and(|it| it.code == Code::DISK_FULL);
+        bytes <= ESSENTIAL_APPEND_BYTES || is_in_flight && !is_busy
     }
 
     /// Sends a message at once, whatever is unsynced.

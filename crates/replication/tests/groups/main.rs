@@ -236,6 +236,31 @@ async fn exhausted_disks_still_take_the_small_entries_that_make_room() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn entries_in_flight_as_the_disks_fill_do_not_block_the_small_ones() {
+    let rig = Rig::found(3).await;
+    let propose = |bytes| {
+        let proposal = rig.hosts[&1].propose(GROUP, vec![vec![1; bytes].into()]);
+        tokio::time::timeout(std::time::Duration::from_secs(30), proposal)
+    };
+    rig.disks[&3].log.set_space(Space::Exhausted);
+    pass(1.0).await;
+    let applied = rig.status(3).applied;
+    propose(8192).await.unwrap().unwrap();
+    let fill_meanwhile = async {
+        rig.disks[&2].log.set_space(Space::Exhausted);
+        rig.until("it is full", |rig| rig.hosts[&2].is_short_of_space()).await;
+        rig.network.heal();
+    };
+    rig.network.cut(&rig::address(1), &rig::address(2));
+    let (in_flight, ()) = tokio::join!(propose(8192), fill_meanwhile);
+    in_flight.expect("an entry is stuck in the leader's log").unwrap();
+    assert_eq!(busy_code(propose(8192).await.unwrap()), Code::DISK_FULL);
+    propose(64).await.unwrap().unwrap();
+    pass(5.0).await;
+    assert_eq!(rig.status(3).applied, applied, "it spends its last room on catching up");
+}
+
+#[tokio::test(start_paused = true)]
 async fn full_disks_are_named_when_they_leave_no_leader() {
     let mut rig = Rig::found(3).await;
     rig.disks.values().for_each(|disk| disk.log.set_space(Space::Exhausted));

@@ -14,6 +14,7 @@ use parquet::errors::ParquetError;
 use parquet::file::writer::SerializedFileWriter;
 use serde::Serialize;
 use tidemark_base::direct::Aligned;
+use tidemark_base::room::Room;
 use tidemark_base::{Error, Result, codec};
 use tidemark_catalog::{ColumnType, Kind, Relation};
 
@@ -46,6 +47,7 @@ impl Segment {
         caching: Caching,
     ) -> Result<(Self, Bytes)> {
         let (info, contents) = Draft::new(table, source, Doubles::AsDecimals)?.finish()?;
+        Room::at(dir).check(contents.len() as u64)?;
         Ok((Self::new(info, OwnedFile::create(dir, EXTENSION, &contents, caching)?), contents))
     }
 }

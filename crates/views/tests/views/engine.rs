@@ -40,6 +40,7 @@ pub struct Engine {
     pub read_whole: BTreeSet<ArrangementId>,
     /// Whether epochs drain only what they must, as on full disks.
     pub puts_off_drains: bool,
+    lacks_room: bool,
     /// Whether some epochs have next to no room or time, and views are suspended now and then.
     pub is_strained: bool,
     /// The rows in each part of a write, unless the engine is strained.
@@ -176,6 +177,7 @@ impl Engine {
             fatal: BTreeSet::new(),
             read_whole: BTreeSet::new(),
             puts_off_drains: false,
+            lacks_room: false,
             is_strained: false,
             part_rows: 8192,
             backlogs: BTreeMap::new(),
@@ -314,10 +316,22 @@ impl Engine {
         (self.epoch.0 - first.0) as usize
     }
 
+    /// Commits an epoch as on full disks. The writes wait for the next.
+    #[allow(dead_code, reason = "the profile does not use it")]
+    pub fn commit_without_room(&mut self, elapsed: Duration) {
+        let waiting = (std::mem::take(&mut self.writes), self.corrections.take());
+        let puts_off_drains = std::mem::replace(&mut self.puts_off_drains, true);
+        self.lacks_room = true;
+        self.commit(elapsed);
+        (self.lacks_room, self.puts_off_drains) = (false, puts_off_drains);
+        (self.writes, self.corrections) = waiting;
+    }
+
     /// Runs and commits an epoch that is pinned `elapsed` after the last.
     pub fn commit(&mut self, elapsed: Duration) {
         let limits = if self.is_strained { self.strain() } else { self.limits.clone() };
-        let (slice, queues) = (self.next_slice(), std::mem::take(&mut self.queues));
+        let slice = if self.lacks_room { None } else { self.next_slice() };
+        let queues = std::mem::take(&mut self.queues);
         let (witness, fatal) = (self.witness.clone(), std::mem::take(&mut self.fatal));
         let read_whole = self.read_whole.clone();
         let leaps = [std::mem::replace(&mut self.last_leap, self.leap), self.leap];
@@ -329,6 +343,7 @@ impl Engine {
             fatal,
             read_whole,
             leaps,
+            lacks_room: self.lacks_room,
             ..Duties::default()
         };
         let (then, partitions) = (self.now, self.partitions.len() as u32);

@@ -12,6 +12,7 @@ mod corrections;
 mod deferral;
 mod engine;
 mod expiry;
+mod full_disks;
 mod generator;
 mod halvard;
 mod heirs;

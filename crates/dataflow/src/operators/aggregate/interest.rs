@@ -18,6 +18,12 @@ pub(crate) struct Interest {
 }
 
 impl Interest {
+    /// Whether `other` sees nothing that this does not.
+    pub fn covers(&self, other: &Self) -> bool {
+        other.slots.iter().all(|slot| self.slots.contains(slot))
+            && other.signs.iter().all(|slot| self.signs.contains(slot))
+    }
+
     /// Adds a task that reads the columns `whole`, and whether those of `signs` are above zero.
     pub fn add(&mut self, schema: &Schema, whole: &[usize], signs: &[usize]) {
         for call in schema.calls_in(whole) {

@@ -16,7 +16,7 @@ use super::queue::{Debt, Header, Hold, Stripe, Terms};
 use super::split::{Intent, Sorter, Split};
 use super::{Drain, Drained, Remembered, Splitter, mirrors, stripes_of};
 use crate::operators::aggregate::marks::is_near_limit;
-use crate::plan::deferral::Deferral;
+use crate::plan::deferral::{Deferral, Target};
 use crate::plan::gates::Mode;
 use crate::row::limits::{BATCH_ROWS, STRIPES};
 
@@ -267,12 +267,19 @@ impl Queue {
         remembered.excluded.extend(without_mirrors.map(|it| (it.state, step.now + mirrors::PAUSE)));
         let mut excluded: BTreeSet<_> =
             remembered.excluded.keys().chain(&step.duties.read_whole).copied().collect();
+        let mut near_limit = Vec::new();
         for target in deferral.targets.iter().filter(|it| it.key.is_some() && it.member().is_some())
         {
-            excluded.extend(is_near_limit(workspace, target.state)?.then_some(target.state));
+            near_limit.extend(is_near_limit(workspace, target.state)?.then_some(target.state));
         }
-        let is_closed = is_blocked(step, deferral)
-            || header.terms.as_ref().is_some_and(|terms| !deferral.allows(terms, &excluded));
+        excluded.extend(&near_limit);
+        let terms = header.terms.as_ref();
+        let is_closed = if step.duties.lacks_room {
+            // No row comes or goes, so the next epoch with room finds the queue as this one does.
+            terms.is_some_and(|it| !deferral.can_owe(it, &near_limit))
+        } else {
+            is_blocked(step, deferral) || terms.is_some_and(|it| !deferral.allows(it, &excluded))
+        };
         remembered.prefilter.take_if(|_| is_closed);
         let deferral = Arc::clone(deferral);
         Ok(Self {
@@ -459,6 +466,18 @@ fn is_blocked(step: &Step, deferral: &Deferral) -> bool {
 }
 
 impl Deferral {
+    /// Whether all views are right while the same rows wait: no task sees more of a target than when
+    /// they were deferred.
+    fn can_owe(&self, terms: &Terms, near_limit: &[ArrangementId]) -> bool {
+        terms.owed.iter().all(|debt| {
+            let is_unseen = |it: &Target| !it.needs_mirror && debt.followed.covers(&it.followed);
+            let target = self.targets.iter().find(|it| it.state == debt.state);
+            target.is_none_or(|it| {
+                it.key.as_ref() == Some(&terms.key) && (debt.is_mirrored || is_unseen(it))
+            }) && !near_limit.contains(&debt.state)
+        })
+    }
+
     /// Whether rows that were deferred under these terms may go on waiting.
     fn allows(&self, terms: &Terms, excluded: &BTreeSet<ArrangementId>) -> bool {
         let holds = |Debt { state, followed, is_mirrored, .. }: &Debt| {
