@@ -9,6 +9,7 @@ use std::ffi::OsStr;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -18,13 +19,17 @@ use tidemark_base::{Code, Error, Position, RegionId, RelationId, Result, Set, co
 use crate::expiry::Expired;
 use crate::file::{Caching, OwnedFile};
 use crate::name_file::{self, NameFile, NameFileInfo};
-use crate::region::Region;
+use crate::region::{Disk, Region};
 use crate::segment::{self, Info, Segment};
 use crate::survey::LazySurvey;
 use crate::tail::Tail;
 
 pub(crate) const MANIFEST: &str = "manifest";
 const TAIL_EXTENSION: &str = "tail";
+/// A checkpoint copies the writes that are not flushed. They pile up while epochs are late, and copying
+/// them after each flush would make epochs later still. So a large tail is saved only now and then.
+const LARGE_TAIL_BYTES: usize = 4 << 20;
+const LARGE_TAIL_EVERY: Duration = Duration::from_secs(20);
 
 /// The segments of a region. Cloned on each change, so that readers need no lock.
 #[derive(Clone, Debug, Default)]
@@ -79,6 +84,7 @@ pub struct Saved {
     tail: OwnedFile,
     pub segments: Arc<Segments>,
     names: Vec<Arc<NameFile>>,
+    at: Instant,
 }
 
 impl Saved {
@@ -91,7 +97,7 @@ impl Saved {
     ) -> Result<Self> {
         let file = OwnedFile::create(dir, TAIL_EXTENSION, &codec::encode(tail), Caching::Keep)?;
         let names = tail.dedup.files.clone();
-        Ok(Self { region, position: tail.applied, tail: file, segments, names })
+        Ok(Self { region, position: tail.applied, tail: file, segments, names, at: Instant::now() })
     }
 
     /// Reads the checkpoint in `dir`, if there is one, and removes the files that it does not name.
@@ -178,7 +184,17 @@ impl Saved {
         }
         tail.dedup.attach(names.clone());
         let segments = Arc::new(segments);
-        Ok((Self { region, position: tail.applied, tail: file, segments, names }, tail))
+        Ok((
+            Self {
+                region,
+                position: tail.applied,
+                tail: file,
+                segments,
+                names,
+                at: Instant::now(),
+            },
+            tail,
+        ))
     }
 
     /// Makes this the checkpoint that `dir` opens at, and releases the files of the one before.
@@ -233,6 +249,14 @@ impl Saved {
 }
 
 impl Region {
+    /// Saves a checkpoint, or leaves that to a later round of upkeep. The log has everything meanwhile.
+    pub(crate) fn save_soon(&self, disk: &mut Disk) -> Result<()> {
+        let unflushed = self.contents.lock().tail.size_through(Position(u64::MAX));
+        let can_wait = unflushed.memory_bytes > LARGE_TAIL_BYTES
+            && disk.saved.as_ref().is_some_and(|saved| saved.at.elapsed() < LARGE_TAIL_EVERY);
+        if can_wait { Ok(()) } else { self.save(disk).map(drop) }
+    }
+
     /// Whether a checkpoint would let segments go, which only the last one still names.
     pub fn has_files_to_free(&self) -> bool {
         let bytes = |it: &Segments| it.iter().map(|it| it.info.file_bytes()).sum::<u64>();

@@ -107,7 +107,7 @@ impl Region {
             return Err(refusal(&"it does not know one of the tables as the leader does"));
         }
         self.install(&mut disk, &flush);
-        self.save(&mut disk).map(drop)
+        self.save_soon(&mut disk)
     }
 
     fn unpack(&self, shipment: &Shipment) -> Result<Flush> {

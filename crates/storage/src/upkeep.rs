@@ -144,7 +144,7 @@ impl Region {
         }
         let merged = self.merge(&tables);
         if self.has_new_segments(&disk) {
-            self.save(&mut disk)?;
+            self.save_soon(&mut disk)?;
         }
         merged.and(purged).map(|()| None)
     }
@@ -194,7 +194,7 @@ impl Region {
         Ok(())
     }
 
-    /// Flushes what is pinned and settled and saves a checkpoint, whether or not that is due.
+    /// Flushes what is pinned and settled, whether or not that is due. Unless much is left, it saves a checkpoint.
     pub fn flush(&self, pinned: Position, catalog: &Catalog) -> Result<Flush> {
         self.flush_and_save(&mut self.disk.lock(), pinned, &self.tables(catalog))
     }
@@ -275,7 +275,7 @@ impl Region {
 
         // A region that flushes at every call must still get to merge.
         let merged = self.merge(tables);
-        self.save(disk)?;
+        self.save_soon(disk)?;
         merged.map(|()| flush)
     }
 

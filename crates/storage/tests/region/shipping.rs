@@ -60,3 +60,17 @@ fn a_flush_that_is_damaged_or_ahead_is_refused() {
         assert_eq!((follower.ids().len(), follower.files("parquet").len()), (100, 0), "{case}");
     }
 }
+
+#[test]
+fn many_unpinned_rows_are_not_copied_after_each_flush() {
+    let mut replica = Replica::new();
+    replica.flush();
+    let saved = replica.region.durable_position();
+    for first in (0..20).map(|write| write * 100_000) {
+        replica.save(numbered(first..first + 100_000), None);
+    }
+    replica.region.flush(Position(1), &replica.catalog).unwrap();
+    assert_eq!(replica.region.durable_position(), saved);
+    replica.flush();
+    assert_eq!(replica.region.durable_position(), replica.applied());
+}
