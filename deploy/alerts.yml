@@ -58,6 +58,13 @@ groups:
         annotations:
           summary: A source cannot read its topic. `system.sources` has the error.
 
+      - alert: TidemarkSinkFailing
+        expr: max by (job) (tidemark_failed_sinks) > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: A sink cannot send its view's changes. `system.sinks` has the error.
+
       - alert: TidemarkSourceBehind
         expr: sum by (job) (tidemark_source_lag_records) > 60 * sum by (job) (rate(tidemark_source_records_total[5m]))
         for: 10m

@@ -70,6 +70,7 @@ pub enum Change {
     Alter(Alterations),
     /// Gives a plain view another query.
     ReplacePlain(RelationId, Relation),
+    Sink(crate::SinkChange),
 }
 
 impl Change {
@@ -172,6 +173,7 @@ impl Catalog {
                 next.pause(self.get(view)?.id, SUSPENDED.error("it was suspended by a command"));
             }
             Change::Resume(view) => next.resume(self.get(view)?.id, expired)?,
+            Change::Sink(change) => next.change_sink(change)?,
             Change::Source(change) => next.change_source(change)?,
             Change::Accept(relation) => next.lift_fence(self.get(relation)?.id),
         }
@@ -269,6 +271,7 @@ impl Catalog {
         }
         self.drop_sources_of(ids, cascade)?;
         let doomed = self.with_all_dependents(ids.iter().copied().collect());
+        self.drop_sinks_of(&doomed, cascade)?;
         // A replacement goes with the view that it was to replace.
         let is_named = |id: &RelationId| {
             let old = self.unfilled.get(id).and_then(Purpose::replaces);

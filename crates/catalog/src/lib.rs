@@ -24,6 +24,7 @@ mod replacing;
 mod restoring;
 mod retention;
 mod rewiring;
+mod sinks;
 mod sources;
 mod suspension;
 #[cfg(test)]
@@ -57,6 +58,7 @@ pub use lapsing::Holders;
 pub use plain_views::Referent;
 pub use restoring::Origin;
 pub use retention::Retention;
+pub use sinks::{Sink, SinkChange};
 pub use sources::{KafkaOptions, Offsets, Source, SourceChange};
 pub use suspension::Backlog;
 pub use transactions::{
@@ -117,6 +119,8 @@ pub struct Catalog {
     pub sources: BTreeMap<RelationId, Arc<Source>>,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub cold: ColdSettings,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub sinks: BTreeMap<String, Arc<Sink>>,
     /// In a gateway's copy, that of the connection which uses it.
     #[serde(skip)]
     pub search_path: names::SearchPath,

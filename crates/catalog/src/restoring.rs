@@ -88,6 +88,10 @@ impl Catalog {
         for relation in kept.relations.values_mut() {
             Arc::make_mut(relation).truncated = None;
         }
+        // The cluster that the backup is of may still be writing to their topics.
+        for sink in kept.sinks.values_mut().map(Arc::make_mut) {
+            (sink.options, sink.is_suspended) = (sink.options.without_secrets(), true);
+        }
         for source in kept.sources.values_mut() {
             Arc::make_mut(source).options = source.options.without_secrets();
         }

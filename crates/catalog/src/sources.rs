@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, RegionId, RelationId, Result};
+use tidemark_base::{Code, Error, RegionId, RelationId, Result};
 
 use crate::Catalog;
 
@@ -126,12 +126,15 @@ impl Catalog {
             |it: &Source| [it.table, it.rejects].into_iter().find(|id| tables.contains(id));
         let first = self.sources.values().find_map(|source| Some((source, written(source)?)));
         if let Some((source, table)) = first.filter(|_| !cascade) {
-            return Err(Code::DEPENDENT_OBJECTS.error(format!(
-                "cannot drop {} because source {} depends on it; use CASCADE to drop that too",
-                self.relations[&table].name, source.name
-            )));
+            return Err(needs_cascade(&self.relations[&table].name, "source", &source.name));
         }
         self.sources.retain(|_, source| written(source).is_none());
         Ok(())
     }
+}
+
+pub(crate) fn needs_cascade(dropped: &str, kind: &str, dependent: &str) -> Error {
+    Code::DEPENDENT_OBJECTS.error(format!(
+        "cannot drop {dropped} because {kind} {dependent} depends on it; use CASCADE to drop that too"
+    ))
 }

@@ -1,29 +1,37 @@
-// The sources, and how far behind each is.
+// The sources and sinks, and how far behind each is.
 
 import { badge, card } from "./dom.js";
 import { poll, select } from "./session.js";
 import { table } from "./table.js";
 
-/** @param {AbortSignal} signal */
-const readSources = (signal) =>
-  select(
-    "SELECT name, table_name, state, lag_records, error FROM system.sources",
-    { name: String, table: String, state: String, lag: parseFloat, error: String },
-    signal,
-  );
+/** @typedef {{ name: string, of: string, state: string, lag: number, error: string }} Row */
 
-/** @param {AbortSignal} signal */
-export function kafkaPage(signal) {
-  /** @type {import("./table.js").Column<Awaited<ReturnType<typeof readSources>>[number]>[]} */
+const SHAPE = { name: String, of: String, state: String, lag: parseFloat, error: String };
+
+/**
+ * @param {AbortSignal} signal
+ * @param {string} noun
+ * @param {string} relation What each is of.
+ * @param {string} unit What its lag counts.
+ */
+function listing(signal, noun, relation, unit) {
+  /** @type {import("./table.js").Column<Row>[]} */
   const columns = [
-    { name: "Source", value: (it) => it.name },
-    { name: "Table", value: (it) => it.table },
+    { name: noun, value: (it) => it.name },
+    { name: relation, value: (it) => it.of },
     { name: "State", value: (it) => it.state, cell: (it) => badge(it.state) },
-    { name: "Records behind", value: (it) => it.lag },
+    { name: `${unit} behind`, value: (it) => it.lag },
     { name: "Error", value: (it) => it.error },
   ];
-  const empty = "There are no sources yet. CREATE SOURCE makes one.";
-  const sources = table(columns, { empty, by: "Source" });
-  poll(signal, async () => sources.show(await readSources(signal)), 2000);
-  return [card("Sources", sources.filter, sources.element)];
+  const empty = `There are none yet. CREATE ${noun.toUpperCase()} makes one.`;
+  const list = table(columns, { empty, by: noun });
+  const sql = `SELECT name, ${relation}_name, state, lag_${unit}, error FROM system.${noun}s`;
+  poll(signal, async () => list.show(await select(sql, SHAPE, signal)), 2000);
+  return card(`${noun}s`, list.filter, list.element);
 }
+
+/** @param {AbortSignal} signal */
+export const kafkaPage = (signal) => [
+  listing(signal, "Source", "Table", "Records"),
+  listing(signal, "Sink", "View", "Epochs"),
+];

@@ -30,7 +30,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tidemark_base::{Code, Error, Result};
-use tidemark_kafka::Sources;
+use tidemark_kafka::Connectors;
 use tidemark_node::Node;
 use tidemark_query::Engine;
 use tidemark_sql::value;
@@ -75,7 +75,7 @@ struct Shared {
     batcher: Arc<batching::Batcher>,
     metrics: metrics::Metrics,
     feeds: subscription::Feeds,
-    sources: Arc<Sources>,
+    connectors: Arc<Connectors>,
     temporary_schemas: temporary::InUse,
     tasks: TaskTracker,
     /// Asks the listeners and the idle connections to stop.
@@ -93,7 +93,7 @@ impl Gateway {
         let places = places::Ports::of_process(node.connection_budget());
         let batcher = batching::Batcher::start(node.batch_periods(), closed.clone())?;
         let shared = Arc::new(Shared {
-            sources: Sources::new(node.clone()),
+            connectors: Connectors::new(node.clone()),
             node,
             engine,
             tls: config.tls,
@@ -116,7 +116,7 @@ impl Gateway {
         shared.spawn(temporary::keep_sweeping(shared.clone()));
         shared.spawn(postgres::listen(sql, shared.clone()));
         shared.spawn(freshness::watch(shared.clone()));
-        shared.spawn(shared.sources.clone().run());
+        shared.spawn(shared.connectors.clone().run());
         shared.spawn(http::listen(http, shared.clone()));
         shared.spawn(flight::listen(flight, shared.clone()));
         Ok(Self { sql: addresses.0, http: addresses.1, flight: addresses.2, shared })

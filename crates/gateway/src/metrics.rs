@@ -70,7 +70,7 @@ pub fn render(shared: &Arc<Shared>) -> String {
     let mut page = Page::default();
     page.put_clients(shared);
     page.put_epoch(&shared.node);
-    page.put_sources(shared.sources.totals());
+    page.put_kafka(shared.connectors.totals());
     page.put_resources(shared);
     shared.metrics.freshness.render(&mut page.0).expect("a string grows");
     page.0
@@ -223,11 +223,13 @@ impl Page {
         );
     }
 
-    fn put_sources(&mut self, totals: tidemark_kafka::Totals) {
+    fn put_kafka(&mut self, totals: tidemark_kafka::Totals) {
         for (name, help, value) in [
             ("tidemark_source_records_total", "Records read from Kafka and saved", totals.records),
             ("tidemark_source_rejects_total", "Those that were saved as rejects", totals.rejects),
             ("tidemark_source_lag_records", "Records yet to be read here", totals.lag_records),
+            ("tidemark_sink_records_total", "Records sent to Kafka", totals.sent_records),
+            ("tidemark_failed_sinks", "Sinks that fail here", totals.failed_sinks as u64),
             ("tidemark_failed_sources", "Sources that fail here", totals.failed_sources as u64),
         ] {
             self.put(name, help, value as f64);

@@ -80,7 +80,7 @@ impl Subscription {
         let view = snapshot.catalog.find(name)?;
         shared.authorize(&user, |rights| rights.check(view, Privilege::Select)).await?;
         shared.authorize(&user, |rights| rights.check_all_rows(view)).await?;
-        let view = readable(snapshot, name)?;
+        let view = snapshot.followable(name)?;
         let mut feeds = shared.feeds.0.lock();
         feeds.retain(|_, feed| feed.strong_count() > 0);
         let feed = feeds.get(name).and_then(Weak::upgrade).unwrap_or_default();
@@ -172,19 +172,6 @@ async fn lose_touch(node: &Node) -> Error {
     }
 }
 
-/// The view or keyed table of that name, unless its readers get an error.
-fn readable(snapshot: &Snapshot, name: &str) -> Result<Arc<Relation>> {
-    let view = snapshot.catalog.find(name)?;
-    if view.is_stream() {
-        return Err(Error::unsupported("SUBSCRIBE to a table without a primary key"));
-    }
-    if view.is_plain_view() {
-        return Err(Error::unsupported("SUBSCRIBE to a view that is not materialized"));
-    }
-    snapshot.catalog.check_unfenced(view.id)?;
-    snapshot.view_error(view.id).cloned().map_or(Ok(view.clone()), Err)
-}
-
 fn check_columns(view: &Relation, columns: &[Column]) -> Result<()> {
     fn shape(column: &Column) -> (&str, ColumnType) {
         (&column.name, column.data_type)
@@ -199,7 +186,7 @@ fn check_columns(view: &Relation, columns: &[Column]) -> Result<()> {
 async fn gather(node: &Node, name: &str, epoch: Epoch, least_time: i64) -> Result<Arc<Delta>> {
     let before = node.snapshot_at(Epoch(epoch.0 - 1)).await?;
     let after = node.snapshot_held(epoch).await?;
-    let (old, new) = (readable(&before, name)?, readable(&after, name)?);
+    let (old, new) = (before.followable(name)?, after.followable(name)?);
     check_columns(&old, &new.columns)?;
     let Changes { rows: changes, mut memory, least_time } =
         node.changes([(&before, &old), (&after, &new)], least_time).await?;

@@ -1,34 +1,44 @@
-//! `CREATE`, `ALTER` and `DROP SOURCE`. Options are tried on the brokers before they are stored.
+//! `CREATE`, `ALTER` and `DROP`. Options are tried on the brokers before they are stored.
 
 use std::sync::Arc;
 
-use futures::FutureExt;
 use futures::future::BoxFuture;
 use itertools::Itertools;
-use tidemark_base::{Code, RelationId, Result};
+use tidemark_base::{Code, Error, RelationId, Result, env};
 use tidemark_catalog::access::RoleId;
-use tidemark_catalog::{Catalog, KafkaOptions, Relation, Source, SourceChange};
+use tidemark_catalog::{Catalog, KafkaOptions, Relation, Sink, SinkChange, Source, SourceChange};
 use tidemark_ingest::records::Format;
 use tidemark_node::Node;
 use tidemark_sql::Zone;
 use tidemark_sql::lexer::quote;
 
-use crate::options::{SourceOptions, Start, invalid};
+use crate::options::{SourceOptions, Start, invalid, sink_address};
 use crate::registry::Registry;
 use crate::rejects;
 use crate::topic::{Description, Topic};
 
 #[derive(Clone, Debug)]
 pub struct Command {
+    pub object: Object,
     pub name: String,
     pub action: Action,
     /// Whether it says `IF EXISTS` or `IF NOT EXISTS`.
     pub may_skip: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Object {
+    Source,
+    Sink,
+}
+
 #[derive(Clone, Debug)]
 pub enum Action {
-    Create {
+    CreateSink {
+        view: String,
+        options: KafkaOptions,
+    },
+    CreateSource {
         table: String,
         rejects: String,
         options: KafkaOptions,
@@ -37,23 +47,38 @@ pub enum Action {
     Reset(Vec<String>),
     /// Goes on without the records that the brokers have dropped.
     Accept,
+    /// Starts a sink that has come from a backup.
+    Resume,
     Drop,
 }
 
 impl Command {
     pub fn tag(&self) -> &'static str {
-        match self.action {
-            Action::Create { .. } => "CREATE SOURCE",
-            Action::Set(_) | Action::Reset(_) | Action::Accept => "ALTER SOURCE",
-            Action::Drop => "DROP SOURCE",
+        match (&self.action, self.object) {
+            (Action::CreateSource { .. }, _) => "CREATE SOURCE",
+            (Action::CreateSink { .. }, _) => "CREATE SINK",
+            (Action::Drop, Object::Source) => "DROP SOURCE",
+            (Action::Drop, Object::Sink) => "DROP SINK",
+            (_, Object::Source) => "ALTER SOURCE",
+            (_, Object::Sink) => "ALTER SINK",
         }
     }
 
     /// Fails if its name is taken, or is not, when it should be.
     pub fn check_name(&self, catalog: &Catalog) -> Result<()> {
-        match self.action {
-            Action::Create { .. } => catalog.check_no_source(&self.name),
-            _ => catalog.find_source(&self.name).map(drop),
+        let (name, is_new) = (&self.name, self.tag().starts_with("CREATE"));
+        let (noun, exists) = match self.object {
+            Object::Source => ("source", catalog.find_source(name).is_ok()),
+            Object::Sink => ("sink", catalog.sinks.contains_key(name)),
+        };
+        match (is_new, exists) {
+            (true, true) => {
+                Err(Code::DUPLICATE_OBJECT.error(format!("{noun} \"{name}\" already exists")))
+            }
+            (false, false) => {
+                Err(Code::UNDEFINED_OBJECT.error(format!("{noun} \"{name}\" does not exist")))
+            }
+            _ => Ok(()),
         }
     }
 
@@ -64,17 +89,47 @@ impl Command {
         author: RoleId,
         zone: Zone,
     ) -> BoxFuture<'a, Result<()>> {
-        let change = async move {
+        Box::pin(async move {
             let catalog = node.catalog().await?;
             self.check_name(&catalog)?;
-            let Action::Create { table, rejects, options } = &self.action else {
-                return self.alter(&catalog).await;
+            if self.object == Object::Sink {
+                let (name, old) = (self.name.clone(), catalog.sinks.get(&self.name).cloned());
+                let new = self.sink_after(&catalog).await?.map(Arc::new);
+                return node.change_sink(SinkChange { name, old, new }).await;
+            }
+            let Action::CreateSource { table, rejects, options } = &self.action else {
+                return node.change_source(self.alter(&catalog).await?).await;
             };
             let mut source = self.create(catalog.find(table)?, options.clone(), zone).await?;
             source.rejects = find_or_create_rejects(node, rejects, author).await?;
-            Ok(SourceChange::Create(Arc::new(Source { regions: node.regions(), ..source })))
+            source.regions = node.regions();
+            node.change_source(SourceChange::Create(Arc::new(source))).await
+        })
+    }
+
+    async fn sink_after(&self, catalog: &Catalog) -> Result<Option<Sink>> {
+        let old = || Sink::clone(&catalog.sinks[&self.name]);
+        let (id, name) = (env::random(), self.name.clone());
+        let mut sink = match self.action.clone() {
+            Action::Drop => return Ok(None),
+            Action::CreateSink { view, options } => {
+                Sink { id, name, view, options, is_suspended: false }
+            }
+            // The epochs that the topic has under the old id are another cluster's.
+            Action::Resume if old().is_suspended => Sink { id, is_suspended: false, ..old() },
+            _ => old(),
         };
-        async move { node.change_source(change.await?).await }.boxed()
+        self.change_options(&mut sink.options);
+        Topic::connect(&sink_address(&sink.options)?).await?.describe().await?;
+        Ok(Some(sink))
+    }
+
+    fn change_options(&self, KafkaOptions(options): &mut KafkaOptions) {
+        match &self.action {
+            Action::Set(given) => options.extend(given.0.clone()),
+            Action::Reset(names) => options.retain(|name, _| !names.contains(name)),
+            _ => {}
+        }
     }
 
     async fn create(
@@ -115,12 +170,10 @@ impl Command {
     async fn alter(&self, catalog: &Catalog) -> Result<SourceChange> {
         let old = catalog.find_source(&self.name)?.clone();
         let mut new = Source::clone(&old);
-        match &self.action {
-            Action::Drop => return Ok(SourceChange::Drop(old.id)),
-            Action::Set(options) => new.options.0.extend(options.0.clone()),
-            Action::Reset(names) => new.options.0.retain(|name, _| !names.contains(name)),
-            Action::Create { .. } | Action::Accept => {}
+        if let Action::Drop = self.action {
+            return Ok(SourceChange::Drop(old.id));
         }
+        self.change_options(&mut new.options);
         let topic = try_options(&new.options, catalog.get(new.table)?).await?;
         let partitions = topic.partitions(new.topic_id).await?;
         if let Action::Accept = self.action {

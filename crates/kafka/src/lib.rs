@@ -1,6 +1,6 @@
-//! Sources: reading Kafka's topics into tables, each record once.
+//! Sources, which read Kafka's topics into tables, and sinks, which send views' changes to topics.
 //!
-//! Each partition of a topic belongs to one region, and the node that leads the region reads it. A
+//! Each partition of a source's topic belongs to one region, and the node that leads the region reads it. A
 //! write has the rows, the rejected records and the offsets, and the region saves it only if it
 //! continues the last. So no consumer group is needed, and a reader can be stopped anywhere.
 //!
@@ -8,11 +8,12 @@
 //! |---|---|
 //! | `options` | what a statement's options mean |
 //! | `topic`, `registry` | the clients of the brokers and of a schema registry |
-//! | `commands` | `CREATE`, `ALTER` and `DROP SOURCE` |
-//! | `running` | which readers this node runs |
+//! | `commands` | `CREATE`, `ALTER` and `DROP` |
+//! | `running` | which readers and sinks this node runs |
 //! | `reader` | from one region's partitions to its writes |
 //! | `rejects` | the table of the records that cannot be read |
-//! | `status` | `system.sources` and the metrics |
+//! | `sink` | from a view's epochs to a topic's transactions |
+//! | `status` | `system.sources`, `system.sinks` and the metrics |
 
 mod commands;
 mod options;
@@ -20,9 +21,10 @@ mod reader;
 mod registry;
 mod rejects;
 mod running;
+mod sink;
 mod status;
 mod topic;
 
-pub use commands::{Action, Command};
-pub use running::Sources;
+pub use commands::{Action, Command, Object};
+pub use running::Connectors;
 pub use status::Totals;

@@ -60,7 +60,7 @@ pub struct SourceOptions {
 }
 
 /// The options that have not been looked at yet.
-pub struct Unread(KafkaOptions);
+struct Unread(KafkaOptions);
 
 pub fn invalid(message: impl Into<String>) -> Error {
     Code::INVALID_PARAMETER.error(message)
@@ -92,7 +92,7 @@ impl Unread {
         self.take(name).map(parse).transpose()
     }
 
-    pub fn choose<T: Copy>(&mut self, name: &str, choices: &[(&str, T)]) -> Result<Option<T>> {
+    fn choose<T: Copy>(&mut self, name: &str, choices: &[(&str, T)]) -> Result<Option<T>> {
         let words = Vec::from_iter(choices.iter().map(|(word, _)| format!("'{word}'")));
         let find = |text: &str| Some(choices.iter().find(|it| it.0.eq_ignore_ascii_case(text))?.1);
         self.parse(name, &words.join(" or "), find)
@@ -106,12 +106,12 @@ impl Unread {
         }
     }
 
-    pub fn finish(self) -> Result<()> {
+    fn finish(self) -> Result<()> {
         let unknown = |name| invalid(format!("the option {name} is unknown, or of no use here"));
         self.0.0.into_keys().next().map(unknown).map_or(Ok(()), Err)
     }
 
-    pub fn address(&mut self) -> Result<Address> {
+    fn address(&mut self) -> Result<Address> {
         use Mechanism::*;
         let (authority, identity) = (self.take("tls_ca"), self.pair("tls_certificate", "tls_key")?);
         let is_implied = authority.is_some() || identity.is_some();
@@ -189,6 +189,13 @@ impl SourceOptions {
         }
         unread.finish().map(|()| Self { address, reading, registry })
     }
+}
+
+pub fn sink_address(options: &KafkaOptions) -> Result<Address> {
+    let mut unread = Unread::new(options)?;
+    let address = unread.address()?;
+    unread.choose("format", &[("json", ())])?;
+    unread.finish().map(|()| address)
 }
 
 impl Start {

@@ -1,6 +1,6 @@
-//! Which readers a node runs: one for each source and each region that it leads.
+//! What a node runs for the regions that it leads: a reader for each source, and their share of the sinks.
 //!
-//! Whatever fails starts afresh, from the offsets that its region has.
+//! Whatever fails starts afresh, from the offsets that its region has, or the epoch that its topic has.
 
 use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tidemark_base::{Error, RegionId, RelationId, Result};
-use tidemark_catalog::Source;
+use tidemark_catalog::{Sink, Source};
 use tidemark_node::Node;
 use tokio::sync::OnceCell;
 use tokio::time::sleep;
@@ -20,6 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::options::SourceOptions;
 use crate::reader;
+use crate::sink::Sending;
 use crate::status::{Counts, Health};
 use crate::topic::Topic;
 
@@ -29,10 +30,11 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 const DESCRIBE_EVERY: Duration = Duration::from_secs(2);
 const DESCRIBE_PAUSE_PER_NODE: Duration = Duration::from_millis(50);
 
-/// The sources of one node.
-pub struct Sources {
+/// The sources and sinks of one node.
+pub struct Connectors {
     pub(crate) node: Arc<Node>,
     pub(crate) running: Mutex<BTreeMap<RelationId, Running>>,
+    pub(crate) sinks: Mutex<BTreeMap<String, (Arc<Sending>, Task)>>,
     pub(crate) counts: Arc<Counts>,
 }
 
@@ -82,25 +84,32 @@ impl Task {
     }
 }
 
-impl Sources {
+impl Connectors {
     pub fn new(node: Arc<Node>) -> Arc<Self> {
-        let sources = Arc::new(Self { node, running: Mutex::default(), counts: Arc::default() });
-        sources.serve_status();
-        sources
+        let connectors = Arc::new(Self {
+            node,
+            running: Mutex::default(),
+            sinks: Mutex::default(),
+            counts: Arc::default(),
+        });
+        connectors.serve_status();
+        connectors
     }
 
     /// Runs this node's readers until it is dropped.
     pub fn run(self: Arc<Self>) -> BoxFuture<'static, ()> {
-        struct StopOnDrop(Arc<Sources>);
+        struct StopOnDrop(Arc<Connectors>);
         impl Drop for StopOnDrop {
             fn drop(&mut self) {
                 self.0.running.lock().clear();
+                self.0.sinks.lock().clear();
             }
         }
         Box::pin(async move {
-            let sources = StopOnDrop(self);
+            let connectors = StopOnDrop(self);
             loop {
-                sources.0.look();
+                connectors.0.look();
+                connectors.0.look_for_sinks();
                 sleep(LOOK_EVERY).await;
             }
         })
@@ -114,6 +123,22 @@ impl Sources {
         for source in catalog.sources.values().filter(|_| !catalog.is_restoring()) {
             let start = || Running::start(self.context_for(source), era);
             running.entry(source.id).or_insert_with(start).follow_leaders();
+        }
+    }
+
+    fn look_for_sinks(&self) {
+        let (catalog, mut running) = (self.node.known_catalog(), self.sinks.lock());
+        let is_own = |sink: &&Arc<Sink>| {
+            self.node.led_regions().iter().any(|it| it.0 == sink.id as u32 % self.node.regions())
+        };
+        let own = catalog.sinks.values().filter(|it| !it.is_suspended).filter(is_own).collect_vec();
+        running.retain(|_, (sending, _)| own.contains(&&sending.sink));
+        for sink in own.into_iter().cloned() {
+            running.entry(sink.name.clone()).or_insert_with_key(|name| {
+                let (node, counts) = (self.node.clone(), self.counts.clone());
+                let sending = Arc::new(Sending { node, sink, counts, sent: 0.into() });
+                (sending.clone(), Task::start(name.clone(), move |it| sending.clone().run(it)))
+            });
         }
     }
 

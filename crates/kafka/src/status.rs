@@ -1,4 +1,4 @@
-//! How the sources are doing: `system.sources` for the cluster, and the metrics of one node.
+//! How sources and sinks are doing: their system tables for the cluster, and the metrics of one node.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,14 +10,14 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, RelationId, Result};
-use tidemark_catalog::{Catalog, KafkaOptions, Offsets, Source};
+use tidemark_catalog::{Catalog, KafkaOptions, Offsets, Sink, Source};
 use tidemark_cluster::requests;
-use tidemark_node::{ListSources, SourceRow};
+use tidemark_node::{ListSinks, ListSources, TextRow};
 use tidemark_storage::SourceOffsets;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout};
 
-use crate::Sources;
+use crate::Connectors;
 
 /// A failure that a change of leader explains is shown only once it has lasted this long.
 const GRACE: Duration = Duration::from_secs(15);
@@ -34,14 +34,17 @@ pub struct Health(Mutex<Option<(Error, Instant)>>);
 pub struct Counts {
     pub records: AtomicU64,
     pub rejects: AtomicU64,
+    pub sent_records: AtomicU64,
 }
 
-/// Of the partitions that one node reads.
+/// Of the partitions that one node reads, and the sinks that it runs.
 pub struct Totals {
     pub records: u64,
     pub rejects: u64,
     pub lag_records: u64,
     pub failed_sources: usize,
+    pub sent_records: u64,
+    pub failed_sinks: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,6 +54,8 @@ struct AskProgress;
 struct Progress {
     offsets: Vec<SourceOffsets>,
     errors: BTreeMap<RelationId, Error>,
+    /// By id, each with the epoch that it has sent.
+    sinks: BTreeMap<u64, (u64, Option<Error>)>,
 }
 
 requests! {
@@ -80,23 +85,26 @@ impl Health {
     }
 }
 
-impl Sources {
+impl Connectors {
     pub fn totals(&self) -> Totals {
         let running = self.running.lock();
         Totals {
             records: self.counts.records.load(Relaxed),
             rejects: self.counts.rejects.load(Relaxed),
             lag_records: running.values().map(|it| it.context.seen.lock().1).sum(),
+            sent_records: self.counts.sent_records.load(Relaxed),
+            failed_sinks: self.sinks.lock().values().filter_map(|it| it.1.health.error()).count(),
             failed_sources: running.values().filter_map(|it| it.error()).count(),
         }
     }
 
     pub(crate) fn serve_status(self: &Arc<Self>) {
         let (net, clients) = (self.node.net(), Handle::current());
-        net.serve_with(self, |sources, _, AskProgress| async move { Ok(sources.progress()) });
+        net.serve_with(self, |own, _, AskProgress| async move { Ok(own.progress()) });
+        net.serve_with(self, |own, _, ListSinks| own.list_sinks());
         // A panic of the brokers' client must not be on a thread that it would stop the node from.
-        net.serve_with(self, move |sources, _, ListSources| {
-            let listing = clients.spawn(sources.list());
+        net.serve_with(self, move |own, _, ListSources| {
+            let listing = clients.spawn(own.list());
             async move { listing.await.map_err(Error::internal)? }
         });
     }
@@ -105,19 +113,53 @@ impl Sources {
         let offsets = self.node.offsets();
         let errors =
             self.running.lock().iter().filter_map(|(id, it)| Some((*id, it.error()?))).collect();
-        Progress { offsets, errors }
+        let sinks = self.sinks.lock();
+        let sinks = sinks
+            .values()
+            .map(|(it, task)| (it.sink.id, (it.sent.load(Relaxed), task.health.error())));
+        Progress { offsets, errors, sinks: sinks.collect() }
+    }
+
+    /// That of each node that answers.
+    async fn all_progress(&self) -> Vec<Progress> {
+        let ask = |node| timeout(PATIENCE, self.node.net().call(node, AskProgress));
+        join_all(self.node.live_nodes().into_iter().map(ask))
+            .await
+            .into_iter()
+            .flatten()
+            .flatten()
+            .collect()
+    }
+
+    async fn list_sinks(self: Arc<Self>) -> Result<Vec<TextRow>> {
+        let snapshot = self.node.snapshot(&[]).await?;
+        let sinks = &snapshot.catalog.sinks;
+        let nodes = if sinks.is_empty() { Vec::new() } else { self.all_progress().await };
+        let row = |sink: &Arc<Sink>| {
+            let reports = || nodes.iter().filter_map(|node| node.sinks.get(&sink.id));
+            let sent = reports().map(|it| it.0).max().filter(|epoch| *epoch > 0);
+            let error = reports().find_map(|it| it.1.as_ref());
+            [
+                Some(sink.name.clone()),
+                Some(if sink.is_suspended { "suspended".into() } else { state(error) }),
+                sent.map(|epoch| snapshot.epoch.0.saturating_sub(epoch).to_string()),
+                error.map(Error::to_string),
+                Some(sink.view.clone()),
+                sent.map(|epoch| epoch.to_string()),
+                Some(shown(&sink.options)),
+            ]
+        };
+        Ok(sinks.values().map(row).collect())
     }
 
     /// The brokers are asked first, so a lag of 0 means that all earlier records are saved.
-    async fn list(self: Arc<Self>) -> Result<Vec<SourceRow>> {
+    async fn list(self: Arc<Self>) -> Result<Vec<TextRow>> {
         let catalog = self.node.catalog().await?;
         if catalog.sources.is_empty() {
             return Ok(Vec::new());
         }
         let ends = join_all(catalog.sources.values().map(|source| self.ends(source))).await;
-        let ask = |node| timeout(PATIENCE, self.node.net().call(node, AskProgress));
-        let nodes = join_all(self.node.live_nodes().into_iter().map(ask)).await;
-        let nodes = nodes.into_iter().flatten().flatten().collect_vec();
+        let nodes = self.all_progress().await;
         catalog
             .sources
             .values()
@@ -144,7 +186,7 @@ fn row(
     source: &Source,
     ends: Result<Offsets>,
     nodes: &[Progress],
-) -> Result<SourceRow> {
+) -> Result<TextRow> {
     let mut reached = source.clone();
     let replicas = nodes.iter().flat_map(|node| &node.offsets);
     replicas.filter_map(|it| it.get(&source.id)).for_each(|saved| reached.skip_to(saved));
@@ -153,15 +195,19 @@ fn row(
     };
     let error =
         ends.as_ref().err().or_else(|| nodes.iter().find_map(|it| it.errors.get(&source.id)));
-    Ok(SourceRow {
-        name: source.name.clone(),
-        state: if error.is_some() { "failed" } else { "running" }.into(),
-        lag_records: ends.as_ref().ok().map(|ends| ends.iter().map(lag).sum()),
-        error: error.map(|error| error.message.clone()),
-        table: catalog.get(source.table)?.name.clone(),
-        offsets: reached.starts.iter().map(|(partition, at)| format!("{partition}:{at}")).join(","),
-        options: shown(&source.options),
-    })
+    Ok([
+        Some(source.name.clone()),
+        Some(state(error)),
+        ends.as_ref().ok().map(|ends| ends.iter().map(lag).sum::<u64>().to_string()),
+        error.map(Error::to_string),
+        Some(catalog.get(source.table)?.name.clone()),
+        Some(reached.starts.iter().map(|(partition, at)| format!("{partition}:{at}")).join(",")),
+        Some(shown(&source.options)),
+    ])
+}
+
+fn state(error: Option<&Error>) -> String {
+    if error.is_some() { "failed" } else { "running" }.into()
 }
 
 fn shown(options: &KafkaOptions) -> String {

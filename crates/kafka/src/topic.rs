@@ -10,7 +10,8 @@ use krafka::admin::{DescribeTopicsOptions, ListOffsetsOptions, OffsetSpec};
 use krafka::auth::{AuthConfig, TlsConfig};
 use krafka::consumer::{AutoOffsetReset, Consumer, IsolationLevel, TopicPartition};
 use krafka::error::ErrorCode;
-use krafka::{Kafka, KrafkaError};
+use krafka::producer::TransactionalProducer;
+use krafka::{Compression, Kafka, KrafkaError};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::Offsets;
 
@@ -23,7 +24,12 @@ const FETCH_WAIT: Duration = Duration::from_millis(500);
 const MIN_RECORD_BYTES: usize = 16;
 /// The most that one of a producer's batches may hold once it is decompressed.
 const MAX_BATCH_BYTES: usize = 64 << 20;
+/// What a writer may have on its way.
+const SEND_BYTES: usize = 4 << 20;
+/// Its last record is sought among so many of the last offsets, in turn.
+const SOUGHT_WITHIN: [u64; 3] = [4, 1 << 12, 1 << 22];
 
+#[derive(Clone)]
 pub struct Topic {
     kafka: Kafka,
     name: String,
@@ -41,6 +47,14 @@ pub struct Cursor {
     consumer: Consumer,
     /// Every record before these has been given out.
     pub positions: Offsets,
+}
+
+/// Writes transactions to a topic's first partition.
+pub struct Writer {
+    topic: Topic,
+    topic_id: [u8; 16],
+    producer: TransactionalProducer,
+    is_open: bool,
 }
 
 fn failure(error: KrafkaError) -> Error {
@@ -119,17 +133,22 @@ impl Topic {
 
     /// The first offsets that the brokers still have.
     pub async fn starts(&self, partitions: impl IntoIterator<Item = u32>) -> Result<Offsets> {
-        self.offsets(Vec::from_iter(partitions), OffsetSpec::Earliest).await
+        self.offsets(Vec::from_iter(partitions), OffsetSpec::Earliest, true).await
     }
 
     /// The offsets before which every transaction has ended.
     pub async fn ends(&self, partitions: impl IntoIterator<Item = u32>) -> Result<Offsets> {
-        self.offsets(Vec::from_iter(partitions), OffsetSpec::Latest).await
+        self.offsets(Vec::from_iter(partitions), OffsetSpec::Latest, true).await
     }
 
-    async fn offsets(&self, partitions: Vec<u32>, which: OffsetSpec) -> Result<Offsets> {
+    async fn offsets(
+        &self,
+        partitions: Vec<u32>,
+        which: OffsetSpec,
+        is_stable: bool,
+    ) -> Result<Offsets> {
         let asked = Vec::from_iter(partitions.into_iter().map(|it| (self.partition(it), which)));
-        let options = ListOffsetsOptions::default().read_committed(true).timeout(PATIENCE);
+        let options = ListOffsetsOptions::default().read_committed(is_stable).timeout(PATIENCE);
         let all = self.kafka.admin().list_offsets(asked, options).await.map_err(failure)?;
         all.into_iter()
             .map(|(of, it)| Ok((of.partition as u32, it.map_err(failure)?.offset as u64)))
@@ -190,6 +209,61 @@ impl Topic {
         let partitions = positions.keys().map(|it| *it as i32).collect();
         consumer.assign(&self.name, partitions).await.map_err(failure)?;
         Ok(Cursor { topic: self, topic_id, consumer, positions })
+    }
+}
+
+impl Writer {
+    /// Ends the open transaction of any earlier writer with this name, and has its later ones refused.
+    pub async fn take_over(topic: Topic, name: String) -> Result<Self> {
+        let topic_id = topic.describe().await?.id;
+        let builder = topic.kafka.producer().metrics_push(false).compression(Compression::Lz4);
+        let producer =
+            builder.buffer_memory(SEND_BYTES).build_transactional(name).await.map_err(failure)?;
+        Ok(Self { topic, topic_id, producer, is_open: false })
+    }
+
+    /// The last record that is committed, unless it is very far from the end.
+    pub async fn last_record(&self) -> Result<Option<Record>> {
+        let topic = &self.topic;
+        // A commit is answered before its marker is written, and an end stops at an open transaction.
+        let written = topic.offsets(vec![0], OffsetSpec::Latest, false).await?[&0];
+        let (start, end) = (topic.starts([0]).await?[&0], topic.ends([0]).await?[&0]);
+        if end < written {
+            return Err(Code::RETRY.error("Kafka: the topic has an open transaction"));
+        }
+        for distance in SOUGHT_WITHIN {
+            let from = start.max(end.saturating_sub(distance));
+            let (mut cursor, mut last) =
+                (topic.clone().read(self.topic_id, [(0, from)].into(), SEND_BYTES).await?, None);
+            while cursor.positions[&0] < end {
+                last = cursor.fetch().await?.pop().or(last);
+            }
+            if last.is_some() || from == start {
+                return Ok(last);
+            }
+        }
+        Ok(None)
+    }
+
+    pub async fn send(&mut self, key: Option<String>, value: Vec<u8>) -> Result<()> {
+        if !std::mem::replace(&mut self.is_open, true) {
+            self.producer.begin().map_err(failure)?;
+        }
+        let record = krafka::Record::new(&self.topic.name, value).partition(0);
+        let record = key.into_iter().fold(record, krafka::Record::key);
+        // The commit fails if a delivery has.
+        self.producer.enqueue(record).await.map(drop).map_err(failure)
+    }
+
+    pub async fn commit(&mut self) -> Result<()> {
+        if std::mem::take(&mut self.is_open) {
+            self.producer.flush().await.map_err(failure)?;
+            if self.topic.describe().await?.id != self.topic_id {
+                return Err(Code::RETRY.error("Kafka: the topic has been made anew"));
+            }
+            self.producer.commit().await.map_err(failure)?;
+        }
+        Ok(())
     }
 }
 

@@ -94,6 +94,35 @@ struct Pages {
     memory: Reservation,
 }
 
+impl Pages {
+    async fn into_changes(
+        self,
+        view: &Relation,
+        window: Option<Window>,
+        least_time: i64,
+    ) -> Result<Changes> {
+        let types: Vec<_> = view.columns.iter().map(|it| it.data_type.arrow()).collect();
+        compute_off_thread(move || {
+            let rows = decode(&types, &self.rows)?.consolidated();
+            let times = window.map(|window| window.times(&rows)).transpose()?.unwrap_or_default();
+            let gained = times.into_iter().zip(&rows.weights).filter(|(_, weight)| **weight > 0);
+            let least_time = gained.map(|(time, _)| time).fold(least_time, i64::min);
+            Ok(Changes { rows, memory: self.memory, least_time })
+        })
+        .await
+    }
+}
+
+impl Snapshot {
+    /// The view or keyed table of that name, unless its readers get an error.
+    pub fn followable(&self, name: &str) -> Result<Arc<Relation>> {
+        let view = self.catalog.find(name)?;
+        view.check_followable()?;
+        self.catalog.check_unfenced(view.id)?;
+        self.view_error(view.id).cloned().map_or(Ok(view.clone()), Err)
+    }
+}
+
 requests! {
     Compare => Page, 544, Bulk;
 }
@@ -138,15 +167,16 @@ impl Node {
                     self.gather_pages(partitions, [before, None], expiring, &mut pages).await?;
             }
         }
-        let types: Vec<_> = sides[1].1.columns.iter().map(|it| it.data_type.arrow()).collect();
-        compute_off_thread(move || {
-            let rows = decode(&types, &pages.rows)?.consolidated();
-            let times = new.map(|window| window.times(&rows)).transpose()?.unwrap_or_default();
-            let gained = times.into_iter().zip(&rows.weights).filter(|(_, weight)| **weight > 0);
-            let least_time = gained.map(|(time, _)| time).fold(least_time, i64::min);
-            Ok(Changes { rows, memory: pages.memory, least_time })
-        })
-        .await
+        pages.into_changes(sides[1].1, new, least_time).await
+    }
+
+    /// A view's rows, as its changes since it had none.
+    pub async fn rows_as_changes(&self, snapshot: &Snapshot, view: &Relation) -> Result<Changes> {
+        let mut pages = Pages { rows: Vec::new(), memory: self.budgets.queries.charge(0) };
+        let (sides, window) =
+            ([None, Some((snapshot.epoch, view.id))], Window::unexpired((snapshot, view)));
+        self.gather_pages(snapshot.partitions(), sides, window, &mut pages).await?;
+        pages.into_changes(view, None, i64::MIN).await
     }
 
     /// Adds all partitions' rows, and returns the least time after the window.

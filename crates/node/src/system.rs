@@ -14,6 +14,7 @@ use tidemark_cluster::{Cluster, requests};
 use tidemark_exchange::Stats;
 
 use crate::Node;
+use crate::kafka::{ListSinks, ListSources, columns_of};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SystemTable {
@@ -28,6 +29,7 @@ pub enum SystemTable {
     SlowWrites,
     SlowEpochs,
     Sources,
+    Sinks,
     ColdObjects,
 }
 
@@ -39,7 +41,7 @@ requests! {
 }
 
 impl SystemTable {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Nodes,
         Self::Regions,
         Self::Epochs,
@@ -51,6 +53,7 @@ impl SystemTable {
         Self::SlowWrites,
         Self::SlowEpochs,
         Self::Sources,
+        Self::Sinks,
         Self::ColdObjects,
     ];
 
@@ -65,6 +68,7 @@ impl SystemTable {
             Self::Views => "views",
             Self::Fences => "fences",
             Self::Sources => "sources",
+            Self::Sinks => "sinks",
             Self::Exchange => "exchange",
             Self::SlowWrites => "slow_writes",
             Self::SlowEpochs => "slow_epochs",
@@ -154,6 +158,15 @@ impl SystemTable {
                 ("max_time", TimestampTz),
                 ("has_deleted_rows", ColumnType::Boolean),
             ],
+            Self::Sinks => &[
+                ("name", Text),
+                ("state", Text),
+                ("lag_epochs", BigInt),
+                ("error", Text),
+                ("view_name", Text),
+                ("epoch", BigInt),
+                ("options", Text),
+            ],
             Self::Exchange => &[
                 ("node_id", Int),
                 ("open_channels", BigInt),
@@ -198,7 +211,8 @@ impl Node {
             SystemTable::Regions => regions(cluster).await?,
             SystemTable::Views => crate::view_list::views(cluster).await?,
             SystemTable::Fences => fences(cluster).await?,
-            SystemTable::Sources => self.list_sources().await?,
+            SystemTable::Sources => columns_of(self.net.call(self.id(), ListSources).await?),
+            SystemTable::Sinks => columns_of(self.net.call(self.id(), ListSinks).await?),
             SystemTable::Epochs => epochs(cluster, listed).await?,
             SystemTable::EpochPins => epoch_pins(cluster, listed).await?,
             SystemTable::EpochErrors => epoch_errors(cluster, listed).await?,

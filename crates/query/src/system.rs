@@ -178,8 +178,10 @@ impl System {
                 return drafted.into_iter().try_fold(views, |views, own| own.add_views(views));
             }
             Self::Node(
-                table
-                @ (SystemTable::EpochErrors | SystemTable::Sources | SystemTable::ColdObjects),
+                table @ (SystemTable::EpochErrors
+                | SystemTable::Sources
+                | SystemTable::Sinks
+                | SystemTable::ColdObjects),
             ) => {
                 rights.check_administrator(&format!("read system.{}", table.name()))?;
                 return node.system_table(table, epochs).await;

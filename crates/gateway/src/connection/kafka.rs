@@ -1,4 +1,4 @@
-//! The commands for sources.
+//! The commands for sources and sinks.
 
 use tidemark_base::Result;
 use tidemark_kafka::Command;

@@ -8,6 +8,7 @@ use tidemark_base::{Error, Result};
 use tidemark_catalog::Catalog;
 use tidemark_catalog::access::{AccessChange, Commented, Grantable};
 use tidemark_catalog::names::{PUBLIC, SearchPath, TEMPORARY, parts_of, undefined_schema, written};
+use tidemark_kafka::Action::{CreateSink, CreateSource};
 use tidemark_kafka::Command;
 
 use super::Connection;
@@ -62,11 +63,16 @@ impl Connection {
                         .name_for_new(&written(Some(catalog.split(&command.name).0), name))?;
                 }
             }
-            Kafka(Command { action: tidemark_kafka::Action::Create { table, .. }, .. }) => {
+            Kafka(Command {
+                action: CreateSource { table, .. } | CreateSink { view: table, .. },
+                ..
+            }) => {
                 let catalog = self.catalog().await?;
                 *table = catalog.resolve(table);
                 if catalog.find(table).is_ok_and(|it| it.temporary_schema().is_some()) {
-                    return Err(Error::unsupported("a source into a temporary table"));
+                    return Err(Error::unsupported(
+                        "a source into a temporary table, or a sink of one,",
+                    ));
                 }
             }
             _ => {}

@@ -1,25 +1,33 @@
-//! CREATE, ALTER and DROP SOURCE.
+//! CREATE, ALTER and DROP of a SOURCE or a SINK.
 
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::KafkaOptions;
-use tidemark_kafka::{Action, Command};
+use tidemark_kafka::{Action, Command, Object};
 
 use super::define::check_name;
 use super::lexer::Lexer;
 use super::relation_name;
 
 const USAGE: &str = "syntax error: expected CREATE SOURCE name INTO table FROM KAFKA (option = 'value', ...), \
-    or ALTER SOURCE name with SET (option = 'value', ...), RESET (option, ...) or ACCEPT";
+    CREATE SINK name FROM view INTO KAFKA (...), or ALTER with SET (...), RESET (...), ACCEPT or RESUME";
 
 /// Reads such a command, or takes nothing.
 pub fn parse(lexer: &mut Lexer) -> Result<Option<Command>> {
-    let command = if lexer.words("create source") {
-        create_source(lexer)
-    } else if lexer.words("alter source") {
-        alter(lexer)
-    } else if lexer.words("drop source") {
+    let mut starts = |verb| {
+        let mut ahead = *lexer;
+        let nouns =
+            ahead.words(verb).then_some([("source", Object::Source), ("sink", Object::Sink)])?;
+        let (_, object) = nouns.into_iter().find(|(noun, _)| ahead.words(noun))?;
+        *lexer = ahead;
+        Some(object)
+    };
+    let command = if let Some(object) = starts("create") {
+        create(lexer, object)
+    } else if let Some(object) = starts("alter") {
+        alter(lexer, object)
+    } else if let Some(object) = starts("drop") {
         let may_skip = lexer.words("if exists");
-        return Ok(Some(Command { name: lexer.name()?, action: Action::Drop, may_skip }));
+        return Ok(Some(Command { object, name: lexer.name()?, action: Action::Drop, may_skip }));
     } else {
         return Ok(None);
     };
@@ -33,27 +41,36 @@ fn discreet(error: Error) -> Error {
     if error.code == Code::SYNTAX_ERROR { error.code.error(USAGE) } else { error }
 }
 
-fn create_source(lexer: &mut Lexer) -> Result<Command> {
+fn create(lexer: &mut Lexer, object: Object) -> Result<Command> {
     let (may_skip, name) = (lexer.words("if not exists"), check_name(lexer.name()?)?);
+    if object == Object::Sink {
+        lexer.expect_words("from")?;
+        let view = relation_name(lexer)?;
+        lexer.expect_words("into kafka")?;
+        let action = Action::CreateSink { view, options: options(lexer)? };
+        return Ok(Command { object, name, action, may_skip });
+    }
     lexer.expect_words("into")?;
     let table = relation_name(lexer)?;
     lexer.expect_words("from kafka")?;
     let mut options = options(lexer)?;
     let rejects = options.0.remove("rejects").unwrap_or_else(|| format!("{name}_rejects"));
-    let action = Action::Create { table, rejects: check_name(rejects)?, options };
-    Ok(Command { name, action, may_skip })
+    let action = Action::CreateSource { table, rejects: check_name(rejects)?, options };
+    Ok(Command { object, name, action, may_skip })
 }
 
-fn alter(lexer: &mut Lexer) -> Result<Command> {
+fn alter(lexer: &mut Lexer, object: Object) -> Result<Command> {
     let (may_skip, name) = (lexer.words("if exists"), lexer.name()?);
     let action = if lexer.words("set") {
         Action::Set(options(lexer)?)
     } else if lexer.words("reset") {
         Action::Reset(lexer.group(Lexer::name)?)
+    } else if object == Object::Sink {
+        lexer.expect_words("resume").map(|()| Action::Resume)?
     } else {
         lexer.expect_words("accept").map(|()| Action::Accept)?
     };
-    Ok(Command { name, action, may_skip })
+    Ok(Command { object, name, action, may_skip })
 }
 
 fn options(lexer: &mut Lexer) -> Result<KafkaOptions> {

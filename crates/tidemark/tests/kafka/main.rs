@@ -1,4 +1,4 @@
-//! Sources on real clusters, against Apache Kafka:
+//! Sources and sinks on real clusters, against Apache Kafka:
 //!
 //! ```sh
 //! scripts/with-kafka cargo test --test kafka -- --ignored
@@ -10,6 +10,7 @@ mod formats;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod security;
+mod sinks;
 mod topics;
 mod workload;
 

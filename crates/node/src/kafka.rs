@@ -1,11 +1,9 @@
-//! What a node does for the readers of sources, which are in the crate `kafka`.
+//! What a node does for sources and sinks, which run in the crate `kafka`.
 
-use std::sync::Arc;
-
-use arrow::array::{ArrayRef, UInt64Array};
+use arrow::array::ArrayRef;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{GroupId, RegionId, RelationId, Result};
-use tidemark_catalog::{Change, Offsets, SourceChange};
+use tidemark_catalog::{Change, Offsets, SinkChange, SourceChange};
 use tidemark_cluster::requests;
 use tidemark_storage::{SourceOffsets, drop_tables_entry};
 
@@ -17,41 +15,34 @@ use crate::system::texts;
 #[derive(Serialize, Deserialize)]
 pub struct ListSources;
 
+/// The same for `system.sinks`.
 #[derive(Serialize, Deserialize)]
-pub struct SourceRow {
-    pub name: String,
-    pub state: String,
-    pub lag_records: Option<u64>,
-    pub error: Option<String>,
-    pub table: String,
-    pub offsets: String,
-    pub options: String,
-}
+pub struct ListSinks;
+
+/// The values of a row of either.
+pub type TextRow = [Option<String>; 7];
 
 requests! {
-    ListSources => Vec<SourceRow>, 650, Control;
+    ListSources => Vec<TextRow>, 650, Control;
+    ListSinks => Vec<TextRow>, 652, Control;
+}
+
+pub(crate) fn columns_of(rows: Vec<TextRow>) -> Vec<ArrayRef> {
+    (0..TextRow::default().len()).map(|at| texts(&rows, |row| row[at].clone())).collect()
 }
 
 impl Node {
+    pub async fn change_sink(&self, change: SinkChange) -> Result<()> {
+        let version = self.alter(Change::Sink(change)).await?;
+        self.take_effect(version).await.map_err(crate::writes::in_doubt)
+    }
+
     /// After a source has been dropped, no write of it is saved.
     pub async fn change_source(&self, change: SourceChange) -> Result<()> {
         let version = self.alter(Change::Source(change.clone())).await?;
         self.take_effect(version).await.map_err(crate::writes::in_doubt)?;
         let SourceChange::Drop(id) = change else { return Ok(()) };
         self.tell_regions(drop_tables_entry(&[id])).await.map_err(crate::writes::in_doubt)
-    }
-
-    pub(crate) async fn list_sources(&self) -> Result<Vec<ArrayRef>> {
-        let rows = &self.net.call(self.id(), ListSources).await?;
-        Ok(vec![
-            texts(rows, |it| Some(it.name.clone())),
-            texts(rows, |it| Some(it.state.clone())),
-            Arc::new(UInt64Array::from_iter(rows.iter().map(|it| it.lag_records))),
-            texts(rows, |it| it.error.clone()),
-            texts(rows, |it| Some(it.table.clone())),
-            texts(rows, |it| Some(it.offsets.clone())),
-            texts(rows, |it| Some(it.options.clone())),
-        ])
     }
 
     pub fn led_regions(&self) -> Vec<RegionId> {

@@ -1,0 +1,169 @@
+//! From a view's epochs to a topic's transactions.
+//!
+//! The last record of an epoch has the sink's id as its key. So the topic says where to go on, and
+//! commits that with the changes. If those since then can no longer be told, the sink sends a *reset*
+//! and all the view's rows.
+
+use std::io::Write;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::BytesMut;
+use serde_json::Value;
+use tidemark_base::{Code, Epoch, Error, Result};
+use tidemark_catalog::{ColumnType, Relation, Sink};
+use tidemark_node::{Changes, Node};
+use tidemark_sql::value::{ColumnWriter, Format, Zone, utf8};
+use tokio::time::Instant;
+
+use crate::options::sink_address;
+use crate::status::{Counts, Health};
+use crate::topic::{Topic, Writer};
+
+/// A quiet view has an epoch closed this often, so that the place to go on from stays in the history.
+const CLOSE_EVERY: Duration = Duration::from_secs(30);
+/// A sink that is behind puts epochs into one transaction for this long.
+const TRANSACTION_FOR: Duration = Duration::from_millis(500);
+
+/// A sink at the node that runs it.
+pub struct Sending {
+    pub node: Arc<Node>,
+    pub sink: Arc<Sink>,
+    pub counts: Arc<Counts>,
+    /// The epoch up to which the topic has all changes, or 0 until that is known.
+    pub sent: AtomicU64,
+}
+
+impl Sending {
+    /// Ends only with an error.
+    pub async fn run(self: Arc<Self>, health: Arc<Health>) -> Result<()> {
+        let topic = Topic::connect(&sink_address(&self.sink.options)?).await?;
+        let mut writer = Writer::take_over(topic, self.key()).await?;
+        let (mut last, mut least_time) = (self.last_epoch(&writer).await?, i64::MIN);
+        let (mut closed_at, mut committed_at) = (Instant::now(), Instant::now());
+        loop {
+            let next = self.changes_after(last, least_time).await?;
+            let is_reset = next.is_none();
+            let (epoch, view, changes) = match next {
+                Some(next) => next,
+                None => self.reset(&mut writer).await?,
+            };
+            self.send_rows(&mut writer, epoch, &view, &changes).await?;
+            if is_reset || !changes.rows.weights.is_empty() || closed_at.elapsed() > CLOSE_EVERY {
+                writer
+                    .send(Some(self.key()), format!(r#"{{"epoch":{},"diff":0}}"#, epoch.0).into())
+                    .await?;
+                closed_at = Instant::now();
+            }
+            (last, least_time) = (Some(epoch), changes.least_time);
+            if self.node.known_epoch() <= last || committed_at.elapsed() > TRANSACTION_FOR {
+                writer.commit().await?;
+                committed_at = Instant::now();
+                self.sent.store(epoch.0, Relaxed);
+                health.succeed();
+            }
+        }
+    }
+
+    fn key(&self) -> String {
+        format!("tidemark-sink-{:016x}", self.sink.id)
+    }
+
+    async fn last_epoch(&self, writer: &Writer) -> Result<Option<Epoch>> {
+        let last = writer.last_record().await?.filter(|it| it.key_str() == Some(&self.key()));
+        let closing = last.and_then(|it| serde_json::from_slice::<Value>(&it.value?).ok());
+        Ok(closing.and_then(|it| it["epoch"].as_u64()).map(Epoch))
+    }
+
+    /// The next epoch's changes, unless it has left the history, or the view could not be read in it.
+    async fn changes_after(
+        &self,
+        last: Option<Epoch>,
+        least_time: i64,
+    ) -> Result<Option<(Epoch, Arc<Relation>, Changes)>> {
+        let (node, Some(last)) = (&self.node, last) else { return Ok(None) };
+        node.hear_of(last.next()).await?;
+        let gather = async {
+            let (before, after) =
+                (node.snapshot_at(last).await?, node.snapshot_held(last.next()).await?);
+            match [&before, &after].map(|it| it.followable(&self.sink.view)) {
+                [Ok(old), Ok(new)] if old.columns == new.columns => {
+                    let changes =
+                        node.changes([(&before, &old), (&after, &new)], least_time).await?;
+                    Ok::<_, Error>(Some((after.epoch, new, changes)))
+                }
+                _ => Ok(None),
+            }
+        };
+        match gather.await {
+            Err(error) if error.code == Code::EPOCH_TOO_OLD => Ok(None),
+            outcome => outcome,
+        }
+    }
+
+    async fn reset(&self, writer: &mut Writer) -> Result<(Epoch, Arc<Relation>, Changes)> {
+        writer.commit().await?;
+        let snapshot = self.node.snapshot(&[]).await?;
+        let (epoch, view) = (snapshot.epoch, snapshot.followable(&self.sink.view)?);
+        let rows = self.node.rows_as_changes(&snapshot, &view).await?;
+        writer.send(None, format!(r#"{{"epoch":{},"reset":true}}"#, epoch.0).into()).await?;
+        Ok((epoch, view, rows))
+    }
+
+    /// Sends the losses, and then the gains.
+    async fn send_rows(
+        &self,
+        writer: &mut Writer,
+        epoch: Epoch,
+        view: &Relation,
+        changes: &Changes,
+    ) -> Result<()> {
+        let (rows, mut text) = (&changes.rows, BytesMut::new());
+        let values = rows.columns.iter().map(|it| ColumnWriter::new(it, Format::Text, Zone::UTC));
+        let values = values.collect::<Result<Vec<_>>>()?;
+        let mut order = Vec::from_iter(0..rows.weights.len());
+        order.sort_by_key(|row| rows.weights[*row] > 0);
+        for row in order {
+            let mut record =
+                format!(r#"{{"epoch":{},"diff":{},"row":"#, epoch.0, rows.weights[row])
+                    .into_bytes();
+            for (index, (column, values)) in view.columns.iter().zip(&values).enumerate() {
+                write!(
+                    record,
+                    "{}{}:",
+                    if index == 0 { '{' } else { ',' },
+                    Value::from(&*column.name)
+                )?;
+                if values.is_null(row) {
+                    record.extend(b"null");
+                    continue;
+                }
+                text.clear();
+                values.put(row, &mut text)?;
+                put_json(utf8(&text)?, column.data_type, &mut record)?;
+            }
+            record.extend(b"}}");
+            writer.send(None, record).await?;
+            self.counts.sent_records.fetch_add(1, Relaxed);
+            tokio::task::consume_budget().await;
+        }
+        Ok(())
+    }
+}
+
+/// Writes a value as PostgreSQL's `to_json` does, given its text in UTC.
+fn put_json(text: &str, of: ColumnType, out: &mut Vec<u8>) -> std::io::Result<()> {
+    use ColumnType::*;
+    let is_finite = text.ends_with(|last: char| last.is_ascii_digit());
+    match of {
+        Boolean => write!(out, "{}", text == "t"),
+        SmallInt | Int | BigInt | Real | Double | Numeric { .. } | AnyNumeric if is_finite => {
+            out.write_all(text.as_bytes())
+        }
+        Timestamp | TimestampTz => {
+            write!(out, "\"{}\"", text.replacen(' ', "T", 1).replace("+00", "+00:00"))
+        }
+        _ => Ok(serde_json::to_writer(out, text)?),
+    }
+}

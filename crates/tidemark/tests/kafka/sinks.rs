@@ -1,0 +1,124 @@
+//! What a consumer of a sink's topic sees.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use krafka::consumer::{Consumer, IsolationLevel};
+use serde_json::{Value, json};
+
+use crate::broker::{BROKER, Topic, client, control, variable};
+use crate::*;
+
+/// A consumer's copy of a view.
+struct Mirror {
+    consumer: Consumer,
+    rows: BTreeMap<String, i64>,
+    closed: u64,
+    open: Option<u64>,
+    resets: usize,
+}
+
+impl Mirror {
+    /// Creates the sink `k` of the view `v`.
+    async fn start(cluster: &Cluster) -> Self {
+        let (topic, brokers) = (Topic::new(2).await, variable(""));
+        let options = format!("brokers = '{brokers}', topic = '{}', format = 'json'", topic.name);
+        run(cluster, &[&format!("CREATE SINK k FROM v INTO KAFKA ({options})")]).await;
+        let builder = client().await.consumer_without_group().enable_auto_commit(false);
+        let builder = builder.isolation_level(IsolationLevel::ReadCommitted);
+        let consumer = builder.initial_offsets([(topic.partition(0), 0)]).build().await.unwrap();
+        consumer.assign(&topic.name, vec![0]).await.unwrap();
+        Self { consumer, rows: BTreeMap::new(), closed: 0, open: None, resets: 0 }
+    }
+
+    fn take(&mut self, record: Value) {
+        let epoch = record["epoch"].as_u64().unwrap();
+        assert!(epoch > self.closed && *self.open.get_or_insert(epoch) == epoch, "{record}");
+        match record["diff"].as_i64() {
+            None => (self.rows, self.resets) = (BTreeMap::new(), self.resets + 1),
+            Some(0) => (self.closed, self.open) = (epoch, None),
+            Some(diff) => *self.rows.entry(record["row"].to_string()).or_default() += diff,
+        }
+        self.rows.retain(|_, count| *count != 0);
+        assert!(self.rows.values().all(|count| *count == 1), "{record}");
+    }
+
+    async fn await_row(&mut self, row: Value) {
+        eventually(&format!("the topic has {row}"), async || {
+            for record in self.consumer.poll(Duration::from_millis(200)).await.ok()? {
+                self.take(serde_json::from_slice(&record.value.unwrap()).unwrap());
+            }
+            let own = self.rows.keys().map(|it| serde_json::from_str::<Value>(it).unwrap());
+            (self.open.is_none() && own.eq([row.clone()])).then_some(())
+        })
+        .await
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn every_change_comes_once_though_nodes_and_the_broker_are_killed() {
+    let _broker = BROKER.write().await;
+    let mut cluster = Cluster::start(&[]).await;
+    run(
+        &cluster,
+        &["CREATE TABLE t (n int)", "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t"],
+    )
+    .await;
+    let mut mirror = Mirror::start(&cluster).await;
+    mirror.await_row(json!({"count": 0})).await;
+    let insert = "INSERT INTO t VALUES (1); FLUSH";
+    for victim in 0..3 {
+        let client = cluster.connect((victim + 1) % 3).await;
+        client.batch_execute(insert).await.unwrap();
+        cluster.kill(&[victim]).await;
+        let named = format!("SET write_id = 'p:{victim}'; INSERT INTO t VALUES (1)");
+        eventually("a write is saved", async || client.batch_execute(&named).await.ok()).await;
+        mirror.await_row(json!({"count": 2 * victim + 2})).await;
+        cluster.restart(victim);
+        cluster.await_ready().await;
+    }
+    control("kill");
+    let inserted = cluster.connect(0).await.batch_execute(insert).await;
+    control("start");
+    inserted.unwrap();
+    mirror.await_row(json!({"count": 7})).await;
+    await_text(&cluster, "SELECT state, view_name FROM system.sinks", "running v").await;
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn only_a_failed_view_or_a_restore_resets_the_topic() {
+    let _broker = BROKER.read().await;
+    let cluster = one_node().await;
+    let table = "CREATE TABLE t (id int PRIMARY KEY, n int, kw float8, ts timestamptz, note text)";
+    let view = "CREATE MATERIALIZED VIEW v AS SELECT 6 / n AS n, kw, ts, note, id > 0 AS on FROM t";
+    let insert = "INSERT INTO t VALUES (1, 6, 'NaN', '2027-01-08 12:00+01', '\"')";
+    run(&cluster, &[table, view, insert]).await;
+    let row = |n| json!({"n": n, "kw": "NaN", "ts": "2027-01-08T11:00:00+00:00", "note": "\"", "on": true});
+    let mut mirror = Mirror::start(&cluster).await;
+    mirror.await_row(row(1)).await;
+    // This starts it afresh, from what the topic has.
+    run(&cluster, &["ALTER SINK k SET (tls = false)"]).await;
+    for n in [2, 3, 6, 2] {
+        run(&cluster, &[&format!("UPDATE t SET n = 6 / {n}")]).await;
+        mirror.await_row(row(n)).await;
+    }
+    run(&cluster, &["UPDATE t SET n = 0"]).await;
+    await_text(&cluster, "SELECT error FROM system.sinks", "division by zero").await;
+    assert_eq!(mirror.resets, 1);
+    run(&cluster, &["UPDATE t SET n = 2"]).await;
+    mirror.await_row(row(3)).await;
+
+    let (restored, backup) = (one_node().await, cluster.dir.path().join("backup"));
+    assert!(cluster.command(&["backup", backup.to_str().unwrap()]).status.success());
+    assert!(restored.command(&["restore", backup.to_str().unwrap()]).status.success());
+    assert_eq!(answer(&restored, "SELECT state FROM system.sinks").await, ["suspended"]);
+    run(&cluster, &["UPDATE t SET n = 1"]).await;
+    mirror.await_row(row(6)).await;
+    assert!(refusal(&cluster, "DROP MATERIALIZED VIEW v").await.starts_with("2BP01"));
+    run(&cluster, &["DROP TABLE t CASCADE", "DROP SINK IF EXISTS k"]).await;
+    run(&restored, &["ALTER SINK k RESUME"]).await;
+    mirror.await_row(row(3)).await;
+    assert_eq!(mirror.resets, 3);
+}
