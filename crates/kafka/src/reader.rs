@@ -19,7 +19,7 @@ use crate::registry::Registry;
 use crate::rejects;
 use crate::running::Context;
 use crate::status::Health;
-use crate::topic::{Cursor, Record, Topic};
+use crate::topic::{Cursor, Record, Topic, size_bytes};
 
 /// A fetch takes this share of the memory for writes, within these bounds.
 const FETCHES_PER_BUDGET: usize = 128;
@@ -83,8 +83,14 @@ pub async fn run(
     let save = async {
         let (mut awaited, mut records_since) = (None, 0);
         while let Some(batch) = batches.recv().await {
-            if let Some(Batch { write, records, rejects, _memory }) = batch {
+            if let Some(Batch { mut write, records, rejects, _memory }) = batch {
+                let ticket = match write.appended().and_then(|it| node.lateness(it)) {
+                    Some(lateness) => node.admit(lateness).await,
+                    None => None,
+                };
+                write.ticket = ticket.as_ref().map(|it| it.id());
                 let at = node.save_in(region, write).await?;
+                ticket.into_iter().for_each(|it| it.spend());
                 counts.records.fetch_add(records, Relaxed);
                 counts.rejects.fetch_add(rejects, Relaxed);
                 records_since += records;
@@ -127,7 +133,7 @@ impl Fetcher {
         if steps.is_empty() {
             return Ok(None);
         }
-        let bytes: usize = records.iter().filter_map(Record::serialized_value_size).sum();
+        let bytes = size_bytes(&records);
         if bytes < self.fetch_bytes / 2 {
             *due = Instant::now() + period(node);
         }
@@ -136,7 +142,7 @@ impl Fetcher {
             let ids = BTreeSet::from_iter(ids.dedup());
             registry.learn(ids).await?;
         }
-        let (budget, held_bytes) = (node.write_budget(), 2 * bytes + size_of_val(&*records));
+        let (budget, held_bytes) = (node.write_budget(), 2 * bytes);
         let memory = budget.reserve(held_bytes.min(budget.limit_bytes() / 4)).await?;
         let schemas = self.registry.as_ref().map(|it| it.schemas.clone()).unwrap_or_default();
         let (reading, advance) = (self.reading.clone(), Advance { source: source.id, steps });

@@ -20,8 +20,8 @@ use crate::options::{Address, Mechanism, Tls, invalid};
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A fetch waits this long for records.
 const FETCH_WAIT: Duration = Duration::from_millis(500);
-/// About the least that a compressed record takes. Those beyond a fetch's count are fetched again.
-const MIN_RECORD_BYTES: usize = 16;
+/// How long a record is taken to be until some have been seen.
+const FIRST_RECORD_BYTES: usize = 16 << 10;
 /// The most that one of a producer's batches may hold once it is decompressed.
 const MAX_BATCH_BYTES: usize = 64 << 20;
 /// What a writer may have on its way.
@@ -45,6 +45,10 @@ pub struct Cursor {
     topic: Topic,
     topic_id: [u8; 16],
     consumer: Consumer,
+    fetch_bytes: usize,
+    /// The size for which the consumer was made, and that of the last records. The library bounds
+    /// what it decompresses only by a count of records.
+    record_bytes: [usize; 2],
     /// Every record before these has been given out.
     pub positions: Offsets,
 }
@@ -190,9 +194,20 @@ impl Topic {
     ) -> Result<Cursor> {
         self.partitions(topic_id).await?;
         self.check_has(&positions).await?;
+        let consumer = self.consumer(&positions, fetch_bytes, FIRST_RECORD_BYTES).await?;
+        let record_bytes = [FIRST_RECORD_BYTES; 2];
+        Ok(Cursor { topic: self, topic_id, consumer, fetch_bytes, record_bytes, positions })
+    }
+
+    async fn consumer(
+        &self,
+        positions: &Offsets,
+        fetch_bytes: usize,
+        record_bytes: usize,
+    ) -> Result<Consumer> {
         let starts =
             Vec::from_iter(positions.iter().map(|(it, at)| (self.partition(*it), *at as i64)));
-        let records = (fetch_bytes / MIN_RECORD_BYTES) as i32;
+        let records = (2 * fetch_bytes).div_ceil(record_bytes) as i32;
         let consumer = (self.kafka.consumer_without_group())
             .enable_auto_commit(false)
             .metrics_push(false)
@@ -208,7 +223,7 @@ impl Topic {
         let consumer = consumer.build().await.map_err(failure)?;
         let partitions = positions.keys().map(|it| *it as i32).collect();
         consumer.assign(&self.name, partitions).await.map_err(failure)?;
-        Ok(Cursor { topic: self, topic_id, consumer, positions })
+        Ok(consumer)
     }
 }
 
@@ -270,7 +285,13 @@ impl Writer {
 impl Cursor {
     /// The next records, if some come soon. The positions may move even if none does.
     pub async fn fetch(&mut self) -> Result<Vec<Record>> {
-        let Self { topic, topic_id, consumer, positions } = self;
+        let Self { topic, topic_id, consumer, positions, record_bytes: [expected, seen], .. } =
+            self;
+        if !(*expected / 2..=*expected * 2).contains(seen) {
+            let suited = topic.consumer(positions, self.fetch_bytes, *seen).await?;
+            _ = std::mem::replace(consumer, suited).close().await;
+            *expected = *seen;
+        }
         let fetched = consumer.poll(FETCH_WAIT).await;
         // This is the library's own copy, by whose id it has fetched.
         let known = consumer.fetch_metadata(Some(&topic.name)).await.map_err(failure)?;
@@ -280,6 +301,7 @@ impl Cursor {
             topic.check_has(positions).await?;
         }
         let records = fetched.map_err(failure)?;
+        *seen = size_bytes(&records).checked_div(records.len()).unwrap_or(*seen);
         let is_sequel = |one: &Record, next: &Record| {
             one.partition == next.partition && one.offset < next.offset
         };
@@ -293,6 +315,11 @@ impl Cursor {
         }
         Ok(records)
     }
+}
+
+pub fn size_bytes(records: &[Record]) -> usize {
+    records.iter().flat_map(|it| [&it.key, &it.value]).flatten().map(|it| it.len()).sum::<usize>()
+        + size_of_val(records)
 }
 
 fn advance(positions: &mut Offsets, partition: u32, to: i64) -> Result<()> {

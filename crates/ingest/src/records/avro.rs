@@ -112,9 +112,11 @@ fn columns(
     rows: &StructArray,
 ) -> Result<Vec<ArrayRef>> {
     let mut sent = Vec::<(usize, ArrayRef)>::new();
-    for (field, array) in rows.fields().iter().zip(rows.columns()) {
-        let place = column_for(table, field.name()).filter(|it| is_needed(table, op, *it));
-        let Some(place) = place else { continue };
+    let mut places =
+        Vec::from_iter(rows.fields().iter().map(|it| (it.name(), column_for(table, it.name()))));
+    prefer_exact(table, &mut places);
+    for ((field, array), (_, place)) in rows.fields().iter().zip(rows.columns()).zip(places) {
+        let Some(place) = place.filter(|it| is_needed(table, op, *it)) else { continue };
         let column = &table.columns[place];
         let array = match sent.iter().any(|(other, _)| *other == place) {
             true => Err(given_twice()),

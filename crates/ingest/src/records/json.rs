@@ -22,6 +22,7 @@ struct Rows<'a> {
     removes: Vec<bool>,
     /// The last row's keys, each with its column. Most rows have the same, in the same order.
     places: Vec<(Cow<'a, str>, Option<usize>)>,
+    known: HashMap<Cow<'a, str>, Option<usize>>,
     /// The schema that the last record had beside its payload, and what that says.
     schema: Option<&'a str>,
     logical: HashMap<String, Logical>,
@@ -46,9 +47,9 @@ pub fn decode(
         reader.reserve(records.len());
         Filling { reader, count: 0, absent: Vec::new() }
     };
-    let (removes, places, schema, logical, mut members) = Default::default();
+    let (removes, places, known, schema, logical, mut members) = Default::default();
     let columns = table.columns.iter().map(filling).collect();
-    let mut rows = Rows { reading, table, columns, removes, places, schema, logical };
+    let mut rows = Rows { reading, table, columns, removes, places, known, schema, logical };
     for (index, record) in records.iter().enumerate() {
         if let Err(error) = rows.push(record, &mut members) {
             rows.columns.iter_mut().for_each(|column| column.truncate(rows.removes.len()));
@@ -83,11 +84,8 @@ impl<'a> Rows<'a> {
     fn push(&mut self, record: &Record<'a>, members: &mut Members<'a>) -> Result<()> {
         let op = self.unwrap(record, members)?;
         let (table, row, mut filled) = (self.table, self.removes.len(), 0);
+        self.place(members);
         for (index, (key, value)) in members.0.iter().enumerate() {
-            if self.places.get(index).is_none_or(|(known, _)| known != key) {
-                self.places.truncate(index);
-                self.places.push((key.clone(), column_for(table, key)));
-            }
             let Some(place) = self.places[index].1.filter(|it| is_needed(table, op, *it)) else {
                 continue;
             };
@@ -108,6 +106,16 @@ impl<'a> Rows<'a> {
         }
         self.removes.push(op == Op::Remove);
         Ok(())
+    }
+
+    fn place(&mut self, members: &Members<'a>) {
+        let keys = members.0.iter().map(|(key, _)| key);
+        if keys.clone().ne(self.places.iter().map(|(key, _)| key)) {
+            let mut find =
+                |key| *self.known.entry(key).or_insert_with_key(|key| column_for(self.table, key));
+            self.places = keys.map(|key| (key.clone(), find(key.clone()))).collect();
+            prefer_exact(self.table, &mut self.places);
+        }
     }
 
     /// Leaves the fields of the record's row in `members`, and says what is to be done with it.

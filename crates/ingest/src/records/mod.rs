@@ -16,6 +16,7 @@ pub use arrow::datatypes::TimeUnit;
 use tidemark_base::{Code, Error, Result, env};
 use tidemark_catalog::{Column, Kind, Op, Relation};
 use tidemark_sql::batch::size_bytes;
+use tidemark_sql::value::{ColumnReader, utf8};
 use tidemark_sql::{Writer, Zone};
 use tidemark_storage::{MAX_ROW_BYTES, WriteBuilder};
 
@@ -89,12 +90,14 @@ impl Reading {
     ) -> Result<Decoded> {
         self.check(table)?;
         let is_avro = matches!(self.format, Format::Avro);
-        let is_alike = |one: &Record, other: &Record| {
-            !is_avro || (one.is_tombstone, schema_id(one)) == (other.is_tombstone, schema_id(other))
-        };
+        let kind =
+            |it: &Record| (it.is_bare_key(), is_avro.then(|| (it.is_tombstone, schema_id(it))));
         let decode = |records: &[Record]| {
             let mut decoded = Decoded::default();
             env::contain(|| match &self.format {
+                _ if records[0].is_bare_key() => {
+                    self.remove_keys((table, writer), records, &mut decoded)
+                }
                 Format::Json => json::decode(self, (table, writer), records, &mut decoded),
                 Format::Avro => avro::decode(self, (table, writer), schemas, records, &mut decoded),
                 Format::Csv { options, columns } => {
@@ -111,11 +114,32 @@ impl Reading {
             Ok(decoded)
         };
         let (mut all, mut first) = (Decoded::default(), 0);
-        for run in records.chunk_by(is_alike) {
+        for run in records.chunk_by(|one, other| kind(one) == kind(other)) {
             all.sift(first, run, &decode);
             first += run.len();
         }
         Ok(all)
+    }
+
+    fn remove_keys(
+        &self,
+        target @ (table, _): Target,
+        records: &[Record],
+        out: &mut Decoded,
+    ) -> Result<()> {
+        let key = match &table.kind {
+            Kind::Keyed { primary_key } if primary_key.len() == 1 => primary_key[0],
+            _ => return Err(malformed("the record has no value, and its key is not a row's")),
+        };
+        let mut keys = ColumnReader::new(table.columns[key].data_type, self.zone);
+        for record in records {
+            let text = utf8(record.bytes)?;
+            keys.push_text(crate::json::unquote(text).unwrap_or(text.into()).as_bytes())?;
+        }
+        let nulls = |column: &Column| new_null_array(&column.data_type.arrow(), records.len());
+        let mut arrays = Vec::from_iter(table.columns.iter().map(nulls));
+        arrays[key] = keys.finish();
+        out.push(target, Op::Remove, arrays)
     }
 }
 
@@ -123,6 +147,11 @@ impl<'a> Record<'a> {
     fn value(&self) -> Result<&'a [u8]> {
         let absent = || Code::DATA_EXCEPTION.error("the record has no value");
         (!self.is_tombstone).then_some(self.bytes).ok_or_else(absent)
+    }
+
+    /// Whether it is a tombstone whose key is one value, and no object or record.
+    fn is_bare_key(&self) -> bool {
+        self.is_tombstone && !matches!(self.bytes.trim_ascii_start(), [] | [b'{' | 0, ..])
     }
 
     /// Only a keyed table has a use for a tombstone.
@@ -186,6 +215,18 @@ fn column_for(table: &Relation, field: &str) -> Option<usize> {
         let index = names::find_alike(former.keys().map(String::as_str), field)?;
         former.values().nth(index).map(|id| table.position_of_id(*id))
     })
+}
+
+/// Leaves out each field that only looks like a column's name, if another has that very name.
+fn prefer_exact<K: AsRef<str>>(table: &Relation, places: &mut [(K, Option<usize>)]) {
+    let is_exact = |(field, place): &(K, Option<usize>)| {
+        place.is_some_and(|it| table.columns[it].name == field.as_ref())
+    };
+    let taken = Vec::from_iter(places.iter().filter(|it| is_exact(it)).map(|it| it.1));
+    places
+        .iter_mut()
+        .filter(|it| !is_exact(it) && taken.contains(&it.1))
+        .for_each(|it| it.1 = None);
 }
 
 /// What a change event of this kind does, and which of its fields has the row.

@@ -77,3 +77,26 @@ async fn dropped_offsets_and_a_topic_that_is_made_anew_are_errors() {
     await_text(&cluster, STATE, "is another topic").await;
     assert_eq!(answer(&cluster, "FLUSH; SELECT n FROM t ORDER BY 1").await, ["0", "1", "5"]);
 }
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn records_that_compress_well_fit_a_small_node() {
+    let _broker = BROKER.read().await;
+    let (topic, padding) = (Topic::new(4).await, "x".repeat(20_000));
+    let builder = client().await.producer().compression(Compression::Zstd).batch_size(900_000);
+    let producer = builder.build().await.unwrap();
+    for n in 0..20_000 {
+        drop(
+            producer
+                .enqueue(topic.number(n).value(format!(r#"{{"n":{n},"x":"{padding}"}}"#)))
+                .await
+                .unwrap(),
+        );
+    }
+    producer.close().await.unwrap();
+    let cluster = Cluster::start(&["--nodes", "1", "--memory", "256MiB"]).await;
+    run(&cluster, &["CREATE TABLE t (n int)", &topic.source("format = 'json'")]).await;
+    catch_up(&cluster).await;
+    assert_eq!(answer(&cluster, "SELECT count(*) FROM t").await, ["20000"]);
+    assert!(cluster.metric("process_peak_resident_memory_bytes").await < f64::from(256 << 20));
+}
