@@ -9,8 +9,21 @@ use tidemark_base::{Code, Error, RegionId, RelationId, Result};
 
 use crate::Catalog;
 
-/// For each of a topic's partitions, the offset of the next record.
-pub type Offsets = BTreeMap<u32, u64>;
+/// How far each of a topic's partitions has been read.
+pub type Offsets = BTreeMap<u32, Offset>;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Offset {
+    pub next: u64,
+    /// The last record's offset and leader epoch, which show whether the log has been cut since.
+    pub last: Option<(u64, i32)>,
+}
+
+impl From<u64> for Offset {
+    fn from(next: u64) -> Self {
+        Self { next, last: None }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Source {
@@ -72,14 +85,14 @@ impl Source {
     }
 
     /// Where a partition is read from, given what the regions have saved.
-    pub fn next_offset(&self, partition: u32, saved: &Offsets) -> u64 {
-        saved.get(&partition).max(self.starts.get(&partition)).copied().unwrap_or(0)
+    pub fn offset(&self, partition: u32, saved: &Offsets) -> Offset {
+        saved.get(&partition).max(self.starts.get(&partition)).copied().unwrap_or_default()
     }
 
     /// Has it read no record before these either.
     pub fn skip_to(&mut self, offsets: &Offsets) {
         for &partition in offsets.keys() {
-            self.starts.insert(partition, self.next_offset(partition, offsets));
+            self.starts.insert(partition, self.offset(partition, offsets));
         }
     }
 }

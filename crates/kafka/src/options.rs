@@ -202,7 +202,7 @@ impl Start {
     pub fn new(text: Option<&str>) -> Result<Self> {
         let pair = |pair: &str| {
             let (partition, offset) = pair.trim().split_once(':')?;
-            Some((partition.parse().ok()?, offset.parse().ok()?))
+            Some((partition.parse().ok()?, offset.parse::<u64>().ok()?.into()))
         };
         match text {
             None | Some("earliest") => Ok(Self::At(Offsets::new())),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use tidemark_base::{RegionId, Reservation, Result, env};
-use tidemark_catalog::{Offsets, Op};
+use tidemark_catalog::{Offset, Offsets, Op};
 use tidemark_ingest::records::{self, AvroSchemas, Reading, schema_id};
 use tidemark_node::{Cutoff, Node};
 use tidemark_storage::{Advance, Binding, OffsetStep, Write, WriteBuilder};
@@ -60,7 +60,7 @@ pub async fn run(
     let SourceOptions { address, reading, registry } = SourceOptions::new(&source.options)?;
     let (topic, registry) = (Topic::connect(&address).await?, registry.as_ref().map(Registry::new));
     let saved = node.offsets_in(region, source.id)?;
-    let positions = partitions.iter().map(|&it| (it, source.next_offset(it, &saved))).collect();
+    let positions = partitions.iter().map(|&it| (it, source.offset(it, &saved))).collect();
     let fetch_bytes = node.write_budget().limit_bytes() / FETCHES_PER_BUDGET;
     let fetch_bytes = fetch_bytes.clamp(FETCH_BYTES.0, FETCH_BYTES.1);
     let mut fetcher = Fetcher {
@@ -125,8 +125,8 @@ impl Fetcher {
     async fn next(&mut self, due: &mut Instant) -> Result<Option<Batch>> {
         let (records, context) = (self.cursor.fetch().await?, self.context.clone());
         let Context { node, source, .. } = &*context;
-        let step = |(&partition, &to): (&u32, &u64)| {
-            let has_moved = to > source.next_offset(partition, &self.saved);
+        let step = |(&partition, &to): (&u32, &Offset)| {
+            let has_moved = to > source.offset(partition, &self.saved);
             has_moved.then(|| OffsetStep { partition, from: self.saved.insert(partition, to), to })
         };
         let steps = Vec::from_iter(self.cursor.positions.iter().filter_map(step));

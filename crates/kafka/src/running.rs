@@ -198,7 +198,7 @@ impl Context {
                 topic.ends(self.own_of(partitions).into_values().concat()).await?
             {
                 let saved = self.node.offsets_in(source.region_of(partition), source.id)?;
-                lag += end.saturating_sub(source.next_offset(partition, &saved));
+                lag += end.next.saturating_sub(source.offset(partition, &saved).next);
             }
             self.seen.lock().1 = lag;
             health.succeed();

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, RelationId, Result};
-use tidemark_catalog::{Catalog, KafkaOptions, Offsets, Sink, Source};
+use tidemark_catalog::{Catalog, KafkaOptions, Offset, Offsets, Sink, Source};
 use tidemark_cluster::requests;
 use tidemark_node::{ListSinks, ListSources, TextRow};
 use tidemark_storage::SourceOffsets;
@@ -190,8 +190,8 @@ fn row(
     let mut reached = source.clone();
     let replicas = nodes.iter().flat_map(|node| &node.offsets);
     replicas.filter_map(|it| it.get(&source.id)).for_each(|saved| reached.skip_to(saved));
-    let lag = |(partition, end): (&u32, &u64)| {
-        end.saturating_sub(source.next_offset(*partition, &reached.starts))
+    let lag = |(partition, end): (&u32, &Offset)| {
+        end.next.saturating_sub(source.offset(*partition, &reached.starts).next)
     };
     let error =
         ends.as_ref().err().or_else(|| nodes.iter().find_map(|it| it.errors.get(&source.id)));
@@ -201,7 +201,13 @@ fn row(
         ends.as_ref().ok().map(|ends| ends.iter().map(lag).sum::<u64>().to_string()),
         error.map(Error::to_string),
         Some(catalog.get(source.table)?.name.clone()),
-        Some(reached.starts.iter().map(|(partition, at)| format!("{partition}:{at}")).join(",")),
+        Some(
+            reached
+                .starts
+                .iter()
+                .map(|(partition, at)| format!("{partition}:{}", at.next))
+                .join(","),
+        ),
         Some(shown(&source.options)),
     ])
 }

@@ -13,7 +13,7 @@ use krafka::error::ErrorCode;
 use krafka::producer::TransactionalProducer;
 use krafka::{Compression, Kafka, KrafkaError};
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::Offsets;
+use tidemark_catalog::{Offset, Offsets};
 
 use crate::options::{Address, Mechanism, Tls, invalid};
 
@@ -155,7 +155,7 @@ impl Topic {
         let options = ListOffsetsOptions::default().read_committed(is_stable).timeout(PATIENCE);
         let all = self.kafka.admin().list_offsets(asked, options).await.map_err(failure)?;
         all.into_iter()
-            .map(|(of, it)| Ok((of.partition as u32, it.map_err(failure)?.offset as u64)))
+            .map(|(of, it)| Ok((of.partition as u32, (it.map_err(failure)?.offset as u64).into())))
             .collect()
     }
 
@@ -167,8 +167,10 @@ impl Topic {
     pub async fn check_has(&self, offsets: &Offsets) -> Result<()> {
         let partitions = Vec::from_iter(offsets.keys().copied());
         let (starts, ends) = (self.starts(partitions.clone()).await?, self.ends(partitions).await?);
-        for (((partition, &next), start), end) in
-            offsets.iter().zip(starts.into_values()).zip(ends.into_values())
+        for (
+            ((partition, &Offset { next, .. }), Offset { next: start, .. }),
+            Offset { next: end, .. },
+        ) in offsets.iter().zip(starts.into_values()).zip(ends.into_values())
         {
             if next < start {
                 return Err(Code::WRONG_STATE.error(format!(
@@ -185,6 +187,19 @@ impl Topic {
         Ok(())
     }
 
+    /// Fails if a partition no longer has the record of this offset and leader epoch.
+    async fn check_uncut(&self, partition: u32, (offset, epoch): (u64, i32)) -> Result<()> {
+        let (admin, asked) = (self.kafka.admin(), [(self.partition(partition), epoch)]);
+        let ends = admin.offset_for_leader_epoch(asked, Default::default()).await;
+        for end in ends.map_err(failure)?.into_values() {
+            let end = end.map_err(failure)?.end_offset;
+            if (0..=offset as i64).contains(&end) {
+                return Err(was_cut(partition, end));
+            }
+        }
+        Ok(())
+    }
+
     /// Each fetch asks for about `fetch_bytes`.
     pub async fn read(
         self,
@@ -193,6 +208,11 @@ impl Topic {
         fetch_bytes: usize,
     ) -> Result<Cursor> {
         self.partitions(topic_id).await?;
+        for (partition, last) in
+            Vec::from_iter(positions.iter().filter_map(|(it, at)| Some((*it, at.last?))))
+        {
+            self.check_uncut(partition, last).await?;
+        }
         self.check_has(&positions).await?;
         let consumer = self.consumer(&positions, fetch_bytes, FIRST_RECORD_BYTES).await?;
         let record_bytes = [FIRST_RECORD_BYTES; 2];
@@ -206,7 +226,7 @@ impl Topic {
         record_bytes: usize,
     ) -> Result<Consumer> {
         let starts =
-            Vec::from_iter(positions.iter().map(|(it, at)| (self.partition(*it), *at as i64)));
+            Vec::from_iter(positions.iter().map(|(it, at)| (self.partition(*it), at.next as i64)));
         let records = (2 * fetch_bytes).div_ceil(record_bytes) as i32;
         let consumer = (self.kafka.consumer_without_group())
             .enable_auto_commit(false)
@@ -247,7 +267,7 @@ impl Writer {
             return Err(Code::RETRY.error("Kafka: the topic has an open transaction"));
         }
         for distance in SOUGHT_WITHIN {
-            let from = start.max(end.saturating_sub(distance));
+            let from = start.max(end.next.saturating_sub(distance).into());
             let (mut cursor, mut last) =
                 (topic.clone().read(self.topic_id, [(0, from)].into(), SEND_BYTES).await?, None);
             while cursor.positions[&0] < end {
@@ -306,8 +326,14 @@ impl Cursor {
             one.partition == next.partition && one.offset < next.offset
         };
         for run in records.chunk_by(is_sequel) {
-            advance(positions, run[0].partition as u32, run[0].offset)?;
-            advance(positions, run[0].partition as u32, run[run.len() - 1].offset + 1)?;
+            let (partition, last) = (run[0].partition as u32, &run[run.len() - 1]);
+            let before = positions.get(&partition).and_then(|it| it.last);
+            if let Some(before) = before.filter(|(_, epoch)| Some(*epoch) != run[0].leader_epoch) {
+                topic.check_uncut(partition, before).await?;
+            }
+            advance(positions, partition, run[0].offset)?;
+            advance(positions, partition, last.offset + 1)?.last =
+                last.leader_epoch.map(|epoch| (last.offset as u64, epoch));
         }
         for partition in Vec::from_iter(positions.keys().copied()) {
             let position = consumer.position(&topic.name, partition as i32).await;
@@ -322,10 +348,16 @@ pub fn size_bytes(records: &[Record]) -> usize {
         + size_of_val(records)
 }
 
-fn advance(positions: &mut Offsets, partition: u32, to: i64) -> Result<()> {
-    match positions.insert(partition, to as u64) {
-        Some(from) if from as i64 <= to => Ok(()),
-        _ => Err(Code::WRONG_STATE
-            .error(format!("Kafka has cut partition {partition} back to offset {to}"))),
-    }
+fn advance(positions: &mut Offsets, partition: u32, to: i64) -> Result<&mut Offset> {
+    let position = positions.get_mut(&partition).filter(|it| it.next as i64 <= to);
+    let position = position.ok_or_else(|| was_cut(partition, to))?;
+    position.next = to as u64;
+    Ok(position)
+}
+
+fn was_cut(partition: u32, to: i64) -> Error {
+    Code::WRONG_STATE.error(format!(
+        "Kafka has lost records that were read, and others take their offsets; create the source \
+         again, with {partition}:{to} in its start"
+    ))
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Cut, Position, RelationId, Result};
-use tidemark_catalog::Offsets;
+use tidemark_catalog::{Offset, Offsets};
 
 use crate::region::Region;
 
@@ -25,8 +25,8 @@ pub struct Advance {
 pub struct OffsetStep {
     pub partition: u32,
     /// What the region has for the partition, which is nothing before its first write.
-    pub from: Option<u64>,
-    pub to: u64,
+    pub from: Option<Offset>,
+    pub to: Offset,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ const SOURCE: RelationId = RelationId(9);
 /// Proposes the records up to an offset, and says whether they are saved.
 fn read(replica: &mut Replica, from: Option<u64>, to: u64) -> bool {
     let mut write = numbered(from.unwrap_or(0) as i64..to as i64).finish();
+    let (from, to) = (from.map(Into::into), to.into());
     write.advance =
         Some(Advance { source: SOURCE, steps: vec![OffsetStep { partition: 0, from, to }] });
     let entries = entries(&write, None, 1000 + replica.log.len() as u64);
@@ -34,5 +35,8 @@ fn a_backup_gets_the_offsets_of_its_cut() {
     replica.apply(watch_names_entry());
     assert!(read(replica, None, 2) && read(replica, Some(2), 4));
     let at = |end| replica.region.offsets_at(&Cut::through(Position(end))).unwrap();
-    assert_eq!([1, 2, 3].map(|end| at(end)[&SOURCE].get(&0).copied()), [None, Some(2), Some(4)]);
+    assert_eq!(
+        [1, 2, 3].map(|end| at(end)[&SOURCE].get(&0).map(|it| it.next)),
+        [None, Some(2), Some(4)]
+    );
 }

@@ -118,6 +118,8 @@ async fn only_a_failed_view_or_a_restore_resets_the_topic() {
     mirror.await_row(row(6)).await;
     assert!(refusal(&cluster, "DROP MATERIALIZED VIEW v").await.starts_with("2BP01"));
     run(&cluster, &["DROP TABLE t CASCADE", "DROP SINK IF EXISTS k"]).await;
+    // The restored cluster numbers its epochs anew.
+    mirror.closed = 0;
     run(&restored, &["ALTER SINK k RESUME"]).await;
     mirror.await_row(row(3)).await;
     assert_eq!(mirror.resets, 3);

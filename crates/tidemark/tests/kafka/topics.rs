@@ -2,7 +2,7 @@
 
 use krafka::Compression;
 
-use crate::broker::{BROKER, Topic, client};
+use crate::broker::{BROKER, Topic, client, control, variable};
 use crate::*;
 
 const STATE: &str = "SELECT state, error FROM system.sources";
@@ -99,4 +99,28 @@ async fn records_that_compress_well_fit_a_small_node() {
     catch_up(&cluster).await;
     assert_eq!(answer(&cluster, "SELECT count(*) FROM t").await, ["20000"]);
     assert!(cluster.metric("process_peak_resident_memory_bytes").await < f64::from(256 << 20));
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_log_that_is_cut_and_grows_again_is_an_error() {
+    let _broker = BROKER.write().await;
+    let (mut cluster, topic) = (one_node().await, Topic::new(1).await);
+    let log = format!("data/{}-0/{:020}.log", topic.name, 0);
+    let log = std::path::Path::new(&variable("_CONTROL")).with_file_name(log);
+    topic.send_numbers(0..2).await;
+    let synced = std::fs::read(&log).unwrap();
+    topic.send_numbers(2..5).await;
+    run(&cluster, &["CREATE TABLE t (n int)", &topic.source("format = 'json'")]).await;
+    catch_up(&cluster).await;
+    cluster.kill(&[0]).await;
+    control("kill");
+    std::fs::write(log, synced).unwrap();
+    control("start");
+    topic.send_numbers(5..10).await;
+    cluster.restart(0);
+    await_text(&cluster, STATE, "with 0:2 in its start").await;
+    run(&cluster, &["DROP SOURCE s", &topic.source("format = 'json', start = '0:2'")]).await;
+    catch_up(&cluster).await;
+    assert_eq!(answer(&cluster, "SELECT count(*), count(DISTINCT n) FROM t").await, ["10 10"]);
 }
