@@ -1,4 +1,4 @@
-//! The one clock of a view with a retention. Reads, readers and sweeps all count by it.
+//! The one clock of a view with a retention. Reads, readers and sweeps all count by it. A keyed table has one too.
 //!
 //! It stands still while the view, or one that reads it, fails, is behind, is suspended or is being
 //! filled. So it moves only when every reader has taken every change without error, and it does not
@@ -42,6 +42,11 @@ impl RetentionClock {
 }
 
 impl Relation {
+    /// Whether its rows are in view state, and expire by its [`RetentionClock`].
+    pub fn has_clock(&self) -> bool {
+        !self.is_stream() && self.retention.is_some()
+    }
+
     /// Whether a fill would give this view's readers all that they are owed, and all that they have of
     /// its unexpired rows. It may not if the view is an earlier release's, and either has stood still since
     /// the upgrade, or is to be renewed from streams that go on expiring.
@@ -53,7 +58,7 @@ impl Relation {
 
 impl Catalog {
     fn expiring_views(&self) -> impl Iterator<Item = &Arc<Relation>> {
-        self.defined().filter(|it| it.is_view() && it.retention.is_some() && !self.is_restoring())
+        self.defined().filter(|it| it.has_clock() && !self.is_restoring())
     }
 
     /// The view whose place this one is to take.

@@ -199,7 +199,7 @@ impl Catalog {
     /// Whether one of these views reads a view with a retention, and so will come to have history.
     pub(crate) fn reads_expiring_view(&self, views: &BTreeSet<RelationId>) -> bool {
         let mut sources = views.iter().flat_map(|id| self.relations[id].sources());
-        sources.any(|id| self.relations[&id].is_view() && self.relations[&id].retention.is_some())
+        sources.any(|id| self.relations[&id].has_clock())
     }
 
     /// The relations whose earlier rows a filling cohort needs.

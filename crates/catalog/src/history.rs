@@ -108,7 +108,8 @@ impl Catalog {
         served.find_map(|view| self.refusal_to_fill(*view)).map_or(Ok(()), Err)
     }
 
-    /// The views with a retention through which these tables may give other views history. Each comes
+    /// The views with a retention through which these tables may give other views history, and the
+    /// keyed ones among them that have a retention and a reader. Each comes
     /// with the views to fill again to be rid of that: all on the way to it, and their readers.
     pub fn chains_of_history(
         &self,
@@ -117,8 +118,13 @@ impl Catalog {
         let fed = &self.with_dependents(tables.clone()) - tables;
         let mut read: BTreeSet<_> =
             fed.iter().flat_map(|id| self.relations[id].sources()).collect();
-        read.retain(|id| fed.contains(id) && self.relations[id].retention.is_some());
-        let chain = |view| self.with_dependents(&self.with_sources([view]) & &fed);
+        read.retain(|id| {
+            (fed.contains(id) || tables.contains(id)) && self.relations[id].has_clock()
+        });
+        let chain = |source| {
+            let way = &(&self.with_sources([source]) & &fed) | &[source].into();
+            &self.with_dependents(way) - tables
+        };
         read.into_iter().map(|view| (view, chain(view))).collect()
     }
 
@@ -160,7 +166,10 @@ impl Catalog {
     ) -> Result<()> {
         let fed = &self.with_dependents(tables.clone()) - tables;
         let mut losses = self.losses(&fed, &BTreeSet::new(), expired).into_iter();
-        let left = losses.find(|it| fed.contains(&it.source) && !refilled.contains(&it.source));
+        let left = losses.find(|it| match tables.contains(&it.source) {
+            true => self.is_keyed(it.source) && !refilled.contains(&it.view),
+            false => fed.contains(&it.source) && !refilled.contains(&it.source),
+        });
         let Some(Loss { source, .. }) = left else { return Ok(()) };
         let name = &self.relations[&source].name;
         Err(Code::RETRY.error(format!("rows of {name} have expired during the TRUNCATE")))

@@ -48,7 +48,7 @@ impl Catalog {
     pub fn readers_to_fence(&self, lapsed: &Holders, errors: &Errors) -> Vec<[RelationId; 2]> {
         let pairs = lapsed.iter().flat_map(|(id, views)| views.iter().map(|view| [*id, *view]));
         let may_miss = |[source, view]: &[RelationId; 2]| {
-            self.relations[source].is_view()
+            self.relations[source].has_clock()
                 && self.names(*view, *source)
                 && self.relations[view].fence.is_none()
                 && (self.suspended.contains_key(view)

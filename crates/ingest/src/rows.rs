@@ -1,7 +1,9 @@
 //! What a table asks of new rows, whichever way they come.
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::kernels::zip::zip;
+use arrow::compute::{cast, min};
+use arrow::datatypes::{DataType, Int64Type};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::Relation;
 use tidemark_sql::Writer;
@@ -80,5 +82,22 @@ pub(crate) fn unchecked(columns: Vec<ArrayRef>) -> Result<RecordBatch> {
 /// Refuses rows that the table must not have. Every client's and source's rows pass through here.
 pub fn check(table: &Relation, rows: &RecordBatch, writer: &Writer) -> Result<()> {
     WriteBuilder::check(table, rows)?;
+    refuse_expired_keys(table, rows, writer)?;
     writer.check(table, rows)
+}
+
+/// A key that has expired may be forgotten, so views could not tell it from one that they have counted.
+fn refuse_expired_keys(table: &Relation, rows: &RecordBatch, writer: &Writer) -> Result<()> {
+    let cutoff = table.has_clock().then(|| table.cutoff(table.clock.at(writer.now))).flatten();
+    let Some((column, cutoff)) = table.time_column.zip(cutoff) else { return Ok(()) };
+    let times = cast(rows.column(column), &DataType::Int64).map_err(Error::internal)?;
+    match min(times.as_primitive::<Int64Type>()) {
+        Some(oldest) if oldest < table.least_time_from(cutoff) => {
+            Err(Code::CHECK_VIOLATION.error(format!(
+                "a row for \"{}\" is older than its retention, so nothing tells whether it was sent before",
+                table.name
+            )))
+        }
+        _ => Ok(()),
+    }
 }

@@ -179,7 +179,7 @@ impl MetaState {
         if plan.passes(self.epochs.current()) {
             // Nothing tells how old those rows are, and a fill must know if it leaves any out.
             let catalog = self.catalog().clone();
-            for stream in catalog.live().filter(|it| it.is_stream() && it.retention.is_some()) {
+            for stream in catalog.live().filter(|it| !it.is_view() && it.retention.is_some()) {
                 let intake = &mut self.stats.entry(stream.id).or_default().intake;
                 (intake.rows, intake.oldest) = (intake.rows.max(1), Some(Timestamp(i64::MIN)));
             }

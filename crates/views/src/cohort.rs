@@ -203,7 +203,7 @@ impl Builder<'_> {
             Some(Output { vertex, filter, columns, .. }) => self.map(vertex, filter, columns)?,
             None => self.draft.add(Node::Source(Arc::clone(relation)))?,
         };
-        if relation.is_view() && relation.retention.is_some() {
+        if relation.has_clock() {
             vertex =
                 self.draft.add(Spec::Unexpired(Unexpired(Arc::clone(relation))).over([vertex]))?;
         }

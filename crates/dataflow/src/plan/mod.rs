@@ -133,6 +133,10 @@ impl Plan {
             mapper: Mapper::identity(&types)?,
             schema: relation.schema(),
         };
+        if let Some(sweep) = retention::Sweep::of_table(relation, Store::Table(table.clone())) {
+            self.retentions.table_sweeps.insert(relation.id, sweep);
+            self.retentions.expiring.insert(relation.id, Arc::new(relation.clone()));
+        }
         self.relations.insert(relation.id, (self.tasks.len(), Arc::new(stored)));
         let (work, placed_by) = (Work::Table(table), Some(keys.to_vec()));
         let (inputs, stage) = (Vec::new(), READERS + 1);

@@ -27,7 +27,9 @@ use crate::{Context, Edits, Entries, Expiry, Graph, Output, Vertex, VertexId, co
 pub(crate) struct Retentions {
     /// For each stored vertex whose rows expire, by its first arrangement.
     pub sweeps: BTreeMap<ArrangementId, Sweep>,
-    /// The views that have a retention.
+    /// The same for keyed tables, which count by their own clocks.
+    pub table_sweeps: BTreeMap<RelationId, Sweep>,
+    /// The views and keyed tables that have a retention.
     pub expiring: BTreeMap<RelationId, Arc<Relation>>,
     /// Where the [clocks](crate::runtime::clocks) of vertices stand still, by their first arrangements.
     pub stopped_clocks: BTreeMap<ArrangementId, Timestamp>,
@@ -172,6 +174,13 @@ impl Sweep {
         can_expire.then_some(Self { store, lifetime, is_date, views: Vec::new() })
     }
 
+    /// A keyed table's time is in its key, so no change brings an expired row back.
+    pub fn of_table(table: &Relation, store: Store) -> Option<Self> {
+        let lifetime = Lifetime::of(table)?;
+        let is_date = table.columns[lifetime.column].data_type.arrow() == DataType::Date32;
+        Some(Self { store, lifetime, is_date, views: Vec::new() })
+    }
+
     pub fn expiry(&self, now: Timestamp) -> Expiry {
         Expiry::new(self.lifetime.column, self.is_date, self.lifetime.retention, now)
     }
@@ -253,7 +262,8 @@ impl Sweep {
                 codec::decode_keys(&schema.key_types[..=column], &mut keys.slices())?
             }
             Store::Rows(rows) => rows.decode(&Entries(keys.joined_with(values)))?.columns,
-            Store::Table(_) | Store::Top(_) => unreachable!("they have no sweep"),
+            Store::Table(table) => table.decode_stored(keys, values)?.columns,
+            Store::Top(_) => unreachable!("it has no sweep"),
         };
         Ok(columns.swap_remove(column))
     }

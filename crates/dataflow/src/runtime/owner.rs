@@ -258,6 +258,10 @@ impl Run {
     /// Deletes expired rows, and takes them and their errors off their views' counts.
     fn sweep(&mut self) -> Result<()> {
         let plan = Arc::clone(&self.step.plan);
+        for (table, sweep) in &plan.retentions.table_sweeps {
+            let clock = plan.retentions.expiring[table].clock.at(self.step.now);
+            sweep.run(&mut self.workspace, crate::rows_of_table(*table), (clock, self.step.now))?;
+        }
         for (&state, sweep) in &plan.retentions.sweeps {
             let clock = self.clocks.of(&self.step, state);
             let deleted = sweep.run(&mut self.workspace, state, (clock, self.step.now))?;

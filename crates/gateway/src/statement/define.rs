@@ -199,14 +199,15 @@ fn table_of(
         Some(_) if table.cold_after.is_some() => {
             return Err(Error::unsupported("cold_after on a table with a primary key"));
         }
-        Some(_) if shard_by.is_some() || table.time_column.is_some() => {
-            return Err(Error::unsupported(
-                "shard_by or time_column on a table with a primary key",
-            ));
+        Some(_) if shard_by.is_some() => {
+            return Err(Error::unsupported("shard_by on a table with a primary key"));
         }
         Some(names) => {
             let primary_key = find_columns(&table, &names)?;
             primary_key.iter().for_each(|&column| table.columns[column].nullable = false);
+            if table.time_column.is_some_and(|column| !primary_key.contains(&column)) {
+                return Err(Error::unsupported("a time_column outside the primary key"));
+            }
             Kind::Keyed { primary_key }
         }
     };

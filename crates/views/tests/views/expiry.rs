@@ -171,3 +171,25 @@ fn a_suspended_reader_keeps_a_bucket_that_failed_its_source_and_was_mended_after
         assert_eq!(world.show("archive"), "100", "{suspended} was suspended");
     }
 }
+
+#[test]
+fn a_keyed_table_frees_its_expired_rows_and_its_view_keeps_them() {
+    use tidemark_catalog::{Column, ColumnType, Kind};
+    let columns = vec![Column::new("ts", ColumnType::TimestampTz, false)];
+    let mut reads = Relation::new("reads", columns, Kind::Keyed { primary_key: vec![0] });
+    (reads.time_column, reads.retention) = (Some(0), Some((3 * MINUTE).into()));
+    let mut world = World::new(1);
+    world.create_table(reads);
+    world.create_view("v", "SELECT count(*) FROM reads");
+    for _ in 0..2 {
+        world.insert("reads", (0..1000).map(|n| vec![time(START.0 + n)]).collect());
+        pass(&mut world, 1);
+    }
+    assert!(world.engine.stored_entries() > 1000);
+    pass(&mut world, 3);
+    // One that its gateway still took for fresh.
+    world.insert("reads", vec![vec![time(START.0)]]);
+    pass(&mut world, 2);
+    assert!(world.engine.stored_entries() < 50);
+    assert_eq!(world.show("v"), "1000");
+}
