@@ -1,11 +1,8 @@
 # Reading from Kafka
 
-**This is not built yet.** There is no `CREATE SOURCE`, no `ingest` crate, and no Kafka library among our dependencies. Only `scripts/with-kafka` exists.
-The libraries and Kafka's behaviour were tried with throwaway programs. The design was read against our code, and has never run.
-
 ## The problem
 
-Users' readings are in Kafka. Today they must run a consumer of their own, with its failover, its schemas and its bad records. The aim is that
+Users' readings are in Kafka. They had to run a consumer of their own, with its failover, its schemas and its bad records. The aim is that
 this counts each record once, through any fault, at 254,000 records a second for a core, which is 3.9 µs for each:
 
 ```sql
@@ -25,7 +22,7 @@ scripts/with-kafka bash -c 'echo $TIDEMARK_KAFKA; $TIDEMARK_KAFKA_CONTROL kill; 
 ```
 
 The script's first lines list its variables. Python's `confluent-kafka` read through all four listeners and all three SASL mechanisms,
-committed and aborted transactions, and found its records again after a `kill` and a `stop`. One broker cannot show a change of leader. CI does not run the script.
+committed and aborted transactions, and found its records again after a `kill` and a `stop`. One broker cannot show a change of leader.
 
 ## The client
 
@@ -54,6 +51,7 @@ In an earlier set of runs, lz4 took `krafka` 222 ns, and 403 with TLS and SCRAM.
 `samsa` 0.1.8 was not tried.
 
 **We take `krafka`,** the only one that meets every need. It uses `rustls` and `ring`, as we do, and adds ten crates to our lock file.
+Two of those, `sirocco` and `adler32furious`, are never built. They are an optional backend of `flate2`, which its default features name as `sirocco?/std`, and `krafka` turns those on.
 
 It is young. Its changelog mends a filter that could show aborted records in 0.17, and records lost by a dropped `poll` in 0.27. So it got two harder checks:
 
@@ -61,22 +59,8 @@ It is young. Its changelog mends a filter that could show aborted records in 0.1
   random ones, it read exactly the committed records, as librdkafka did.
 - Its producer sent 10,000 records through a `kill` of the broker. Each was there once, in order. librdkafka also read what it wrote in each compression.
 
-Pin its exact version, keep it behind one module, and make those two checks tests. It supports only Kafka 3.9 and later, though a plain read from 3.6.2 worked.
+We pin its exact version. It supports only Kafka 3.9 and later, though a plain read from 3.6.2 worked.
 If it fails us, fetch with `kafka-protocol`. That halves the CPU, but leaders, retries, SASL and the filter for aborted records are then ours to keep.
-
-```rust
-let consumer = kafka.consumer_without_group()
-    .enable_auto_commit(false)
-    .auto_offset_reset(AutoOffsetReset::None)
-    .isolation_level(IsolationLevel::ReadCommitted)
-    .max_poll_records(10_000)
-    .max_buffered_records(100_000)
-    .initial_offsets([(TopicPartition::new(topic, 0), from)])
-    .build().await?;
-consumer.assign(topic, vec![0]).await?;
-```
-
-That is what was measured. Also turn off `metrics_push`, and set `fetch_max_bytes` and `max_decompressed_size` from the memory budget.
 
 ## What Kafka does
 
@@ -98,7 +82,7 @@ We had guessed that turning the offset reset off makes every such case an error.
 A broker with stale metadata could still give the old id. The protocol itself has no such window: a fetch by the old id, through `kafka-protocol`, got `UNKNOWN_TOPIC_ID`.
 
 Nor can `krafka` be given a leader epoch to start from. So a log that an unclean election cut, and that grew again while no one read it, would look whole.
-Records do carry their leader epoch: save the last one's, and read that record again at a start. This is untried, and needs several brokers.
+Records do carry their leader epoch, so we save the last one's with the offset, and [check it](bugs/source_skips_a_cut_log.md).
 
 ## Decoding
 
@@ -126,8 +110,8 @@ adds one row. If not, reject it and decode the others afresh. Unions, decimals a
 | `{"a":1}{"a":2}` | `int` | Two rows |
 | `{"a":1}` and then `{"a":"x"}` | `int` | The batch fails, and the error does not say for which record. |
 
-Split each record with `serde_json`, as `load` does, which refuses the cut and the doubled ones. Give each value's text to `ColumnReader`, so that a source, `COPY` and `load`
-agree on every value. That second step was not measured. Fetching and splitting take about 0.6 µs of the 3.9.
+So we split each record ourselves, and give each value's text to `ColumnReader`, so that a source, `COPY` and `load`
+agree on every value.
 
 ## Where offsets live
 
@@ -136,44 +120,27 @@ agree on every value. That second step was not measured. Fetching and splitting 
 | In Kafka's consumer group | They would not commit with the rows, or be in a backup. |
 | As names of writes | Names expire, and a consumer that restarts cuts other batches. |
 | In a keyed table, as `load` does | Every write would wait for an epoch. |
-| One next offset, in the region | The first plan. But `recover` can take a write back while a later one stands, and one number cannot show that hole. |
-| The saved ranges, in the region | Taken. It is one range unless `recover` has made a hole. `names.rs` keeps such ranges already. |
+| The saved ranges, in the region | They could show a hole that `recover` makes. But rows that had moved home outlive their range, so reading the hole again may count them twice. |
+| One next offset, in the region | Taken. If `recover` takes a source's write back, it fences the table, and the source waits for `ACCEPT`. |
 
-1. The catalog has the source: an id that is never used again, its table, its options, the topic's id and the offsets to start from.
-2. A Kafka partition is a producer, so `Node::region_of` gives it one region. The node that leads that region reads it. No consumer group is needed.
-3. `storage::Header` gains the source, the partition and the range `[from, to)`. That is a change of format.
-4. `Tail::save` checks the token first, as now. It then refuses a write whose range does not begin the first unsaved stretch, or runs past its end, with a new `Outcome` that names
-   that stretch. So two nodes that both read a partition cost only work, and an empty write asks where to start.
-5. A guarded write's range is saved in `Tail::settle`, as its name is. Until then the partition's next write gets `Undecided`.
-6. Rejected records are rows of a second table, in the same write.
+Each partition belongs to one region, chosen among those that existed when the source was created, and that region's leader reads it. No consumer group is needed.
+A write says from which offset it goes to which, and the region refuses it unless the first is the one that it has. So two nodes that both read a partition cost only work.
 
-| under | the offsets |
+A source's writes are never guarded, or each would wait for an epoch. That is why a delete by key, `Op::Remove`, exists.
+
+A backup puts the offsets at its epoch's cut into the catalog, as the sources' starts. So a restore needs no step of its own, whatever its number of regions.
+
+## Where a sink's place lives
+
+| option | why |
 |---|---|
-| A kill | They are in the entry that saves the rows, and in the checkpoint beside `Dedup`. The next leader asks, and goes on. |
-| A fill | Are untouched. A fill reads the table, never the topic. |
-| Expiry | Never expire. They go with `DROP SOURCE`, after which the region refuses that id. A record that arrives expired is saved like any such row. |
-| `TRUNCATE` | Stay, so the topic is not read again. Here a source differs from `load`. To read it again, drop the source and create it. |
-| Backup | Are those at the epoch's cut, not the newest, and without the writes that it rejected. `WatchNames` and `Tail::names_at` do that for names. The backup holds the source's password, which its manual must say. |
-| Restore | Go to their regions in the new cluster, as in `adopt_names`. Sources wait while `Catalog::is_restoring`, then read what came after the backup, or stop if Kafka has dropped it. |
-| `recover` | A lost write's range is lost with it. `Rewind` removes the range of a write that it takes back, as it does the name. The source reads the holes again. |
-| `recover`, if it fences the table | The source waits for `ACCEPT`, since rows that had moved home may outlive their range, and would count twice. For a keyed table it forgets all ranges after the first hole, so that changes come in order. |
+| In our catalog | It would not commit with the records, and each epoch would be a change of the catalog. |
+| In a consumer group's offsets, within the transaction | `krafka` sends those only for a member of the group. |
+| In the topic's last committed record | Taken. Each epoch ends with a record that names it, and the transactional id fences a former sender. |
 
-## The `ingest` crate
-
-It comes after `sql`, for `ColumnReader`, and before `node`. It turns bytes into a `Write`, and knows no network, so the Kafka client and the registry's go in a crate of their own.
-
-| code | what becomes of it |
-|---|---|
-| `gateway/src/copy`: `Decoder`, `binary.rs`, `delimited.rs`, `options.rs` | Moves. `delimited.rs` needs `quote` and `unescape` from `gateway`'s `statement`, and the tests need its `parse`. `encode.rs` stays. |
-| `widened` in `gateway/src/connection/write.rs`, and the count in `late_rows.rs` | Move. `unsaved.rs` is about transactions, and stays. |
-| `Members` in `tidemark/src/files/json.rs`, and the matching of names to columns in `table.rs` | Move. `Members` must borrow its keys: it makes a `String` of each. |
-| The rest of `tidemark/src/files` | Stays. It is about files and their ledger. |
-| `WriteBuilder` | Stays in `storage`. |
-| New | Avro, Debezium's envelope, and setting one bad record aside. `Decoder::decode` and `WriteBuilder::check` fail a whole batch. |
+If the epochs after that one are gone, the sink says `reset` and sends the whole view. A consumer can then be late, but never has a gap.
 
 ## Still unknown
 
-- Kafka's partitions will not match `shard_by`, so nearly every row is a stray, and a lookup asks every region that has strays. Measure that, and the moves, at full rate.
-- A topic with fewer partitions than we have regions uses only some of them, and a hash may put two busy partitions in one.
-- Whether `recover` fences a stream in every case where moved rows outlive their region's ranges, as when all three replicas are lost.
-- A change to the number of regions must move the ranges, since it changes `region_of`.
+- One broker cannot show a change of leader. Our tests freeze nodes and kill the broker, but cut no network, and the history checker has no sources.
+- The schema registry was tried only as a stand-in of our own, and a client's certificate not at all.
