@@ -119,7 +119,7 @@ impl Sending {
         view: &Relation,
         changes: &Changes,
     ) -> Result<()> {
-        let (rows, mut text) = (&changes.rows, BytesMut::new());
+        let (rows, visible, mut text) = (&changes.rows, view.visible(), BytesMut::new());
         let values = rows.columns.iter().map(|it| ColumnWriter::new(it, Format::Text, Zone::UTC));
         let values = values.collect::<Result<Vec<_>>>()?;
         let mut order = Vec::from_iter(0..rows.weights.len());
@@ -128,7 +128,8 @@ impl Sending {
             let mut record =
                 format!(r#"{{"epoch":{},"diff":{},"row":"#, epoch.0, rows.weights[row])
                     .into_bytes();
-            for (index, (column, values)) in view.columns.iter().zip(&values).enumerate() {
+            for (index, &at) in visible.iter().enumerate() {
+                let (column, values) = (&view.columns[at], &values[at]);
                 write!(
                     record,
                     "{}{}:",
