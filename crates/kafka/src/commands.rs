@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use itertools::Itertools;
-use tidemark_base::{Code, Error, RelationId, Result, env};
+use tidemark_base::{Code, RelationId, Result, env};
 use tidemark_catalog::access::RoleId;
 use tidemark_catalog::{Catalog, KafkaOptions, Relation, Sink, SinkChange, Source, SourceChange};
 use tidemark_ingest::records::Format;

@@ -84,6 +84,7 @@ pub type Rows = BoxStream<'static, Result<RecordBatch>>;
 pub struct Prepared {
     /// The rows of a write are whole, and checked against the table's constraints.
     pub action: Action,
+    pub extras: tidemark_sql::Extras,
     pub parameters: Vec<ColumnType>,
     /// The columns of the rows. Names may repeat.
     pub columns: Vec<Column>,
@@ -115,6 +116,14 @@ pub struct Prepared {
 }
 
 impl Prepared {
+    /// Those of its columns that its client gets.
+    pub fn result_columns(&self) -> &[Column] {
+        match self.action {
+            Action::Read => &self.columns,
+            _ => &self.columns[self.columns.len() - self.extras.returning..],
+        }
+    }
+
     /// About how much memory it takes to keep.
     pub fn size_bytes(&self) -> usize {
         let mut bytes = 0;
@@ -211,13 +220,15 @@ impl Engine {
         for index in signals.columns(bound.columns.len()) {
             bound.columns[index].data_type = ColumnType::Boolean;
         }
-        let fields: Vec<Field> = match &bound.action {
+        let mut fields: Vec<Field> = match &bound.action {
             Action::Insert(table) => table.columns.iter().map(Column::field).collect(),
             Action::Update(table) | Action::Delete(table) if !table.is_stream() => {
                 table.columns.iter().map(Column::field).collect()
             }
-            _ => bound.columns.iter().map(|it| it.field().with_nullable(true)).collect(),
+            _ => Vec::new(),
         };
+        fields
+            .extend(bound.columns[fields.len()..].iter().map(|it| it.field().with_nullable(true)));
         let (reads, system) = tables::read_by(&bound.plan);
         let lists_catalog = system.iter().any(|table| table.lists_catalog());
         let inserts_progress = matches!(&bound.action, Action::Insert(it) if it.is_load_ledger());
@@ -232,6 +243,7 @@ impl Engine {
             lists_catalog,
             reads_system_table: !system.is_empty(),
             action: bound.action,
+            extras: bound.extras,
             parameters: bound.parameters,
             columns: bound.columns,
             inferred_modifiers: bound.inferred_modifiers,

@@ -12,6 +12,10 @@ pub fn batch_of(schema: &SchemaRef, columns: Vec<ArrayRef>, rows: usize) -> Resu
     RecordBatch::try_new_with_options(schema.clone(), columns, &options).map_err(Error::internal)
 }
 
+pub fn columns_in(rows: &RecordBatch, range: std::ops::Range<usize>) -> Result<RecordBatch> {
+    rows.project(&Vec::from_iter(range)).map_err(Error::internal)
+}
+
 /// Gives columns of so many NULLs. Those of one type share their memory.
 pub fn nulls(rows: usize) -> impl FnMut(DataType) -> ArrayRef {
     let mut made = HashMap::new();

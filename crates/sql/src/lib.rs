@@ -22,8 +22,8 @@ mod view;
 mod wide;
 
 pub use bind::{
-    Action, Bound, Table, Tables, Writer, as_subquery, bind, column_name, define_plain_view,
-    keeps_key, outer_references, undefined_table,
+    Action, Bound, Extras, KeyUse, Table, Tables, Writer, as_subquery, bind, column_name,
+    define_plain_view, keeps_key, outer_references, undefined_table,
 };
 pub use datafusion::sql::sqlparser;
 pub use error::{error, external, refusal, too_many_rows};

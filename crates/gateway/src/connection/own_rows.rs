@@ -13,6 +13,7 @@ use tidemark_sql::identifier;
 use tidemark_sql::sqlparser::ast::{self, Expr, visit_expressions, visit_relations};
 
 use super::draft::is_provisional;
+use super::plan::meets_conflicts;
 use super::unsaved::changed_twice;
 use super::{Connection, Prepared};
 use crate::statement::{Statement, qualified};
@@ -56,7 +57,9 @@ impl Connection {
                 return refusal(&name, "creating, altering or truncating it");
             }
             if let Some(unsaved) = unsaved.filter(|unsaved| unsaved.has_rows_of(relation.id))
-                && !(unsaved.lists_keys_of(relation.id) && is_by_key(statement, plan))
+                && !(unsaved.lists_keys_of(relation.id)
+                    && (is_by_key(statement, plan) && !unsaved.grown.contains(&relation.id)
+                        || reads_only_conflicts(statement, plan)))
                 && !sees_own_rows(plan, relation)
             {
                 return refusal(&name, "writing it");
@@ -119,7 +122,7 @@ impl Connection {
             while let (Some(rows), Some(unsaved)) =
                 (rows.try_next().await?, &self.transaction.unsaved)
             {
-                if unsaved.has_listed(listed, table, &rows)? {
+                if unsaved.are_listed(listed, table, &rows).contains(&true) {
                     return Ok(true);
                 }
             }
@@ -155,15 +158,26 @@ fn keeping_values(statement: &Statement) -> Option<Statement> {
     };
     let value = Expr::Identifier(name.0.last()?.as_ident()?.clone());
     let target = ast::AssignmentTarget::ColumnName(name);
+    update.returning = None;
     update.assignments = vec![ast::Assignment { target, value }];
     Some(Statement::Planned(Box::new(ast::Statement::Update(update)), None))
 }
 
+/// Whether an INSERT reads nothing but the rows that have its keys.
+fn reads_only_conflicts(statement: &Statement, plan: &Plan) -> bool {
+    let Some(ast::Statement::Insert(insert)) = statement.query() else { return false };
+    let stop = |_: &ast::ObjectName| ControlFlow::Break(());
+    meets_conflicts(plan)
+        && visit_relations(&insert.source, stop).is_continue()
+        && visit_relations(&insert.on, stop).is_continue()
+        && visit_relations(&insert.returning, stop).is_continue()
+}
+
 /// Whether an UPDATE or DELETE reads nothing but its own rows, and chooses them by their keys alone.
-/// Keys never change, so earlier statements of that kind matter only if they chose the same rows.
+/// It changes no key, so earlier statements of that kind matter only if they chose the same rows.
 pub fn is_by_key(statement: &Statement, plan: &Plan) -> bool {
     let (Action::Update(table) | Action::Delete(table)) = &plan.action else { return false };
-    let Kind::Keyed { primary_key } = &table.kind else { return false };
+    let (Kind::Keyed { primary_key }, None) = (&table.kind, plan.extras.keys) else { return false };
     let (statement, condition) = match statement.query() {
         Some(whole @ ast::Statement::Update(update)) if update.from.is_none() => {
             (whole, &update.selection)

@@ -168,8 +168,8 @@ impl Connection {
                 array_columns.clone_from(&cursor.array_columns);
                 Some(cursor.columns.clone())
             }
-            (Statement::Planned(..), Some(bound)) if !statement.is_write() => {
-                Some(bound.plan.columns.clone())
+            (Statement::Planned(..), Some(bound)) => {
+                Some(bound.plan.result_columns().to_vec()).filter(|it| !it.is_empty())
             }
             (Statement::ExplainView(_), _) => Some(vec![super::views::plan_column()]),
             (Statement::ShowCreate(_), _) => Some(vec![super::views::definition_column()]),
@@ -209,7 +209,7 @@ impl Connection {
         };
         let bound = self.bind_first(&prepared.statement, &shape).await.ok().flatten();
         for (index, column) in columns.iter_mut().enumerate() {
-            let other = bound.as_ref().and_then(|bound| bound.plan.columns.get(index));
+            let other = bound.as_ref().and_then(|bound| bound.plan.result_columns().get(index));
             if other.is_none_or(|other| other.data_type != column.data_type) {
                 column.data_type = open(column.data_type);
             }
@@ -487,7 +487,8 @@ impl Connection {
     /// and reads the expired rows that are kept.
     async fn snapshot_for(&mut self, plan: &Plan, is_truncation: bool) -> Result<Arc<Snapshot>> {
         if is_guarded(plan) && self.settings.read_epoch.is_some() {
-            let message = "cannot UPDATE or DELETE while read_epoch is set";
+            let message =
+                "cannot UPDATE or DELETE, or use this ON CONFLICT, while read_epoch is set";
             return Err(Code::READ_ONLY_TRANSACTION.error(message));
         }
         let fixed = self.fixed_snapshot().await?.filter(|_| !is_truncation);
@@ -566,7 +567,12 @@ fn has_no_plan() -> Error {
 }
 
 pub(super) fn is_guarded(plan: &Plan) -> bool {
-    matches!(plan.action, Action::Update(_) | Action::Delete(_))
+    matches!(plan.action, Action::Update(_) | Action::Delete(_)) || meets_conflicts(plan)
+}
+
+/// Whether it is an INSERT whose ON CONFLICT reads the rows that have its keys.
+pub(super) fn meets_conflicts(plan: &Plan) -> bool {
+    matches!(plan.action, Action::Insert(_)) && plan.extras.keys.is_some()
 }
 
 /// Whether an INSERT reads the keyed table that it writes, or a view of it.

@@ -214,11 +214,14 @@ impl Connection {
 /// Whether it is an UPDATE or DELETE that looks at no value, and so needs no right to read.
 fn is_blind(statement: &ast::Statement) -> bool {
     match statement {
-        ast::Statement::Delete(delete) => delete.selection.is_none() && delete.using.is_none(),
+        ast::Statement::Delete(delete) => {
+            delete.selection.is_none() && delete.using.is_none() && delete.returning.is_none()
+        }
         ast::Statement::Update(update) => {
             let is_constant = |it: &ast::Assignment| matches!(it.value, ast::Expr::Value(_));
             update.selection.is_none()
                 && update.from.is_none()
+                && update.returning.is_none()
                 && update.assignments.iter().all(is_constant)
         }
         _ => false,

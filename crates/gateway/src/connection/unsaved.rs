@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
-use arrow::row::{Row, RowConverter, Rows, SortField};
 use tidemark_base::{Code, Error, RelationId, Reservation, Result};
 use tidemark_catalog::{Catalog, Kind, Op, Relation};
+use tidemark_dataflow::{ByteRows, codec};
 use tidemark_node::Deletions;
 use tidemark_sql::batch::size_bytes;
 use tidemark_storage::{Appended, Binding, Bindings, Misses, Write, WriteBuilder, WriteMark};
@@ -46,6 +46,9 @@ pub struct Unsaved {
     keys: HashMap<(RelationId, Box<[u8]>), usize>,
     /// The tables that have rows other than those.
     unlisted: BTreeSet<RelationId>,
+    /// The tables to which those statements may have added a key, and those from which they may have taken one.
+    pub grown: BTreeSet<RelationId>,
+    pub shrunk: BTreeSet<RelationId>,
     /// The bytes of both builders and the drafted batches, while those are without them.
     parked: Option<Parked>,
 }
@@ -91,6 +94,8 @@ impl Unsaved {
             rehearsal,
             keys,
             unlisted,
+            grown: BTreeSet::new(),
+            shrunk: BTreeSet::new(),
             parked: None,
         }
     }
@@ -124,6 +129,11 @@ impl Unsaved {
         let table = &target.table;
         if target.is_by_key {
             self.list_keys(table, &rows)?;
+            match target.op {
+                Op::Replace { .. } => {}
+                Op::Delete { .. } => _ = self.shrunk.insert(table.id),
+                _ => _ = self.grown.insert(table.id),
+            }
         } else {
             self.unlisted.insert(table.id);
         }
@@ -150,9 +160,9 @@ impl Unsaved {
     }
 
     fn list_keys(&mut self, table: &Relation, rows: &RecordBatch) -> Result<()> {
-        for key in keys_of(table, rows)?.iter().flatten() {
-            self.memory.try_grow(key.data().len() + KEY_OVERHEAD_BYTES)?;
-            let (key, number) = ((table.id, key.data().into()), self.keys.len());
+        for key in keys_of(table, rows).iter() {
+            self.memory.try_grow(key.len() + KEY_OVERHEAD_BYTES)?;
+            let (key, number) = ((table.id, key.into()), self.keys.len());
             if *self.keys.entry(key).or_insert(number) < number {
                 return Err(changed_twice(table));
             }
@@ -165,11 +175,11 @@ impl Unsaved {
         self.keys.len()
     }
 
-    /// Whether one of these rows is among the first `count` of those.
-    pub fn has_listed(&self, count: usize, table: &Relation, rows: &RecordBatch) -> Result<bool> {
+    /// Whether each of these rows is among the first `count` of those.
+    pub fn are_listed(&self, count: usize, table: &Relation, rows: &RecordBatch) -> Vec<bool> {
         let is_listed =
-            |key: Row| self.keys.get(&(table.id, key.data().into())).is_some_and(|it| *it < count);
-        Ok(keys_of(table, rows)?.iter().flatten().any(is_listed))
+            |key: &[u8]| self.keys.get(&(table.id, key.into())).is_some_and(|it| *it < count);
+        keys_of(table, rows).iter().map(is_listed).collect()
     }
 
     /// Lets other writers have its rows' memory if they stay unused.
@@ -367,12 +377,10 @@ impl Unsaved {
 }
 
 /// A stream's rows have none.
-fn keys_of(table: &Relation, rows: &RecordBatch) -> Result<Option<Rows>> {
-    let Kind::Keyed { primary_key } = &table.kind else { return Ok(None) };
-    let key: Vec<_> = primary_key.iter().map(|&index| rows.column(index).clone()).collect();
-    let fields = key.iter().map(|array| SortField::new(array.data_type().clone())).collect();
-    let keys = RowConverter::new(fields).and_then(|converter| converter.convert_columns(&key));
-    keys.map(Some).map_err(Error::internal)
+pub fn keys_of(table: &Relation, rows: &RecordBatch) -> ByteRows {
+    let Kind::Keyed { primary_key } = &table.kind else { return ByteRows::default() };
+    let key = Vec::from_iter(primary_key.iter().map(|&at| rows.column(at).clone()));
+    codec::encode_keys(&key, rows.num_rows())
 }
 
 pub fn changed_twice(table: &Relation) -> Error {

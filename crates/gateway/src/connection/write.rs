@@ -13,14 +13,15 @@ use tidemark_ingest::copy::Decoder;
 use tidemark_ingest::rows::{check, find_columns, widened};
 use tidemark_node::{Snapshot, check_bindings};
 use tidemark_query::Action;
-use tidemark_sql::batch::size_bytes;
+use tidemark_sql::batch::{columns_in, size_bytes};
 use tidemark_sql::sqlparser::ast;
-use tidemark_sql::{Writer, keeps_key};
+use tidemark_sql::{KeyUse, Writer, keeps_key};
 use tidemark_storage::IDENTITY_COLUMNS;
 use tokio::time::{Instant, timeout};
 
 use super::own_rows::is_by_key;
 use super::plan::{Running, is_made_from_itself};
+use super::returning::Returned;
 use super::unsaved::{Target, Unsaved};
 use super::{Block, Connection, Prepared, Reply, WARNING, offload};
 use crate::statement::Statement;
@@ -120,7 +121,7 @@ impl Connection {
         self.shared.node.writer(self.settings.zone, &self.user.name)
     }
 
-    async fn push_to(&mut self, target: Target, rows: RecordBatch) -> Result<u64> {
+    pub(super) async fn push_to(&mut self, target: Target, rows: RecordBatch) -> Result<u64> {
         let count = rows.num_rows() as u64;
         if count == 0 {
             return Ok(0);
@@ -262,9 +263,25 @@ impl Connection {
         let is_correction = matches!(op, Op::Replace { .. } | Op::Delete { .. });
         self.transaction.may_conflict |= is_correction;
         let is_by_key = may_be_followed && is_by_key(&prepared.statement, &plan);
-        let mut count = 0;
+        let (mut count, mut returned) = (0, Returned::new(self, &plan)?);
         let pushed = async {
+            let (mut moved, mut memory) = (Vec::new(), self.shared.node.query_budget().charge(0));
             while let Some(batch) = rows.try_next().await? {
+                if let Some(clause @ (KeyUse::DoNothing | KeyUse::DoUpdate)) = plan.extras.keys {
+                    let target = (self.target(table, op), clause);
+                    count += Box::pin(self.push_conflicting(target, batch, listed, &mut returned))
+                        .await?;
+                    continue;
+                }
+                let batch = returned.take_from(batch)?;
+                if plan.extras.keys.is_some() {
+                    memory.try_grow(
+                        RESERVED_PER_BYTE * size_bytes(&batch)
+                            + RESERVED_PER_ROW * batch.num_rows(),
+                    )?;
+                    moved.push(batch);
+                    continue;
+                }
                 count += match snapshot.as_ref().filter(|_| is_correction && table.is_stream()) {
                     Some(snapshot) => self.correct(table, snapshot, batch).await?,
                     None => {
@@ -276,6 +293,9 @@ impl Connection {
                         self.push_to(Target { is_by_key, ..self.target(table, op) }, batch).await?
                     }
                 };
+            }
+            if let Some(read_at) = op.read_at().filter(|_| !moved.is_empty()) {
+                count = Box::pin(self.push_moved(self.target(table, op), read_at, moved)).await?;
             }
             Ok(())
         };
@@ -291,7 +311,7 @@ impl Connection {
         if let (0, Some(unsaved)) = (count, &mut self.transaction.unsaved) {
             unsaved.misses.extend(op.read_at().map(|epoch| (table.id, epoch)));
         }
-        Ok(Reply::Wrote(tag_of(&prepared.statement), count))
+        Ok(returned.into_reply(tag_of(&prepared.statement), count))
     }
 
     /// What has become of an INSERT's table since `read_epoch`, whose definitions it is bound by.
@@ -326,7 +346,7 @@ impl Connection {
             return Op::Insert;
         }
         self.transaction.may_conflict |= read_at.is_some();
-        match on.is_some_and(|on| keeps_key(on, table) == Ok(true)) {
+        match on.is_some_and(|on| keeps_key(on, table) == Some(true)) {
             true => Op::Merge { read_at },
             false => Op::Upsert { read_at },
         }
@@ -354,9 +374,7 @@ impl Connection {
         rows: RecordBatch,
     ) -> Result<u64> {
         let width = stream.columns.len();
-        let columns = |range: std::ops::Range<usize>| {
-            rows.project(&range.collect::<Vec<_>>()).map_err(Error::internal)
-        };
+        let columns = |range| columns_in(&rows, range);
         let all = (0..width).chain(width + IDENTITY_COLUMNS..rows.num_columns());
         let values = rows.project(&all.collect::<Vec<_>>()).map_err(Error::internal)?;
         let reserved = self.shared.node.reserve_correction((&snapshot.catalog, stream.id), &values);

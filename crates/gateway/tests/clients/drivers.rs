@@ -452,3 +452,31 @@ async fn rows_of_an_old_epoch_go_to_tables_and_columns_that_it_lacks() {
     assert_eq!(ask(&client, sql).await, "3|1|7|1");
     server.stop().await;
 }
+
+/// Each round adds 1 to a counter, which some take away whole, and tries to claim a key.
+#[tokio::test(flavor = "multi_thread")]
+async fn racing_upserts_count_once_and_return_what_they_saved() {
+    let (server, client) = Server::with("CREATE TABLE t (k int PRIMARY KEY, n int)").await;
+    let race = async |writer: i32| {
+        let (client, mut taken, mut claims) = (server.connect("").await.unwrap(), 0, 0);
+        for round in 1..=8 {
+            let add =
+                "INSERT INTO t VALUES (0, $1) ON CONFLICT (k) DO UPDATE SET n = t.n + excluded.n";
+            assert_eq!(client.execute(add, &[&1]).await.unwrap(), 1);
+            let claim = "INSERT INTO t VALUES ($1, 0) ON CONFLICT DO NOTHING RETURNING k";
+            claims += client.query(claim, &[&round]).await.unwrap().len();
+            let take = "DELETE FROM t WHERE k = 0 AND $1 RETURNING n";
+            let row = client.query_opt(take, &[&((writer + round) % 2 == 0)]).await.unwrap();
+            taken += row.map_or(0, |row| row.get(0));
+        }
+        (taken, claims)
+    };
+    let (taken, claims): (Vec<i32>, Vec<usize>) =
+        join_all((0..4).map(race)).await.into_iter().unzip();
+    assert_eq!(claims.iter().sum::<usize>(), 8);
+    assert_eq!(
+        ask(&client, "SELECT sum(n) FROM t").await,
+        (32 - taken.iter().sum::<i32>()).to_string()
+    );
+    server.stop().await;
+}

@@ -11,12 +11,14 @@ use tidemark_catalog::ColumnType::{self, AnyNumeric, Double, Interval, Real};
 use tidemark_catalog::{Column, Kind, Relation};
 
 use super::coerce::null_of;
+use super::conflict::{Outcome, check_target};
 use super::from::{Source, aliased};
 use super::query::values_width;
+use super::returning::{KeyUse, flag};
 use super::scope::{Place, Scope};
 use super::{Action, Binder, Output, Rows, Table, Typed, excerpt, filter, name_parts, refuse};
 use crate::types::{Context, can_cast, type_name};
-use crate::{error, identifier, refusal};
+use crate::{error, identifier};
 
 /// Up to so many, the values that an INSERT leaves out are part of its list of rows.
 const MAX_WRITTEN_NULLS: usize = 10_000;
@@ -29,7 +31,7 @@ struct Targets {
     old: Vec<Expr>,
     /// Those of the visible columns.
     visible: Vec<Expr>,
-    key: Vec<usize>,
+    table: Table,
     /// A stream's hidden columns, which stand in for a key.
     identity: Vec<(Output, Expr)>,
     joined: bool,
@@ -38,7 +40,6 @@ struct Targets {
 impl Binder<'_> {
     pub(super) fn insert(&mut self, insert: &ast::Insert) -> Result<(Action, Rows)> {
         refuse(&[
-            (insert.returning.is_some() || insert.output.is_some(), "RETURNING"),
             (
                 insert.or.is_some() || insert.ignore || insert.replace_into || insert.overwrite,
                 "this form of INSERT",
@@ -50,9 +51,6 @@ impl Binder<'_> {
         };
         let table = self.table(name)?;
         let relation = writable(&table, name)?;
-        if let Some(on) = &insert.on {
-            keeps_key(on, &relation)?;
-        }
         let listed = column_indexes(&relation, &insert.columns, Code::DUPLICATE_COLUMN)?;
         let targets = |width: usize| {
             let available = if listed.is_empty() { relation.visible() } else { listed.clone() };
@@ -119,7 +117,44 @@ impl Binder<'_> {
                 self.whole_rows(source.plan, &relation, row)?
             }
         };
+        let rows = self.finish_insert(insert, (&table, &relation), rows)?;
         Ok((Action::Insert(relation), rows))
+    }
+
+    /// Applies ON CONFLICT and RETURNING to whole new rows.
+    fn finish_insert(
+        &mut self,
+        insert: &ast::Insert,
+        (table, relation): (&Table, &Relation),
+        rows: Rows,
+    ) -> Result<Rows> {
+        let mut action = None;
+        if let Some(on @ ast::OnInsert::OnConflict(clause)) = &insert.on {
+            check_target(clause, relation, table.primary_key())?;
+            let reads = !relation.is_stream() && keeps_key(on, relation).is_none();
+            action = reads.then_some(&clause.action);
+        }
+        let alias = insert.table_alias.as_ref().map(|it| identifier(&it.alias));
+        let name = alias.unwrap_or_else(|| relation.name.clone());
+        let (plan, mut row) = match action {
+            None if insert.returning.is_none() => return Ok(rows),
+            None => (rows.plan.clone(), rows.values().into_iter().map(|it| it.expr).collect()),
+            Some(action) => {
+                let is_idle = *action == ast::OnConflictAction::DoNothing;
+                self.extras.keys = Some(if is_idle { KeyUse::DoNothing } else { KeyUse::DoUpdate });
+                let Outcome { plan, row, exists, is_written } =
+                    self.on_conflict(action, (table, relation, &name), rows)?;
+                (plan, [row, vec![is_written, exists]].concat())
+            }
+        };
+        let plan = self.compute(plan, &mut row)?;
+        let (scope, flags) =
+            (Scope::of_row(relation, &name, &row), row.split_off(relation.columns.len()));
+        let returned = self.returning(insert.returning.as_deref(), &scope, flags.first())?;
+        self.named_rows(
+            plan,
+            named(relation, row).chain(flags.into_iter().map(flag)).chain(returned),
+        )
     }
 
     /// A row of defaults. Those of the `given` positions are not needed, and are NULL.
@@ -132,13 +167,10 @@ impl Binder<'_> {
     }
 
     pub(super) fn update(&mut self, update: &ast::Update) -> Result<(Action, Rows)> {
-        refuse(&[
-            (update.returning.is_some() || update.output.is_some(), "RETURNING"),
-            (
-                update.or.is_some() || update.limit.is_some() || !update.order_by.is_empty(),
-                "this form of UPDATE",
-            ),
-        ])?;
+        refuse(&[(
+            update.or.is_some() || update.limit.is_some() || !update.order_by.is_empty(),
+            "this form of UPDATE",
+        )])?;
         let others = match &update.from {
             Some(
                 ast::UpdateTableFromKind::AfterSet(others)
@@ -147,50 +179,36 @@ impl Binder<'_> {
             None => &[],
         };
         let targets = self.targets("UPDATE", &update.table, others, update.selection.as_ref())?;
-        let (mut names, mut values) = (Vec::new(), Vec::new());
-        for assignment in &update.assignments {
-            match (&assignment.target, &assignment.value) {
-                (ast::AssignmentTarget::ColumnName(name), value) => {
-                    names.push(name.clone());
-                    values.push(value);
-                }
-                (ast::AssignmentTarget::Tuple(list), Sql::Tuple(row))
-                    if list.len() == row.len() =>
-                {
-                    names.extend(list.iter().cloned());
-                    values.extend(row);
-                }
-                _ => {
-                    return Err(Error::unsupported(format!(
-                        "the assignment {}",
-                        excerpt(assignment)
-                    )));
-                }
-            }
-        }
         let positions = targets.relation.visible();
         let mut row = self.defaults(&targets.relation, &positions)?;
         positions.into_iter().zip(&targets.visible).for_each(|(at, old)| row[at] = old.clone());
-        let indexes = column_indexes(&targets.relation, &names, Code::SYNTAX_ERROR)?;
-        let sets_key = indexes.iter().any(|index| targets.key.contains(index));
-        refuse(&[(sets_key, "UPDATE of a primary-key column")])?;
+        let (indexes, values) = assignments_of(&targets.relation, &update.assignments)?;
+        self.extras.keys = indexes
+            .iter()
+            .any(|it| targets.table.primary_key().contains(it))
+            .then_some(KeyUse::Change);
         let new =
             self.assigned(values, &indexes, &targets.relation, targets.source.1.at("UPDATE"))?;
         new.into_iter().zip(indexes).for_each(|(value, index)| row[index] = value);
-        Ok((Action::Update(targets.relation.clone()), self.once_each(targets, Some(row))?))
+        Ok((
+            Action::Update(targets.relation.clone()),
+            self.once_each(targets, Some(row), update.returning.as_deref())?,
+        ))
     }
 
     pub(super) fn delete(&mut self, delete: &ast::Delete) -> Result<(Action, Rows)> {
         let (ast::FromTable::WithFromKeyword(tables) | ast::FromTable::WithoutKeyword(tables)) =
             &delete.from;
         refuse(&[
-            (delete.returning.is_some() || delete.output.is_some(), "RETURNING"),
             (tables.len() != 1 || !delete.tables.is_empty(), "DELETE from several tables"),
             (delete.limit.is_some() || !delete.order_by.is_empty(), "this form of DELETE"),
         ])?;
         let others = delete.using.as_deref().unwrap_or_default();
         let targets = self.targets("DELETE", &tables[0], others, delete.selection.as_ref())?;
-        Ok((Action::Delete(targets.relation.clone()), self.once_each(targets, None)?))
+        Ok((
+            Action::Delete(targets.relation.clone()),
+            self.once_each(targets, None, delete.returning.as_deref())?,
+        ))
     }
 
     fn targets(
@@ -226,15 +244,7 @@ impl Binder<'_> {
         if let Some(condition) = condition {
             source.0 = filter(source.0, self.predicate(condition, source.1.at("WHERE"))?)?;
         }
-        Ok(Targets {
-            relation,
-            source,
-            old,
-            visible,
-            key: table.primary_key().to_vec(),
-            identity,
-            joined: !others.is_empty(),
-        })
+        Ok(Targets { relation, source, old, visible, table, identity, joined: !others.is_empty() })
     }
 
     /// A table's rows, their stored values, and how many last columns the plan has only for those.
@@ -258,19 +268,52 @@ impl Binder<'_> {
     }
 
     /// A row that joins several others is changed once, by any one of them.
-    fn once_each(&mut self, targets: Targets, new: Option<Vec<Expr>>) -> Result<Rows> {
-        let Targets { relation, source, old, mut key, identity, joined, .. } = targets;
-        let mut rows = match relation.is_stream() {
-            false => self.whole_rows(source.0, &relation, new.unwrap_or(old))?,
-            true => {
-                key = (old.len()..old.len() + identity.len()).collect();
-                let named = |row| outputs(&relation).into_iter().zip(row);
-                let all = named(old).chain(identity).chain(named(new.unwrap_or_default()));
-                let (outputs, row): (Vec<_>, Vec<_>) = all.unzip();
-                let names = outputs.iter().map(|output| output.name.as_str());
-                Rows { plan: self.project(source.0, names.zip(row).collect())?, outputs }
+    fn once_each(
+        &mut self,
+        targets: Targets,
+        mut new: Option<Vec<Expr>>,
+        returning: Option<&[ast::SelectItem]>,
+    ) -> Result<Rows> {
+        let Targets {
+            relation, source: (mut plan, mut scope), old, table, identity, joined, ..
+        } = targets;
+        let (mut key, width) = (table.primary_key().to_vec(), old.len());
+        if let Some(new) =
+            new.as_mut().filter(|_| returning.is_some() || self.extras.keys.is_some())
+        {
+            let is_constant = |at: &usize| !new[*at].any_column_refs() && !new[*at].is_volatile();
+            let constants = Vec::from_iter(
+                key.iter().copied().filter(is_constant).map(|at| (at, new[at].clone())),
+            );
+            plan = self.compute(plan, new)?;
+            scope = scope.with_row(&relation, new)?;
+            // The table is searched by those.
+            constants.into_iter().for_each(|(at, value)| new[at] = value);
+        }
+        let mut all = match new {
+            _ if relation.is_stream() => {
+                key = (width..width + identity.len()).collect();
+                Vec::from_iter(
+                    named(&relation, old)
+                        .chain(identity)
+                        .chain(named(&relation, new.unwrap_or_default())),
+                )
             }
+            Some(new) if self.extras.keys.is_some() => {
+                let keys = key
+                    .iter()
+                    .map(|&at| Typed::new(new[at].clone(), relation.columns[at].data_type));
+                let (others, is_taken);
+                others = self.rows_among((&table, &relation), std::slice::from_ref(&new))?;
+                (plan, is_taken) =
+                    self.beside_own_row(plan, keys.collect(), others, (&table, &relation))?;
+                key.iter_mut().for_each(|at| *at += width);
+                named(&relation, new).chain(named(&relation, old)).chain([flag(is_taken)]).collect()
+            }
+            _ => named(&relation, new.unwrap_or(old)).collect(),
         };
+        all.extend(self.returning(returning, &scope, None)?);
+        let mut rows = self.named_rows(plan, all)?;
         if joined {
             let columns: Vec<_> = rows.values().into_iter().map(|value| value.expr).collect();
             let key = key.iter().map(|&index| columns[index].clone()).collect();
@@ -287,16 +330,22 @@ impl Binder<'_> {
         relation: &Relation,
         row: Vec<Expr>,
     ) -> Result<Rows> {
-        let names = relation.columns.iter().map(|column| column.name.as_str());
-        Ok(Rows {
-            plan: self.project(input, names.zip(row).collect())?,
-            outputs: outputs(relation),
-        })
+        self.named_rows(input, named(relation, row))
+    }
+
+    fn named_rows(
+        &mut self,
+        input: LogicalPlan,
+        columns: impl IntoIterator<Item = (Output, Expr)>,
+    ) -> Result<Rows> {
+        let (outputs, row): (Vec<_>, Vec<_>) = columns.into_iter().unzip();
+        let names = outputs.iter().map(|output| output.name.as_str());
+        Ok(Rows { plan: self.project(input, names.zip(row).collect())?, outputs })
     }
 
     /// The values for some columns of one row. All are bound
     /// before a column gives its type to a parameter, which another of them may use too.
-    fn assigned<'s>(
+    pub(super) fn assigned<'s>(
         &mut self,
         written: impl IntoIterator<Item = &'s Sql>,
         indexes: &[usize],
@@ -330,6 +379,34 @@ impl Binder<'_> {
         }
         self.convert_in(value, column.data_type, Context::Assignment)
     }
+}
+
+/// The positions that a SET names, and the value of each.
+pub(super) fn assignments_of<'s>(
+    table: &Relation,
+    all: &'s [ast::Assignment],
+) -> Result<(Vec<usize>, Vec<&'s Sql>)> {
+    let (mut names, mut values) = (Vec::new(), Vec::new());
+    for assignment in all {
+        match (&assignment.target, &assignment.value) {
+            (ast::AssignmentTarget::ColumnName(name), value) => {
+                names.push(name.clone());
+                values.push(value);
+            }
+            (ast::AssignmentTarget::Tuple(list), Sql::Tuple(row)) if list.len() == row.len() => {
+                names.extend(list.iter().cloned());
+                values.extend(row);
+            }
+            _ => {
+                return Err(Error::unsupported(format!("the assignment {}", excerpt(assignment))));
+            }
+        }
+    }
+    Ok((column_indexes(table, &names, Code::SYNTAX_ERROR)?, values))
+}
+
+fn named(table: &Relation, row: Vec<Expr>) -> impl Iterator<Item = (Output, Expr)> {
+    outputs(table).into_iter().zip(row)
 }
 
 fn writable(table: &Table, name: &ast::ObjectName) -> Result<Arc<Relation>> {
@@ -380,22 +457,16 @@ fn outputs(relation: &Relation) -> Vec<Output> {
     relation.columns.iter().map(output).collect()
 }
 
-/// Whether an ON CONFLICT leaves a key as it was spelled, such as `1.0` for `1.00`. Otherwise it must
-/// ask for what INSERT does anyway: to set every other column to its `excluded` value.
-pub fn keeps_key(on: &ast::OnInsert, table: &Relation) -> Result<bool> {
+/// Whether an ON CONFLICT leaves a key as it was spelled, such as `1.0` for `1.00`, if it otherwise asks
+/// for what INSERT does anyway: to set every other column to its `excluded` value. That needs no read.
+pub fn keeps_key(on: &ast::OnInsert, table: &Relation) -> Option<bool> {
     let key = if let Kind::Keyed { primary_key } = &table.kind { &primary_key[..] } else { &[] };
     let has_spellings = |column: &&usize| {
         matches!(table.columns[**column].data_type, AnyNumeric | Interval | Real | Double)
     };
     let kept = kept_columns(on, table, key).filter(|it| it.iter().all(|it| key.contains(it)));
-    match kept.map(|kept| kept.iter().filter(has_spellings).count()) {
-        Some(0) => Ok(false),
-        Some(count) if count == key.iter().filter(has_spellings).count() => Ok(true),
-        _ => Err(refusal(
-            "ON CONFLICT that keeps a part of the old row",
-            "a plain INSERT replaces the whole row that has the same primary key",
-        )),
-    }
+    let count = kept?.iter().filter(has_spellings).count();
+    (count == 0 || count == key.iter().filter(has_spellings).count()).then_some(count > 0)
 }
 
 /// The columns that an ON CONFLICT on the key does not set, if it sets the others to their `excluded`

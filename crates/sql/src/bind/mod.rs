@@ -11,6 +11,7 @@ mod alike;
 mod call;
 mod chains;
 mod coerce;
+mod conflict;
 mod declared;
 mod dml;
 mod draws;
@@ -28,6 +29,7 @@ mod parameters;
 mod patterns;
 mod plain_view;
 mod query;
+mod returning;
 mod rules;
 mod scalar;
 mod scope;
@@ -58,6 +60,7 @@ use self::coerce::Typed;
 pub use self::dml::keeps_key;
 pub use self::expr::column_name;
 pub use self::plain_view::define_plain_view;
+pub use self::returning::{Extras, KeyUse};
 pub use self::rules::Writer;
 use self::subquery::Enclosing;
 pub use self::subquery::{as_subquery, outer_references};
@@ -141,6 +144,7 @@ pub enum Action {
 /// A bound statement. Its plan runs once it has its [`crate::Arguments`], and joins for subqueries.
 pub struct Bound {
     pub action: Action,
+    pub extras: Extras,
     pub plan: LogicalPlan,
     pub columns: Vec<Column>,
     /// Which of the columns have a scale or a length that nobody declared.
@@ -176,6 +180,7 @@ pub fn bind(
     let parameters = binder.parameters.iter().map(|known| known.unwrap_or(ColumnType::Text));
     Ok(Bound {
         action,
+        extras: binder.extras,
         plan: rows.plan,
         columns,
         inferred_modifiers,
@@ -251,6 +256,7 @@ struct Binder<'a> {
     full_names: BTreeMap<String, HashSet<String>>,
     parameters: Vec<Option<ColumnType>>,
     uses_epoch: bool,
+    extras: Extras,
     /// Within a view that is written out, how many of its sources' columns it sees.
     widths: BTreeMap<RelationId, usize>,
     /// The enclosing queries, innermost last.
@@ -342,6 +348,7 @@ impl<'a> Binder<'a> {
             full_names: BTreeMap::new(),
             parameters: Vec::new(),
             uses_epoch: false,
+            extras: Extras::default(),
             widths: BTreeMap::new(),
             lifted: Vec::new(),
             in_row_tests: Vec::new(),

@@ -284,7 +284,7 @@ impl Binder<'_> {
         Ok(Item { name, modifier: Modifier::of(sql, value.type_or_text()), value })
     }
 
-    fn items(&mut self, list: &[SelectItem], at: Place) -> Result<Vec<Item>> {
+    pub(super) fn items(&mut self, list: &[SelectItem], at: Place) -> Result<Vec<Item>> {
         let mut items = Vec::new();
         for item in list {
             let (table, options) = match item {
@@ -407,7 +407,7 @@ fn sort_keys(
 }
 
 /// DISTINCT ON, whose result is ordered by its keys.
-fn first_of_each(
+pub(super) fn first_of_each(
     plan: LogicalPlan,
     on: Vec<Expr>,
     mut order: Vec<SortExpr>,

@@ -1,0 +1,95 @@
+//! Writes that rest on which keys a table has: ON CONFLICT, and an UPDATE of the key.
+//!
+//! Their plans find that out at an epoch. They are guarded, so a key that another write takes
+//! meanwhile has them run again.
+
+use std::collections::HashSet;
+
+use arrow::array::{AsArray, BooleanArray, RecordBatch};
+use arrow::compute::filter_record_batch;
+use tidemark_base::{Code, Epoch, Error, Result};
+use tidemark_catalog::Op;
+use tidemark_sql::KeyUse;
+use tidemark_sql::batch::columns_in;
+
+use super::Connection;
+use super::returning::Returned;
+use super::unsaved::{Target, changed_twice, keys_of};
+
+impl Connection {
+    /// Adds those of an ON CONFLICT's rows that are to be written. `listed` is how many keys earlier
+    /// statements have chosen, of which the plan knows nothing.
+    pub(super) async fn push_conflicting(
+        &mut self,
+        (target, clause): (Target, KeyUse),
+        rows: RecordBatch,
+        listed: usize,
+        returned: &mut Returned<'_>,
+    ) -> Result<u64> {
+        let (table, width) = (target.table.clone(), target.table.columns.len());
+        let unsaved = self.transaction.unsaved.as_mut().expect("the write has begun");
+        let are_own = unsaved.are_listed(listed, &table, &rows);
+        if are_own.contains(&true)
+            && (clause != KeyUse::DoNothing || unsaved.shrunk.contains(&table.id))
+        {
+            return Err(changed_twice(&table));
+        }
+        if target.is_drafted {
+            // Its keys are listed under an id that may yet change.
+            unsaved.note_emptied(&table);
+        }
+        let flags = rows.column(width).as_boolean().values().iter().zip(are_own);
+        let are_written =
+            BooleanArray::from_iter(flags.map(|(is_written, is_own)| is_written && !is_own));
+        let rows = returned.take_from(filter(&rows, are_written)?)?;
+        let (exists, rows) =
+            (rows.column(width + 1).as_boolean().values(), columns_in(&rows, 0..width)?);
+        // Unlike an upsert, a replacement is also rejected if its row has been deleted.
+        let replace = target.op.read_at().map_or(target.op, |read_at| Op::Replace { read_at });
+        for (op, chosen) in [(replace, exists.clone()), (target.op, !exists)] {
+            let target = Target { op, is_by_key: true, ..target.clone() };
+            match self.push_to(target, filter(&rows, chosen.into())?).await {
+                Err(error) if error == changed_twice(&table) => {
+                    return Err(Code::CARDINALITY_VIOLATION
+                        .error("ON CONFLICT DO UPDATE command cannot affect row a second time"));
+                }
+                pushed => pushed?,
+            };
+        }
+        Ok(rows.num_rows() as u64)
+    }
+
+    /// Adds all rows of an UPDATE of the key. One may take the key that another leaves.
+    pub(super) async fn push_moved(
+        &mut self,
+        target: Target,
+        read_at: Epoch,
+        batches: Vec<RecordBatch>,
+    ) -> Result<u64> {
+        let (table, width) = (target.table.clone(), target.table.columns.len());
+        let (mut left, mut taken, mut count) = (HashSet::new(), HashSet::new(), 0);
+        for rows in &batches {
+            let old = columns_in(rows, width..2 * width)?;
+            left.extend(keys_of(&table, &old).iter().map(|key| key.to_vec()));
+            self.push_to(Target { op: Op::Delete { read_at }, ..target.clone() }, old).await?;
+        }
+        for rows in batches {
+            let (new, exists) = (columns_in(&rows, 0..width)?, rows.column(2 * width).as_boolean());
+            for (key, exists) in keys_of(&table, &new).iter().zip(exists.values()) {
+                if exists && !left.contains(key) || !taken.insert(key.to_vec()) {
+                    let name = &table.name;
+                    let message =
+                        format!("duplicate key value violates unique constraint \"{name}_pkey\"");
+                    return Err(Code(*b"23505").error(message));
+                }
+            }
+            let op = Op::Upsert { read_at: Some(read_at) };
+            count += self.push_to(Target { op, ..target.clone() }, new).await?;
+        }
+        Ok(count)
+    }
+}
+
+fn filter(rows: &RecordBatch, kept: BooleanArray) -> Result<RecordBatch> {
+    filter_record_batch(rows, &kept).map_err(Error::internal)
+}

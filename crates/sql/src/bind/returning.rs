@@ -1,0 +1,91 @@
+//! What a write's plan gives beyond the rows to write.
+
+use std::rc::Rc;
+
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::sql::sqlparser::ast;
+use tidemark_base::Result;
+use tidemark_catalog::{ColumnType, Relation};
+
+use super::conflict::case;
+use super::scope::{Scope, ScopeColumn, Visibility};
+use super::{Binder, Output, Typed, projection};
+
+/// The last columns of a write's plan, in this order.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Extras {
+    pub keys: Option<KeyUse>,
+    /// How many columns RETURNING has.
+    pub returning: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum KeyUse {
+    /// After these two forms of ON CONFLICT, two columns say whether the row is to be written, and
+    /// whether its key has a row.
+    DoNothing,
+    DoUpdate,
+    /// An UPDATE of the key also gives the whole old row, and whether the new key has a row.
+    Change,
+}
+
+pub(super) fn flag(value: Expr) -> (Output, Expr) {
+    (Output { name: "flag".into(), data_type: ColumnType::Boolean, untyped: None }, value)
+}
+
+impl Scope {
+    /// The visible columns of a table's whole row.
+    pub(super) fn of_row(table: &Relation, name: &str, row: &[Expr]) -> Self {
+        let column = |at: usize| ScopeColumn {
+            table: Some(name.into()),
+            name: table.columns[at].name.clone(),
+            value: Typed::new(row[at].clone(), table.columns[at].data_type),
+            visibility: Visibility::Plain,
+        };
+        Self {
+            tables: vec![name.into()],
+            columns: Rc::new(table.visible().into_iter().map(column).collect()),
+        }
+    }
+
+    /// The same with a new row in the place of its first table's.
+    pub(super) fn with_row(mut self, table: &Relation, row: &[Expr]) -> Result<Self> {
+        let name = self.tables.remove(0);
+        Rc::make_mut(&mut self.columns).retain(|column| column.table.as_ref() != Some(&name));
+        Self::of_row(table, &name, row).beside(self)
+    }
+}
+
+impl Binder<'_> {
+    /// Adds values to a plan's columns, and has them name those, so that each is computed once.
+    pub(super) fn compute(
+        &mut self,
+        plan: LogicalPlan,
+        values: &mut [Expr],
+    ) -> Result<LogicalPlan> {
+        let mut all = Vec::from_iter(plan.schema().iter().map(Expr::from));
+        for value in values.iter_mut().filter(|value| value.try_as_col().is_none()) {
+            let name = self.fresh_name("");
+            let column = Expr::Column(datafusion::common::Column::new_unqualified(&name));
+            all.push(std::mem::replace(value, column).alias(name));
+        }
+        projection(plan, all)
+    }
+
+    /// The items of a RETURNING. They must not fail for a row that is not written.
+    pub(super) fn returning(
+        &mut self,
+        list: Option<&[ast::SelectItem]>,
+        scope: &Scope,
+        is_written: Option<&Expr>,
+    ) -> Result<Vec<(Output, Expr)>> {
+        let Some(list) = list else { return Ok(Vec::new()) };
+        let mut columns = Vec::new();
+        for item in self.items(list, scope.at("RETURNING"))? {
+            let guard = |value, is_written: &Expr| case(is_written.clone(), value, None);
+            columns.push((item.output(), is_written.into_iter().fold(item.value.expr, guard)));
+        }
+        self.extras.returning = columns.len();
+        Ok(columns)
+    }
+}
