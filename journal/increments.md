@@ -37,5 +37,5 @@ only paused cannot overwrite another's files.
 
 ## One table
 
-It is loaded as a whole restore's tables are, by named writes, into a new table that is fenced meanwhile. Its views are filled from
-their SQL. Their state cannot be carried over, as it is shared with views that are not restored.
+It is loaded as a whole restore's tables are, by named writes, into a new table that is fenced meanwhile. Its views are filled
+anew. Their state cannot be carried over, as it is shared with views that are not restored.

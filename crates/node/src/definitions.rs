@@ -180,7 +180,7 @@ impl Node {
         Err(Code::RETRY.error("the view's sources keep being replaced"))
     }
 
-    async fn add_view(&self, name: &str, change: Change) -> Result<NewView> {
+    pub(crate) async fn add_view(&self, name: &str, change: Change) -> Result<NewView> {
         let cluster = self.cluster()?;
         // The saved rows must be history, which is paced and shows its progress. As new rows they
         // would all come at once, and those that have expired would count.

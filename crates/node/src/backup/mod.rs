@@ -31,7 +31,7 @@ use tidemark_base::{
     BackupId, ClusterId, CohortId, Epoch, Error, GroupId, PartitionId, RegionId, RelationId,
     Timestamp,
 };
-use tidemark_catalog::{Catalog, Relation};
+use tidemark_catalog::Catalog;
 use tidemark_cluster::requests;
 
 pub(crate) use holding::Holds;
@@ -216,12 +216,13 @@ pub struct BeginTable {
     pub keeps_history: bool,
 }
 
-/// Opens that table to readers, and creates views like these. The reply says why any has failed.
+/// Opens that table to readers, and perhaps creates its views. The reply says why any has failed.
 #[derive(Serialize, Deserialize)]
 pub struct FinishTable {
-    pub table: RelationId,
-    pub lifts_fence: bool,
-    pub views: Vec<Arc<Relation>>,
+    pub outline: Outline,
+    pub old: RelationId,
+    pub new: RelationId,
+    pub with_views: bool,
 }
 
 requests! {

@@ -1,19 +1,19 @@
 //! Restoring one table into a running cluster. It is a new table, fenced until it has all its rows.
 //! The fence names the backup, which is how a restore that was interrupted knows its table again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
 use tidemark_base::{BackupId, Code, Error, RelationId, Result, Timestamp};
 use tidemark_catalog::access::RoleId;
-use tidemark_catalog::{Catalog, Kind, Relation};
+use tidemark_catalog::names::{PUBLIC, undefined_schema};
+use tidemark_catalog::{Catalog, Change, Kind, Relation};
 use tidemark_meta::expired;
-use tidemark_sql::Zone;
 
 use super::restoring::VIEWS_NAMED;
 use super::{BeginTable, FinishTable};
-use crate::{NewView, Node, ViewOptions};
+use crate::Node;
 
 fn fence_for(backup: BackupId, table: &Relation) -> String {
     let own = table.fence.as_ref().map(|reason| format!(", where {reason}")).unwrap_or_default();
@@ -26,7 +26,7 @@ pub fn views_over(catalog: &Catalog, table: RelationId) -> Vec<Arc<Relation>> {
     let mut reads = |view: &Relation| {
         view.sources().iter().any(|source| reached.contains(source)) && reached.insert(view.id)
     };
-    catalog.live().filter(|view| reads(view)).cloned().collect()
+    catalog.live().filter(|view| view.is_materialized() && reads(view)).cloned().collect()
 }
 
 impl Node {
@@ -50,6 +50,13 @@ impl Node {
             }
         }
         let old = outline.catalog.get(table)?;
+        match name.split_once('.') {
+            _ if name == old.name => check_schema(&name, &outline.catalog, &now.catalog)?,
+            Some((schema, _)) if !now.catalog.access.schemas.contains_key(schema) => {
+                return Err(undefined_schema(schema));
+            }
+            _ => {}
+        }
         let fence = Some(fence_for(outline.id, old));
         if now.catalog.find(&name).is_err() {
             self.create_table(Relation {
@@ -74,41 +81,112 @@ impl Node {
     }
 
     pub(super) async fn finish_table(self: Arc<Self>, asked: FinishTable) -> Result<Vec<Error>> {
-        let FinishTable { table, lifts_fence, mut views } = asked;
+        let FinishTable { outline, old, new, with_views } = asked;
         self.flush().await?;
-        if lifts_fence {
-            self.accept(table).await?;
+        if outline.catalog.get(old)?.fence.is_none() {
+            self.accept(new).await?;
         }
+        let mut views = views_over(&outline.catalog, old);
+        views.retain(|_| with_views);
+        let mut successors = Successors {
+            is_same_cluster: outline.cluster == Some(self.cluster()?.cluster_id()),
+            backup: outline.catalog,
+            restored: views.iter().map(|view| (view.id, None)).chain([(old, Some(new))]).collect(),
+        };
         let mut failures = Vec::new();
         while !views.is_empty() {
             // Views that are started together are filled together.
             let waiting: BTreeSet<_> = views.iter().map(|view| view.id).collect();
             let is_ready =
                 |view: &mut Arc<Relation>| !view.sources().iter().any(|it| waiting.contains(it));
-            let mut started = Vec::new();
+            let (catalog, mut started) = (self.catalog().await?, Vec::new());
             for view in Vec::from_iter(views.extract_if(.., is_ready)) {
-                started.push((self.start_like(&view).await, view));
+                let copy = successors.copy(&view, &catalog).map(Change::Create);
+                started.push((async { self.add_view(&view.name, copy?).await }.await, view));
             }
-            for (new, view) in started {
-                if let Err(error) = async { self.await_view(new?).await }.await {
-                    failures
-                        .push(error.code.error(format!("cannot create {}: {error}", view.name)));
+            for (started, view) in started {
+                let id = started.as_ref().ok().map(|new| new.id);
+                match async { self.await_view(started?).await }.await {
+                    Ok(()) => _ = successors.restored.insert(view.id, id),
+                    Err(Error { code, message }) => {
+                        failures.push(code.error(format!("cannot create {}: {message}", view.name)))
+                    }
                 }
             }
         }
         Ok(failures)
     }
+}
 
-    async fn start_like(&self, view: &Relation) -> Result<NewView> {
-        let Kind::View { query, .. } = &view.kind else { return Err(Error::internal("no view")) };
-        let zone = view.time_zone.as_deref().map_or(Ok(Zone::UTC), Zone::parse)?;
-        let options = ViewOptions {
-            time_column: view.time_column.map(|index| view.columns[index].name.clone()),
+/// Fails unless a backup's name is in the same schema here.
+fn check_schema(name: &str, backup: &Catalog, catalog: &Catalog) -> Result<()> {
+    match (backup.split(name).0, catalog.split(name).0) {
+        (was, is) if was == is => Ok(()),
+        (PUBLIC, is) => {
+            Err(Code::WRONG_STATE.error(format!("\"{name}\" would be in the schema {is}")))
+        }
+        (was, _) => Err(undefined_schema(was)),
+    }
+}
+
+/// What a backup's relations are in this cluster.
+struct Successors {
+    backup: Catalog,
+    is_same_cluster: bool,
+    /// The table and its views, each with its new id once it has one.
+    restored: BTreeMap<RelationId, Option<RelationId>>,
+}
+
+impl Successors {
+    /// A source that is not restored is the same relation, or if that has gone the one with its name.
+    fn of(&self, id: RelationId, catalog: &Catalog) -> Result<Arc<Relation>> {
+        let old = &self.backup.relations[&id];
+        let new = match self.restored.get(&id) {
+            Some(new) => new.and_then(|id| catalog.get(id).ok()),
+            None => (catalog.get(id).ok().filter(|_| self.is_same_cluster))
+                .or_else(|| catalog.find(&old.name).ok()),
+        };
+        let is_alike = |new: &&Arc<Relation>| {
+            let (was, is) = (&old.design, &new.design);
+            new.columns.starts_with(&old.columns)
+                && (&is.hidden, &is.fallbacks) == (&was.hidden, &was.fallbacks)
+                && match old.is_materialized() {
+                    true => new.is_materialized() && new.columns == old.columns,
+                    false => new.kind == old.kind,
+                }
+        };
+        let changed = || format!("it reads {}, which is missing or has changed", old.name);
+        new.filter(is_alike).cloned().ok_or_else(|| Code::WRONG_STATE.error(changed()))
+    }
+
+    /// A view with all that its names meant. Its SQL alone may mean something else by now.
+    fn copy(&self, view: &Relation, catalog: &Catalog) -> Result<Relation> {
+        check_schema(&view.name, &self.backup, catalog)?;
+        self.backup.refusal_to_fill(view.id).map_or(Ok(()), Err)?;
+        if let Some(plain) = view.inlined.values().next() {
+            return Err(Error::unsupported(format!(
+                "restoring a reader of the plain view {}",
+                plain.name
+            )));
+        }
+        let mut copy = Relation {
+            time_column: view.time_column,
             retention: view.retention,
             state_limit_bytes: view.state_limit_bytes,
-            creator: RoleId::TIDEMARK,
-            ..ViewOptions::default()
+            time_zone: view.time_zone.clone(),
+            design: view.design.clone(),
+            ..Relation::new(&view.name, view.columns.clone(), view.kind.clone())
         };
-        self.start_view(&view.name, query, zone, options).await
+        let Kind::View { sources, .. } = &mut copy.kind else {
+            return Err(Error::internal("no view"));
+        };
+        for id in sources.values_mut() {
+            let new = self.of(*id, catalog)?;
+            copy.source_versions.insert(new.id, new.schema_version);
+            copy.source_widths.extend(view.source_widths.get(id).map(|width| (new.id, *width)));
+            copy.seen_columns.extend(view.seen_columns.get(id).map(|seen| (new.id, seen.clone())));
+            *id = new.id;
+        }
+        Ok(copy)
     }
 }

@@ -157,7 +157,12 @@ async fn restore_table(
     loaded.context("the restore is unfinished; run it again to go on, or drop the table")?;
     drop(progress);
     let views = if args.with_views { views_over(&outline.catalog, old.id) } else { Vec::new() };
-    let finish = || FinishTable { table, lifts_fence: old.fence.is_none(), views: views.clone() };
+    let finish = || FinishTable {
+        outline: outline.clone(),
+        old: old.id,
+        new: table,
+        with_views: args.with_views,
+    };
     let failures = nodes.call(PATIENCE, finish).await.context("cannot finish the restore")?;
     let rows: u64 = files.iter().map(|file| file.rows).sum();
     say(format_args!(

@@ -73,7 +73,8 @@ async fn a_backup_writes_only_what_has_changed_though_the_rows_have_gone_cold() 
         )
     };
     let tables = [
-        "CREATE TABLE t (n int, v int) WITH (cold_after = '1 second')",
+        "CREATE TABLE t (n int, v int)",
+        "ALTER TABLE t SET (cold_after = '1 second')",
         "CREATE TABLE k (n int PRIMARY KEY, v int)",
     ];
     run(&client, tables).await;
@@ -163,4 +164,30 @@ async fn one_table_is_restored_into_a_running_cluster_and_is_not_read_before_it_
     succeeds(restore("t --as twin"));
     let all = "TABLE towns ORDER BY 1; TABLE busiest; SELECT count(*) FROM twin";
     assert_eq!(rows(&client, all).await.unwrap(), ["Aue 1", "Ulm 2", "2", "3"]);
+}
+
+#[tokio::test]
+async fn a_restored_view_means_what_it_did_whatever_has_been_renamed() {
+    let (cluster, place) = (Cluster::start(&SMALL).await, TempDir::new().unwrap());
+    let client = cluster.connect(0).await;
+    let setup = "CREATE SCHEMA s; CREATE TABLE s.t (a int, b int); INSERT INTO s.t VALUES (1, 100);
+        CREATE TABLE u (n int); INSERT INTO u VALUES (2); CREATE TABLE w (m int, other int);
+        CREATE MATERIALIZED VIEW total AS SELECT a FROM s.t UNION ALL SELECT n FROM u;
+        CREATE MATERIALIZED VIEW every AS SELECT DISTINCT * FROM s.t;
+        CREATE MATERIALIZED VIEW reader AS SELECT sum(a) FROM every;
+        CREATE MATERIALIZED VIEW lost AS SELECT a FROM s.t UNION ALL SELECT m FROM w;
+        ALTER TABLE s.t RENAME a TO x; ALTER TABLE s.t RENAME b TO a; ALTER TABLE s.t ADD c int;
+        INSERT INTO s.t VALUES (1, 100, 5); ALTER MATERIALIZED VIEW every RENAME COLUMN a TO z";
+    run(&client, setup.split(';')).await;
+    back_up(&cluster, &place);
+    let later = "DROP SCHEMA s CASCADE; ALTER TABLE u RENAME TO u_old; CREATE TABLE u (n int);
+        ALTER TABLE w DROP m";
+    run(&client, later.split(';')).await;
+    let restore =
+        || cluster.command(&["restore", text(place.path()), "--table", "s.t", "--with-views"]);
+    fails_with(restore(), "schema \"s\" does not exist");
+    run(&client, ["CREATE SCHEMA s"]).await;
+    fails_with(restore(), "cannot create lost: it reads w");
+    let all = "TABLE total ORDER BY 1; SELECT z, * FROM every; TABLE reader";
+    assert_eq!(rows(&client, all).await.unwrap(), ["1", "1", "2", "1 1 100", "1"]);
 }
