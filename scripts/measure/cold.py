@@ -14,6 +14,7 @@ import tempfile
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from datetime import timedelta
 from pathlib import Path
 from typing import Any
 
@@ -62,16 +63,17 @@ class Run:
         subprocess.run(bench, capture_output=True, check=False)
         self.ask(f"ALTER SYSTEM SET cold_store = 's3://{s3.BUCKET}/cold'")
         self.ask("ALTER SYSTEM SET epoch_history = '2s'")
-        self.ask("""CREATE TABLE history
-            WITH (shard_by = 'substation_id', time_column = 'ts', cold_after = '10 seconds')
-            AS SELECT * FROM readings WHERE false""")
+        for table, more in ("history", ", cold_after = '10 seconds'"), ("on_disk", ""):
+            self.ask(f"""CREATE TABLE {table}
+                WITH (shard_by = 'substation_id', time_column = 'ts'{more})
+                AS SELECT * FROM readings WHERE false""")
         self.homes = self.ask("SELECT _region, min(substation_id) FROM readings GROUP BY 1")
         self.seconds, self.rows = seconds + 2, self.ask("SELECT count(*) FROM readings")[0][0]
 
-    def write(self, copy: int, condition: str = "true") -> None:
+    def write(self, copy: int, condition: str = "true", table: str = "history") -> None:
         for region, key in self.homes:
             self.ask(f"""SET write_id = '{key}:{10**9 + copy}';
-                INSERT INTO history SELECT ts - interval '3 years' + '{copy * self.seconds} s',
+                INSERT INTO {table} SELECT ts - interval '3 years' + '{copy * self.seconds} s',
                     substation_id, feeder, phase, voltage, current_a, power_kw, frequency_hz,
                     quality FROM readings WHERE _region = {region} AND {condition}""")
 
@@ -79,6 +81,7 @@ class Run:
         for copy in copies:
             self.write(copy)
         totals = "SELECT sum(row_count), sum(bytes), count(*) FROM system.cold_objects"
+        totals += " WHERE table_name = 'history'"
         until(lambda: self.ask(totals)[0][0] == copies.stop * self.rows)
         time.sleep(min(15, self.seconds))
         rows, size, count = self.ask(totals)[0]
@@ -92,11 +95,11 @@ class Run:
         self.ask(f"ALTER SYSTEM SET cold_cache = '{size}'")
         time.sleep(2)
 
-    def scan(self, label: str, table: str, sql: str = SCAN) -> tuple[Any, ...]:
+    def scan(self, label: str, table: str) -> tuple[Any, ...]:
         runs = []
         for _ in range(7):
             began, cpu_s = time.monotonic(), self.nodes.cpu_s()
-            count, _, *answer = self.ask(sql + table)[0]
+            count, _, *answer = self.ask(SCAN + table)[0]
             runs.append((time.monotonic() - began, self.nodes.cpu_s() - cpu_s))
         wall_s, cpu_s = map(statistics.median, zip(*runs, strict=True))
         print(f"  scan, {label}: {wall_s:.3f} s, {cpu_s:.2f} CPU s")
@@ -106,22 +109,28 @@ class Run:
         self.cache("0")
         uncached = self.scan("uncached", "history")
         self.cache("10GiB")
-        if not uncached == self.scan("cached", "history") == self.scan("local", "readings"):
+        if not uncached == self.scan("cached", "history") == self.scan("local", "on_disk"):
             raise SystemExit("the scans disagree")
 
     def lookups(self, count: int) -> None:
         self.cache("0")
-        sizes = self.ask("SELECT substation_id, count(*) FROM readings GROUP BY 1")
-        [(start,)] = self.ask("SELECT min(ts) - interval '3 years' FROM readings")
-        copies, relay, times = min(COPIES, -(-3600 // self.seconds)), self.store.relay, []
+        [(end,)] = self.ask("SELECT max(ts) - interval '3 years' FROM readings")
+        end += timedelta(seconds=(COPIES - 1) * self.seconds)
+        hour, relay, times = (
+            f"BETWEEN '{end - timedelta(hours=1)}' AND '{end}'",
+            self.store.relay,
+            [],
+        )
+        sizes = self.ask(f"""SELECT substation_id, count(*)
+            FROM readings, generate_series(0, {COPIES - 1}) n WHERE substation_id % 16 = 0
+            AND ts - interval '3 years' + n * interval '{self.seconds} s' {hour} GROUP BY 1""")
         relay.delay_s, relay.requests = DELAY_S, 0
         for key, rows in random.sample(sizes, count):
             began = time.monotonic()
             curve = self.ask(f"""SELECT date_trunc('minute', ts), avg(power_kw), count(*)
-                FROM history WHERE substation_id = {key} AND ts >= '{start}'
-                AND ts < timestamptz '{start}' + '{copies * self.seconds} s' GROUP BY 1""")
+                FROM history WHERE substation_id = {key} AND ts {hour} GROUP BY 1""")
             times.append(1000 * (time.monotonic() - began))
-            if sum(minute[2] for minute in curve) != copies * rows:
+            if sum(minute[2] for minute in curve) != rows:
                 raise SystemExit("a lookup is wrong")
         relay.delay_s = 0
         p50, p95 = (sorted(times)[count * percent // 100] for percent in (50, 95))
@@ -129,6 +138,7 @@ class Run:
         print(f"  lookup, uncached: p50 {p50:.0f} ms, p95 {p95:.0f} ms, {requests:.0f} requests")
 
     def backups(self) -> None:
+        self.ask("DROP TABLE on_disk")
         for label in "first", "after 1% more rows":
             began, before = time.monotonic(), megabytes(self.folder, "backup/**/*")
             if not self.command("backup", str(self.folder / "backup")):
@@ -166,6 +176,7 @@ def main() -> None:
         with cluster.start(program, folder / "data", *flags, variables=variables) as nodes:
             run = Run(program, folder, nodes, store)
             run.prepare(options.seconds)
+            run.write(-1, table="on_disk")
             run.grow(range(1))
             run.scans()
             run.grow(range(1, COPIES))
