@@ -54,6 +54,10 @@ One substation with 80 days takes longer than it did: 6.6 s and 18 CPU-s, agains
 We first counted only pairs, taking each to change about one group. That holds for a dense history, where 1,440 minutes share a day.
 A scattered row has a group of its own in every rollup. Counting groups halves the staleness, and costs 65% more CPU. We took the freshness.
 
+**A rescan waits for the end of the move.** Each slice of a large move lost the same groups again, and each rescan read all the changes that still
+waited. Lost groups now add up in their queue. With that and [the throttle](throttle.md), moving all substations over 300,000 rows took 84 CPU-s
+against 125, of which the live rows have about 50 (debug builds, a busy machine, one run each).
+
 ## With other features
 
 The queues are view state, so kills, backups, restores, `recover`, `TRUNCATE` and fills treat them as any backlog. A view that
@@ -67,11 +71,7 @@ behind too, and the value is retracted before anyone can read it.
 - The targets are 2 s for other views, and 10 s and 60 CPU-s for the move. In one run of a release build on a quiet machine, nine substations with 80 days
   took 8.3 s and 65 CPU-s, and an unrelated view was at worst 0.8 s stale. An earlier run of 0.2.0, on a busier one, had 145 s, 898 and 56 s. The profile is
   now flat: a quarter is the rescan, and a third of that is reading the dimension again in each epoch.
-- Moving every substation still makes epochs of 8.6 s here. One is that of the update itself. We did not profile them.
 - A row that held every extreme among neighbours with full histories costs all their history, in slices. Only a finer rollup mends that.
   An ordinary one of *n* rows holds an *n*th of the extremes, so by our estimate each extreme costs about the row's own history.
 - Deferred facts, and the dimension's waiting changes, are read beside the count. The deferral's limit and the size of the change bound them.
 - By reading, a move of over 268 million pairs in one partition meets the limit on one backlog, and needs a `RESUME`.
-- [A replacement's exchange](bugs/replacement_slows_every_epoch.md) still computes both views in one epoch. It cannot simply wait at a gate,
-  since the old view's expressions leave the plan in that epoch. An untried design: during the fill, import both views in slices into one
-  queue, the old one negated, and give that queue to the readers' gates when the new view takes over.

@@ -7,10 +7,6 @@ of seconds to reach an unrelated view.
 
 **Cause.** Any epoch may be a fill's last, so each computed all rows of both views, only to measure them.
 
-**Fix.** It computes rows for a quarter of one task's time, and takes the rest to be like those. The replacement is
-refused if its one exchange would take over three times `view_time_limit`.
+**Fix.** At first it measured a sample, and the one epoch of the exchange still took 17 s. Both views are now [handed over in slices](../handover.md), and nothing is measured.
 
-**Cost.** The size is an estimate for costly views. The one epoch of the exchange still computes both views whole: 17 s
-in that case, in a debug build on a busy machine.
-
-**Test.** `a_replacement_is_measured_by_a_sample_and_refused_if_its_exchange_is_too_much`.
+**Test.** `a_reader_gets_a_large_replacement_in_slices`.

@@ -483,9 +483,9 @@ def replaced_view(nodes: Limited, rows: int) -> str:
     time.sleep(2)
     begin(nodes)
     replace = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT n, k * 2 AS k FROM t"
-    outcome = right_or_refused(nodes, replace, None)
-    expect(nodes.sql("SELECT n FROM total"), 7 + rows * (2 if outcome == "right" else 1))
-    return outcome
+    nodes.sql(replace)
+    expect(nodes.sql("SELECT n FROM total"), 7 + rows * 2)
+    return "right"
 
 
 @case(2_000, 200, cap_mib=256)

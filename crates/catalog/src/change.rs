@@ -190,7 +190,11 @@ impl Catalog {
         let (is_drop, since) = (matches!(change, Change::Drop { .. }), Timestamp(0));
         let mut next = self.altered(change)?;
         let started = match is_drop {
-            true => next.start_merge(since, cost, &Expired::default()),
+            true => {
+                // Only `can_refill` tells of expired rows here.
+                let expired = Expired { is_before_format_4: true, ..Expired::default() };
+                next.start_merge(since, &[], cost, &expired)
+            }
             false => next.start_fill(since, &[], cost, &Expired::default()),
         };
         started.into_iter().for_each(|cohort| next.finish_fill(cohort, since));

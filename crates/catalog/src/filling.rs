@@ -14,6 +14,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{CohortId, Error, Position, RelationId, Timestamp};
 
+use crate::merging::may_gather;
 use crate::{Catalog, Cohort, Expired, Filling, Omission, Truncation};
 
 /// The reasons of this many failed creations are kept for those who wait for them.
@@ -118,6 +119,7 @@ impl Catalog {
             let members: BTreeSet<_> = self.members(newest).collect();
             let joined = &members | &views;
             if cost(&self.sources_of(&joined)) == Refill::Cheap
+                && may_gather(joined.len(), expired)
                 && filling.heir.is_none()
                 && !self.reads_expiring_view(&joined)
                 && self.can_regroup(&members, expired)
@@ -130,14 +132,25 @@ impl Catalog {
                 views = joined;
             }
         }
-        let sources = self.sources_of(&views);
+        Some(self.add_filling_cohort(views, filling, ends, cost))
+    }
+
+    /// Also notes which rows the cohort goes without.
+    pub(crate) fn add_filling_cohort(
+        &mut self,
+        views: BTreeSet<RelationId>,
+        filling: Filling,
+        ends: &[Position],
+        cost: impl Fn(&[RelationId]) -> Refill,
+    ) -> CohortId {
+        let (sources, since) = (self.sources_of(&views), filling.since);
         let omission = || Arc::new(Omission { expired_at: since, ends: ends.to_vec() });
         let omits = (cost(&sources) == Refill::Partial).then(omission);
         let hold = |id: &RelationId| Some((*id, self.relations[id].hold.clone()?));
         let holds = sources.iter().filter_map(hold).collect();
         let id = self.add_cohort(views, filling);
         self.cohorts.entry(id).and_modify(|it| (it.omits, it.holds) = (omits, holds));
-        Some(id)
+        id
     }
 
     /// Those of a fill's views that wait for the next one, since a cohort gives all its views the same

@@ -21,10 +21,11 @@ pub struct Expired {
     pub sources: BTreeSet<(CohortId, RelationId)>,
     /// Those of them where the source is a view, and some such row came from a table that it no longer reads.
     pub of_former_tables: BTreeSet<(CohortId, RelationId)>,
-    /// The views whose rows are too many to pass to their readers in one epoch.
+    /// The views that were too large to be replaced under their readers, in a step of formats 1 to 3.
     pub large_views: BTreeSet<RelationId>,
     /// The step was logged in format 1 or 2, and must be decided as it was then.
     pub is_before_format_3: bool,
+    pub is_before_format_4: bool,
 }
 
 /// A view that would lose what the expired rows of a stream, or of another view, gave it.

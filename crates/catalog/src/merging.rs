@@ -3,12 +3,22 @@
 //! Views that were created one by one over a large table have a cohort each, and share nothing. A
 //! merge fills one cohort for them all in the background. It reads their history again, so a dear
 //! cohort joins only a group of at least half its size: each view is refilled O(log n) times.
+//!
+//! A cohort that has rows which have expired since would lose them, and so stays as it is.
 
 use std::collections::BTreeSet;
 
-use tidemark_base::{CohortId, RelationId, Timestamp};
+use tidemark_base::{CohortId, Position, RelationId, Timestamp};
 
 use crate::{Catalog, Expired, Filling, Refill, Standing};
+
+/// No cohort grows past this by taking others in. Planning one takes time and memory that follow the
+/// square of its views, and each `CREATE` that joins it plans it again.
+const MAX_GATHERED_VIEWS: usize = 256;
+
+pub(crate) fn may_gather(views: usize, expired: &Expired) -> bool {
+    views <= MAX_GATHERED_VIEWS || expired.is_before_format_4
+}
 
 /// Some cohorts' views, and what they read.
 #[derive(Clone)]
@@ -23,8 +33,9 @@ struct Group {
 }
 
 impl Group {
-    fn can_take(&self, other: &Self) -> bool {
-        (other.is_cheap && self.is_cheap || other.views.len() <= 2 * self.views.len())
+    fn can_take(&self, other: &Self, expired: &Expired) -> bool {
+        may_gather(self.views.len() + other.views.len(), expired)
+            && (other.is_cheap && self.is_cheap || other.views.len() <= 2 * self.views.len())
             && !(self.sources.is_disjoint(&other.sources) && self.sources.is_disjoint(&other.views))
             && other.readers.is_subset(&self.views)
     }
@@ -45,6 +56,7 @@ impl Catalog {
     pub fn start_merge(
         &mut self,
         since: Timestamp,
+        ends: &[Position],
         cost: impl Fn(&[RelationId]) -> Refill,
         expired: &Expired,
     ) -> Option<CohortId> {
@@ -54,8 +66,12 @@ impl Catalog {
         let groups: Vec<_> =
             self.cohorts.keys().filter_map(|&id| self.group(id, &cost, expired)).collect();
         let unread = (0..groups.len()).rev().filter(|&first| groups[first].readers.is_empty());
-        let views = unread.into_iter().find_map(|first| grow(&groups, first))?;
-        Some(self.add_cohort(views, Filling { since, ..Filling::default() }))
+        let views = unread.into_iter().find_map(|first| grow(&groups, first, expired))?;
+        let id =
+            self.add_filling_cohort(views, Filling { since, ..Filling::default() }, ends, cost);
+        // No row of a held stream has expired, or its cohorts would not be merged.
+        self.cohorts.entry(id).and_modify(|it| it.holds.clear());
+        Some(id)
     }
 
     /// Whether views can be filled again without anyone having asked for it.
@@ -71,7 +87,7 @@ impl Catalog {
             && self.losses(views, &BTreeSet::new(), expired).is_empty()
     }
 
-    /// A cohort, unless filling it again would lose something, or its streams have begun to expire.
+    /// A cohort, unless filling it again would lose something, or could give it held rows that it lacks.
     fn group(
         &self,
         cohort: CohortId,
@@ -81,7 +97,10 @@ impl Catalog {
         let views: BTreeSet<_> = self.members(cohort).collect();
         let sources = self.sources_of(&views);
         let cost = cost(&sources);
-        if cost == Refill::Partial || !self.can_regroup(&views, expired) {
+        let is_held = sources.iter().any(|id| self.relations[id].hold.is_some());
+        if cost == Refill::Partial && (is_held || expired.is_before_format_4)
+            || !self.can_regroup(&views, expired)
+        {
             return None;
         }
         let mut readers = self.with_dependents(views.clone());
@@ -93,10 +112,10 @@ impl Catalog {
 }
 
 /// The views of the largest group that can grow from one cohort, if filling them gains anything.
-fn grow(groups: &[Group], first: usize) -> Option<BTreeSet<RelationId>> {
+fn grow(groups: &[Group], first: usize, expired: &Expired) -> Option<BTreeSet<RelationId>> {
     let mut others: Vec<_> = groups.iter().collect();
     let mut group = others.remove(first).clone();
-    while let Some(next) = others.iter().rposition(|other| group.can_take(other)) {
+    while let Some(next) = others.iter().rposition(|other| group.can_take(other, expired)) {
         group.take(others.remove(next));
     }
     let (seed, gained) = (groups[first].views.len(), group.views.len() - groups[first].views.len());

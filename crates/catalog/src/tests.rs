@@ -43,7 +43,9 @@ impl Script {
     }
 
     fn merge(&mut self, cost: Refill) {
-        while let Some(cohort) = self.0.start_merge(Timestamp(0), |_| cost, &Expired::default()) {
+        while let Some(cohort) =
+            self.0.start_merge(Timestamp(0), &[], |_| cost, &Expired::default())
+        {
             self.0.finish_fill(cohort, Timestamp(0));
         }
     }
@@ -84,7 +86,12 @@ fn cohorts_merge_when_they_share_a_source_and_are_of_like_size() {
     for (name, source) in [("a", "t"), ("x", "u"), ("b", "t"), ("c", "a"), ("d", "t")] {
         script.create(name, &[source], Refill::Dear);
     }
-    script.merge(Refill::Partial);
+    let sources =
+        script.0.cohorts.keys().flat_map(|&id| script.0.live().map(move |it| (id, it.id)));
+    let history = Expired { sources: sources.collect(), ..Expired::default() };
+    for expired in [history, Expired { is_before_format_4: true, ..Expired::default() }] {
+        assert_eq!(script.0.start_merge(Timestamp(0), &[], |_| Refill::Partial, &expired), None);
+    }
     assert_eq!(script.cohorts(), "a x b c d");
     script.merge(Refill::Dear);
     assert_eq!(script.cohorts(), "x abcd");
@@ -92,7 +99,7 @@ fn cohorts_merge_when_they_share_a_source_and_are_of_like_size() {
     script.merge(Refill::Dear);
     assert_eq!(script.cohorts(), "x abcd e");
     script.create("f", &["t"], Refill::Dear);
-    script.0.start_merge(Timestamp(0), |_| Refill::Dear, &Expired::default()).unwrap();
+    script.0.start_merge(Timestamp(0), &[], |_| Refill::Dear, &Expired::default()).unwrap();
     assert_eq!(script.cohorts(), "x abcd e f [abcdef]");
     script.create("g", &["f"], Refill::Dear);
     assert_eq!(script.cohorts(), "x abcd e f g", "a statement comes before a merge");
@@ -255,7 +262,7 @@ fn a_statement_fails_if_rows_expire_before_its_fill_starts() {
         assert!(!script.0.can_start_fill() && script.0.relations[&stream].truncated.is_none());
     }
     script.create("b", &["t"], Refill::Dear);
-    assert_eq!(script.0.start_merge(Timestamp(0), |_| Refill::Cheap, &expired), None);
+    assert_eq!(script.0.start_merge(Timestamp(0), &[], |_| Refill::Cheap, &expired), None);
 }
 
 #[test]

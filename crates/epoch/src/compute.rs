@@ -29,8 +29,10 @@ pub struct Job {
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub failing: BTreeSet<RelationId>,
     /// How much each node reads of its logs, as a share of the most that its memory allows.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub width: f64,
     /// The same for the slices of views that are behind.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub backlog_share: f64,
     /// As the last epoch has them.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
@@ -66,6 +68,7 @@ pub struct Reading {
     /// A range was cut short by the cap on an epoch's width.
     pub has_backlog: bool,
     /// The most that one node has read, as in [`Job::width`].
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub width: f64,
     /// The writes before which pins have ended, because they wait for these transactions.
     pub due: Vec<(TransactionId, WriteAt)>,

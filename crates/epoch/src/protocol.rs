@@ -88,6 +88,7 @@ pub struct OwnReply {
     pub waiting: Duration,
     pub staging: Duration,
     /// What it has staged, as a share of [its limit](crate::Compute::staging_bytes).
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub staged: f64,
 }
 

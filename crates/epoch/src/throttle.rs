@@ -25,6 +25,9 @@ const MAX_FACTOR: f64 = 4.0;
 const EPOCHS_PER_PROBE: u32 = 15;
 const EPOCHS_PER_OVERRUN: u32 = 5;
 const OVERRUN_BELOW: f64 = 0.6;
+/// Any other epoch without quotas counts as at most this many times the usual one.
+const MAX_CALM_RISE: f64 = 2.0;
+const NEGLIGIBLE_STAGING: f64 = 0.1;
 const FIRST_LATE_ROWS: f64 = 16_384.0;
 const FIRST_BACKLOG_SHARE: f64 = 0.25;
 
@@ -152,7 +155,15 @@ impl Throttle {
         let is_calm = cost.taken.iter().all(is_least);
         if is_calm {
             let (took, staged) = self.calm.unwrap_or((cost.took, cost.staged));
-            self.calm = Some(((took + cost.took) / 2, staged.midpoint(cost.staged)));
+            // The epoch that starts a backlog is long, and is no measure for those that work it off.
+            let (longest, most) = match self.is_probe {
+                true => (cost.took, cost.staged),
+                false => {
+                    (took.mul_f64(MAX_CALM_RISE), (staged * MAX_CALM_RISE).max(NEGLIGIBLE_STAGING))
+                }
+            };
+            let took = (took + cost.took.min(longest)) / 2;
+            self.calm = Some((took, staged.midpoint(cost.staged.min(most))));
             self.since_probe = 0;
         } else {
             let factor = self.factor(cost);
@@ -239,6 +250,16 @@ mod tests {
     async fn noise_in_the_epochs_does_not_keep_slices_small() {
         let slices = slices(&[500, 850, 600, 880, 450, 800]);
         assert!(slices.len() < 300, "{slices:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_long_epoch_that_starts_a_backlog_does_not_excuse_its_slices() {
+        let mut throttle = Throttle::default();
+        let slice = vec![(Work::Backlogs, FIRST_BACKLOG_SHARE)];
+        for (taken, ms) in [(vec![], 50), (vec![], 4000), (slice, 1500)] {
+            throttle.note(&Cost { taken, took: Duration::from_millis(ms), ..Cost::default() });
+        }
+        assert!(throttle.backlog_share() < FIRST_BACKLOG_SHARE);
     }
 
     #[tokio::test(start_paused = true)]

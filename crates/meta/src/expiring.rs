@@ -11,7 +11,7 @@ use tidemark_catalog::{Catalog, Expired, Omission};
 use crate::fills::Fill;
 use crate::{Commit, MetaState, RelationStats};
 
-/// A view is replaced under its readers only within these, since one epoch passes on all its rows.
+/// Up to format 3 a view was replaced under its readers only within these, since one epoch passed on all its rows.
 const MAX_REWIRED_ROWS: i64 = 2_000_000;
 const MAX_REWIRED_BYTES: u64 = 256 << 20;
 
@@ -19,19 +19,13 @@ const MAX_REWIRED_BYTES: u64 = 256 << 20;
 /// longer reads. No reader is given a row that old, and no later note takes its place.
 const OF_FORMER_TABLE: Timestamp = Timestamp(i64::MIN);
 
-fn is_large(rows: i64, state_bytes: u64) -> bool {
-    rows > MAX_REWIRED_ROWS || state_bytes > MAX_REWIRED_BYTES
-}
-
 /// What has expired at `now`, given the totals of a catalog's relations.
 pub fn expired(
     catalog: &Catalog,
     stats: &BTreeMap<RelationId, RelationStats>,
     now: Timestamp,
 ) -> Expired {
-    let large = stats.iter().filter(|(_, it)| is_large(it.view_rows, it.state_bytes));
-    let mut expired =
-        Expired { large_views: large.map(|(id, _)| *id).collect(), ..Expired::default() };
+    let mut expired = Expired::default();
     for source in catalog.defined() {
         let now = if source.keeps_what_it_owes() { source.clock.at(now) } else { now };
         let Some(cutoff) = source.cutoff(now) else { continue };
@@ -57,8 +51,19 @@ pub fn expired(
 
 impl MetaState {
     pub(crate) fn expired(&self, now: Timestamp) -> Expired {
-        let is_before_format_3 = self.replays_before(3);
-        Expired { is_before_format_3, ..expired(self.catalog(), &self.stats, now) }
+        let [is_before_format_3, is_before_format_4] = [3, 4].map(|it| self.replays_before(it));
+        let large = self.stats.iter().filter(|(_, it)| self.is_large(it.view_rows, it.state_bytes));
+        let large_views = large.map(|(id, _)| *id).collect();
+        Expired {
+            is_before_format_3,
+            is_before_format_4,
+            large_views,
+            ..expired(self.catalog(), &self.stats, now)
+        }
+    }
+
+    fn is_large(&self, rows: i64, state_bytes: u64) -> bool {
+        self.replays_before(4) && (rows > MAX_REWIRED_ROWS || state_bytes > MAX_REWIRED_BYTES)
     }
 
     /// `catalog` is the commit's, and `sliced` the cohort that it fed history to.
@@ -109,7 +114,7 @@ impl MetaState {
         let rewirings = catalog.rewirings(catalog.members(cohort));
         for &[reader, old, new] in &rewirings {
             let bytes = self.stats.get(&new).map_or(0, |stats| stats.state_bytes);
-            let why = match is_large(fill.view_rows.get(&new).copied().unwrap_or(0), bytes) {
+            let why = match self.is_large(fill.view_rows.get(&new).copied().unwrap_or(0), bytes) {
                 true => Err(catalog.too_large_to_rewire(new)),
                 false => catalog.check_link(reader, old),
             };

@@ -249,7 +249,8 @@ impl MetaState {
             && !catalog.is_filling()
         {
             let (mut next, expired) = (catalog.successor(), self.expired_or_waiting(now));
-            let started = next.start_merge(now, |sources| self.cost(sources, now), &expired);
+            let started =
+                next.start_merge(now, &last.ends, |sources| self.cost(sources, now), &expired);
             match started {
                 Some(_) => self.adopt(next),
                 // A backlog or a failure ends without a change to the catalog.

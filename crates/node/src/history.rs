@@ -8,16 +8,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
+use arrow::array::{RecordBatch, new_null_array};
 use futures::future::try_join_all;
 use tidemark_base::{CohortId, Error, GroupId, Parcel, Pin, Position, RegionId, Result};
 use tidemark_catalog::{Relation, Slice};
-use tidemark_dataflow::Reader;
+use tidemark_dataflow::{Reader, Step};
 use tidemark_epoch::{Job, compute_off_thread};
 use tidemark_meta::Fed;
-use tidemark_storage::{Amount, Piece, at_hand_after, slice_start};
+use tidemark_storage::{Amount, Filter, Piece, at_hand_after, slice_start};
 
 use crate::compute::Dataflow;
-use crate::cutoff::{Cutoff, read_unexpired};
+use crate::cutoff::Cutoff;
 use crate::reading::{ROWS_PER_THREAD, oldest};
 use crate::replicas::Replicas;
 
@@ -31,6 +32,27 @@ struct Share {
     cutoff: Option<Cutoff>,
     piece: Piece,
     amount: Amount,
+}
+
+impl Share {
+    /// Its unexpired rows, with NULL in all but these columns.
+    fn read(&self, columns: &[usize]) -> impl Iterator<Item = Result<RecordBatch>> {
+        let (Self { stream, piece, .. }, all) = (self, Filter::default());
+        let batches = match &self.cutoff {
+            Some(cutoff) => cutoff.read(piece, stream, columns, &all),
+            None => piece.read(stream, columns, &all),
+        };
+        batches.map(move |rows| {
+            let rows = rows?;
+            let widened = stream.columns.iter().enumerate().map(|(index, column)| {
+                match columns.iter().position(|it| *it == index) {
+                    Some(place) => ("", rows.column(place).clone()),
+                    None => ("", new_null_array(&column.data_type.arrow(), rows.num_rows())),
+                }
+            });
+            RecordBatch::try_from_iter(widened).map_err(Error::internal)
+        })
+    }
 }
 
 impl Dataflow {
@@ -70,7 +92,7 @@ impl Dataflow {
         // A node without rows plans nothing, or each new view would have a whole fleet planning.
         let threads = threads.into_iter().map(|shares| async move {
             let (replicas, step) = (self.replicas.clone(), self.plan(job).await?.step);
-            compute_off_thread(move || feed(Reader::new(step), &replicas, cohort, &shares)).await
+            compute_off_thread(move || feed(&step, &replicas, cohort, &shares)).await
         });
         let (mut fed, mut parcels) = (Fed { ranges, ..Fed::default() }, Vec::new());
         for (own, more) in try_join_all(threads).await? {
@@ -125,15 +147,17 @@ impl Dataflow {
 
 /// Returns what was read, expired rows included, and the cohort's parcels.
 fn feed(
-    mut reader: Reader,
+    step: &Arc<Step>,
     replicas: &Replicas,
     cohort: CohortId,
     shares: &[Share],
 ) -> Result<(Fed, Vec<Parcel>)> {
-    let (mut count, mut least) = (0, BTreeMap::new());
-    for Share { region, stream, cutoff, piece, amount } in shares {
-        let mut kept = 0;
-        for rows in read_unexpired(piece, stream, cutoff.as_ref()) {
+    let (mut reader, mut count, mut least) = (Reader::new(step.clone()), 0, BTreeMap::new());
+    for share in shares {
+        let (Share { region, stream, cutoff, amount, .. }, mut kept) = (share, 0);
+        let mut columns = step.columns_read_by(cohort, stream.id);
+        columns.extend(stream.time_column.filter(|time| !columns.contains(time)));
+        for rows in share.read(&columns) {
             let rows = replicas.watch_for_damage(GroupId::Region(*region), rows)?;
             kept += rows.num_rows() as u64;
             if let Some(time) = oldest(stream, &rows)? {

@@ -19,6 +19,7 @@ use self::mirror::Lagging;
 pub(crate) use self::slots::{Changed, Found, Mirror};
 use crate::row::byte_rows::ByteRows;
 use crate::row::order::Order;
+use crate::row::unmetered;
 
 /// Puts and deletes, in any order. The last one for a key wins.
 #[derive(Clone, Debug, Default)]
@@ -233,6 +234,7 @@ impl Written {
 
 impl Overlay {
     pub(crate) fn new(state: Arc<dyn StateRead>) -> Self {
+        let state = unmetered::watched(state);
         let (written, ahead, lagging, rescanned) = Default::default();
         Self { state, written, ahead, lagging, rescanned }
     }

@@ -35,6 +35,14 @@ impl Flow {
         }
     }
 
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Rows(rows) => rows.len(),
+            Self::Groups(groups) => groups.versions.len(),
+            Self::Gathered(_) => 0,
+        }
+    }
+
     pub fn rows(&self) -> &Batch {
         let Self::Rows(rows) = self else { unreachable!("the plan gives this task rows") };
         rows

@@ -23,6 +23,7 @@ use crate::operators::arrangement::Overlay;
 use crate::row::limits::ROW_OVERHEAD_BYTES;
 use crate::row::meter::Meter;
 use crate::row::order::Order;
+use crate::row::unmetered;
 use crate::{Arrangement, Batch, ByteRows, Edits, RowLayout, codec};
 
 const LONGEST_KEY_ROW_BYTES: usize = 128;
@@ -323,6 +324,7 @@ impl Extent {
         (rows, bytes): (u64, usize),
         meter: &Meter,
     ) -> Result<Slice> {
+        unmetered::allow(self.rows.min(rows) as usize);
         let (mut slice, mut group, mut taken_bytes) = (Slice::default(), Vec::new(), 0);
         let mut visit = |key: &[u8], mut value: &[u8]| {
             let (own, taken) = (split(key)?.0, slice.queued.len() as u64);

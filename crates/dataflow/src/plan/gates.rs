@@ -33,6 +33,11 @@ pub(crate) enum Name {
     Spool(VertexId),
     /// It has no rows, and only a cohort without a graph has it.
     Clock,
+    /// It has only the cursor of one side of a [handover](super::handover).
+    Handover {
+        new: RelationId,
+        is_old: bool,
+    },
     /// The [deferred](crate::runtime::deferral) rows of a stream's vertex. They have no gate.
     Deferred(VertexId),
     /// The facts that format 3 left waiting for a rollup and its siblings.
@@ -51,6 +56,7 @@ impl Name {
             // No rollup is a reader's vertex.
             Self::Spool(id) | Self::Lost(id) => (4, id.0 as u64),
             Self::Clock => (5, 0),
+            Self::Handover { new, is_old } => (5, 2 * u64::from(new.0) + u64::from(is_old)),
             Self::Deferred(id) => (6, id.0 as u64),
             Self::Facts(id) => (7, id.0 as u64),
         };

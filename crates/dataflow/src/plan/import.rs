@@ -15,8 +15,11 @@ use tidemark_state::{KeyRange, Next};
 use crate::operators::flow::Flow;
 use crate::operators::map::Mapper;
 use crate::operators::stored::{Store, Stored};
+use crate::plan::handover::Handover;
 use crate::plan::heritage::Heritage;
+use crate::row::cpu::Stopwatch;
 use crate::row::mail::TaskId;
+use crate::row::unmetered;
 use crate::{Arrangement, Batch, ByteRows, Context, Edits, Errors, Graph, Output, codec, col};
 
 /// What a plan's cohorts take from tables and from each other.
@@ -27,8 +30,8 @@ pub(crate) struct Imports {
     /// The keyed tables that a filling cohort gets nothing of, because they are being truncated. Each
     /// is under the queue of the gate through which it comes once the cohort has taken over.
     pub withheld: BTreeMap<ArrangementId, RelationId>,
-    /// The views that are being filled to replace one under its readers, each with that one.
-    pub replacing: BTreeMap<RelationId, RelationId>,
+    /// By their queues.
+    pub handovers: BTreeMap<ArrangementId, Handover>,
     /// By the task that gathers an heir's partial results.
     pub heritages: BTreeMap<TaskId, Heritage>,
 }
@@ -36,21 +39,34 @@ pub(crate) struct Imports {
 /// The most that one partition takes of one source in an epoch.
 const MAX_SLICE_ENTRIES: u64 = 64 << 10;
 const MAX_SLICE_BYTES: usize = 8 << 20;
+/// A view's last expressions can take any time. So a slice is read in pieces, of which each later one
+/// is as large as all before it, until it has taken this fraction of a task's time.
+const FIRST_PIECE_ENTRIES: u64 = 16;
+const SLICE_CPU_DIVISOR: u32 = 4;
 /// Holds the first key that has not been read. `DONE` takes its place when there is none.
 const CURSOR: &[u8] = b"cursor";
 const DONE: &[u8] = b"done";
 
 /// The first key that has not been read, unless all have been.
 pub(crate) fn cursor_of(arrangement: &Arrangement) -> Result<Option<Vec<u8>>> {
-    let mut cursor = Some(Vec::new());
-    arrangement.get_many(&[CURSOR, DONE], |at, key| cursor = (at == 0).then(|| key.to_vec()))?;
+    Ok(stored_cursor(arrangement)?.unwrap_or(Some(Vec::new())))
+}
+
+/// The same, if it has ever been set.
+pub(crate) fn stored_cursor(arrangement: &Arrangement) -> Result<Option<Option<Vec<u8>>>> {
+    let mut cursor = None;
+    arrangement
+        .get_many(&[CURSOR, DONE], |at, key| cursor = Some((at == 0).then(|| key.to_vec())))?;
     Ok(cursor)
 }
 
 pub(crate) fn move_cursor(arrangement: &mut Arrangement, next: Option<Vec<u8>>) {
     let mut edits = Edits::default();
     match next {
-        Some(next) => edits.put(CURSOR, &next),
+        Some(next) => {
+            edits.put(CURSOR, &next);
+            edits.delete(DONE);
+        }
         None => {
             edits.delete(CURSOR);
             edits.put(DONE, &[]);
@@ -59,17 +75,24 @@ pub(crate) fn move_cursor(arrangement: &mut Arrangement, next: Option<Vec<u8>>) 
     arrangement.write(edits);
 }
 
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Use {
+    Fill,
+    Handover { queue: ArrangementId, is_old: bool },
+}
+
 /// A source of a cohort that is filling. Its task's last input is the source's stored vertex.
 #[derive(Debug)]
 pub(crate) struct Import {
     stored: Arc<Stored>,
     /// Gives the source's columns, then those that its stored keys are made of.
     with_keys: Mapper,
+    pub purpose: Use,
 }
 
 impl Import {
     /// `view` is the source's graph and output, unless it is a table.
-    pub fn new(stored: Arc<Stored>, view: Option<(&Graph, &Output)>) -> Result<Self> {
+    pub fn new(stored: Arc<Stored>, view: Option<(&Graph, &Output)>, purpose: Use) -> Result<Self> {
         let (types, filter, columns) = match view {
             Some((graph, output)) => (
                 graph.rows(output.vertex).types.clone(),
@@ -86,7 +109,7 @@ impl Import {
             _ => stored.keys.clone(),
         };
         let columns: Vec<Expr> = columns.into_iter().chain(keys.into_iter().map(col)).collect();
-        Ok(Self { with_keys: Mapper::new(&types, filter, &columns)?, stored })
+        Ok(Self { with_keys: Mapper::new(&types, filter, &columns)?, stored, purpose })
     }
 
     /// The changes that the cohort must see, and up to `entries` more of the source.
@@ -97,7 +120,7 @@ impl Import {
         entries: u64,
     ) -> Result<Batch> {
         let (cursor, mut batches) = (cursor_of(&context.arrangement(0))?, Vec::new());
-        if let Some(changes) = changes {
+        if let Some(changes) = changes.filter(|_| cursor.as_ref().is_none_or(|it| !it.is_empty())) {
             batches.push(self.changes_before(changes, cursor.as_deref())?);
         }
         if let Some(start) = cursor.filter(|_| entries > 0) {
@@ -138,24 +161,33 @@ impl Import {
         &self,
         context: &mut Context,
         start: Vec<u8>,
-        mut entries: u64,
+        most_entries: u64,
         batches: &mut Vec<Batch>,
     ) -> Result<Option<Vec<u8>>> {
         // All partitions' slices may be for one key.
         let limits = &context.meter.allowance().limits;
         let most_bytes = (limits.free_bytes + limits.bytes / 2).clamp(1, MAX_SLICE_BYTES);
-        let (source, mut next, mut bytes) =
-            (context.overlay.arrangement(self.stored.state), None, 0);
-        batches.push(self.stored.scan(&source, |visit| {
-            source.scan(&[KeyRange { start, end: None }], |range, key, value| {
-                if entries == 0 || bytes >= most_bytes {
-                    next = Some(key.to_vec());
-                    return Next::Stop;
-                }
-                (entries, bytes) = (entries - 1, bytes + key.len() + value.len());
-                visit(range, key, value)
-            })
-        })?);
+        let most_cpu = context.meter.allowance().cpu() / SLICE_CPU_DIVISOR;
+        let (source, stopwatch) =
+            (context.overlay.arrangement(self.stored.state), Stopwatch::start());
+        let (mut next, mut entries, mut bytes) = (Some(start), 0, 0);
+        while let Some(start) = next.take_if(|_| {
+            entries == 0
+                || entries < most_entries && bytes < most_bytes && stopwatch.elapsed() < most_cpu
+        }) {
+            let last = most_entries.min(2 * entries + FIRST_PIECE_ENTRIES);
+            unmetered::allow((last - entries) as usize + 1);
+            batches.push(self.stored.scan(&source, |visit| {
+                source.scan(&[KeyRange { start, end: None }], |range, key, value| {
+                    if entries == last || bytes >= most_bytes {
+                        next = Some(key.to_vec());
+                        return Next::Stop;
+                    }
+                    (entries, bytes) = (entries + 1, bytes + key.len() + value.len());
+                    visit(range, key, value)
+                })
+            })?);
+        }
         Ok(next)
     }
 }

@@ -24,7 +24,7 @@ use crate::operators::top::Ranking;
 use crate::plan::Plan;
 use crate::plan::demand::{Consumer, Consumers, Demand};
 use crate::plan::gates::{Gate, Name};
-use crate::plan::import::Import;
+use crate::plan::import::{Import, Use};
 use crate::plan::retention::{Sweep, lifetimes};
 use crate::plan::task::{
     Apply, Gather, Probe, READERS, Rank, Reprobe, Rescan, RollupMerge, RollupRepair, Sender, Task,
@@ -330,7 +330,7 @@ impl<'a> Lowering<'a> {
         if self.catalog.filling(cohort).is_some() && !is_own {
             let home = self.catalog.home(id);
             let home = self.cohorts.iter().find(|graph| Some(graph.cohort) == home);
-            let import = Import::new(stored, home.map(|it| (&**it, &it.outputs[&id])))?;
+            let import = Import::new(stored, home.map(|it| (&**it, &it.outputs[&id])), Use::Fill)?;
             let inputs = Vec::from_iter(self.plan.tasks[source].inputs.first().copied());
             let inputs = [vec![source], inputs].concat();
             let task = self.push(Work::SlicedImport(Box::new(import)), inputs, false);
@@ -540,7 +540,8 @@ impl<'a> Lowering<'a> {
         let work = Work::Rescan(Rescan { rollups: Arc::clone(rollups), member, reprobe });
         let rescan = self.push(work, vec![lost], false);
         let layouts = vec![Layout::whole(schema.key_types.clone())];
-        self.plan.gates.push(Gate::new(self.graph.cohort, Name::Lost(id), rescan, layouts));
+        let gate = Gate::new(self.graph.cohort, Name::Lost(id), rescan, layouts);
+        self.plan.gates.push(Gate { is_strict: true, ..gate });
         let work = Work::RollupRepair(RollupRepair { rollups: Arc::clone(rollups), member });
         let repair = self.push(work, vec![merge, rescan], true);
         self.bind_groups(id, repair, schema);

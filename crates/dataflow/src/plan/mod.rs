@@ -7,6 +7,7 @@ pub(crate) mod demand;
 pub(crate) mod derived;
 pub(crate) mod gates;
 pub(crate) mod graph;
+pub(crate) mod handover;
 pub(crate) mod heritage;
 pub(crate) mod import;
 pub(crate) mod lower;
@@ -86,9 +87,6 @@ impl Plan {
         unplanned: &BTreeMap<CohortId, Error>,
     ) -> Result<Self> {
         let mut plan = Self { graphs: cohorts.to_vec(), ..Self::default() };
-        let rewirings =
-            catalog.fillings().flat_map(|(id, _)| catalog.rewirings(catalog.members(id)));
-        plan.imports.replacing = rewirings.map(|[_, old, new]| (new, old)).collect();
         for relation in catalog.live() {
             if let Kind::Keyed { primary_key } = &relation.kind {
                 plan.add_table(relation, primary_key)?;
@@ -96,6 +94,7 @@ impl Plan {
         }
         plan.cohorts.extend(cohorts.iter().map(|graph| graph.cohort));
         Lowering::run(&mut plan, catalog, cohorts)?;
+        plan.add_handovers(catalog)?;
         unplanned.iter().for_each(|(&cohort, error)| plan.add_unplanned(catalog, cohort, error));
         narrow_merges(&mut plan.tasks);
         narrow_joins(&mut plan.tasks);

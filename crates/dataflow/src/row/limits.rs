@@ -46,6 +46,8 @@ pub struct Limits {
     /// How many stored entries work that walks through history may read, and how many more for each row.
     pub stored_entries: usize,
     pub stored_entries_per_row: usize,
+    /// A debug build [fails](super::unmetered) a task that scans more than this without asking its meter.
+    pub unmetered_entries: usize,
     /// The share of these limits that the slices of backlogs aim at in this epoch.
     pub slice_share: f64,
     /// A window partition of over twice so many rows is kept in blocks of this size.
@@ -76,6 +78,7 @@ impl Limits {
             pausing_bytes: MAX_BYTES.min(memory.limit_bytes() / COPIES / 4),
             stored_entries: 128 << 10,
             stored_entries_per_row: 4,
+            unmetered_entries: 512 << 10,
             slice_share: 1.0,
             window_block_rows: 64,
             spool_bytes: MAX_SPOOL_BYTES.min(memory.limit_bytes() / 16 * 3),
@@ -111,7 +114,6 @@ pub(crate) struct Allowance {
     pub limits: Limits,
     witness: Option<Arc<dyn Witness>>,
     overruns: AtomicU32,
-    exchanged_bytes: AtomicUsize,
     excess_bytes: AtomicUsize,
     reserved: Mutex<Reservation>,
     spare: Mutex<Reservation>,
@@ -121,8 +123,8 @@ impl Allowance {
     pub fn new(limits: Limits, witness: Option<Arc<dyn Witness>>) -> Arc<Self> {
         let reserved = Mutex::new(limits.memory.charge(0));
         let spare = Mutex::new(limits.spare_memory.charge(0));
-        let (overruns, exchanged_bytes, excess_bytes) = Default::default();
-        Arc::new(Self { limits, witness, overruns, exchanged_bytes, excess_bytes, reserved, spare })
+        let (overruns, excess_bytes) = Default::default();
+        Arc::new(Self { limits, witness, overruns, excess_bytes, reserved, spare })
     }
 
     /// Does the work that a queue is for, in sight of the witness if there is one.
@@ -139,12 +141,6 @@ impl Allowance {
 
     pub fn note_overrun(&self) {
         self.overruns.fetch_add(1, Relaxed);
-    }
-
-    /// Counts rows of views that replace each other, and says whether an epoch could pass all on.
-    pub fn may_exchange(&self, bytes: usize) -> bool {
-        let earlier = self.exchanged_bytes.fetch_add(bytes, Relaxed);
-        earlier + bytes <= self.limits.memory.limit_bytes() / COPIES
     }
 
     /// Whether a slice may be taken whose last row or chunk makes it so much too large. Every

@@ -24,6 +24,7 @@ use crate::row::cpu::Stopwatch;
 use crate::row::frame::ExprId;
 use crate::row::limits::{Allowance, COPIES, LONG_COPIES};
 use crate::row::mail::TaskId;
+use crate::row::unmetered;
 use crate::{Batch, Evaluated, Limits, Scalar};
 
 /// One value of text can take any time and space. So such an expression starts with a few rows, and
@@ -185,7 +186,9 @@ impl Meter {
 
     /// Reserves memory for a slice of a backlog of this size, and says how large it may be.
     pub fn room_for_slice(&self, backlog_bytes: usize) -> usize {
-        let wanted = backlog_bytes.saturating_sub(self.free_bytes()).min(self.extra_bytes());
+        let wanted = backlog_bytes
+            .saturating_sub(self.free_bytes())
+            .min((self.extra_bytes() as f64 * self.share()) as usize);
         self.free_bytes() + if self.allowance.reserve(wanted) { wanted } else { 0 }
     }
 
@@ -223,6 +226,7 @@ impl Meter {
 
     /// Whether work that can pause at any point is to go on, after it has made so much.
     pub fn may_go_on(&self, made_bytes: usize) -> bool {
+        unmetered::note_question();
         made_bytes < self.free_bytes() + self.part_of(self.allowance.limits.pausing_bytes)
             && self.stopwatch.roughly_elapsed() < self.allowed_cpu().mul_f64(self.share()) * 2 / 3
     }
@@ -242,7 +246,12 @@ impl Meter {
     pub fn stored_entries(&self, rows: usize, used: usize) -> usize {
         let Limits { stored_entries: all, stored_entries_per_row, .. } = self.allowance.limits;
         let left = all.saturating_sub(used).max(all / MAX_ENTRIES_DIVISOR);
-        (self.sharers.map_or(left, |_| self.part_of(all)) + rows * stored_entries_per_row).max(1)
+        // Each epoch reads all of a slice's rows, so it takes at least about as many entries.
+        let for_rows = rows * (stored_entries_per_row as f64 * self.share()).ceil() as usize;
+        let room = self.sharers.map_or(left, |_| self.part_of(all)) + for_rows;
+        // It may first count them, and then read them for each sign.
+        unmetered::allow(room.saturating_mul(3));
+        room.max(1)
     }
 
     /// Does work whose [held](Self::hold) memory is free again afterwards.
@@ -284,6 +293,7 @@ impl Meter {
 
     /// Whether an operator is to go on. Stops it if it may, and its time is up.
     pub fn has_time(&self) -> bool {
+        unmetered::note_question();
         if self.can_stop() && self.stopwatch.roughly_elapsed() >= self.allowed_cpu() {
             self.stop();
         }
@@ -293,6 +303,7 @@ impl Meter {
     /// Counts what an operator is about to make or read, and says whether there is room for it.
     #[inline]
     pub fn has_room(&self, bytes: usize) -> bool {
+        unmetered::note_question();
         let mut made = self.made.get();
         let has_room = self.admit(&mut made, bytes);
         self.made.set(made);
@@ -317,6 +328,7 @@ impl Meter {
     /// Reserves memory that the task works in, and says whether it is to go on.
     #[inline]
     pub fn hold(&self, bytes: usize) -> bool {
+        unmetered::note_question();
         let mut working = self.working.borrow_mut();
         working.bytes = working.bytes.saturating_add(bytes);
         let wanted = working.bytes.saturating_sub(self.free_bytes());

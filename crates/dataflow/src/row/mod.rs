@@ -20,3 +20,4 @@ pub(crate) mod packed;
 pub(crate) mod scalar;
 pub(crate) mod skip;
 pub(crate) mod tame;
+pub(crate) mod unmetered;

@@ -20,7 +20,7 @@ use tidemark_catalog::Relation;
 
 use arrow::datatypes::DataType;
 
-use tidemark_base::{PartitionId, Result, codec as stored};
+use tidemark_base::{CohortId, PartitionId, RelationId, Result, codec as stored};
 use tidemark_sql::batch::columns_bytes;
 
 use crate::operators::aggregate::Combine;
@@ -56,6 +56,15 @@ struct Needs<'a> {
     /// Ascending.
     reads: Vec<usize>,
     combines: Vec<&'a Combine>,
+}
+
+impl Step {
+    /// The columns of a stream that a cohort reads, ascending. Its history may have NULL in the others.
+    pub fn columns_read_by(&self, cohort: CohortId, stream: RelationId) -> Vec<usize> {
+        let route = self.plan.routes.get(&stream).into_iter().flatten().copied();
+        let own = Vec::from_iter(route.filter(|&id| self.plan.tasks[id].cohort == Some(cohort)));
+        if own.is_empty() { Vec::new() } else { Needs::of(&self.plan, &own).reads }
+    }
 }
 
 impl<'a> Needs<'a> {

@@ -16,7 +16,6 @@ use crate::plan::unplanned::Unplanned;
 use crate::row::mail::TaskId;
 use crate::row::meter::Charge;
 use crate::runtime::backlog::Ledger;
-use crate::runtime::rewiring::exchange_fault;
 use crate::runtime::workspace::Workspace;
 use crate::{Plan, Step};
 
@@ -121,7 +120,7 @@ impl Tally {
         });
         let late: Vec<_> = late.chain(&ledger.doubted).collect();
         for (&last, tasks) in &plan.views {
-            let (&Work::View(View { id, ref name, ref stored, .. }), Some(cohort)) =
+            let (&Work::View(View { id, ref name, .. }), Some(cohort)) =
                 (&plan.tasks[last].work, plan.tasks[last].cohort)
             else {
                 continue;
@@ -145,7 +144,6 @@ impl Tally {
                     suspension.cloned().or_else(behind).or_else(|| errors().next().cloned());
                 view_errors.extend(error.map(|error| (id, error)));
             }
-            let too_large = exchange_fault((step, workspace), (id, name, stored))?;
             let share = |by_task: &Vec<u64>| tasks.iter().map(|&task| by_task[task]).sum::<u64>();
             let time = |spent| Duration::from_nanos(share(spent));
             let by_readers: Vec<_> = self.spent_by_readers.iter().map(time).collect();
@@ -160,9 +158,9 @@ impl Tally {
                 readers_cpu: by_readers.iter().sum(),
                 slowest_reader: by_readers.into_iter().max().unwrap_or_default(),
                 state_bytes: share(&sizes),
-                is_importing: importing.contains(&Some(cohort)) || too_large.is_some(),
+                is_importing: importing.contains(&Some(cohort)),
                 oldest: oldest.map(|(_, oldest)| *oldest).collect(),
-                suspension: suspension.cloned().or(too_large),
+                suspension: suspension.cloned(),
                 is_damaged: self.lost.iter().any(|task| tasks.binary_search(task).is_ok()),
                 is_busy: !is_served && backlog.is_some(),
                 backlog: backlog.filter(|_| is_served),

@@ -1,108 +1,52 @@
-//! Taking the readers of one view to the view that replaces it.
+//! The epochs in which a [handover](crate::plan::handover) begins and ends.
 
-use std::time::Duration;
-
-use tidemark_base::{Code, Error, RelationId, Result};
-use tidemark_state::{KeyRange, Next, Visit};
+use tidemark_base::{ArrangementId, Result};
+use tidemark_state::{KeyRange, Visit};
 
 use crate::operators::arrangement::Overlay;
-use crate::operators::stored::Stored;
-use crate::row::cpu::Stopwatch;
-use crate::row::limits::ROW_OVERHEAD_BYTES;
-use crate::{Arrangement, Batch, Step};
+use crate::operators::ids::cohort_of;
+use crate::plan::gates::Name;
+use crate::plan::import::stored_cursor;
+use crate::plan::task::Task;
+use crate::{Batch, Plan, Step};
 
-/// Each later piece of a view that is measured for an exchange is as large as all before it.
-const FIRST_MEASURED_ENTRIES: usize = 16;
-
-/// The changes that take the reader of one view to its successor, in this partition.
-///
-/// Both are read as the last epoch left them, when neither had a backlog. All that the successor
-/// takes from then on, deferred rows included, comes as `changes`: now, or once its gate admits it.
-pub(crate) fn exchange(
-    (step, overlay): (&Step, &Overlay),
-    [old, new]: [&Stored; 2],
-    changes: Option<&Batch>,
-) -> Result<Batch> {
-    // The reader has had the rows that were deferred, which only the last plan can add in.
-    let (stored, all) = ((overlay.unmirrored(), step.partitions), [KeyRange::all()]);
-    let scan = |visit: &mut Visit| step.previous.scan(stored, old.state, &all, visit);
-    let lost = old.scan(&overlay.arrangement(old.state).committed(), scan)?.negated();
-    let gained = new.all_rows(&overlay.arrangement(new.state).committed())?;
-    let all = [lost, gained].into_iter().chain(changes.cloned()).collect();
-    Ok(Batch::concat(&new.mapper.types(), all).consolidated())
-}
-
-/// Why a view that is being filled cannot replace one under its readers, if this node lacks the
-/// memory or the time for their [`exchange`]. Any epoch may be its fill's last, so each measures both views.
-pub(crate) fn exchange_fault(
-    (step, overlay): (&Step, &Overlay),
-    (id, name, new): (RelationId, &str, &Stored),
-) -> Result<Option<Error>> {
-    let Some((_, old)) =
-        step.plan.imports.replacing.get(&id).and_then(|it| step.plan.relations.get(it))
-    else {
-        return Ok(None);
-    };
-    let refusal = |code: Code, lack: &str, remedy: &str| {
-        Ok(Some(code.error(format!(
-            "{lack} for replacing {name} under readers that have history, since one epoch must pass \
-             on all its old and new rows; {remedy}, or drop those readers"
-        ))))
-    };
-    let mut time = Duration::ZERO;
-    for view in [new, &**old] {
-        match exchange_time(step, &overlay.arrangement(view.state), view)? {
-            Some(own) => time += own,
-            None => {
-                return refusal(
-                    Code::OUT_OF_MEMORY,
-                    "out of memory",
-                    "give the nodes more --memory",
-                );
-            }
-        }
+impl Step {
+    /// Whether a queue's handover is new. What is stored for it may be that of an abandoned fill.
+    pub(crate) fn begins_handover(&self, queue: ArrangementId) -> bool {
+        let cohort = |plan: &Plan| Some(plan.imports.handovers.get(&queue)?.cohort);
+        cohort(&self.plan).is_some_and(|it| cohort(&self.previous) != Some(it))
     }
-    match time > step.duties.limits.longest_step {
-        true => refusal(Code::LIMIT_EXCEEDED, "too little time", "raise view_time_limit"),
-        false => Ok(None),
-    }
-}
 
-/// How long it takes to compute all of a view's rows, unless there is no memory to exchange them.
-/// It computes them for a part of one task's time, and takes the rest to be like those.
-fn exchange_time(step: &Step, stored: &Arrangement, view: &Stored) -> Result<Option<Duration>> {
-    let (stopwatch, mut next) = (Stopwatch::start(), Some(Vec::new()));
-    let (mut entries, mut bytes) = (0usize, 0);
-    while let Some(start) =
-        next.take_if(|_| entries == 0 || stopwatch.elapsed() < step.allowance.cpu() / 4)
-    {
-        let (last, mut fits) = (2 * entries + FIRST_MEASURED_ENTRIES, true);
-        let scan = |visit: &mut Visit| {
-            stored.scan(&[KeyRange { start, end: None }], |range, key, value| {
-                if entries == last {
-                    next = Some(key.to_vec());
-                    return Next::Stop;
-                }
-                entries += 1;
-                visit(range, key, value)
-            })
+    pub(crate) fn ends_handover(&self, queue: ArrangementId) -> bool {
+        let has = |plan: &Plan| plan.imports.handovers.contains_key(&queue);
+        has(&self.previous) && !has(&self.plan)
+    }
+
+    /// If a task's source has been replaced since the last epoch: the changes that no handover has
+    /// queued. There are none, unless an earlier release has filled the new view, or the reader has
+    /// only just been filled itself.
+    pub(crate) fn rest_of_handover(&self, task: &Task, overlay: &Overlay) -> Result<Vec<Batch>> {
+        let [old, new] = [&self.previous, &self.plan].map(|it| it.imports.sources.get(&task.state));
+        let Some((old, new)) = old.zip(new).filter(|(old, new)| old.0 != new.0) else {
+            return Ok(Vec::new());
         };
-        view.scan_while(stored, scan, |rows| {
-            let more = rows.size_bytes() + rows.len() * ROW_OVERHEAD_BYTES;
-            (bytes, fits) = (bytes + more, step.allowance.may_exchange(more));
-            fits
-        })?;
-        if !fits {
-            return Ok(None);
+        let queue = Name::Source(new.0).queue(cohort_of(task.state));
+        let (handover, mut rest) = (self.previous.imports.handovers.get(&queue), Vec::new());
+        for (side, view) in [&old.1, &new.1].into_iter().enumerate() {
+            let (is_old, committed) = (side == 0, |id| overlay.arrangement(id).committed());
+            let cursor = handover.map(|it| committed(self.previous.tasks[it.imports[side]].state));
+            let cursor = cursor.map_or(Ok(None), |it| stored_cursor(&it))?;
+            // The deferred rows of a view that was imported have been passed on as changes already.
+            let has_deferred_rows = is_old || cursor.is_some();
+            let Some(start) = cursor.unwrap_or(Some(Vec::new())) else { continue };
+            let (stored, ranges) = (committed(view.state), [KeyRange { start, end: None }]);
+            let unmirrored = (overlay.unmirrored(), self.partitions);
+            let rows = view.scan(&stored, |visit: &mut Visit| match has_deferred_rows {
+                true => self.previous.scan(unmirrored, view.state, &ranges, visit),
+                false => stored.scan(&ranges, visit),
+            })?;
+            rest.push(if is_old { rows.negated() } else { rows });
         }
+        Ok(rest)
     }
-    let (took, mut left) = (stopwatch.elapsed(), 0usize);
-    if let Some(start) = next {
-        stored.scan(&[KeyRange { start, end: None }], |_, _, _| (left += 1, Next::Continue).1)?;
-    }
-    let rest = left as f64 / entries.max(1) as f64;
-    Ok(step
-        .allowance
-        .may_exchange((bytes as f64 * rest) as usize)
-        .then(|| took.mul_f64(1.0 + rest)))
 }

@@ -124,14 +124,6 @@ impl Step {
         slice.filter(|slice| Some(slice.cohort) == task.cohort).map_or(0, |it| it.rows)
     }
 
-    /// If a task's source has been replaced since the last epoch: the old view and the new one.
-    pub(crate) fn rewiring(&self, task: &Task) -> Option<[&Stored; 2]> {
-        let imports = &self.plan.imports.sources;
-        let (old, new) =
-            (self.previous.imports.sources.get(&task.state)?, imports.get(&task.state)?);
-        (old.0 != new.0).then(|| [&*old.1, &*new.1])
-    }
-
     /// The table that a gate is for, if that was [withheld](crate::plan::import::Imports::withheld) until this epoch.
     pub(crate) fn released_at(&self, gate: &Gate) -> Option<&Stored> {
         Some(&self.plan.relations.get(self.previous.imports.withheld.get(&gate.queue)?)?.1)
@@ -189,6 +181,8 @@ impl Step {
                 _ => dropped.push(first..end),
             }
         }
+        let begun = self.plan.imports.handovers.keys().filter(|it| self.begins_handover(**it));
+        dropped.extend(begun.map(|&queue| queue..queue.next()));
         let gone = self.previous.unplanned.keys().filter(|it| !self.plan.cohorts.contains(it));
         dropped.extend(gone.map(|&cohort| errors_of(cohort)..errors_of(cohort.next())));
         dropped

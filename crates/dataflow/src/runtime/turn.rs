@@ -18,6 +18,7 @@ use crate::operators::operator::Mender;
 use crate::plan::task::{Task, Work};
 use crate::row::mail::{Inbox, Outbox, Port, TaskId};
 use crate::row::meter::Meter;
+use crate::row::unmetered::Watch;
 use crate::runtime::backlog::{Ledger, Passage, Terms, Verdict};
 use crate::runtime::clocks::Clocks;
 use crate::runtime::correct::Mending;
@@ -25,6 +26,9 @@ use crate::runtime::report::Tally;
 use crate::runtime::tasks::Turn;
 use crate::runtime::workspace::Workspace;
 use crate::{Context, Errors, Step};
+
+/// Looking up a row, or its neighbours, scans no more than this.
+const UNMETERED_ENTRIES_PER_ROW: usize = 16;
 
 pub(crate) fn store_errors(overlay: &Overlay, task: &Task, raised: &Errors) -> Result<()> {
     match (task.cohort, task.site) {
@@ -79,8 +83,10 @@ impl Tasks<'_> {
         let is_bypassed = self.workspace.deferrals.bypassed.contains(&id);
         let flows: Flows =
             task.inputs.iter().map(|&it| shared.take_flow(it).filter(|_| !is_bypassed)).collect();
-        let follows_backlog = task.passes_on(shared.is_behind);
+        let mut follows_backlog = task.passes_on(shared.is_behind);
         shared.is_behind[id] |= follows_backlog;
+        // A group that loses its extreme in many slices of a move is rescanned once, after the last.
+        follows_backlog |= matches!(&task.work, Work::Rescan(it) if shared.is_behind[it.reprobe]);
         let mut mending = shared.mendings.remove(&task.state);
         let revived = task.cohort.and_then(|cohort| shared.ledger.revived.get(&cohort).copied());
         drop(shared);
@@ -91,6 +97,10 @@ impl Tasks<'_> {
             bookmark: None,
         };
         let started = terms.meter.stopwatch();
+        let _watch = Watch::allowing(|| {
+            let rows: usize = flows.iter().flatten().map(|flow| flow.len()).sum();
+            step.allowance.limits.unmetered_entries + rows * UNMETERED_ENTRIES_PER_ROW
+        });
         let mut work = |flows, terms: &mut Terms, outbox: &mut Outbox| {
             self.isolated(task, || self.work(id, flows, terms, &mut mending, outbox))
         };

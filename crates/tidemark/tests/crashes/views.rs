@@ -119,6 +119,47 @@ async fn a_fill_is_cancelled_or_dropped_and_separate_fills_end_up_sharing() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn views_that_lack_the_same_expired_rows_share_and_one_that_has_them_keeps_them() {
+    let cluster = Cluster::start(&[]).await;
+    let client = cluster.connect(0).await;
+    let create =
+        |name| format!("CREATE MATERIALIZED VIEW {name} AS SELECT count(*), max(n) FROM t");
+    for sql in [
+        "CREATE TABLE t (ts timestamptz, n int) WITH (time_column = 'ts', retention = '1 day')",
+        &create("old"),
+        "INSERT INTO t VALUES (now() - interval '2 days', 2), (now(), 1), (now(), 3)",
+        &create("a"),
+        &create("b"),
+        &create("c"),
+    ] {
+        client.batch_execute(sql).await.unwrap();
+    }
+    await_answer(&cluster, "SELECT count(DISTINCT cohort) FROM system.views", "2").await;
+    client.batch_execute("DELETE FROM t WHERE n = 3").await.unwrap();
+    for (view, expected) in [("old", "2 2"), ("a", "1 1"), ("c", "1 1")] {
+        let sql = format!("SELECT concat(count, ' ', max) FROM {view}");
+        assert_eq!(ask(&cluster, &sql).await, [expected]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_view_plans_a_bounded_number_of_others_again() {
+    let cluster = Cluster::start(&[]).await;
+    let client = cluster.connect(0).await;
+    client.batch_execute("CREATE TABLE t (n int)").await.unwrap();
+    let create =
+        |n| format!("CREATE MATERIALIZED VIEW v{n} AS SELECT sum(n) FROM t WHERE n <= {n};");
+    for batch in [0..150, 150..300, 300..301] {
+        client.batch_execute(&String::from_iter(batch.map(create))).await.unwrap();
+    }
+    let sizes = "SELECT count(*) FROM system.views GROUP BY cohort ORDER BY 1";
+    assert_eq!(ask(&cluster, sizes).await, ["150", "151"]);
+    client.batch_execute("INSERT INTO t SELECT * FROM generate_series(1, 400)").await.unwrap();
+    let sums = "SELECT * FROM v10 UNION ALL SELECT * FROM v300 ORDER BY 1";
+    assert_eq!(rows(&client, sums).await.unwrap(), ["55", "45150"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn rows_that_no_epoch_has_taken_yet_are_filled_in_slices_too() {
     let cluster = Cluster::start(&SMALL).await;
     let client = cluster.connect(0).await;

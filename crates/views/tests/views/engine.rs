@@ -239,7 +239,11 @@ impl Engine {
 
     /// Whether a cohort that is being filled takes over in the next epoch.
     pub fn has_filled(&self) -> bool {
-        self.unread.is_empty() && !self.is_importing
+        !self.has_history_left() && !self.is_importing
+    }
+
+    pub fn has_history_left(&self) -> bool {
+        !self.unread.is_empty()
     }
 
     /// Lets a cohort that has all its history take over, or else gives it a slice, or none.

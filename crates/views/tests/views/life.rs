@@ -61,7 +61,9 @@ fn views_that_are_filled_in_slices_match_their_queries() {
         shapes::epoch(&mut world);
         let engine = &mut world.engine;
         engine.catalog = engine.catalog.successor();
-        engine.catalog.start_merge(engine.now, |_| Refill::Cheap, &Default::default()).unwrap();
+        // These are more views than a merge would gather today.
+        let expired = tidemark_catalog::Expired { is_before_format_4: true, ..Default::default() };
+        engine.catalog.start_merge(engine.now, &[], |_| Refill::Cheap, &expired).unwrap();
         fill(&mut world);
         assert_eq!(world.engine.catalog.cohorts.len(), 1);
     }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tidemark_base::Budget;
 use tidemark_catalog::{Change, Expired, Refill};
 use tidemark_dataflow::Limits;
 use tidemark_sql::Zone;
@@ -87,30 +86,76 @@ fn a_write_that_the_new_view_queues_in_its_first_epoch_reaches_the_reader_once()
     assert_eq!(world.show("reader"), "800 20000");
 }
 
-#[test]
-fn a_replacement_is_measured_by_a_sample_and_refused_if_its_exchange_is_too_much() {
-    let sampling = Limits { cpu: Duration::ZERO, ..Limits::default() };
-    for lacking in [
-        Limits { longest_step: Duration::ZERO, ..sampling.clone() },
-        Limits { memory: Budget::new("tests", 1 << 20), ..sampling.clone() },
-    ] {
-        let mut world =
-            cases::world_with(&[("source", "SELECT n, count(*) AS c FROM s GROUP BY 1")]);
-        world.engine.shares_cohort = false;
-        world.create_view("reader", "SELECT sum(c) AS c FROM source");
-        cases::append(&mut world, (0..4000).map(|n| (n % 2, n)));
-        world.commit_and_check(SECOND);
-        begin_replacement(&mut world, "SELECT n, count(*) AS c FROM s WHERE k > 0 GROUP BY 1");
-        world.engine.limits = lacking;
-        for _ in 0..30 {
-            world.engine.commit(SECOND);
-            assert!(!world.engine.has_filled());
-        }
-        world.engine.limits = sampling.clone();
+/// A view of 4,000 groups under a reader, and a replacement of it that has begun.
+fn large_replacement() -> World {
+    let mut world = cases::world_with(&[("source", "SELECT n, count(*) AS c FROM s GROUP BY 1")]);
+    let next = "SELECT n, count(*) + 1 AS c FROM s WHERE k > 0 GROUP BY 1";
+    world.engine.shares_cohort = false;
+    world.create_view("reader", "SELECT sum(c) AS c, sum(n) AS n FROM source");
+    world
+        .create_view("expected", &format!("SELECT sum(c) AS c, sum(n) AS n FROM ({next}) AS next"));
+    cases::append(&mut world, (0..4000).map(|n| (n % 2, n)));
+    world.commit_and_check(SECOND);
+    // Any task that read a partition's groups at once would now fail.
+    world.engine.limits = Limits { unmetered_entries: 256, ..Limits::default() };
+    begin_replacement(&mut world, next);
+    world
+}
+
+fn finish_under_writes(world: &mut World) {
+    for epoch in 0.. {
+        let has_filled = world.engine.has_filled();
+        cases::append(world, (0..20).map(|n| (1, (epoch * 7 + n * 211) % 4100)));
         world.engine.commit(SECOND);
-        assert!(world.engine.has_filled());
-        world.engine.limits = Limits::default();
-        world.engine.catch_up();
-        assert_eq!(world.show("reader"), "2000");
+        if has_filled {
+            break;
+        }
     }
+    world.engine.catch_up();
+    assert_eq!(world.show("reader"), world.show("expected"));
+}
+
+#[test]
+fn a_reader_gets_a_large_replacement_in_slices() {
+    finish_under_writes(&mut large_replacement());
+}
+
+#[test]
+fn a_handover_starts_over_with_its_fill() {
+    let mut world = large_replacement();
+    let (cohort, _) = world.engine.catalog.fillings().next().unwrap();
+    while !world.engine.has_filled() {
+        world.engine.commit(SECOND);
+    }
+    let (engine, expired) = (&mut world.engine, Expired::default());
+    engine.catalog = engine.catalog.successor();
+    engine.catalog.abandon_fill(cohort);
+    engine.catalog.start_fill(engine.now, &[], |_| Refill::Dear, &expired).unwrap();
+    engine.keep_history_for_fill();
+    finish_under_writes(&mut world);
+}
+
+/// Lets the new view take over although no epoch has read either view, as after an upgrade.
+fn take_over_early(limits: Limits) {
+    let mut world = large_replacement();
+    let (cohort, _) = world.engine.catalog.fillings().next().unwrap();
+    while world.engine.has_history_left() {
+        world.engine.commit(SECOND);
+    }
+    let engine = &mut world.engine;
+    (engine.catalog, engine.limits) = (engine.catalog.successor(), limits);
+    engine.catalog.finish_fill(cohort, engine.now);
+    finish_under_writes(&mut world);
+}
+
+#[test]
+fn what_no_handover_has_queued_comes_with_the_new_view() {
+    take_over_early(Limits::default());
+}
+
+#[test]
+#[cfg(debug_assertions)]
+#[should_panic = "nothing bounds that"]
+fn a_debug_build_fails_a_task_that_scans_without_a_bound() {
+    take_over_early(Limits { unmetered_entries: 256, ..Limits::default() });
 }

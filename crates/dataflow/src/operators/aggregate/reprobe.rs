@@ -21,6 +21,9 @@ const GROUP_ENTRIES: usize = 4;
 /// Pairs are joined in strides, each sized by the groups that those before have made. It is at most this
 /// many times as large as they were, and is left out unless it is at least that fraction.
 const STRIDE_GROWTH: usize = 8;
+/// A change for which one fact a row would be too much makes a long epoch by itself, and so starts
+/// with this fraction of the room.
+const LARGE_CHANGE_DIVISOR: usize = 16;
 
 impl Rollups {
     /// `F(old) ⋈ ΔD`, as far as there is room.
@@ -37,12 +40,13 @@ impl Rollups {
         let rows = rows.into_iter().filter(|&row| !viewers[row as usize].is_empty());
         let ranges = rows.map(|row| (KeyRange::prefix(keys.get(row as usize)), row));
         let ranges = ranges.sorted_unstable().collect_vec();
-        let (room, mut sides) = (
-            context.meter.stored_entries(ranges.len(), 0),
-            [1, -1].map(|sign| (sign, self.partials())),
-        );
-        let (mut next, mut pairs) = (Some(context.bookmark.take().unwrap_or_default()), 0);
         let most_each = 1 + GROUP_ENTRIES * self.members.len();
+        let mut room = context.meter.stored_entries(ranges.len(), 0);
+        if context.bookmark.is_none() && ranges.len() * most_each > room {
+            room = room.div_ceil(LARGE_CHANGE_DIVISOR);
+        }
+        let mut sides = [1, -1].map(|sign| (sign, self.partials()));
+        let (mut next, mut pairs) = (Some(context.bookmark.take().unwrap_or_default()), 0);
         let mut stride = (room / most_each).max(1);
         while let Some(start) = next.take_if(|_| stride > pairs / STRIDE_GROWTH) {
             let mut stretch = KeyRange { start, end: None };

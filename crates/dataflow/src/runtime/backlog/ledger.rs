@@ -126,6 +126,11 @@ impl Header {
         self.slice_rows = (rows as u64 / SHRINK).max(1);
     }
 
+    /// The next slice is bounded only by its bytes, so that a small backlog is never seen.
+    pub fn start_large(&mut self) {
+        self.slice_rows = u32::MAX.into();
+    }
+
     /// So many new rows were too much, by an unknown factor.
     pub fn start_small(&mut self, rows: usize) {
         self.slice_rows = (rows as u64 / SHRINK).clamp(1, CAUTIOUS_SLICE_ROWS);

@@ -74,6 +74,12 @@ impl<'a> Passage<'a> {
         active: u32,
     ) -> Result<Option<Flows>> {
         let Self { step, overlay, gate, .. } = *self;
+        if step.begins_handover(gate.queue) {
+            self.header = None;
+        }
+        if let Some(header) = self.header.as_mut().filter(|_| step.ends_handover(gate.queue)) {
+            header.start_large();
+        }
         let flows = match step.released_at(gate) {
             Some(table) => {
                 vec![Some(Arc::new(Flow::Rows(table.all_rows(&overlay.arrangement(table.state))?)))]

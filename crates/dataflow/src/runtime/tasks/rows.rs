@@ -7,12 +7,11 @@ use crate::operators::flow::{Flow, post_rows, receive_rows};
 use crate::operators::map::Mapper;
 use crate::operators::stored::Stored;
 use crate::operators::table::Table;
-use crate::plan::import::Import;
+use crate::plan::import::{Import, Use, move_cursor, stored_cursor};
 use crate::plan::task::{Apply, View};
 use crate::row::limits::BATCH_ROWS;
 use crate::row::mail::Address;
 use crate::runtime::backlog::{Copiers, park};
-use crate::runtime::rewiring::exchange;
 use crate::runtime::turn::Tasks;
 use crate::{Batch, Multiset, Need};
 
@@ -40,16 +39,29 @@ impl Execute for Table {
 impl Execute for Import {
     fn run(&self, turn: &mut Turn) -> Result<Option<Flow>> {
         let changes = turn.flows.last().and_then(Option::as_deref);
-        let entries = turn.tasks.step.slice_rows(turn.task);
-        give(self.take(&mut turn.context, changes, entries)?.narrowed(turn.task.types.len()))
+        let (step, context) = (turn.tasks.step, &mut turn.context);
+        let entries = step.slice_rows(turn.task);
+        let Use::Handover { queue, is_old } = self.purpose else {
+            return give(self.take(context, changes, entries)?.narrowed(turn.task.types.len()));
+        };
+        if step.begins_handover(queue) || stored_cursor(&context.arrangement(0))?.is_none() {
+            move_cursor(&mut context.arrangement(0), Some(Vec::new()));
+            return Ok(None);
+        }
+        // Until then most of the new view's rows would change again.
+        let has_history = step.duties.slice.is_some_and(|it| it.has_read_all);
+        let rows = self.take(context, changes, if has_history { entries } else { 0 })?;
+        give(if is_old { rows.negated() } else { rows })
     }
 }
 
 impl Execute for Stored {
     fn run(&self, turn: &mut Turn) -> Result<Option<Flow>> {
         let (step, overlay, input) = (turn.tasks.step, turn.context.overlay, turn.flow(0));
-        if let Some(views) = step.rewiring(turn.task) {
-            return give(exchange((step, overlay), views, input.as_deref().map(Flow::rows))?);
+        let mut rest = step.rest_of_handover(turn.task, overlay)?;
+        if !rest.is_empty() {
+            rest.extend(input.map(|it| it.rows().clone()));
+            return give(Batch::concat(&self.mapper.types(), rest).consolidated());
         }
         let rows = match input {
             _ if turn.is_new() => self.all_rows(&overlay.arrangement(self.state))?,
