@@ -38,6 +38,9 @@ which of them cost what. Large statements need only another kind.
 The factor needs the cost of an epoch without such work. Fills used to leave one epoch in 16 out. A backlog cannot, so a *probe* now takes
 the least of each. That also counts a slice's fixed cost as unavoidable, where it would otherwise shrink the slice for ever.
 
+**A wrong guess.** We scaled every backlog. In a load of history some views fell behind, one write was already all that an epoch had room for,
+and so their slices shrank to the least while their input went on. A backlog that still gets input now keeps its fixed limits, and late rows yield to it.
+
 The throttle lives in the coordinator's memory. A new coordinator starts small, and halves the width for each attempt since the last commit,
 so an epoch that kills its coordinator still shrinks. Time alone narrows the width to a sixteenth at most, and only time spent computing counts.
 A slow disk would otherwise narrow epochs until they never caught up.

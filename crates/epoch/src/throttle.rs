@@ -29,6 +29,8 @@ const OVERRUN_BELOW: f64 = 0.6;
 const MAX_CALM_RISE: f64 = 2.0;
 const NEGLIGIBLE_STAGING: f64 = 0.1;
 const FIRST_LATE_ROWS: f64 = 16_384.0;
+/// Late rows may be what views are behind on. So while any is, only one epoch in this many takes more.
+const EPOCHS_PER_LATE_QUOTA: u32 = 4;
 const FIRST_BACKLOG_SHARE: f64 = 0.25;
 
 const FIRST_WIDTH: f64 = 1.0 / 8.0;
@@ -90,13 +92,23 @@ pub struct Throttle {
     calm: Option<(Duration, f64)>,
     since_probe: u32,
     is_probe: bool,
+    /// How many epochs in a row have had backlogs.
+    epochs_behind: u32,
     live_rows_at: Option<Instant>,
 }
 
 impl Default for Throttle {
     fn default() -> Self {
         let (quotas, calm, since_probe, is_probe, live_rows_at) = Default::default();
-        Self { quotas, width: FIRST_WIDTH, calm, since_probe, is_probe, live_rows_at }
+        Self {
+            quotas,
+            width: FIRST_WIDTH,
+            calm,
+            since_probe,
+            is_probe,
+            epochs_behind: 0,
+            live_rows_at,
+        }
     }
 }
 
@@ -124,7 +136,7 @@ impl Throttle {
 
     /// For the epoch after the one that is running, since writes take time to be logged.
     pub fn late_quotas(&self) -> LateQuotas {
-        if self.is_probe_next() {
+        if self.is_probe_next() || !self.epochs_behind.is_multiple_of(EPOCHS_PER_LATE_QUOTA) {
             return LateQuotas::default();
         }
         let late = self.quotas.iter().filter_map(|(work, (rows, _))| match work {
@@ -151,6 +163,8 @@ impl Throttle {
         let (now, is_probe_next) = (Instant::now(), self.is_probe_next());
         self.live_rows_at = if cost.has_live_rows { Some(now) } else { self.live_rows_at };
         self.scale_width(cost);
+        let is_behind = cost.taken.iter().any(|it| it.0 == Work::Backlogs);
+        self.epochs_behind = if is_behind { self.epochs_behind.wrapping_add(1) } else { 0 };
         let is_least = |(work, _): &(Work, f64)| self.is_probe && self.quotas.contains_key(work);
         let is_calm = cost.taken.iter().all(is_least);
         if is_calm {
@@ -263,16 +277,26 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn late_rows_yield_to_views_that_are_behind_but_do_not_stop() {
+        let mut throttle = Throttle::default();
+        let admits = [(); 8].map(|()| {
+            throttle.note(&Cost { taken: vec![(Work::Backlogs, 1.0)], ..Cost::default() });
+            u8::from(throttle.late_quotas().otherwise > 0)
+        });
+        assert_eq!(admits, [0, 0, 0, 1, 0, 0, 0, 1]);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn all_work_shares_what_an_epoch_may_stage() {
         let (mut throttle, mut staged) = (Throttle::default(), Vec::new());
         let mut late = throttle.late_quotas();
         for _ in 0..40 {
             let late = std::mem::replace(&mut late, throttle.late_quotas());
             let late = late.by_stream.into_values().next().unwrap_or(late.otherwise) as f64;
-            let (fill, share) = (throttle.quota(FILL, 10_000.0), throttle.backlog_share());
-            let mut taken = vec![(FILL, fill), (LATE, late), (Work::Backlogs, share)];
+            let fill = throttle.quota(FILL, 10_000.0);
+            let mut taken = vec![(FILL, fill), (LATE, late)];
             taken.retain(|it| it.1 > 0.0);
-            staged.push((fill + late) / 1e6 + share);
+            staged.push((fill + late) / 1e6);
             throttle.note(&Cost { taken, staged: staged[staged.len() - 1], ..Cost::default() });
         }
         let most = staged.iter().copied().fold(0.0, f64::max);

@@ -25,6 +25,10 @@ use crate::replicas::Replicas;
 /// A slice decodes to at most this many times the encoded bytes that an epoch may read, which for
 /// usual rows is half as many of them.
 const PLAIN_BYTES_PER_READ_BYTE: usize = 2;
+/// A slice of more rows than this has grown from ones that cost their epochs little. It may be that
+/// large for each of a few threads, which then read whole segments side by side.
+const PROVEN_ROWS: u64 = 250_000;
+const PROVEN_THREADS: usize = 4;
 
 struct Share {
     region: RegionId,
@@ -110,7 +114,9 @@ impl Dataflow {
         unread: Vec<(RegionId, Position)>,
     ) -> Result<(Vec<Pin>, Vec<Share>)> {
         let last = self.cluster.held(job.previous.epoch).await?;
-        let plain_bytes = (self.budgets.read_bytes * PLAIN_BYTES_PER_READ_BYTE) as u64;
+        let threads =
+            if slice.rows > PROVEN_ROWS { self.budgets.threads.min(PROVEN_THREADS) } else { 1 };
+        let plain_bytes = (self.budgets.read_bytes * PLAIN_BYTES_PER_READ_BYTE * threads) as u64;
         let mut allowed = Amount { rows: slice.rows, plain_bytes };
         let (mut ranges, mut shares) = (Vec::new(), Vec::new());
         for (region, end) in unread {

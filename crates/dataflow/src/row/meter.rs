@@ -231,9 +231,11 @@ impl Meter {
             && self.stopwatch.roughly_elapsed() < self.allowed_cpu().mul_f64(self.share()) * 2 / 3
     }
 
-    /// The share of its limits that work aims at, if it can choose how much to do.
+    /// The share of its limits that work aims at, if it can choose how much to do. A backlog that is
+    /// still growing gets all, since it might else never end.
     pub fn share(&self) -> f64 {
-        self.sharers.map_or(1.0, |_| self.allowance.limits.slice_share)
+        let is_throttled = self.sharers.is_some() && self.earned_bytes.get() == 0;
+        if is_throttled { self.allowance.limits.slice_share } else { 1.0 }
     }
 
     /// What it gets of a limit that all of a partition's backlogs share.
