@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, RecordBatch, UInt32Array, new_empty_array};
+use arrow::array::{Array, ArrayRef, NullBufferBuilder, RecordBatch, UInt32Array, new_empty_array};
 use arrow::compute::{concat, take};
-use arrow::datatypes::DataType;
+use arrow::datatypes::{ArrowNativeType, DataType};
 use tidemark_base::Map;
 
 use crate::row::codec;
@@ -133,5 +133,36 @@ pub(crate) fn joined(parts: &[ArrayRef]) -> ArrayRef {
         [whole] => ArrayRef::clone(whole),
         _ => arrow::compute::concat(&parts.iter().map(|part| &**part).collect::<Vec<_>>())
             .expect("the parts have one type"),
+    }
+}
+
+/// The values of at least one array, each put at its place. `places` has every position once.
+pub(crate) fn scattered(parts: &[ArrayRef], places: &[u32]) -> ArrayRef {
+    fn scatter<T: ArrowNativeType>(parts: &[ArrayRef], mut places: &[u32]) -> ArrayRef {
+        let (mut values, mut nulls) =
+            (vec![T::default(); places.len()], NullBufferBuilder::new(places.len()));
+        nulls.append_n_non_nulls(places.len());
+        for part in parts {
+            let own = places.split_off(..part.len()).expect("each row has a place");
+            for (&value, &place) in codec::natives::<T>(part).iter().zip(own) {
+                values[place as usize] = value;
+            }
+            if let Some(valid) = part.nulls() {
+                (!valid.inner())
+                    .set_indices()
+                    .for_each(|row| nulls.set_bit(own[row] as usize, false));
+            }
+        }
+        codec::primitive(parts[0].data_type(), values, nulls.finish())
+    }
+    match parts[0].data_type().primitive_width() {
+        Some(2) => scatter::<u16>(parts, places),
+        Some(4) => scatter::<u32>(parts, places),
+        Some(8) => scatter::<u64>(parts, places),
+        _ => {
+            let mut order = vec![0; places.len()];
+            places.iter().zip(0..).for_each(|(&place, row)| order[place as usize] = row);
+            take_rows(&[joined(parts)], &order).remove(0)
+        }
     }
 }

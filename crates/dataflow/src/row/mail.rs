@@ -3,6 +3,11 @@
 //! A *letter* is a key and a value, addressed by the task that sends it. A parcel holds one
 //! partition's letters, in sections: `task | port | guard | length | letters`. The exchange that
 //! carries a parcel versions and checksums it.
+//!
+//! What an owner sends to its own partition may go as a *bundle* instead, which is never encoded.
+
+use std::any::Any;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_base::{Map, Parcel, PartitionId, Position, RegionId, Result, WriteAt};
@@ -16,6 +21,8 @@ const LARGE_PARCEL_BYTES: usize = FULL_PARCEL_BYTES / 8;
 /// Few letters are smaller, so a list with room for letters of this size is seldom copied to grow.
 const SMALL_LETTER_BYTES: usize = 24;
 
+/// A bundle takes about this many times the bytes of its letters.
+const BUNDLE_GROWTH: usize = 3;
 const NO_TASK: usize = usize::MAX;
 
 /// A task's position in its plan. Its inputs have lower ones.
@@ -71,6 +78,16 @@ pub(crate) struct Outbox {
     full: Vec<Parcel>,
     /// The guarded write whose rejection voids the letters that are posted now.
     guard: Option<WriteAt>,
+    /// The sender's own partition, and how many more bytes its bundles may take.
+    home: Option<(PartitionId, usize)>,
+    bundles: Vec<(Address, Bundle)>,
+}
+
+/// Many letters in a form that their sender and receiver know.
+#[derive(Clone)]
+struct Bundle {
+    contents: Arc<dyn Any + Send + Sync>,
+    bytes: usize,
 }
 
 #[derive(Clone, Default)]
@@ -123,7 +140,33 @@ fn take_with_length<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8]> {
 
 impl Outbox {
     pub fn new(partitions: u32) -> Self {
-        Self { drafts: vec![Draft::default(); partitions as usize], full: Vec::new(), guard: None }
+        let drafts = vec![Draft::default(); partitions as usize];
+        Self { drafts, full: Vec::new(), guard: None, home: None, bundles: Vec::new() }
+    }
+
+    /// For an owner, who must [receive its own](Inbox::receive_own) letters.
+    pub fn at(home: PartitionId, partitions: u32, bundle_bytes: usize) -> Self {
+        Self { home: Some((home, bundle_bytes)), ..Self::new(partitions) }
+    }
+
+    /// An empty one, which this one may [absorb](Self::absorb).
+    pub fn sibling(&self) -> Self {
+        Self { home: self.home, ..Self::new(self.partitions()) }
+    }
+
+    /// The partition that can be sent a bundle of this size.
+    pub fn home_for(&self, bytes: usize) -> Option<PartitionId> {
+        self.home.filter(|home| bytes <= home.1 && self.guard.is_none()).map(|home| home.0)
+    }
+
+    pub fn post_bundle(
+        &mut self,
+        from: Address,
+        contents: Arc<dyn Any + Send + Sync>,
+        bytes: usize,
+    ) {
+        self.home.iter_mut().for_each(|home| home.1 = home.1.saturating_sub(bytes));
+        self.bundles.push((from, Bundle { contents, bytes }));
     }
 
     pub fn partitions(&self) -> u32 {
@@ -183,10 +226,15 @@ impl Outbox {
 
     /// Takes over all that has been posted to another.
     pub fn absorb(&mut self, mut other: Self) {
+        other
+            .bundles
+            .drain(..)
+            .for_each(|(from, it)| self.post_bundle(from, it.contents, it.bytes));
         self.full.extend(other.take_all());
     }
 
     pub fn take_all(&mut self) -> Vec<Parcel> {
+        assert!(self.bundles.is_empty(), "a bundle cannot leave its partition");
         (0..self.partitions()).flat_map(|to| self.take_for(PartitionId(to))).collect()
     }
 }
@@ -197,7 +245,10 @@ pub(crate) struct Inbox(Map<Address, Letters>);
 
 /// One address's letters, in no order.
 #[derive(Clone, Default)]
-pub(crate) struct Letters(Vec<(Option<WriteAt>, Bytes)>);
+pub(crate) struct Letters {
+    sections: Vec<(Option<WriteAt>, Bytes)>,
+    bundles: Vec<Bundle>,
+}
 
 impl Inbox {
     pub fn receive(&mut self, parcel: &Bytes) -> Result<()> {
@@ -208,25 +259,31 @@ impl Inbox {
             let (region, position) = (u32::try_from(number()?).ok(), Position(number()? as u64));
             let guard = region.map(|region| WriteAt { region: RegionId(region), position });
             let letters = parcel.slice_ref(take_with_length(&mut rest)?);
-            self.0.entry(address).or_default().0.push((guard, letters));
+            self.0.entry(address).or_default().sections.push((guard, letters));
         }
         Ok(())
     }
 
     /// Takes in what a partition has posted to itself.
     pub fn receive_own(&mut self, outbox: &mut Outbox, own: PartitionId) -> Result<()> {
+        for (from, bundle) in outbox.bundles.drain(..) {
+            self.0.entry(from).or_default().bundles.push(bundle);
+        }
         outbox.take_for(own).iter().try_for_each(|parcel| self.receive(&parcel.bytes))
     }
 
     /// Discards what the rejected writes sent.
     pub fn void(&mut self, is_rejected: impl Fn(&WriteAt) -> bool) {
         for letters in self.0.values_mut() {
-            letters.0.retain(|(guard, _)| !guard.as_ref().is_some_and(&is_rejected));
+            letters.sections.retain(|(guard, _)| !guard.as_ref().is_some_and(&is_rejected));
         }
     }
 
+    /// About what all would take as letters.
     pub fn size_bytes(&self) -> usize {
-        self.0.values().flat_map(|letters| &letters.0).map(|(_, section)| section.len()).sum()
+        let sections = self.0.values().flat_map(|it| &it.sections).map(|it| it.1.len());
+        let bundles = self.0.values().flat_map(|it| &it.bundles).map(|it| it.bytes / BUNDLE_GROWTH);
+        sections.chain(bundles).sum()
     }
 
     pub fn peek(&self, from: Address) -> Letters {
@@ -240,21 +297,30 @@ impl Inbox {
 
 impl FromIterator<Letters> for Letters {
     fn from_iter<I: IntoIterator<Item = Letters>>(all: I) -> Self {
-        Self(all.into_iter().flat_map(|letters| letters.0).collect())
+        let mut joined = Self::default();
+        for Self { sections, bundles } in all {
+            joined.sections.extend(sections);
+            joined.bundles.extend(bundles);
+        }
+        joined
     }
 }
 
 impl Letters {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.sections.is_empty() && self.bundles.is_empty()
     }
 
-    /// Each letter's key and value.
+    pub fn bundles<T: Any>(&self) -> impl Iterator<Item = &T> {
+        self.bundles.iter().map(|it| it.contents.downcast_ref().expect("an address has one kind"))
+    }
+
+    /// The key and value of each letter that is in no bundle.
     pub fn open(&self) -> Result<Vec<(&[u8], &[u8])>> {
         let mut letters = Vec::with_capacity(
-            self.0.iter().map(|(_, s)| s.len()).sum::<usize>() / SMALL_LETTER_BYTES,
+            self.sections.iter().map(|(_, s)| s.len()).sum::<usize>() / SMALL_LETTER_BYTES,
         );
-        for (_, section) in &self.0 {
+        for (_, section) in &self.sections {
             let mut rest = &section[..];
             while !rest.is_empty() {
                 letters.push((take_bytes(&mut rest)?, take_with_length(&mut rest)?));

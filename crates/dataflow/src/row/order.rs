@@ -113,15 +113,26 @@ pub(crate) fn sort_by_number(
     numbers: impl ExactSizeIterator<Item = usize> + Clone,
     count: usize,
 ) -> (Vec<u32>, Vec<usize>) {
+    let mut order = vec![0; numbers.len()];
+    let starts = place_by_number(numbers, count, |row, place| order[place] = row as u32);
+    (order, starts)
+}
+
+/// The same, but it tells `put` each row and its place in that order.
+pub(crate) fn place_by_number(
+    numbers: impl Iterator<Item = usize> + Clone,
+    count: usize,
+    mut put: impl FnMut(usize, usize),
+) -> Vec<usize> {
     let mut starts = vec![0; count + 1];
     numbers.clone().for_each(|number| starts[number + 1] += 1);
     (0..count).for_each(|number| starts[number + 1] += starts[number]);
-    let (mut order, mut next) = (vec![0; numbers.len()], starts.clone());
-    for (number, row) in numbers.zip(0..) {
-        order[next[number]] = row;
+    let mut next = starts.clone();
+    for (row, number) in numbers.enumerate() {
+        put(row, next[number]);
         next[number] += 1;
     }
-    (order, starts)
+    starts
 }
 
 /// One word of a key, padded with zeros.

@@ -56,7 +56,7 @@ pub(crate) fn take_in(
     // New rows take the longest, and are taken first, from the end.
     let count = count(jobs.iter().map(Job::rows).sum()).min(jobs.len().max(1));
     let start = |_| Done {
-        outbox: Outbox::new(step.partitions),
+        outbox: step.outbox_at(partition),
         bill: Bill::default(),
         drains: Vec::new(),
         outcome: Ok(()),
@@ -108,7 +108,7 @@ impl<'a> Done<'a> {
             }
             Job::Drain(drain) => {
                 // One that fails must send nothing.
-                let mut own = Outbox::new(step.partitions);
+                let mut own = outbox.sibling();
                 let drained = bill
                     .charge(step, drain.task(), || env::contain(|| drain.run(committed, &mut own)));
                 if drained.is_ok() {

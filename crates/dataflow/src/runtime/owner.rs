@@ -297,7 +297,7 @@ impl Run {
             self;
         let (ledger, is_behind, clocks) = (&mut self.ledger, &mut self.is_behind, &self.clocks);
         let count = (inbox.size_bytes() / threads.bytes_each).min(threads.most).max(1);
-        let mut outboxes = Vec::from_iter((0..count).map(|_| Outbox::new(step.partitions)));
+        let mut outboxes = Vec::from_iter((0..count).map(|_| step.outbox_at(*partition)));
         let mendings = std::mem::take(&mut workspace.corrections.sites);
         let shared =
             Mutex::new(Shared { inbox, flows, consumers, tally, mendings, ledger, is_behind });

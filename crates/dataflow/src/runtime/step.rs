@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{ArrangementId, CohortId, Epoch, RelationId, Timestamp};
+use tidemark_base::{ArrangementId, CohortId, Epoch, PartitionId, RelationId, Timestamp};
 use tidemark_catalog::Slice;
 
 use crate::operators::ids::{TABLE_BIT, VERTEX_ARRANGEMENTS, cohort_of, errors_of};
@@ -13,8 +13,11 @@ use crate::operators::stored::Stored;
 use crate::plan::gates::{Gate, GateId, Mode};
 use crate::plan::task::{Task, View, Work};
 use crate::row::limits::Allowance;
-use crate::row::mail::TaskId;
+use crate::row::mail::{Outbox, TaskId};
 use crate::{Limits, Plan, Witness};
+
+/// Bundles are larger than letters, so a thread's take at most this part of what a task may make.
+const BUNDLES_DIVISOR: usize = 4;
 
 /// What an attempt does beyond keeping the views.
 #[derive(Clone, Debug, Default)]
@@ -127,6 +130,12 @@ impl Step {
     /// The table that a gate is for, if that was [withheld](crate::plan::import::Imports::withheld) until this epoch.
     pub(crate) fn released_at(&self, gate: &Gate) -> Option<&Stored> {
         Some(&self.plan.relations.get(self.previous.imports.withheld.get(&gate.queue)?)?.1)
+    }
+
+    /// An outbox for one thread of a partition's owner.
+    pub(crate) fn outbox_at(&self, partition: PartitionId) -> Outbox {
+        let bundle_bytes = self.duties.limits.bytes / BUNDLES_DIVISOR;
+        Outbox::at(partition, self.partitions, bundle_bytes)
     }
 
     pub(crate) fn keeps_plan(&self) -> bool {

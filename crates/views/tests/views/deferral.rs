@@ -6,6 +6,7 @@ use std::time::Duration;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{col, lit};
 use tidemark_base::{Budget, Code};
+use tidemark_catalog::SUSPENDED;
 use tidemark_dataflow::{Batch, ByteRows, DeferralPolicy, Diff, Limits};
 use tidemark_state::{KeyRange, Next};
 
@@ -39,8 +40,12 @@ const KEYS: i32 = 40;
 const SECOND: Duration = Duration::from_secs(1);
 
 pub fn world(seed: u64, views: &str, is_selective: bool) -> World {
+    world_of(2, seed, views, is_selective)
+}
+
+fn world_of(partitions: usize, seed: u64, views: &str, is_selective: bool) -> World {
     let mut world = World::new(seed);
-    world.engine = Engine::new(seed, 1, 2, START);
+    world.engine = Engine::new(seed, 1, partitions, START);
     let (cycle, limits) = (40 * SECOND, Limits::default());
     let deferral = DeferralPolicy { cycle, is_selective, ..limits.deferral.clone() };
     world.engine.limits = Limits { deferral, ..limits };
@@ -210,6 +215,71 @@ fn a_group_over_latest_rows_goes_with_its_last_row() {
         world.commit_and_check(SECOND);
         assert!(world.engine.defers("of_many"));
         drain(&mut world);
+    }
+}
+
+#[test]
+fn an_aggregate_over_latest_rows_takes_its_backlog_once() {
+    let views: String = VIEWS.split_inclusive(';').skip(8).take(2).collect();
+    let mut world = world(1, &views, true);
+    let spread = world.engine.id("spread");
+    for epoch in 0..14 {
+        match epoch {
+            1 | 9 => _ = world.engine.catalog.suspended.insert(spread, SUSPENDED.error("for now")),
+            3 => world.engine.limits.deferral.is_selective = false,
+            5 | 11 => _ = world.engine.catalog.suspended.remove(&spread),
+            7 => drain(&mut world),
+            _ => {}
+        }
+        world.engine.catalog.version.0 += 1;
+        write(&mut world, KEYS, 100);
+        world.engine.commit(SECOND);
+        if matches!(epoch, 5..9 | 11..) {
+            world.catch_up_and_check();
+        }
+    }
+    drain(&mut world);
+}
+
+#[test]
+fn a_mirror_keeps_the_sign_of_a_zero_in_its_key() {
+    let mut world = world(
+        1,
+        "CREATE MATERIALIZED VIEW signs AS SELECT f::text, count(*) FROM (SELECT DISTINCT ON (k, f) k, f FROM s ORDER BY k, f, ts DESC) last GROUP BY 1;",
+        false,
+    );
+    for f in [0.0, -0.0, 0.0, -0.0f64] {
+        world.insert(
+            "s",
+            vec![vec![time(world.engine.now.0), 1.into(), 1i16.into(), 1.into(), f.into()]],
+        );
+        world.commit_and_check(SECOND);
+    }
+}
+
+#[test]
+fn a_mirror_has_the_values_that_had_overflowed_their_group() {
+    let views: String = VIEWS.split_inclusive(';').filter(|it| it.contains("of_many ")).collect();
+    let mut world = world(1, &views, true);
+    for (least, rows) in [(100, 60), (500, 30)] {
+        let now = time(world.engine.now.0);
+        let row = |x: i32| {
+            vec![now.clone(), 1.into(), 1i16.into(), x.into(), f64::from(least + x).into()]
+        };
+        world.insert("s", (0..rows).map(row).collect());
+        world.commit_and_check(SECOND);
+        assert_eq!(world.engine.is_deferring(), least == 500);
+        world.engine.limits.deferral.is_selective = false;
+    }
+}
+
+#[test]
+fn mirrors_get_the_rows_of_a_hot_key_that_a_reader_keeps() {
+    let views: String = VIEWS.split_inclusive(';').skip(8).collect();
+    let mut world = world_of(8, 1, &views, false);
+    for (keys, rows) in [(KEYS, 300), (1, 2000), (KEYS, 300)] {
+        write(&mut world, keys, rows);
+        world.commit_and_check(SECOND);
     }
 }
 

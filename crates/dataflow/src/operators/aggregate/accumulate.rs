@@ -10,7 +10,7 @@ use super::layout::Layout;
 use super::states::States;
 use crate::row::frame::{ExprId, Frame, Selection, keep_least};
 use crate::row::grouper::Grouper;
-use crate::{codec, take_rows};
+use crate::{ByteRows, codec, take_rows};
 
 /// Groups and their accumulators, on the way to the groups' owners.
 pub(crate) struct Partial {
@@ -67,6 +67,19 @@ pub(crate) fn route_groups(
     partitions: u32,
     mut post: impl FnMut(usize, &[u8], PartitionId),
 ) {
+    let (encoded, owners) = place_groups(keys, partition_keys, groups, partitions);
+    for (group, (key, owner)) in encoded.iter().zip(owners).enumerate() {
+        post(group, key, owner);
+    }
+}
+
+/// Each group's encoded key, and its owner.
+pub(super) fn place_groups(
+    keys: &[ArrayRef],
+    partition_keys: usize,
+    groups: usize,
+    partitions: u32,
+) -> (ByteRows, Vec<PartitionId>) {
     let (encoded, leading) = (codec::encode_keys(keys, groups), &keys[..partition_keys]);
     // Leading columns of fixed width need not be encoded again by themselves.
     let widths = leading.iter().map(|column| Some(1 + column.data_type().primitive_width()?));
@@ -76,7 +89,5 @@ pub(crate) fn route_groups(
         }
         None => codec::partitions_of(leading, groups, partitions),
     };
-    for (group, (key, owner)) in encoded.iter().zip(owners).enumerate() {
-        post(group, key, owner);
-    }
+    (encoded, owners)
 }

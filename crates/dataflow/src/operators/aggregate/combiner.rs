@@ -13,15 +13,17 @@ use arrow::datatypes::DataType;
 use itertools::Itertools;
 use tidemark_base::Map;
 
-use super::accumulate::route_groups;
+use super::accumulate::place_groups;
 use super::combine::{Combine, Family, Keys, Mask};
 use super::feeds::{Feeds, Memory};
 use super::layout::{Layout, Mapping, Part, Slot};
-use super::merge::Audience;
+use super::merge::{Audience, Partials};
 use super::states::States;
 use super::tally::{Candidates, Tally};
+use crate::ByteRows;
 use crate::operators::shortlist::Shortlist;
 use crate::operators::top::Offers;
+use crate::row::byte_rows::append;
 use crate::row::codec;
 use crate::row::dictionary::Dictionary;
 use crate::row::frame::{ExprId, Frame};
@@ -133,7 +135,7 @@ enum Purpose {
 struct Finished {
     table: Table,
     columns: Vec<ArrayRef>,
-    states: States,
+    states: Arc<States>,
 }
 
 impl Combiner {
@@ -224,7 +226,7 @@ impl Combiner {
         }
         for Finished { table, columns, states } in finished {
             if let Purpose::Kept(member) = table.purpose {
-                self.kept.push(Kept { member, columns, states });
+                self.kept.push(Kept { member, columns, states: Arc::unwrap_or_clone(states) });
             }
         }
         for (&(top, audience), shortlist) in self.scope.tops.iter().zip(shortlists) {
@@ -364,7 +366,14 @@ impl Table {
                 states.merge(to as usize, &fine.states, from, &mapping, 1);
             }
         }
-        (Finished { columns: numbering.columns(self.key), table: self, states }, candidates)
+        (
+            Finished {
+                columns: numbering.columns(self.key),
+                table: self,
+                states: Arc::new(states),
+            },
+            candidates,
+        )
     }
 }
 
@@ -400,7 +409,23 @@ impl Finished {
         let mut widened = States::new(&family.layout, 0);
         let (mut entries, partitions) =
             (candidates.by_group().filter(is_sent).peekable(), outbox.partitions());
-        let post = |group, key: &[u8], owner| {
+        let groups = self.states.len();
+        let (keys, owners) = place_groups(&self.columns, family.partition_keys, groups, partitions);
+        let bytes =
+            keys.size_bytes() + groups * self.states.group_bytes() + candidates.size_bytes();
+        // The size of rare parts is not known.
+        let home = outbox.home_for(bytes).filter(|_| groups > 0 && !self.states.has_rare());
+        if home.is_some_and(|home| owners.iter().all(|it| *it == home)) {
+            let mut values = ByteRows::with_capacity(groups, candidates.size_bytes());
+            for group in 0..groups {
+                let own = std::iter::from_fn(|| entries.next_if(|entry| entry.0 == group));
+                values.push_with(|value| own.for_each(|entry| append(value, entry.1)));
+            }
+            let partials =
+                Partials { keys, states: Arc::clone(&self.states), mapping: sent, values };
+            return outbox.post_bundle(from, Arc::new(partials), bytes);
+        }
+        for (group, (key, owner)) in keys.iter().zip(owners).enumerate() {
             let mut has_parts = self.states.contributes(group, &sent);
             let is_own = |entry: &(usize, &[u8])| entry.0 == group;
             while has_parts || entries.peek().is_some_and(is_own) {
@@ -424,7 +449,6 @@ impl Finished {
                     }
                 });
             }
-        };
-        route_groups(&self.columns, family.partition_keys, self.states.len(), partitions, post);
+        }
     }
 }

@@ -23,6 +23,16 @@ use crate::{Arrangement, ByteRows, Context, Edits, codec};
 /// The size of an encoded timestamp.
 const TIME_KEY_BYTES: usize = 9;
 
+/// A bundle of partial results, as their combiner had them.
+pub(super) struct Partials {
+    pub keys: ByteRows,
+    pub states: Arc<States>,
+    /// From their layout to the family's.
+    pub mapping: Mapping,
+    /// For each group, what would follow the accumulators in its letter.
+    pub values: ByteRows,
+}
+
 /// The sum of the partial results that a partition was sent.
 pub(crate) struct Gathered {
     /// Distinct and ascending.
@@ -35,7 +45,18 @@ pub(crate) struct Gathered {
 
 impl Gathered {
     pub fn new(layout: &Arc<Layout>, letters: &Letters) -> Result<Self> {
-        let letters = letters.open()?;
+        let (bundles, mut letters) = (letters.bundles::<Partials>(), letters.open()?);
+        let (encoded, mut bundled) = (letters.len(), Vec::new());
+        for it in bundles {
+            letters.reserve(it.keys.len());
+            bundled.reserve(it.keys.len());
+            for (group, (key, values)) in it.keys.iter().zip(it.values.iter()).enumerate() {
+                if !values.is_empty() || it.states.contributes(group, &it.mapping) {
+                    letters.push((key, values));
+                    bundled.push((it, group));
+                }
+            }
+        }
         let order = Order::by(letters.len(), |letter| letters[letter].0);
         let key_bytes = letters.first().map_or(0, |letter| letter.0.len());
         let mut keys =
@@ -47,7 +68,10 @@ impl Gathered {
             states.resize(group + 1);
             for &letter in equal {
                 let mut value = letters[letter as usize].1;
-                states.add_encoded(group, &mut value)?;
+                match (letter as usize).checked_sub(encoded).map(|at| bundled[at]) {
+                    Some((it, from)) => states.merge(group, &it.states, from, &it.mapping, 1),
+                    None => states.add_encoded(group, &mut value)?,
+                }
                 if !value.is_empty() {
                     candidates.push(group as u32);
                     values.push(value);

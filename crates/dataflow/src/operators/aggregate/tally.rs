@@ -38,6 +38,10 @@ pub(super) struct Candidates {
 }
 
 impl Candidates {
+    pub fn size_bytes(&self) -> usize {
+        self.entries.size_bytes()
+    }
+
     /// The entries with their groups, ascending by group.
     pub fn by_group(&self) -> impl Iterator<Item = (usize, &[u8])> {
         let groups = self.groups.iter().max().map_or(0, |&last| last as usize + 1);

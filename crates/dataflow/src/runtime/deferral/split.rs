@@ -16,11 +16,11 @@ use super::queue::{Debt, Terms};
 use crate::operators::aggregate::{Combiner, Kept};
 use crate::operators::top::Offers;
 use crate::plan::deferral::{Deferral, Kind, Target};
-use crate::row::batch::joined;
+use crate::row::batch::scattered;
 use crate::row::frame::{ExprId, Frame, Selection};
 use crate::row::limits::STRIPES;
 use crate::row::mail::Outbox;
-use crate::row::order::sort_by_number;
+use crate::row::order::place_by_number;
 use crate::row::tame::are_moderate;
 use crate::{Batch, Expiry, Step, take_rows};
 
@@ -289,16 +289,21 @@ impl Sorter {
             (_, prefilter) => return (prefilter, None),
         };
         let stripes = started.stripes.iter().map(|&stripe| usize::from(stripe));
-        let (order, starts) = sort_by_number(stripes, STRIPES + 1);
-        let whole = |column| {
-            joined(&started.batches.iter().map(|it| Arc::clone(&it[column])).collect_vec())
+        let mut places = vec![0; stripes.len()];
+        let starts = place_by_number(stripes, STRIPES + 1, |row, place| places[row] = place as u32);
+        let sorted = |column| {
+            scattered(
+                &started.batches.iter().map(|it| Arc::clone(&it[column])).collect_vec(),
+                &places,
+            )
         };
-        let columns = (0..prefilter.terms.columns.len()).map(whole).collect_vec();
+        let columns = (0..prefilter.terms.columns.len()).map(sorted).collect_vec();
+        let records = started.records.iter().map(|&row| places[row as usize]).collect_vec();
         let split = Split {
             terms: prefilter.terms.clone(),
             keys: prefilter.epoch_keys,
-            columns: take_rows(&columns, &order),
-            records: take_rows(&columns, &started.records),
+            records: take_rows(&columns, &records),
+            columns,
             starts,
             least_time: started.least_time,
             facts: std::mem::take(&mut self.facts),
