@@ -71,6 +71,12 @@ pub enum Change {
     /// Gives a plain view another query.
     ReplacePlain(RelationId, Relation),
     Sink(crate::SinkChange),
+    /// Replaces a view, of this version, by an heir to all its history but that of some groups.
+    Erase {
+        view: (RelationId, u32),
+        erasure: crate::Erasure,
+        author: RoleId,
+    },
 }
 
 impl Change {
@@ -123,6 +129,9 @@ impl Catalog {
                 }
             }
             Change::ReplacePlain(id, view) => next.replace_plain(id, view)?,
+            Change::Erase { view, erasure, author } => {
+                next.erase(view, erasure, author, expired)?
+            }
             Change::Drop { ids, cascade } => next.drop_all(&ids, cascade)?,
             Change::Cancel(view) if self.is_pending(view) => next.withdraw(view),
             Change::Cancel(_) => {}

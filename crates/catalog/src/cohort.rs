@@ -43,6 +43,9 @@ pub struct Cohort {
     /// The views that were replaced while it went on reading them, each with the one in its place.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub rewired: BTreeMap<RelationId, RelationId>,
+    /// One of its views was an [heir](crate::inheriting), and so has totals of rows that it omits.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub has_inherited: bool,
 }
 
 /// The rows that had been saved, and had expired, at some moment.

@@ -233,6 +233,7 @@ impl Catalog {
     pub fn finish_fill(&mut self, cohort: CohortId, now: Timestamp) {
         self.rewire(cohort);
         self.lift_fences_of(cohort);
+        self.settle_inheritance(cohort);
         let mut stopped = Vec::new();
         for view in self.members(cohort).collect::<Vec<_>>() {
             self.depart(view, |other| other != cohort);

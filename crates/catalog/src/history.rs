@@ -266,7 +266,8 @@ impl Catalog {
                     let (mut replaced, heir) =
                         (self.replaced_by(id), self.heir_among(views, expired));
                     replaced.retain(|view| heir.is_none_or(|[_, old]| old != *view));
-                    self.check_replacement(&replaced, expired)
+                    self.check_inheritance(id, views, expired)
+                        .and(self.check_replacement(&replaced, expired))
                 }
                 false => Ok(()),
             };

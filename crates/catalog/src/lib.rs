@@ -54,6 +54,7 @@ pub use filling::{Purpose, Refill};
 pub use former_retentions::FormerRetention;
 pub use history::{Emptying, Expired, Loss};
 pub use holding::is_of_a_row;
+pub use inheriting::{Erasure, Inheritance};
 pub use lapsing::Holders;
 pub use plain_views::Referent;
 pub use restoring::Origin;
@@ -203,6 +204,9 @@ pub struct Relation {
     /// Of a materialized view: the [plain views](plain_views) that names in its query meant.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub inlined: BTreeMap<String, Arc<Relation>>,
+    /// Of a view that is being created: what it is to take over from the one that it replaces.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub inherits: Option<Inheritance>,
 }
 
 /// What a stream's last `TRUNCATE` removed.
@@ -359,6 +363,7 @@ impl Relation {
             design: Arc::default(),
             source_versions: BTreeMap::new(),
             seen_columns: BTreeMap::new(),
+            inherits: None,
         }
     }
 

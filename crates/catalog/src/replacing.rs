@@ -65,8 +65,12 @@ impl Catalog {
         let staying = self.readers_to_rewire(&old, &view, &affected, expired);
         let refilled = staying.as_ref().map_or(affected.clone(), |staying| &affected - staying);
         if !forgets_expired {
-            self.check_replacement(&[old.id].into(), expired)?;
-            self.check_replacement(&refilled, expired).map_err(|refusal| match &staying {
+            let readers = &refilled - &[old.id].into();
+            match view.inherits {
+                Some(_) => self.check_bequest(old.id, &readers, expired)?,
+                None => self.check_replacement(&[old.id].into(), expired)?,
+            }
+            self.check_replacement(&readers, expired).map_err(|refusal| match &staying {
                 Ok(_) => refusal,
                 Err(why) => wrong_state(format!("{why}, so {refusal}")),
             })?;

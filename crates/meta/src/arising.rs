@@ -88,7 +88,9 @@ impl MetaState {
     pub(crate) fn expired_for(&self, change: &Change) -> Expired {
         let now = self.epochs.current().pinned_at;
         match change {
-            Change::Redefine { forgets_expired: false, .. } => self.expired_or_waiting(now),
+            Change::Redefine { forgets_expired: false, .. } | Change::Erase { .. } => {
+                self.expired_or_waiting(now)
+            }
             _ => self.expired(now),
         }
     }

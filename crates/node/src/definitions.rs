@@ -18,6 +18,7 @@ use tidemark_sql::{PlannedView, Zone, allowing_for_zones_of_view, plan_view};
 use tidemark_views::{Planner, used_columns};
 
 use crate::Node;
+use crate::inheriting::offer_history;
 use crate::reads::EPOCH_PATIENCE;
 use crate::writes::in_doubt;
 
@@ -45,6 +46,8 @@ pub struct ViewOptions {
 pub struct NewView {
     pub id: RelationId,
     pub(crate) need: Need,
+    /// The columns that it has gained, and that go without the history of its others.
+    pub without_history: Vec<String>,
 }
 
 impl ViewOptions {
@@ -159,22 +162,41 @@ impl Node {
         zone: Zone,
         options: ViewOptions,
     ) -> Result<NewView> {
+        // The old view's history is found by its graph, which is stored with its first epoch.
+        if options.replaces && self.catalog().await?.cohorts.values().any(|it| it.graph.is_none()) {
+            self.flush().await?;
+        }
         for _ in 0..MAX_BINDINGS {
             let (catalog, own) = (self.catalog().await?, options.clone());
             let (own_name, query) = (name.to_owned(), query.to_owned());
             let ViewOptions { replaces, forgets_expired, .. } = options;
             let describe = move || {
-                let view = own.describe(&catalog, &own_name, &query, zone)?;
+                let mut view = own.describe(&catalog, &own_name, &query, zone)?;
                 let same_as = replaces.then(|| twin_of(&catalog, &view)).flatten();
-                Ok(match replaces {
-                    true => Change::Redefine { view, same_as, forgets_expired },
-                    false => Change::Create(view),
-                })
+                let offer =
+                    (replaces && !forgets_expired).then(|| offer_history(&catalog, &mut view));
+                Ok((view, same_as, offer.unwrap_or(Ok(Vec::new()))))
             };
-            match self.add_view(name, compute_off_thread(describe).await?).await {
+            let (view, same_as, offer) = compute_off_thread(describe).await?;
+            if view.inherits.is_some() {
+                self.outwait_holds(&view).await?;
+            }
+            let change = match replaces {
+                true => Change::Redefine { view, same_as, forgets_expired },
+                false => Change::Create(view),
+            };
+            match (self.add_view(name, change).await, offer) {
                 // A source was replaced or dropped meanwhile, and the next binding tells which.
-                Err(error) if error.code == Code::UNDEFINED_TABLE => {}
-                outcome => return outcome,
+                (Err(error), _) if error.code == Code::UNDEFINED_TABLE => {}
+                (Err(error), Err(why)) if error.code == Code::WRONG_STATE => {
+                    return Err(error
+                        .code
+                        .error(format!("{error} (it cannot just gain columns, as {why})")));
+                }
+                (outcome, offer) => {
+                    return outcome
+                        .map(|it| NewView { without_history: offer.unwrap_or_default(), ..it });
+                }
             }
         }
         Err(Code::RETRY.error("the view's sources keep being replaced"))
@@ -189,11 +211,11 @@ impl Node {
         let defined = cluster.catalog_at(catalog).await.map_err(in_doubt)?;
         // A view that is replaced by its own query stays.
         let id = defined.find_pending(name).map_or_else(|| defined.find(name), Ok)?.id;
-        Ok(NewView { id, need: Need { catalog, ..Need::default() } })
+        Ok(NewView { id, need: Need { catalog, ..Need::default() }, without_history: Vec::new() })
     }
 
     /// Returns once the view is live.
-    pub async fn await_view(&self, NewView { id, need }: NewView) -> Result<()> {
+    pub async fn await_view(&self, NewView { id, need, .. }: NewView) -> Result<()> {
         let defined = need.catalog;
         let mut catalog =
             self.await_catalog(need, |catalog| !catalog.unfilled.contains_key(&id)).await?;

@@ -16,6 +16,7 @@ mod cutoff;
 mod definitions;
 mod fences;
 mod history;
+mod inheriting;
 mod kafka;
 mod late_writes;
 mod memory;

@@ -266,7 +266,10 @@ impl OpenTransaction {
         }
         self.node.outdate(&altered).await?;
         let need = Need { catalog: after.version, ..Need::default() };
-        Ok(views.into_iter().map(|id| NewView { id, need: need.clone() }).collect())
+        Ok(views
+            .into_iter()
+            .map(|id| NewView { id, need: need.clone(), without_history: Vec::new() })
+            .collect())
     }
 }
 

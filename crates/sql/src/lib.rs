@@ -23,7 +23,7 @@ mod wide;
 
 pub use bind::{
     Action, Bound, Extras, KeyUse, Table, Tables, Writer, as_subquery, bind, column_name,
-    define_plain_view, keeps_key, outer_references, undefined_table,
+    constant_as_sql, define_plain_view, keeps_key, outer_references, undefined_table,
 };
 pub use datafusion::sql::sqlparser;
 pub use error::{error, external, refusal, too_many_rows};

@@ -157,6 +157,14 @@ impl Draft {
         position
     }
 
+    /// An aggregate's calls, whose results must keep their types.
+    pub fn calls_mut(&mut self, id: VertexId) -> &mut [Call] {
+        match &mut self.nodes[id.0].0 {
+            Node::Aggregate(aggregate) => &mut aggregate.calls,
+            _ => &mut [],
+        }
+    }
+
     /// The column of a rollup that has this call.
     pub fn add_rollup_call(&mut self, id: VertexId, call: RollupCall, output: DataType) -> usize {
         let (Node::Rollup(rollup), facts) = &mut self.nodes[id.0] else {

@@ -12,7 +12,7 @@ use tidemark_dataflow::{Aggregate, Bequest, Call, Function, VertexId};
 use crate::draft::{Draft, Node, intern};
 use crate::expr::{as_column, col, columns_of, replace};
 use crate::tree::Ids;
-use crate::{Rules, stored};
+use crate::{Rules, inheritance, stored};
 
 /// A view that is read from an aggregate over a stream.
 struct Totals<'a> {
@@ -58,10 +58,7 @@ impl<'a> Totals<'a> {
 
     /// What a column of the aggregate computes of each row.
     fn parts(&self, column: usize) -> Vec<Expr> {
-        match self.call(column) {
-            Some(call) => call.argument.iter().chain(&call.filter).cloned().collect(),
-            None => vec![self.aggregate.keys[column].clone()],
-        }
+        inheritance::parts(self.aggregate, column).into_iter().cloned().collect()
     }
 
     /// All that must stay the same for a column's stored values to keep their meaning: its function
@@ -113,7 +110,7 @@ fn pair_calls(new: &Totals, old: &Totals) -> Option<BTreeMap<usize, usize>> {
 }
 
 /// The cohort that serves a view, and its graph. Some casts of layout 1 no longer give what they did.
-fn served_by(catalog: &Catalog, view: RelationId) -> Option<(CohortId, Draft)> {
+pub fn served_by(catalog: &Catalog, view: RelationId) -> Option<(CohortId, Draft)> {
     let id = catalog.home(view)?;
     let home = catalog.cohorts.get(&id).filter(|it| it.layout > 1)?;
     Some((id, stored::decode(home.graph.as_ref()?, catalog, home, Rules::Current).ok()?))
@@ -134,10 +131,22 @@ pub fn with_copy(
     let (home, served) = served_by(catalog, old).ok_or_else(unfit)?;
     let (heir, from) = Totals::of(&draft, new).zip(Totals::of(&served, old)).ok_or_else(unfit)?;
     let (calls, heir) = (pair_calls(&heir, &from).ok_or_else(unfit)?, heir.vertex);
+    let copy = copy(&mut draft, (&served, from.aggregate), &calls)?;
+    Ok((draft, Bequest { new, old, heir, from: (home, from.vertex), copy, calls, erased: None }))
+}
+
+/// Adds an aggregate of another graph, with the calls that are bequeathed.
+pub fn copy(
+    draft: &mut Draft,
+    (served, aggregate): (&Draft, &Aggregate),
+    calls: &BTreeMap<usize, usize>,
+) -> Result<VertexId> {
     // With a source of its own, the copy shares no accumulator with the heir.
-    let input = draft.push(served.node(from.aggregate.input).clone())?;
-    let copied = calls.values().map(|&call| from.aggregate.calls[call].clone()).collect();
-    let copy = Aggregate { input, calls: copied, ..from.aggregate.clone() };
-    let copy = draft.push(Node::Aggregate(copy))?;
-    Ok((draft, Bequest { new, old, heir, from: (home, from.vertex), copy, calls }))
+    let mut rows = served.node(aggregate.input).clone();
+    if let Node::Map { input, .. } = &mut rows {
+        *input = draft.push(served.node(*input).clone())?;
+    }
+    let input = draft.push(rows)?;
+    let calls = calls.values().map(|&call| aggregate.calls[call].clone()).collect();
+    draft.push(Node::Aggregate(Aggregate { input, calls, ..aggregate.clone() }))
 }

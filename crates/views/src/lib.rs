@@ -21,6 +21,7 @@ mod expr;
 mod following;
 mod guards;
 mod heirs;
+mod inheritance;
 mod normal;
 mod now;
 mod only_row;
@@ -40,7 +41,7 @@ use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tidemark_base::{Code, CohortId, Error, RelationId, Result, env};
-use tidemark_catalog::{Catalog, Cohort, Column, Kind, PlanReport, Relation};
+use tidemark_catalog::{Catalog, Cohort, Column, Erasure, Kind, PlanReport, Relation};
 use tidemark_dataflow::{Graph, Plan};
 use tidemark_sql::Zone;
 
@@ -181,6 +182,30 @@ impl Planner {
     }
 }
 
+fn plan_alone(catalog: &Catalog, view: &Relation) -> Result<Draft> {
+    cohort::plan(&[(view, &normal_form(catalog, view, Rules::Current)?)], Copies::Spared)
+}
+
+/// The columns of a replacement that would go without the old view's history, or why none can keep it.
+pub fn columns_without_history(
+    catalog: &Catalog,
+    [new, old]: [&Relation; 2],
+) -> Result<Vec<String>> {
+    inheritance::columns_without_history(catalog, plan_alone(catalog, new)?, [new, old])
+}
+
+/// Fails with `0A000` unless a view can lose the history of just these rows.
+pub fn check_erasure(catalog: &Catalog, view: &Relation, erasure: &Erasure) -> Result<()> {
+    let (mut draft, heir) = (plan_alone(catalog, view)?, [view.id; 2]);
+    let planned = inheritance::mark_calls(catalog, &mut draft, heir)
+        .and_then(|_| inheritance::with_copy(catalog, draft, heir, Some(erasure)))
+        .and_then(|(draft, bequest)| draft.finish(CohortId::default())?.with_bequest(bequest));
+    planned.map(drop).map_err(|why| {
+        Code::NOT_SUPPORTED
+            .error(format!("cannot erase history of materialized view {}: {why}", view.name))
+    })
+}
+
 impl Cache {
     fn planned(&mut self, catalog: &Catalog) -> Result<&Planned> {
         let known = self.plans.iter().position(|known| known.catalog.version == catalog.version);
@@ -261,8 +286,11 @@ impl Cache {
         let (draft, stored) = self.draft(catalog, cohort)?;
         let graph = match catalog.heir_in(id) {
             Some(heir) => {
-                let (draft, bequest) = heirs::with_copy(catalog, draft, heir)?;
-                draft.finish(id)?.with_bequest(bequest)
+                let (draft, bequest) = match &catalog.relations[&heir[0]].inherits {
+                    Some(asked) => inheritance::with_copy(catalog, draft, heir, asked.erasure())?,
+                    None => heirs::with_copy(catalog, draft, heir)?,
+                };
+                draft.finish(id)?.with_bequest(bequest)?
             }
             None => draft.finish(id)?,
         };
@@ -280,7 +308,14 @@ impl Cache {
                 let normals: Vec<_> = normals.collect::<Result<_>>()?;
                 let views: Vec<_> = views.zip(normals.iter().map(|normal| &**normal)).collect();
                 let copies = if rules == Rules::Current { Copies::Spared } else { Copies::Kept };
-                stored::encode(&cohort::plan(&views, copies)?)?
+                let mut draft = cohort::plan(&views, copies)?;
+                let heir = cohort.filling.as_ref().and_then(|filling| filling.heir);
+                if let Some(heir) =
+                    heir.filter(|[new, _]| catalog.relations[new].inherits.is_some())
+                {
+                    inheritance::mark_calls(catalog, &mut draft, heir)?;
+                }
+                stored::encode(&draft)?
             }
         };
         Ok((stored::decode(&graph, catalog, cohort, rules)?, graph))

@@ -95,8 +95,10 @@ pub struct Bequest {
     pub from: (CohortId, VertexId),
     /// An aggregate with the old one's keys, and those of its calls that are in `calls`, in that order.
     pub copy: VertexId,
-    /// For each call of the new aggregate, the old one's that it goes on from. None is an extreme.
+    /// For calls of the new aggregate, the old one's that it goes on from.
     pub calls: BTreeMap<usize, usize>,
+    /// The groups whose keys meet all these conditions get nothing.
+    pub erased: Option<Vec<Expr>>,
 }
 
 /// One cohort's vertices and views. Its state's layout depends on nothing else.
@@ -110,16 +112,24 @@ pub struct Graph {
     pub(crate) maps: BTreeMap<VertexId, Mapper>,
     pub(crate) endings: BTreeMap<RelationId, Mapper>,
     pub(crate) bequest: Option<Bequest>,
+    /// Of keys that are followed by their numbers, it gives the numbers of the [erased](Bequest::erased).
+    pub(crate) eraser: Option<Mapper>,
 }
 
 impl Graph {
     pub fn new(cohort: CohortId) -> Self {
         let (vertices, outputs, maps, endings) = Default::default();
-        Self { cohort, vertices, outputs, maps, endings, bequest: None }
+        Self { cohort, vertices, outputs, maps, endings, bequest: None, eraser: None }
     }
 
-    pub fn with_bequest(self, bequest: Bequest) -> Self {
-        Self { bequest: Some(bequest), ..self }
+    pub fn with_bequest(self, bequest: Bequest) -> Result<Self> {
+        let Vertex::Aggregate(Aggregate { keys, .. }) = self.vertex(bequest.heir) else {
+            return Err(Error::internal("an heir is an aggregate"));
+        };
+        let types = [&self.rows(bequest.heir).types[..keys.len()], &[DataType::Int64]].concat();
+        let eraser = |filter: &Vec<Expr>| Mapper::new(&types, filter, &[crate::col(keys.len())]);
+        let eraser = bequest.erased.as_ref().map(eraser).transpose()?;
+        Ok(Self { bequest: Some(bequest), eraser, ..self })
     }
 
     /// Checks a vertex and adds it. Refuses, with `0A000`, what cannot be kept.

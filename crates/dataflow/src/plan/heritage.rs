@@ -9,6 +9,7 @@ use tidemark_base::ArrangementId;
 
 use crate::operators::aggregate::Schema;
 use crate::operators::ids::state_of;
+use crate::operators::map::Mapper;
 use crate::plan::task::{Task, View, Work};
 use crate::row::mail::TaskId;
 use crate::{Bequest, Graph, Plan};
@@ -16,6 +17,7 @@ use crate::{Bequest, Graph, Plan};
 #[derive(Debug)]
 pub(crate) struct Heritage {
     pub bequest: Bequest,
+    pub eraser: Option<Mapper>,
     /// The task that ends the heir.
     pub view: TaskId,
     /// The task that stores the copy.
@@ -42,6 +44,6 @@ impl Heritage {
         let task = |id| merge_of(plan, state_of(graph.cohort, id)).expect("the heir rests on it").0;
         let (gather, copy) = (tasks[task(bequest.heir)].inputs[0], task(bequest.copy));
         let cursor = state_of(graph.cohort, graph.vertex(bequest.copy).inputs()[0]);
-        Some((gather, Self { bequest, view, copy, cursor }))
+        Some((gather, Self { bequest, eraser: graph.eraser.clone(), view, copy, cursor }))
     }
 }

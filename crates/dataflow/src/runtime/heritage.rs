@@ -1,18 +1,21 @@
 //! Giving an heir its [history](crate::plan::heritage), a slice an epoch.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use tidemark_base::Result;
+use arrow::array::{AsArray, Int64Array};
+use arrow::datatypes::Int64Type;
+use tidemark_base::{ArrangementId, Result};
 use tidemark_catalog::SUSPENDED;
 use tidemark_state::{KeyRange, Next};
 
-use crate::Step;
 use crate::operators::aggregate::{Mapping, Schema, Slot, States};
 use crate::operators::arrangement::Overlay;
 use crate::operators::ids::state_of;
 use crate::plan::gates::Mode;
 use crate::plan::heritage::{Heritage, merge_of};
 use crate::plan::import::{cursor_of, move_cursor};
+use crate::{Batch, Errors, Step, codec};
 
 /// A slice ends once its keys and accumulators take this much.
 const MAX_SLICE_BYTES: usize = 1 << 20;
@@ -79,20 +82,46 @@ impl Heritage {
             })?;
             outcome?;
         }
-        for (key, group) in groups {
+        groups.retain(|_, group| states.has_rows(*group) || states.has_errors(*group));
+        let skipped =
+            self.skipped(step, (heir, of_heir), groups.keys().map(Vec::as_slice).collect())?;
+        for ((key, group), _) in groups.into_iter().zip(skipped).filter(|it| !it.1) {
             let is_negative =
                 |slot| matches!(slot, Slot::Count(_)) && states.count(group, slot) < 0;
             if states.has_errors(group) || of_heir.layout.parts.iter().any(|it| is_negative(it.1)) {
                 return refusal("its state does not match the rows of its table");
             }
-            if states.has_rows(group) {
-                let mut value = Vec::new();
-                states.encode(group, &mut value);
-                add(&key, &value);
-            }
+            let mut value = Vec::new();
+            states.encode(group, &mut value);
+            add(&key, &value);
         }
         move_cursor(&mut overlay.arrangement(self.cursor), range.end);
         Ok(())
+    }
+
+    /// Whether each of these groups is erased or has expired. The old view may have swept the latter.
+    fn skipped(
+        &self,
+        step: &Step,
+        (heir, schema): (ArrangementId, &Schema),
+        mut keys: Vec<&[u8]>,
+    ) -> Result<Vec<bool>> {
+        let mut columns = codec::decode_keys(&schema.key_types, &mut keys)?;
+        let (retentions, mut skipped) = (&step.plan.retentions, vec![false; keys.len()]);
+        if let Some(sweep) = retentions.sweeps.get(&heir) {
+            let expiry = sweep.expiry(*retentions.stopped_clocks.get(&heir).unwrap_or(&step.now));
+            skipped = expiry.expired(&columns[expiry.column])?.iter().collect();
+        }
+        let Some(eraser) = &self.eraser else { return Ok(skipped) };
+        columns.push(Arc::new(Int64Array::from_iter_values(0..keys.len() as i64)));
+        let (numbered, mut errors) = (Batch::new(columns, vec![1; keys.len()]), Errors::new());
+        let erased = eraser.map_rows(&numbered, &[0], &mut errors, None);
+        if let Some(error) = errors.keys().next() {
+            return refusal(&format!("the condition fails: {error}"));
+        }
+        let numbers = erased.columns[0].as_primitive::<Int64Type>().values();
+        numbers.iter().for_each(|&number| skipped[number as usize] = true);
+        Ok(skipped)
     }
 
     /// Feeds the heir's accumulators from those of some calls, which are in the bequest's order.

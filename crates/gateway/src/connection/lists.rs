@@ -34,7 +34,7 @@ pub fn list(values: Vec<ScalarValue>, of: ColumnType) -> Result<ScalarValue> {
     Ok(ScalarValue::List(ScalarValue::new_list(&values, &of.arrow(), true)))
 }
 
-fn index_of(expr: &Expr) -> Option<usize> {
+pub fn index_of(expr: &Expr) -> Option<usize> {
     let Expr::Value(ValueWithSpan { value: Value::Placeholder(name), .. }) = expr else {
         return None;
     };

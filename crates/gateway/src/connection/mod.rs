@@ -21,6 +21,7 @@ mod cursor;
 mod cutting;
 mod define;
 mod draft;
+mod erasing;
 mod fences;
 mod kafka;
 mod keys;
@@ -245,7 +246,16 @@ impl Connection {
         match statement {
             Statement::Empty => Ok(Reply::Empty),
             Statement::Planned(..) if statement.is_write() => {
-                self.write(prepared, parameters, is_last).await
+                let reply = self.write(prepared, parameters, is_last).await?;
+                if let Some((stream, delete)) =
+                    prepared.deletes_from_expiring().zip(statement.query())
+                {
+                    Box::pin(self.note_history(&stream, delete)).await;
+                }
+                Ok(reply)
+            }
+            Statement::Erase { view, query } => {
+                Box::pin(self.erase((view, query), (prepared, parameters), is_last)).await
             }
             Statement::Planned(..) => self.read(prepared, parameters).await.map(Reply::Rows),
             Statement::CopyFrom { table, columns, options } => {

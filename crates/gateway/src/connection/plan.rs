@@ -73,6 +73,14 @@ impl Prepared {
         }
     }
 
+    /// The stream with a retention that it deletes from, if any.
+    pub(super) fn deletes_from_expiring(&self) -> Option<Arc<Relation>> {
+        match &self.plan().ok()?.action {
+            Action::Delete(table) if table.retention.is_some() => Some(table.clone()),
+            _ => None,
+        }
+    }
+
     /// Whether it stands for the TRUNCATE of a table whose deletion may not take all that it gave views.
     pub(super) fn needs_refill(&self, catalog: &Catalog) -> bool {
         let table = self.table_to_correct(catalog).filter(|_| self.is_truncation);
@@ -149,6 +157,11 @@ impl Connection {
         let (bound, misfit) = match self.bind_first(&statement, &shape).await {
             Ok(bound) => (bound, None),
             Err(error) => {
+                if error.code == Code::WRONG_OBJECT_TYPE
+                    && let Some(erasure) = self.as_erasure(&statement)
+                {
+                    return Box::pin(self.prepare(erasure, hints)).await;
+                }
                 let misfit = Box::pin(self.put_off(error)).await;
                 (None, Some(misfit.inspect_err(|_| self.note_write(statement.is_write()))?))
             }
@@ -545,6 +558,10 @@ impl Connection {
 fn inserted_table(statement: &Statement) -> Option<String> {
     let ast::Statement::Insert(insert) = statement.query()? else { return None };
     let ast::TableObject::TableName(name) = &insert.table else { return None };
+    written_name(name)
+}
+
+pub(super) fn written_name(name: &ast::ObjectName) -> Option<String> {
     let mut parts = name.0.iter().rev().filter_map(|part| part.as_ident().map(identifier));
     parts.next().map(|own| written(parts.next().as_deref(), &own))
 }

@@ -169,7 +169,7 @@ pub(super) fn created_first(name: &str) -> Error {
     Code::RETRY.error(format!("another connection has created \"{name}\""))
 }
 
-fn must_be_alone(what: &str) -> Error {
+pub(super) fn must_be_alone(what: &str) -> Error {
     Code::ACTIVE_TRANSACTION
         .error(format!("{what} cannot commit together with other statements; send it by itself"))
 }

@@ -9,12 +9,12 @@ use futures::{StreamExt, stream};
 use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::access::Privilege;
 use tidemark_catalog::{Catalog, Change, Column, ColumnType, Emptying, Sort, overtaken};
-use tidemark_node::ViewOptions;
+use tidemark_node::{NewView, ViewOptions};
 
 use super::define::check_sort;
 use super::draft::is_provisional;
 use super::transaction::Transaction;
-use super::{Connection, Output, Reply};
+use super::{Connection, NOTICE, Output, Reply};
 use crate::definition_text;
 use crate::statement::{self, Definition, qualified};
 
@@ -36,6 +36,16 @@ impl Connection {
         let options = ViewOptions { creator: self.user.role, ..options };
         self.authorize_sources(name, query, &options).await?;
         let view = self.shared.node.start_view(name, query, self.settings.zone, options).await?;
+        let gained = view.without_history.iter().map(|column| {
+            NOTICE.error(format!(
+                "column \"{column}\" goes without the rows that have expired so far"
+            ))
+        });
+        self.notices.extend(gained);
+        self.await_view(view).await
+    }
+
+    pub(super) async fn await_view(&mut self, view: NewView) -> Result<()> {
         self.unfilled_view = Some(view.id);
         let outcome = self.shared.node.await_view(view).await;
         self.unfilled_view = None;

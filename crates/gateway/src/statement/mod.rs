@@ -84,6 +84,11 @@ pub enum Statement {
         names: Vec<String>,
         forgets_expired: bool,
     },
+    /// A DELETE that has turned out to name a view. The query reads the rows that it means.
+    Erase {
+        view: String,
+        query: Box<ast::Statement>,
+    },
     ExplainView(String),
     ShowCreate(String),
     CreateTableAs(TableAs),
@@ -172,7 +177,10 @@ impl Statement {
             Self::Planned(statement, _) => matches!(**statement, Insert(_) | Update(_) | Delete(_)),
             other => matches!(
                 other,
-                Self::CopyFrom { .. } | Self::Truncate { .. } | Self::CreateTableAs(_)
+                Self::CopyFrom { .. }
+                    | Self::Truncate { .. }
+                    | Self::CreateTableAs(_)
+                    | Self::Erase { .. }
             ),
         }
     }
@@ -189,9 +197,10 @@ impl Statement {
     /// What the query engine runs for this statement, if anything.
     pub fn query(&self) -> Option<&ast::Statement> {
         match self {
-            Self::Planned(query, _) | Self::CopyTo { query, .. } | Self::Declare { query, .. } => {
-                Some(query)
-            }
+            Self::Planned(query, _)
+            | Self::CopyTo { query, .. }
+            | Self::Declare { query, .. }
+            | Self::Erase { query, .. } => Some(query),
             _ => None,
         }
     }

@@ -54,11 +54,13 @@ pub(super) fn gap_for(
 ) -> Option<i64> {
     let omission = Cutoff::of_cohort(catalog, cohort, stream);
     let gap = remains.gap.filter(|(newest, last)| {
-        omission.is_none_or(|it| !it.covers(*newest, WriteAt { region, position: *last }))
+        omission.as_ref().is_none_or(|it| !it.covers(*newest, WriteAt { region, position: *last }))
     });
     let backed_up = catalog.backed_up_without_rows(cohort, stream.id);
     let omitted = backed_up.and_then(|at| Cutoff::under(stream, None, at));
-    gap.map(|(newest, _)| newest).max(omitted.map(|it| it.expiry.oldest_kept - 1))
+    let inherited = omission.filter(|_| catalog.cohorts[&cohort].has_inherited);
+    let unknown = omitted.into_iter().chain(inherited).map(|it| it.expiry.oldest_kept - 1);
+    gap.map(|(newest, _)| newest).max(unknown.max())
 }
 
 /// A region's rows of one stream that a backup leaves out.

@@ -61,7 +61,7 @@ pub use self::dml::keeps_key;
 pub use self::expr::column_name;
 pub use self::plain_view::define_plain_view;
 pub use self::returning::{Extras, KeyUse};
-pub use self::rules::Writer;
+pub use self::rules::{Writer, constant_as_sql};
 use self::subquery::Enclosing;
 pub use self::subquery::{as_subquery, outer_references};
 use crate::parse::too_deep;

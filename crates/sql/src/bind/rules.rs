@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::Schema;
-use datafusion::common::DFSchema;
+use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, TableSource};
 use datafusion::sql::sqlparser::ast;
 use tidemark_base::{Code, Epoch, Error, Result, Timestamp};
@@ -44,6 +44,18 @@ impl Tables for &Writer {
 
 fn no_subquery() -> Error {
     Code::NOT_SUPPORTED.error("cannot use subquery in a DEFAULT or CHECK")
+}
+
+/// SQL for a value, which means the same in every time zone.
+pub fn constant_as_sql(value: &ScalarValue, of: ColumnType) -> Result<String> {
+    let text = cast_scalar(value, ColumnType::Text, Zone::UTC, true)?;
+    let quoted = text.try_as_str().flatten().map(|it| format!("'{}'", it.replace('\'', "''")));
+    let of = if matches!(of, ColumnType::Numeric { .. }) { ColumnType::AnyNumeric } else { of };
+    Ok(format!(
+        "{}::{}",
+        quoted.as_deref().unwrap_or("NULL"),
+        Typed::new(null_of(of), of).type_name()
+    ))
 }
 
 impl Binder<'_> {

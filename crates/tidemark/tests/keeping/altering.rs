@@ -14,9 +14,9 @@ use crate::backups::{succeeds, text};
 use crate::harness::{Cluster, eventually};
 use crate::sampler::{answer, run};
 
-const SMALL: [&str; 6] = ["--nodes", "1", "--regions", "4", "--partitions", "2"];
+pub const SMALL: [&str; 6] = ["--nodes", "1", "--regions", "4", "--partitions", "2"];
 
-async fn script(client: &Client, sql: &str) {
+pub async fn script(client: &Client, sql: &str) {
     run(client, sql.split(';')).await
 }
 
@@ -26,14 +26,14 @@ async fn copy(client: &Client, target: &str, data: String) -> Result<u64, tokio_
     sink.finish().await
 }
 
-async fn restored(cluster: &Cluster) -> Cluster {
+pub async fn restored(cluster: &Cluster) -> Cluster {
     let (dir, copy) = (TempDir::new().unwrap(), Cluster::start(&SMALL).await);
     succeeds(cluster.command(&["backup", text(&dir.path().join("backup"))]));
     succeeds(copy.command(&["restore", text(&dir.path().join("backup"))]));
     copy
 }
 
-async fn kill_and_restart(cluster: &mut Cluster) {
+pub async fn kill_and_restart(cluster: &mut Cluster) {
     let all = Vec::from_iter(0..cluster.nodes.len());
     cluster.kill(&all).await;
     all.into_iter().for_each(|node| cluster.restart(node));

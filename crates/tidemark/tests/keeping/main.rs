@@ -5,6 +5,7 @@ mod archive;
 mod backups;
 mod buckets;
 mod cold;
+mod erasing;
 mod fences;
 mod format;
 mod format_2;

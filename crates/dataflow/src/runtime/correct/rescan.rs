@@ -139,7 +139,8 @@ impl Plan {
 fn unprovable() -> Error {
     Code::WRONG_STATE.error(
         "this would remove a minimum, maximum or top row from a materialized view, and the next one \
-         may be among rows that have expired; to do without those, replace the view WITH (forget_expired)",
+         may be among rows that have expired; to do without those, DELETE its group from the view first, \
+         or replace the view WITH (forget_expired)",
     )
 }
 

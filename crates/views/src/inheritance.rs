@@ -1,0 +1,333 @@
+//! The [heirs](crate::heirs) that statements ask for: a view that gains columns, or loses some history.
+//!
+//! All that such a view has of its stream is in the groups of its lowest aggregate, its *base*. The rest
+//! follows from those. A call that the old base cannot supply gets a *mark*: a filter that is always
+//! true, so that it shares no count with the calls that have seen more rows.
+
+use std::collections::BTreeMap;
+
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{Expr, lit};
+use itertools::Itertools;
+use tidemark_base::{Code, CohortId, Error, RelationId, Result};
+use tidemark_catalog::names::parts_of;
+use tidemark_catalog::{Catalog, Erasure, Relation};
+use tidemark_dataflow::{Aggregate, Bequest, Call, Function, Output, VertexId};
+use tidemark_sql::Zone;
+
+use crate::draft::{Draft, Node};
+use crate::expr::{as_column, col, columns_of, replace, uses_now};
+use crate::heirs::served_by;
+use crate::normal::normalize;
+use crate::tree::{Ids, Op};
+use crate::{Rules, stored};
+
+struct Base<'a> {
+    draft: &'a Draft,
+    output: &'a Output,
+    /// The vertices between the view and its base, from the top.
+    path: Vec<VertexId>,
+    vertex: VertexId,
+    aggregate: &'a Aggregate,
+    /// The calls that the view reads.
+    needed: Ids,
+    source: VertexId,
+}
+
+fn unfit(why: impl Into<String>) -> Error {
+    Code::NOT_SUPPORTED.error(why.into())
+}
+
+fn over(expr: Expr, columns: &[Expr]) -> Option<Expr> {
+    let fits = columns_of([&expr]).iter().all(|column| *column < columns.len());
+    fits.then(|| replace(expr, |part| Some(columns[as_column(part)?].clone())))
+}
+
+fn mark(generation: u32) -> Expr {
+    lit(generation).is_not_null()
+}
+
+/// How late a call was gained, or zero, and its filter without the mark. SQL has no unsigned constants.
+fn unmarked(call: &Call) -> (u32, &[Expr]) {
+    if let [filter @ .., Expr::IsNotNull(last)] = &call.filter[..]
+        && let Some(&ScalarValue::UInt32(Some(generation))) = last.as_literal()
+    {
+        return (generation, filter);
+    }
+    (0, &call.filter)
+}
+
+fn reads_expiring_rows(draft: &Draft, vertex: VertexId) -> bool {
+    let mut reached = Ids::from([vertex.0]);
+    for id in (0..=vertex.0).rev() {
+        match draft.node(VertexId(id)) {
+            _ if !reached.contains(&id) => {}
+            Node::Source(source) if source.retention.is_some() => return true,
+            node => reached.extend(node.inputs().iter().map(|input| input.0)),
+        }
+    }
+    false
+}
+
+/// The stream whose rows a vertex has, perhaps through a map.
+fn stream_of(draft: &Draft, vertex: VertexId) -> Option<VertexId> {
+    let source = if let Node::Map { input, .. } = draft.node(vertex) { *input } else { vertex };
+    matches!(draft.node(source), Node::Source(it) if it.is_stream()).then_some(source)
+}
+
+impl<'a> Base<'a> {
+    fn of(draft: &'a Draft, view: RelationId) -> Result<Self> {
+        let other_shape = || unfit("it is more than a GROUP BY of one stream with a retention");
+        let (_, output) = draft.outputs.iter().find(|it| it.0 == view).ok_or_else(other_shape)?;
+        let (mut vertex, mut path) = (output.vertex, Vec::new());
+        let mut read = columns_of(output.columns.iter().chain(&output.filter));
+        loop {
+            let node = draft.node(vertex);
+            if let Node::Aggregate(aggregate) = node
+                && let Some(source) = stream_of(draft, aggregate.input)
+            {
+                let calls = read.iter().filter_map(|it| it.checked_sub(aggregate.keys.len()));
+                return Ok(Self {
+                    draft,
+                    output,
+                    path,
+                    vertex,
+                    aggregate,
+                    needed: calls.collect(),
+                    source,
+                });
+            }
+            let input = match node {
+                Node::Map { .. } | Node::Arrange { .. } | Node::Aggregate(_) => node.inputs()[0],
+                Node::Rollup(it) if !reads_expiring_rows(draft, it.dimension) => it.facts,
+                _ => return Err(other_shape()),
+            };
+            path.push(vertex);
+            (read, vertex) = (draft.calls_read(vertex, input, &read), input);
+        }
+    }
+
+    /// Expressions of the base, over the columns of its stream.
+    fn inlined<'e>(&self, exprs: impl IntoIterator<Item = &'e Expr>) -> Vec<Expr> {
+        let exprs = exprs.into_iter().cloned();
+        match self.draft.node(self.aggregate.input) {
+            Node::Map { columns, .. } => exprs.filter_map(|it| over(it, columns)).collect(),
+            _ => exprs.collect(),
+        }
+    }
+
+    fn has_groups_of(&self, other: &Self) -> bool {
+        let frame = |it: &Self| {
+            let Node::Source(stream) = it.draft.node(it.source) else { unreachable!() };
+            let types = it.draft.facts(it.vertex).types.iter().take(it.aggregate.keys.len());
+            (stream.id, it.aggregate.partition_keys, Vec::from_iter(types.cloned()))
+        };
+        let exprs = |it: &Self| match it.draft.node(it.aggregate.input) {
+            Node::Map { filter, .. } => [it.inlined(&it.aggregate.keys), filter.clone()].concat(),
+            _ => it.aggregate.keys.clone(),
+        };
+        frame(self) == frame(other) && stored::are_same(&exprs(self), &exprs(other))
+    }
+
+    /// What must not be NULL for a call to count a row, if anything.
+    fn counted(&self, call: &Call) -> Vec<Expr> {
+        let Node::Source(stream) = self.draft.node(self.source) else { unreachable!() };
+        let uncast = |it| if let Expr::Cast(cast) = it { *cast.expr } else { it };
+        let arguments = self.inlined(&call.argument).into_iter().map(uncast);
+        arguments.filter(|it| as_column(it).is_none_or(|at| stream.columns[at].nullable)).collect()
+    }
+
+    /// The old call that has all accumulators of one of these, and has seen the most rows.
+    fn supplier(&self, call: &Call, old: &Self) -> Option<usize> {
+        let adds = |call: &Call| matches!(call.function, Function::Sum | Function::Avg);
+        let has_argument = |other: &Call| {
+            stored::are_same(&self.inlined(&call.argument), &old.inlined(&other.argument))
+        };
+        let has_count = |other: &Call| match &self.counted(call)[..] {
+            [] => other.argument.is_none(),
+            counted => adds(other) && stored::are_same(counted, &old.counted(other)),
+        };
+        let supplies = |&(at, other): &(usize, &Call)| {
+            let is_alike = call.function == other.function || adds(call) && adds(other);
+            (is_alike && call.output == other.output && has_argument(other)
+                || call.function == Function::Count && has_count(other))
+                && old.keeps_up(at)
+                && stored::are_same(
+                    &self.inlined(unmarked(call).1),
+                    &old.inlined(unmarked(other).1),
+                )
+        };
+        let suppliers = old.aggregate.calls.iter().enumerate().filter(supplies);
+        let rank = |other: &Call| {
+            (other.function != call.function || !has_argument(other), unmarked(other).0)
+        };
+        suppliers.min_by_key(|(_, other)| rank(other)).map(|(at, _)| at)
+    }
+
+    /// Other views' calls may have stopped. Every call counts its rows, though.
+    fn keeps_up(&self, call: usize) -> bool {
+        let calls = &self.aggregate.calls;
+        let counts_for = |other: &usize| {
+            calls[call].argument.is_none() && calls[*other].filter == calls[call].filter
+        };
+        self.needed.contains(&call) || self.needed.iter().any(counts_for)
+    }
+
+    /// Each call that goes on from an old one, with that one, if no history is left behind.
+    fn suppliers(&self, old: &Self) -> Result<BTreeMap<usize, usize>> {
+        if !self.has_groups_of(old) {
+            return Err(unfit("its history is kept in other groups than its query makes"));
+        }
+        let is_carried = |call: &usize| old.supplier(&old.aggregate.calls[*call], self).is_some();
+        if !old.needed.iter().all(is_carried) {
+            return Err(unfit("its query no longer has every aggregate as it was"));
+        }
+        let calls = self.aggregate.calls.iter().enumerate();
+        Ok(calls.filter_map(|(at, call)| Some((at, self.supplier(call, old)?))).collect())
+    }
+
+    /// An expression of the view's columns, over those of the base. Of other aggregates, it can use only keys.
+    fn lowered(&self, expr: Expr) -> Option<Expr> {
+        let expr = over(expr, &self.output.columns)?;
+        self.path.iter().try_fold(expr, |expr, vertex| match self.draft.node(*vertex) {
+            Node::Map { columns, .. } => over(expr, columns),
+            Node::Aggregate(upper) => over(expr, &upper.keys),
+            // A dimension begins with its side of the join key.
+            Node::Rollup(rollup) => {
+                let joined = (0..self.aggregate.keys.len()).chain(0..self.aggregate.partition_keys);
+                over(over(expr, &rollup.keys)?, &Vec::from_iter(joined.map(col)))
+            }
+            _ => Some(expr),
+        })
+    }
+
+    /// The calls of the base that some columns are computed from, of the vertex at this depth of the path.
+    fn calls_behind(&self, depth: usize, mut read: Ids) -> Ids {
+        for &vertex in &self.path[depth..] {
+            read = match self.draft.node(vertex) {
+                Node::Map { columns, .. } => columns_of(read.iter().map(|at| &columns[*at])),
+                Node::Rollup(rollup) => self.draft.calls_read(vertex, rollup.facts, &read),
+                Node::Aggregate(upper) => columns_of(read.iter().flat_map(|at| parts(upper, *at))),
+                _ => read,
+            };
+        }
+        read.iter().filter_map(|it| it.checked_sub(self.aggregate.keys.len())).collect()
+    }
+
+    /// The generations of the calls that a column of the view is computed from.
+    fn generations(&self, column: usize) -> Vec<u32> {
+        let calls = self.calls_behind(0, columns_of([&self.output.columns[column]]));
+        calls.iter().map(|call| unmarked(&self.aggregate.calls[*call]).0).unique().collect()
+    }
+
+    /// The calls that decide which rows the view has.
+    fn filtering_calls(&self) -> Ids {
+        let mut calls = self.calls_behind(0, columns_of(&self.output.filter));
+        for (depth, vertex) in self.path.iter().enumerate() {
+            if let Node::Map { filter: exprs, .. }
+            | Node::Aggregate(Aggregate { keys: exprs, .. }) = self.draft.node(*vertex)
+            {
+                calls.extend(self.calls_behind(depth + 1, columns_of(exprs)));
+            }
+        }
+        calls
+    }
+}
+
+/// What a column of an aggregate computes of each row.
+pub fn parts(aggregate: &Aggregate, column: usize) -> Vec<&Expr> {
+    match column.checked_sub(aggregate.keys.len()).map(|call| &aggregate.calls[call]) {
+        Some(call) => call.argument.iter().chain(&call.filter).collect(),
+        None => vec![&aggregate.keys[column]],
+    }
+}
+
+fn served(catalog: &Catalog, view: RelationId) -> Result<(CohortId, Draft)> {
+    served_by(catalog, view).ok_or_else(|| unfit("it has no state, or that of release 0.1.0"))
+}
+
+/// Marks the calls of the heir `new`, before its graph is stored. Returns the mark of those that are new.
+pub fn mark_calls(
+    catalog: &Catalog,
+    draft: &mut Draft,
+    [new, old]: [RelationId; 2],
+) -> Result<u32> {
+    let (_, served) = served(catalog, old)?;
+    let (heir, from) = (Base::of(draft, new)?, Base::of(&served, old)?);
+    let (suppliers, vertex) = (heir.suppliers(&from)?, heir.vertex);
+    let generation = |call: &usize| unmarked(&from.aggregate.calls[*call]).0;
+    let newest = 1 + from.needed.iter().map(generation).max().unwrap_or(0);
+    for (at, call) in draft.calls_mut(vertex).iter_mut().enumerate() {
+        let own = suppliers.get(&at).map_or(newest, generation);
+        call.filter.extend((own > 0).then(|| mark(own)));
+    }
+    Ok(newest)
+}
+
+/// The columns of a replacement that would go without the old view's history, if the others can keep it.
+pub fn columns_without_history(
+    catalog: &Catalog,
+    mut draft: Draft,
+    [new, old]: [&Relation; 2],
+) -> Result<Vec<String>> {
+    let newest = mark_calls(catalog, &mut draft, [new.id, old.id])?;
+    let (heir, mut names) = (Base::of(&draft, new.id)?, Vec::new());
+    let is_new = |call: &usize| unmarked(&heir.aggregate.calls[*call]).0 == newest;
+    for (at, column) in new.columns.iter().enumerate() {
+        let (generations, name) = (heir.generations(at), &column.name);
+        let lacks_history = generations.contains(&newest);
+        if generations.len() > 1 || lacks_history && old.columns.contains(column) {
+            return Err(unfit(format!("column \"{name}\" would have only a part of its history")));
+        }
+        names.extend(lacks_history.then(|| name.clone()));
+    }
+    if heir.filtering_calls().iter().any(is_new) {
+        return Err(unfit("a new aggregate would decide which of its rows are left"));
+    }
+    Ok(names)
+}
+
+/// The conditions on the keys of an heir's base under which a group gets no history.
+fn erased_keys(
+    catalog: &Catalog,
+    heir: &Base,
+    old: &Relation,
+    erasure: &Erasure,
+) -> Result<Vec<Expr>> {
+    let not_by_key =
+        || unfit("the condition is not only on the keys by which it groups its stream");
+    let names = [&erasure.name, parts_of(&erasure.name).1];
+    let (sources, zone) =
+        (names.map(|name| (name.into(), old.id)).into(), Zone::parse(&erasure.zone)?);
+    let plan = tidemark_sql::plan_view(catalog, &erasure.query, Some(&sources), zone)?.plan;
+    let tree = normalize(plan, Rules::Current)?.query.tree;
+    let (terms, scan) = match &tree.op {
+        Op::Filter(terms) => (&terms[..], &tree.inputs[0].op),
+        other => (&[][..], other),
+    };
+    let Op::Scan { columns, .. } = scan else { return Err(not_by_key()) };
+    let keys = Vec::from_iter((0..heir.aggregate.keys.len()).map(col));
+    let lowered = |term: &Expr| {
+        let position = |part: &Expr| columns.iter().position(|it| as_column(part) == Some(*it));
+        let term = heir.lowered(replace(term.clone(), |part| position(part).map(col)))?;
+        over(term, &keys).filter(|term| !uses_now(term))
+    };
+    terms.iter().map(lowered).collect::<Option<_>>().ok_or_else(not_by_key)
+}
+
+/// As [`crate::heirs::with_copy`], for a graph whose calls are marked.
+pub fn with_copy(
+    catalog: &Catalog,
+    mut draft: Draft,
+    [new, old]: [RelationId; 2],
+    erasure: Option<&Erasure>,
+) -> Result<(Draft, Bequest)> {
+    let (home, served) = served(catalog, old)?;
+    let (heir, from) = (Base::of(&draft, new)?, Base::of(&served, old)?);
+    let erased = erasure.map(|it| erased_keys(catalog, &heir, &catalog.relations[&old], it));
+    let (mut calls, erased) = (heir.suppliers(&from)?, erased.transpose()?);
+    calls.retain(|call, _| heir.needed.contains(call));
+    let heir = heir.vertex;
+    let copy = crate::heirs::copy(&mut draft, (&served, from.aggregate), &calls)?;
+    Ok((draft, Bequest { new, old, heir, from: (home, from.vertex), copy, calls, erased }))
+}
