@@ -24,6 +24,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [upgrade-review](upgrade-review.md) | Finding the stored views that an upgrade changes, or that an earlier fault may have spoiled |
 | [transactions](transactions.md) | Definitions and rows in one step; stale gateways; names |
 | [alter](alter.md) | Changing a table without touching its rows |
+| [role-limits](role-limits.md) | Limits that an analyst cannot lift |
 | [erasing](erasing.md) | Taking a key out of a view's history, and adding a column to it |
 | [files](files.md) | Files that come back as they went out |
 | [known-files](known-files.md) | How `load` knows a file; half a line; what no program can tell |

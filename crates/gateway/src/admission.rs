@@ -7,10 +7,10 @@ use tidemark_base::{Code, Result};
 use tidemark_catalog::Catalog;
 use tidemark_query::{Client, OpenSession, Protocol, Rest, Session, Standing};
 
-use crate::Shared;
 use crate::connection::Settings;
 use crate::login::random_key;
 use crate::places::Place;
+use crate::{Shared, role_limits};
 
 const SWEEP_EVERY: Duration = Duration::from_millis(250);
 /// How long a dropped role's connection stays, if it holds nothing, to tell its client why it fails.
@@ -36,6 +36,7 @@ impl Shared {
         let ([a, b, c, d, ..], sessions) = (random_key()?, self.engine.sessions());
         // It counts before it counts the others, so that two at once cannot both be the last.
         let session = sessions.open(client, i32::from_ne_bytes([a, b, c, d]));
+        session.set_limits(role_limits::of(&catalog, id));
         let mut settings = Settings::default();
         if let Some(role) = catalog.access.roles.get(&id) {
             if let Some(limit) = role.connection_limit.filter(|_| !is_administrator)
@@ -44,7 +45,9 @@ impl Shared {
                 let message = format!("too many connections for role \"{}\"", role.name);
                 return Err(Code::TOO_MANY_CONNECTIONS.error(message));
             }
-            role.settings.iter().try_for_each(|(name, value)| settings.set(name, value))?;
+            let mut first =
+                role.settings.iter().filter(|it| !role_limits::NAMES.contains(&&**it.0));
+            first.try_for_each(|(name, value)| settings.set(name, value))?;
         }
         Ok((Admitted { session, _place }, settings))
     }
@@ -65,6 +68,7 @@ pub async fn keep_sweeping(shared: Arc<Shared>) {
 }
 
 fn review(session: &Session, catalog: &Catalog) {
+    session.set_limits(role_limits::of(catalog, session.client().user.role));
     match (session.rest(), catalog.check_login(session.client().user.role)) {
         (None, Ok(())) => {}
         (None, Err(error)) => session.cancel(error),

@@ -19,6 +19,7 @@ impl Interrupt {
 
     /// Starts a statement's clock.
     pub fn arm(&mut self, timeout: Option<Duration>) {
+        let timeout = timeout.into_iter().chain(self.session.limits().time).min();
         self.deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
     }
 

@@ -20,6 +20,7 @@ mod metrics;
 mod pg_catalog;
 mod places;
 mod postgres;
+mod role_limits;
 mod statement;
 mod subscription;
 mod temporary;

@@ -14,7 +14,6 @@ use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use datafusion::execution::disk_manager::DiskManager;
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults, TaskContext};
 use datafusion::logical_expr::utils::split_conjunction;
@@ -316,10 +315,6 @@ impl Lane {
         }
     }
 
-    pub(crate) fn reservation(&self, purpose: &str) -> MemoryReservation {
-        MemoryConsumer::new(purpose).register(self.task.memory_pool())
-    }
-
     pub(crate) fn optimize(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
         plan.check_invariants(InvariantLevel::Executable).map_err(error)?;
         self.state.optimizer().optimize(plan, &self.state, |_, _| {}).map_err(error)
@@ -335,6 +330,12 @@ impl Lane {
 }
 
 impl Context {
+    /// How many threads a plan gets. Each needs memory of its own.
+    pub(crate) fn partitions(&self) -> usize {
+        let all = self.lane().partitions;
+        self.most_bytes.map_or(all, |bytes| (bytes / PARTITION_BYTES).clamp(1, all))
+    }
+
     /// Starts a plan whose scans all have their rows at hand.
     pub(crate) async fn execute(&self, plan: &LogicalPlan) -> Result<Rows> {
         Ok(self.lane().merge(self.start(&self.lane().state, plan).await?))
@@ -351,7 +352,12 @@ impl Context {
     }
 
     async fn start(&self, state: &SessionState, plan: &LogicalPlan) -> Result<Vec<Rows>> {
-        let task = &self.lane().task;
+        let narrowed = (self.partitions() < state.config().target_partitions()).then(|| {
+            let mut state = Box::new(state.clone());
+            state.config_mut().options_mut().execution.target_partitions = self.partitions();
+            state
+        });
+        let (state, task) = (narrowed.as_deref().unwrap_or(state), &self.task);
         let streams = async {
             let plan = hiding::hide_sort_keys(packing::pack_group_keys(hiding::hide_list_items(
                 plan.clone(),

@@ -27,7 +27,7 @@ use tidemark_sql::batch::{batch_of, size_bytes};
 use tidemark_sql::{error, external};
 
 use crate::Rows;
-use crate::lanes::Lane;
+use crate::run::Context;
 
 /// Gives the rows of each partition. It is called anew whenever a plan starts over.
 pub(crate) type Open = Arc<dyn Fn(usize) -> Rows + Send + Sync>;
@@ -110,8 +110,8 @@ pub(crate) struct Collected {
 }
 
 impl Collected {
-    pub(crate) async fn of(lane: &Lane, mut rows: Rows) -> Result<Arc<Self>> {
-        let (mut batches, memory) = (Vec::new(), lane.reservation("a small result"));
+    pub(crate) async fn of(context: &Context, mut rows: Rows) -> Result<Arc<Self>> {
+        let (mut batches, memory) = (Vec::new(), context.reservation("a small result"));
         while let Some(batch) = rows.try_next().await? {
             memory.try_grow(size_bytes(&batch)).map_err(error)?;
             batches.push(batch);

@@ -61,7 +61,7 @@ use crate::registry::Registry;
 pub use crate::registry::excerpt;
 use crate::sessions::functions::{self, Signals};
 pub use crate::sessions::{
-    Client, Kept, OpenSession, Protocol, Rest, Session, Sessions, Standing, Working,
+    Client, Kept, Limits, OpenSession, Protocol, Rest, Session, Sessions, Standing, Working,
 };
 use crate::small::SmallRead;
 use crate::tables::Names;
@@ -160,6 +160,7 @@ pub struct Engine {
     suspects: Suspects,
     spill_budget: Budget,
     workspaces: Workspaces,
+    role_queues: sessions::limits::Queues,
 }
 
 impl Engine {
@@ -174,6 +175,7 @@ impl Engine {
             leases: Leases::default(),
             holdings: Holdings::default(),
             piles: Piles::default(),
+            role_queues: Default::default(),
             suspects: Suspects::default(),
             spill_budget: Budget::new("spilled rows", MAX_SPILLED_BYTES),
         });

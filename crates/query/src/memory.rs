@@ -4,9 +4,12 @@
 //! Tiny operators of any query may overdraw it a little, so that it is the large ones that fail.
 
 use std::fmt;
+use std::sync::Arc;
 
 use datafusion::error::{DataFusionError, Result};
+use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservation};
+use datafusion::execution::runtime_env::RuntimeEnv;
 use parking_lot::Mutex;
 use tidemark_base::{Budget, Reservation};
 
@@ -26,11 +29,27 @@ pub(crate) struct Pool {
     budget: Budget,
     is_cheap: bool,
     reserved: Mutex<Reservation>,
+    /// The node's pool, if this is one query's.
+    outer: Option<Arc<dyn MemoryPool>>,
+}
+
+/// The same context, whose operators also draw on a budget of their own.
+pub(crate) fn within(task: &TaskContext, own: &Budget) -> Arc<TaskContext> {
+    let memory_pool =
+        Arc::new(Pool { outer: Some(task.memory_pool().clone()), ..Pool::new(own, false) });
+    let runtime = RuntimeEnv { memory_pool, ..RuntimeEnv::clone(&task.runtime_env()) };
+    let config = task.session_config().clone();
+    Arc::new(TaskContext::default().with_session_config(config).with_runtime(runtime.into()))
 }
 
 impl Pool {
     pub(crate) fn new(budget: &Budget, is_cheap: bool) -> Self {
-        Self { budget: budget.clone(), is_cheap, reserved: Mutex::new(budget.charge(0)) }
+        Self {
+            budget: budget.clone(),
+            is_cheap,
+            reserved: Mutex::new(budget.charge(0)),
+            outer: None,
+        }
     }
 
     /// Whether an operator that can spill should. Past half the budget the large ones do, which
@@ -40,26 +59,8 @@ impl Pool {
             self.budget.limit_bytes().saturating_sub(self.budget.used_bytes() + more_bytes);
         free_bytes < self.budget.limit_bytes() / 2 && held_bytes > free_bytes / 8
     }
-}
 
-impl MemoryPool for Pool {
-    fn name(&self) -> &str {
-        "queries"
-    }
-
-    fn grow(&self, _: &MemoryReservation, bytes: usize) {
-        let mut reserved = self.reserved.lock();
-        let total = reserved.bytes() + bytes;
-        reserved.resize(total);
-    }
-
-    fn shrink(&self, _: &MemoryReservation, bytes: usize) {
-        let mut reserved = self.reserved.lock();
-        let total = reserved.bytes().saturating_sub(bytes);
-        reserved.resize(total);
-    }
-
-    fn try_grow(&self, reservation: &MemoryReservation, bytes: usize) -> Result<()> {
+    fn try_reserve(&self, reservation: &MemoryReservation, bytes: usize) -> Result<()> {
         let (consumer, mut reserved) = (reservation.consumer(), self.reserved.lock());
         let (used, total) = (self.budget.used_bytes(), reserved.bytes() + bytes);
         let kept = self.budget.limit_bytes() / KEPT_DIVISOR;
@@ -85,13 +86,50 @@ impl MemoryPool for Pool {
         }
         Ok(())
     }
+}
+
+impl MemoryPool for Pool {
+    fn name(&self) -> &str {
+        "queries"
+    }
+
+    fn grow(&self, reservation: &MemoryReservation, bytes: usize) {
+        self.outer.iter().for_each(|outer| outer.grow(reservation, bytes));
+        let mut reserved = self.reserved.lock();
+        let total = reserved.bytes() + bytes;
+        reserved.resize(total);
+    }
+
+    fn shrink(&self, reservation: &MemoryReservation, bytes: usize) {
+        self.outer.iter().for_each(|outer| outer.shrink(reservation, bytes));
+        let mut reserved = self.reserved.lock();
+        let total = reserved.bytes().saturating_sub(bytes);
+        reserved.resize(total);
+    }
+
+    fn try_grow(&self, reservation: &MemoryReservation, bytes: usize) -> Result<()> {
+        let Some(outer) = &self.outer else { return self.try_reserve(reservation, bytes) };
+        outer.try_grow(reservation, bytes)?;
+        self.try_reserve(reservation, bytes).map_err(|_| {
+            outer.shrink(reservation, bytes);
+            let name = reservation.consumer().name();
+            DataFusionError::ResourcesExhausted(format!(
+                "{name} needs more than the role's max_query_memory"
+            ))
+        })
+    }
 
     fn reserved(&self) -> usize {
         self.reserved.lock().bytes()
     }
 
     fn memory_limit(&self) -> MemoryLimit {
-        MemoryLimit::Finite(self.budget.limit_bytes())
+        match self.outer.as_ref().map(|outer| outer.memory_limit()) {
+            Some(MemoryLimit::Finite(all)) => {
+                MemoryLimit::Finite(all.min(self.budget.limit_bytes()))
+            }
+            _ => MemoryLimit::Finite(self.budget.limit_bytes()),
+        }
     }
 }
 
@@ -103,8 +141,6 @@ impl fmt::Display for Pool {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use datafusion::execution::memory_pool::MemoryConsumer;
 
     use super::*;

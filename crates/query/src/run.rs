@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 use arrow::array::RecordBatch;
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::TreeNode;
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -25,7 +27,7 @@ use crate::registry::Entry;
 use crate::task::Tally;
 use crate::turns::Turn;
 use crate::workspace::{WIDE_BATCH_BYTES, Workspace};
-use crate::{Engine, Kept, Prepared, Rows, direct, plan};
+use crate::{Engine, Kept, Prepared, Rows, direct, memory, plan};
 
 /// A task tries every replica by itself. The whole query starts again if a stage's rows are lost.
 const MAX_ATTEMPTS: u32 = 4;
@@ -59,6 +61,10 @@ pub(crate) struct Context {
     /// One of this node's replicas has failed it, so the next attempt reads through tasks.
     pub(crate) shuns_own_replicas: AtomicBool,
     pub(crate) workspace: Arc<Workspace>,
+    /// What its role allows its operators on each node.
+    pub(crate) most_bytes: Option<usize>,
+    /// Its lane's, with that limit.
+    pub(crate) task: Arc<TaskContext>,
     /// The relations' sizes, which a statement may use many times and gets once.
     pub(crate) sizes: tokio::sync::OnceCell<Vec<crate::system::Row>>,
     is_frugal: AtomicBool,
@@ -70,13 +76,17 @@ impl Context {
     pub(crate) fn new(
         engine: Arc<Engine>,
         id: u64,
-        class: Class,
+        (class, most_bytes): (Class, Option<usize>),
         snapshot: Option<Arc<Snapshot>>,
         explain: Option<Explain>,
     ) -> Arc<Self> {
         let (stages, tally, shuns_own_replicas, is_frugal, is_on_trial) = Default::default();
+        let (workspace, task) = (engine.workspaces.of(id), &engine.lanes.of(class).task);
+        let limited = |bytes| memory::within(task, workspace.allowance(bytes));
         Arc::new(Self {
-            workspace: engine.workspaces.of(id),
+            task: most_bytes.map_or_else(|| task.clone(), limited),
+            most_bytes,
+            workspace,
             engine,
             id,
             class,
@@ -114,7 +124,12 @@ impl Context {
 
     /// What the plan may count on at each node, which is taken to be like this one.
     pub(crate) fn memory_bytes(&self) -> usize {
-        self.engine.node.query_budget().limit_bytes() / if self.is_frugal() { FRUGALITY } else { 1 }
+        let all = self.engine.node.query_budget().limit_bytes();
+        self.most_bytes.unwrap_or(all).min(all) / if self.is_frugal() { FRUGALITY } else { 1 }
+    }
+
+    pub(crate) fn reservation(&self, purpose: &str) -> MemoryReservation {
+        MemoryConsumer::new(purpose).register(self.task.memory_pool())
     }
 }
 
@@ -218,9 +233,14 @@ fn spawn(
     let workspace = engine.workspaces.of(entry.id);
     let (sender, mut receiver) = mpsc::channel(RESULT_BATCHES);
     let run = async move {
-        // Constants are folded here, which can take as long as any other expression.
-        let plan = applied(&prepared, &parameters, snapshot.as_deref())?;
-        Run::new(engine, prepared, plan, snapshot, entry, sender)?.finish_in_lane().await
+        let run = async {
+            // Constants are folded here, which can take as long as any other expression.
+            let plan = applied(&prepared, &parameters, snapshot.as_deref())?;
+            Run::new(engine.clone(), prepared.clone(), plan, snapshot, entry, sender)?
+                .finish_in_lane()
+                .await
+        };
+        prepared.session.within_limits(&engine.role_queues, std::pin::pin!(run)).await
     };
     let task = interest.stop.during(|| interest.engine.lanes.of(Class::Cheap).spawn(run));
     // The client has a batch in hand until it asks for the next.
@@ -298,7 +318,8 @@ impl Run {
         } else {
             Class::of(&plan, &engine.node, snapshot.as_deref())
         };
-        let context = Context::new(engine, entry.id, class, snapshot, prepared.explain);
+        let means = (class, prepared.session.limits().memory_bytes);
+        let context = Context::new(engine, entry.id, means, snapshot, prepared.explain);
         let (turn, has_sent) = (None, false);
         Ok(Self { context, prepared, plan, is_direct, confinement, entry, sender, turn, has_sent })
     }

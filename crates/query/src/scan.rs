@@ -100,7 +100,7 @@ impl Scan {
     fn of_state(&self, schema: SchemaRef, projection: &[usize], filters: &[Expr]) -> Result<Leaf> {
         let read = Arc::new(plan_read(&self.context, &self.relation, projection, filters)?);
         let (context, units) = (self.context.clone(), self.units.clone());
-        let partitions = units.len().clamp(1, context.lane().partitions);
+        let partitions = units.len().clamp(1, context.partitions());
         let open = move |partition| {
             let share = units.iter().copied().skip(partition).step_by(partitions).collect();
             read_state(context.clone(), read.clone(), share)
@@ -135,7 +135,7 @@ impl Scan {
             context.workspace.admit(widest.unwrap_or(0), 0).await?;
         }
         let objects = pieces.iter().filter(|(_, piece)| piece.is_cold()).count();
-        let partitions = scan.pile.fill(&context.engine, pieces, context.lane().partitions)?;
+        let partitions = scan.pile.fill(&context.engine, pieces, context.partitions())?;
         let ahead = objects.div_ceil(partitions).clamp(1, (OBJECTS_AT_ONCE / partitions).max(2));
         let open = move |partition| scan.clone().drain(scan.pile.open(partition), ahead);
         Ok(Leaf::new(schema, partitions, self.estimated_rows, Arc::new(open)))

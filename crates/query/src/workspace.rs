@@ -8,7 +8,7 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -42,6 +42,7 @@ pub(crate) struct Workspace {
     budgets: Arc<Budgets>,
     /// And the size of batch that it is for.
     reserved: tokio::sync::Mutex<(usize, Option<Reservation>)>,
+    allowance: OnceLock<Budget>,
 }
 
 impl Workspaces {
@@ -60,7 +61,7 @@ impl Workspaces {
             open.retain(|_, workspace| workspace.strong_count() > 0);
         }
         let (budgets, reserved) = (self.budgets.clone(), Default::default());
-        let workspace = Arc::new(Workspace { budgets, reserved });
+        let workspace = Arc::new(Workspace { budgets, reserved, allowance: OnceLock::new() });
         open.insert(query, Arc::downgrade(&workspace));
         workspace
     }
@@ -72,6 +73,11 @@ pub(crate) fn batch_bytes(rows: usize, bytes: usize, all_rows: usize) -> usize {
 }
 
 impl Workspace {
+    /// The budget of the query's operators on this node, if its role has a limit.
+    pub(crate) fn allowance(&self, bytes: usize) -> &Budget {
+        self.allowance.get_or_init(|| Budget::new("a query", bytes))
+    }
+
     /// Waits for room for batches of this size. The query has `held_bytes` meanwhile.
     pub(crate) async fn admit(&self, batch_bytes: usize, held_bytes: usize) -> Result<()> {
         if batch_bytes <= SMALL_BATCH_BYTES {

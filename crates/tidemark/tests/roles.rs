@@ -206,6 +206,60 @@ async fn any_node_stops_a_statement_and_long_scans_hold_up_no_other() {
     }
 }
 
+async fn await_states(admin: &Client, expected: &[&str]) {
+    let sql = "SELECT state FROM system.queries WHERE user_name = 'ann' ORDER BY 1";
+    eventually(sql, async || (rows(admin, sql).await.ok()? == expected).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_role_waits_for_its_turn_and_cannot_outlast_its_time() {
+    let (cluster, admin) = with_ann("3").await;
+    fill(&admin).await;
+    admin.batch_execute("ALTER ROLE ann SET max_running_queries = 1").await.unwrap();
+    let (first, second) = (ann(&cluster.nodes[1]).await, ann(&cluster.nodes[1]).await);
+    let (cursor, scan) =
+        (format!("BEGIN; DECLARE c CURSOR FOR {ENDLESS}"), "SELECT max(a % 7) FROM t");
+    first.batch_execute(&cursor).await.unwrap();
+    assert_eq!(rows(&first, scan).await.unwrap(), ["6"]);
+    let meanwhile = async {
+        await_states(&admin, &["queued", "running"]).await;
+        assert_eq!(rows(&admin, scan).await.unwrap(), ["6"]);
+        first.batch_execute("COMMIT").await.unwrap();
+    };
+    assert_eq!(tokio::join!(rows(&second, scan), meanwhile).0.unwrap(), ["6"]);
+
+    admin.batch_execute("ALTER ROLE ann SET max_statement_time = '2s'").await.unwrap();
+    let third = ann(&cluster.nodes[1]).await;
+    third.batch_execute(&cursor).await.unwrap();
+    await_states(&admin, &[]).await;
+    for (sql, code) in [
+        (&*format!("SET statement_timeout = 0; RESET ALL; {ENDLESS}"), "57014"),
+        ("SET max_statement_time = 0", "55P02"),
+        ("RESET max_statement_time", "55P02"),
+        ("ALTER ROLE ann RESET max_statement_time", "42501"),
+    ] {
+        let outcome = timeout(PATIENCE, first.batch_execute(sql)).await.unwrap();
+        assert_eq!(outcome.unwrap_err().code().unwrap().code(), code);
+    }
+}
+
+#[tokio::test]
+async fn a_roles_queries_spill_or_fail_within_its_memory() {
+    let (cluster, admin) = with_ann("1").await;
+    fill(&admin).await;
+    admin.batch_execute("ALTER ROLE ann SET max_query_memory = '1MiB'").await.unwrap_err();
+    admin.batch_execute("ALTER ROLE ann SET max_query_memory = '64MiB'").await.unwrap();
+    let (ann, wide) = (ann(&cluster.nodes[0]).await, "repeat(md5(a::text), 10)");
+    let groups = format!("SELECT count(*) FROM (SELECT DISTINCT {wide} FROM t) q");
+    assert_eq!(rows(&ann, &groups).await.unwrap(), ["250000"]);
+    let long = "SELECT length(string_agg(repeat(md5(a::text), 7), '')) FROM t";
+    assert_eq!(rows(&admin, long).await.unwrap(), ["56000000"]);
+    let error = rows(&ann, long).await.unwrap_err();
+    assert!(format!("{error:?}").contains("max_query_memory"), "{error:?}");
+    let is_free = async || (cluster.metric("tidemark_query_bytes").await == 0.0).then_some(());
+    eventually("all is given back", is_free).await;
+}
+
 #[tokio::test]
 async fn a_subscription_fails_when_its_node_is_cut_off() {
     let (cluster, admin) = with_ann("3").await;

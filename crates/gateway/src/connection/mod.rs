@@ -72,7 +72,7 @@ pub use lists::{find as list_parameters, list};
 pub use parking::Parking;
 pub use plan::Prepared;
 pub use repeats::WRONG_ROW_COUNT;
-pub use settings::{ISOLATION_LEVELS, Settings, duration_text};
+pub use settings::{ISOLATION_LEVELS, Settings, duration_text, set_timeout};
 pub use transaction::Block;
 use transaction::Transaction;
 

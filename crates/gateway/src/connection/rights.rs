@@ -17,7 +17,7 @@ use super::draft::is_provisional;
 use super::{Connection, Prepared, Settings, offload};
 use crate::login::{random_key, scram};
 use crate::statement::AccessCommand;
-use crate::{Shared, lease};
+use crate::{Shared, lease, role_limits};
 
 impl Shared {
     /// Fails if the user's role is gone, or if `check` does.
@@ -172,6 +172,11 @@ impl Connection {
                 if matches!(&**name, "write_id" | "read_epoch") =>
             {
                 return Err(Error::unsupported(format!("{name} for a role")));
+            }
+            AccessChange::SetDefault { name, value: Some(value), .. }
+                if role_limits::NAMES.contains(&&**name) =>
+            {
+                role_limits::set(&mut Default::default(), name, value)?
             }
             AccessChange::SetDefault { name, value: Some(value), .. } => {
                 Settings::default().set(name, value)?

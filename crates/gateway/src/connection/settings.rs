@@ -205,7 +205,7 @@ impl Settings {
 }
 
 /// Returns the text that SHOW gives for it.
-fn set_timeout(timeout: &mut Option<Duration>, value: &str) -> Option<String> {
+pub fn set_timeout(timeout: &mut Option<Duration>, value: &str) -> Option<String> {
     let digits = value.trim_end_matches(|c: char| c.is_ascii_alphabetic() || c == ' ');
     *timeout = match digits.parse::<u32>() {
         Ok(0) => None,
@@ -222,6 +222,8 @@ fn find(name: &str) -> Result<(&'static str, &'static str, Rule)> {
         _ if Setting::named(name).is_some() || crate::cold::NAMES.contains(&name) => {
             CANNOT_CHANGE.error(format!("{name} belongs to the cluster; use ALTER SYSTEM SET"))
         }
+        _ if crate::role_limits::NAMES.contains(&name) => CANNOT_CHANGE
+            .error(format!("{name} belongs to a role; an administrator can use ALTER ROLE")),
         _ if postgres_has(name) => Error::unsupported(format!("the setting {name}")),
         _ => Code::UNDEFINED_OBJECT
             .error(format!("unrecognized configuration parameter {}", excerpt(name))),

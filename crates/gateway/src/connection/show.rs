@@ -124,6 +124,11 @@ impl Connection {
             "regions" => self.shared.node.snapshot(&[]).await?.homes().regions.to_string(),
             "transaction_isolation" => self.transaction.isolation.into(),
             "transaction_read_only" => on_or_off(self.transaction.read_only).into(),
+            _ if crate::role_limits::NAMES.contains(&name) => {
+                let catalog = self.shared.node.catalog().await?;
+                let role = catalog.access.roles.get(&self.user.role);
+                role.and_then(|it| it.settings.get(name).cloned()).unwrap_or_default()
+            }
             _ if cold::NAMES.contains(&name) => {
                 cold::show(name, &self.shared.node.catalog().await?.cold)
             }

@@ -193,6 +193,7 @@ impl Fragment {
             gateway: context.engine.node.id(),
             query: context.id,
             class,
+            most_bytes: context.most_bytes,
             epoch: context.snapshot().map(|snapshot| snapshot.epoch).unwrap_or_default(),
             shows_held_rows: context.snapshot().is_ok_and(|snapshot| snapshot.shows_held_rows),
             plan: codec::encode(&self.plan)?,
@@ -270,7 +271,7 @@ impl Fragment {
         let worker_bytes = WORKER_BYTES * holders.div_ceil(MAX_DIRECT_TASKS).max(1) as u64;
         let workers =
             pick_workers(context, bytes.div_ceil(worker_bytes).min(BUCKETS as u64) as usize);
-        let threads = context.lane().partitions;
+        let threads = context.partitions();
         let room = (context.memory_bytes() / threads / WORKING_PER_ROW_BYTE) as u64;
         let for_memory =
             self.bytes_of(|usage| usage == Use::Built) / room.clamp(1, MAX_SHARE_BYTES);

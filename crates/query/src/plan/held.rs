@@ -164,7 +164,7 @@ impl Held {
         let here = stream::iter(blocks::coalesce(here.into_iter().map(Ok))).boxed();
         if bytes <= context.small_bytes() as u64 && rows <= SMALL_ROWS {
             let all = here.chain(context.fetch_all(&self.holdings(), &Share::ALL)).boxed();
-            self.collected = Some(Collected::of(context.lane(), all).await?);
+            self.collected = Some(Collected::of(context, all).await?);
             (self.leases, self.bucket_rows) = (Vec::new(), vec![0; BUCKETS]);
         } else {
             self.keep_all_here(context, here).await?;
@@ -192,7 +192,7 @@ impl Held {
         self.bytes = rows.saturating_mul(self.columns.fields().len() as u64 * ASSUMED_VALUE_BYTES);
         self.bucket_rows.fill(rows / BUCKETS as u64);
         if self.bytes <= context.small_bytes() as u64 {
-            self.collected = Some(Collected::of(context.lane(), stream::empty().boxed()).await?);
+            self.collected = Some(Collected::of(context, stream::empty().boxed()).await?);
         }
         Ok(())
     }

@@ -195,7 +195,7 @@ impl Launch {
             .with_expressions(&order)
             .with_metrics(BaselineMetrics::new(&ExecutionPlanMetricsSet::new(), 0))
             .with_batch_size(blocks::BATCH_ROWS)
-            .with_reservation(self.context.lane().reservation(LAST_MERGE))
+            .with_reservation(self.context.reservation(LAST_MERGE))
             .build();
         Ok(merged.map_err(error)?.map_err(error).boxed())
     }

@@ -132,6 +132,7 @@ impl Sessions {
             state: Mutex::new(state),
             is_stopped: false.into(),
             stopped: Notify::new(),
+            limited: Mutex::default(),
             allowance: Allowance::new(&self.kept, self.node.query_budget()),
         }));
         by_pid.insert(pid, session.clone());

@@ -7,11 +7,13 @@
 //! | `functions` | `pg_backend_pid`, `pg_cancel_backend` and `pg_terminate_backend` |
 //! | `activity` | `pg_stat_activity` |
 //! | `keeping` | the memory that a session keeps between its statements |
+//! | `limits` | the time, memory and turns that its role allows |
 
 pub(crate) mod activity;
 mod directory;
 pub(crate) mod functions;
 mod keeping;
+pub(crate) mod limits;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -27,6 +29,7 @@ use tokio::time::Instant;
 
 pub use directory::{OpenSession, Sessions};
 pub use keeping::Kept;
+pub use limits::Limits;
 
 /// What never changes about a session.
 #[derive(Clone, Serialize, Deserialize)]
@@ -80,6 +83,7 @@ struct Shared {
     is_stopped: AtomicBool,
     stopped: Notify,
     allowance: keeping::Allowance,
+    limited: Mutex<limits::Limited>,
 }
 
 struct State {

@@ -54,6 +54,9 @@ pub(crate) struct Job {
     /// As its gateway's snapshot does.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub(crate) shows_held_rows: bool,
+    /// What the query's role allows its operators on each node.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub(crate) most_bytes: Option<usize>,
 }
 
 /// What a job's units are.

@@ -79,7 +79,8 @@ async fn run(engine: Arc<Engine>, RunTask { job, id, units }: RunTask) -> Result
         _ => Some(engine.node.snapshot_held(job.epoch).await?),
     };
     let snapshot = snapshot.map(|it| if job.shows_held_rows { it.with_held_rows() } else { it });
-    let context = Context::new(engine.clone(), job.query, job.class, snapshot, None);
+    let context =
+        Context::new(engine.clone(), job.query, (job.class, job.most_bytes), snapshot, None);
     let (sink, reply_bytes) = (job.sink.clone(), job.reply_bytes);
     let pile = job.trade.clone().map(|trade| Pile::trading(&engine, trade)).transpose()?;
     let pile = pile.map(Arc::new);
@@ -188,7 +189,7 @@ impl Task {
                     continue;
                 }
             };
-            broadcasts.insert(stage, Collected::of(context.lane(), rows).await?);
+            broadcasts.insert(stage, Collected::of(&context, rows).await?);
         }
         let plan = codec::decode(&job.plan, &context)?;
         Ok(Arc::new(Self {
@@ -205,15 +206,13 @@ impl Task {
 
     /// The result's rows, as streams that can each have a thread.
     async fn start(self: Arc<Self>, units: &[u32]) -> Result<Vec<Rows>> {
-        let (lane, count) = (self.context.lane(), units.len());
+        let (threads, count) = (self.context.partitions(), units.len());
         let plans = match (self.method, &self.over) {
             (Method::Direct, _) => {
                 return Ok(vec![direct::execute_over(&self.context, &self.plan, units.to_vec())?]);
             }
             (Method::Apart, Over::Buckets { .. }) => count,
-            (Method::Apart, _) if count >= lane.partitions * PLANS_PER_THREAD => {
-                lane.partitions * PLANS_PER_THREAD
-            }
+            (Method::Apart, _) if count >= threads * PLANS_PER_THREAD => threads * PLANS_PER_THREAD,
             _ if crate::plan::computes_in_order(&self.plan, false) => {
                 return Ok(vec![self.context.execute_serial(&self.bind(units)?).await?]);
             }
@@ -230,7 +229,7 @@ impl Task {
             let taken = std::iter::from_fn(move || queue.lock().pop_front());
             stream::iter(taken).then(run).try_flatten().boxed()
         };
-        Ok((0..plans.min(lane.partitions)).map(thread).collect())
+        Ok((0..plans.min(threads)).map(thread).collect())
     }
 
     /// The plan, with each leaf reading these units.
@@ -273,7 +272,7 @@ impl Task {
         if shares.len() > 1 && shares.iter().any(|share| share.stripe != Stripe::WHOLE) {
             return Err(Error::internal("a stripe is not run apart"));
         }
-        let partitions = shares.len().clamp(1, context.lane().partitions);
+        let partitions = shares.len().clamp(1, context.partitions());
         let open = move |partition| {
             let own = shares.iter().skip(partition).step_by(partitions);
             let each: Vec<_> = own.map(|share| context.fetch_all(&holdings, share)).collect();
