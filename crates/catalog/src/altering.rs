@@ -210,7 +210,7 @@ impl Relation {
     }
 
     /// A name that no column has. Files show it.
-    fn hidden_name(&self, at: usize, what: &str) -> String {
+    pub(crate) fn hidden_name(&self, at: usize, what: &str) -> String {
         let mut name = format!("({} {what})", self.columns[at].name);
         while self.check_column_name(&name).is_err() {
             name.push('\'');

@@ -110,6 +110,16 @@ impl Relation {
         })
     }
 
+    /// A position's name in Parquet files. One that lacks earlier rows' values must not pass for its column.
+    pub fn name_in_files(&self, position: usize) -> String {
+        match self.design.fallbacks.contains_key(&position)
+            && !self.design.hidden.contains(&position)
+        {
+            true => self.hidden_name(position, "after"),
+            false => self.columns[position].name.clone(),
+        }
+    }
+
     /// The position that a column has now.
     pub fn position_of_id(&self, id: usize) -> usize {
         let mut later = self.design.fallbacks.keys().copied();
@@ -121,6 +131,14 @@ impl Relation {
         let Design { required, hidden, .. } = &*self.design;
         !self.columns[position].nullable
             || required.contains(&self.design.id_at(position)) && !hidden.contains(&position)
+    }
+
+    pub fn too_altered_to_follow(&self) -> Error {
+        Code::NOT_SUPPORTED.error(format!(
+            "cannot follow the changes of \"{}\", since its columns have been altered; \
+             use a materialized view of it",
+            self.name
+        ))
     }
 
     pub fn null_violation(&self, position: usize) -> Error {
@@ -161,7 +179,7 @@ impl ColumnType {
         match (self, other) {
             (Text | Varchar { .. }, Text | Varchar { max_chars: None }) => true,
             (Varchar { max_chars: Some(own) }, Varchar { max_chars: Some(wider) }) => own <= wider,
-            (SmallInt, Int) | (SmallInt | Int, BigInt | Double) | (Real, Double) => true,
+            (SmallInt, Int | Real) | (SmallInt | Int, BigInt | Double) | (Real, Double) => true,
             (Date, Timestamp) => true,
             (_, AnyNumeric) if digits(self).is_some() => true,
             (_, Numeric { .. }) => {

@@ -1,7 +1,10 @@
 //! `SHOW CREATE`: the statement that would make a table or view as it is now.
 
+use std::ops::ControlFlow;
+
 use itertools::Itertools;
-use tidemark_catalog::{Catalog, Kind, Relation};
+use tidemark_catalog::{Catalog, Check, Kind, Relation};
+use tidemark_sql::sqlparser::ast::{Expr, Ident, visit_expressions_mut};
 
 use crate::connection::duration_text;
 use crate::pg_catalog::{literal, shown};
@@ -37,14 +40,25 @@ fn elements(table: &Relation) -> Vec<String> {
             primary_key.iter().map(|&at| shown(&table.columns[at].name)).join(", ")
         ));
     }
-    elements.extend(
-        table
-            .design
-            .checks
-            .iter()
-            .map(|check| format!("CONSTRAINT {} CHECK ({})", shown(&check.name), check.sql)),
-    );
+    let constraint = |it: &Check| format!("CONSTRAINT {} {}", shown(&it.name), of_check(table, it));
+    elements.extend(table.design.checks.iter().map(constraint));
     elements
+}
+
+/// A check, with the names that its columns have now.
+pub fn of_check(table: &Relation, check: &Check) -> String {
+    let renamed = tidemark_sql::parse_expr(&check.sql).map(|mut expr| {
+        let _ = visit_expressions_mut(&mut expr, |part| {
+            if let Expr::Identifier(name) = part
+                && let Some(&id) = check.columns.get(&tidemark_sql::identifier(name))
+            {
+                *name = Ident::new(shown(&table.columns[table.position_of_id(id)].name));
+            }
+            ControlFlow::<()>::Continue(())
+        });
+        expr.to_string()
+    });
+    format!("CHECK ({})", renamed.as_ref().unwrap_or(&check.sql))
 }
 
 fn options(relation: &Relation) -> impl Iterator<Item = (&'static str, String)> {

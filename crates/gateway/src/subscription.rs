@@ -81,6 +81,9 @@ impl Subscription {
         shared.authorize(&user, |rights| rights.check(view, Privilege::Select)).await?;
         shared.authorize(&user, |rights| rights.check_all_rows(view)).await?;
         let view = snapshot.followable(name)?;
+        if !view.design.hidden.is_empty() {
+            return Err(view.too_altered_to_follow());
+        }
         let mut feeds = shared.feeds.0.lock();
         feeds.retain(|_, feed| feed.strong_count() > 0);
         let feed = feeds.get(name).and_then(Weak::upgrade).unwrap_or_default();

@@ -7,7 +7,7 @@ use tidemark_sql::sqlparser::ast::*;
 use tidemark_sql::{column_type, identifier, keywords, parse_expr, parse_table, undefined_table};
 
 use super::listings::{comments, schema_oid};
-use super::tables::{DATABASE_OID, TYPES, keyed, oid};
+use super::tables::{DATABASE_OID, TYPES, checks, keyed, oid};
 use super::{Expander, Template, bare, call_of, column_of, literal, text_of};
 use crate::connection::Settings;
 use crate::postgres::describe;
@@ -181,7 +181,10 @@ impl Expander<'_> {
                 failure("no such database")
             ),
             ("pg_size_pretty", [_]) => size_pretty(),
-            ("pg_get_constraintdef", [_, ..]) => self.of_keys(|_, _| "PRIMARY KEY".into()),
+            ("pg_get_constraintdef", [_, ..]) => {
+                let of_key = self.of_keys(|_, _| "PRIMARY KEY".into());
+                format!("coalesce({of_key}, {})", self.of_checks())
+            }
             ("pg_get_indexdef", [_, _, _]) => {
                 format!("coalesce({}, {})", self.key_column(), self.of_keys(index))
             }
@@ -253,6 +256,15 @@ impl Expander<'_> {
             (oid(table) + 1, key_definition(&start(self.catalog, table), table, key))
         };
         texts("$1", keyed(self.catalog).map(definition))
+    }
+
+    /// The definition of the check `$1`.
+    fn of_checks(&self) -> String {
+        let definitions = checks(self.catalog).map(|((table, check), oid)| {
+            let validity = if check.is_valid { "" } else { " NOT VALID" };
+            (oid, crate::definition_text::of_check(table, check) + validity)
+        });
+        texts("$1", definitions)
     }
 
     /// The name of column `$2` of the key `$1`.

@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 
 use pgwire::api::Type;
-use tidemark_catalog::{Catalog, ColumnType, Kind, Relation, Sort};
+use tidemark_catalog::{Catalog, Check, ColumnType, Kind, Relation, Sort};
 
 use super::functions::{index, key_definition};
 use super::listings::{self, CATALOG_OID, schema_and_name, schema_oid};
@@ -69,6 +69,12 @@ pub fn keyed(catalog: &Catalog) -> impl Iterator<Item = (&Relation, &[usize])> {
         Kind::Keyed { primary_key } => Some((&**table, &primary_key[..])),
         _ => None,
     })
+}
+
+/// Each check with its table, and an OID above every key's. That lasts only until the next definition.
+pub fn checks(catalog: &Catalog) -> impl Iterator<Item = ((&Relation, &Check), i32)> {
+    let all = catalog.listed().flat_map(|it| it.design.checks.iter().map(|check| (&**it, check)));
+    all.zip((0..=i32::MAX).rev())
 }
 
 fn key_name(catalog: &Catalog, table: &Relation) -> String {
@@ -175,13 +181,14 @@ fn classes(catalog: &Catalog) -> String {
             literal(catalog.split(&relation.name).1),
             namespace(catalog, relation)
         );
-        let (oid, truncations) = (oid(relation), relation.truncations);
-        format!("{oid}, {name}, '{kind}', {is_keyed}, 0, {owner}, {list}, {oid} + {truncations}")
+        let (oid, checks) = (oid(relation), relation.design.checks.len());
+        let file = oid + u64::from(relation.truncations);
+        format!("{oid}, {name}, '{kind}', {is_keyed}, 0, {owner}, {list}, {file}, {checks}")
     });
     let keys = keyed(catalog).map(|(table, _)| {
         let (owner, _) = roles::owner_and_list(&catalog.access, table);
         format!(
-            "{0}, {1}, {2}, 'i', false, {BTREE_OID}, {owner}, NULL, {0}",
+            "{0}, {1}, {2}, 'i', false, {BTREE_OID}, {owner}, NULL, {0}, 0",
             oid(table) + 1,
             key_name(catalog, table),
             namespace(catalog, table)
@@ -189,7 +196,7 @@ fn classes(catalog: &Catalog) -> String {
     });
     let columns = "oid relname:text relnamespace \
          relkind:text relhasindex:bool relam relowner relacl:text relfilenode \
-         relchecks=0 reltablespace=0 reloftype=0 reltoastrelid=0 \
+         relchecks reltablespace=0 reloftype=0 reltoastrelid=0 \
          reltuples=-1 relpages=0 relpersistence='p' relreplident='d' relhasrules=false \
          relhastriggers=false relhassubclass=false relrowsecurity=false \
          relforcerowsecurity=false relispartition=false reloptions=NULL::text";
@@ -236,10 +243,15 @@ fn constraints(catalog: &Catalog) -> String {
     let rows = keyed(catalog).map(|(table, key)| {
         let name = format!("{}, {}", key_name(catalog, table), namespace(catalog, table));
         let key = numbers(key, ",");
-        format!("{0}, {0}, {1}, {name}, '{{{key}}}'", oid(table) + 1, oid(table))
+        format!("{0}, {0}, {1}, {name}, '{{{key}}}', 'p', true", oid(table) + 1, oid(table))
     });
-    let columns = "oid conindid conrelid conname:text connamespace conkey:text contype='p' \
-         condeferrable=false condeferred=false convalidated=true contypid=0 conparentid=0 \
+    let rows = rows.chain(checks(catalog).map(|((table, check), own)| {
+        let name = format!("{}, {}", literal(&check.name), namespace(catalog, table));
+        let used = numbers(&Vec::from_iter(check.columns.values().copied()), ",");
+        format!("{own}, 0, {}, {name}, '{{{used}}}', 'c', {}", oid(table), check.is_valid)
+    }));
+    let columns = "oid conindid conrelid conname:text connamespace conkey:text contype:text \
+         condeferrable=false condeferred=false convalidated:bool contypid=0 conparentid=0 \
          confrelid=0 confupdtype='' confdeltype='' confkey=NULL::text";
     values(columns, rows)
 }

@@ -101,12 +101,20 @@ impl Node {
         let (rows, budget) = (self.rows_of(held, share)?, &self.budgets.queries);
         let file_bytes = MAX_FILE_BYTES.min(budget.limit_bytes() / FILES_PER_BUDGET);
         let memory = budget.reserve(file_bytes * FILES_IN_MEMORY).await?;
+        let names = match held.sources[&share] {
+            Source::Stream(id, _) | Source::Keyed(id, _) => {
+                let table = held.catalog.get(id)?;
+                (0..table.columns.len()).map(|at| table.name_in_files(at)).collect()
+            }
+            _ => Vec::new(),
+        };
         let (sender, files) = mpsc::channel(1);
         tokio::task::spawn_blocking(move || {
             let unwanted = |_| Code::CANCELED.error("the backup has gone");
             let send = |file| sender.blocking_send(Ok(Some(file))).map_err(unwanted);
             let outcome = env::contain(|| {
                 let mut encoder = Encoder::new(file_bytes, rows.measure(), &send);
+                encoder.names = names;
                 rows.read(&unchanged, &mut encoder)?;
                 encoder.finish()
             });

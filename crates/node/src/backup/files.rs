@@ -45,6 +45,8 @@ pub struct Encoder<'a> {
     send: &'a dyn Fn(File) -> Result<()>,
     /// The stretch that the open file is of.
     pub stretch: Option<Stretch>,
+    /// The names of the columns, if they are a table's.
+    pub names: Vec<String>,
     writer: Option<ArrowWriter<Vec<u8>>>,
     rows: u64,
     group_bytes: usize,
@@ -52,7 +54,8 @@ pub struct Encoder<'a> {
 
 impl<'a> Encoder<'a> {
     pub fn new(file_bytes: usize, measure: Measure, send: &'a dyn Fn(File) -> Result<()>) -> Self {
-        Self { file_bytes, measure, send, stretch: None, writer: None, rows: 0, group_bytes: 0 }
+        let (stretch, names, writer) = Default::default();
+        Self { file_bytes, measure, send, stretch, names, writer, rows: 0, group_bytes: 0 }
     }
 
     pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
@@ -64,7 +67,7 @@ impl<'a> Encoder<'a> {
             self.push(&batch.slice(0, rows / 2))?;
             return self.push(&batch.slice(rows / 2, rows - rows / 2));
         }
-        let stored = to_stored(batch).map_err(Error::internal)?;
+        let stored = to_stored(batch, &self.names).map_err(Error::internal)?;
         let writer = match &mut self.writer {
             Some(writer) => writer,
             none => none.insert(start_file(&stored)?),
@@ -108,10 +111,11 @@ fn start_file(rows: &RecordBatch) -> Result<ArrowWriter<Vec<u8>>> {
         .map_err(Error::internal)
 }
 
-fn to_stored(batch: &RecordBatch) -> arrow::error::Result<RecordBatch> {
+fn to_stored(batch: &RecordBatch, names: &[String]) -> arrow::error::Result<RecordBatch> {
     let columns = batch.columns().iter().map(stored_column).collect::<Vec<_>>();
-    let fields = batch.schema_ref().fields().iter().zip(&columns);
-    let fields = fields.map(|(it, column)| Field::new(it.name(), column.data_type().clone(), true));
+    let own = batch.schema_ref().fields().iter().map(|it| it.name()).skip(names.len());
+    let fields = names.iter().chain(own).zip(&columns);
+    let fields = fields.map(|(name, column)| Field::new(name, column.data_type().clone(), true));
     RecordBatch::try_new(Arc::new(Schema::new(fields.collect::<Vec<_>>())), columns)
 }
 

@@ -36,7 +36,13 @@ fn stored_type(data_type: ColumnType, fixed: Option<Fixed>) -> DataType {
 /// The file's columns: the table's, then the one that identifies the rows.
 pub fn schema(table: &Relation, fixed: impl Fn(usize) -> Option<Fixed>) -> SchemaRef {
     let mut fields: Vec<_> = (table.columns.iter().enumerate())
-        .map(|(index, c)| Field::new(&c.name, stored_type(c.data_type, fixed(index)), c.nullable))
+        .map(|(index, c)| {
+            Field::new(
+                table.name_in_files(index),
+                stored_type(c.data_type, fixed(index)),
+                c.nullable,
+            )
+        })
         .collect();
     let mut name = String::from("_row");
     while table.columns.iter().any(|column| column.name == name) {
