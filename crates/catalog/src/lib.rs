@@ -125,9 +125,9 @@ pub struct Catalog {
     /// In a gateway's copy, that of the connection which uses it.
     #[serde(skip)]
     pub search_path: names::SearchPath,
-    /// In a copy that is [for one view](Self::as_seen_by), that view's own.
+    /// In a copy that is [for one view](Self::as_seen_by), that view.
     #[serde(skip)]
-    pub inlined: BTreeMap<String, Arc<Relation>>,
+    pub seen_by: Option<Arc<Relation>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -312,7 +312,7 @@ impl Catalog {
         };
         Self {
             relations: view.sources().into_iter().map(narrowed).collect(),
-            inlined: view.inlined.clone(),
+            seen_by: Some(Arc::new(view.clone())),
             ..Self::default()
         }
     }
@@ -397,6 +397,12 @@ impl Relation {
     /// Whether it is one, materialized or not.
     pub fn is_view(&self) -> bool {
         self.sort() != Sort::Table
+    }
+
+    /// Whether a view that reads something was defined before format 4. An upgrade trusts its graph only
+    /// if planning it again gives the same, so it gets none of the plans that are newer.
+    pub fn is_of_earlier_release(&self) -> bool {
+        self.source_versions.is_empty()
     }
 
     pub fn is_materialized(&self) -> bool {

@@ -126,7 +126,8 @@ fn twin_of(catalog: &Catalog, new: &Relation) -> Option<RelationId> {
     let old = catalog.find(&new.name).ok().filter(|old| old.is_view())?;
     // Columns that its tables have gained or lost since do not matter, unless the query now uses them.
     let (source_widths, seen_columns) = (old.source_widths.clone(), old.seen_columns.clone());
-    let as_before = Relation { source_widths, seen_columns, ..new.clone() };
+    let source_versions = old.source_versions.clone();
+    let as_before = Relation { source_widths, seen_columns, source_versions, ..new.clone() };
     let is_same = (old.sources(), &old.columns) == (new.sources(), &new.columns)
         && plan(old)? == plan(&as_before)?
         && columns_used_by(catalog, &as_before)? == columns_used_by(catalog, new)?;

@@ -36,6 +36,7 @@ pub(crate) fn bound(node: Plan, task: &Arc<TaskContext>) -> DataFusionResult<Tra
     let is_join = node.is::<HashJoinExec>() || node.is::<CrossJoinExec>();
     Ok(Transformed::yes(
         match (node.downcast_ref::<FilterExec>(), node.downcast_ref::<RepartitionExec>()) {
+            _ if let Some(join) = joining::periods::by_search(&node, task) => join,
             _ if node.is::<NestedLoopJoinExec>() => joining::bound(node, task)?,
             _ if is_join && node.children().into_iter().any(has_text) => {
                 joining::bound(node, task)?

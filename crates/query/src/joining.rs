@@ -7,6 +7,8 @@
 //! A nested-loop join is given no disk. When it spills, each thread decides alone which rows had no
 //! match, and it runs its build side twice.
 
+pub(crate) mod periods;
+
 use std::pin::Pin;
 use std::sync::Arc;
 

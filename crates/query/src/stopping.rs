@@ -21,7 +21,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::{ColumnarValue, Expr, Join, LogicalPlan, Volatility, create_udf};
-use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use datafusion::physical_plan::coop::cooperative;
 use datafusion::physical_plan::execution_plan::EmissionType;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
@@ -39,6 +39,7 @@ const PAUSES: [Duration; 2] = [Duration::from_micros(500), Duration::from_millis
 /// Checks that come faster than this read the clock less and less often, down to one in `MAX_STRIDE`.
 const READ_CLOCK_EVERY: Duration = Duration::from_micros(500);
 const MAX_STRIDE: u32 = 64;
+const GUARD: &str = "unless_stopped";
 const MAX_ANALYZED_OPERATORS: usize = 128;
 
 /// How many tasks have stepped aside, and have yet to yield.
@@ -138,6 +139,12 @@ impl JoinSetTracer for Inheritance {
     }
 }
 
+/// A condition as it was before [`guard_conditions`].
+pub(crate) fn unguarded(condition: &Arc<dyn PhysicalExpr>) -> &Arc<dyn PhysicalExpr> {
+    let guard = condition.downcast_ref::<ScalarFunctionExpr>().filter(|it| it.name() == GUARD);
+    guard.map_or(condition, |it| &it.args()[0])
+}
+
 /// A join may try its condition for minutes without giving a batch. And DataFusion works out the
 /// ranges of a filter's operands, unless they are in a call, in a time that grows with their cube.
 pub(crate) fn guard_conditions(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -145,8 +152,7 @@ pub(crate) fn guard_conditions(plan: LogicalPlan) -> Result<LogicalPlan> {
         let check =
             |args: &[ColumnarValue]| stop::check().map(|()| args[0].clone()).map_err(external);
         let (takes, volatility) = (vec![Boolean], Volatility::Immutable);
-        create_udf("unless_stopped", takes, Boolean, volatility, Arc::new(check))
-            .call(vec![condition])
+        create_udf(GUARD, takes, Boolean, volatility, Arc::new(check)).call(vec![condition])
     };
     let is_long = |condition: &Expr| {
         let mut operators = 0;

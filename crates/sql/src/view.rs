@@ -180,7 +180,7 @@ impl<'a> Sources<'a> {
     /// What a name meant, if the view exists.
     fn meant(&self, key: &str) -> Option<&'a Arc<Relation>> {
         let source = self.fixed?.get(key).and_then(|id| self.catalog.relations.get(id));
-        source.or(self.catalog.inlined.get(key))
+        source.or_else(|| self.catalog.seen_by.as_ref()?.inlined.get(key))
     }
 
     fn note(&mut self, key: String, relation: &Arc<Relation>) -> Table {
@@ -221,6 +221,10 @@ impl Tables for Sources<'_> {
             Some(_) => self.meant(&key).ok_or_else(|| undefined_table(&shown(name)))?,
         };
         Ok(self.note(key, relation))
+    }
+
+    fn is_for_earlier_release(&self) -> bool {
+        self.catalog.seen_by.as_ref().is_some_and(|view| view.is_of_earlier_release())
     }
 
     fn current_schema(&self) -> Result<Option<&str>> {

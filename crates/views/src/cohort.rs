@@ -77,6 +77,7 @@ struct Builder<'a> {
     rules: Rules,
     copies: Copies,
     stands_apart: bool,
+    is_of_earlier_release: bool,
     /// The cohort's views so far.
     views: BTreeMap<RelationId, Output>,
     /// The keys by which any of the cohort's views aggregates a stream below a join.
@@ -97,12 +98,14 @@ pub fn plan(views: &[(&Relation, &Normal)], copies: Copies) -> Result<Draft> {
         rules,
         copies,
         stands_apart: false,
+        is_of_earlier_release: false,
         views: BTreeMap::new(),
         fact_keys,
     };
     for (view, normal) in views {
         (builder.types, builder.rules) = (&normal.types, normal.rules);
         builder.stands_apart = normal.stands_apart;
+        builder.is_of_earlier_release = view.is_of_earlier_release();
         let output = builder.view(view, normal)?;
         builder.views.insert(view.id, output);
     }

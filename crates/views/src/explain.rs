@@ -196,7 +196,12 @@ impl<'a> Explainer<'a> {
                     format!("{:?}", join.kind)
                 };
                 let conditions = filter(&join.conditions, &seen);
-                format!("{kind} join on {} = {}{conditions}; keeps both inputs", keys(0), keys(1))
+                let order = if join.by_period.is_some() { ", by period" } else { "" };
+                format!(
+                    "{kind} join on {} = {}{conditions}; keeps both inputs{order}",
+                    keys(0),
+                    keys(1)
+                )
             }
             Spec::LookupJoin(join) => {
                 let keys = |side: usize| named(&join.keys[side], &self.names[inputs[side].0]);

@@ -90,7 +90,7 @@ pub struct Access {
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     temporary_creators: BTreeSet<RoleId>,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
-    default_grants: BTreeMap<schemas::DefaultGrant, BTreeSet<Privilege>>,
+    default_grants: BTreeSet<schemas::DefaultGrant>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -182,7 +182,7 @@ impl Default for Access {
             schemas: BTreeMap::new(),
             schema_creators: BTreeSet::new(),
             temporary_creators: BTreeSet::new(),
-            default_grants: BTreeMap::new(),
+            default_grants: BTreeSet::new(),
         }
     }
 }

@@ -27,12 +27,13 @@ pub struct Schema {
     pub comment: Option<Arc<str>>,
 }
 
-/// Who gets privileges on the relations that a role creates in a schema, or in any.
+/// Who gets a privilege on the relations that a role creates in a schema, or in any.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DefaultGrant {
     pub creator: RoleId,
     pub schema: Option<String>,
     pub grantee: RoleId,
+    pub privilege: Privilege,
 }
 
 /// `ALTER DEFAULT PRIVILEGES`.
@@ -66,9 +67,9 @@ impl Access {
         schema: &str,
     ) -> BTreeMap<RoleId, BTreeSet<Privilege>> {
         let mut all = BTreeMap::<_, BTreeSet<_>>::new();
-        for (grant, privileges) in &self.default_grants {
+        for grant in &self.default_grants {
             if grant.creator == creator && grant.schema.as_ref().is_none_or(|it| it == schema) {
-                all.entry(grant.grantee).or_default().extend(privileges);
+                all.entry(grant.grantee).or_default().insert(grant.privilege);
             }
         }
         all
@@ -79,7 +80,7 @@ impl Access {
         let schemas = self.schemas.iter().map(|(name, it)| (&**name, &it.creators));
         let schema = schemas.chain([(PUBLIC, &self.creators)]).find(|it| it.1.contains(&role));
         let has_defaults =
-            self.default_grants.keys().any(|it| [it.creator, it.grantee].contains(&role));
+            self.default_grants.iter().any(|it| [it.creator, it.grantee].contains(&role));
         let other = (self.temporary_creators.contains(&role)
             || self.schema_creators.contains(&role))
         .then_some("the database");
@@ -92,7 +93,7 @@ impl Access {
         self.schema_creators.remove(&role);
         self.temporary_creators.remove(&role);
         self.schemas.values_mut().for_each(|it| _ = it.creators.remove(&role));
-        self.default_grants.retain(|it, _| ![it.creator, it.grantee].contains(&role));
+        self.default_grants.retain(|it| ![it.creator, it.grantee].contains(&role));
     }
 }
 
@@ -155,7 +156,7 @@ impl Edit<'_> {
             )));
         }
         self.access.schemas.remove(name);
-        self.access.default_grants.retain(|it, _| it.schema.as_deref() != Some(name));
+        self.access.default_grants.retain(|it| it.schema.as_deref() != Some(name));
         Ok(())
     }
 
@@ -199,12 +200,13 @@ impl Edit<'_> {
             for (schema, &grantee) in
                 schemas.iter().flat_map(|it| grantees.iter().map(move |to| (it, to)))
             {
-                let grant = DefaultGrant { creator, schema: schema.clone(), grantee };
-                let held = self.access.default_grants.entry(grant).or_default();
-                change.privileges.iter().for_each(|&it| include(held, it, change.is_held));
+                for &privilege in &change.privileges {
+                    let grant =
+                        DefaultGrant { creator, schema: schema.clone(), grantee, privilege };
+                    include(&mut self.access.default_grants, grant, change.is_held);
+                }
             }
         }
-        self.access.default_grants.retain(|_, held| !held.is_empty());
         Ok(())
     }
 }

@@ -18,12 +18,13 @@ use arrow::array::{ArrayRef, BooleanArray, new_null_array};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::Expr;
+use itertools::Either;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Result, codec as stored};
 use tidemark_catalog::SUSPENDED;
 use tidemark_state::{KeyRange, Next};
 
-use super::{Describe, READ_BYTES_PER_MADE, ROW_OVERHEAD_BYTES, passing, reweighted};
+use super::{ByPeriod, Describe, READ_BYTES_PER_MADE, ROW_OVERHEAD_BYTES, passing, reweighted};
 use crate::operators::pairs::{HALF_DONE, needs_no_pairs, note_half_done, note_left_rows};
 use crate::row::byte_rows::{append, same};
 use crate::row::order::Order;
@@ -66,6 +67,8 @@ pub struct Join {
     pub nulls_match: Vec<bool>,
     /// What else a pair must pass, over the left columns and then the right ones.
     pub conditions: Vec<Expr>,
+    /// What two of those say, if neither side is unique.
+    pub by_period: Option<ByPeriod>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -81,6 +84,7 @@ struct Joiner {
     sides: [Side; 2],
     nulls_match: Vec<bool>,
     conditions: Vec<Scalar>,
+    by_period: Option<ByPeriod>,
     /// The output's types.
     types: Vec<DataType>,
 }
@@ -89,6 +93,8 @@ struct Joiner {
 /// unique, else after the rest.
 #[derive(Debug)]
 struct Side {
+    keys: Vec<usize>,
+    /// Its keys are those, and then any column that orders their rows.
     layout: RowLayout,
     is_unique: bool,
     is_tracked: bool,
@@ -136,20 +142,22 @@ impl Describe for Join {
             JoinKind::Mark(_) => [&inputs[LEFT].types[..], &[DataType::Boolean]].concat(),
         };
         let is_tracked = [self.kind != JoinKind::Inner, self.kind == JoinKind::Full];
-        let sides = [LEFT, RIGHT].map(|side| Side {
-            layout: RowLayout::new(&inputs[side].types, &self.sides[side].keys),
-            is_unique: self.sides[side].is_unique,
-            is_tracked: is_tracked[side],
+        let (nulls_match, by_period) = (self.nulls_match.clone(), self.by_period);
+        let sides = [LEFT, RIGHT].map(|side| {
+            let JoinSide { keys, is_unique } = self.sides[side].clone();
+            let stored_by =
+                Vec::from_iter(keys.iter().copied().chain(by_period.map(|it| it.order_of(side))));
+            let layout = RowLayout::new(&inputs[side].types, &stored_by);
+            Side { keys, layout, is_unique, is_tracked: is_tracked[side] }
         });
-        let nulls_match = self.nulls_match.clone();
-        Ok(Arc::new(Joiner { kind: self.kind, sides, nulls_match, conditions, types }))
+        Ok(Arc::new(Joiner { kind: self.kind, sides, nulls_match, conditions, by_period, types }))
     }
 }
 
 impl Operator for Joiner {
     fn shape(&self, inputs: &[Rows]) -> Result<Shape> {
         let rows = Rows { types: self.types.clone(), append_only: false };
-        let [left, right] = self.sides.each_ref().map(|side| side.layout.keys().to_vec());
+        let [left, right] = self.sides.each_ref().map(|side| side.keys.clone());
         if self.kind == JoinKind::Full {
             return Ok(Shape {
                 rows,
@@ -181,7 +189,10 @@ impl Operator for Joiner {
                 return Ok(Batch::empty(&self.types));
             }
         }
-        Ok(Batch::concat(&self.types, output))
+        let mut output = Batch::concat(&self.types, output);
+        self.by_period
+            .inspect(|it| it.hide_end(&mut output, self.sides[LEFT].layout.types().len()));
+        Ok(output)
     }
 
     /// A unique side's old row and the one that replaces it.
@@ -271,15 +282,31 @@ impl Joiner {
             }
             false => meter.make(bytes / READ_BYTES_PER_MADE),
         };
-        let Found { stored, rows_of_key, widest_bytes, next } =
-            theirs.lookup(&context.arrangement(1 - side as u8), &distinct, &next, has_room)?;
+        let ranges = self.by_period.map(|it| it.ranges(side, &changes, &distinct, &key_of_change));
+        let Found { stored, rows_of_key, widest_bytes, next } = theirs.lookup(
+            &context.arrangement(1 - side as u8),
+            &distinct,
+            ranges,
+            &next,
+            has_room,
+        )?;
         let mut changed = Matched { matches, rows: changes };
         let mut gained = vec![0; stored.rows.len()];
         let pair_bytes = widest_bytes + entries.iter().map(<[u8]>::len).max().unwrap_or(0);
         let chunk = (CHUNK_BYTES / pair_bytes.max(1)).clamp(1, PAIRS_PER_CHUNK);
-        let mut candidates = key_of_change.iter().zip(0..).flat_map(|(&key, changed)| {
-            rows_of_key[key as usize].clone().map(move |stored| (changed, stored))
-        });
+        let mut candidates = match &self.by_period {
+            None => Either::Left(key_of_change.iter().zip(0..).flat_map(|(&key, changed)| {
+                rows_of_key[key as usize].clone().map(move |stored| (changed, stored))
+            })),
+            Some(by_period) => {
+                let keys = rows_of_key
+                    .iter()
+                    .zip(0..)
+                    .flat_map(|(rows, key)| rows.clone().map(move |_| key));
+                let both = [(&changed.rows, key_of_change), (&stored.rows, keys.collect())];
+                Either::Right(by_period.pairs(side, both, distinct.len())?)
+            }
+        };
         loop {
             let (changed_rows, stored_rows) = candidates.by_ref().take(chunk).unzip();
             let pairs = Pairs { changed: changed_rows, stored: stored_rows };
@@ -413,8 +440,11 @@ impl Joiner {
 impl Side {
     /// The distinct rows that change, ascending, with their keys and their keys and rests.
     fn consolidate(&self, changes: &Batch) -> (Batch, ByteRows, ByteRows) {
-        let keys = self.layout.encode_keys(changes);
+        let mut keys = self.layout.encode_keys(changes);
         let entries = keys.joined_with(&self.layout.encode_rest(changes));
+        if self.keys.len() < self.layout.keys().len() {
+            keys = codec::encode_keys(&changes.select(&self.keys), changes.len());
+        }
         let entry = |row: u32| entries.get(row as usize);
         let like = |rows: &ByteRows| ByteRows::with_capacity(rows.len(), rows.size_bytes());
         let (mut picks, mut kept_keys, mut kept) =
@@ -430,12 +460,13 @@ impl Side {
         (reweighted(changes, picks), kept_keys, kept)
     }
 
-    /// The stored rows that have the ascending `keys`, from the entry `start` on, for as long as
-    /// there is room after so many rows for one of so many bytes.
+    /// The stored rows that have the ascending `keys`, within any `ranges` and from the entry `start`
+    /// on, for as long as there is room after so many rows for one of so many bytes.
     fn lookup(
         &self,
         arrangement: &Arrangement,
         keys: &ByteRows,
+        ranges: Option<Vec<KeyRange>>,
         start: &[u8],
         has_room: impl Fn(usize, usize) -> bool,
     ) -> Result<Found> {
@@ -457,11 +488,11 @@ impl Side {
                 found(index, keys.get(index), value);
             })?;
         } else {
-            let range = |key| match start {
-                [] => KeyRange::prefix(key),
-                _ => KeyRange { start: start.to_vec(), ..KeyRange::prefix(key) },
-            };
-            arrangement.scan(&keys.iter().map(range).collect::<Vec<_>>(), found)?;
+            let mut ranges = ranges.unwrap_or_else(|| keys.iter().map(KeyRange::prefix).collect());
+            if !start.is_empty() {
+                ranges.iter_mut().for_each(|range| range.start = start.to_vec());
+            }
+            arrangement.scan(&ranges, found)?;
         }
         let mut rows = entries.0.slices();
         let columns = self.layout.decode(&mut rows)?;

@@ -2,6 +2,7 @@
 
 pub(crate) mod aggregate;
 pub(crate) mod arrangement;
+mod by_period;
 pub(crate) mod describe;
 pub(crate) mod errors;
 pub(crate) mod flow;
@@ -16,6 +17,7 @@ mod now;
 pub(crate) mod operator;
 mod origin;
 pub(crate) mod pairs;
+pub mod periods;
 pub(crate) mod queue;
 pub(crate) mod shortlist;
 mod sorted;
@@ -33,6 +35,7 @@ use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
 use tidemark_base::Result;
 
+pub use self::by_period::ByPeriod;
 pub use join::{Join, JoinKind, JoinSide};
 pub use lookup::LookupJoin;
 pub use now::{Clock, NowFilter};

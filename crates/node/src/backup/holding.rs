@@ -232,7 +232,9 @@ impl Node {
                     (!names.is_empty()).then(|| (Share::Names(region), Source::Names(names))),
                 );
                 // The epoch's own catalog knows where each stream was truncated.
-                for stream in snapshot.catalog.live().filter(|it| it.is_stream()) {
+                for stream in
+                    snapshot.catalog.live().filter(|it| it.is_stream() && kept.get(it.id).is_ok())
+                {
                     let pieces = self.scan_region(snapshot, region, stream).await?;
                     let id = stream.id;
                     if let Some(it) =

@@ -1,5 +1,7 @@
 //! FROM: tables, subqueries and joins.
 
+mod as_of;
+
 use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -135,6 +137,13 @@ impl Binder<'_> {
         earlier: &Scope,
     ) -> Result<Source> {
         for join in joins {
+            if let JoinOperator::AsOf { match_condition, .. } = &join.join_operator {
+                let kind = if join.global { JoinType::Left } else { JoinType::Inner };
+                refuse(&[(self.is_lateral(&join.relation), "LATERAL in an ASOF JOIN")])?;
+                let right = self.factor_after(&join.relation, &Scope::default())?;
+                source = self.join_as_of(source, right, kind, match_condition)?;
+                continue;
+            }
             let (kind, constraint) = join_kind(join)?;
             source = self.join_factor(source, &join.relation, kind, constraint, earlier)?;
         }
@@ -185,7 +194,7 @@ impl Binder<'_> {
     fn join_lateral(
         &mut self,
         left: Source,
-        (plan, scope): Source,
+        right: Source,
         kind: JoinType,
         constraint: &ast::JoinConstraint,
     ) -> Result<Source> {
@@ -193,7 +202,10 @@ impl Binder<'_> {
             !matches!(kind, JoinType::Inner | JoinType::Left),
             "LATERAL in a right or full join",
         )])?;
-        self.join(left, (LogicalPlan::Subquery(as_subquery(plan)), scope), kind, constraint)
+        if let Some(joined) = self.join_lateral_as_of(&left, &right, kind, constraint)? {
+            return Ok(joined);
+        }
+        self.join(left, (LogicalPlan::Subquery(as_subquery(right.0)), right.1), kind, constraint)
     }
 
     /// A function sees the earlier entries without the key word, which matters if it names a column.

@@ -85,6 +85,10 @@ pub trait Tables {
     fn table_in(&mut self, _view: &Relation, name: &str, _id: RelationId) -> Result<Table> {
         self.table(None, name)
     }
+    /// Whether the statement is the query of [such a view](Relation::is_of_earlier_release).
+    fn is_for_earlier_release(&self) -> bool {
+        false
+    }
     fn current_schema(&self) -> Result<Option<&str>> {
         Ok(Some(tidemark_catalog::names::PUBLIC))
     }

@@ -22,6 +22,14 @@ const JOINS: [(&str, JoinKind); 8] = [
     ("full outer join", JoinOperator::FullOuter),
 ];
 
+/// Each with whether it keeps the left rows that have no match.
+const AS_OF_JOINS: [(&str, bool); 4] = [
+    ("asof join", false),
+    ("asof inner join", false),
+    ("asof left join", true),
+    ("asof left outer join", true),
+];
+
 pub(super) fn alone(relation: TableFactor) -> TableWithJoins {
     TableWithJoins { relation, joins: Vec::new() }
 }
@@ -54,10 +62,32 @@ impl Parser<'_> {
     pub(super) fn joined_table(&mut self) -> Result<TableWithJoins> {
         self.nested(|parser| {
             let mut tables = alone(parser.factor()?);
-            while let Some((relation, join_operator)) = parser.join()? {
-                tables.joins.push(Join { relation, global: false, join_operator });
+            loop {
+                tables.joins.push(if parser.is_as_of() {
+                    parser.as_of_join()?
+                } else if let Some((relation, join_operator)) = parser.join()? {
+                    Join { relation, global: false, join_operator }
+                } else {
+                    return Ok(tables);
+                });
             }
-            Ok(tables)
+        })
+    }
+
+    fn is_as_of(&self) -> bool {
+        !self.is_lax && { *self }.choice(AS_OF_JOINS).is_some()
+    }
+
+    /// The tree has no place for its LEFT, so `global` says that.
+    fn as_of_join(&mut self) -> Result<Join> {
+        let (global, relation) = (self.choice(AS_OF_JOINS) == Some(true), self.factor()?);
+        self.refuse("using", "USING in an ASOF JOIN")?;
+        self.expect_words("on")?;
+        let (match_condition, constraint) = (self.expr()?, JoinConstraint::None);
+        Ok(Join {
+            relation,
+            global,
+            join_operator: JoinOperator::AsOf { match_condition, constraint },
         })
     }
 
@@ -153,7 +183,7 @@ impl Parser<'_> {
     }
 
     fn optional_alias(&mut self) -> Result<Option<TableAlias>> {
-        let is_bare = self.is_name() || { *self }.text_as_alias().is_some();
+        let is_bare = self.is_name() && !self.is_as_of() || { *self }.text_as_alias().is_some();
         if self.words("as") || is_bare { self.alias().map(Some) } else { Ok(None) }
     }
 

@@ -191,3 +191,22 @@ async fn a_restored_view_means_what_it_did_whatever_has_been_renamed() {
     let all = "TABLE total ORDER BY 1; SELECT z, * FROM every; TABLE reader";
     assert_eq!(rows(&client, all).await.unwrap(), ["1", "1", "2", "1 1 100", "1"]);
 }
+
+#[tokio::test]
+async fn a_backup_has_schemas_plain_views_and_default_privileges_but_no_temporary_table() {
+    let (source, place) = (Cluster::start(&SMALL).await, TempDir::new().unwrap());
+    let client = source.connect(0).await;
+    let all =
+        "CREATE SCHEMA s; CREATE ROLE ann; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO ann;
+        CREATE TABLE s.t AS SELECT 1 AS n; CREATE VIEW s.v AS SELECT n + 1 AS n FROM s.t;
+        CREATE MATERIALIZED VIEW m AS SELECT sum(n) FROM s.v; COMMENT ON VIEW s.v IS 'More';
+        CREATE TEMP TABLE scratch AS SELECT 1 AS n";
+    client.batch_execute(all).await.unwrap();
+    back_up(&source, &place);
+    let target = restored(&place, 1).await;
+    let client = target.connect(0).await;
+    client.batch_execute("INSERT INTO s.t VALUES (5); CREATE TABLE u (n int)").await.unwrap();
+    let seen = "SELECT concat_ws(' ', (TABLE m), (SELECT max(n) FROM s.v), obj_description('s.v'::regclass),
+        (SELECT count(*) FROM information_schema.role_table_grants WHERE grantee = 'ann'))";
+    assert_eq!(client.query_one(seen, &[]).await.unwrap().get::<_, &str>(0), "8 6 More 4");
+}

@@ -5,7 +5,8 @@ use arrow::compute::SortOptions;
 use datafusion::logical_expr::{Expr, SortExpr, lit};
 use itertools::Itertools;
 use tidemark_base::{Error, Result};
-use tidemark_dataflow::operators::{Join, JoinSide, NowFilter, TopN, Window};
+use tidemark_dataflow::operators::periods::Period;
+use tidemark_dataflow::operators::{ByPeriod, Join, JoinSide, NowFilter, TopN, Window};
 use tidemark_dataflow::{Aggregate, Top, VertexId};
 
 use super::aggregate::stored_keys;
@@ -76,12 +77,16 @@ impl Builder<'_> {
             keys: side.extra.clone(),
             is_unique: self.draft.facts(side.vertex).is_unique_on(&side.extra),
         });
-        let join = Join {
+        let mut join = Join {
             kind: if let JoinKind::Mark(_) = kind { JoinKind::Mark(width) } else { kind },
             sides,
             nulls_match: keys.iter().map(|key| key.2).collect(),
             conditions: pair.translate_all(conditions),
+            by_period: None,
         };
+        let shown = columns_of(needed.iter().filter_map(|id| pair.columns.get(id)));
+        join.by_period =
+            self.by_period(&join, [left.vertex, right.vertex], has_pairs.then_some(&shown));
         let vertex = match self.join_by_lookup(&join, [left.vertex, right.vertex])? {
             Some(vertex) => vertex,
             None => self.draft.add(Spec::Join(join).over([left.vertex, right.vertex]))?,
@@ -91,6 +96,27 @@ impl Builder<'_> {
             flow.columns.insert(mark, col(width));
         }
         Ok(flow)
+    }
+
+    /// `shown` has the columns of the join's pairs that are read, if it has pairs.
+    fn by_period(
+        &self,
+        join: &Join,
+        inputs: [VertexId; 2],
+        shown: Option<&Ids>,
+    ) -> Option<ByPeriod> {
+        if self.is_of_earlier_release || join.sides.iter().any(|side| side.is_unique) {
+            return None;
+        }
+        let types =
+            inputs.map(|input| Vec::from_iter(self.draft.facts(input).types.iter().cloned()));
+        let period = Period::among(&join.conditions, as_column, [&types[0], &types[1]])?;
+        let end = period.end.column + if period.side == 0 { types[0].len() } else { 0 };
+        let readers = join.conditions.iter().filter(|it| columns_of([*it]).contains(&end));
+        let hides_end = shown.is_some_and(|it| !it.contains(&end))
+            && readers.count() == 1
+            && !join.sides[1 - period.side].keys.contains(&period.end.column);
+        Some(ByPeriod { period, hides_end })
     }
 
     /// Each row once, so that a join hears only of a key's first row and of its last.

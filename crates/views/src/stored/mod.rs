@@ -15,8 +15,10 @@ use datafusion::logical_expr::Expr;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, RelationId, Result, codec};
 use tidemark_catalog::{Catalog, Cohort, Relation};
+use tidemark_dataflow::operators::periods::{Bound, Period};
 use tidemark_dataflow::operators::{
-    Join, JoinKind, JoinSide, LookupJoin, NowFilter, Threshold, TopN, Unexpired, Wanted, Window,
+    ByPeriod, Join, JoinKind, JoinSide, LookupJoin, NowFilter, Threshold, TopN, Unexpired, Wanted,
+    Window,
 };
 use tidemark_dataflow::{
     Aggregate, Batch, Call, Function, Output, Rollup, RollupCall, Top, VertexId,
@@ -146,6 +148,14 @@ enum StoredVertex {
     },
     LookupJoin {
         keys: [Vec<usize>; 2],
+    },
+    PeriodJoin {
+        join: Box<StoredVertex>,
+        side: usize,
+        point: usize,
+        /// Each one's column, whether it is strict, and whether NULL leaves it open.
+        bounds: [(usize, bool, bool); 2],
+        hides_end: bool,
     },
 }
 
@@ -338,7 +348,19 @@ impl Writer {
     fn operator(&mut self, operator: Spec) -> Result<StoredVertex> {
         Ok(match operator {
             Spec::Dimension { keys, columns } => StoredVertex::Dimension { keys, columns },
-            Spec::Join(Join { kind, sides, nulls_match, conditions }) => StoredVertex::Join {
+            Spec::Join(join @ Join { by_period: Some(ByPeriod { period, hides_end }), .. }) => {
+                let join = self.operator(Spec::Join(Join { by_period: None, ..join }))?.into();
+                let bounds = [period.start, period.end]
+                    .map(|it| (it.column, it.is_strict, it.is_open_if_null));
+                StoredVertex::PeriodJoin {
+                    join,
+                    side: period.side,
+                    point: period.point,
+                    bounds,
+                    hides_end,
+                }
+            }
+            Spec::Join(Join { kind, sides, nulls_match, conditions, .. }) => StoredVertex::Join {
                 kind: match kind {
                     JoinKind::Inner => StoredJoinKind::Inner,
                     JoinKind::Left => StoredJoinKind::Left,
@@ -435,7 +457,22 @@ impl Reader {
                 sides: sides.map(|(keys, is_unique)| JoinSide { keys, is_unique }),
                 nulls_match,
                 conditions: self.exprs(conditions)?,
+                by_period: None,
             }),
+            StoredVertex::PeriodJoin { join, side, point, bounds, hides_end } => {
+                let Node::Operator { operator: Spec::Join(join), .. } =
+                    self.vertex(*join, Vec::new(), (catalog, cohort))?
+                else {
+                    return Err(Error::internal("a stored join by period is no join"));
+                };
+                let [start, end] = bounds.map(|(column, is_strict, is_open_if_null)| Bound {
+                    column,
+                    is_strict,
+                    is_open_if_null,
+                });
+                let period = Period { side, point, start, end };
+                Spec::Join(Join { by_period: Some(ByPeriod { period, hides_end }), ..join })
+            }
             StoredVertex::TopN { group, order, skip, limit, placed_by, is_set } => {
                 Spec::TopN(TopN { group, order: read_order(order), skip, limit, placed_by, is_set })
             }

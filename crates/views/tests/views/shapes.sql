@@ -246,3 +246,14 @@ CREATE MATERIALIZED VIEW sometimes_failing_shares AS SELECT p.k, p.s / (t.s % 16
 CREATE MATERIALIZED VIEW rows_and_totals AS SELECT x, f, n FROM e JOIN (SELECT date_bin('4 minutes', at, timestamptz '2000-01-01 00:00:00+00') AS period, count(*) AS n FROM a GROUP BY 1) t ON period = date_bin('4 minutes', ts, timestamptz '2000-01-01 00:00:00+00') WHERE g = 1;
 CREATE MATERIALIZED VIEW period_ranks AS SELECT period, k, rank() OVER (PARTITION BY period ORDER BY s) AS place FROM period_parts;
 CREATE MATERIALIZED VIEW over_shares AS SELECT k, max(share) AS most FROM period_shares GROUP BY k;
+
+-- Points in periods
+CREATE MATERIALIZED VIEW as_of AS SELECT e.k, e.x, l.id FROM e LEFT JOIN LATERAL (SELECT id FROM b WHERE b.k = e.k AND b.y <= e.x ORDER BY y DESC, id LIMIT 1) l ON true;
+-- Means: SELECT e.k, e.x, l.id FROM e LEFT JOIN (SELECT * FROM (SELECT p.k, p.x, b.id, row_number() OVER (PARTITION BY p.k, p.x ORDER BY b.y DESC, b.id) AS n FROM (SELECT DISTINCT k, x FROM e) p JOIN b ON b.k = p.k AND b.y <= p.x) r WHERE n = 1) l ON l.k = e.k AND l.x = e.x
+CREATE MATERIALIZED VIEW next_after AS SELECT a.id, l.y FROM a, LATERAL (SELECT y FROM h WHERE h.y > a.x ORDER BY y LIMIT 1) l;
+-- Means: SELECT a.id, min(h.y) FROM a JOIN h ON h.y > a.x GROUP BY a.id
+CREATE MATERIALIZED VIEW last_before AS SELECT a.id, l.ts FROM a LEFT JOIN LATERAL (SELECT ts FROM e WHERE e.ts < a.at ORDER BY ts DESC LIMIT 1) l ON true;
+-- Means: SELECT a.id, max(e.ts) FROM a LEFT JOIN e ON e.ts < a.at GROUP BY a.id
+CREATE MATERIALIZED VIEW overlapping_periods AS SELECT a.id, h.k, h.y FROM h FULL JOIN a ON a.k = h.k AND h.y BETWEEN a.id AND a.x;
+CREATE MATERIALIZED VIEW periods_first AS SELECT a.t, a.k, b.id FROM a LEFT JOIN b ON b.y > a.k AND (a.x IS NULL OR b.y < a.x) AND b.id <> a.id;
+CREATE MATERIALIZED VIEW outside_periods AS SELECT id FROM b WHERE NOT EXISTS (SELECT 1 FROM h WHERE b.y >= h.k AND b.y <= h.y);

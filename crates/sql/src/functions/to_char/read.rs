@@ -113,6 +113,12 @@ impl Reader {
                 }
             });
         }
+        let has = |wanted| {
+            steps.iter().any(|it| matches!(it, Step::Read { slot, .. } if *slot == wanted))
+        };
+        if has(Slot::DayOfYear) && (has(Slot::Month) || has(Slot::Day)) {
+            return Err(unsupported("DDD beside a month or its day"));
+        }
         Ok(Self { steps, has_12_hours })
     }
 
@@ -245,6 +251,7 @@ impl Reading {
     /// The days since 1970, and the microseconds within the day.
     pub fn local(&self) -> Result<(i32, i64)> {
         use Slot::*;
+        self.zone(Zone::UTC)?;
         let year @ 1.. = self.get(Year) as i32 else {
             return Err(unsupported("a time without a year, or before the year 1,"));
         };
@@ -265,6 +272,10 @@ impl Reading {
     /// `zone` counts unless the text has given one.
     pub fn instant(&self, zone: Zone) -> Result<i64> {
         let (days, micros) = self.local()?;
+        self.zone(zone)?.to_instant(i64::from(days) * MICROS_PER_DAY + micros)
+    }
+
+    fn zone(&self, zone: Zone) -> Result<Zone> {
         let offset = || {
             Ok::<_, Error>(
                 (self.below(Slot::ZoneHour, 16)? * 60 + self.below(Slot::ZoneMinute, 60)?) * 60,
@@ -272,10 +283,7 @@ impl Reading {
         };
         let offset =
             offset().map_err(|_| Code(*b"22009").error("time zone displacement out of range"))?;
-        let zone = self
-            .zone_sign
-            .map_or(zone, |sign| Zone::Fixed { seconds_east: (sign * offset) as i32 });
-        zone.to_instant(i64::from(days) * MICROS_PER_DAY + micros)
+        Ok(self.zone_sign.map_or(zone, |sign| Zone::Fixed { seconds_east: (sign * offset) as i32 }))
     }
 }
 

@@ -74,12 +74,12 @@ impl Stalled {
 const CREATE: &str = "CREATE TABLE t (n int, filler text)";
 const LOAD: &[&str] = &["load", "t", "t.csv"];
 /// A load sends this when it has checked its file, and is about to be recorded.
-const TICKET: &str = "INSERT INTO tidemark_loads (table_id, digest)";
+const TICKET: &str = "INSERT INTO public.tidemark_loads (table_id, digest)";
 /// And this once for its record, and then for each part.
 const COMMIT: &str = "COMMIT";
 const BEGIN: &str = "BEGIN ISOLATION";
 /// This comes for each part that it checks, and then for each that it saves.
-const COPY: &str = "COPY \"t\"";
+const COPY: &str = "COPY t ";
 
 #[tokio::test(flavor = "multi_thread")]
 async fn loads_that_overlap_on_a_growing_file_save_each_row_once() {
@@ -237,7 +237,7 @@ async fn a_part_is_saved_once_or_not_at_all_whichever_of_its_statements_is_overt
         (&[&recreate], "t.csv", "10 10"),
         (&as_delete, "t.csv", "10 10"),
     ];
-    let (check, update) = ("pg_class WHERE relname = $1", "UPDATE tidemark_loads");
+    let (check, update) = ("pg_class WHERE oid = to_regclass($1)", "UPDATE public.tidemark_loads");
     for (statement, nth) in [(COPY, 2), (check, 1), (update, 1), (COMMIT, 2)] {
         for (changes, file, sizes) in rivals {
             let load = desk.stall(LOAD, statement, nth).await;
