@@ -1,4 +1,4 @@
-"""dbt and DuckDB."""
+"""The tools that a team keeps its models and its migrations in, and DuckDB."""
 
 import json
 import os
@@ -9,6 +9,11 @@ from pathlib import Path
 
 import psycopg
 import pytest
+import sqlalchemy as sa
+from alembic import command
+from alembic.autogenerate import compare_metadata
+from alembic.config import Config
+from alembic.migration import MigrationContext
 from psycopg.conninfo import conninfo_to_dict
 
 from measure import binary
@@ -25,6 +30,19 @@ db.load_extension(extension)
 db.execute(f"ATTACH '{sys.argv[1]}' AS db (TYPE postgres)")
 db.execute("CREATE TABLE db.landing.made AS SELECT 3 AS meter, 'south' AS district")
 print(db.execute(sys.argv[2]).fetchall())
+"""
+
+MIGRATION = """
+import sqlalchemy as sa
+from alembic import op
+
+revision, down_revision = "{0}", {1!r}
+
+def upgrade():
+    {2}
+
+def downgrade():
+    {3}
 """
 
 
@@ -96,3 +114,47 @@ def test_duckdb_attaches(url: str, landing: Connection, tools: Path) -> None:
         WHERE quality = 'A' AND ts > '2026-01-01' GROUP BY 1"""
     shown = subprocess.check_output([tools / "python", "-c", ATTACH, url, query], text=True)
     assert shown == "[('south', 3)]\n"
+
+
+def test_alembic_migrates_up_and_down(url: str, tmp_path: Path) -> None:
+    url = url.replace("://", "+psycopg://")
+    config = Config(tmp_path / "alembic.ini")
+    command.init(config, str(tmp_path / "migrations"))
+    env = tmp_path / "migrations/env.py"
+    usual = "connection=connection,"
+    env.write_text(env.read_text().replace(usual, f"{usual} transaction_per_migration=True,"))
+    config = Config(tmp_path / "alembic.ini")
+    config.set_main_option("sqlalchemy.url", url.replace("%", "%%"))
+    key = 'sa.Column("id", sa.Integer, primary_key=True, autoincrement=False)'
+    steps = [
+        (
+            f'op.create_table("meters", {key}, sa.Column("code", sa.String(8)))',
+            'op.drop_table("meters")',
+        ),
+        (
+            'op.alter_column("meters", "code", new_column_name="serial", type_=sa.String(20))',
+            'op.alter_column("meters", "serial", new_column_name="code")',
+        ),
+        (
+            'op.add_column("meters", sa.Column("tz", sa.Text, server_default="UTC", comment="Z"))',
+            'op.drop_column("meters", "tz")',
+        ),
+    ]
+    for number, (up, down) in enumerate(steps):
+        text = MIGRATION.format(f"r{number}", f"r{number - 1}" if number else None, up, down)
+        (tmp_path / f"migrations/versions/r{number}.py").write_text(text)
+    wanted = sa.MetaData()
+    sa.Table(
+        "meters",
+        wanted,
+        sa.Column("id", sa.Integer, primary_key=True, autoincrement=False),
+        sa.Column("serial", sa.String(20)),
+        sa.Column("tz", sa.Text, comment="Z"),
+    )
+    engine = sa.create_engine(url, poolclass=sa.NullPool)
+    command.upgrade(config, "head")
+    with engine.connect() as db:
+        context = MigrationContext.configure(db)
+        assert (context.get_current_revision(), compare_metadata(context, wanted)) == ("r2", [])
+    command.downgrade(config, "base")
+    assert sa.inspect(engine).get_table_names() == ["alembic_version"]
