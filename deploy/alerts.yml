@@ -78,6 +78,13 @@ groups:
         annotations:
           summary: A source has met records that it cannot read. Its table of rejects says why.
 
+      - alert: TidemarkColdStoreFailing
+        expr: sum by (job) (rate(tidemark_cold_failures_total[5m])) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: Requests to the cold store keep failing. Old rows may be staying on the disks.
+
       - alert: TidemarkClocksLeapt
         expr: min by (job) (tidemark_clock_leap_seconds) > 0
         labels: { severity: warning }

@@ -43,7 +43,7 @@ A clone has the original's id and lists. So accepting a copied folder makes the 
 
 ## What a replica remembers
 
-About 200 bytes for an object: positions, rows, the bounds of times and of the key, and where its trailer is. All else
+About 230 bytes for an object: positions, rows, the bounds of times and of the key, and where its trailer is. All else
 that a manifest has for a segment is a section of the object. So a read is two round trips, trailer and then pages,
 and other columns prune only after the first.
 
@@ -61,3 +61,24 @@ and a reader that takes its schema from the first file would round the others.
 | Expiry, `TRUNCATE`, `DROP` | An entry removes the objects, and has every replica refuse the epochs that had them. |
 | Backup, restore | A backup reads objects like any piece, and holds them. A restored cluster has a new id, and so its own folder. |
 | `recover` | A halted region takes no step. A rewind ends uploads, and marks the objects that it reaches as unpurged. |
+
+## What still grows with the history
+
+**The list of objects.** `costs_by_the_number_of_objects` (storage, ignored) gives, as the best of 20 in a development build:
+
+| objects in a region | a lookup | a leader's idle round | applying a step | in each checkpoint |
+|---|---|---|---|---|
+| 1,000 | 7 µs | 31 µs | 13 µs | 77 kB |
+| 10,000 | 87 µs | 0.34 ms | 0.14 ms | 750 kB |
+| 100,000 | 1.1 ms | 4.0 ms | 1.3 ms | 7.5 MB |
+
+200 TB in 12,000 regions are 1,200 to 2,500 objects each, so an index was not built. If a region ever has 100,000, put each 256 neighbours'
+descriptions in an index object, and keep only its bounds. Scans would then need to wait for the store before they can list their pieces.
+
+**View state** (a design, not built). Old time buckets stay on the partitions' replicas for ever. They are not final, since a correction or a late row
+may change any, so a sealed bucket must stay writable.
+
+1. Only an arrangement whose keys begin with the bucket can be sealed by range. Others need that order first, which is a new `Cohort::LAYOUT`.
+2. A partition's leader writes a range of old keys, as of a version that has left the history, as one run in an object. The steps are this tier's.
+3. The entry makes that run the bottom layer of the range, and replicas drop its older entries from their own layers. Later changes lie above it, and their deletes are kept until it is sealed again.
+4. The hard part is that an epoch reads state to change it, and must never wait for the store. Input for a sealed range has to wait in the view's backlog until its blocks are in the cache, as a fill's slice does. That would make a dashboard wait for the store after one late row, unless the change is kept as a deferred row that reads add in.

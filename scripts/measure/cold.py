@@ -52,9 +52,9 @@ class Run:
         result = self.db.execute(sql.encode())
         return result.fetchall() if result.description else []
 
-    def command(self, *arguments: str) -> bool:
+    def command(self, *arguments: str) -> str:
         command = [self.program, *arguments, "--dir", str(self.folder / "data")]
-        return subprocess.run(command, stdout=subprocess.DEVNULL, check=False).returncode == 0
+        return subprocess.check_output(command, text=True)
 
     def prepare(self, seconds: int) -> None:
         urls = ",".join(node["sql"] for node in self.nodes.nodes)
@@ -67,7 +67,8 @@ class Run:
             self.ask(f"""CREATE TABLE {table}
                 WITH (shard_by = 'substation_id', time_column = 'ts'{more})
                 AS SELECT * FROM readings WHERE false""")
-        self.homes = self.ask("SELECT _region, min(substation_id) FROM readings GROUP BY 1")
+        busiest = "mode() WITHIN GROUP (ORDER BY substation_id)"
+        self.homes = self.ask(f"SELECT _region, {busiest} FROM readings GROUP BY 1")
         self.seconds, self.rows = seconds + 2, self.ask("SELECT count(*) FROM readings")[0][0]
 
     def write(self, copy: int, condition: str = "true", table: str = "history") -> None:
@@ -112,7 +113,7 @@ class Run:
         if not uncached == self.scan("cached", "history") == self.scan("local", "on_disk"):
             raise SystemExit("the scans disagree")
 
-    def lookups(self, count: int) -> None:
+    def lookups(self, count: int, delay_s: float) -> None:
         self.cache("0")
         [(end,)] = self.ask("SELECT max(ts) - interval '3 years' FROM readings")
         end += timedelta(seconds=(COPIES - 1) * self.seconds)
@@ -124,7 +125,7 @@ class Run:
         sizes = self.ask(f"""SELECT substation_id, count(*)
             FROM readings, generate_series(0, {COPIES - 1}) n WHERE substation_id % 16 = 0
             AND ts - interval '3 years' + n * interval '{self.seconds} s' {hour} GROUP BY 1""")
-        relay.delay_s, relay.requests = DELAY_S, 0
+        relay.delay_s, relay.requests = delay_s, 0
         for key, rows in random.sample(sizes, count):
             began = time.monotonic()
             curve = self.ask(f"""SELECT date_trunc('minute', ts), avg(power_kw), count(*)
@@ -135,14 +136,15 @@ class Run:
         relay.delay_s = 0
         p50, p95 = (sorted(times)[count * percent // 100] for percent in (50, 95))
         requests = relay.requests / count
-        print(f"  lookup, uncached: p50 {p50:.0f} ms, p95 {p95:.0f} ms, {requests:.0f} requests")
+        print(
+            f"  lookup at {delay_s} s: p50 {p50:.0f} ms, p95 {p95:.0f} ms, {requests:.0f} requests"
+        )
 
     def backups(self) -> None:
         self.ask("DROP TABLE on_disk")
         for label in "first", "after 1% more rows":
             began, before = time.monotonic(), megabytes(self.folder, "backup/**/*")
-            if not self.command("backup", str(self.folder / "backup")):
-                raise SystemExit("a backup has failed")
+            self.command("backup", str(self.folder / "backup"))
             size = megabytes(self.folder, "backup/**/*") - before
             print(f"  backup, {label}: {size:.1f} MB in {time.monotonic() - began:.1f} s")
             self.write(COPIES, f"substation_id % {100 // COPIES} = 0")
@@ -150,12 +152,13 @@ class Run:
     def rebuild(self) -> None:
         node = self.nodes.nodes[2]
         os.kill(node["pid"], signal.SIGKILL)
-        until(lambda: not self.command("status"))
+        until(lambda: self.command("status").startswith("not healthy"))
+        until(lambda: not Path(f"/proc/{node['pid']}").exists())
         shutil.rmtree(node["dir"])
         began, variables = time.monotonic(), self.store.variables()
         with subprocess.Popen(node["argv"], env=variables, stderr=subprocess.DEVNULL) as process:
             try:
-                until(lambda: self.command("status"))
+                until(lambda: self.command("status").startswith("healthy"))
             finally:
                 process.kill()
         size = megabytes(Path(node["dir"]), "replicas/region-*/*/*")
@@ -180,7 +183,8 @@ def main() -> None:
             run.grow(range(1))
             run.scans()
             run.grow(range(1, COPIES))
-            run.lookups(options.lookups)
+            for delay_s in 0, DELAY_S:
+                run.lookups(options.lookups, delay_s)
             run.backups()
             run.rebuild()
 

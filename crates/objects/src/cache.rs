@@ -15,6 +15,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tidemark_base::fs::PacedFile;
+use tidemark_base::room::Room;
 use tidemark_base::{Budget, Code, Error, Map, Result, Stop, env};
 use tidemark_storage::{ObjectFile, Objects};
 use tokio::sync::{Notify, Semaphore};
@@ -124,10 +125,7 @@ impl Cache {
 
     /// Sets the limit, or a lower one if the disk is filling up. Blocks.
     pub fn limit_to(&self, bytes: u64) {
-        let disk = nix::sys::statvfs::statvfs(&self.dir);
-        #[allow(clippy::unnecessary_cast, reason = "their types differ between systems")]
-        let free =
-            disk.map_or(u64::MAX, |it| it.blocks_available() as u64 * it.fragment_size() as u64);
+        let free = Room::at(&self.dir).free_bytes;
         let mut index = self.index.lock();
         index.limit_bytes = bytes.min(free.saturating_add(index.bytes) / ROOM_ONE_IN);
         let gone = index.trim();
@@ -207,6 +205,7 @@ impl Opened {
     }
 
     fn keep(&self, range: Range<u64>, contents: &[u8]) -> Result<()> {
+        Room::at(&self.cache.dir).check(contents.len() as u64)?;
         let mut index = self.cache.index.lock();
         if let Some(slot) = index.slot_of(&self.entry) {
             slot.bytes += contents.len() as u64;

@@ -187,10 +187,6 @@ async fn an_emptied_node_copies_no_cold_row_and_can_recover_the_cluster_alone() 
     fs::remove_dir_all(&it.cluster.nodes[0].dir).unwrap();
     it.cluster.restart(0);
     it.cluster.await_ready().await;
-    eventually("it is healthy", async || {
-        it.cluster.command(&["status"]).status.success().then_some(())
-    })
-    .await;
     assert!(segments(it.cluster.dir.path()).is_empty());
     it.cluster.kill(&[1, 2]).await;
     let recover = ["recover", "--accept-data-loss"];
