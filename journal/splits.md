@@ -38,6 +38,17 @@ read. So only one founder of each region is replaced. If a second is lost too, t
 | A restore | Places rows and names by the new cluster's regions. No split begins during one. |
 | `recover` | Earlier epochs count the new regions as empty. If it loses a write whose name a child has inherited, that name stays taken. That needs a survivor which missed the split, so a split begins only while all nodes with replicas are up. |
 
+## Measured
+
+Halvard's 150 views at 30,000 rows/s from 48 producers, on 24 local nodes. One run each, on a very busy machine, so trust the CPU and not the times.
+
+| founded with | regions, partitions | cores | busiest node | worst staleness |
+|---|---|---|---|---|
+| 24 nodes | 96, 24 | 5.5 | 0.51 | 0.8 s |
+| 3, and 21 joined under load | 96 after 14 s, 12 | 4.3 | 0.55 | 1.0 s while it grew |
+
+No write was refused, and the slowest took 0.4 s. At this rate fewer partitions cost less. They would be the limit once twelve owners are saturated, which was not measured.
+
 ## Partitions are not split yet
 
 `partition_of` divides a hash range, so a multiple gives each new partition one parent, and the founding above would serve as it is. The rest is in `dataflow`:

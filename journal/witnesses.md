@@ -24,7 +24,7 @@ witness on a node that the placement came to want would have had to leave the gr
 
 Who is a witness is not logged. Each node works it out from the nodes that are down, and the group's own membership is the record.
 
-The same twelve local nodes are now 1.7 s stale at worst, in one run of a debug build at 2,000 rows/s on a busy machine.
+On the same twelve local nodes, at 20,000 rows/s on a very busy machine, the worst staleness is now 2.0, 2.1 and 1.7 s. A run of the earlier build between them gave 25.9 s.
 
 ## Why a moving partition is as safe
 

@@ -30,6 +30,7 @@ use crate::writing::Style;
 const A_WHILE: Duration = Duration::from_secs(8);
 /// Lets the last threads of a stopped process come to rest.
 const FREEZE_DELAY: Duration = Duration::from_millis(100);
+const MOST_ADDED_REGIONS: i64 = 16;
 const STORM_STEPS: usize = 16;
 /// Together more than a region holds before it writes a segment.
 const SEGMENT_WRITES: usize = 6;
@@ -54,6 +55,10 @@ pub enum Fault {
     Drain,
     /// A new node joins, and some node is removed.
     Replace,
+    /// Regions are added.
+    Split,
+    /// The same, and one node is killed as they come into use.
+    KillInSplit,
     /// One node returns on an empty folder.
     Empty,
     /// One node returns on an older copy of its folder.
@@ -180,6 +185,11 @@ impl<'a> Injector<'a> {
             Fault::Terminate => self.terminate(node).await?,
             Fault::Drain => self.drain(node, other).await?,
             Fault::Replace | Fault::ReplaceInStorm => self.replace(node, other, fault).await?,
+            Fault::Split => self.split(other).await?,
+            Fault::KillInSplit => {
+                self.split(other).await?;
+                self.crash(&[node], node, Disk::Intact).await?;
+            }
             Fault::Bounce => self.crash(&[node], node, Disk::Intact).await?,
             Fault::Empty => self.crash(&[node], node, Disk::Empty).await?,
             Fault::Older => self.crash(&[node], node, Disk::Older).await?,
@@ -314,6 +324,16 @@ impl<'a> Injector<'a> {
         let attempt =
             async || Connection::open(self.shared, node, PATIENCE).await?.statement(&sql).await;
         self.shared.demand("ALTER SYSTEM succeeds", PATIENCE, attempt).await
+    }
+
+    async fn split(&self, node: usize) -> anyhow::Result<()> {
+        let count = async || {
+            let connection = Connection::open(self.shared, node, PATIENCE).await?;
+            Ok(connection.integers::<1>("SHOW regions").await?[0][0])
+        };
+        let regions = self.shared.demand("SHOW succeeds", PATIENCE, count).await?;
+        self.alter(node, &format!("SET regions = {}", regions + regions.min(MOST_ADDED_REGIONS)))
+            .await
     }
 
     /// Freezes `node`, and then `next` in its place. It wakes to a write that a definition has overtaken.

@@ -59,6 +59,11 @@ async fn rows_that_go_cold() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn regions_that_are_added() {
+    survive(8, 1, &[Split, KillInSplit, Split]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn deferral_beside_all_other_clients() {
     check(&load(5, 0), None, &[KillCoordinator, Pause, KillAll, DamageFiles, Older, Terminate])
         .await;

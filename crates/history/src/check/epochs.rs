@@ -59,7 +59,9 @@ impl Pins {
             times.entry(epoch + 1).and_modify(|next| next.fading_us = fading_us);
         }
         for (region, pins) in &regions {
-            for epoch in epochs.clone() {
+            // A region that is added begins later, at the start of its log.
+            let first = pins.first_key_value().filter(|(_, (start, _))| *start == 0);
+            for epoch in epochs.clone().skip_while(|it| Some(it) < first.map(|first| first.0)) {
                 let last_end = pins.get(&(epoch - 1)).map(|&(_, end)| end);
                 match pins.get(&epoch) {
                     Some(&(start, end))

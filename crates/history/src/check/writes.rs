@@ -1,5 +1,6 @@
 //! Compares the last scan of the streams with what writers were told.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::epochs::Pins;
@@ -49,7 +50,7 @@ pub fn place(
                 format!("write {id} failed, yet has {parts:?}"),
             );
         }
-        check_parts(attempts, &parts, verdict);
+        check_parts(attempts, &parts, pins, verdict);
         let Placed { region, position, .. } = parts[0];
         match pins.epoch_of(region, position) {
             Some(epoch) if epoch <= last_epoch => {
@@ -66,7 +67,7 @@ pub fn place(
     places
 }
 
-fn check_parts(attempts: &Attempts, parts: &[Placed], verdict: &mut Verdict) {
+fn check_parts(attempts: &Attempts, parts: &[Placed], pins: &Pins, verdict: &mut Verdict) {
     let write = attempts.write;
     let mut broken = |promise| verdict.broken(promise, format!("{write:?} is stored as {parts:?}"));
     let totals = |stream| {
@@ -85,8 +86,13 @@ fn check_parts(attempts: &Attempts, parts: &[Placed], verdict: &mut Verdict) {
     }
     let Placed { region, position, .. } = parts[0];
     for told in attempts.acknowledged.iter().filter_map(|(_, saved)| saved.place) {
-        // A repeat is told a position at or after the original's.
-        let is_repeat = write.name.is_some() && told.0 == region && told.1 > position;
+        // A repeat is told a position at or after the original's, or a later epoch's in a newer region.
+        let is_later = match told.0.cmp(&region) {
+            Ordering::Less => false,
+            Ordering::Equal => told.1 > position,
+            Ordering::Greater => pins.epoch_of(told.0, told.1) > pins.epoch_of(region, position),
+        };
+        let is_repeat = write.name.is_some() && is_later;
         if told != (region, position) && !is_repeat {
             verdict.broken(
                 Promise::LastWrite,

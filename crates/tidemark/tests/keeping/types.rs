@@ -81,7 +81,9 @@ fn without_fields(mark: &str, declaration: &str) -> String {
 
 /// Whether a type still agrees with its declaration in the release of a version.
 fn agrees(declaration: &str, recorded: &str, released: u8) -> bool {
-    let declaration = without_fields(&later_mark(released), declaration);
+    let [declaration, recorded] =
+        [declaration, recorded].map(|it| without_fields("#[serde(skip)]", it));
+    let declaration = without_fields(&later_mark(released), &declaration);
     let open = recorded.strip_suffix(" }").filter(|_| recorded.contains(" enum "));
     let Some(mut added) = open.and_then(|it| declaration.strip_prefix(it)) else {
         return declaration == recorded;
