@@ -187,6 +187,39 @@ impl Edits {
     }
 }
 
+/// Edits that are made in the order of their keys.
+pub(crate) enum Ascending {
+    /// For those that are staged.
+    Run(Box<RunBuilder>),
+    /// For those that are read again, which packing and compressing would only slow.
+    Plain(Edits),
+}
+
+impl Ascending {
+    #[inline]
+    pub fn put_with(&mut self, key: &[u8], write: impl FnOnce(&mut Vec<u8>)) {
+        match self {
+            Self::Run(run) => run.put_with(key, write),
+            Self::Plain(edits) => edits.put_with(key, write),
+        }
+    }
+
+    pub fn delete(&mut self, key: &[u8]) {
+        match self {
+            Self::Run(run) => run.delete(key),
+            Self::Plain(edits) => edits.delete(key),
+        }
+    }
+
+    pub fn write_to(self, arrangement: &mut Arrangement) {
+        match self {
+            Self::Run(run) => arrangement.write_run(*run),
+            Self::Plain(edits) if edits.is_empty() => {}
+            Self::Plain(edits) => arrangement.put(Written::of(edits)),
+        }
+    }
+}
+
 /// All of a partition's arrangements. Tasks that run side by side never share one that is written.
 pub(crate) struct Overlay {
     state: Arc<dyn StateRead>,
@@ -252,6 +285,7 @@ impl Overlay {
             all_written: &self.written,
             written,
             is_committed: false,
+            is_staged: self.mirror_of(id).is_none(),
         }
     }
 
@@ -325,6 +359,7 @@ pub(crate) fn edits_of(
         all_written: &Mutex::default(),
         written: None,
         is_committed: false,
+        is_staged: false,
     };
     change(&mut arrangement)?;
     Ok(arrangement.written.map(|written| written.edits().clone()).unwrap_or_default())
@@ -337,6 +372,7 @@ pub struct Arrangement<'a> {
     all_written: &'a Mutex<BTreeMap<ArrangementId, Arc<Written>>>,
     written: Option<Arc<Written>>,
     is_committed: bool,
+    is_staged: bool,
 }
 
 impl Arrangement<'_> {
@@ -352,6 +388,14 @@ impl Arrangement<'_> {
     pub fn write_run(&mut self, run: RunBuilder) {
         if !run.is_empty() {
             self.put(Written { run: run.finish().into(), edits: OnceLock::new(), slots: None });
+        }
+    }
+
+    /// Starts edits of these keys, which take about so many bytes in all.
+    pub(crate) fn ascending(&self, keys: &ByteRows, bytes: usize) -> Ascending {
+        match self.is_staged {
+            true => Ascending::Run(Box::new(RunBuilder::with_capacity(bytes))),
+            false => Ascending::Plain(Edits::with_room(keys, bytes / keys.len().max(1))),
         }
     }
 

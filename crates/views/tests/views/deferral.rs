@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{col, lit};
+use tidemark_base::stop::Stop;
 use tidemark_base::{Budget, Code};
 use tidemark_catalog::SUSPENDED;
 use tidemark_dataflow::{Batch, ByteRows, DeferralPolicy, Diff, Limits};
@@ -594,6 +595,21 @@ fn thousands_of_groups_keep_their_numerics_wide_sums_and_errors() {
     world.commit_and_check(SECOND);
     let fault = world.engine.errors.get(&world.engine.id("wide"));
     assert_eq!(fault.map(|it| it.code), Some(Code::DIVISION_BY_ZERO));
+}
+
+#[test]
+fn a_read_that_is_stopped_leaves_the_waiting_rows_alone() {
+    let mut world = world(1, VIEWS.split_inclusive(';').next().unwrap(), false);
+    write(&mut world, KEYS, 400);
+    world.engine.commit(SECOND);
+    let ((plan, states), stop) = (world.engine.state(), Stop::new());
+    let (diff, memory) =
+        (Diff::new(&plan, world.engine.id("by_minute")).unwrap(), Budget::new("reads", 1 << 20));
+    let open =
+        || stop.during(|| diff.open(states[0].clone(), 2, &memory)).map(drop).map_err(|it| it.code);
+    assert_eq!(open(), Ok(()));
+    stop.raise();
+    assert_eq!(open(), Err(Code::RETRY));
 }
 
 #[test]

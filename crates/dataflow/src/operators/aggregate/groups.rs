@@ -7,13 +7,12 @@ use arrow::array::{ArrayRef, NullArray};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use tidemark_base::Result;
-use tidemark_state::RunBuilder;
 
 use super::call::Finisher;
 use super::interest::Interest;
 use super::layout::{Layout, Mapping, Slot};
 use super::states::States;
-use crate::operators::arrangement::Values;
+use crate::operators::arrangement::{Ascending, Values};
 use crate::row::byte_rows::append;
 use crate::{Arrangement, ByteRows, Context, Errors, codec, take_rows};
 
@@ -102,7 +101,7 @@ pub(crate) fn weight(version: u32) -> i64 {
 }
 
 impl Groups {
-    pub(super) fn empty(schema: &Arc<Schema>, groups: usize) -> Self {
+    fn empty(schema: &Arc<Schema>, groups: usize) -> Self {
         let (versions, exists) = (States::new(&schema.layout, 2 * groups), vec![false; 2 * groups]);
         let (schema, keys) = (Arc::clone(schema), ByteRows::default());
         Self {
@@ -210,7 +209,7 @@ impl Groups {
         let mut groups = Self::empty(schema, 0);
         let stored = arrangement.values_of(&keys.slices())?;
         let (mut edits, mut targets) =
-            (groups.run_for(keys.len()), added.targets.iter().peekable());
+            (groups.edits_of(arrangement, keys), added.targets.iter().peekable());
         for (index, key) in keys.iter().enumerate() {
             let own = std::iter::from_fn(|| targets.next_if(|target| target.1 as usize == index));
             if frozen.as_ref().is_some_and(|frozen| frozen.value(index)) {
@@ -237,7 +236,7 @@ impl Groups {
                 groups.versions.reserve(2 * keys.len() * kept.min(SAMPLE_GROUPS) / SAMPLE_GROUPS);
             }
         }
-        arrangement.write_run(edits);
+        edits.write_to(arrangement);
         Ok(groups)
     }
 
@@ -257,13 +256,13 @@ impl Groups {
             || interest.is_none_or(|interest| interest.sees_change(&self.versions, group))
     }
 
-    fn run_for(&self, groups: usize) -> RunBuilder {
-        RunBuilder::with_capacity(groups * (self.versions.group_bytes() * 2 / 3 + 8))
+    fn edits_of(&self, arrangement: &Arrangement, keys: &ByteRows) -> Ascending {
+        arrangement.ascending(keys, keys.len() * (self.versions.group_bytes() * 2 / 3 + 8))
     }
 
     /// Writes a group's new version if it differs from the old, and says whether it does.
     #[inline]
-    fn write(&mut self, group: usize, key: &[u8], edits: &mut RunBuilder) -> bool {
+    fn write(&mut self, group: usize, key: &[u8], edits: &mut Ascending) -> bool {
         let (old, new) = (old(group), new(group));
         self.exists[new] = self.is_row(new);
         self.is_near_limit |=
@@ -291,11 +290,8 @@ impl Groups {
 
     /// Writes the new versions that differ from the old.
     pub fn save(&mut self, arrangement: &mut Arrangement) {
-        arrangement.write_run(self.edits());
-    }
-
-    pub(super) fn edits(&mut self) -> RunBuilder {
-        let (mut edits, keys) = (self.run_for(self.keys.len()), std::mem::take(&mut self.keys));
+        let (mut edits, keys) =
+            (self.edits_of(arrangement, &self.keys), std::mem::take(&mut self.keys));
         for (group, key) in keys.iter().enumerate() {
             if self.frozen.as_ref().is_some_and(|frozen| frozen.value(group)) {
                 self.versions.copy(old(group), new(group));
@@ -305,7 +301,7 @@ impl Groups {
             }
         }
         self.keys = keys;
-        edits
+        edits.write_to(arrangement);
     }
 
     pub fn key_columns(&self) -> Result<&[ArrayRef]> {

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use tidemark_base::Result;
+use tidemark_base::{ArrangementId, Result};
+use tidemark_state::MemoryState;
 
 use super::combine::Combine;
 use super::groups::{self, Added, Facts, Groups, Schema};
@@ -17,7 +18,7 @@ use crate::row::order::Order;
 
 use super::ordered::Home;
 use crate::operators::aggregate::marks::note_near_limit;
-use crate::operators::arrangement::Values;
+use crate::operators::arrangement::edits_of;
 use crate::{Arrangement, ByteRows, Context, Edits, codec};
 
 /// The size of an encoded timestamp.
@@ -234,15 +235,11 @@ impl Merge {
     pub fn entries(&self, letters: &Letters) -> Result<Edits> {
         let family = Gathered::new(&self.schema.layout, letters)?;
         let (keys, added) = self.coarsen(&family, true)?;
-        let (mut groups, mut edits) = (Groups::empty(&self.schema, keys.len()), Edits::default());
-        (groups.bags[0], groups.keys) = (Values::of(keys.len()), keys);
-        added.add_to(&mut groups);
-        self.order(None, &mut groups, &family)?;
-        groups
-            .edits()
-            .finish()
-            .for_each(|key, value| value.into_iter().for_each(|it| edits.put(key, it)))?;
-        Ok(edits)
+        edits_of(&MemoryState::default(), ArrangementId(0), |empty| {
+            let mut groups = Groups::read(empty, &self.schema, keys)?;
+            added.add_to(&mut groups);
+            self.order(None, &mut groups, &family).map(|()| groups.save(empty))
+        })
     }
 
     fn order(&self, home: Home, groups: &mut Groups, family: &Gathered) -> Result<()> {

@@ -89,7 +89,7 @@ impl Overlay {
         let Lagging { state, written: all_written } = self.lagging.as_ref()?;
         state.mirrors.get(&id)?;
         let (state, written) = (&*state.stored, all_written.lock().get(&id).cloned());
-        Some(Arrangement { id, state, all_written, written, is_committed: false })
+        Some(Arrangement { id, state, all_written, written, is_committed: false, is_staged: true })
     }
 
     /// Gives the stored form of an arrangement that lags the mirror's entries for ascending keys. No
