@@ -45,6 +45,8 @@ pub enum Panel {
     Sites,
     /// HAVING on an extreme and a column of the sites.
     Over,
+    /// An aggregate over latest rows, which are then mirrored.
+    Recent,
 }
 
 /// What is read of a panel.
@@ -61,7 +63,7 @@ pub enum Slice {
 }
 
 impl Panel {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Totals,
         Self::Minutes,
         Self::Latest,
@@ -70,11 +72,12 @@ impl Panel {
         Self::Dips,
         Self::Sites,
         Self::Over,
+        Self::Recent,
     ];
 
     /// Whether it has a row for every meter. Reading such a view whole, often, ends its deferral.
     pub fn is_large(self) -> bool {
-        matches!(self, Self::Totals | Self::Minutes | Self::Latest)
+        matches!(self, Self::Totals | Self::Minutes | Self::Latest | Self::Recent)
     }
 
     /// Whether it has a fourth column, its minute, which readers fold into the second. A view that
@@ -95,6 +98,10 @@ impl Panel {
             Self::Latest => format!(
                 "SELECT DISTINCT ON (k) k a, w b, v c FROM {READINGS} \
                  ORDER BY k, ts DESC, w DESC, n DESC"
+            ),
+            Self::Recent => format!(
+                "SELECT k a, max(w) b, sum(v) c FROM (SELECT DISTINCT ON (k) k, w, v FROM {READINGS} \
+                 WHERE n >= 0 ORDER BY k, ts DESC, w DESC, n DESC) l GROUP BY k"
             ),
             Self::Reporting => format!(
                 "SELECT {minute} a, n b, 0 c FROM (SELECT {bucket}, count(DISTINCT k) n \
@@ -340,7 +347,7 @@ impl Readings {
             Panel::Minutes => {
                 groups().map(|(key, minute, it)| [key, minute * SPAN + it.rows, it.sum()]).collect()
             }
-            Panel::Latest => {
+            Panel::Latest | Panel::Recent => {
                 let latest = meters().filter_map(|(_, totals)| totals.latest);
                 latest.map(|row| [row.key, row.write, row.value]).collect()
             }
