@@ -29,6 +29,11 @@ impl Residents {
         self.0.lock().retain(|_, left| left.by == committed);
     }
 
+    /// A node that has no part in the epochs any more still has what earlier attempts left.
+    fn deferred_rows(&self, committed: Attempt) -> u64 {
+        self.0.lock().values().filter(|it| it.by >= committed).map(|it| it.deferred_rows).sum()
+    }
+
     pub fn take(&self, partition: PartitionId, committed: Attempt) -> Resident {
         let mut all = self.0.lock();
         let left = all.get_mut(&partition).filter(|left| left.by == committed);
@@ -39,6 +44,18 @@ impl Residents {
 impl Node {
     /// How many rows wait in the partitions that this node owns.
     pub fn deferred_rows(&self) -> u64 {
-        self.residents.0.lock().values().map(|left| left.deferred_rows).sum()
+        self.known_record().map_or(0, |record| self.residents.deferred_rows(record.attempt))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_partition_counts_only_until_an_epoch_is_committed_by_another_owner() {
+        let left = Left { by: Attempt(5), resident: Resident::default(), deferred_rows: 9 };
+        let residents = Residents(Mutex::new([(PartitionId(0), left)].into()));
+        assert_eq!([4, 5, 6].map(|it| residents.deferred_rows(Attempt(it))), [9, 9, 0]);
     }
 }
