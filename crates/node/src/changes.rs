@@ -118,10 +118,6 @@ impl Snapshot {
     pub fn followable(&self, name: &str) -> Result<Arc<Relation>> {
         let view = self.catalog.find(name)?;
         view.check_followable()?;
-        // Changes are read as they are stored, and so without the values that fall back.
-        if !view.design.fallbacks.is_empty() {
-            return Err(view.too_altered_to_follow());
-        }
         self.catalog.check_unfenced(view.id)?;
         self.view_error(view.id).cloned().map_or(Ok(view.clone()), Err)
     }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tokio_postgres::Client;
 
 use crate::altering::{SMALL, kill_and_restart, restored, script};
-use crate::harness::Cluster;
+use crate::harness::{Cluster, eventually};
 use crate::sampler::{answer, run};
 
 const TABLES: &str = "CREATE TABLE live (meter int, ts timestamptz, kwh numeric(9,2), note text)
@@ -114,6 +114,37 @@ async fn a_customer_is_erased_while_others_are_written() {
         run(&client, [insert(100)]).await;
         check(&client).await;
     }
+}
+
+#[tokio::test]
+async fn an_erasure_that_is_under_way_outlasts_a_kill() {
+    let mut cluster = Cluster::start(&SMALL).await;
+    let (client, watcher) = (cluster.connect(0).await, cluster.connect(0).await);
+    script(&client, TABLES).await;
+    script(
+        &client,
+        "CREATE MATERIALIZED VIEW days AS SELECT meter, ts::date, sum(kwh) FROM live GROUP BY 1, 2;
+         INSERT INTO live SELECT m, current_date - d, 1
+           FROM generate_series(1, 1000) m, generate_series(101, 200) d;
+         FLUSH",
+    )
+    .await;
+    let kill = async {
+        let listed = "SELECT state FROM system.views WHERE name = 'days'";
+        let has_begun = async || {
+            let is_over = answer(&watcher, "SELECT 1 FROM days WHERE meter = 7").await.is_empty();
+            (is_over || answer(&watcher, listed).await == ["replacing"]).then_some(())
+        };
+        eventually("the erasure has begun", has_begun).await;
+        kill_and_restart(&mut cluster).await;
+    };
+    _ = tokio::join!(client.batch_execute("DELETE FROM days WHERE meter = 7"), kill);
+    let client = cluster.connect(0).await;
+    let is_erased = async || {
+        let total = answer(&client, "SELECT sum(sum) FROM days").await;
+        (total != ["100000.00"]).then_some(total)
+    };
+    assert_eq!(eventually("it has ended", is_erased).await, ["99900.00"]);
 }
 
 #[tokio::test]
