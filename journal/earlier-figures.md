@@ -463,3 +463,95 @@ view, measured up to 300.
 In one run, 4.8 million expired rows
 were gone 20 s after they expired, and their state fell from 106 to 14 MB within 50 s,
 where it stayed while the cluster was idle.
+
+## 600 nodes
+
+One run of 1,770 s, with default settings and `--memory 3GiB`. It had 600 nodes on 150 virtual machines of four cores, in three
+zones, and twelve more machines for the load. Their network is a tunnel that uses those cores, and their speed varies by up to a factor
+of two. The build was `3ab447c` with the changes of `63601f3`.
+
+```text
+tidemark bench --profile fleet --seconds 1770 --seed 7 --preload 1h --preload-one-in 100 --failover quick
+```
+
+The load ran in [shares](../docs/benchmark.md#on-many-machines). Its clients pick any node, and leave one as the [advice above](../docs/fleet.md#clients) says.
+The benchmark's default clients log in again after every error. On a small fleet that alone took [32 s](failover.md) when a zone was lost.
+
+**The run was valid.** It saved 5.31 billion rows at 3,000,000 a second, all 150 views were right, and no node stopped by itself.
+Afterwards [the history check](../docs/testing.md) ran for 133 s on six of its nodes, through a power cut, a pause and a partition, and every promise held.
+
+| | freshness p99 | worst | write p99 | aim |
+|---|---|---|---|---|
+| The first 15 s | 1.71 s | 1.8 s | 106 ms | |
+| Healthy, 10 minutes | **0.82 s** | 1.9 s | 94 ms | p99 0.5 s; writes 60 ms |
+| 60 restarts in 10 minutes, 256 leader moves a minute | 1.50 s | 5.3 s | 94 ms | p99 1 s; worst 2 s |
+| The same without the first, which was the coordinator's | 1.00 s | 2.0 s | 94 ms | |
+| The coordinator's machine loses power | | 3.3 s | 94 ms | worst 3 s |
+| It is frozen | | 2.9 s | 92 ms | 3 s |
+| It is cut off | | 4.0 s | 92 ms | 3 s |
+| An owner's machine loses power | | 3.0 s | 92 ms | 3 s |
+| It is cut off | | 2.6 s | 94 ms | 3 s |
+| Another machine is frozen | | 2.8 s | 94 ms | 3 s |
+| A machine is stopped for nine tenths of every 50 ms | | 3.4 s | 92 ms | 3 s |
+| A machine's link takes 150 ms longer | | 2.8 s | 94 ms | 3 s |
+| It loses 10% of its packets | | 4.3 s | 94 ms | 3 s |
+| It has 20 Mbit/s | | 3.9 s | 94 ms | 3 s |
+| The coordinator's zone is cut off for 45 s | | 5.1 s | 1.5 s | 5 s |
+| The zone returns | | 1.5 s | 94 ms | 5 s |
+
+Each fault of one machine lasted 25 s. The machines of the last five such faults had owned view state less than three minutes before.
+
+![Freshness through the run. The rolling restart begins at 625 s, and the faults at 1,250 s.](fleet.svg)
+
+While healthy, the median freshness was 0.47 s and the median epoch took 233 ms. None of 4,153 analysts' queries failed. Lookups had a p95
+of 78 ms, district queries 0.24 s and scans 0.71 s. The largest node peaked at 969 MiB.
+
+**The nodes used 90 cores while healthy,** or 30 CPU-seconds for a million rows. The aim is 35 cores.
+
+| threads, over seven of the healthy minutes | cores |
+|---|---|
+| Analysts' scans | 21 |
+| Replication, and passing writes to their leaders | 19 |
+| Clients' connections | 19 |
+| Epochs, flushes and upkeep | 19 |
+| The log | 5 |
+| Dashboards' reads | 2 |
+| Threads that ended meanwhile | 6 |
+
+Two things to expect:
+
+- **Restarting the coordinator's node can cost about 5 s.** For 3 s of that, `system.regions` also showed up to 540 regions short of a replica.
+  None of the other restarts raised an alarm.
+- **The median write took 57 ms,** since it waits for its node's [next batch](../docs/replication.md#sharing-the-cost-of-small-writes).
+  A producer that sends each write as soon as the last is answered does not wait.
+
+### Growth
+
+These are from an earlier view engine, and have not been repeated.
+
+Single runs with the 150 views and 24 partitions, of 45 to 60 s at `4b296fb`, and a longer one of 600 nodes at `9b86f2a`. The rate is 5,000 rows/s a node, but 300,000 in all
+for the 2,000 nodes, which shared 100 machines and 12,000 regions. Idle figures follow the load.
+
+| nodes | 6 | 60 | 600 | 2,000 |
+|---|---|---|---|---|
+| Freshness p99 | 1.40 s | 1.64 s | 1.98 s | 1.45 s |
+| Epoch, p50 | 278 ms | 471 ms | 571 ms | 409 ms |
+| The coordinator's node: cores | 0.63 | 0.27 | 0.39 | 0.38 |
+| sends, MB/s | 3.9 | 0.5 | 2.1 | 1.8 |
+| Connections: median node | 43 | 177 | 191 | 28 |
+| busiest | 46 | 416 | 1,208 | 6,187 |
+| Idle: an epoch | 43 ms | 97 ms | 99 ms | 137 ms |
+| cores of the median node | 0.051 | 0.034 | not measured | 0.016 |
+
+Among six nodes the coordinator is also an owner. A node has a connection to each that it has lately
+passed a write or a query to, so a node that all others turn to has a few for every node.
+
+The `dense` profile for 45 s, with one node on each four-core machine and producers in proportion:
+
+| million rows/s | 6 machines | 48 machines | share of linear |
+|---|---|---|---|
+| At a p99 freshness of 2.1 to 2.3 s | 2 | 16 | 100% |
+| Highest valid rate | 5 (not 6.5) | 16 (not 28) | 40%, and under 70% |
+
+The second misses the aim of 80%. At 28 million, epochs kept up but 1.7% of the rows were saved late.
+The busiest producer has 2.6% of the rows, and sends one write at a time, which [allows 20 million](small-writes.md#a-hot-producer).

@@ -202,7 +202,7 @@ freshness rose to 29 s with epochs as usual. With `--failover quick`, and a chea
 
 ## Half an hour at full size
 
-[The manual](../docs/fleet.md#figures-at-full-size) has the run. The bar was every fault under 10 s, a healthy p99 under 1 s and 70 cores. It met the first two, and **missed the third.**
+[The manual](earlier-figures.md#600-nodes) has the run. The bar was every fault under 10 s, a healthy p99 under 1 s and 70 cores. It met the first two, and **missed the third.**
 
 | full size, single runs on different machines | 0.1.0 | deferred rows | periods of 96 ms | the long run, with 64 ms |
 |---|---|---|---|---|

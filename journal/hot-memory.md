@@ -89,4 +89,4 @@ Checkpoints write nearly all of that queue again. They could leave it out only b
 With 8 GiB of `--memory` or more, a node uses mimalloc, and the system's allocator for blocks of 10 to
 512 KiB. Each thread keeps up to 2 MiB of the blocks that it freed last. The node keeps freed memory until it passes two thirds of its cap. With less, it uses only the system's,
 which is slower but tighter, and turns off huge pages. `TIDEMARK_ALLOCATOR=system`, `mimalloc` or `both` overrides that.
-[Operations](../docs/operations.md#memory) says how memory is shared out.
+[Operations](../docs/memory.md) says how memory is shared out.

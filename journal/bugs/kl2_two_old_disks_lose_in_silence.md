@@ -12,7 +12,7 @@ The first run is promised service: one node is written off, and others restart. 
 **Fix.** It is detected when the two histories meet. A leader has all that was committed up to its term, so a follower that finds another term at a position
 that it has committed has a proof. Both histories may use the same term, so a heartbeat also says where its term began.
 The follower then takes nothing, the leader steps down, and neither votes while both run. Clients and `status` are told why, and
-[an operator chooses](../../docs/operations.md#a-group-has-two-histories). Nothing is stored, since the proof comes again at each meeting.
+[an operator chooses](../../docs/troubleshooting.md#a-group-has-two-histories). Nothing is stored, since the proof comes again at each meeting.
 
 There is no false alarm, because it rests on no timeout. `recover` gives the lost replicas' places to new ids, and a restore only appends.
 Halting the node with the longer log was rejected: the others would go on without it, as silently as before.
