@@ -62,6 +62,22 @@ and a reader that takes its schema from the first file would round the others.
 | Backup, restore | A backup reads objects like any piece, and holds them. A restored cluster has a new id, and so its own folder. |
 | `recover` | A halted region takes no step. A rewind ends uploads, and marks the objects that it reaches as unpurged. |
 
+## What it costs
+
+Doubles as doubles make an object 12 to 14 bytes a row, where a segment has 9.6. One scale for a whole table would need every later value to fit it.
+
+The benchmark ran at 400,000 rows/s for 75 s without analysts, with `cold_after = '10 seconds'`, alternately without and with a store. All 30 million rows went cold,
+and no answer was wrong. The load average was 140 to 210 on 32 cores, so freshness says nothing, and the third pair was not valid.
+
+| pair | CPU s for a million rows, without | with | p99 freshness, without | with |
+|---|---|---|---|---|
+| 1 | 6.73 | 6.42 | 2.4 s | 5.5 s |
+| 2 | 6.65 | 6.30 | 7.5 s | 10.5 s |
+| 3 | 4.82 | 5.79 | 61 s | 6.6 s |
+
+A lookup over about 19 objects took 70 to 150 requests: a trailer for each, then a dictionary and a page for each column. Joining ranges that lie
+close would save some. Its p95 was 900 ms against a target of 200, and 276 ms with no delay at all, so it must be measured on a quiet machine first.
+
 ## What still grows with the history
 
 **The list of objects.** `costs_by_the_number_of_objects` (storage, ignored) gives, as the best of 20 in a development build:
