@@ -69,6 +69,8 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [view-history](view-history.md) | Keeping what expired rows gave a view |
 | [aggregation](aggregation.md) | Accumulators, rollups and three forms of extremes |
 | [lost-extremes](lost-extremes.md) | Moving rows with long history, without stopping other views |
+| [throttle](throttle.md) | Loading history beside live rows, and one rule for the size of all slices |
+| [handover](handover.md) | Replacing a view under its readers in slices, and finding steps without a bound |
 | [exact-sums](exact-sums.md) | Sums of floats that do not depend on order |
 | [readers](readers.md) | What a row costs before the exchange |
 | [owners](owners.md) | What an epoch costs after it |

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use tokio_postgres::{Client, Error};
 
 use super::{CAP_MIB, FAULTS, assert_within_cap, code};
-use crate::harness::{Cluster, eventually, rows};
+use crate::harness::{Cluster, connect, eventually, rows};
 
 const VIEWS: u64 = 12;
 const LOADERS: u64 = 12;
@@ -40,9 +40,13 @@ async fn copy(client: &Client, name: &str, rows: Bytes) -> Result<u64, Error> {
     copy.finish().await
 }
 
-async fn load(cluster: &Cluster, day: &str) {
+fn urls(cluster: &Cluster) -> Vec<String> {
+    cluster.nodes.iter().map(|node| node.sql.clone()).collect()
+}
+
+async fn load(urls: &[String], day: &str) {
     let loader = async |loader: u64| {
-        let client = cluster.connect(loader as usize % 3).await;
+        let client = connect(&urls[loader as usize % urls.len()]).await.unwrap();
         for write in loader * WRITES..(loader + 1) * WRITES {
             let ids = write * WRITE_ROWS..(write + 1) * WRITE_ROWS;
             let rows = Bytes::from(String::from_iter(ids.map(|id| format!("{day}\t{id}\n"))));
@@ -70,6 +74,10 @@ async fn check(cluster: &Cluster, admin: &Client) {
     println!("the widest epoch has taken {widest} rows");
     assert!(widest <= MOST_ROWS, "one epoch has taken {widest} rows");
     assert_within_cap(cluster, "after the load");
+    check_views(admin).await;
+}
+
+async fn check_views(admin: &Client) {
     for view in [0, VIEWS - 1] {
         let sql = format!("SELECT count(*) FROM v{view} WHERE n = 1 AND sum = k - {view}");
         assert_eq!(number(admin, &sql).await, ALL_ROWS);
@@ -80,7 +88,7 @@ async fn check(cluster: &Cluster, admin: &Client) {
 #[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
 async fn little_history_is_ever_logged_ahead_of_a_live_row() {
     let (cluster, admin) = start().await;
-    load(&cluster, "2001-01-01").await;
+    load(&urls(&cluster), "2001-01-01").await;
     let ahead = ALL_ROWS - number(&admin, "SELECT sum(input_rows) FROM system.epochs").await;
     assert!(ahead <= MOST_ROWS, "a live row would wait for {ahead} others");
     check(&cluster, &admin).await;
@@ -90,6 +98,22 @@ async fn little_history_is_ever_logged_ahead_of_a_live_row() {
 #[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
 async fn costly_rows_that_are_already_logged_make_narrow_epochs() {
     let (cluster, admin) = start().await;
-    load(&cluster, "2999-01-01").await;
+    load(&urls(&cluster), "2999-01-01").await;
     check(&cluster, &admin).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn writes_that_wait_for_a_coordinator_outlast_it() {
+    let (mut cluster, _) = start().await;
+    let (coordinator, mut others) = (cluster.coordinator().await, urls(&cluster));
+    others.remove(coordinator);
+    let admin = connect(&others[0]).await.unwrap();
+    let kill = async {
+        let has_begun = "SELECT 1 FROM system.epochs WHERE input_rows > 0";
+        eventually("the load has begun", async || rows(&admin, has_begun).await.ok()?.pop()).await;
+        cluster.kill(&[coordinator]).await;
+    };
+    tokio::join!(load(&others, "2001-01-01"), kill);
+    eventually("the rows are flushed", async || admin.batch_execute("FLUSH").await.ok()).await;
+    check_views(&admin).await;
 }
