@@ -54,9 +54,12 @@ One substation with 80 days takes longer than it did: 6.6 s and 18 CPU-s, agains
 We first counted only pairs, taking each to change about one group. That holds for a dense history, where 1,440 minutes share a day.
 A scattered row has a group of its own in every rollup. Counting groups halves the staleness, and costs 65% more CPU. We took the freshness.
 
-**A rescan waits for the end of the move.** Each slice of a large move lost the same groups again, and each rescan read all the changes that still
+**A rescan waits for the end of a large move.** Each slice of a large move lost the same groups again, and each rescan read all the changes that still
 waited. Lost groups now add up in their queue. With that and [the throttle](throttle.md), moving all substations over 300,000 rows took 84 CPU-s
 against 125, of which the live rows have about 50 (debug builds, a busy machine, one run each).
+
+We first had every rescan wait. Nine substations with 80 days then took 48 s and 139 CPU-s, against 17 s and 61 (release builds, a very busy machine).
+Their slices lose different groups, so waiting saves nothing, and the waiting queues take shares of the move's limit.
 
 ## With other features
 

@@ -25,8 +25,10 @@ use crate::runtime::correct::Mending;
 use crate::runtime::report::Tally;
 use crate::runtime::tasks::Turn;
 use crate::runtime::workspace::Workspace;
-use crate::{Context, Errors, Step};
+use crate::{Context, Errors, Plan, Step};
 
+/// A move is large while so many changes to a dimension wait in one partition.
+const LARGE_MOVE_ROWS: u64 = 128;
 /// Looking up a row, or its neighbours, scans no more than this.
 const UNMETERED_ENTRIES_PER_ROW: usize = 16;
 
@@ -69,6 +71,13 @@ struct Output {
 }
 
 impl Shared<'_> {
+    /// The slices of a large move lose the same groups again and again, so those are rescanned after the last.
+    fn awaits_move(&self, plan: &Plan, task: &Task) -> bool {
+        let Work::Rescan(rescan) = &task.work else { return false };
+        let header = plan.gates.before(rescan.reprobe).and_then(|it| self.ledger.headers.get(&it));
+        header.is_some_and(|it| it.size().0 >= LARGE_MOVE_ROWS)
+    }
+
     /// The last task to take a flow gets it for its own.
     fn take_flow(&mut self, task: TaskId) -> Option<Arc<Flow>> {
         self.consumers[task] -= 1;
@@ -85,8 +94,7 @@ impl Tasks<'_> {
             task.inputs.iter().map(|&it| shared.take_flow(it).filter(|_| !is_bypassed)).collect();
         let mut follows_backlog = task.passes_on(shared.is_behind);
         shared.is_behind[id] |= follows_backlog;
-        // A group that loses its extreme in many slices of a move is rescanned once, after the last.
-        follows_backlog |= matches!(&task.work, Work::Rescan(it) if shared.is_behind[it.reprobe]);
+        follows_backlog |= shared.awaits_move(&step.plan, task);
         let mut mending = shared.mendings.remove(&task.state);
         let revived = task.cohort.and_then(|cohort| shared.ledger.revived.get(&cohort).copied());
         drop(shared);
