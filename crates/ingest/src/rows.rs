@@ -81,8 +81,13 @@ pub(crate) fn unchecked(columns: Vec<ArrayRef>) -> Result<RecordBatch> {
 
 /// Refuses rows that the table must not have. Every client's and source's rows pass through here.
 pub fn check(table: &Relation, rows: &RecordBatch, writer: &Writer) -> Result<()> {
+    check_replacements(table, rows, writer)?;
+    refuse_expired_keys(table, rows, writer)
+}
+
+/// The same for new versions of rows that were read, which may have expired since.
+pub fn check_replacements(table: &Relation, rows: &RecordBatch, writer: &Writer) -> Result<()> {
     WriteBuilder::check(table, rows)?;
-    refuse_expired_keys(table, rows, writer)?;
     writer.check(table, rows)
 }
 

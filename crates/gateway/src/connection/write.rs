@@ -10,7 +10,7 @@ use tidemark_base::{Code, Epoch, Error, Result, env};
 use tidemark_catalog::access::Privilege;
 use tidemark_catalog::{Op, Relation, TransactionId};
 use tidemark_ingest::copy::Decoder;
-use tidemark_ingest::rows::{check, find_columns, widened};
+use tidemark_ingest::rows::{check, check_replacements, find_columns, widened};
 use tidemark_node::{Snapshot, check_bindings};
 use tidemark_query::Action;
 use tidemark_sql::batch::{columns_in, size_bytes};
@@ -139,6 +139,7 @@ impl Connection {
             .await;
         let is_small = bytes <= MAX_INLINE_BYTES;
         let writer = (!matches!(target.op, Op::Delete { .. })).then(|| self.writer());
+        let check = if let Op::Replace { .. } = target.op { check_replacements } else { check };
         let push = move || {
             let checked = writer.map_or(Ok(()), |writer| check(&target.table, &rows, &writer));
             Ok((checked.and_then(|()| unsaved.push(target, rows)), unsaved))
