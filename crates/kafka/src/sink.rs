@@ -120,7 +120,9 @@ impl Sending {
         changes: &Changes,
     ) -> Result<()> {
         let (rows, visible, mut text) = (&changes.rows, view.visible(), BytesMut::new());
-        let values = rows.columns.iter().map(|it| ColumnWriter::new(it, Format::Text, Zone::UTC));
+        let shown =
+            self.node.writer(Zone::UTC, "").shown(view, &rows.columns, rows.weights.len())?;
+        let values = shown.iter().map(|it| ColumnWriter::new(it, Format::Text, Zone::UTC));
         let values = values.collect::<Result<Vec<_>>>()?;
         let mut order = Vec::from_iter(0..rows.weights.len());
         order.sort_by_key(|row| rows.weights[*row] > 0);
@@ -129,7 +131,7 @@ impl Sending {
                 format!(r#"{{"epoch":{},"diff":{},"row":"#, epoch.0, rows.weights[row])
                     .into_bytes();
             for (index, &at) in visible.iter().enumerate() {
-                let (column, values) = (&view.columns[at], &values[at]);
+                let (column, values) = (&view.columns[at], &values[index]);
                 write!(
                     record,
                     "{}{}:",

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
-use arrow::datatypes::Schema;
+use arrow::datatypes::{Field, Schema};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, TableSource};
 use datafusion::sql::sqlparser::ast;
@@ -127,6 +127,29 @@ impl Writer {
         let (expr, schema) =
             (self.bind(self.zone, |it| it.default_at(table, position))?, DFSchema::empty());
         self.evaluate(expr, &schema, &batch_of(schema.inner(), Vec::new(), rows)?)
+    }
+
+    /// A relation's visible columns as a query shows them, given so many rows as they are stored.
+    pub fn shown(
+        &self,
+        table: &Relation,
+        stored: &[ArrayRef],
+        rows: usize,
+    ) -> Result<Vec<ArrayRef>> {
+        let field =
+            |(at, it): (usize, &ArrayRef)| Field::new(at.to_string(), it.data_type().clone(), true);
+        let fields = Vec::from_iter(stored.iter().enumerate().map(field));
+        let schema = DFSchema::try_from(Schema::new(fields)).map_err(error)?;
+        let values = Vec::from_iter(schema.iter().map(Expr::from));
+        let rows = batch_of(schema.inner(), stored.to_vec(), rows)?;
+        let column = |at| {
+            self.evaluate(
+                self.bind(self.zone, |it| it.value_at(table, at, &values))?,
+                &schema,
+                &rows,
+            )
+        };
+        table.visible().into_iter().map(column).collect()
     }
 
     fn bind_check(&self, sql: &str, columns: &[Column], zone: Zone) -> Result<(Expr, DFSchema)> {

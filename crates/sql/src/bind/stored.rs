@@ -65,7 +65,12 @@ impl Binder<'_> {
         Ok(Rows { plan, outputs })
     }
 
-    fn value_at(&mut self, table: &Relation, position: usize, stored: &[Expr]) -> Result<Expr> {
+    pub(super) fn value_at(
+        &mut self,
+        table: &Relation,
+        position: usize,
+        stored: &[Expr],
+    ) -> Result<Expr> {
         let earlier = match table.design.fallbacks.get(&position) {
             None => return Ok(stored[position].clone()),
             Some(Fallback::Value(text)) => Typed::untyped(Some(text.clone())),

@@ -124,3 +124,23 @@ async fn only_a_failed_view_or_a_restore_resets_the_topic() {
     mirror.await_row(row(3)).await;
     assert_eq!(mirror.resets, 3);
 }
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn an_altered_table_is_sent_as_queries_show_it() {
+    let _broker = BROKER.read().await;
+    let cluster = one_node().await;
+    run(
+        &cluster,
+        &["CREATE TABLE v (k int PRIMARY KEY, n int, gone int)", "INSERT INTO v VALUES (1, 5, 0)"],
+    )
+    .await;
+    let mut mirror = Mirror::start(&cluster).await;
+    mirror.await_row(json!({"k": 1, "n": 5, "gone": 0})).await;
+    run(&cluster, &["ALTER TABLE v DROP gone"]).await;
+    mirror.await_row(json!({"k": 1, "n": 5})).await;
+    run(&cluster, &["ALTER TABLE v ALTER n TYPE bigint, ADD x int DEFAULT 7"]).await;
+    mirror.await_row(json!({"k": 1, "n": 5, "x": 7})).await;
+    run(&cluster, &["UPDATE v SET n = 6, x = NULL"]).await;
+    mirror.await_row(json!({"k": 1, "n": 6, "x": null})).await;
+}
