@@ -140,6 +140,24 @@ A backup puts the offsets at its epoch's cut into the catalog, as the sources' s
 
 If the epochs after that one are gone, the sink says `reset` and sends the whole view. A consumer can then be late, but never has a gap.
 
+## What it costs
+
+Single runs of `bench --profile small --writer kafka`, of 10 to 20 s, with three nodes on 12 of 32 cores, while the machine's load was 120 to 230.
+CPU is that of all three nodes, without the broker. Trust it more than the rates and the freshness.
+
+| format | views | offered | saved a second | µs a record | freshness p50, p99 |
+|---|---|---|---|---|---|
+| JSON | 1 | 300,000 | 296,000 | 3.20 | |
+| Avro | 1 | 300,000 | 300,000 | 2.56 | |
+| JSON | 1 | 1,500,000 | 534,000, not valid | 2.48 | |
+| Avro | 1 | 3,000,000 | 899,000, not valid | 1.05 | |
+| JSON | 150 | 300,000 | 298,000 | 8.82 | 1.19 s, 3.88 s |
+| Avro | 150 | 300,000 | 300,000 | 9.75 | 0.68 s, 2.11 s |
+| `COPY`, to compare | 150 | 300,000 | 300,000 | 9.96 | 0.57 s, 0.96 s |
+
+Two more runs of JSON with 150 views, on a broker that had just started, fell behind, with a median freshness of 4.5 and 7.3 s.
+So 3M and 1.5M records a second, fresh within a second, are not shown. Whether the machine or the reader is the limit needs an idle machine to tell.
+
 ## Still unknown
 
 - One broker cannot show a change of leader. Our tests freeze nodes and kill the broker, but cut no network, and the history checker has no sources.

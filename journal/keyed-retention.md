@@ -8,7 +8,15 @@ Meters send a reading again when they miss its acknowledgement. A stream counts 
 | A keyed table whose old rows move to segments | The same bytes, but every reader, backup and fill would have two stores to join. |
 | A keyed table that expires as a view does | Taken. Its rows are in view state already. The sweep, the clock that stops while a reader fails, and the rules for history all existed. |
 
-The price is that old rows keep the bytes of view state.
+The price is that old rows keep the bytes of view state: 11 times a stream's, where the aim was twice.
+This is one run of 12 million rows of a meter, a time and a value, sent by Flight to three nodes with one view, on 12 cores of a busy machine:
+
+| table | rows a second | CPU µs a row | bytes a row, 12 s after the last |
+|---|---|---|---|
+| A stream | 4,990,000 | 0.16 | 2.7 |
+| With a primary key | 1,190,000 | 1.70 | 30.1 |
+
+No row expired during it.
 
 **The time must be part of the key.** Otherwise a key could come back with a new time after its row had expired, and views, which keep what that row gave them, would have both.
 
