@@ -34,8 +34,6 @@ impl Relation {
         let what = match self {
             _ if self.is_stream() => "a table without a primary key",
             _ if self.is_plain_view() => "a view that is not materialized",
-            // Changes are read as they are stored, and so without the values that fall back.
-            _ if !self.design.fallbacks.is_empty() => return Err(self.too_altered_to_follow()),
             _ => return Ok(()),
         };
         Err(Error::unsupported(format!("SUBSCRIBE to {what}, or a sink of one,")))
