@@ -36,6 +36,18 @@ The run with all off still changes mirrors in place, and hands tops their rows w
 
 Two clusters side by side ran `dense` at a quarter of its speed, before bundles. They took 3.29 and 2.93 s for a million rows, in 27 and 35 epochs. Both were starved, and fell behind.
 
+## The other workloads
+
+They ran side by side at a tenth and a fifth of their rates, and still fell behind, so these are mostly costs of epochs. CPU-seconds for a million rows, in three rounds:
+
+| | second | third |
+|---|---|---|
+| Before | 48.9, 40.7, 44.1 | 210, 171, 173 |
+| Before, without huge pages (third round) | 48.0 | 181 |
+| After, without bundles, and with our first rule for huge pages | 52.1, 43.5, 46.3 | 222, 187, 189 |
+
+**So they were 5 to 9% dearer.** Lacking huge pages accounts for all of that in the second, and half in the third. The rule now waits for a stall. It has not been measured again.
+
 ## An aggregate over a top
 
 | option | why, or why not |

@@ -1,4 +1,4 @@
-//! Huge pages, but only while the system has them at hand.
+//! Huge pages, unless faults have to wait for them.
 //!
 //! Once the file cache has broken up free memory, a fault in a range that asks for huge pages stops
 //! to compact it. That takes milliseconds, and can come to most of a growing node's CPU. Pages that
@@ -12,9 +12,30 @@ const HUGE_ORDER: usize = 9;
 const LEAST_FREE_PAGES: u64 = 512;
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(250);
 
-pub(super) fn follow_supply() {
-    let Ok(list) = std::fs::read_to_string("/proc/buddyinfo") else { return };
-    allow(free_pages(&list) >= LEAST_FREE_PAGES);
+/// Huge pages are given up when they are few and a fault has waited, and until there are many again.
+#[derive(Default)]
+pub(super) struct Supply {
+    /// How often any process had stopped to compact memory, at the last look.
+    stalls: Option<u64>,
+    is_short: bool,
+}
+
+impl Supply {
+    pub fn follow(&mut self) {
+        let [Ok(list), Ok(counts)] =
+            ["/proc/buddyinfo", "/proc/vmstat"].map(std::fs::read_to_string)
+        else {
+            return;
+        };
+        let stalls = counts.lines().find_map(|it| it.strip_prefix("compact_stall ")?.parse().ok());
+        allow(self.suffices(free_pages(&list), stalls.unwrap_or(0)));
+    }
+
+    fn suffices(&mut self, free_pages: u64, stalls: u64) -> bool {
+        let has_stalled = self.stalls.replace(stalls).is_some_and(|last| stalls > last);
+        self.is_short = free_pages < LEAST_FREE_PAGES && (self.is_short || has_stalled);
+        !self.is_short
+    }
 }
 
 pub(super) fn allow(_is_allowed: bool) {
@@ -33,6 +54,14 @@ fn free_pages(list: &str) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn huge_pages_are_given_up_from_a_stall_until_there_are_many() {
+        let mut supply = super::Supply::default();
+        let looks = [(400, 7), (70, 7), (70, 9), (400, 9), (600, 9), (600, 12), (400, 12)];
+        let allowed = looks.map(|(free, stalls)| supply.suffices(free, stalls));
+        assert_eq!(allowed, [true, true, false, false, true, true, true]);
+    }
+
     #[test]
     fn only_whole_huge_pages_outside_the_zones_for_devices_count() {
         let list = "Node 0, zone    DMA32  9 9 9 9 9 9 9 9 9 9 700 \n\

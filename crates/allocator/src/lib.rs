@@ -153,11 +153,7 @@ unsafe fn move_block(
 /// Suits the allocator to a node's cap. If the program cannot start again, it runs on as it is.
 pub fn tune(memory_bytes: u64) -> std::io::Result<()> {
     let is_ample = memory_bytes >= AMPLE_MEMORY_BYTES;
-    if is_ample {
-        huge::follow_supply()
-    } else {
-        huge::allow(false)
-    }
+    huge::allow(is_ample);
     let choice = CHOICE.to_str().expect("it is ASCII");
     let options = match is_ample {
         true => vec![
@@ -185,7 +181,7 @@ pub fn tune(memory_bytes: u64) -> std::io::Result<()> {
 pub fn keep_trimming(memory_bytes: u64, resident_bytes: fn() -> u64) {
     let has_mimalloc = !is_system(1);
     let period = if has_mimalloc { TRIM_MIMALLOC_EVERY } else { TRIM_SYSTEM_EVERY };
-    let mut room_bytes = 0;
+    let (mut room_bytes, mut huge_pages) = (0, huge::Supply::default());
     loop {
         let to_fill = Duration::from_secs_f64(room_bytes as f64 / FASTEST_GROWTH_BYTES_PER_S);
         let pause = to_fill.clamp(period, TRIM_MIMALLOC_EVERY);
@@ -195,7 +191,7 @@ pub fn keep_trimming(memory_bytes: u64, resident_bytes: fn() -> u64) {
             let looks = pause.div_duration_f64(huge::LOOK_EVERY).ceil() as u32;
             for _ in 0..looks {
                 std::thread::sleep(pause / looks);
-                huge::follow_supply();
+                huge_pages.follow();
             }
         }
         if program::resident_bytes() > memory_bytes / PROGRAM_DIVISOR {
