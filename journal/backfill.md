@@ -109,5 +109,19 @@ is traced down through maps, buckets and rollups, since the aggregate below a jo
 
 - Corrections to a stream wait while it is being read for a fill. A deleted row that the cohort has
   not been given would be a retraction of nothing.
-- A slice that ends inside a segment decodes all of it, and all its columns.
+- A slice that ends inside a segment decodes all of it.
 - Until the merge, separate cohorts each do their own work on the live rows.
+
+## Fewer columns, and wider slices
+
+A fill now decodes only the columns that its cohort reads, and [the throttle](throttle.md) sizes its slices. Those were then bounded by decoded bytes,
+at half a million rows a node. A slice that has grown past 250,000 rows may now be four times as large.
+
+| one aggregate over a join, 30 million rows | rows/s: alone, beside live rows | CPU-s: the same |
+|---|---|---|
+| Before | 6.9M, 6.5M | 16, 19 |
+| With fewer columns | 7.1M, 5.9M | 12, 17 |
+| And wider slices | 13.4M, 12.6M | 7, 8 |
+
+Each is one run of an optimized build, on 12 cores of a very busy machine. Corrections still wait for a fill. They could go on if the judge of
+a deletion knew each region's unread position, spared the filling cohort the rows before it, and rescanned for its extremes only after it.

@@ -38,7 +38,33 @@ machine counts the attempts, and withdraws a cohort that no epoch has managed to
 ## What it costs
 
 - Views that are created over a large table share nothing until their cohorts are merged, which reads
-  the history again, and never once a row has expired.
+  the history again, and never once one of their own rows has expired.
 - Creating the 150 views over little data fills the cohort 150 times.
 
 [Backfill](backfill.md) says how a cohort is filled.
+
+## Sharing after expiry
+
+One expired row used to stop all merges for good. Now only a cohort's own history does. With one row that had expired before, 150 views that were
+created one by one ended in 1 cohort, not 134. They took 42 CPU-s for a million rows against 35 with no expired row, and 88 MB of state against 77.
+The disk's peak, which includes their creation and the merge, was 1,191 MB against 741.
+
+**That does not help a stream whose rows expire all the time,** where each cohort has history from its first second. Only views that are created together share there.
+
+| option, none built | obstacle |
+|---|---|
+| Move both states into one cohort | Equal accumulators differ by the rows that expired between the two creations, so they cannot be kept once. |
+| Give the new view the older one's expired rows | It would not equal its query. |
+| Let a new rollup read an older cohort's facts, for the buckets after its cutoff, with the one bucket at the cutoff as its own | It needs tasks that rest on another cohort's hidden state, and a way to add a call to an aggregate. This is what we would try. |
+
+## At most 256 views
+
+Planning follows the square of a cohort's views. With a cap on what joins and merges gather, 2,000 filtered aggregates make 10 cohorts.
+
+| | one cohort | ten | the 200th view |
+|---|---|---|---|
+| One `CREATE`: seconds, CPU-s | 2.0, 5.4 | 0.4, 0.7 | 0.08, 0.17 |
+| The largest node's peak, of 3,072 MiB | 3,187 | 906 | 164 |
+| CPU-s for a million rows | 53 | 41 | 13 |
+
+The profile of a `CREATE` is now flat. Each catalog still lowers every cohort, and is sent whole. These are single runs of optimized builds on a very busy machine.

@@ -59,7 +59,7 @@ waited. Lost groups now add up in their queue. With that and [the throttle](thro
 against 125, of which the live rows have about 50 (debug builds, a busy machine, one run each).
 
 We first had every rescan wait. Nine substations with 80 days then took 48 s and 139 CPU-s, against 17 s and 61 (release builds, a very busy machine).
-Their slices lose different groups, so waiting saves nothing, and the waiting queues take shares of the move's limit.
+Their slices lose different groups, so waiting saves nothing, and the waiting queues take shares of the move's limit. It now takes 16 s and 57 CPU-s there.
 
 ## With other features
 

@@ -45,6 +45,22 @@ The throttle lives in the coordinator's memory. A new coordinator starts small, 
 so an epoch that kills its coordinator still shrinks. Time alone narrows the width to a sixteenth at most, and only time spent computing counts.
 A slow disk would otherwise narrow epochs until they never caught up.
 
+## Numbers
+
+Optimized builds, three nodes of `--memory 3GiB` on 12 shared cores, at load averages of 140 to 220, with data in memory. Halvard's 150 views
+take 30,000 live rows/s, and are 0.7 s stale at worst without any disturbance. Each is one run, so trust memory and CPU more than seconds.
+
+| case | done after | CPU-s, with the live rows' 3 a second | other views: median, worst | fullest node |
+|---|---|---|---|---|
+| 300,000 rows of 30 days | 12 s | | 0.9 s, 2.2 s | 1,114 MiB |
+| 3 million | 93 s | 397 | 1.4 s, 3.9 s | 1,583 MiB |
+| Ten minutes of backlog, 18 million rows | 19 s | 85 | 0.9 s, 1.7 s | 1,274 MiB |
+| A hundred minutes, stopped at 80 million rows and 16 GB of disk | | | Epochs of 0.5 s, at most 0.9 s | 1,593 MiB |
+| All substations move over a million rows, stopped at 8 GB of disk | | | Epochs of 0.6 s, and 1.2 s for the update itself | 1,227 MiB |
+
+The larger load misses the target of 2 s. One of its writes, 21,000 scattered rows, makes an epoch of 0.6 s by itself. Its longest epochs, 1.6 s, had up to 129,000 rows.
+We did not trace why the quota rose so far. Deferred rows show their cost only later, which may be the reason.
+
 ## With other features
 
 Nothing is logged or stored. After a kill, waiting writes ask the next coordinator. A write is checked against rights, `TRUNCATE` and `DROP`

@@ -19,6 +19,8 @@ const SPARE_BESIDE_LIVE_ROWS: Duration = Duration::from_millis(300);
 const SPARE_DIVISOR: u32 = 3;
 /// Live rows are expected, and an unused quota is trusted, for this long.
 const REMEMBERED_FOR: Duration = Duration::from_secs(10);
+/// Work is blamed for at most this many times what its epoch has computed. The rest is a stall.
+const TIME_PER_COMPUTING: u32 = 3;
 const MIN_FACTOR: f64 = 0.25;
 const MAX_FACTOR: f64 = 4.0;
 /// A probe follows this many epochs with quotas. One that is far too long counts several times.
@@ -199,7 +201,8 @@ impl Throttle {
         let spare = cost.taken.iter().map(|it| it.0.spare_alone()).min().filter(|_| is_alone);
         let spare = spare.unwrap_or(SPARE_BESIDE_LIVE_ROWS).max(took / SPARE_DIVISOR);
         let spare_bytes = (1.0 - staged).max(staged / f64::from(SPARE_DIVISOR));
-        let by_time = spare.div_duration_f64(cost.took.saturating_sub(took));
+        let added = cost.took.saturating_sub(took).min(cost.computing * TIME_PER_COMPUTING);
+        let by_time = spare.div_duration_f64(added);
         by_time.min(spare_bytes / (cost.staged - staged).max(0.0))
     }
 
@@ -241,7 +244,13 @@ mod tests {
             let rows = throttle.fill_rows(CohortId(1), 100_000);
             let (taken, took) = (vec![(FILL, rows as f64)], live_ms * 1000 + rows);
             let took = Duration::from_micros(took);
-            throttle.note(&Cost { taken, took, has_live_rows: true, ..Cost::default() });
+            throttle.note(&Cost {
+                taken,
+                took,
+                computing: took,
+                has_live_rows: true,
+                ..Cost::default()
+            });
             slices.push(rows);
         }
         slices
@@ -271,7 +280,8 @@ mod tests {
         let mut throttle = Throttle::default();
         let slice = vec![(Work::Backlogs, FIRST_BACKLOG_SHARE)];
         for (taken, ms) in [(vec![], 50), (vec![], 4000), (slice, 1500)] {
-            throttle.note(&Cost { taken, took: Duration::from_millis(ms), ..Cost::default() });
+            let took = Duration::from_millis(ms);
+            throttle.note(&Cost { taken, took, computing: took, ..Cost::default() });
         }
         assert!(throttle.backlog_share() < FIRST_BACKLOG_SHARE);
     }
@@ -284,6 +294,14 @@ mod tests {
             u8::from(throttle.late_quotas().otherwise > 0)
         });
         assert_eq!(admits, [0, 0, 0, 1, 0, 0, 0, 1]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stalled_disk_shrinks_no_quota() {
+        let (mut throttle, taken) = (Throttle::default(), vec![(FILL, 50_000.0)]);
+        let [took, computing] = [5000, 50].map(Duration::from_millis);
+        throttle.note(&Cost { taken, took, computing, ..Cost::default() });
+        assert!(throttle.quota(FILL, 0.0) >= 50_000.0);
     }
 
     #[tokio::test(start_paused = true)]
