@@ -106,21 +106,22 @@ fn another_replica_gets_the_history_and_nothing_of_other_groups() {
     assert_eq!(harness.count_damaged(), 0);
 }
 
-/// All its entries have one size, so every place still has a whole run.
+/// Every checksum within that run holds.
 #[test]
-fn a_linked_file_that_has_other_runs_in_the_same_places_is_damaged() {
+fn a_linked_file_that_has_another_run_in_the_same_place_is_damaged() {
     let mut harness = with_saved_history(30);
-    let period = 30 + harness.log.last().unwrap().len();
+    let (lost, other) = (&harness.log[50], &harness.log[51]);
     for path in harness.links() {
         let mut contents = fs::read(&path).unwrap();
-        let shifted = contents.len() - 4 * period.min(contents.len() / 4);
-        contents[..shifted].rotate_right(period.min(shifted));
-        fs::write(path, contents).unwrap();
+        if let Some(at) = contents.windows(lost.len()).position(|bytes| bytes == lost) {
+            contents[at..][..lost.len()].copy_from_slice(other);
+            fs::write(path, contents).unwrap();
+        }
     }
     harness.run(Op::Reopen);
     harness.store.scrub(false, &|_| ()).unwrap();
     assert_eq!(harness.store.scrub(true, &|_| ()).unwrap_err().code, Code::CORRUPTED);
-    assert!(harness.count_damaged() > 150);
+    assert!(harness.count_damaged() > 0);
     let spare = TempDir::new().unwrap();
     let refusal = roomy_store(spare.path()).unwrap().restore(harness.store.checkpoint().unwrap());
     assert_eq!(refusal.unwrap_err().code, Code::CORRUPTED);
