@@ -18,7 +18,7 @@ use crate::layer::{Layer, Origin};
 use crate::ledger::Ledger;
 use crate::merge::Merge;
 
-/// A stack is sieved when it has this many layers from the log, or twice as many if memory allows.
+/// A stack is sieved when it has this many layers from the log.
 pub const SIEVE_LAYERS: usize = if cfg!(test) { 3 } else { 8 };
 /// Transient layers wait if they are this large on average. Smaller ones cost less to merge than
 /// to read one by one.

@@ -30,11 +30,6 @@ fn room_below(budget: &Budget, eighths: usize) -> Option<usize> {
     (budget.limit_bytes() / 8 * eighths).checked_sub(budget.used_bytes())
 }
 
-/// Whether layers that a sieve would free may wait for more of their kind.
-pub fn is_roomy(budget: &Budget) -> bool {
-    room_below(budget, HISTORY_EIGHTHS - 1).is_some()
-}
-
 /// Whether an index or filters of this size may come into memory.
 pub fn has_room(budget: &Budget, bytes: usize) -> bool {
     room_below(budget, NEWEST_EIGHTHS).is_some_and(|room| room >= bytes)

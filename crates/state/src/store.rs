@@ -22,7 +22,7 @@ use crate::ledger::{Image, Ledger, Tip};
 use crate::manifest::{self, Saved};
 use crate::run::{Fingerprint, malformed};
 use crate::scrub::Scrub;
-use crate::spill::{LARGE_LAYER_BYTES, Spill, is_roomy};
+use crate::spill::{LARGE_LAYER_BYTES, Spill};
 use crate::version::{Version, distinct_layers};
 use crate::{Changes, Staged, StateRead, changes};
 
@@ -258,7 +258,7 @@ impl Store {
         let logged_bytes = self.ledger.lock().logged_bytes;
         let new_bytes = logged_bytes - std::mem::replace(&mut upkeep.logged_bytes, logged_bytes);
         let mut site = self.site(&mut upkeep.files);
-        site.sieve(if is_roomy(&self.budget) { 2 * SIEVE_LAYERS } else { SIEVE_LAYERS })?;
+        site.sieve(SIEVE_LAYERS)?;
         upkeep.compaction.merge_tiers(&mut site, new_bytes)
     }
 
