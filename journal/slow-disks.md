@@ -30,8 +30,9 @@ Three nodes, Halvard's 150 views, 30,000 rows/s, and 500 ms on the coordinator's
 | Now, a debug build at a load average of 150: no slow disk | 0.8 | 1.1 |
 | One slow disk | 0.8 | 1.8 |
 | The next coordinator's disk, at once after that | 1.2 | 2.7 |
+| A release build, for 40 s each: no slow disk; one; the next | 0.6; 0.8; 1.0 | 0.9; 1.4; 3.0 |
 
-In the last row one node did all the work, as the first had yet to get its leads back.
+After the second disk one node did all the work, as the first had yet to get its leads back.
 
 ## What is left
 

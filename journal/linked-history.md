@@ -1,0 +1,70 @@
+# History lies in the log's files
+
+## The problem
+
+Since 0.2.0 a checkpoint holds the whole history, so that a minute of epochs outlasts a rolling restart. That took the p99 of `dense` from about 0.6 s to
+3.2 s. Each logged run was written a second time, and so was each merged layer that only history had. A checkpoint
+synced about 100 MB at once, and the log's syncs waited behind it.
+
+## Options
+
+| where history is | verdict |
+|---|---|
+| In files of its own | [Built earlier](archives.md), and taken out. It writes as much. |
+| An old checkpoint and a kept log | A restart would replay about 4 GB a node. |
+| A log for each partition | Not built. Each sync would become twelve. |
+| **Hard links to the log's files** | Chosen. Truncation, replay and the log's format stay as they are. |
+
+Links alone leave the merged layers to write. So a version of history is now a *step*: the version before it, plus its own runs. Only a checkpoint's
+version has its real stacks. One version in 32 also stays in memory as it was, so that a read has few more layers than before.
+
+## What each change gains
+
+`tidemark bench --profile dense --rate 700000 --writes-per-second 2 --epoch-interval 250ms --no-readers`, counted over 60 s of 100, with temporary switches in one
+release build. The threshold for checkpoints was scaled down with the rate. Single runs on eight cores at a raised priority, on a machine at a load average of 120 to 220.
+So the runs had different numbers of epochs, bytes are good to about a tenth, and the times are only a hint.
+
+| | epochs | the store's files, bytes a row | all, bytes a row | in log syncs of over 40 ms, s |
+|---|---|---|---|---|
+| With everything switched off | 310 | 130 | 282 | 10.7 |
+| Links and paced syncs | 187 | 50 | 196 | 22.7 |
+| And steps | 195 | 42 | 191 | 11.6 |
+| And a smaller scrub, fewer saves of large tails, and a sieve at 16 layers | 278 | 45 | 195 | 3.4 |
+| The floor: 35 of rows in the log, 79 of view state in the log, and 30 of segments | | 0 | 144 | |
+
+So the nodes write 31% less, and the store two thirds less. What it still writes is mostly the merged layers of each checkpoint's own version.
+A row costs more here than at the full rate, where more rows share each epoch's groups. In proportion the 200 bytes there become 140, and the aim was 110. That needs a smaller log of view state too.
+
+In a shorter series at 1,000,000 rows/s, the time in slow syncs was 16.0 s with nothing, 13.7 with pacing, 6.7 with links too, 2.4 with steps too, and 7.7 with everything.
+Other work shared the disk, so neither series shows what pacing gains by itself. Freshness was not measured.
+
+The folders had 9.4 GB after 90 s, against 9.6, and the largest node had 2,134 MiB of memory against 2,274.
+
+## The smaller changes
+
+- **Sieving at 16 layers was taken out again.** The store was 11.8% of the profile with it and 10.7% without, as look-ups lost what merges gained. That run had more epochs, though.
+  The third workload took 138 CPU-seconds a million rows against 133. Sieving late only on the replicas that nobody looks keys up in is not tried.
+- **The scrub** leaves out history that is under five minutes old, unless the replica is known to be damaged. Its gain did not show through the noise.
+- **A region's checkpoint copies its unflushed rows,** which pile up when epochs are late. A tail of over 4 MiB is now saved at most every 20 s. Tails were 2 to 4 bytes a row in all
+  these runs, none of which was overloaded, so that gain is not measured.
+
+## What we had to add
+
+| danger | answer |
+|---|---|
+| A link keeps other groups' bytes. One small view beside a large stream would keep the whole log. | A file is linked only if a third of it is history, and for 150 s at most. |
+| Copying out when space is short was the first plan. But a file goes only once every partition has let it go, so that would take room before it gave any. | Links stay, and run out in time. They also let a checkpoint succeed with little room. |
+| The log drops old files from the page cache, so a restart would read some 500,000 indexes from all over the disk. | A layer of history is opened when it is first read. |
+| A log that has lost its end writes other entries in the same place, and a run of the same size would pass every checksum. | The manifest has the checksum of each run's index. |
+| Twelve partitions link to the same few hundred files. | They share one descriptor for each. |
+
+A kill, a fill, expiry, `TRUNCATE`, backups and `recover` see the same versions as before. A checkpoint that is sent has no links.
+
+## Checks
+
+We planted eight bugs: an offset that is off by one, a link to a run that spans two entries, a step that ignores a drop, one that keeps a stack which is gone, a history that
+starts a version late, links in a checkpoint that is sent, a current layer that stays linked, and no comparison of an index's checksum. The store's tests caught seven. The test for the last
+spoiled other runs too, and so passed without the check. It now swaps one whole entry, and catches it.
+
+With a checkpoint every 24 attempts, the history check held through 11 power cuts and full or slow disks, and through 19 other faults that damaged five linked files.
+One earlier run with the first set of faults had no wrong answer, but waited in vain for rows to be deferred. Deferral pauses by timings, and the machine was very busy; we did not trace it.
