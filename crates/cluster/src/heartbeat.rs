@@ -462,7 +462,7 @@ impl Cluster {
     }
 
     fn retarget(&self, old: Option<&Topology>, new: &Topology) {
-        self.host.set_unused(new.unused().map(|(group, _)| *group).collect());
+        self.host.set_used_regions(new.regions);
         for (&group, nodes) in &new.placement {
             let was_mine = old.is_some_and(|old| old.replicas(group).contains(&self.id()));
             if was_mine || nodes.contains(&self.id()) {

@@ -57,6 +57,15 @@ impl Topology {
         self.placement.extend(groups);
     }
 
+    /// Has the unused regions placed and founded anew, since a recovery does not revive them. It
+    /// skips a round, which may have begun without any survivor's topology showing it.
+    pub(crate) fn give_up_unused(&mut self) {
+        let unused = BTreeSet::from_iter(self.unused().map(|(group, _)| *group));
+        self.placement.retain(|group, _| !unused.contains(group));
+        self.growth.round += 2;
+        self.growth.replaced.clear();
+    }
+
     pub fn staying_nodes(&self) -> u32 {
         self.nodes.values().filter(|node| !node.leaving).count() as u32
     }
@@ -92,7 +101,6 @@ impl MetaState {
                 grown.regions = grown.growth.wanted;
                 grown.nodes.retain(|node, _| nodes.contains(node));
                 topology.place_groups_of(&grown);
-                (topology.growth.round, topology.growth.replaced) = Default::default();
             }
             // A restore gives write names to the regions that it has found.
             Grow::Use { version } if version == current && !self.catalog().is_restoring() => {
@@ -100,7 +108,8 @@ impl MetaState {
                 let topology = self.reshape();
                 topology.splits.push(Split { regions, last_table });
                 topology.regions += topology.unused().count() as u32;
-                topology.growth.sized_for = topology.staying_nodes();
+                let (wanted, sized_for) = (topology.growth.wanted, topology.staying_nodes());
+                topology.growth = Growth { wanted, sized_for, ..Growth::default() };
             }
             Grow::Place { .. } | Grow::Use { .. } => {}
         }

@@ -152,6 +152,9 @@ impl MetaState {
                     self.topology = topology;
                 }
                 self.reshape().version += SKIPPED_TOPOLOGIES;
+                if !self.replays_before(4) {
+                    Arc::make_mut(&mut self.topology).give_up_unused();
+                }
             }
             Recover::Choose(id, plan) if is_running(id) => {
                 self.recovering.plan.get_or_insert(plan);

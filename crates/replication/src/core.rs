@@ -64,7 +64,7 @@ pub(crate) struct Core {
     slots: BTreeMap<GroupId, Slot>,
     targets: BTreeMap<GroupId, Vec<NodeId>>,
     stand_ins: BTreeMap<GroupId, StandIn>,
-    pub unused: BTreeSet<GroupId>,
+    pub used_regions: u32,
     /// Where each group's log ended when this node started, until a checkpoint of that is begun.
     replays: BTreeMap<GroupId, u64>,
     /// They are saved one at a time, since the node is busy catching up.
@@ -88,7 +88,7 @@ impl Core {
             slots,
             targets,
             stand_ins: BTreeMap::new(),
-            unused: BTreeSet::new(),
+            used_regions: u32::MAX,
             replays,
             is_saving_replay,
             distrusted,
@@ -499,7 +499,8 @@ impl Core {
             Slot::Removed(_) => true,
             Slot::Changing(_) | Slot::Broken(_) => false,
         };
-        let is_used = |group| !self.unused.contains(group);
+        let is_used =
+            |group: &GroupId| !matches!(group, GroupId::Region(id) if id.0 >= self.used_regions);
         let mut expected =
             self.targets.iter().filter(|it| is_used(it.0) && it.1.contains(&self.context.node));
         self.slots.iter().all(|(group, slot)| is_ready(slot) || !is_used(group))

@@ -263,9 +263,9 @@ impl Host {
         self.0.inbox.post(move |driver| driver.core.set_stand_in(group, stand_in));
     }
 
-    /// Names the groups that are not in use yet, which [`Self::is_caught_up`] leaves out.
-    pub fn set_unused(&self, groups: BTreeSet<GroupId>) {
-        self.0.inbox.post(move |driver| driver.core.unused = groups);
+    /// Says how many regions are in use. [`Self::is_caught_up`] leaves the others out.
+    pub fn set_used_regions(&self, regions: u32) {
+        self.0.inbox.post(move |driver| driver.core.used_regions = regions);
     }
 
     /// Says how long a voter that is silent, and not known to have exited, keeps its vote. Until

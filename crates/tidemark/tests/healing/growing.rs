@@ -106,13 +106,17 @@ async fn regions_are_added_under_load_whatever_is_killed_at_each_step() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_cluster_is_recovered_after_a_split_and_split_after_a_recovery() {
+async fn a_recovery_keeps_one_split_and_lets_another_finish() {
     let mut cluster = Cluster::start(&["--regions", "2", "--partitions", "2"]).await;
     let client = &mut Roaming::new(&cluster, 0);
     ask(client, &create("t")).await;
     write_round(client, "t", 0).await;
     ask(client, "ALTER SYSTEM SET regions = 4").await;
     write_round(client, "t", 1).await;
+    let operator = cluster.connect(0).await;
+    tokio::spawn(async move { operator.batch_execute("ALTER SYSTEM SET regions = 8").await });
+    let led = "SELECT count(*) FROM system.regions WHERE leader_id IS NOT NULL";
+    await_answer(&cluster, led, "8").await;
     cluster.kill(&[1, 2]).await;
     let recovered = cluster.command(&["recover", "--accept-data-loss"]);
     assert!(recovered.status.success(), "{recovered:?}");
@@ -120,7 +124,8 @@ async fn a_cluster_is_recovered_after_a_split_and_split_after_a_recovery() {
         fs::remove_dir_all(&cluster.nodes[index].dir).unwrap();
         cluster.restart(index);
     }
-    ask(client, "ALTER SYSTEM SET regions = 8").await;
+    await_answer(&cluster, "SHOW regions", "8").await;
+    cluster.await_ready().await;
     for round in 0..3 {
         write_round(client, "t", round).await;
     }
