@@ -29,7 +29,8 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [erasing](erasing.md) | Taking a key out of a view's history, and adding a column to it |
 | [files](files.md) | Files that come back as they went out |
 | [known-files](known-files.md) | How `load` knows a file; half a line; what no program can tell |
-| [kafka](kafka.md) | Not built yet: the client, the decoders, and where a source keeps its offsets |
+| [kafka](kafka.md) | The client, the decoders, where sources and sinks keep their places, and what a record costs |
+| [keyed-retention](keyed-retention.md) | A primary key with a retention, for readings that are sent twice |
 
 | the cluster | the decision |
 |---|---|
