@@ -7,6 +7,7 @@
 mod broker;
 mod faults;
 mod formats;
+mod guide;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod security;
