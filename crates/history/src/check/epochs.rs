@@ -77,6 +77,12 @@ impl Pins {
         Self { regions: regions.collect(), times }
     }
 
+    /// Whether a region was added after another.
+    pub fn is_newer(&self, region: i64, other: i64) -> bool {
+        let first_epoch = |region| Some(self.regions.get(&region)?.first()?.0);
+        first_epoch(region) > first_epoch(other)
+    }
+
     pub fn epoch_of(&self, region: i64, position: i64) -> Option<i64> {
         let pins = self.regions.get(&region)?;
         let &(epoch, (start, _)) =

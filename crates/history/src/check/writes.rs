@@ -1,6 +1,5 @@
 //! Compares the last scan of the streams with what writers were told.
 
-use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::epochs::Pins;
@@ -87,10 +86,9 @@ fn check_parts(attempts: &Attempts, parts: &[Placed], pins: &Pins, verdict: &mut
     let Placed { region, position, .. } = parts[0];
     for told in attempts.acknowledged.iter().filter_map(|(_, saved)| saved.place) {
         // A repeat is told a position at or after the original's, or a later epoch's in a newer region.
-        let is_later = match told.0.cmp(&region) {
-            Ordering::Less => false,
-            Ordering::Equal => told.1 > position,
-            Ordering::Greater => pins.epoch_of(told.0, told.1) > pins.epoch_of(region, position),
+        let is_later = match pins.is_newer(told.0, region) {
+            true => pins.epoch_of(told.0, told.1) > pins.epoch_of(region, position),
+            false => told.0 == region && told.1 > position,
         };
         let is_repeat = write.name.is_some() && is_later;
         if told != (region, position) && !is_repeat {
