@@ -33,7 +33,7 @@ The test of types knows whether the last release can serve beside this one. If s
 `Since` cannot be constructed before its version is in force, so the compiler finds a use that has no gate.
 
 The second build is this tree with its version raised and a field added to 19 types. A patch would break whenever a constructor changed, so a script puts the new
-field behind each type's first, by a serde attribute.
+field behind each type's first, by a serde attribute. With those fields written before the upgrade is finished, the test fails: the first new node never becomes ready.
 
 A correction carries a hash of its table's encoded definition, which a new field would have changed on new nodes alone. It now hashes the version in force.
 
