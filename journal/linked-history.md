@@ -36,14 +36,14 @@ So the nodes write 31% less, and the store two thirds less. What it still writes
 A row costs more here than at the full rate, where more rows share each epoch's groups. In proportion the 200 bytes there become 140, and the aim was 110. That needs a smaller log of view state too.
 
 In a shorter series at 1,000,000 rows/s, the time in slow syncs was 16.0 s with nothing, 13.7 with pacing, 6.7 with links too, 2.4 with steps too, and 7.7 with everything.
-Other work shared the disk, so neither series shows what pacing gains by itself. Freshness was not measured.
+Other work shared the disk, so neither series shows what pacing gains by itself. Freshness at the full rate was not measured.
 
 The folders had 9.4 GB after 90 s, against 9.6, and the largest node had 2,134 MiB of memory against 2,274.
 
 ## The smaller changes
 
 - **Sieving at 16 layers was taken out again.** The store was 11.8% of the profile with it and 10.7% without, as look-ups lost what merges gained. That run had more epochs, though.
-  The third workload took 138 CPU-seconds a million rows against 133. Sieving late only on the replicas that nobody looks keys up in is not tried.
+  The third workload took 138 and 155 CPU-seconds a million rows, against 133 and 160. Sieving late only on the replicas that nobody looks keys up in is not tried.
 - **The scrub** leaves out history that is under five minutes old, unless the replica is known to be damaged. Its gain did not show through the noise.
 - **A region's checkpoint copies its unflushed rows,** which pile up when epochs are late. A tail of over 4 MiB is now saved at most every 20 s. Tails were 2 to 4 bytes a row in all
   these runs, none of which was overloaded, so that gain is not measured.
@@ -59,6 +59,20 @@ The folders had 9.4 GB after 90 s, against 9.6, and the largest node had 2,134 M
 | Twelve partitions link to the same few hundred files. | They share one descriptor for each. |
 
 A kill, a fill, expiry, `TRUNCATE`, backups and `recover` see the same versions as before. A checkpoint that is sent has no links.
+
+## Through a rolling restart
+
+`dense` at 200,000 rows/s for 130 s with six restarts, data in memory, and a client that read epochs of 8 to 50 s ago on every node. The new build has other changes too.
+In the order run, while the load average fell from about 150 to 40, which moved the times more than the builds did:
+
+| | freshness p99, s | worst, s | largest node, MiB | old epochs answered, all right |
+|---|---|---|---|---|
+| New | 5.01 | 7.98 | 1,983 | 122 |
+| Old | 3.55 | 4.27 | 2,765 | 283 |
+| Old | 1.01 | 2.42 | 3,625 | 442 |
+| New | 0.38 | 1.21 | 2,715 | 463 |
+
+All four were valid, and no read got `72000`. A first run of the new build, at ordinary priority on crowded cores, was not valid: it got 27 s stale. Its 159 answers were right too.
 
 ## Checks
 
