@@ -107,3 +107,19 @@ for reading each key once. Only fewer entries will change that much.
   Layers could be slices of the entry, but one small run would then hold 2 MiB.
 - **Dashboards' reads.** A scan of one prefix takes 5 to 14 µs in the store, which is about a tenth of those threads' time. It
   cannot explain a p99 of 24 ms.
+
+## What each archive holds
+
+The first archive has every column type and kind of view operator, checkpoints, entries that are only in the
+log, corrections, moved and expired rows, write names and roles. The large one adds compressed and split pages, runs of
+several blocks, a rewritten log, a write of two chunks, text and composite keys, other owners, and views whose meaning
+has changed, with and without expired history. That of format 2 adds deferred rows, a backlog, a hold, a rewired reader, and a view
+from which that release had lost rows. That of format 3 has all of format 2's as an upgrade leaves it. It adds a recovery, a change of zone, an open
+transaction, a command in pieces, a parked change, tiers and remains in its backup, sums that are unrounded or near their limit, truncations of keyed tables,
+and a role's write names under a changed retention. The tests open and restore each, compare every answer, then write more and
+compare again. None has an attempt of several chunks, or a recovery that has taken writes back.
+`keeping/format-3-under-way.tar.zst` has a fill under way, a view that is catching up, the records of loads, retentions in years and a `timestamp` time column.
+`keeping/format-3-backlogs.tar.zst` has each kind of input that format 3 kept in the order of its arrival.
+A small archive of format 2, `keeping/format-2-heirs.tar.zst`, has two changed views with history: one that is filled again, and one that stays fenced.
+`keeping/format-2-totals.tar.zst` has totals under outer joins, and an epoch that can still be read.
+`keeping/format-2-swept.tar.zst` and `format-1-zero.tar.zst` are backups with views that those releases had left wrong.
