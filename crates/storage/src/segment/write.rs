@@ -16,7 +16,7 @@ use serde::Serialize;
 use tidemark_base::direct::Aligned;
 use tidemark_base::room::Room;
 use tidemark_base::{Error, Result, codec};
-use tidemark_catalog::{ColumnType, Kind, Relation};
+use tidemark_catalog::{Column, ColumnType, Kind, Relation};
 
 use super::checked::block_checksums;
 use super::keys::KeyFilter;
@@ -83,7 +83,7 @@ impl Draft {
         {
             let bounds = zones.iter().fold(Bounds::Empty, Bounds::join);
             columns.push(ColumnInfo {
-                definition: column.clone(),
+                definition: Column { name: table.name_in_files(columns.len()), ..column.clone() },
                 bounds,
                 has_nulls,
                 fixed,

@@ -233,3 +233,12 @@ async fn a_restored_cluster_and_a_clone_leave_the_objects_of_their_original_alon
     it.ask(&set_store(&it.store)).await;
     it.await_only(10).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn segments_and_objects_with_altered_columns_are_read() {
+    let it = Tiered::start("1").await;
+    it.ask("ALTER TABLE t ALTER n TYPE bigint, ADD phase int DEFAULT 1").await;
+    it.ask("INSERT INTO t VALUES ('2020-01-01', 1, 5000000000, 0, 3)").await;
+    it.await_only(3001).await;
+    assert_eq!(it.ask("SELECT sum(n), sum(phase) FROM t").await, ["5004501500 3003"]);
+}
