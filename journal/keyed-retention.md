@@ -22,3 +22,5 @@ No row expired during it.
 
 **A row that has already expired is refused,** with `23514`, where a stream only warns. Its key may be forgotten, so nothing tells whether it has been counted. A source sends it to the rejects.
 One that expires between that check and its epoch is left out.
+
+**A write that has read a row is rejected if the row expires first,** or [views would take a part of it](bugs/expiring_key_splits_a_write.md).

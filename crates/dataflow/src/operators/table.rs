@@ -4,7 +4,8 @@
 //! rejected if one of its guarded keys is gone, was written after the epoch that it read, or is
 //! touched by an earlier write of the same epoch. The last holds even if that earlier write is
 //! itself rejected, so that each partition can judge its own keys alone, in one round. An upsert's
-//! key may be absent, unless it was deleted after the epoch that the upsert read.
+//! key may be absent, unless it was deleted after the epoch that the upsert read. No guarded key may
+//! have expired, since views would take only the rest of its write.
 //!
 //! A truncation touches every stored key, and conflicts with no earlier write.
 
@@ -14,6 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::buffer::BooleanBuffer;
 use tidemark_base::{Epoch, Error, Position, RegionId, RelationId, Result, WriteAt};
 use tidemark_catalog::{Kind, Op, Relation};
 use tidemark_state::{KeyRange, Next, StateRead};
@@ -23,7 +25,7 @@ use crate::operators::arrangement::Overlay;
 use crate::row::codec::{self, put_varint, take_varint};
 use crate::row::limits::ROW_OVERHEAD_BYTES;
 use crate::row::mail::{Address, Letters, Outbox};
-use crate::{Arrangement, Batch, ByteRows, Edits, Entries, RowLayout, rows_of_table};
+use crate::{Arrangement, Batch, ByteRows, Edits, Entries, Expiry, RowLayout, rows_of_table};
 
 /// What a row does, as its letter has it.
 const REPLACE: i64 = 0;
@@ -175,6 +177,7 @@ impl Table {
         &self,
         arrangement: &Arrangement,
         letters: &Letters,
+        expiry: Option<Expiry>,
         rejected: &mut BTreeSet<WriteAt>,
     ) -> Result<()> {
         let (mut rows, truncations) = Written::decode_all(letters)?;
@@ -192,7 +195,8 @@ impl Table {
             epochs[index] = split(value).map(|stored| Some(stored.1))
         })?;
         let graves = Graves::near(arrangement, &keys)?;
-        for (run, written_at) in runs.into_iter().zip(epochs) {
+        let expired = self.expired(&keys, expiry)?;
+        for ((run, written_at), has_expired) in runs.into_iter().zip(epochs).zip(&expired) {
             let written_at = written_at?;
             for row in run.iter().filter(|it| it.action != DELETE || !truncations.contains(&it.at))
             {
@@ -205,13 +209,22 @@ impl Table {
                     None if read_at == Epoch(0) => false,
                     None => graves.deleted_at(row.key) > read_at,
                 };
-                let is_stale = |read_at| has_changed(read_at) || run[0].at < row.at;
+                let is_stale = |read_at| has_expired || has_changed(read_at) || run[0].at < row.at;
                 if row.read_at.is_some_and(is_stale) {
                     rejected.insert(row.at);
                 }
             }
         }
         Ok(())
+    }
+
+    /// Whether each of these keys has expired.
+    fn expired(&self, keys: &[&[u8]], expiry: Option<Expiry>) -> Result<BooleanBuffer> {
+        let Some(expiry) = expiry else { return Ok(BooleanBuffer::new_unset(keys.len())) };
+        let time = self.0.keys().iter().position(|&column| column == expiry.column);
+        let time = time.ok_or_else(|| Error::internal("a table's time is not in its key"))?;
+        let types = self.0.keys()[..=time].iter().map(|&column| self.0.types()[column].clone());
+        expiry.expired(&codec::decode_keys(&Vec::from_iter(types), &mut keys.to_vec())?[time])
     }
 
     /// Applies the writes that were not rejected, and returns the table's changes.
@@ -337,7 +350,7 @@ mod tests {
         inbox.receive_own(&mut outbox, PartitionId(0)).unwrap();
         let (overlay, letters) = (Overlay::new(Arc::new(state.clone())), inbox.take(address));
         let (stored, mut rejected) = (|| overlay.arrangement(ArrangementId(8)), BTreeSet::new());
-        table.judge(&stored(), &letters, &mut rejected).unwrap();
+        table.judge(&stored(), &letters, None, &mut rejected).unwrap();
         let changes = table.apply(&mut stored(), &letters, &rejected, Epoch(1)).unwrap();
         state.apply(&Changes { runs: overlay.finish(), ..Changes::default() });
         let keys = changes.columns[0].as_string::<i32>().iter().flatten().zip(&changes.weights);

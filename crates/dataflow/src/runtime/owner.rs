@@ -30,7 +30,7 @@ use crate::runtime::reader::{store_queued, work_off_backlogs};
 use crate::runtime::report::Tally;
 use crate::runtime::turn::{Shared, Tasks, store_errors};
 use crate::runtime::workspace::Workspace;
-use crate::{Errors, Step};
+use crate::{Errors, Expiry, Step};
 
 /// What an epoch did to one partition.
 #[derive(Default)]
@@ -213,7 +213,11 @@ impl Run {
         for (id, task) in self.step.plan.tasks.iter().enumerate() {
             let Work::Table(table) = &task.work else { break };
             let letters = self.inbox.peek(Address::new(id, 0));
-            table.judge(&self.workspace.arrangement(task.state), &letters, &mut self.rejected)?;
+            let mut expiring = self.step.plan.retentions.expiring.values();
+            let expiring = expiring.find(|it| crate::rows_of_table(it.id) == task.state);
+            let expiry = expiring.and_then(|it| Expiry::of(it, it.clock.at(self.step.now)));
+            let rows = self.workspace.arrangement(task.state);
+            table.judge(&rows, &letters, expiry, &mut self.rejected)?;
         }
         let mail = (&mut self.inbox, &mut self.outbox);
         Corrections::judge(&self.step, &mut self.workspace, mail, (early, &mut self.rejected))?;

@@ -193,3 +193,23 @@ fn a_keyed_table_frees_its_expired_rows_and_its_view_keeps_them() {
     assert!(world.engine.stored_entries() < 50);
     assert_eq!(world.show("v"), "1000");
 }
+
+#[test]
+fn a_write_is_rejected_whole_if_a_keyed_row_that_it_read_has_expired() {
+    use tidemark_catalog::{Column, ColumnType, Kind};
+    let columns = ["sent", "ts"].map(|name| Column::new(name, ColumnType::TimestampTz, false));
+    let mut reads = Relation::new("reads", columns.into(), Kind::Keyed { primary_key: vec![0, 1] });
+    (reads.time_column, reads.retention) = (Some(1), Some((600 * MINUTE).into()));
+    let row = |minutes: i64| vec![time(START.0), time(START.0 + minutes * 60_000_000)];
+    // No sweep is due in either case, so the row is still stored.
+    for (minutes, count, rejections) in [(1, "0", 0), (10, "2", 1)] {
+        let mut world = World::new(1);
+        world.create_table(reads.clone());
+        world.create_view("v", "SELECT count(*) FROM reads");
+        world.insert("reads", vec![row(-595), row(0)]);
+        pass(&mut world, 1);
+        world.delete("reads", |_| true);
+        world.engine.commit(minutes * MINUTE);
+        assert_eq!((world.show("v").as_str(), world.engine.rejected.len()), (count, rejections));
+    }
+}
