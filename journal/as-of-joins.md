@@ -29,6 +29,7 @@ CPU-seconds for `sum(kwh * price)` over ten million readings, three runs each, o
 
 - The first build gave right answers, and the search never ran. Each join's condition is wrapped in a call that checks for a cancel, which hid the pattern. Only the timing showed it.
 - A better plan seemed harmless to old views. But an upgrade trusts a stored graph only if planning its query again gives the same, so every old view with `BETWEEN` in a join would have been fenced. Views of earlier releases keep their plan.
+- Hiding the end seemed safe for every kind of join. Where periods are kept without a match, a period whose end moved counted only the points between its two ends, and so could pass for unmatched. The fourth seed of the test of many shapes caught it. Such joins now show the end.
 
 ## Not done
 

@@ -393,11 +393,11 @@ impl Connection {
         }
         let needs_epoch =
             bound.plan.needs_snapshot || is_guarded(&bound.plan) || bound.lists_fixed_catalog(self);
-        let snapshot = match needs_epoch {
+        let mut snapshot = match needs_epoch {
             true => Some(self.snapshot_for(&bound.plan, prepared.is_truncation).await?),
             false => None,
         };
-        let catalog = match (&snapshot, self.shared.node.known_catalog()) {
+        let mut catalog = match (&snapshot, self.shared.node.known_catalog()) {
             (Some(snapshot), _) => snapshot.catalog.clone(),
             // Another connection's definition may not have reached this node yet.
             _ if bound.description.is_some() => self.shared.node.catalog().await?,
@@ -425,6 +425,12 @@ impl Connection {
             }
             if needs_flush(&bound.plan) && !was_flushed {
                 return Err(Code::RETRY.error("a table of the statement has been replaced"));
+            }
+            // An ON CONFLICT that set every column must read its rows once the table has gained one.
+            if snapshot.is_none() && is_guarded(&bound.plan) {
+                let taken = Box::pin(self.snapshot_for(&bound.plan, false)).await?;
+                catalog = snapshot.insert(taken).catalog.clone();
+                bound = Box::pin(self.bind_at(&prepared.statement, &shape, &catalog)).await?;
             }
         }
         let plan = bound.plan;

@@ -65,10 +65,26 @@ async fn a_woken_node_runs_nothing_against_a_replaced_definition() {
         ask(&e, "INSERT INTO s VALUES (2.25)"),
         wake,
     );
-    assert_eq!([table_as, upsert, listed, insert], ["", "0A000", "1", ""]);
+    assert_eq!([table_as, upsert, listed, insert], ["", "", "1", ""]);
     assert!(["40001", "22P04"].contains(&&*narrow), "{narrow}");
-    let all = "FLUSH; SELECT d.price, k.b, w.*, (SELECT sum(price) FROM s) FROM d, k, w";
-    assert_eq!(ask(&client, all).await, "1.75 42 1 2 4.00");
+    let all = "FLUSH; SELECT d.price, k.a, k.b, w.*, (SELECT sum(price) FROM s) FROM d, k, w";
+    assert_eq!(ask(&client, all).await, "1.75 5 42 1 2 4.00");
+}
+
+#[tokio::test]
+async fn a_prepared_upsert_keeps_a_column_that_its_table_has_gained() {
+    let cluster = Cluster::start(&[]).await;
+    let client = cluster.connect(0).await;
+    assert_eq!(ask(&client, "CREATE TABLE k (id int PRIMARY KEY, a int)").await, "");
+    let upsert =
+        "INSERT INTO k (id, a) VALUES (1, $1) ON CONFLICT (id) DO UPDATE SET a = excluded.a";
+    let upsert = client.prepare(upsert).await.unwrap();
+    client.execute(&upsert, &[&1]).await.unwrap();
+    for sql in ["ALTER TABLE k ADD b int", "UPDATE k SET b = 42"] {
+        assert_eq!(ask(&client, sql).await, "");
+    }
+    client.execute(&upsert, &[&5]).await.unwrap();
+    assert_eq!(ask(&client, "TABLE k").await, "1 5 42");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -113,7 +113,11 @@ impl Builder<'_> {
         let period = Period::among(&join.conditions, as_column, [&types[0], &types[1]])?;
         let end = period.end.column + if period.side == 0 { types[0].len() } else { 0 };
         let readers = join.conditions.iter().filter(|it| columns_of([*it]).contains(&end));
-        let hides_end = shown.is_some_and(|it| !it.contains(&end))
+        // A period that is kept without a match must count all of its points when its end changes.
+        let drops_periods =
+            matches!((join.kind, period.side), (JoinKind::Inner, _) | (JoinKind::Left, 0));
+        let hides_end = drops_periods
+            && shown.is_some_and(|it| !it.contains(&end))
             && readers.count() == 1
             && !join.sides[1 - period.side].keys.contains(&period.end.column);
         Some(ByPeriod { period, hides_end })

@@ -255,5 +255,6 @@ CREATE MATERIALIZED VIEW next_after AS SELECT a.id, l.y FROM a, LATERAL (SELECT 
 CREATE MATERIALIZED VIEW last_before AS SELECT a.id, l.ts FROM a LEFT JOIN LATERAL (SELECT ts FROM e WHERE e.ts < a.at ORDER BY ts DESC LIMIT 1) l ON true;
 -- Means: SELECT a.id, max(e.ts) FROM a LEFT JOIN e ON e.ts < a.at GROUP BY a.id
 CREATE MATERIALIZED VIEW overlapping_periods AS SELECT a.id, h.k, h.y FROM h FULL JOIN a ON a.k = h.k AND h.y BETWEEN a.id AND a.x;
+CREATE MATERIALIZED VIEW points_in_periods AS SELECT a.id, count(*) AS n, count(h.y) AS points FROM a LEFT JOIN h ON h.y BETWEEN a.k AND a.x GROUP BY a.id;
 CREATE MATERIALIZED VIEW periods_first AS SELECT a.t, a.k, b.id FROM a LEFT JOIN b ON b.y > a.k AND (a.x IS NULL OR b.y < a.x) AND b.id <> a.id;
 CREATE MATERIALIZED VIEW outside_periods AS SELECT id FROM b WHERE NOT EXISTS (SELECT 1 FROM h WHERE b.y >= h.k AND b.y <= h.y);
