@@ -60,6 +60,24 @@ The folders had 9.4 GB after 90 s, against 9.6, and the largest node had 2,134 M
 
 A kill, a fill, expiry, `TRUNCATE`, backups and `recover` see the same versions as before. A checkpoint that is sent has no links.
 
+## On a quiet machine
+
+`tidemark bench --profile dense --seconds 90` on 32 cores of an AMD EPYC, alternating 122c9026 and ac1c9c5e. All six runs were valid. The new build also has paced syncs,
+the throttle and [resident keys](resident-keys.md), so this is their sum. It still sieved at 16 layers, and had the first rule for huge pages. Bytes are the machine's `pgpgout`.
+
+| | 122c9026 | ac1c9c5e | target |
+|---|---|---|---|
+| Freshness p50, s | 0.49, 0.29, 0.23 | 0.19, 0.20, 0.20 | |
+| Freshness p99, s | 5.95, 7.54, 2.05 | 0.91, 1.31, 1.11 | 0.25 |
+| Freshness, worst, s | 6.83, 8.06, 2.41 | 1.18, 1.67, 1.67 | 1 |
+| Write acknowledged, p99, s | 2.23, 2.03, 0.56 | 0.18, 0.22, 0.21 | |
+| Bytes written for a row | 201, 200, 212 | 138, 139, 138 | 110 |
+| CPU for a row, µs | 3.44, 3.21, 3.58 | 3.15, 3.24, 3.04 | half |
+| Largest node, MiB | 4,057, 4,529, 4,586 | 4,503, 4,563, 4,654 | |
+
+Every target is still missed. In all three new runs, the progress line at 70 s shows a p99 of about 1 s, and those from 80 s on show 0.21 to 0.34 s.
+So the tail comes from something that happens at a fixed point of the run. It has not been traced.
+
 ## Through a rolling restart
 
 `dense` at 200,000 rows/s for 130 s with six restarts, data in memory, and a client that read epochs of 8 to 50 s ago on every node. The new build has other changes too.
