@@ -40,6 +40,18 @@ logged names are ever deleted. A name becomes *loose* when its upload is overtak
 after its names were swept, deletes them itself. If it is killed just then, the object stays for good.
 
 A clone has the original's id and lists. So accepting a copied folder makes the cluster give up its right to delete.
+A snapshot of disks looks like a restart, and only the store can tell them apart:
+
+| option | verdict |
+|---|---|
+| A token in the log, advanced before each deletion | Whoever deletes first wins. A copy that drops a table would beat an original that has had nothing to delete. |
+| That token, advanced by the clock | A new catalog every few seconds, or a write to the store for each region. `recover` can lose the token. |
+| A token for each node's folder, advanced by the clock | Chosen. It needs no log entry, so `recover` and restores do not touch it. It costs a node one write and three reads in 10 s. |
+
+A token is saved in the folder before it goes to the store, so a kill between the two leaves one that the folder knows. A node that starts
+reads for two rounds, writes in the third, and agrees to deletions once its token has stood until the fourth. Every replica must agree.
+That takes the place of a conditional write, which a shared folder lacks: of two that start together, both go on only if a write lands
+a whole round late, and then for one round. A snapshot that includes memory may also delete until its next round.
 
 ## What a replica remembers
 

@@ -12,6 +12,7 @@ from typing import Any
 import duckdb
 import psycopg
 import pytest
+from pyarrow import fs
 
 from measure import cluster, s3
 
@@ -44,6 +45,10 @@ class Tiered:
 
     def urls(self) -> set[str]:
         return {url for (url,) in self.ask("SELECT url FROM system.cold_objects")}
+
+    def folders(self) -> list[str]:
+        entries = self.store.files.get_file_info(fs.FileSelector(f"{s3.BUCKET}/{self.prefix}"))
+        return [it.path for it in entries if it.base_name.startswith("cluster-")]
 
     def await_cold(self, rows: int) -> None:
         eventually(lambda: self.ask("SELECT sum(row_count) FROM system.cold_objects") == [(rows,)])
@@ -114,7 +119,8 @@ def test_a_store_that_hangs_holds_up_only_what_needs_it(tiered: Tiered) -> None:
 
 
 def test_an_object_whose_uploader_was_killed_is_collected(tiered: Tiered) -> None:
-    tiered.store.relay.stalled = (b"PUT /",)
+    eventually(lambda: bool(tiered.folders()))
+    tiered.store.relay.stalled = (f"PUT /{tiered.folders()[0]}/table-".encode(),)
     tiered.write(1000, 1)
     assert tiered.store.relay.has_stalled.wait(180)
     orphans = tiered.store.urls(tiered.prefix)

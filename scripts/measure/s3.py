@@ -45,7 +45,7 @@ class Relay:
         with suppress(OSError):
             while data := client.recv(1 << 20):
                 if data.startswith(METHODS):
-                    request[:] = data[:10]
+                    request[:] = data.partition(b"\r")[0]
                     self.requests += 1
                     time.sleep(self.delay_s)
                 server.sendall(data)

@@ -39,10 +39,13 @@ impl ColdFolder {
     /// Returns as soon as an object appears, which is before it is synced, read back and listed.
     pub async fn await_upload(&self) -> anyhow::Result<()> {
         let (objects, started) = (self.0.join(OBJECTS), Instant::now());
+        let is_object =
+            |(_, path): &(u64, PathBuf)| path.extension().is_some_and(|it| it == "parquet");
         let mut first = None;
         loop {
             // A listing fails if an object is deleted meanwhile.
-            if let Ok(files) = files_under(&objects).map(BTreeSet::from_iter)
+            if let Ok(files) = files_under(&objects)
+                && let files = BTreeSet::from_iter(files.into_iter().filter(is_object))
                 && !files.is_subset(first.get_or_insert_with(|| files.clone()))
             {
                 return Ok(());

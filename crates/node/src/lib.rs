@@ -142,6 +142,7 @@ pub struct Node {
     paces: Paces,
     unasked: late_writes::Unasked,
     holds: backup::Holds,
+    claims: cold::Claims,
     /// Its folder was a copy when it started.
     is_copy: bool,
     cluster: OnceLock<Arc<Cluster>>,
@@ -213,6 +214,7 @@ impl Node {
             paces: Paces::default(),
             unasked: Default::default(),
             holds: Default::default(),
+            claims: Default::default(),
             is_copy: stamp::is_copy(&dir),
             cluster: OnceLock::new(),
             participant: OnceLock::new(),
@@ -270,8 +272,15 @@ impl Node {
             }
         };
         let cluster = joining.await.unwrap_or_else(|error| env::halt(error));
-        let folder = dir.clone();
-        if let Err(error) = env::blocking(move || stamp::renew(&folder)).await {
+        let (folder, is_copy) = (dir.clone(), self.is_copy);
+        let renew = move || {
+            // It has caught up with original folders, so its old claims are no sign of a clone.
+            if is_copy {
+                cold::forget_claims(&folder)?;
+            }
+            stamp::renew(&folder)
+        };
+        if let Err(error) = env::blocking(renew).await {
             tracing::warn!(%error, "cannot stamp the folder");
         }
         self.cluster.get_or_init(|| cluster.clone());
@@ -291,7 +300,8 @@ impl Node {
         tokio::spawn(recovery::keep_noting_stalls(cluster.clone(), replicas.clone()));
         let expirer = Arc::new(corrections::Expirer::new(self.plans.clone(), &self.budgets));
         tokio::spawn(upkeep::run(cluster.clone(), replicas, dataflow, reserve, expirer.clone()));
-        tokio::spawn(cold::keep_tending(Arc::downgrade(&self), (cluster.clone(), expirer), dir));
+        tokio::spawn(cold::keep_tending(Arc::downgrade(&self), (cluster.clone(), expirer)));
+        tokio::spawn(cold::keep_claiming(Arc::downgrade(&self), dir));
         tokio::spawn(corrections::move_strays(Arc::downgrade(&self), cluster.clone()));
         tokio::spawn(splitting::keep_splitting(Arc::downgrade(&self), cluster.clone()));
         tokio::spawn(backup::keep_founding(Arc::downgrade(&self)));

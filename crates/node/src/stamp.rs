@@ -12,7 +12,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use tidemark_base::{codec, fs};
 
 const FILE: &str = "stamp";
-/// There from when a copy is accepted until its cluster has been told.
+/// There from when a copy is accepted, or found out by its claims, until its cluster has been told.
 const ACCEPTED: &str = "accepted";
 
 fn birth_time(path: &Path) -> Option<Duration> {

@@ -1,6 +1,7 @@
 //! A node's part in the cold tier: its settings, its list of objects, and [`tending`] the regions
 //! that this node leads. `storage` has the protocol.
 
+mod claims;
 mod tending;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use tidemark_cluster::requests;
 use tidemark_objects::Stores;
 use tidemark_storage::Listed;
 
+pub(crate) use self::claims::{Claims, forget_claims, keep_claiming};
 pub(crate) use self::tending::keep_tending;
 use crate::Node;
 use crate::system::{numbers, texts};
@@ -30,10 +32,12 @@ const CATCH_UP_WITHIN: Duration = Duration::from_secs(1);
 struct ReadMarker(String);
 
 /// Asks a replica, once it has applied a position, whether its readers still hold some objects.
+/// So may another cluster's, until its node has proven its [claim](claims) to their store.
 #[derive(Clone, Serialize, Deserialize)]
 struct HoldsAny {
     region: RegionId,
     position: Position,
+    store: String,
     urls: Vec<String>,
 }
 
@@ -84,6 +88,11 @@ impl Node {
         self.take_effect(self.alter(Change::Cold(change)).await?).await
     }
 
+    /// Where this cluster's objects are in a store. No other cluster's are there.
+    fn own_folder(&self, store: &str) -> Result<String> {
+        Ok(format!("{store}/cluster-{:016x}/", self.cluster()?.cluster_id().0))
+    }
+
     async fn read_marker(&self, store: &str) -> Result<Bytes> {
         self.replicas.cache.stores.get(&format!("{store}/{MARKER}")).await
     }
@@ -115,7 +124,10 @@ impl Node {
     }
 
     async fn holds_any(self: Arc<Self>, asked: HoldsAny) -> Result<bool> {
-        let HoldsAny { region, position, urls } = asked;
+        let HoldsAny { region, position, store, urls } = asked;
+        if !self.claims.is_proven(&store) {
+            return Ok(true);
+        }
         self.cluster()?.reach(GroupId::Region(region), position, CATCH_UP_WITHIN).await?;
         let region = self.replicas.region(region)?;
         Ok(env::blocking(move || region.holds_any(&urls)).await)

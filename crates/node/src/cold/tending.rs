@@ -4,7 +4,6 @@
 //! no state for it that the next leader would need.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -13,7 +12,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidemark_base::{Code, Epoch, Error, GroupId, Position, RegionId, RelationId, Result, env};
-use tidemark_catalog::{ColdChange, Relation};
+use tidemark_catalog::Relation;
 use tidemark_cluster::{Cluster, Committed};
 use tidemark_epoch::compute_off_thread;
 use tidemark_replication::Refusal;
@@ -21,10 +20,10 @@ use tidemark_storage::{Goal, Moment, Outcome, Plan, Region, Sweep};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::HoldsAny;
+use crate::Node;
 use crate::corrections::Expirer;
 use crate::replicas::{Machine, Replica};
 use crate::upkeep::oldest_readable;
-use crate::{Node, stamp};
 
 const TEND_EVERY: Duration = Duration::from_secs(1);
 /// Each holds one object in memory.
@@ -57,11 +56,10 @@ struct Visit {
 pub(crate) async fn keep_tending(
     node: Weak<Node>,
     (cluster, expirer): (Arc<Cluster>, Arc<Expirer>),
-    dir: PathBuf,
 ) {
     let (gone_by, failed_at, warned_at) = Default::default();
     let tender = Arc::new(Tender { cluster, expirer, gone_by, failed_at, warned_at });
-    let (mut is_copy, mut has_worked) = (stamp::was_accepted(&dir), true);
+    let mut has_worked = true;
     loop {
         if !std::mem::take(&mut has_worked) {
             sleep(TEND_EVERY).await;
@@ -69,26 +67,11 @@ pub(crate) async fn keep_tending(
         let Some(node) = node.upgrade() else { return };
         let (cache, limit) = (node.replicas.cache.clone(), node.known_catalog().cold.cache_bytes());
         env::blocking(move || cache.limit_to(limit)).await;
-        if is_copy {
-            is_copy = disown(&node, dir.clone()).await.is_err();
-            continue;
-        }
         let at_once = node.budgets.threads.div_ceil(2).min(MAX_REGIONS_AT_ONCE);
         let visit = |(_, replica)| tender.clone().visit(node.clone(), replica);
         let visits = stream::iter(node.replicas.all()).map(visit).buffer_unordered(at_once);
         has_worked = visits.collect::<Vec<_>>().await.contains(&Some(true));
     }
-}
-
-/// A cluster that has started from copied folders may be a clone, whose original needs its objects.
-async fn disown(node: &Node, dir: PathBuf) -> Result<()> {
-    if !node.flush().await?.catalog.cold.owned.is_empty() {
-        node.change_cold(ColdChange::Disown).await?;
-        tracing::warn!(
-            "this cluster is a copy, and deletes no object until cold_store is set again"
-        );
-    }
-    Ok(env::blocking(move || stamp::forget_acceptance(&dir)).await?)
 }
 
 impl Tender {
@@ -234,11 +217,6 @@ impl Visit {
         self.step(move |it| Ok(it.region.drop_cold_entry(stream, &it.moment))).await
     }
 
-    /// Where this cluster's objects are in a store. No other cluster's are there.
-    fn own_folder(&self, store: &str) -> String {
-        format!("{store}/cluster-{:016x}/", self.tender.cluster.cluster_id().0)
-    }
-
     async fn upload(&self, goal: Goal, stream: &Arc<Relation>) -> Result<bool> {
         let store = self.current.catalog.cold.store.as_ref();
         if goal != Goal::Purge && (store.is_none() || stream.cold_after.is_none()) {
@@ -250,9 +228,13 @@ impl Visit {
         let (id, region) = (stream.id, self.id);
         let mut folder = None;
         if let Some(store) = store {
+            if self.current.catalog.cold.owned.contains(store) && !self.node.claims.is_saved(store)
+            {
+                return Ok(false);
+            }
             let marker = self.node.read_marker(store).await;
             marker.map_err(|error| Code::IO_ERROR.error(error.message))?;
-            folder = Some(format!("{}table-{id}/region-{region}", self.own_folder(store)));
+            folder = Some(format!("{}table-{id}/region-{region}", self.node.own_folder(store)?));
         }
         let begin = move |it: Self| Ok(it.region.begin_entry(id, (folder, count), &it.moment));
         let Some(begin) = self.off_thread(begin).await? else { return Ok(false) };
@@ -283,11 +265,17 @@ impl Visit {
     async fn sweep(&self, stream: RelationId) -> Result<bool> {
         for store in &self.current.catalog.cold.owned {
             let (own, times) =
-                (self.own_folder(store), (self.moment.oldest.pinned_at, self.moment.now));
+                (self.node.own_folder(store)?, (self.moment.oldest.pinned_at, self.moment.now));
             let sweep = self.region.sweep(stream, times, |folder| folder.starts_with(&own));
             let Some(Sweep { urls, position, entry }) = sweep else { continue };
             if !urls.is_empty() {
-                if self.is_held(HoldsAny { region: self.id, position, urls: urls.clone() }).await? {
+                let asked = HoldsAny {
+                    region: self.id,
+                    position,
+                    store: store.clone(),
+                    urls: urls.clone(),
+                };
+                if self.is_held(asked).await? {
                     continue;
                 }
                 self.node.read_marker(store).await?;

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use nix::sys::signal::Signal;
 use tempfile::TempDir;
@@ -81,6 +82,15 @@ impl Tiered {
         await_cold(&self.cluster, &self.client, count).await;
         let is_tidy = async || (listed(&self.client).await == self.stored()).then_some(());
         eventually("the store has only the listed objects", is_tidy).await;
+    }
+
+    /// Moves the only node's folder away, and starts it from another.
+    async fn swap_folder(&mut self, away: &Path, other: &Path) {
+        self.cluster.stop(Signal::SIGTERM);
+        fs::rename(&self.cluster.nodes[0].dir, away).unwrap();
+        fs::rename(other, &self.cluster.nodes[0].dir).unwrap();
+        self.cluster.reopen().await;
+        self.client = self.cluster.connect(0).await;
     }
 
     async fn ask(&self, sql: &str) -> Vec<String> {
@@ -232,6 +242,43 @@ async fn a_restored_cluster_and_a_clone_leave_the_objects_of_their_original_alon
     assert!(it.stored().is_superset(&original));
     it.ask(&set_store(&it.store)).await;
     it.await_only(10).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_leaves_the_objects_of_its_original_alone() {
+    let (mut it, aside) = (Tiered::start("1").await, TempDir::new().unwrap());
+    let (objects, dir) = (it.stored(), it.cluster.nodes[0].dir.clone());
+    let [snapshot, original] = ["snapshot", "original"].map(|name| aside.path().join(name));
+    it.cluster.stop(Signal::SIGTERM);
+    succeeds(Command::new("cp").arg("-a").args([&dir, &snapshot]).output().unwrap());
+    fs::remove_file(snapshot.join("stamp")).unwrap();
+
+    // The original only runs on. It neither writes nor deletes a row.
+    let claims = objects.first().unwrap().ancestors().nth(3).unwrap().join("claims");
+    let token = || fs::read(claims.read_dir().ok()?.next()?.ok()?.path()).ok();
+    let before = token();
+    it.cluster.reopen().await;
+    let is_new = |now: &Vec<u8>| !now.is_empty() && Some(now) != before.as_ref();
+    eventually("it renews its claim", async || token().filter(is_new)).await;
+
+    it.swap_folder(&original, &snapshot).await;
+    for count in [30, 20, 10] {
+        it.ask(&format!("DELETE FROM t WHERE n > {count}")).await;
+        await_cold(&it.cluster, &it.client, count).await;
+    }
+    it.ask("DROP TABLE t").await;
+    eventually("it knows that it is a copy", async || {
+        assert!(it.stored().is_superset(&objects), "the original's objects are gone");
+        let log = fs::read_to_string(&it.cluster.nodes[0].log).unwrap();
+        log.contains("this cluster is a copy").then_some(())
+    })
+    .await;
+
+    it.swap_folder(&snapshot, &original).await;
+    assert_eq!(answer(&it.client, TOTALS).await, ALL);
+    it.ask("DROP TABLE t").await;
+    let are_gone = async || it.stored().is_disjoint(&objects).then_some(());
+    eventually("the original still deletes", are_gone).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
