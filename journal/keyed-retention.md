@@ -21,6 +21,6 @@ No row expired during it.
 **The time must be part of the key.** Otherwise a key could come back with a new time after its row had expired, and views, which keep what that row gave them, would have both.
 
 **A row that has already expired is refused,** with `23514`, where a stream only warns. Its key may be forgotten, so nothing tells whether it has been counted. A source sends it to the rejects.
-One that expires between that check and its epoch is left out.
+One that expires between that check and its epoch [is refused there](bugs/keyed_row_expires_before_its_epoch.md).
 
 **A write that has read a row is rejected if the row expires first,** or [views would take a part of it](bugs/expiring_key_splits_a_write.md).

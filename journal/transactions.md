@@ -62,7 +62,7 @@ since the error may be the old definition's.
 
 `ON CONFLICT DO UPDATE` is the one write whose meaning changes in the moment between a new column's epoch and the regions
 hearing of it. So it is guarded, and its epoch compares widths. A plain `INSERT` into a keyed table stays unguarded unless
-it was made from rows that it read, so that bulk loads need no verdict.
+it was made from rows that it read or the table has a retention, so that bulk loads need no verdict.
 
 ## Names
 

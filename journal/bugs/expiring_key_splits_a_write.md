@@ -11,6 +11,6 @@ expired rows. They missed the removal of the old key, and took the new one.
 **Fix.** An epoch rejects a write if one of its guarded keys has expired by the table's clock, as it does once the row is swept.
 Passing the change on instead would be wrong for a view that was filled after the row expired, and so never had it.
 
-**Cost.** A statement that always meets an expiring row runs again for 30 s, and then gets `40001`. It must leave the oldest rows out.
+**Cost.** A statement that always meets an expiring row would never succeed, so it [holds the table's clock](keyed_row_expires_before_its_epoch.md).
 
 **Test.** `a_write_is_rejected_whole_if_a_keyed_row_that_it_read_has_expired`.

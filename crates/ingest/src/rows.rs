@@ -4,7 +4,7 @@ use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::kernels::zip::zip;
 use arrow::compute::{cast, min};
 use arrow::datatypes::{DataType, Int64Type};
-use tidemark_base::{Code, Error, Result};
+use tidemark_base::{Code, Error, Result, Timestamp};
 use tidemark_catalog::Relation;
 use tidemark_sql::Writer;
 use tidemark_sql::batch::nulls;
@@ -81,19 +81,24 @@ pub(crate) fn unchecked(columns: Vec<ArrayRef>) -> Result<RecordBatch> {
 
 /// Refuses rows that the table must not have. Every client's and source's rows pass through here.
 pub fn check(table: &Relation, rows: &RecordBatch, writer: &Writer) -> Result<()> {
-    check_replacements(table, rows, writer)?;
-    refuse_expired_keys(table, rows, writer)
+    check_at(table, rows, writer, None)
 }
 
-/// The same for new versions of rows that were read, which may have expired since.
-pub fn check_replacements(table: &Relation, rows: &RecordBatch, writer: &Writer) -> Result<()> {
+/// The same for rows that may have been made from the table, when its clock showed `read_clock`.
+pub fn check_at(
+    table: &Relation,
+    rows: &RecordBatch,
+    writer: &Writer,
+    read_clock: Option<Timestamp>,
+) -> Result<()> {
     WriteBuilder::check(table, rows)?;
+    refuse_expired_keys(table, rows, read_clock.unwrap_or(table.clock.at(writer.now)))?;
     writer.check(table, rows)
 }
 
 /// A key that has expired may be forgotten, so views could not tell it from one that they have counted.
-fn refuse_expired_keys(table: &Relation, rows: &RecordBatch, writer: &Writer) -> Result<()> {
-    let cutoff = table.has_clock().then(|| table.cutoff(table.clock.at(writer.now))).flatten();
+pub fn refuse_expired_keys(table: &Relation, rows: &RecordBatch, clock: Timestamp) -> Result<()> {
+    let cutoff = table.has_clock().then(|| table.cutoff(clock)).flatten();
     let Some((column, cutoff)) = table.time_column.zip(cutoff) else { return Ok(()) };
     let times = cast(rows.column(column), &DataType::Int64).map_err(Error::internal)?;
     match min(times.as_primitive::<Int64Type>()) {

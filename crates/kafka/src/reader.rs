@@ -14,6 +14,7 @@ use tidemark_storage::{Advance, Binding, OffsetStep, Write, WriteBuilder};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
+use crate::admitted::Admitted;
 use crate::options::SourceOptions;
 use crate::registry::Registry;
 use crate::rejects;
@@ -35,6 +36,8 @@ struct Batch {
     write: Write,
     records: u64,
     rejects: u64,
+    /// Only for a keyed table with a retention.
+    admitted: Option<Admitted>,
     _memory: Reservation,
 }
 
@@ -83,7 +86,7 @@ pub async fn run(
     let save = async {
         let (mut awaited, mut records_since) = (None, 0);
         while let Some(batch) = batches.recv().await {
-            if let Some(Batch { mut write, records, rejects, _memory }) = batch {
+            if let Some(Batch { mut write, records, mut rejects, admitted, _memory }) = batch {
                 let ticket = match write.appended().and_then(|it| node.lateness(it)) {
                     Some(lateness) => node.admit(lateness).await,
                     None => None,
@@ -91,6 +94,9 @@ pub async fn run(
                 write.ticket = ticket.as_ref().map(|it| it.id());
                 let at = node.save_in(region, write).await?;
                 ticket.into_iter().for_each(|it| it.spend());
+                if let Some(admitted) = admitted {
+                    rejects += admitted.reject_expired(&context, at).await?;
+                }
                 counts.records.fetch_add(records, Relaxed);
                 counts.rejects.fetch_add(rejects, Relaxed);
                 records_since += records;
@@ -116,7 +122,7 @@ fn period(node: &Node) -> Duration {
     (epoch.unwrap_or_default() / 2).clamp(PERIOD.0, PERIOD.1)
 }
 
-fn bytes_of(record: &Record) -> records::Record<'_> {
+pub(crate) fn bytes_of(record: &Record) -> records::Record<'_> {
     records::Record::new(record.key.as_deref(), record.value.as_deref())
 }
 
@@ -146,7 +152,7 @@ impl Fetcher {
         let memory = budget.reserve(held_bytes.min(budget.limit_bytes() / 4)).await?;
         let schemas = self.registry.as_ref().map(|it| it.schemas.clone()).unwrap_or_default();
         let (reading, advance) = (self.reading.clone(), Advance { source: source.id, steps });
-        let encode = move || encode(&context, (&reading, &schemas), &records, memory);
+        let encode = move || encode(&context, (reading, schemas), records, memory);
         let mut batch = env::blocking(|| env::contain(encode)).await?;
         batch.write.advance = Some(advance);
         Ok(Some(batch))
@@ -155,8 +161,8 @@ impl Fetcher {
 
 fn encode(
     context: &Context,
-    (reading, schemas): (&Reading, &AvroSchemas),
-    records: &[Record],
+    (reading, schemas): (Arc<Reading>, AvroSchemas),
+    records: Vec<Record>,
     mut memory: Reservation,
 ) -> Result<Batch> {
     let (Context { node, source, .. }, catalog) = (context, context.node.known_catalog());
@@ -164,13 +170,14 @@ fn encode(
     check_unfenced(context)?;
     let writer = node.writer(reading.zone, "tidemark");
     let decoded =
-        reading.decode((table, &writer), schemas, &records.iter().map(bytes_of).collect_vec())?;
+        reading.decode((table, &writer), &schemas, &records.iter().map(bytes_of).collect_vec())?;
     node.check_room_for_segments(table)?;
     for (op, rows) in &decoded.runs {
         node.check_room_for_rows(rows)?;
         node.known_record().map(|epoch| Cutoff::count_expired(table, rows, &epoch)).transpose()?;
         builder.push(table, *op, rows)?;
     }
+    let refused = BTreeSet::from_iter(decoded.rejects.iter().map(|(at, _)| *at));
     let rejected =
         decoded.rejects.into_iter().map(|(at, error)| (&records[at], error)).collect_vec();
     if !rejected.is_empty() {
@@ -181,16 +188,16 @@ fn encode(
             &rejects::rows(table, &source.name, &rejected, &writer)?,
         )?;
     }
-    memory.resize(builder.memory_bytes());
+    let (count, rejects) = (records.len() as u64, rejected.len() as u64);
+    let admitted = table.has_clock().then(|| {
+        let (table, runs) = (table.clone(), decoded.runs);
+        Admitted { table, writer, reading, schemas, records, refused, runs }
+    });
+    memory.resize(builder.memory_bytes() + admitted.as_ref().map_or(0, Admitted::size_bytes));
     let mut write = builder.finish();
     // A record may have a field for a column that this node has yet to hear of.
     write
         .bindings
         .insert(table.id, Binding { width: Some(table.columns.len()), ..Binding::to(table) });
-    Ok(Batch {
-        write,
-        records: records.len() as u64,
-        rejects: rejected.len() as u64,
-        _memory: memory,
-    })
+    Ok(Batch { write, records: count, rejects, admitted, _memory: memory })
 }

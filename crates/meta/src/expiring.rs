@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_base::{Code, CohortId, RelationId, Timestamp};
-use tidemark_catalog::{Catalog, Expired, Omission};
+use tidemark_catalog::{Catalog, Expired, Omission, RetentionClock};
 
 use crate::fills::Fill;
 use crate::{Commit, MetaState, RelationStats};
@@ -229,9 +229,16 @@ impl MetaState {
         if self.replays_before(4) {
             return;
         }
+        self.clock_holds.retain(|_, until| self.epochs.current().clock < *until);
         let (last, catalog) = (self.epochs.current(), self.catalog());
         let ran = self.catalog_at(last.catalog).unwrap_or_else(|| catalog.clone());
-        let clocks = catalog.clock_changes((&ran, &last.view_errors), [last.pinned_at, now]);
+        let mut clocks = catalog.clock_changes((&ran, &last.view_errors), [last.pinned_at, now]);
+        for table in self.clock_holds.keys().filter_map(|id| catalog.get(*id).ok()) {
+            match table.clock.stopped_at() {
+                Some(_) => clocks.remove(&table.id),
+                None => clocks.insert(table.id, RetentionClock::Stopped(last.pinned_at)),
+            };
+        }
         if !clocks.is_empty() {
             self.amend(|catalog, _| catalog.set_clocks(&clocks));
         }

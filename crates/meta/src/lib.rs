@@ -4,6 +4,7 @@
 //! commits is in [`Epochs::commit`], so no coordinator, however stale, can get around it.
 
 mod arising;
+mod clock_holds;
 mod epochs;
 mod expiring;
 mod fills;

@@ -74,6 +74,8 @@ pub enum Command {
         format: u8,
     },
     Grow(Grow),
+    /// Stops a keyed table's clock for this long.
+    HoldClock(RelationId, Duration),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -110,6 +112,9 @@ pub struct MetaState {
     kept: BTreeMap<NodeId, (Epoch, Duration)>,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     leaps: Leaps,
+    /// When each [`Command::HoldClock`] ends, by the cluster's clock.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub(crate) clock_holds: BTreeMap<RelationId, Duration>,
     /// The format that the entry at hand was written in.
     #[serde(skip)]
     pub(crate) entry_format: Option<u8>,
@@ -131,6 +136,7 @@ impl Default for MetaState {
             recovering: Recovering::default(),
             kept: BTreeMap::new(),
             leaps: Leaps::default(),
+            clock_holds: BTreeMap::new(),
             entry_format: None,
         }
     }
@@ -219,6 +225,7 @@ impl MetaState {
             }
             Command::Place { .. } | Command::FinishUpgrade { .. } => {}
             Command::Grow(step) => self.grow(step)?,
+            Command::HoldClock(table, length) => self.hold_clock(table, length),
             Command::Set(setting, value) => self.settings.set(setting, value)?,
             Command::Alter { request, change } => {
                 return self.alter_once(request, change);

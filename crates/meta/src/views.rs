@@ -94,7 +94,8 @@ impl MetaState {
     pub fn has_fill_work(&self) -> bool {
         self.views.fills.keys().any(|id| Some(*id) != self.views.stalled)
             || self.catalog().can_start_fill()
-            || self.catalog().has_clock_to_start(&self.epochs.current().view_errors)
+            || self.clock_holds.is_empty()
+                && self.catalog().has_clock_to_start(&self.epochs.current().view_errors)
             || self.has_view_behind()
     }
 

@@ -432,6 +432,17 @@ impl Node {
         self.flush().await.map(drop)
     }
 
+    /// Asks that no row of the keyed ones among these tables expires for a while.
+    pub async fn hold_clocks(&self, tables: &[RelationId], length: Duration) -> Result<()> {
+        let catalog = self.known_catalog();
+        for &table in tables {
+            if catalog.get(table).is_ok_and(|it| it.has_clock()) {
+                self.cluster()?.command(&Command::HoldClock(table, length)).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Moves a node's leaderships away, and keeps them away until it restarts.
     pub async fn drain_node(&self, node: NodeId) -> Result<()> {
         self.cluster()?.drain(node).await

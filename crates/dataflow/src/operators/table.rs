@@ -34,6 +34,8 @@ const UPSERT: i64 = 2;
 /// Its letter has no key, and goes to every partition.
 const TRUNCATE: i64 = 3;
 const MERGE: i64 = 4;
+/// An upsert whose write may not be guarded, as a source's is not.
+const INSERT: i64 = 5;
 
 /// A truncation is rejected if a partition has gained more than this since its rows were read.
 const MAX_UNLISTED_BYTES: usize = 32 << 20;
@@ -58,6 +60,10 @@ impl<'a> Written<'a> {
         let (sequence, read_at, action) = (number()?, number()?, number()?);
         let read_at = u64::try_from(read_at).ok().map(Epoch);
         Ok(Self { key, at, sequence, read_at, action, rest: (action != DELETE).then_some(value) })
+    }
+
+    fn is_guarded(&self) -> bool {
+        self.read_at.is_some() || matches!(self.action, UPSERT | MERGE)
     }
 
     /// The rows, and the writes that truncate the table.
@@ -145,7 +151,7 @@ impl Table {
         outbox: &mut Outbox,
     ) {
         let (read_at, action) = match op {
-            Op::Insert | Op::Note | Op::State | Op::Arrive { .. } | Op::Commit(_) => (-1, UPSERT),
+            Op::Insert | Op::Note | Op::State | Op::Arrive { .. } | Op::Commit(_) => (-1, INSERT),
             Op::Upsert { read_at } => (read_at.map_or(-1, |epoch| epoch.0 as i64), UPSERT),
             Op::Merge { read_at } => (read_at.map_or(-1, |epoch| epoch.0 as i64), MERGE),
             Op::Replace { read_at } => (read_at.0 as i64, REPLACE),
@@ -181,7 +187,9 @@ impl Table {
         rejected: &mut BTreeSet<WriteAt>,
     ) -> Result<()> {
         let (mut rows, truncations) = Written::decode_all(letters)?;
-        if truncations.is_empty() && rows.iter().all(|row| row.read_at.is_none()) {
+        let may_fail =
+            |row: &Written| row.read_at.is_some() || expiry.is_some() && row.is_guarded();
+        if truncations.is_empty() && !rows.iter().any(may_fail) {
             return Ok(());
         }
         rows.sort_unstable();
@@ -209,8 +217,8 @@ impl Table {
                     None if read_at == Epoch(0) => false,
                     None => graves.deleted_at(row.key) > read_at,
                 };
-                let is_stale = |read_at| has_expired || has_changed(read_at) || run[0].at < row.at;
-                if row.read_at.is_some_and(is_stale) {
+                let is_stale = |read_at| has_changed(read_at) || run[0].at < row.at;
+                if has_expired && row.is_guarded() || row.read_at.is_some_and(is_stale) {
                     rejected.insert(row.at);
                 }
             }

@@ -1,17 +1,25 @@
-//! What a connection does about conflicts: after a few in a row, it has the other writers wait.
+//! What a connection does about conflicts: after a few in a row, it has the other writers wait, and
+//! keeps the rows of keyed tables from expiring.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tidemark_base::RelationId;
 use tidemark_node::{Node, Renewal, Turn};
+use tokio::time::{Instant, timeout};
 
 /// A single conflict is usually chance, and is not worth holding up a table's writers for.
 const CONFLICTS_BEFORE_TURN: u32 = 2;
+/// A hold lasts for this many tries and the slack. The first may read an epoch from before the hold.
+const TRIES_PER_HOLD: u32 = 3;
+const HOLD_SLACK: Duration = Duration::from_secs(1);
+const HOLD_PATIENCE: Duration = Duration::from_secs(2);
 
 /// It outlasts a transaction, because it is the client that repeats one.
 #[derive(Default)]
 pub struct Contention {
     conflicts: u32,
+    last_conflict_at: Option<Instant>,
     /// Those of the transactions that it has lost. Which of them it lost at is not known.
     tables: BTreeSet<RelationId>,
     /// One for each of those. All connections take them in the order of the tables' ids, and then
@@ -50,7 +58,12 @@ impl Contention {
         self.turns.iter().map(Turn::keep).collect()
     }
 
-    pub fn note_conflict(&mut self, tables: Vec<RelationId>) {
+    pub async fn note_conflict(&mut self, node: &Node, tables: Vec<RelationId>) {
+        if let Some(last) = self.last_conflict_at.replace(Instant::now()) {
+            let length = last.elapsed() * TRIES_PER_HOLD + HOLD_SLACK;
+            // Without the hold, the next try at worst conflicts too.
+            _ = timeout(HOLD_PATIENCE, Box::pin(node.hold_clocks(&tables, length))).await;
+        }
         self.conflicts += 1;
         self.tables.extend(tables);
     }

@@ -61,7 +61,13 @@ impl Connection {
         unsaved.bind(&ledger, true);
         let pushed = parts.try_for_each(|(op, columns)| {
             let rows = RecordBatch::try_new(ledger.schema(), columns).map_err(Error::internal)?;
-            let target = Target { table: ledger.clone(), op, is_drafted: false, is_by_key: false };
+            let target = Target {
+                table: ledger.clone(),
+                op,
+                read_clock: None,
+                is_drafted: false,
+                is_by_key: false,
+            };
             if rows.num_rows() == 0 { Ok(()) } else { unsaved.push(target, rows) }
         });
         self.transaction.unsaved = Some(unsaved);

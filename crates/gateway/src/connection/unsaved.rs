@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
-use tidemark_base::{Code, Error, RelationId, Reservation, Result};
+use tidemark_base::{Code, Error, RelationId, Reservation, Result, Timestamp};
 use tidemark_catalog::{Catalog, Kind, Op, Relation};
 use tidemark_dataflow::{ByteRows, codec};
 use tidemark_node::Deletions;
@@ -58,6 +58,8 @@ pub struct Unsaved {
 pub struct Target {
     pub table: Arc<Relation>,
     pub op: Op,
+    /// The table's clock at the epoch that the rows were made from, if that is known.
+    pub read_clock: Option<Timestamp>,
     pub is_drafted: bool,
     /// Whether an UPDATE or DELETE chose them by their keys alone.
     pub is_by_key: bool,
@@ -362,7 +364,13 @@ impl Unsaved {
         for table in std::mem::take(&mut self.truncated).into_values() {
             let nothing = RecordBatch::new_empty(table.schema());
             self.push(
-                Target { table, op: Op::Truncate, is_drafted: false, is_by_key: false },
+                Target {
+                    table,
+                    op: Op::Truncate,
+                    read_clock: None,
+                    is_drafted: false,
+                    is_by_key: false,
+                },
                 nothing,
             )?;
         }

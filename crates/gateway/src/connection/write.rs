@@ -10,7 +10,7 @@ use tidemark_base::{Code, Epoch, Error, Result, env};
 use tidemark_catalog::access::Privilege;
 use tidemark_catalog::{Op, Relation, TransactionId};
 use tidemark_ingest::copy::Decoder;
-use tidemark_ingest::rows::{check, check_replacements, find_columns, widened};
+use tidemark_ingest::rows::{check_at, find_columns, widened};
 use tidemark_node::{Snapshot, check_bindings};
 use tidemark_query::Action;
 use tidemark_sql::batch::{columns_in, size_bytes};
@@ -114,7 +114,7 @@ impl Connection {
 
     pub(super) fn target(&self, table: &Arc<Relation>, op: Op) -> Target {
         let is_drafted = self.transaction.draft.touches(table.id);
-        Target { table: table.clone(), op, is_drafted, is_by_key: false }
+        Target { table: table.clone(), op, read_clock: None, is_drafted, is_by_key: false }
     }
 
     pub fn writer(&self) -> Writer {
@@ -126,7 +126,7 @@ impl Connection {
         if count == 0 {
             return Ok(0);
         }
-        if target.op == Op::Insert {
+        if matches!(target.op, Op::Insert | Op::Upsert { read_at: None }) {
             self.shared.node.check_room_for_segments(&target.table)?;
             self.shared.node.check_room_for_rows(&rows)?;
             if let Some(epoch) = self.shared.node.known_record() {
@@ -139,9 +139,10 @@ impl Connection {
             .await;
         let is_small = bytes <= MAX_INLINE_BYTES;
         let writer = (!matches!(target.op, Op::Delete { .. })).then(|| self.writer());
-        let check = if let Op::Replace { .. } = target.op { check_replacements } else { check };
         let push = move || {
-            let checked = writer.map_or(Ok(()), |writer| check(&target.table, &rows, &writer));
+            let checked = writer.map_or(Ok(()), |writer| {
+                check_at(&target.table, &rows, &writer, target.read_clock)
+            });
             Ok((checked.and_then(|()| unsaved.push(target, rows)), unsaved))
         };
         let (pushed, mut unsaved) = if is_small { push() } else { offload(push).await }?;
@@ -264,12 +265,16 @@ impl Connection {
         let is_correction = matches!(op, Op::Replace { .. } | Op::Delete { .. });
         self.transaction.may_conflict |= is_correction;
         let is_by_key = may_be_followed && is_by_key(&prepared.statement, &plan);
+        // Rows that it has read may have expired since. That is a conflict, which its epoch finds.
+        let read = snapshot.as_ref().filter(|it| op.read_at() == Some(it.epoch));
+        let read_clock =
+            read.and_then(|it| Some(it.catalog.get(table.id).ok()?.clock.at(it.pinned_at)));
         let (mut count, mut returned) = (0, Returned::new(self, &plan)?);
         let pushed = async {
             let (mut moved, mut memory) = (Vec::new(), self.shared.node.query_budget().charge(0));
             while let Some(batch) = rows.try_next().await? {
                 if let Some(clause @ (KeyUse::DoNothing | KeyUse::DoUpdate)) = plan.extras.keys {
-                    let target = (self.target(table, op), clause);
+                    let target = (Target { read_clock, ..self.target(table, op) }, clause);
                     count += Box::pin(self.push_conflicting(target, batch, listed, &mut returned))
                         .await?;
                     continue;
@@ -291,12 +296,17 @@ impl Connection {
                         } else {
                             batch
                         };
-                        self.push_to(Target { is_by_key, ..self.target(table, op) }, batch).await?
+                        self.push_to(
+                            Target { is_by_key, read_clock, ..self.target(table, op) },
+                            batch,
+                        )
+                        .await?
                     }
                 };
             }
             if let Some(read_at) = op.read_at().filter(|_| !moved.is_empty()) {
-                count = Box::pin(self.push_moved(self.target(table, op), read_at, moved)).await?;
+                let target = Target { read_clock, ..self.target(table, op) };
+                count = Box::pin(self.push_moved(target, read_at, moved)).await?;
             }
             Ok(())
         };
@@ -343,7 +353,8 @@ impl Connection {
             return Op::Upsert { read_at: Some(Epoch(0)) };
         }
         let read_at = read_at.or(self.transaction.held.as_ref().map(|held| held.epoch));
-        if table.is_stream() || read_at.is_none() && on.is_none() {
+        // Only its epoch knows whether a keyed row has expired, and it can refuse only a guarded write.
+        if table.is_stream() || read_at.is_none() && on.is_none() && !table.has_clock() {
             return Op::Insert;
         }
         self.transaction.may_conflict |= read_at.is_some();
@@ -451,7 +462,7 @@ impl Connection {
         };
         self.awaits_outcome = false;
         match may_conflict && outcome.as_ref().is_err_and(|error| error.code == Code::RETRY) {
-            true => self.contention.note_conflict(contended),
+            true => self.contention.note_conflict(node, contended).await,
             false => self.contention.forget(),
         }
         let saved = outcome.map_err(|error| self.blame_rights(error))?;

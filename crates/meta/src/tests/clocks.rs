@@ -136,3 +136,19 @@ fn a_reader_that_format_3_had_marked_for_a_late_change_is_fenced_once() {
     script.epoch();
     assert!(script.state.catalog().check_unfenced(id).is_ok());
 }
+
+#[test]
+fn a_hold_is_bounded_and_the_clock_runs_before_the_next() {
+    let mut script = Script::new(1);
+    let reads = Relation::new("reads", vec![], Kind::Keyed { primary_key: vec![0] });
+    let retention = Some(Duration::from_secs(3600).into());
+    script.alter(Change::Create(Relation { time_column: Some(0), retention, ..reads }));
+    script.epoch();
+    let stands = (0..6).map(|_| {
+        script.state.apply(Command::HoldClock(script.id("reads"), Duration::MAX)).unwrap();
+        let commit = Commit { elapsed: Duration::from_secs(40), ..script.begin() };
+        script.commit(commit).unwrap();
+        script.state.catalog().find("reads").unwrap().clock != Running
+    });
+    assert_eq!(Vec::from_iter(stands), [true, true, false, true, true, false]);
+}

@@ -5,6 +5,7 @@
 //! ```
 
 mod broker;
+mod expiry;
 mod faults;
 mod formats;
 mod guide;
