@@ -36,7 +36,7 @@ read. So only one founder of each region is replaced. If a second is lost too, t
 | A correction, a move | Is rejected if it read before the split, since a row could move to a home that the correction has not listed. |
 | A backup | Takes an epoch after the copying of names, or one before which none were copied. |
 | A restore | Places rows and names by the new cluster's regions. No split begins during one. |
-| `recover` | Unused regions are placed and founded anew. Earlier epochs count the new regions as empty. If it loses a write whose name a child has inherited, that name stays taken. That needs a survivor which missed the split, so a split begins only while all nodes with replicas are up. |
+| `recover` | Unused regions are placed and founded anew. Earlier epochs count the new regions as empty. Inherited names are void, and [each child inherits again](bugs/inherited_names_outlive_their_writes.md). |
 
 ## Measured
 

@@ -24,7 +24,7 @@ use futures::TryFutureExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Code, Decision, GroupId, Position, RegionId, RelationId, Result, WriteAt, env,
+    Code, Decision, GroupId, Homes, Position, RegionId, RelationId, Result, WriteAt, env,
 };
 use tidemark_cluster::{Need, requests};
 use tidemark_meta::{Command, EpochRecord, Recover as Step, Recovering, Recovery, RecoveryPlan};
@@ -193,7 +193,8 @@ impl Node {
             }
         };
         self.describe(&plan, recovery).await?;
-        let rewind = |region| (GroupId::Region(region), vec![rewind(&plan, id, region)]);
+        let homes = cluster.topology().homes();
+        let rewind = |region| (GroupId::Region(region), vec![rewind(&plan, id, region, &homes)]);
         let rewound_at = self.log_in_each(&survey, regions().map(rewind).collect()).await?;
         tracing::warn!(?recovery, "the cluster goes on after a recovery");
         let resume = Step::Resume(id, rewound_at, recovery.clone().into());
@@ -307,7 +308,7 @@ fn revival(
     Revival { entries, floor: Position(newest.cut(region).reach().max(last).0 + SKIPPED_POSITIONS) }
 }
 
-fn rewind(plan: &RecoveryPlan, recovery: u64, region: RegionId) -> Bytes {
+fn rewind(plan: &RecoveryPlan, recovery: u64, region: RegionId, homes: &Homes) -> Bytes {
     let own = |region| WriteAt { region, position: Position(0) };
     let own = own(region)..own(RegionId(region.0 + 1));
     let positions =
@@ -334,6 +335,7 @@ fn rewind(plan: &RecoveryPlan, recovery: u64, region: RegionId) -> Bytes {
         erased: erased.collect(),
         dropped: plan.dropped.union(&plan.lost).copied().collect(),
         blank_until: plan.is_blank.then(|| plan.catalog.version.next_era()),
+        has_parent: homes.parent(region).is_some(),
     })
 }
 

@@ -12,11 +12,12 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Error, GroupId, HomeKey, Homes, RegionId, Result, env};
+use tidemark_base::{Code, Epoch, Error, GroupId, HomeKey, Homes, RegionId, Result, env};
 use tidemark_cluster::{Cluster, Known, requests};
 use tidemark_meta::{Command, Grow};
 use tidemark_storage::{
-    Heritage, NAMES_PER_ENTRY, NamesThrough, adopt_names_entry, split_entry, watch_names_entry,
+    Heritage, NAMES_PER_ENTRY, NamesThrough, SavedNames, adopt_names_entry, split_entry,
+    watch_names_entry,
 };
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -142,8 +143,8 @@ impl Node {
     async fn hand_down(self: Arc<Self>, HandDown { child, homes }: HandDown) -> Result<Heritage> {
         let (parent, splits) =
             homes.parent(child).ok_or_else(|| Error::internal("it has no parent"))?;
-        let region = self.replicas.region(parent)?;
-        if homes.parent(parent).is_some_and(|(_, its_own)| region.splits() < its_own) {
+        let before = self.replicas.region(parent)?.heritage();
+        if homes.parent(parent).is_some_and(|(_, its_own)| before.splits < its_own) {
             return Err(being_split(parent));
         }
         let entries =
@@ -151,21 +152,27 @@ impl Node {
         let snapshot = self.snapshot(&[self.log_in(parent, &entries).await?]).await?;
         let is_heir =
             move |producer: &str| homes.lineage(HomeKey::of(producer)).any(|it| it == child);
-        self.copy_names(self.names_in(&snapshot, parent).await?.0, is_heir, child).await?;
-        Ok(self.replicas.region(parent)?.heritage())
+        let (names, epoch) = (self.names_in(&snapshot, parent).await?.0, snapshot.record().epoch);
+        self.copy_names((names, epoch), is_heir, child).await?;
+        // A recovery may have undone any of these steps.
+        let heritage = Some(self.replicas.region(parent)?.heritage());
+        heritage.filter(|it| it.resumed_at == before.resumed_at).ok_or_else(|| being_split(parent))
     }
 
     /// Logs the names of some producers in a region. They may be more than fit in memory.
     async fn copy_names(
         &self,
-        names: NamesThrough,
+        (names, epoch): (NamesThrough, Epoch),
         is_wanted: impl Fn(&str) -> bool + Send + 'static,
         to: RegionId,
     ) -> Result<()> {
         let (sender, mut read) = mpsc::channel(2 * NAMES_PER_ENTRY);
         let reading = env::blocking(move || {
             names.visit(|names| match is_wanted(names.producer()) {
-                true => sender.blocking_send(names).map_err(Error::internal),
+                true => {
+                    let tables = names.tables.inherited_at(epoch);
+                    sender.blocking_send(SavedNames { tables, ..names }).map_err(Error::internal)
+                }
                 false => Ok(()),
             })
         });

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Map, Position, Result, Timestamp};
+use tidemark_base::{Epoch, Map, Position, Result, Timestamp};
 
 use crate::entry::{Header, Token};
 use crate::name_file::{NameFile, NameRecord};
@@ -96,6 +96,8 @@ pub struct NamesThrough {
     stayed_for: Duration,
     /// Those of the writes that the epoch has accepted, and the region has not settled.
     pub(crate) unsettled: Vec<SavedNames>,
+    /// The first epoch after the last recovery.
+    pub(crate) resumed_at: Epoch,
 }
 
 impl NamesThrough {
@@ -107,8 +109,9 @@ impl NamesThrough {
 
     /// Blocks.
     pub fn visit(&self, mut visit: impl FnMut(SavedNames) -> Result<()>) -> Result<()> {
-        let mut visit = |names: SavedNames| {
-            visit(SavedNames { retention: names.retention.max(self.stayed_for), ..names })
+        let mut visit = |names: SavedNames| match names.tables.is_void(self.resumed_at) {
+            true => Ok(()),
+            false => visit(SavedNames { retention: names.retention.max(self.stayed_for), ..names }),
         };
         for (expires_us, names) in self.in_memory.iter().flat_map(|generations| &generations.0) {
             let left = Duration::from_micros(expires_us.saturating_sub(self.now_us));
@@ -296,7 +299,7 @@ impl Dedup {
         let (in_memory, files) = ([self.names.clone(), self.frozen.clone()], self.files.clone());
         let (now_us, expired_before_us) = (self.now_us(), self.expired_before_us());
         let stayed_for = Duration::from_micros(self.stay.map_or(0, |stay| stay.until_us - now_us));
-        let unsettled = Vec::new();
+        let (unsettled, resumed_at) = Default::default();
         Some(NamesThrough {
             in_memory,
             files,
@@ -305,6 +308,7 @@ impl Dedup {
             expired_before_us,
             stayed_for,
             unsettled,
+            resumed_at,
         })
     }
 

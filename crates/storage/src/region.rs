@@ -219,7 +219,7 @@ impl Region {
 
     /// How many splits it has had.
     pub fn splits(&self) -> u32 {
-        self.contents.lock().tail.splits
+        self.contents.lock().tail.splits()
     }
 
     pub fn heritage(&self) -> crate::Heritage {

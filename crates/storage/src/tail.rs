@@ -136,7 +136,10 @@ pub(crate) struct Tail {
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub backups: VecDeque<BackupId>,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
-    pub splits: u32,
+    splits: u32,
+    /// A recovery has voided the names that it had inherited, and it has not got them again.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    awaits_names: bool,
 }
 
 /// The chunks so far of a write that is not closed yet.
@@ -345,6 +348,7 @@ impl Tail {
         let is_alike =
             |own: &Tables| own.is_empty() || tables.iter().all(|table| own.contains(table));
         let saved = self.dedup.find_name(name, filed).into_iter().filter(is_left);
+        let saved = saved.filter(|own| !own.is_void(self.undo.resumed_at));
         // A name that was revoked and saved again has both counts. The higher accuses no true repeat.
         let rank = |own: &Tables| (!is_alike(own), own.to_vec(), own.rows().map(Reverse));
         if let Some(own) = saved.min_by_key(rank) {
@@ -384,6 +388,7 @@ impl Tail {
         self.check_applied(cut.end)?;
         let unwatched = || Code::RETRY.error("the region cannot tell which names the epoch has");
         let mut names = self.dedup.names_through(cut.end).ok_or_else(unwatched)?;
+        names.resumed_at = self.undo.resumed_at;
         for (position, name) in self.unsettled.range(..=cut.end) {
             if let Some((name, retention)) =
                 name.as_ref().filter(|_| !cut.rejected.contains(position))

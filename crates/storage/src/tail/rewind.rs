@@ -58,6 +58,9 @@ pub struct Rewind {
     /// The tables of all catalogs before this one are lost, and a restore may use their ids again.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub blank_until: Option<CatalogVersion>,
+    /// A split has added the region, so it must inherit its names again.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub has_parent: bool,
 }
 
 /// What `recover` needs to know of a replica.
@@ -249,12 +252,13 @@ impl Tail {
     pub(super) fn rewind(&mut self, rewind: Rewind) {
         let Rewind { recovery, region, epoch, end, resumes_at, .. } = rewind;
         let Rewind { mut rejected, decision, stuck, widths, spared, revoked, .. } = rewind;
-        let Rewind { erased, dropped, blank_until, .. } = rewind;
+        let Rewind { erased, dropped, blank_until, has_parent, .. } = rewind;
         if !self.undo.is_halted || recovery != self.undo.recovery {
             return;
         }
         (self.undo.is_halted, self.undo.whole_through) = (false, None);
         self.undo.resumed_at = resumes_at;
+        self.awaits_names = has_parent;
         self.undo.truncations.clear();
         self.backups.clear();
         if blank_until.is_some() {

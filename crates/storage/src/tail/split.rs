@@ -2,6 +2,8 @@
 //!
 //! It takes a producer's write only if the gateway has gone by as many splits as it has had. So a
 //! producer has one region at a time. A new region has had none until it has its parent's names.
+//!
+//! A recovery may lose the writes of those names. So it voids them, and the region inherits again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,9 +24,13 @@ pub struct Heritage {
 }
 
 impl Tail {
+    pub fn splits(&self) -> u32 {
+        if self.awaits_names { 0 } else { self.splits }
+    }
+
     pub fn heritage(&self) -> Heritage {
         Heritage {
-            splits: self.splits,
+            splits: self.splits(),
             dropped: self.dropped.clone(),
             oldest_catalogs: self.oldest_catalogs.clone(),
             blank_until: self.undo.blank_until,
@@ -34,10 +40,11 @@ impl Tail {
 
     pub(super) fn split(&mut self, heritage: Heritage) {
         let Heritage { splits, dropped, oldest_catalogs, blank_until, resumed_at } = heritage;
-        if splits <= self.splits {
+        let is_stale = self.awaits_names && resumed_at < self.undo.resumed_at;
+        if is_stale || splits <= self.splits() {
             return;
         }
-        self.splits = splits;
+        (self.splits, self.awaits_names) = (splits.max(self.splits), false);
         self.drop_tables(dropped.into_iter().collect());
         oldest_catalogs.into_iter().for_each(|(table, before)| self.outdate(vec![table], before));
         self.undo.blank_until = self.undo.blank_until.max(blank_until);
@@ -45,6 +52,7 @@ impl Tail {
     }
 
     pub(super) fn check_route(&self, splits: Option<u32>) -> Option<Outcome> {
-        splits.filter(|it| *it != self.splits).map(|_| Outcome::Misrouted { splits: self.splits })
+        let own = self.splits();
+        splits.filter(|it| *it != own).map(|_| Outcome::Misrouted { splits: own })
     }
 }

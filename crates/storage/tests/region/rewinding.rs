@@ -2,7 +2,8 @@
 
 use tidemark_base::{Code, Decision, Ordinals, RelationId, WriteAt};
 use tidemark_storage::{
-    Intent, Rewind, decide_entry, halt_entry, intend_entry, rewind_entry, settle_entry,
+    Heritage, Intent, Rewind, SavedNames, Tables, adopt_names_entry, decide_entry, halt_entry,
+    intend_entry, rewind_entry, settle_entry, split_entry, watch_names_entry,
 };
 
 use super::*;
@@ -243,4 +244,40 @@ fn no_write_is_flushed_by_age_while_epochs_have_stopped() {
     assert_eq!([0, 2, 4, 60].map(|minutes| flushed_after(minutes, true)), [0; 4]);
     assert_eq!(replica.stuck_after(Position(0)), []);
     assert_eq!([62, 64].map(|minutes| flushed_after(minutes, false)), [0, 1]);
+}
+
+#[test]
+fn inherited_names_count_only_once_they_are_inherited_again() {
+    let mut replica = Replica::new();
+    let inherit = |replica: &mut Replica, last, resumed_at| {
+        let (tables, numbers) = (Tables::default().inherited_at(resumed_at), Some((1, last)));
+        let names = SavedNames { stem: "p".into(), numbers, tables, retention: HOUR };
+        replica.apply(adopt_names_entry(vec![names], Timestamp(0)));
+        replica.apply(split_entry(Heritage { splits: 1, resumed_at, ..Heritage::default() }));
+    };
+    inherit(&mut replica, 2, Epoch(0));
+    replica.apply(split_entry(Heritage { splits: 2, ..Heritage::default() }));
+    replica.save(numbered(0..1), Some("p:3"));
+    replica.apply(halt_entry(RECOVERY, None));
+    let rewind = Rewind { recovery: RECOVERY, resumes_at: KEPT.next_era(), ..Rewind::default() };
+    replica.apply(rewind_entry(Rewind { has_parent: true, ..rewind }));
+
+    // These entries were on their way during the recovery.
+    inherit(&mut replica, 2, Epoch(0));
+    replica.flush();
+    replica.restart();
+    assert_eq!(replica.region.splits(), 0);
+    inherit(&mut replica, 1, KEPT.next_era());
+    assert_eq!(replica.region.splits(), 2);
+
+    replica.apply(watch_names_entry());
+    let (names, mut listed) = (replica.region.names(&Cut::through(replica.applied())), Vec::new());
+    let list = |names: SavedNames| {
+        listed.extend(names.numbers);
+        Ok(())
+    };
+    names.unwrap().visit(list).unwrap();
+    listed.sort();
+    assert_eq!(listed, [(1, 1), (3, 3)]);
+    assert_eq!(["p:1", "p:2", "p:3"].map(|name| replica.has_name(name)), [true, false, true]);
 }

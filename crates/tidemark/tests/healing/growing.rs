@@ -4,10 +4,10 @@ use std::fs;
 
 use itertools::Itertools;
 
-use crate::await_answer;
 use crate::harness::ledger::Ledger;
 use crate::harness::load::{Load, Roaming};
-use crate::harness::{Cluster, eventually, rows};
+use crate::harness::{self, Cluster, eventually, rows};
+use crate::{await_answer, recover};
 
 /// Saves, or sends again, one named write of each of 40 producers. Its row has the producer as key.
 async fn write_round(client: &mut Roaming, table: &str, round: u32) {
@@ -130,6 +130,52 @@ async fn a_recovery_keeps_one_split_and_lets_another_finish() {
         write_round(client, "t", round).await;
     }
     assert_eq!(ask(client, "SELECT count(*), max(_region) > 3 FROM t").await, "120 t");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recovery_to_before_a_split_frees_the_names_of_only_the_lost_writes() {
+    let mut cluster =
+        Cluster::start(&["--nodes", "4", "--regions", "1", "--partitions", "1"]).await;
+    let (client, operator) = (&mut Roaming::new(&cluster, 3), cluster.connect(3).await);
+    let set = async |it| operator.batch_execute(&format!("ALTER SYSTEM SET {it}")).await.unwrap();
+    set("replace_after = '1h'").await;
+    set("epoch_history = '1h'").await;
+    // These three have the region, so the survivor is sure to have the first round.
+    let coordinator = cluster.coordinator().await;
+    let (survivor, other) = ((coordinator + 1) % 3, (coordinator + 2) % 3);
+    cluster.kill(&[other]).await;
+    ask(client, &create("t")).await;
+    write_round(client, "t", 0).await;
+    ask(client, "SELECT 1").await;
+    cluster.restart(other);
+    cluster.await_ready().await;
+
+    // A split begins only while that node is up, but the region takes writes until the next epoch.
+    set("epoch_interval = '1h'").await;
+    ask(client, "SELECT 1").await;
+    let asking = cluster.connect(3).await;
+    tokio::spawn(async move { asking.batch_execute("ALTER SYSTEM SET regions = 4").await });
+    let has_begun = |log| fs::read_to_string(log).unwrap().contains("step=Use");
+    let begun = async || cluster.nodes.iter().any(|it| has_begun(it.log.clone())).then_some(());
+    eventually("the split begins", begun).await;
+    cluster.kill(&[survivor]).await;
+    write_round(client, "t", 1).await;
+    set("epoch_interval = 'auto'").await;
+    set("regions = 4").await;
+    write_round(client, "t", 2).await;
+
+    cluster.kill(&[coordinator, other]).await;
+    cluster.restart(survivor);
+    eventually("a login", async || harness::connect(&cluster.nodes[survivor].sql).await.ok()).await;
+    recover(&cluster);
+    let left =
+        "SELECT count(*) FILTER (WHERE round = 0), count(*) FILTER (WHERE round = 1) < 40 FROM t";
+    assert_eq!(ask(client, left).await, "40 t");
+    for round in 0..3 {
+        write_round(client, "t", round).await;
+    }
+    let rounds = "SELECT count(*), count(DISTINCT key) FROM t GROUP BY round ORDER BY round";
+    assert_eq!(ask(client, rounds).await, "40 40\n40 40\n40 40");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
