@@ -121,7 +121,7 @@ agree on every value.
 | As names of writes | Names expire, and a consumer that restarts cuts other batches. |
 | In a keyed table, as `load` does | Every write would wait for an epoch. |
 | The saved ranges, in the region | They could show a hole that `recover` makes. But rows that had moved home outlive their range, so reading the hole again may count them twice. |
-| One next offset, in the region | Taken. If `recover` takes a source's write back, it fences the table, and the source waits for `ACCEPT`. |
+| One next offset, in the region | Taken. If `recover` takes a source's write back, [the offsets go back too](bugs/source_skips_records_that_were_taken_back.md). |
 
 Each partition belongs to one region, chosen among those that existed when the source was created, and that region's leader reads it. No consumer group is needed.
 A write says from which offset it goes to which, and the region refuses it unless the first is the one that it has. So two nodes that both read a partition cost only work.

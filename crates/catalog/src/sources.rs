@@ -12,6 +12,9 @@ use crate::Catalog;
 /// How far each of a topic's partitions has been read.
 pub type Offsets = BTreeMap<u32, Offset>;
 
+/// What a region had for some partitions of each source, which is nothing before their first write.
+pub type EarlierOffsets = BTreeMap<RelationId, BTreeMap<u32, Option<Offset>>>;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Offset {
     pub next: u64,

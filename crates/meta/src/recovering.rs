@@ -12,7 +12,7 @@ use tidemark_base::{
     Attempt, Code, Epoch, Error, GroupId, NodeId, Position, RegionId, RelationId, Timestamp,
     WriteAt,
 };
-use tidemark_catalog::{Catalog, Change};
+use tidemark_catalog::{Catalog, Change, EarlierOffsets};
 
 use crate::{EpochRecord, MetaState, Settings, Staged, Topology};
 
@@ -123,6 +123,9 @@ pub struct RecoveryPlan {
     /// No survivor has a trace of any relation or role, so a backup can still be restored.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub is_blank: bool,
+    /// Where the sources' erased writes began.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub offsets: BTreeMap<RegionId, EarlierOffsets>,
 }
 
 impl RecoveryPlan {

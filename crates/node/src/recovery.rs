@@ -335,6 +335,7 @@ fn rewind(plan: &RecoveryPlan, recovery: u64, region: RegionId, homes: &Homes) -
         erased: erased.collect(),
         dropped: plan.dropped.union(&plan.lost).copied().collect(),
         blank_until: plan.is_blank.then(|| plan.catalog.version.next_era()),
+        offsets: plan.offsets.get(&region).cloned().unwrap_or_default(),
         has_parent: homes.parent(region).is_some(),
     })
 }

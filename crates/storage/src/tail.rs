@@ -295,7 +295,8 @@ impl Tail {
         }
         let position = self.applied;
         if let Some(advance) = header.advance {
-            if !self.offsets.is_continued_by(&advance) {
+            // A recovery that sets the offsets back must have seen all later writes.
+            if self.is_halted() || !self.offsets.is_continued_by(&advance) {
                 return Outcome::OutOfSequence;
             }
             self.offsets.advance(position, advance, self.dedup.is_watched());
@@ -535,6 +536,7 @@ impl Tail {
         let forgotten: Vec<_> = self.writes.drain(..self.count_through(end)).collect();
         forgotten.iter().for_each(|write| self.size.subtract(Size::of(&write.parts)));
         self.undo.note_flushed(&forgotten, end);
+        self.offsets.note_flushed(end);
         forgotten
     }
 }

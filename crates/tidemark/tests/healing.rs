@@ -717,12 +717,7 @@ async fn doom_a_region(before: &[&str]) -> (Cluster, String) {
 /// Stops all seven nodes, so that none remembers the last epochs, and recovers without the second and third.
 async fn recover_after_an_outage(cluster: &mut Cluster) -> String {
     cluster.kill(&[1, 2, 3, 4, 5, 6]).await;
-    let survivors = [0, 3, 4, 5, 6];
-    survivors.iter().for_each(|index| cluster.restart(*index));
-    for index in survivors {
-        eventually("a login", async || harness::connect(&cluster.nodes[index].sql).await.ok())
-            .await;
-    }
+    cluster.restart_survivors(&[0, 3, 4, 5, 6]).await;
     recover(cluster)
 }
 

@@ -10,11 +10,11 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{
     Epoch, GroupId, Position, RegionId, RelationId, Reservation, Result, Timestamp, WriteAt, env,
 };
-use tidemark_catalog::{Catalog, Op};
+use tidemark_catalog::{Catalog, EarlierOffsets, Op};
 use tidemark_cluster::requests;
 use tidemark_dataflow::encode_keyed_rows;
 use tidemark_meta::{EpochRecord, Erased};
-use tidemark_storage::{Part, Salvage, SavedName, SavedWrite};
+use tidemark_storage::{Advance, Part, Salvage, SavedName, SavedWrite};
 
 use super::plan::PAGE_EPOCHS;
 use super::sifting::{Row, Write};
@@ -83,6 +83,9 @@ struct Listed {
     is_unfit: bool,
     /// Present only if it is unfit and not guarded.
     name: Option<SavedName>,
+    /// Present only if some table or column is lost.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    advance: Option<Advance>,
 }
 
 requests! {
@@ -101,9 +104,11 @@ pub(super) struct Later {
     /// The verdicts that regions may lack.
     pub rejected: BTreeSet<WriteAt>,
     pub enacted: BTreeMap<WriteAt, Epoch>,
-    /// The unfit writes that are not guarded.
+    /// The unfit writes that are not guarded, and their sources' later writes to the same regions.
     pub erased: BTreeMap<WriteAt, Erased>,
     erased_bytes: usize,
+    /// Where those sources read again.
+    pub offsets: BTreeMap<RegionId, EarlierOffsets>,
     /// The writes whose regions lack their verdicts.
     unsettled: BTreeSet<WriteAt>,
     /// Those of the writes' intents.
@@ -144,8 +149,13 @@ impl ListWrites {
         let flushed = region.flushed_guarded(self.after, self.through);
         let (mut page, mut bytes) = (Page { writes: Vec::new(), flushed, end: self.through }, 0);
         let is_keyed = |part: &Part| self.tables.keyed.contains(&part.table);
+        let are_all_fit = self.tables.lost.is_empty() && self.tables.widths.is_empty();
+        let advances = if are_all_fit { BTreeMap::new() } else { region.advances() };
         let is_wanted = |write: &SavedWrite| {
-            write.guarded || write.parts.iter().any(is_keyed) || self.tables.lack_room_for(write)
+            write.guarded
+                || advances.contains_key(&write.position)
+                || write.parts.iter().any(is_keyed)
+                || self.tables.lack_room_for(write)
         };
         for (mut write, is_settled) in region.writes_between(self.after, self.through, is_wanted) {
             if bytes > PAGE_BYTES {
@@ -172,7 +182,10 @@ impl ListWrites {
             write.parts.retain(|part| is_keyed(part) || part.op == Op::Note);
             bytes +=
                 size_of::<Listed>() + write.parts.iter().map(Part::encoded_bytes).sum::<usize>();
+            let advance = advances.get(&write.position).cloned();
+            bytes += advance.as_ref().map_or(0, |it| size_of_val(&*it.steps));
             page.writes.push(Listed {
+                advance,
                 write,
                 tables,
                 edited,
@@ -194,7 +207,7 @@ impl Later {
     }
 
     /// Lists a write as erased, unless there are too many. Its tables are then stuck.
-    fn erase(&mut self, write: &Write, name: Option<SavedName>) -> bool {
+    fn erase(&mut self, write: &Write, name: Option<SavedName>, advance: Option<Advance>) -> bool {
         let name = name.map(|(name, tables, kept)| (name, (*tables).into(), kept));
         self.erased_bytes += ERASED_OVERHEAD_BYTES
             + ERASED_BYTES_PER_TABLE * write.tables.len()
@@ -203,6 +216,11 @@ impl Later {
         match fits {
             true => drop(self.erased.insert(write.at, (write.tables.clone(), name))),
             false => self.stuck.extend(&write.tables),
+        }
+        if let Some(Advance { source, steps }) = advance.filter(|_| fits) {
+            let earlier =
+                self.offsets.entry(write.at.region).or_default().entry(source).or_default();
+            steps.iter().for_each(|step| _ = earlier.entry(step.partition).or_insert(step.from));
         }
         fits
     }
@@ -220,9 +238,12 @@ impl Later {
             Write { tables, edited, follows: read_at.max(saved.follows), ..Write::new(at) };
         self.unsettled.extend((!is_settled).then_some(at));
         write.is_broken = saved.guarded && (is_unfit || is_beyond && listed.has_definitions);
+        let set_back = self.offsets.get(&at.region).zip(listed.advance.as_ref());
+        let is_read_again =
+            set_back.is_some_and(|(sources, own)| sources.contains_key(&own.source));
         write.is_void = match saved.guarded {
             true => is_beyond && (!is_settled || write.tables.is_empty()),
-            false => is_unfit && self.erase(&write, listed.name),
+            false => (is_unfit || is_read_again) && self.erase(&write, listed.name, listed.advance),
         };
         if let Some(note) = note_of(&saved)? {
             write.claims = note.claims.values().flat_map(|rows| rows.keys()).copied().collect();
@@ -317,6 +338,7 @@ impl Node {
             enacted: BTreeMap::new(),
             erased: BTreeMap::new(),
             erased_bytes: 0,
+            offsets: BTreeMap::new(),
             unsettled: BTreeSet::new(),
             deadlines: BTreeMap::new(),
             memory: self.budgets.queries.charge(0),

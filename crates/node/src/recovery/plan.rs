@@ -383,9 +383,6 @@ impl Node {
         let mut doubted = BTreeSet::from_iter(later.unordered());
         doubted.extend(sifted.standing.iter().flat_map(|write| &write.edited));
         doubted.extend(survivors.doubted_after(kept.epoch, &catalog));
-        // A source's offsets stay, though a write of its rows may be erased.
-        let is_erased = |id: &RelationId| later.erased.values().any(|(of, _)| of.contains(id));
-        doubted.extend(catalog.sources.values().map(|source| source.table).filter(is_erased));
         // Their definitions stay, though the rows of the same transactions may be lost.
         doubted.extend(tables(&catalog).filter(|it| redefined.contains(&it.name)).map(|it| it.id));
         let has_no_table = |it: &Salvage| it.dropped.is_empty() && it.widths.is_empty();
@@ -407,6 +404,7 @@ impl Node {
             revoked: sifted.fallen.iter().map(|write| write.at).collect(),
             revoked_in: sifted.fallen.iter().flat_map(|write| &write.tables).copied().collect(),
             erased: later.erased.clone(),
+            offsets: later.offsets.clone(),
             given_up: cluster.topology().nodes.keys().copied().filter(is_silent).collect(),
             lost: sought.lost,
             widths: sought.widths,

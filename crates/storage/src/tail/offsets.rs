@@ -3,11 +3,11 @@
 //! A source's write says where it begins, and is saved only if that is where the last one ended.
 //! So two nodes that read the same partition, or one that sends a write again, cost only work.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Cut, Position, RelationId, Result};
-use tidemark_catalog::{Offset, Offsets};
+use tidemark_catalog::{EarlierOffsets, Offset, Offsets};
 
 use crate::region::Region;
 
@@ -35,6 +35,8 @@ pub(super) struct SavedOffsets {
     newest: SourceOffsets,
     /// The writes since a backup began to look for its epoch.
     watched: Vec<(Position, Advance)>,
+    /// Those of the tail's writes, which a recovery may take back.
+    unflushed: VecDeque<(Position, Advance)>,
 }
 
 impl SavedOffsets {
@@ -46,9 +48,22 @@ impl SavedOffsets {
     pub fn advance(&mut self, position: Position, advance: Advance, is_watched: bool) {
         let steps = advance.steps.iter().map(|step| (step.partition, step.to));
         self.newest.entry(advance.source).or_default().extend(steps);
+        self.unflushed.push_back((position, advance.clone()));
         match is_watched {
             true => self.watched.push((position, advance)),
             false => self.watched = Vec::new(),
+        }
+    }
+
+    pub fn note_flushed(&mut self, end: Position) {
+        self.unflushed.retain(|(at, _)| *at > end);
+    }
+
+    pub fn return_to(&mut self, earlier: EarlierOffsets) {
+        for (source, partitions) in earlier {
+            let offsets = self.newest.entry(source).or_default();
+            offsets.retain(|partition, _| !partitions.contains_key(partition));
+            offsets.extend(partitions.into_iter().filter_map(|(it, offset)| Some((it, offset?))));
         }
     }
 
@@ -71,6 +86,11 @@ impl Region {
     pub fn offsets(&self) -> Result<SourceOffsets> {
         let tail = &self.contents.lock().tail;
         tail.check_applied(Position(0)).map(|()| tail.offsets.newest.clone())
+    }
+
+    /// Those of the sources' writes that are not flushed.
+    pub fn advances(&self) -> BTreeMap<Position, Advance> {
+        self.contents.lock().tail.offsets.unflushed.iter().cloned().collect()
     }
 
     /// The offsets at a cut, on the terms of [`Self::names`].

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{CatalogVersion, Decision, Epoch, Position, RegionId, RelationId, Timestamp};
-use tidemark_catalog::Op;
+use tidemark_catalog::{EarlierOffsets, Op};
 
 use super::{SavedWrite, Size, Tail};
 use crate::entry::Misses;
@@ -61,6 +61,9 @@ pub struct Rewind {
     /// A split has added the region, so it must inherit its names again.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub has_parent: bool,
+    /// Where the sources' erased writes began.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub offsets: EarlierOffsets,
 }
 
 /// What `recover` needs to know of a replica.
@@ -252,7 +255,7 @@ impl Tail {
     pub(super) fn rewind(&mut self, rewind: Rewind) {
         let Rewind { recovery, region, epoch, end, resumes_at, .. } = rewind;
         let Rewind { mut rejected, decision, stuck, widths, spared, revoked, .. } = rewind;
-        let Rewind { erased, dropped, blank_until, has_parent, .. } = rewind;
+        let Rewind { erased, dropped, blank_until, has_parent, offsets, .. } = rewind;
         if !self.undo.is_halted || recovery != self.undo.recovery {
             return;
         }
@@ -261,6 +264,7 @@ impl Tail {
         self.awaits_names = has_parent;
         self.undo.truncations.clear();
         self.backups.clear();
+        self.offsets.return_to(offsets);
         if blank_until.is_some() {
             self.offsets = Default::default();
         }

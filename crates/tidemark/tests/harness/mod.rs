@@ -328,6 +328,14 @@ impl Cluster {
         self.restarted.push(process);
     }
 
+    /// Waits only until each takes a login, since they may have no majority.
+    pub async fn restart_survivors(&mut self, indexes: &[usize]) {
+        indexes.iter().for_each(|index| self.restart(*index));
+        for &index in indexes {
+            eventually("a login", async || connect(&self.nodes[index].sql).await.ok()).await;
+        }
+    }
+
     /// Waits until every node says that the next may be restarted.
     pub async fn await_ready(&self) {
         for node in &self.nodes {

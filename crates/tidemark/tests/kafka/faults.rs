@@ -151,3 +151,39 @@ async fn records_that_a_recovery_has_lost_are_read_again() {
     println!("{}", command(&cluster, &["recover", "--accept-data-loss"]).await);
     check_each_once(&cluster, sent).await;
 }
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn records_that_a_recovery_takes_back_for_a_lost_column_are_read_again() {
+    let _broker = BROKER.read().await;
+    let topic = Topic::new(7).await;
+    let mut cluster = start(&["--nodes", "7", "--regions", "7", "--partitions", "1"], &topic).await;
+    // The meta group is on the first three nodes, so the first is sure to know the source.
+    cluster.kill(&[1]).await;
+    let settings =
+        ["ALTER SYSTEM SET replace_after = '1h'", "ALTER SYSTEM SET epoch_history = '1h'"];
+    run(&cluster, &settings).await;
+    cluster.restart(1);
+    cluster.await_ready().await;
+    topic.send_numbers(0..3).await;
+    catch_up(&cluster).await;
+
+    cluster.kill(&[0]).await;
+    cluster.nodes.swap(0, 3);
+    run(&cluster, &["ALTER TABLE t ADD COLUMN kw int"]).await;
+    let wider = |n| topic.number(n).value(format!(r#"{{"n": {n}, "kw": 1}}"#));
+    topic.send((3..50).map(wider)).await;
+    catch_up(&cluster).await;
+    topic.send_numbers(50..100).await;
+    catch_up(&cluster).await;
+    cluster.nodes.swap(0, 3);
+
+    cluster.kill(&[1, 2, 3, 4, 5, 6]).await;
+    cluster.restart_survivors(&[0, 3, 4, 5, 6]).await;
+    let said = command(&cluster, &["recover", "--accept-data-loss"]).await;
+    catch_up(&cluster).await;
+    let counts = answer(&cluster, "SELECT count(*), count(DISTINCT n) FROM t").await;
+    assert_eq!(counts, ["100 100"], "{said}");
+    await_text(&cluster, "TABLE v", "100").await;
+    assert!(refusal(&cluster, "SELECT kw FROM t").await.starts_with("42703"));
+}
