@@ -12,8 +12,6 @@ and a halted region takes no more of them. The table needs no fence for this.
 
 Keeping the rows without the lost column would be simpler, but would keep a part of a write.
 
-**Left.** A table that cannot be returned to the common epoch stays as each survivor has it. Once a move home is flushed, a row can outlive its offsets, or be lost
-while they stay. Keyed rows can too. Rows do not say which record they are from, so no offset is right for such a table. It must be emptied and read again,
-and only its owner knows whether the topic still has all its rows.
+If the table cannot be returned to the common epoch, [its source stops](source_goes_on_over_a_stuck_table.md).
 
 **Test.** `records_that_a_recovery_takes_back_for_a_lost_column_are_read_again`.

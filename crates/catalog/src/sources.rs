@@ -1,6 +1,6 @@
 //! Sources: Kafka topics that are read into tables. How far each has been read is in the regions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -43,6 +43,9 @@ pub struct Source {
     pub starts: Offsets,
     /// Its partitions are spread over this many regions, however many the cluster gains.
     pub regions: u32,
+    /// Its table, or else that of its rejects, if a recovery could not return it to an epoch. The
+    /// offsets then no longer tell which records that table has, so the source stops for good.
+    pub stuck_table: Option<RelationId>,
 }
 
 /// The options of a statement, as they were given.
@@ -115,6 +118,16 @@ impl Catalog {
         match self.find_source(name) {
             Ok(_) => Err(Code::DUPLICATE_OBJECT.error(format!("source \"{name}\" already exists"))),
             Err(_) => Ok(()),
+        }
+    }
+
+    /// Stops the sources that write to tables which a recovery could not return to an epoch.
+    pub fn stop_sources_of(&mut self, stuck: &BTreeSet<RelationId>) {
+        for source in self.sources.values_mut() {
+            let is_stuck = |id: &RelationId| stuck.contains(id) || source.stuck_table == Some(*id);
+            if let Some(table) = [source.table, source.rejects].into_iter().find(is_stuck) {
+                Arc::make_mut(source).stuck_table = Some(table);
+            }
         }
     }
 

@@ -15,6 +15,7 @@ use tidemark_sql::lexer::quote;
 use crate::options::{SourceOptions, Start, invalid, sink_address};
 use crate::registry::Registry;
 use crate::rejects;
+use crate::stopped::check_not_stopped;
 use crate::topic::{Description, Topic};
 
 #[derive(Clone, Debug)]
@@ -163,8 +164,9 @@ impl Command {
                 topic.starts(0..partitions).await?.into_iter().chain(given).collect()
             }
         };
-        let (name, (id, rejects, regions)) = (self.name.clone(), Default::default());
-        Ok(Source { id, name, table: table.id, rejects, options, topic_id, starts, regions })
+        let (name, (id, rejects, regions, stuck_table)) = (self.name.clone(), Default::default());
+        let table = table.id;
+        Ok(Source { id, name, table, rejects, options, topic_id, starts, regions, stuck_table })
     }
 
     async fn alter(&self, catalog: &Catalog) -> Result<SourceChange> {
@@ -173,6 +175,7 @@ impl Command {
         if let Action::Drop = self.action {
             return Ok(SourceChange::Drop(old.id));
         }
+        check_not_stopped(catalog, &old)?;
         self.change_options(&mut new.options);
         let topic = try_options(&new.options, catalog.get(new.table)?).await?;
         let partitions = topic.partitions(new.topic_id).await?;

@@ -12,6 +12,7 @@
 //! | `running` | which readers and sinks this node runs |
 //! | `reader` | from one region's partitions to its writes |
 //! | `rejects` | the table of the records that cannot be read |
+//! | `stopped` | the error of a source that a recovery has stopped |
 //! | `sink` | from a view's epochs to a topic's transactions |
 //! | `status` | `system.sources`, `system.sinks` and the metrics |
 
@@ -24,6 +25,7 @@ mod rejects;
 mod running;
 mod sink;
 mod status;
+mod stopped;
 mod topic;
 
 pub use commands::{Action, Command, Object};

@@ -20,6 +20,7 @@ use crate::registry::Registry;
 use crate::rejects;
 use crate::running::Context;
 use crate::status::Health;
+use crate::stopped::check_not_stopped;
 use crate::topic::{Cursor, Record, Topic, size_bytes};
 
 /// A fetch takes this share of the memory for writes, within these bounds.
@@ -59,6 +60,7 @@ pub async fn run(
     health: Arc<Health>,
 ) -> Result<()> {
     let Context { node, source, counts, .. } = &*context;
+    check_not_stopped(&node.known_catalog(), source)?;
     check_unfenced(&context)?;
     let SourceOptions { address, reading, registry } = SourceOptions::new(&source.options)?;
     let (topic, registry) = (Topic::connect(&address).await?, registry.as_ref().map(Registry::new));
@@ -112,7 +114,7 @@ pub async fn run(
     tokio::try_join!(fetch, save).map(drop)
 }
 
-/// After `recover` has fenced a table, its rows and the offsets may disagree.
+/// A fenced table stands still while its owner checks it.
 fn check_unfenced(Context { node, source, .. }: &Context) -> Result<()> {
     node.known_catalog().get(source.table)?.fence_error().map_or(Ok(()), Err)
 }

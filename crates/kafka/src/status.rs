@@ -18,6 +18,7 @@ use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout};
 
 use crate::Connectors;
+use crate::stopped::check_not_stopped;
 
 /// A failure that a change of leader explains is shown only once it has lasted this long.
 const GRACE: Duration = Duration::from_secs(15);
@@ -158,7 +159,7 @@ impl Connectors {
         if catalog.sources.is_empty() {
             return Ok(Vec::new());
         }
-        let ends = join_all(catalog.sources.values().map(|source| self.ends(source))).await;
+        let ends = join_all(catalog.sources.values().map(|it| self.ends(&catalog, it))).await;
         let nodes = self.all_progress().await;
         catalog
             .sources
@@ -168,7 +169,9 @@ impl Connectors {
             .collect()
     }
 
-    async fn ends(&self, source: &Arc<Source>) -> Result<Offsets> {
+    async fn ends(&self, catalog: &Catalog, source: &Arc<Source>) -> Result<Offsets> {
+        // A stopped source has no lag, since 0 would say that all its records are saved.
+        check_not_stopped(catalog, source)?;
         let known = self.running.lock().get(&source.id).map(|it| it.context.clone());
         let known = known.filter(|it| it.source == *source);
         let context = known.unwrap_or_else(|| self.context_for(source));

@@ -221,6 +221,7 @@ impl MetaState {
         if !self.replays_before(4) {
             plan.stuck.iter().for_each(|table| next.fence(*table, STUCK.into()));
             plan.doubted.iter().for_each(|table| next.fence(*table, DOUBTED.into()));
+            next.stop_sources_of(&plan.stuck);
         }
         if plan.rebuilds_views {
             (record.view_errors, next) = self.without_views(&next);

@@ -152,12 +152,9 @@ async fn records_that_a_recovery_has_lost_are_read_again() {
     check_each_once(&cluster, sent).await;
 }
 
-#[tokio::test]
-#[ignore = "needs Kafka"]
-async fn records_that_a_recovery_takes_back_for_a_lost_column_are_read_again() {
-    let _broker = BROKER.read().await;
-    let topic = Topic::new(7).await;
-    let mut cluster = start(&["--nodes", "7", "--regions", "7", "--partitions", "1"], &topic).await;
+/// As `start`, with regions that outlast the meta group.
+async fn start_seven(topic: &Topic) -> Cluster {
+    let mut cluster = start(&["--nodes", "7", "--regions", "7", "--partitions", "1"], topic).await;
     // The meta group is on the first three nodes, so the first is sure to know the source.
     cluster.kill(&[1]).await;
     let settings =
@@ -165,6 +162,15 @@ async fn records_that_a_recovery_takes_back_for_a_lost_column_are_read_again() {
     run(&cluster, &settings).await;
     cluster.restart(1);
     cluster.await_ready().await;
+    cluster
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn records_that_a_recovery_takes_back_for_a_lost_column_are_read_again() {
+    let _broker = BROKER.read().await;
+    let topic = Topic::new(7).await;
+    let mut cluster = start_seven(&topic).await;
     topic.send_numbers(0..3).await;
     catch_up(&cluster).await;
 
@@ -186,4 +192,66 @@ async fn records_that_a_recovery_takes_back_for_a_lost_column_are_read_again() {
     assert_eq!(counts, ["100 100"], "{said}");
     await_text(&cluster, "TABLE v", "100").await;
     assert!(refusal(&cluster, "SELECT kw FROM t").await.starts_with("42703"));
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_source_stops_if_a_recovery_cannot_return_its_table_and_its_steps_mend_that() {
+    let _broker = BROKER.read().await;
+    let (topic, mut sent) = (Topic::new(7).await, 0);
+    let mut cluster = start_seven(&topic).await;
+    // A flushed write that needs a lost column cannot be taken back. `cold_after` hastens flushes.
+    let store = tempfile::tempdir().unwrap();
+    let statements = [
+        &format!("ALTER SYSTEM SET cold_store = 'file://{}'", store.path().display()),
+        "CREATE TABLE idle (ts timestamptz) WITH (time_column = 'ts', cold_after = '1s')",
+        "ALTER SYSTEM SET compaction_delay = '1s'",
+    ];
+    run(&cluster, &statements).await;
+    cluster.kill(&[0]).await;
+    cluster.nodes.swap(0, 3);
+    run(&cluster, &["ALTER TABLE t ADD COLUMN kw int"]).await;
+    let wider = |n| topic.number(n).value(format!(r#"{{"n": {n}, "kw": 1}}"#));
+    topic.send((0..100).map(wider)).await;
+    let is_flushed = |at: &usize| !harness::load::segments(&cluster.nodes[*at].dir).is_empty();
+    eventually("a survivor flushes", async || [0, 4, 5, 6].into_iter().find(is_flushed)).await;
+    topic.send([topic.record("bad")]).await;
+    sent += 100;
+    while_sending(&topic, &mut sent, await_progress(&cluster)).await;
+    check_each_once(&cluster, sent).await;
+    cluster.nodes.swap(0, 3);
+
+    cluster.kill(&[1, 2, 3, 4, 5, 6]).await;
+    cluster.restart_survivors(&[0, 3, 4, 5, 6]).await;
+    let said = command(&cluster, &["recover", "--accept-data-loss"]).await;
+    assert!(said.contains("missing or doubled: t"), "{said}");
+    let error = answer(&cluster, "SELECT error FROM system.sources").await.remove(0);
+
+    run(&cluster, &["ALTER TABLE t ACCEPT"]).await;
+    while_sending(&topic, &mut sent, async {}).await;
+    let listed = answer(&cluster, "SELECT state, lag_records FROM system.sources").await;
+    assert_eq!(listed, ["failed NULL"]);
+    let refused = refusal(&cluster, "ALTER SOURCE s ACCEPT").await;
+    assert!(refused.starts_with("55000 source s has stopped"), "{refused}");
+    // Readers that start afresh have never seen the fence, and must fail all the same.
+    cluster.kill(&[0, 3, 4, 5, 6]).await;
+    cluster.restart_survivors(&[0, 3, 4, 5, 6]).await;
+    eventually("a reader fails", async || {
+        for at in [0, 3, 4, 5, 6] {
+            let page = cluster.nodes[at].response_to("/metrics").await?;
+            assert_eq!(harness::metric_in(&page, "tidemark_source_records_total"), 0.0);
+            if harness::metric_in(&page, "tidemark_failed_sources") > 0.0 {
+                return Some(());
+            }
+        }
+        None
+    })
+    .await;
+
+    await_text(&cluster, "FLUSH; SELECT 1", "1").await;
+    let (_, steps) = error.split_once("again: ").expect(&error);
+    run(&cluster, &Vec::from_iter(steps.split("; "))).await;
+    run(&cluster, &[&topic.source("format = 'json'")]).await;
+    await_text(&cluster, "TABLE v", &sent.to_string()).await;
+    check_each_once(&cluster, sent).await;
 }
