@@ -158,9 +158,10 @@ impl Cluster {
     }
 
     /// The time of day, as most nodes have it, and for how long this node has led.
-    pub fn wall_clock(&self) -> Result<(Timestamp, Tenure), Refusal> {
+    /// After an outage it waits for their first reports.
+    pub async fn wall_clock(&self) -> Result<(Timestamp, Tenure), Refusal> {
         let is_alone = self.host.status(GroupId::Meta).is_some_and(|it| it.members.len() == 1);
-        self.as_leader(|state, roster| {
+        let read = |state: &MetaState, roster: &mut Roster| {
             let timing = crate::roster::Timing {
                 own: Timestamp::now(),
                 is_alone,
@@ -168,8 +169,14 @@ impl Cluster {
                 recovered_at: state.recovering.resumed_at,
                 given_up: &state.recovering.given_up,
             };
-            (roster.wall_clock(&state.topology, self.id(), timing), roster.tenure())
-        })
+            Some((roster.wall_clock(&state.topology, self.id(), timing)?, roster.tenure()))
+        };
+        loop {
+            match self.as_leader(read)? {
+                Some(time) => return Ok(time),
+                None => tokio::time::sleep(REPORT_EVERY / 10).await,
+            }
+        }
     }
 
     /// The first of these nodes that has stopped reporting.

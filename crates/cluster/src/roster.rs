@@ -228,14 +228,21 @@ impl Roster {
 
     /// The time of day, by the clocks that were lately reported. While too few were, it runs on
     /// from the last that was agreed, which is at first `last_pinned`. If the others stay silent, it
-    /// catches up with what all those clocks show.
+    /// catches up with what all those clocks show. There is none while that would be far from this
+    /// node's own, and nodes that may well be up have yet to report.
     ///
     /// A silent node has no say once the cluster has gone on without it: when it is being removed, has
     /// no replica left, has been `given_up`, or this node `is_alone`.
-    pub fn wall_clock(&mut self, topology: &Topology, me: NodeId, timing: Timing) -> Timestamp {
+    pub fn wall_clock(
+        &mut self,
+        topology: &Topology,
+        me: NodeId,
+        timing: Timing,
+    ) -> Option<Timestamp> {
         let Timing { own, is_alone, last_pinned, recovered_at, given_up } = timing;
         let run_on = |time: Timestamp, since: Instant| time + since.elapsed();
         let placed = LazyCell::new(|| BTreeSet::from_iter(topology.placement.values().flatten()));
+        let mut expects_more = false;
         let clock = |(node, record): (&NodeId, &NodeRecord)| {
             let report = self.reports.get(node).filter(|(at, _)| at.elapsed() < DOWN_AFTER);
             let clock = report.map(|(at, report)| run_on(report.wall_clock, *at));
@@ -243,13 +250,19 @@ impl Roster {
             let is_awaited = || {
                 !is_alone && !record.leaving && !given_up.contains(node) && placed.contains(node)
             };
-            (clock.is_some() || is_awaited()).then_some(clock)
+            let counts = clock.is_some() || is_awaited();
+            expects_more |= counts
+                && clock.is_none()
+                && !self.reports.contains_key(node)
+                && !self.is_down(*node);
+            counts.then_some(clock)
         };
         let clocks = Clocks::new(topology.nodes.iter().filter_map(clock));
         let expected = self.agreed.map_or(last_pinned, |(time, at)| run_on(time, at));
         let agreed = clocks.nearest(expected.max(recovered_at));
         self.agreed = Some((agreed, Instant::now()));
-        Clocks::prefer(own, agreed)
+        let time = Clocks::prefer(own, agreed);
+        (time == own || clocks.median().is_some() || !expects_more).then_some(time)
     }
 
     /// The oldest epoch that any node holds, or `None` until all have said, or have had time to.
@@ -509,7 +522,28 @@ mod tests {
             roster
                 .hear(NodeId(node), Report { wall_clock: Timestamp(*clock), ..Report::default() });
         }
-        roster.wall_clock(topology, NodeId(1), timing(own)).0
+        roster.wall_clock(topology, NodeId(1), timing(own)).unwrap().0
+    }
+
+    /// That of a leader who knows all others to be down until they report.
+    fn among_the_dead() -> Roster {
+        Roster::new(1, (2..9).map(NodeId).collect())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn after_an_outage_there_is_no_time_until_most_clocks_are_heard_or_down() {
+        let (given_up, topology) = ([3, 4, 5].map(NodeId), listed(5));
+        let time = |roster: &mut Roster, own| {
+            let timing = Timing { given_up: &given_up, ..timing(own) };
+            roster.wall_clock(&topology, NodeId(1), timing).map(|it| it.0)
+        };
+        let [heard, silent] = &mut [1, 1].map(|term| Roster::new(term, BTreeSet::new()));
+        assert_eq!(time(heard, HOUR / 2 + 9), Some(HOUR / 2 + 9), "an election waits for no clock");
+        assert_eq!([time(heard, HOUR), time(silent, HOUR)], [None; 2]);
+        heard.hear(NodeId(2), Report { wall_clock: Timestamp(HOUR), ..Report::default() });
+        assert_eq!(time(heard, HOUR), Some(HOUR));
+        tokio::time::advance(DOWN_AFTER).await;
+        assert_eq!(time(silent, HOUR), Some((Timestamp(HOUR / 2) + DOWN_AFTER).0));
     }
 
     fn timing(own: i64) -> Timing<'static> {
@@ -518,10 +552,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn time_goes_on_from_a_recovery_though_most_nodes_are_silent() {
-        let (roster, topology) = (&mut Roster::new(1, BTreeSet::new()), listed(5));
+        let (roster, topology) = (&mut among_the_dead(), listed(5));
         assert_eq!(time_of(roster, &topology, HOUR, &[HOUR]), HOUR / 2);
         let timing = Timing { recovered_at: Timestamp(HOUR), ..timing(HOUR) };
-        assert_eq!(roster.wall_clock(&topology, NodeId(1), timing), Timestamp(HOUR));
+        assert_eq!(roster.wall_clock(&topology, NodeId(1), timing), Some(Timestamp(HOUR)));
         tokio::time::advance(Duration::from_secs(3600)).await;
         assert_eq!(time_of(roster, &topology, 9 * HOUR, &[9 * HOUR]), 2 * HOUR);
     }
@@ -530,11 +564,14 @@ mod tests {
     async fn nodes_that_a_recovery_gave_up_do_not_hold_time_back_after_a_restart() {
         let (given_up, topology) = ([3, 4, 5].map(NodeId), listed(5));
         let agreed = |own, other: Option<i64>| {
-            let mut roster = Roster::new(1, BTreeSet::new());
+            let mut roster = among_the_dead();
             if let Some(wall_clock) = other.map(Timestamp) {
                 roster.hear(NodeId(2), Report { wall_clock, ..Report::default() });
             }
-            roster.wall_clock(&topology, NodeId(1), Timing { given_up: &given_up, ..timing(own) }).0
+            roster
+                .wall_clock(&topology, NodeId(1), Timing { given_up: &given_up, ..timing(own) })
+                .unwrap()
+                .0
         };
         assert_eq!([agreed(HOUR, Some(HOUR)), agreed(9 * HOUR, Some(HOUR))], [HOUR; 2]);
         assert_eq!(agreed(9 * HOUR, None), HOUR / 2);
@@ -543,7 +580,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn one_clock_that_jumps_is_outvoted() {
         let agreed = |own: i64, others: &[i64]| {
-            time_of(&mut Roster::new(1, BTreeSet::new()), &listed(others.len() + 1), own, others)
+            time_of(&mut among_the_dead(), &listed(others.len() + 1), own, others)
         };
         assert_eq!(agreed(HOUR + 9, &[HOUR, HOUR + 1]), HOUR + 9);
         assert_eq!(agreed(HOUR, &[3 * HOUR, HOUR + 1]), HOUR);
@@ -554,7 +591,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn no_minority_of_clocks_moves_time_after_a_restart_or_a_freeze() {
-        let (roster, mut topology) = (&mut Roster::new(1, BTreeSet::new()), listed(5));
+        let (roster, mut topology) = (&mut among_the_dead(), listed(5));
         assert_eq!(time_of(roster, &topology, 9 * HOUR, &[]), HOUR / 2);
         assert_eq!(time_of(roster, &topology, 9 * HOUR, &[9 * HOUR]), HOUR / 2);
         assert_eq!(time_of(roster, &topology, 9 * HOUR, &[9 * HOUR, HOUR]), HOUR);
@@ -570,15 +607,12 @@ mod tests {
     async fn nodes_that_the_cluster_went_on_without_do_not_hold_time_back() {
         let mut topology = listed(6);
         topology.placement.values_mut().for_each(|nodes| *nodes = [1, 2, 3].map(NodeId).into());
-        assert_eq!(
-            time_of(&mut Roster::new(1, BTreeSet::new()), &topology, HOUR, &[HOUR; 2]),
-            HOUR
-        );
+        assert_eq!(time_of(&mut among_the_dead(), &topology, HOUR, &[HOUR; 2]), HOUR);
         for (is_alone, expected) in [(false, HOUR / 2), (true, HOUR)] {
-            let mut roster = Roster::new(1, BTreeSet::new());
+            let mut roster = among_the_dead();
             let time =
                 roster.wall_clock(&listed(3), NodeId(1), Timing { is_alone, ..timing(HOUR) });
-            assert_eq!(time, Timestamp(expected));
+            assert_eq!(time, Some(Timestamp(expected)));
         }
     }
 

@@ -154,6 +154,7 @@ impl<'a> Attempt<'a> {
         throttle: &Throttle,
         saving: Saving,
     ) -> Result<Self, Error> {
+        let (now, tenure) = cluster.wall_clock().await.map_err(deposed)?;
         let (began, outlook) = (Instant::now(), cluster.outlook().map_err(deposed)?);
         let topology = cluster.read_as_leader(|state| state.topology.clone()).map_err(deposed)?;
         let owner = |partition| {
@@ -165,7 +166,6 @@ impl<'a> Attempt<'a> {
         };
         let owners: Vec<_> = topology.partition_ids().map(owner).collect::<Result<_, _>>()?;
         let setback = cluster.leader().trouble().map(|(error, _)| error);
-        let (now, tenure) = cluster.wall_clock().map_err(deposed)?;
         let begin = Command::Begin { now, setback, tenure: Some(tenure) };
         let Reply::Begun(mut open) = cluster.command_as_leader(&begin).await? else {
             return Err(Error::internal("the meta group did not issue an attempt"));
