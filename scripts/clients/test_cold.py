@@ -1,8 +1,10 @@
 """The cold tier in a real S3 server, and its objects in DuckDB."""
 
 import os
+import re
 import signal
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -46,6 +48,13 @@ class Tiered:
     def urls(self) -> set[str]:
         return {url for (url,) in self.ask("SELECT url FROM system.cold_objects")}
 
+    def download(self, url: str, folder: Path) -> str:
+        """DuckDB would fetch its S3 client from the internet."""
+        path = folder / Path(url).name
+        with self.store.files.open_input_file(url.removeprefix("s3://")) as source:
+            path.write_bytes(source.read())
+        return str(path)
+
     def folders(self) -> list[str]:
         entries = self.store.files.get_file_info(fs.FileSelector(f"{s3.BUCKET}/{self.prefix}"))
         return [it.path for it in entries if it.base_name.startswith("cluster-")]
@@ -82,16 +91,55 @@ def test_duckdb_reads_the_listed_objects_as_one_table(tiered: Tiered, tmp_path: 
     for rows, divisor, total in (400_000, 1, 400_000), (1000, 1024, 401_000):
         tiered.write(rows, divisor)
         tiered.await_cold(total)
-    for number, url in enumerate(tiered.urls()):
-        with tiered.store.files.open_input_file(url.removeprefix("s3://")) as source:
-            (tmp_path / f"{number}.parquet").write_bytes(source.read())
-    files = sorted(map(str, tmp_path.glob("*.parquet")))
+    files = [tiered.download(url, tmp_path) for url in tiered.urls()]
     assert len(files) == 2
     for order in files, files[::-1]:
         theirs = duckdb.execute(TOTALS + "read_parquet(?)", [order]).fetchall()
         assert theirs == tiered.ask(TOTALS + "readings")
     tiered.ask("DROP TABLE readings")
     eventually(lambda: not tiered.store.urls(tiered.prefix))
+
+
+# Each comes with the values that the next rows have after their `ts` and `site`.
+CHANGES = [
+    ("ADD a smallint NOT NULL DEFAULT 0, ADD b int, ADD c int", "n, n, 'first', n, 2 * n, 3 * n"),
+    ("RENAME kw TO power", "n / 8.0, n, 'renamed', n, 2 * n, 3 * n"),
+    ("RENAME b TO t; RENAME c TO b; RENAME t TO c", "n, n, 'swapped', n, 4 * n, 5 * n"),
+    ("ALTER b TYPE bigint, ALTER price TYPE numeric(12,4)", "n, n / 16.0, 'wide', n, n, n * 1e10"),
+    ("ALTER a TYPE int; ALTER a TYPE float8; ALTER a DROP NOT NULL", "n, NULL, '', nullif(n, 7)"),
+    ("DROP note; ADD note text", "n, n, n, n, n, 'again'"),
+    ("""ADD "it's ""so" text DEFAULT 'o''clock', ADD day date DEFAULT '2021-02-03'""", "n"),
+    ("""ADD "C" int, ADD "_row" int, ALTER day TYPE timestamp""", "n,n,n,n,n,'',NULL,NULL,-n,9"),
+    ("ADD late boolean DEFAULT true, ADD later real, ADD span interval, ADD free numeric", None),
+]
+
+
+def test_the_manuals_query_gives_duckdb_todays_columns(tiered: Tiered, tmp_path: Path) -> None:
+    """Each object is too large to be merged with the next, so all keep the names that they had."""
+    manual = (Path(__file__).parents[2] / "docs/cold.md").read_text()
+    [recipe] = re.findall(r"```sql\n(SELECT string_agg.*?)```", manual, re.DOTALL)
+    total = rows = 3 ** len(CHANGES) * 4
+    tiered.write(rows, 4)
+    for changes, values in CHANGES:
+        tiered.await_cold(total)
+        for change in changes.split("; "):
+            tiered.ask(f"ALTER TABLE readings {change}")
+        if values:
+            rows //= 3
+            total += rows
+            tiered.ask(f"""
+                INSERT INTO readings SELECT timestamptz '2021-01-01', {total} + n, {values}
+                FROM generate_series(1, {rows}) n""")
+    assert len(tiered.urls()) >= len(CHANGES)
+    [(query,)] = tiered.ask(recipe)
+    query = re.sub(r"s3://[^']+", lambda url: tiered.download(url[0], tmp_path), query)
+    theirs = duckdb.sql(query).to_arrow_table()
+    with psycopg.connect(tiered.nodes.url(0)) as db:
+        ours = db.execute("TABLE readings")
+        assert theirs.column_names == [column.name for column in ours.description or []][:-2]
+        assert Counter(tuple(row.values()) for row in theirs.to_pylist()) == Counter(
+            row[:-2] for row in ours
+        )
 
 
 def test_a_store_that_hangs_holds_up_only_what_needs_it(tiered: Tiered) -> None:

@@ -157,6 +157,7 @@ impl SystemTable {
                 ("min_time", TimestampTz),
                 ("max_time", TimestampTz),
                 ("has_deleted_rows", ColumnType::Boolean),
+                ("select_list", Text),
             ],
             Self::Sinks => &[
                 ("name", Text),

@@ -47,7 +47,7 @@ mod upkeep;
 mod write;
 
 pub use appended::Appended;
-pub use cold::{Goal, Listed, Moment, ObjectFile, Objects, Plan, Sweep};
+pub use cold::{Goal, Listed, Listing, Moment, Naming, ObjectFile, Objects, Plan, Sweep};
 pub use dedup::{NAME_SLACK, NamesThrough};
 pub use departure::Departure;
 pub use entry::{

@@ -8,15 +8,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, BooleanArray, Int64Array};
+use arrow::array::{ArrayRef, BooleanArray, Int64Array, StringBuilder};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Epoch, Error, GroupId, NodeId, Position, RegionId, Result, env};
+use tidemark_base::{
+    Code, Epoch, Error, GroupId, NodeId, Position, RegionId, RelationId, Result, env,
+};
 use tidemark_catalog::{Change, ColdChange};
 use tidemark_cluster::requests;
 use tidemark_objects::Stores;
-use tidemark_storage::Listed;
+use tidemark_storage::Listing;
 
 pub(crate) use self::claims::{Claims, forget_claims, keep_claiming};
 pub(crate) use self::tending::keep_tending;
@@ -47,13 +49,12 @@ struct ListObjects {
     regions: Vec<RegionId>,
 }
 
-/// Each table's name, a region, and its objects there.
-type Listing = Vec<(String, RegionId, Vec<Listed>)>;
+type Listings = Vec<(RelationId, RegionId, Listing)>;
 
 requests! {
     ReadMarker => Bytes, 580, Control;
     HoldsAny => bool, 581, Bulk;
-    ListObjects => Listing, 582, Bulk;
+    ListObjects => Listings, 582, Bulk;
 }
 
 impl Node {
@@ -140,9 +141,15 @@ impl Node {
         let ask = |regions| ListObjects { epoch, regions };
         let all = Vec::from_iter(all.map(RegionId));
         let listings = self.ask_replicas(all, |id| GroupId::Region(*id), ask).await?;
-        let rows: Vec<_> = (listings.iter().flatten())
-            .flat_map(|(table, region, all)| all.iter().map(move |object| (table, region, object)))
-            .collect();
+        // An object may be newer than the first snapshot, and lack a column that it has.
+        let catalog = self.snapshot(&[]).await?.catalog.clone();
+        let (mut rows, mut select_lists) = (Vec::new(), StringBuilder::new());
+        for (stream, region, Listing { namings, objects }) in listings.iter().flatten() {
+            let Ok(stream) = catalog.get(*stream) else { continue };
+            let lists = Vec::from_iter(namings.iter().map(|naming| naming.select_list(stream)));
+            select_lists.extend(objects.iter().map(|object| Some(&lists[object.naming])));
+            rows.extend(objects.iter().map(|object| (&stream.name, region, object)));
+        }
         let times = rows.iter().map(|(.., object)| object.times);
         Ok(vec![
             texts(&rows, |(table, ..)| Some(table.to_string())),
@@ -153,10 +160,11 @@ impl Node {
             Arc::new(times.clone().map(|times| Some(times?.0.0)).collect::<Int64Array>()),
             Arc::new(times.map(|times| Some(times?.1.0)).collect::<Int64Array>()),
             Arc::new(rows.iter().map(|it| Some(it.2.has_deleted_rows)).collect::<BooleanArray>()),
+            Arc::new(select_lists.finish()),
         ])
     }
 
-    async fn list_own_objects(self: Arc<Self>, asked: ListObjects) -> Result<Listing> {
+    async fn list_own_objects(self: Arc<Self>, asked: ListObjects) -> Result<Listings> {
         let (snapshot, mut regions) = (self.snapshot_held(asked.epoch).await?, Vec::new());
         for id in asked.regions {
             let end = snapshot.record().cut(id).reach();
@@ -167,9 +175,9 @@ impl Node {
             let streams = snapshot.catalog.live().filter(|table| table.is_stream());
             let all = streams.flat_map(|stream| regions.iter().map(move |region| (stream, region)));
             all.map(|(stream, (id, region))| {
-                (stream.name.clone(), *id, region.cold_objects(stream, &snapshot.record().cut(*id)))
+                (stream.id, *id, region.cold_objects(stream, &snapshot.record().cut(*id)))
             })
-            .filter(|(.., objects)| !objects.is_empty())
+            .filter(|(.., listing)| !listing.objects.is_empty())
             .collect()
         })
         .await)

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Cut, Epoch, Position, RelationId, Result, Set, Timestamp};
 use tidemark_catalog::Relation;
 
+use super::naming::Naming;
 use super::object::{ColdPiece, Name, Object};
 use super::tombstones::Buried;
 use crate::entry::{Entry, Outcome};
@@ -29,6 +30,8 @@ pub(crate) struct List {
     pub objects: [Vec<Arc<Object>>; 2],
     /// Every place that objects have been put in.
     pub(super) folders: Vec<String>,
+    /// Every set of names that objects have given their columns.
+    pub(super) namings: Vec<Naming>,
 }
 
 impl List {
@@ -74,6 +77,8 @@ pub(crate) struct Replacement {
     pub removed: Vec<Name>,
     /// One that is also removed keeps its contents.
     pub added: Vec<Object>,
+    /// Present if theirs is new to the list.
+    pub naming: Option<Naming>,
     /// Present if the leader's remains differ from the log's.
     pub expired: Option<Expired>,
     /// The objects lack rows that earlier epochs had.
@@ -102,7 +107,7 @@ impl ColdStream {
     }
 
     fn replace(&mut self, replacement: Replacement, at: Timestamp) {
-        let Replacement { through, removed, added, expired, .. } = replacement;
+        let Replacement { through, removed, added, naming, expired, .. } = replacement;
         if expired.is_some() || through > self.list.through {
             self.expired = expired.unwrap_or_else(|| std::mem::take(&mut self.expired));
             self.expired.based_on = self.version;
@@ -114,6 +119,7 @@ impl ColdStream {
         let removed = Set::from_iter(removed);
         self.change_list(|list| {
             list.through = through;
+            list.namings.extend(naming);
             list.objects.iter_mut().for_each(|own| own.retain(|it| !removed.contains(&it.name)));
             for object in added {
                 let own = &mut list.objects[usize::from(object.holds_guests)];
@@ -199,10 +205,18 @@ impl Tail {
     }
 }
 
-/// An object, as users are told of it.
+/// A stream's objects in one region, as users are told of them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Listing {
+    pub namings: Vec<Naming>,
+    pub objects: Vec<Listed>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Listed {
     pub url: String,
+    /// An index into its listing's namings.
+    pub naming: usize,
     pub rows: u64,
     pub bytes: u64,
     /// The least and greatest value of the time column.
@@ -273,9 +287,11 @@ impl Region {
     }
 
     /// The objects that hold a stream's rows.
-    pub fn cold_objects(&self, stream: &Relation, cut: &Cut) -> Vec<Listed> {
+    pub fn cold_objects(&self, stream: &Relation, cut: &Cut) -> Listing {
         let contents = self.contents.lock();
-        let Some(list) = self.hold_list(&contents.tail, stream.id) else { return Vec::new() };
+        let Some(list) = self.hold_list(&contents.tail, stream.id) else {
+            return Listing::default();
+        };
         let buried = Buried::of(self.id, &contents.tail, stream.id);
         // The log has yet to turn these into tombstones.
         let is_undecided = |id| contents.tail.intents.is_deleting(id, cut);
@@ -288,6 +304,7 @@ impl Region {
             let instant = |time| super::plan::instant_of(stream, time);
             Listed {
                 url: list.url(object.name),
+                naming: object.naming as usize,
                 rows: object.rows as u64,
                 bytes: object.trailer.object_bytes(),
                 times: times.map(|(low, high)| (instant(low), instant(high))),
@@ -296,6 +313,7 @@ impl Region {
                     || stale.contains(&object.name),
             }
         };
-        list.iter().filter(|object| object.last > start).map(listed).collect()
+        let objects = list.iter().filter(|object| object.last > start).map(listed).collect();
+        Listing { namings: list.namings.clone(), objects }
     }
 }

@@ -17,6 +17,7 @@
 #[cfg(test)]
 mod costs;
 mod list;
+mod naming;
 mod object;
 mod plan;
 mod tombstones;
@@ -29,7 +30,8 @@ use bytes::Bytes;
 use tidemark_base::Result;
 
 pub(crate) use self::list::{ColdStream, List, Step};
-pub use self::list::{Listed, Sweep};
+pub use self::list::{Listed, Listing, Sweep};
+pub use self::naming::Naming;
 pub(crate) use self::object::ColdPiece;
 pub use self::plan::{Goal, Moment};
 pub use self::upload::Plan;

@@ -28,6 +28,8 @@ pub(crate) struct Object {
     pub rows: usize,
     pub plain_bytes: usize,
     pub width: u16,
+    /// An index into its list's namings.
+    pub naming: u32,
     /// It has no row that this epoch or an earlier one has deleted. A recovery takes that back.
     pub purged_through: Option<Epoch>,
     /// A number of regions with which all its rows are at home, or zero. No split changes that.
@@ -62,6 +64,7 @@ impl Object {
             rows: info.rows,
             plain_bytes: info.plain_bytes,
             width: info.columns.len() as u16,
+            naming: 0,
             purged_through: None,
             is_home_among: 0,
             newest: time.and_then(bounds).map(|(.., high)| high),

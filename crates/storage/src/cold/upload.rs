@@ -8,6 +8,7 @@ use tidemark_base::{Code, Epoch, Error, Position, Result};
 use tidemark_catalog::Relation;
 
 use super::list::{List, Replacement, Step};
+use super::naming::Naming;
 use super::object::{ColdPiece, Name, Object};
 use super::plan::Moment;
 use super::tombstones::Buried;
@@ -85,10 +86,9 @@ impl Plan {
     }
 
     fn encode(&mut self, region: &Region, mut group: Group) -> Result<Option<(String, Bytes)>> {
-        let table = match group.holds_guests {
-            true => Arc::new(guests::table(&self.stream)),
-            false => self.stream.clone(),
-        };
+        let naming = Naming::of(&self.stream);
+        let named = naming.apply(&self.stream);
+        let table = if group.holds_guests { guests::table(&named) } else { named };
         // Flushes wait for the workspace, so the store must not be asked while it is held.
         group.objects.iter_mut().try_for_each(ColdPiece::fetch)?;
         let mut inputs = group.objects.iter().map(ColdPiece::open).collect::<Result<Vec<_>>>()?;
@@ -119,7 +119,10 @@ impl Plan {
         let name = self.names.pop().ok_or_else(|| Error::internal("an object has no name"))?;
         let (object, is_home_among) =
             (Object::new(name, &table, &info, trailer), if is_home { homes.regions } else { 0 });
-        self.replacement.added.push(Object { purged_through, is_home_among, ..object });
+        let known = self.list.namings.iter().position(|known| *known == naming);
+        self.replacement.naming = known.is_none().then_some(naming);
+        let naming = known.unwrap_or(self.list.namings.len()) as u32;
+        self.replacement.added.push(Object { naming, purged_through, is_home_among, ..object });
         Ok(Some((self.list.url(name), contents)))
     }
 

@@ -33,6 +33,11 @@ fn stored_type(data_type: ColumnType, fixed: Option<Fixed>) -> DataType {
     }
 }
 
+/// Whether other readers of Parquet get a type's values as they are.
+pub fn is_plain(data_type: ColumnType) -> bool {
+    data_type != ColumnType::AnyNumeric && stored_type(data_type, None) == data_type.arrow()
+}
+
 /// The file's columns: the table's, then the one that identifies the rows.
 pub fn schema(table: &Relation, fixed: impl Fn(usize) -> Option<Fixed>) -> SchemaRef {
     let mut fields: Vec<_> = (table.columns.iter().enumerate())

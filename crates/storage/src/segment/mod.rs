@@ -35,6 +35,7 @@ use tidemark_base::{Position, RelationId, codec, stable_hash};
 use tidemark_catalog::Column;
 
 pub use keys::place as filter_place;
+pub use layout::is_plain;
 pub use object::{Trailer, encode_object};
 pub use sort::ranks_in_part;
 pub use source::{Merged, Source, Unflushed};

@@ -268,7 +268,7 @@ impl Group {
     }
 
     fn listed(&self, index: usize) -> BTreeSet<String> {
-        let listed = self.region(index).cold_objects(&self.stream, &self.cut(self.epoch()));
+        let listed = self.region(index).cold_objects(&self.stream, &self.cut(self.epoch())).objects;
         assert!(listed.iter().all(|object| !object.has_deleted_rows));
         listed.into_iter().map(|object| object.url).collect()
     }

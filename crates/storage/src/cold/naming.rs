@@ -1,0 +1,76 @@
+//! What an object calls its columns, and how another engine gets today's columns from it.
+//!
+//! An object keeps the names of the time when it was written, and `ALTER TABLE` rewrites none. So
+//! the list remembers each object's names by position, which is what identifies a stored column.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::Set;
+use tidemark_catalog::{ColumnType, Fallback, Relation};
+
+/// Our own columns. The last three are in the objects of guests.
+const RESERVED: [&str; 4] = ["_row", "_region", "_position", "_ordinal"];
+
+/// The name of each position that a stream had.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Naming(Arc<[String]>);
+
+impl Naming {
+    /// No two differ only in case, since DuckDB would take one for the other.
+    pub(super) fn of(stream: &Relation) -> Self {
+        let mut taken = Set::from_iter(RESERVED.map(String::from));
+        let name = |position| {
+            let mut name = stream.name_in_files(position);
+            while !taken.insert(name.to_lowercase()) {
+                name.push('_');
+            }
+            name
+        };
+        Self((0..stream.columns.len()).map(name).collect())
+    }
+
+    /// The stream that it is of, with just these names and no hidden column.
+    pub(super) fn apply(&self, stream: &Relation) -> Relation {
+        let mut named = Relation { design: Arc::default(), ..stream.clone() };
+        named.columns.iter_mut().zip(&*self.0).for_each(|(it, name)| it.name.clone_from(name));
+        named
+    }
+
+    /// SQL for a stream's columns, over an object that is no newer than this version of it.
+    /// A column that only we can decode is left out, so that asking for it is an error.
+    pub fn select_list(&self, stream: &Relation) -> String {
+        let is_plain = |&at: &usize| crate::segment::is_plain(stream.columns[at].data_type);
+        let item = |at: usize| {
+            let (value, name) = (self.value(stream, at), quote(&stream.columns[at].name, '"'));
+            if value == name { name } else { format!("{value} AS {name}") }
+        };
+        stream.visible().into_iter().filter(is_plain).map(item).collect::<Vec<_>>().join(", ")
+    }
+
+    fn value(&self, stream: &Relation, at: usize) -> String {
+        let stored = |at: usize| self.0.get(at).map(|name| quote(name, '"'));
+        let cast = |value: &str| format!("CAST({value} AS {})", stream.columns[at].data_type);
+        let earlier = match stream.design.fallbacks.get(&at) {
+            None => return stored(at).unwrap_or_else(|| cast("NULL")),
+            Some(Fallback::Value(text)) => cast(&literal(text, stream.columns[at].data_type)),
+            Some(&Fallback::Position(earlier)) => cast(&self.value(stream, earlier)),
+        };
+        match stored(at).zip(stored(at + 1)) {
+            Some((own, marker)) => format!("CASE WHEN {marker} THEN {own} ELSE {earlier} END"),
+            None => earlier,
+        }
+    }
+}
+
+/// DuckDB would take an era at the end of a timestamp for a time zone, and ignore it.
+fn literal(text: &str, data_type: ColumnType) -> String {
+    match text.strip_suffix("BC").filter(|_| data_type.arrow().is_temporal()) {
+        Some(time) => quote(&time.replacen(' ', " (BC) ", 1), '\''),
+        None => quote(text, '\''),
+    }
+}
+
+fn quote(text: &str, mark: char) -> String {
+    format!("{mark}{}{mark}", text.replace(mark, &format!("{mark}{mark}")))
+}
