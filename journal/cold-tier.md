@@ -51,7 +51,31 @@ A snapshot of disks looks like a restart, and only the store can tell them apart
 A token is saved in the folder before it goes to the store, so a kill between the two leaves one that the folder knows. A node that starts
 reads for two rounds, writes in the third, and agrees to deletions once its token has stood until the fourth. Every replica must agree.
 That takes the place of a conditional write, which a shared folder lacks: of two that start together, both go on only if a write lands
-a whole round late, and then for one round. A snapshot that includes memory may also delete until its next round.
+a whole round late, and then for one round. A replica reads its token again before it agrees, for it may have been frozen, or copied with its memory.
+
+An original that is stopped, or cut off from the store, writes no tokens. These signs are left:
+
+| sign | what follows |
+|---|---|
+| Another address | The node refuses to start. |
+| Another machine id or host name, or another ext4, Btrfs or ZFS file system | The folder is *displaced*. |
+| Its old path still has the same folder | The same. A rename leaves nothing there. |
+| It has some of `stamp`, `claims` and `place`, but not all | The same. |
+| Its own address leads to another process of its cluster | The cluster gives up deleting. |
+| A process that has written a token finds a foreign one | It is an original that was overtaken. It spoils the claim, so that both clusters give up. |
+
+One displaced folder is an ordinary move of a disk, and must need no operator. So the cluster gives up only if a majority of the meta group answers and
+none of those is in its place. Asking every node would take a connection for each pair. An emptied node asks too, or it would vouch for the clone that it joins.
+
+### What no server can tell
+
+Take a run in which a cluster loses power and returns an hour later. Take another in which a snapshot from that instant starts an hour later, where hosts,
+file systems and addresses read the same, while the original has been out of reach of both it and the store. Each file, object, message and clock is the same in both.
+The first must come to delete without an operator, or no restart would ever free space again. So the second deletes too. A longer wait only changes the hour.
+
+Two things can differ and still say nothing, as they also change in the first run: a container's name, and the id of a file system such as XFS, which follows its device's number.
+And an original that *starts* after its copy has written a token is in the very state of a late snapshot, so it gives up, and may not stop the other.
+Its lists still name every object, so a read of a deleted one fails with `58P01`.
 
 ## What a replica remembers
 

@@ -7,8 +7,8 @@
 **Cause.** Only a file's birth time told a copy from a restart, and a snapshot keeps that.
 
 **Fix.** Each node keeps renewing [a token in the store](../cold-tier.md#deleting-objects). A cluster that finds one it did not write gives up deleting.
-A snapshot whose original has not reached the store since is still taken for a restart.
+So does one whose folders all wake elsewhere or without their stamps, or whose address leads to its original. [The rest cannot be told](../cold-tier.md#what-no-server-can-tell).
 
 **Cost.** Four small requests a node every 10 s, and no deletion for 30 s after a start.
 
-**Test.** `a_snapshot_leaves_the_objects_of_its_original_alone`.
+**Test.** `a_snapshot_leaves_the_objects_of_its_original_alone`, and the six that follow it. Another host is staged by changing `place`. Another file system and a snapshot of memory have no test.

@@ -214,7 +214,7 @@ impl Node {
             paces: Paces::default(),
             unasked: Default::default(),
             holds: Default::default(),
-            claims: Default::default(),
+            claims: cold::Claims::new(dir.clone()),
             is_copy: stamp::is_copy(&dir),
             cluster: OnceLock::new(),
             participant: OnceLock::new(),
@@ -272,13 +272,14 @@ impl Node {
             }
         };
         let cluster = joining.await.unwrap_or_else(|error| env::halt(error));
-        let (folder, is_copy) = (dir.clone(), self.is_copy);
+        let (node, folder) = (self.clone(), dir.clone());
         let renew = move || {
             // It has caught up with original folders, so its old claims are no sign of a clone.
-            if is_copy {
-                cold::forget_claims(&folder)?;
+            if node.is_copy {
+                cold::forget_claims(&dir)?;
             }
-            stamp::renew(&folder)
+            node.claims.judge_folder()?;
+            stamp::renew(&dir)
         };
         if let Err(error) = env::blocking(renew).await {
             tracing::warn!(%error, "cannot stamp the folder");
@@ -301,7 +302,7 @@ impl Node {
         let expirer = Arc::new(corrections::Expirer::new(self.plans.clone(), &self.budgets));
         tokio::spawn(upkeep::run(cluster.clone(), replicas, dataflow, reserve, expirer.clone()));
         tokio::spawn(cold::keep_tending(Arc::downgrade(&self), (cluster.clone(), expirer)));
-        tokio::spawn(cold::keep_claiming(Arc::downgrade(&self), dir));
+        tokio::spawn(cold::keep_claiming(Arc::downgrade(&self), folder));
         tokio::spawn(corrections::move_strays(Arc::downgrade(&self), cluster.clone()));
         tokio::spawn(splitting::keep_splitting(Arc::downgrade(&self), cluster.clone()));
         tokio::spawn(backup::keep_founding(Arc::downgrade(&self)));

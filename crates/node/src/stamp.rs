@@ -19,11 +19,20 @@ fn birth_time(path: &Path) -> Option<Duration> {
     path.metadata().ok()?.created().ok()?.duration_since(UNIX_EPOCH).ok()
 }
 
+fn read(path: &Path) -> Option<Duration> {
+    codec::decode(&std::fs::read(path).ok()?).ok()
+}
+
 /// Whether a folder's files were copied since a node last served from it.
 pub fn is_copy(dir: &Path) -> bool {
     let path = dir.join(FILE);
-    let stamped = std::fs::read(&path).ok().and_then(|it| codec::decode::<Duration>(&it).ok());
-    stamped.zip(birth_time(&path)).is_some_and(|(stamped, born)| stamped != born)
+    read(&path).zip(birth_time(&path)).is_some_and(|(stamped, born)| stamped != born)
+}
+
+/// Whether a folder lacks the stamp that a node would have left in it on this file system.
+pub(crate) fn is_missing(dir: &Path) -> bool {
+    let path = dir.join(FILE);
+    !path.exists() || read(&path) != birth_time(&path)
 }
 
 /// Makes a folder an original. The file is new each time, so that an older stamp which is written

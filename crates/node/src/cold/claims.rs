@@ -3,12 +3,13 @@
 //! Each folder has an object of its own in each store, and keeps writing new random tokens to it.
 //! A token is saved in the folder first. So one that the folder lacks was written from a copy, and
 //! the cluster that finds it gives up deleting. After a start a node only reads for a while, so
-//! that of two it is the one already running that goes on.
+//! that of two it is the one already running that goes on. One that runs and is overtaken all the
+//! same, as it could not reach the store, stops the other too.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -17,15 +18,18 @@ use tidemark_base::{Code, Result, codec, env, fs};
 use tidemark_catalog::ColdChange;
 use tokio::time::{Instant, sleep};
 
+use super::place::{self, Standing};
 use crate::{Node, stamp};
 
-const FILE: &str = "claims";
+pub(super) const FILE: &str = "claims";
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const RENEW_EVERY: Duration = Duration::from_secs(10);
 /// After a start, a claim is read this many times before it is written.
 const QUIET_ROUNDS: u32 = 2;
 /// A write that has timed out may still land after later ones.
 const TOKENS_KEPT: usize = 32;
+/// A token that no folder has.
+const CONTESTED: &[u8] = b"contested\n";
 
 /// What a folder remembers of its object in one store.
 #[derive(Clone, Serialize, Deserialize)]
@@ -38,24 +42,62 @@ struct Claim {
 
 type Saved = BTreeMap<String, Claim>;
 
-/// For each store in which this folder has a claim, how many rounds have found it untouched.
-#[derive(Default)]
-pub(crate) struct Claims(Mutex<BTreeMap<String, u32>>);
+pub(crate) struct Claims {
+    dir: PathBuf,
+    /// Tells this process from one that runs from a copy of its folder.
+    pub(super) process: u64,
+    standing: Mutex<Standing>,
+    /// For each store in which this folder has a claim, how many rounds have found it untouched.
+    rounds: Mutex<BTreeMap<String, u32>>,
+}
 
 impl Claims {
+    pub(crate) fn new(dir: PathBuf) -> Self {
+        let standing = Mutex::new(Standing::Displaced);
+        Self { dir, process: env::random(), standing, rounds: Mutex::default() }
+    }
+
+    pub(crate) fn judge_folder(&self) -> io::Result<()> {
+        place::standing(&self.dir).map(|standing| *self.standing.lock() = standing)
+    }
+
+    pub(super) fn standing(&self) -> Standing {
+        *self.standing.lock()
+    }
+
     /// Whether a copy of this folder, made from now on, would have a claim to check.
     pub(super) fn is_saved(&self, store: &str) -> bool {
-        self.0.lock().contains_key(store)
+        self.rounds.lock().contains_key(store)
     }
 
     /// Whether the claim is new, or a token of this process has stood for a whole round.
     pub(super) fn is_proven(&self, store: &str) -> bool {
-        self.0.lock().get(store).is_some_and(|rounds| *rounds > QUIET_ROUNDS + 1)
+        self.rounds.lock().get(store).is_some_and(|rounds| *rounds > QUIET_ROUNDS + 1)
     }
+}
+
+impl Node {
+    fn claim_url(&self, store: &str, claim: &Claim) -> Result<String> {
+        Ok(format!("{}claims/{:016x}", self.own_folder(store)?, claim.name))
+    }
+
+    /// Reads the claim now, for this process may have been frozen, or copied with its memory.
+    pub(super) async fn is_claim_intact(&self, store: &str) -> Result<bool> {
+        let dir = self.claims.dir.clone();
+        let saved = env::blocking(move || load(&dir)).await?.unwrap_or_default();
+        let Some(claim) = saved.get(store) else { return Ok(false) };
+        let seen = self.replicas.cache.stores.get(&self.claim_url(store, claim)?).await?;
+        Ok(claim.tokens.contains(&seen.into()))
+    }
+}
+
+pub(super) fn are_in(dir: &Path) -> bool {
+    dir.join(FILE).exists() && !matches!(load(dir), Ok(Some(saved)) if saved.is_empty())
 }
 
 /// Leaves a copied folder's claims to its original.
 pub(crate) fn forget_claims(dir: &Path) -> io::Result<()> {
+    place::forget(dir)?;
     save(dir, &Saved::new())
 }
 
@@ -98,11 +140,16 @@ impl Claimant {
         Ok(env::blocking(move || work(&dir)).await?)
     }
 
-    async fn look(&mut self, node: &Node) -> Result<()> {
+    async fn look(&mut self, node: &Arc<Node>) -> Result<()> {
         let Some(saved) = self.on_disk(load).await? else { return self.disown(node).await };
         self.saved = saved;
         let current = node.cluster()?.known().borrow().current.clone();
         let owned = current.map(|it| it.0.catalog.cold.owned.clone()).unwrap_or_default();
+        match node.claims.standing() {
+            Standing::InPlace => {}
+            Standing::New if owned.is_empty() => return Ok(()),
+            Standing::New | Standing::Displaced => return self.take_place(node).await,
+        }
         for store in Vec::from_iter(owned.iter().chain(self.saved.keys()).cloned()) {
             if self.tried_at.get(&store).is_some_and(|at| at.elapsed() < RENEW_EVERY) {
                 continue;
@@ -115,17 +162,37 @@ impl Claimant {
         Ok(())
     }
 
-    async fn renew(&mut self, node: &Node, store: &str, is_owned: bool) -> Result<()> {
-        let (stores, folder) = (&node.replicas.cache.stores, node.own_folder(store)?);
-        let url = |claim: &Claim| format!("{folder}claims/{:016x}", claim.name);
-        let set_rounds = |rounds| _ = node.claims.0.lock().insert(store.into(), rounds);
+    async fn take_place(&mut self, node: &Node) -> Result<()> {
+        if node.is_cluster_displaced().await? {
+            return self.on_disk(stamp::accept).await;
+        }
+        // A displaced node answers as a new one once it has had the cluster give up deleting.
+        let current = node.cluster()?.current().await?;
+        if node.claims.standing() == Standing::New && current.catalog.cold.owned.is_empty() {
+            return Ok(());
+        }
+        let saved = self.saved.clone();
+        self.on_disk(move |dir| save(dir, &saved).and_then(|()| place::record(dir))).await?;
+        *node.claims.standing.lock() = Standing::InPlace;
+        Ok(())
+    }
+
+    async fn renew(&mut self, node: &Arc<Node>, store: &str, is_owned: bool) -> Result<()> {
+        let set_rounds = |rounds| _ = node.claims.rounds.lock().insert(store.into(), rounds);
         let mut claim = match self.saved.get(store).cloned() {
             Some(mut claim) => {
-                let rounds = *node.claims.0.lock().entry(store.into()).or_default();
+                let rounds = *node.claims.rounds.lock().entry(store.into()).or_default();
                 // If the store does not answer, the proof must be given again.
                 let doubt = |_: &_| set_rounds(rounds.min(QUIET_ROUNDS + 1));
-                let seen = read_token(node, store, &url(&claim)).await.inspect_err(doubt)?;
-                if !(claim.tokens.contains(&seen) || seen.is_empty() && claim.is_writing) {
+                let url = node.claim_url(store, &claim)?;
+                let seen = read_token(node, store, &url).await.inspect_err(doubt)?;
+                let is_own = claim.tokens.contains(&seen) || seen.is_empty() && claim.is_writing;
+                if !is_own && rounds > QUIET_ROUNDS {
+                    tokio::spawn(contest(Arc::downgrade(node), url));
+                }
+                if !is_own
+                    || is_owned && !node.claims.is_proven(store) && node.has_running_twin().await?
+                {
                     set_rounds(0);
                     return self.on_disk(stamp::accept).await;
                 }
@@ -155,7 +222,7 @@ impl Claimant {
         claim.is_writing = true;
         // Without this token on the disk, the next round would take an older one for it.
         self.keep(store, &claim).await.inspect_err(|_| set_rounds(QUIET_ROUNDS))?;
-        stores.put(&url(&claim), token.into()).await?;
+        node.replicas.cache.stores.put(&node.claim_url(store, &claim)?, token.into()).await?;
         claim.is_writing = false;
         self.keep(store, &claim).await
     }
@@ -168,15 +235,29 @@ impl Claimant {
 
     /// A cluster that has started from copied folders may be a clone, whose original needs its objects.
     async fn disown(&mut self, node: &Node) -> Result<()> {
-        node.claims.0.lock().clear();
+        node.claims.rounds.lock().clear();
         self.tried_at.clear();
+        *node.claims.standing.lock() = Standing::Displaced;
         if !node.flush().await?.catalog.cold.owned.is_empty() {
             node.change_cold(ColdChange::Disown).await?;
             tracing::warn!(
                 "this cluster is a copy, and deletes no object until cold_store is set again"
             );
         }
-        self.on_disk(|dir| forget_claims(dir).and_then(|()| stamp::forget_acceptance(dir))).await
+        self.on_disk(|dir| forget_claims(dir).and_then(|()| stamp::forget_acceptance(dir))).await?;
+        *node.claims.standing.lock() = Standing::New;
+        Ok(())
+    }
+}
+
+/// Spoils a claim until the other folder no longer writes over it.
+async fn contest(node: Weak<Node>, url: String) {
+    while let Some(cache) = node.upgrade().map(|node| node.replicas.cache.clone()) {
+        if cache.stores.get(&url).await.is_ok_and(|seen| seen == CONTESTED) {
+            return;
+        }
+        let _ = cache.stores.put(&url, CONTESTED.into()).await;
+        sleep(RENEW_EVERY).await;
     }
 }
 

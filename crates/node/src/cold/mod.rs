@@ -2,6 +2,7 @@
 //! that this node leads. `storage` has the protocol.
 
 mod claims;
+mod place;
 mod tending;
 
 use std::sync::Arc;
@@ -62,6 +63,8 @@ impl Node {
         self.net.serve_with(self, |node: Arc<Self>, _, ReadMarker(store)| async move {
             node.read_marker(&store).await
         });
+        self.net
+            .serve_with(self, |node: Arc<Self>, _, place::Identify| async move { node.identify() });
         self.net.serve_with(self, |node: Arc<Self>, _, asked| node.holds_any(asked));
         self.net.serve_with(self, |node: Arc<Self>, _, asked| node.list_own_objects(asked));
     }
@@ -131,7 +134,8 @@ impl Node {
         }
         self.cluster()?.reach(GroupId::Region(region), position, CATCH_UP_WITHIN).await?;
         let region = self.replicas.region(region)?;
-        Ok(env::blocking(move || region.holds_any(&urls)).await)
+        let is_held = env::blocking(move || region.holds_any(&urls)).await;
+        Ok(is_held || !self.is_claim_intact(&store).await?)
     }
 
     /// The columns of `system.cold_objects`.

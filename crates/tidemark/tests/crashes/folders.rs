@@ -10,14 +10,6 @@ use crate::harness::{Cluster, connect, eventually, rows};
 
 const ALL: [usize; 3] = [0, 1, 2];
 
-fn set_flag(cluster: &mut Cluster, index: usize, flag: &str, value: &str) {
-    let argv = &mut cluster.nodes[index].argv;
-    match argv.iter().position(|word| word == flag) {
-        Some(at) => argv[at + 1] = value.into(),
-        None => argv.extend([flag.into(), value.into()]),
-    }
-}
-
 fn copy_of(cluster: &Cluster, index: usize) -> PathBuf {
     let copy = cluster.dir.path().join(format!("copy{index}"));
     let status = Command::new("cp").arg("-a").arg(&cluster.nodes[index].dir).arg(&copy).status();
@@ -59,7 +51,7 @@ async fn init_on_an_emptied_only_seed_founds_no_second_cluster() {
     run(&cluster, 1, CREATE).await;
     cluster.kill(&[0]).await;
     let own = cluster.nodes[0].address.clone();
-    set_flag(&mut cluster, 0, "--join", &own);
+    cluster.set_flag(0, "--join", &own);
     start_on(&mut cluster, 0, None);
     assert!(init(&cluster).unwrap_err().contains("already founded"));
     assert_eq!(run(&cluster, 0, READ).await, ["1"]);
@@ -142,7 +134,7 @@ async fn grown_and_frozen() -> (Cluster, PathBuf) {
     let mut cluster = Cluster::start(&[]).await;
     cluster.kill(&ALL).await;
     let own = cluster.nodes[0].address.clone();
-    set_flag(&mut cluster, 0, "--join", &own);
+    cluster.set_flag(0, "--join", &own);
     start_on(&mut cluster, 0, None);
     init(&cluster).unwrap();
     run(&cluster, 0, CREATE).await;
@@ -174,7 +166,7 @@ async fn a_copy_from_a_cluster_of_one_waits_while_it_is_cut_off_and_then_catches
 async fn a_copy_without_a_stamp_waits_for_its_seeds_if_it_is_from_a_cluster_of_one() {
     let (mut cluster, copy) = grown_and_frozen().await;
     let addresses = Vec::from_iter(cluster.nodes.iter().map(|node| node.address.clone()));
-    set_flag(&mut cluster, 0, "--join", &addresses.join(","));
+    cluster.set_flag(0, "--join", &addresses.join(","));
     fs::remove_file(copy.join("stamp")).unwrap();
     start_on(&mut cluster, 0, Some(&copy));
     await_log(&cluster, 0, "may be an old copy").await;
@@ -288,7 +280,7 @@ async fn a_removed_node_honours_a_revoke_and_turns_clients_away() {
 async fn a_restart_changes_a_nodes_zone() {
     let mut cluster = Cluster::start(&[]).await;
     cluster.kill(&[2]).await;
-    set_flag(&mut cluster, 2, "--zone", "cellar");
+    cluster.set_flag(2, "--zone", "cellar");
     cluster.restart(2);
     let (client, sql) =
         (cluster.connect(0).await, "SELECT node_id FROM system.nodes WHERE zone = 'cellar'");

@@ -320,6 +320,15 @@ impl Cluster {
         }
     }
 
+    /// Changes a node's `argv`.
+    pub fn set_flag(&mut self, index: usize, flag: &str, value: &str) {
+        let argv = &mut self.nodes[index].argv;
+        match argv.iter().position(|word| word == flag) {
+            Some(at) => argv[at + 1] = value.into(),
+            None => argv.extend([flag.into(), value.into()]),
+        }
+    }
+
     /// Starts a node by its `argv`.
     pub fn restart(&mut self, index: usize) {
         let node = &mut self.nodes[index];

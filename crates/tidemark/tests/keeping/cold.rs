@@ -7,11 +7,12 @@ use std::process::Command;
 
 use nix::sys::signal::Signal;
 use tempfile::TempDir;
+use tidemark_base::codec;
 use tokio_postgres::Client;
 
 use crate::backups::{refusal, succeeds, text};
 use crate::harness::load::segments;
-use crate::harness::{Cluster, eventually, rows};
+use crate::harness::{Cluster, connect, eventually, rows};
 
 const TOTALS: &str = "SELECT count(*), sum(n), sum(kw) FROM t";
 /// What that gives for the rows of [`Tiered::start`].
@@ -84,9 +85,40 @@ impl Tiered {
         eventually("the store has only the listed objects", is_tidy).await;
     }
 
-    /// Moves the only node's folder away, and starts it from another.
+    /// Copies a folder as a snapshot of its disk would: the stamp keeps its birth time.
+    fn snapshot(&self, to: &Path) {
+        let dir = &*self.cluster.nodes[0].dir;
+        succeeds(Command::new("cp").arg("-a").args([dir, to]).output().unwrap());
+        fs::remove_file(to.join("stamp")).unwrap();
+        fs::hard_link(dir.join("stamp"), to.join("stamp")).unwrap();
+    }
+
+    fn knows_it_is_a_copy(&self) -> bool {
+        let mut logs = self.cluster.nodes.iter().map(|it| fs::read_to_string(&it.log).unwrap());
+        logs.any(|log| log.contains("this cluster is a copy"))
+    }
+
+    /// Drops the table, and checks that the cluster gives up deleting before any object goes.
+    async fn drop_as_a_copy(&self) {
+        let (objects, url) = (self.stored(), &self.cluster.nodes[0].sql);
+        let client = eventually("a login", async || connect(url).await.ok()).await;
+        answer(&client, "DROP TABLE IF EXISTS t").await;
+        eventually("it knows that it is a copy", async || {
+            let knows = self.knows_it_is_a_copy();
+            assert!(self.stored().is_superset(&objects), "the original's objects are gone");
+            knows.then_some(())
+        })
+        .await;
+    }
+
+    /// The only node's object of tokens.
+    fn claim(&self) -> PathBuf {
+        let claims = self.stored().first().unwrap().ancestors().nth(3).unwrap().join("claims");
+        claims.read_dir().unwrap().next().unwrap().unwrap().path()
+    }
+
+    /// Moves the folder of a stopped cluster's only node away, and starts it from another.
     async fn swap_folder(&mut self, away: &Path, other: &Path) {
-        self.cluster.stop(Signal::SIGTERM);
         fs::rename(&self.cluster.nodes[0].dir, away).unwrap();
         fs::rename(other, &self.cluster.nodes[0].dir).unwrap();
         self.cluster.reopen().await;
@@ -247,38 +279,126 @@ async fn a_restored_cluster_and_a_clone_leave_the_objects_of_their_original_alon
 #[tokio::test(flavor = "multi_thread")]
 async fn a_snapshot_leaves_the_objects_of_its_original_alone() {
     let (mut it, aside) = (Tiered::start("1").await, TempDir::new().unwrap());
-    let (objects, dir) = (it.stored(), it.cluster.nodes[0].dir.clone());
+    let (objects, claim) = (it.stored(), it.claim());
     let [snapshot, original] = ["snapshot", "original"].map(|name| aside.path().join(name));
     it.cluster.stop(Signal::SIGTERM);
-    succeeds(Command::new("cp").arg("-a").args([&dir, &snapshot]).output().unwrap());
-    fs::remove_file(snapshot.join("stamp")).unwrap();
+    it.snapshot(&snapshot);
 
     // The original only runs on. It neither writes nor deletes a row.
-    let claims = objects.first().unwrap().ancestors().nth(3).unwrap().join("claims");
-    let token = || fs::read(claims.read_dir().ok()?.next()?.ok()?.path()).ok();
+    let token = || fs::read(&claim).ok();
     let before = token();
     it.cluster.reopen().await;
     let is_new = |now: &Vec<u8>| !now.is_empty() && Some(now) != before.as_ref();
     eventually("it renews its claim", async || token().filter(is_new)).await;
 
+    it.cluster.stop(Signal::SIGTERM);
     it.swap_folder(&original, &snapshot).await;
     for count in [30, 20, 10] {
         it.ask(&format!("DELETE FROM t WHERE n > {count}")).await;
         await_cold(&it.cluster, &it.client, count).await;
     }
-    it.ask("DROP TABLE t").await;
-    eventually("it knows that it is a copy", async || {
-        assert!(it.stored().is_superset(&objects), "the original's objects are gone");
-        let log = fs::read_to_string(&it.cluster.nodes[0].log).unwrap();
-        log.contains("this cluster is a copy").then_some(())
-    })
-    .await;
+    it.drop_as_a_copy().await;
+    assert!(it.stored().is_superset(&objects), "the original's objects are gone");
 
+    it.cluster.stop(Signal::SIGTERM);
     it.swap_folder(&snapshot, &original).await;
     assert_eq!(answer(&it.client, TOTALS).await, ALL);
     it.ask("DROP TABLE t").await;
     let are_gone = async || it.stored().is_disjoint(&objects).then_some(());
     eventually("the original still deletes", are_gone).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_without_its_stamp_deletes_nothing_though_its_original_is_stopped() {
+    let mut it = Tiered::start("1").await;
+    it.cluster.stop(Signal::SIGTERM);
+    fs::remove_file(it.cluster.nodes[0].dir.join("stamp")).unwrap();
+    it.cluster.reopen().await;
+    it.drop_as_a_copy().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_beside_its_stopped_original_deletes_nothing() {
+    let mut it = Tiered::start("1").await;
+    let snapshot = it.cluster.dir.path().join("snapshot");
+    it.cluster.stop(Signal::SIGTERM);
+    it.snapshot(&snapshot);
+    it.cluster.set_flag(0, "--dir", text(&snapshot));
+    it.cluster.restart(0);
+    it.drop_as_a_copy().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_disk_may_move_to_another_host_but_a_whole_cluster_there_is_a_copy() {
+    let mut it = Tiered::start("3").await;
+    let change_host = |dir: &Path| {
+        let (id, _, file_system, path): (u64, Vec<u8>, Option<u64>, String) =
+            codec::decode(&fs::read(dir.join("place")).ok()?).unwrap();
+        fs::write(dir.join("place"), codec::encode(&(id, b"other".to_vec(), file_system, path)))
+            .ok()
+    };
+    eventually("it has a place", async || change_host(&it.cluster.nodes[1].dir)).await;
+    it.cluster.kill(&[1]).await;
+    it.cluster.restart(1);
+    answer(&it.client, "DELETE FROM t WHERE n > 10").await;
+    it.await_only(10).await;
+    assert!(!it.knows_it_is_a_copy());
+
+    it.cluster.stop(Signal::SIGTERM);
+    it.cluster.nodes.iter().for_each(|node| change_host(&node.dir).unwrap());
+    it.cluster.reopen().await;
+    it.drop_as_a_copy().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_address_leads_to_its_twin_deletes_nothing() {
+    let mut it = Tiered::start("1").await;
+    let (node, twin) = (it.cluster.nodes[0].clone(), it.cluster.dir.path().join("twin"));
+    it.cluster.stop(Signal::SIGTERM);
+    // The twin writes no token, like an original that is cut off from the store.
+    it.snapshot(&twin);
+    it.cluster.set_flag(0, "--dir", text(&twin));
+    it.cluster.nodes[0].log = twin.with_extension("log");
+    it.cluster.restart(0);
+    it.cluster.await_ready().await;
+
+    it.cluster.nodes[0] = node.clone();
+    it.cluster.set_flag(0, "--advertise", &node.address);
+    for flag in ["--listen", "--sql", "--http", "--flight"] {
+        it.cluster.set_flag(0, flag, "127.0.0.1:0");
+    }
+    it.cluster.restart(0);
+    eventually("it knows that it is a copy", async || it.knows_it_is_a_copy().then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_original_that_was_overtaken_while_it_ran_stops_its_copy_too() {
+    let it = Tiered::start("1").await;
+    let claim = it.claim();
+    eventually("it spoils the claim", async || {
+        let seen = fs::read_to_string(&claim).unwrap();
+        if u64::from_str_radix(seen.trim(), 16).is_ok() {
+            fs::write(&claim, "the token of a copy").unwrap();
+        }
+        (seen == "contested\n").then_some(())
+    })
+    .await;
+    it.drop_as_a_copy().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_original_gives_an_error_for_what_an_unnoticed_snapshot_has_deleted() {
+    let (mut it, aside) = (Tiered::start("1").await, TempDir::new().unwrap());
+    let [snapshot, original] = ["snapshot", "original"].map(|name| aside.path().join(name));
+    it.cluster.stop(Signal::SIGTERM);
+    it.snapshot(&snapshot);
+    it.swap_folder(&original, &snapshot).await;
+    it.ask("DELETE FROM t WHERE n > 10").await;
+    it.await_only(10).await;
+    it.cluster.stop(Signal::SIGTERM);
+    it.swap_folder(&snapshot, &original).await;
+    assert_eq!(refusal(&it.client, TOTALS).await.as_deref(), Some("58P01"));
+    it.drop_as_a_copy().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
