@@ -126,7 +126,8 @@ agree on every value.
 Each partition belongs to one region, chosen among those that existed when the source was created, and that region's leader reads it. No consumer group is needed.
 A write says from which offset it goes to which, and the region refuses it unless the first is the one that it has. So two nodes that both read a partition cost only work.
 
-A source's writes are never guarded, or each would wait for an epoch. That is why a delete by key, `Op::Remove`, exists.
+A source's writes are not guarded, or each would wait for a verdict. That is why a delete by key, `Op::Remove`, exists.
+The exception is [a keyed table with a retention](bugs/source_loses_a_record_that_expires.md).
 
 A backup puts the offsets at its epoch's cut into the catalog, as the sources' starts. So a restore needs no step of its own, whatever its number of regions.
 

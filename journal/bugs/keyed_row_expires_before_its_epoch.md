@@ -17,8 +17,6 @@ A connection that conflicts twice in a row stops the table's clock for three tri
 A hold only helps a write through; no answer rests on it. It ends by itself within a minute of the cluster's clock, so a kill, a `DROP`
 or a `TRUNCATE` has nothing to release, and a backup does not keep it. Inserts into such a table are now guarded, so `recover` treats them as it does `ON CONFLICT`.
 
-**Left.** A source's write moves its offsets when it is logged, and so cannot be rejected. After its epoch the source sends the records that have expired
-to the rejects, in a second write that a crash can lose. It may look at a later epoch, and then lists a record that views did count.
-To close both, offsets must move only with the verdict.
+Sources needed [a further step](source_loses_a_record_that_expires.md).
 
-**Tests.** `keyed_expiring_writes.slt`, `a_record_that_expires_before_its_epoch_is_a_reject`, `a_hold_is_bounded_and_the_clock_runs_before_the_next`.
+**Tests.** `keyed_expiring_writes.slt`, `a_hold_is_bounded_and_the_clock_runs_before_the_next`.

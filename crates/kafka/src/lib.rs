@@ -16,7 +16,6 @@
 //! | `sink` | from a view's epochs to a topic's transactions |
 //! | `status` | `system.sources`, `system.sinks` and the metrics |
 
-mod admitted;
 mod commands;
 mod options;
 mod reader;

@@ -1,4 +1,6 @@
 //! From the partitions of one region to its writes. The next is made while the last is saved.
+//!
+//! An epoch rejects a write in which a keyed row has expired meanwhile. Its records are then read again.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -6,15 +8,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use itertools::Itertools;
+use parking_lot::Mutex;
 use tidemark_base::{RegionId, Reservation, Result, env};
-use tidemark_catalog::{Offset, Offsets, Op};
+use tidemark_catalog::{Offset, Offsets, Op, RetentionClock};
 use tidemark_ingest::records::{self, AvroSchemas, Reading, schema_id};
 use tidemark_node::{Cutoff, Node};
 use tidemark_storage::{Advance, Binding, OffsetStep, Write, WriteBuilder};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::admitted::Admitted;
 use crate::options::SourceOptions;
 use crate::registry::Registry;
 use crate::rejects;
@@ -31,14 +33,18 @@ const PERIOD: (Duration, Duration) = (Duration::from_millis(50), Duration::from_
 /// After so many records, a reader waits until an epoch has the ones before those. So a long topic
 /// is read no faster than the views take it in, and stays in Kafka meanwhile.
 const MAX_RECORDS_AHEAD: u64 = 250_000;
+const LEAST_MARGIN: Duration = Duration::from_millis(250);
+const VERDICT_PAUSE: Duration = Duration::from_millis(2);
+
+/// A keyed row that would expire within this time is a reject at once. It doubles with each rejected
+/// write and then fades. Without it, a topic in which some row is always about to expire would stand still.
+type Margin = Mutex<Duration>;
 
 /// A write that is ready to be saved.
 struct Batch {
     write: Write,
     records: u64,
     rejects: u64,
-    /// Only for a keyed table with a retention.
-    admitted: Option<Admitted>,
     _memory: Reservation,
 }
 
@@ -59,9 +65,27 @@ pub async fn run(
     partitions: Vec<u32>,
     health: Arc<Health>,
 ) -> Result<()> {
-    let Context { node, source, counts, .. } = &*context;
+    let mut margin = Margin::default();
+    loop {
+        match read(&context, (region, &partitions), &health, &margin).await {
+            Err(error) if error == Node::rejection() => {
+                *margin.get_mut() = LEAST_MARGIN.max(*margin.get_mut() * 2);
+            }
+            ended => return ended,
+        }
+    }
+}
+
+/// Reads from the offsets that the region has.
+async fn read(
+    context: &Arc<Context>,
+    (region, partitions): (RegionId, &[u32]),
+    health: &Health,
+    margin: &Margin,
+) -> Result<()> {
+    let Context { node, source, counts, .. } = &**context;
     check_not_stopped(&node.known_catalog(), source)?;
-    check_unfenced(&context)?;
+    check_unfenced(context)?;
     let SourceOptions { address, reading, registry } = SourceOptions::new(&source.options)?;
     let (topic, registry) = (Topic::connect(&address).await?, registry.as_ref().map(Registry::new));
     let saved = node.offsets_in(region, source.id)?;
@@ -81,24 +105,29 @@ pub async fn run(
         let mut due = Instant::now();
         while let Ok(place) = sender.reserve().await {
             sleep_until(due).await;
-            place.send(fetcher.next(&mut due).await?);
+            let margin = *margin.lock();
+            place.send(fetcher.next(&mut due, margin).await?);
         }
         Ok(())
     };
     let save = async {
         let (mut awaited, mut records_since) = (None, 0);
         while let Some(batch) = batches.recv().await {
-            if let Some(Batch { mut write, records, mut rejects, admitted, _memory }) = batch {
+            if let Some(Batch { mut write, records, rejects, _memory }) = batch {
                 let ticket = match write.appended().and_then(|it| node.lateness(it)) {
                     Some(lateness) => node.admit(lateness).await,
                     None => None,
                 };
                 write.ticket = ticket.as_ref().map(|it| it.id());
+                let is_guarded = write.is_guarded();
                 let at = node.save_in(region, write).await?;
                 ticket.into_iter().for_each(|it| it.spend());
-                if let Some(admitted) = admitted {
-                    rejects += admitted.reject_expired(&context, at).await?;
+                // Until then the region would send the next write back.
+                while is_guarded && node.lacks_verdict(at)? {
+                    sleep(VERDICT_PAUSE).await;
                 }
+                let faded = *margin.lock() * 15 / 16;
+                *margin.lock() = faded;
                 counts.records.fetch_add(records, Relaxed);
                 counts.rejects.fetch_add(rejects, Relaxed);
                 records_since += records;
@@ -124,13 +153,13 @@ fn period(node: &Node) -> Duration {
     (epoch.unwrap_or_default() / 2).clamp(PERIOD.0, PERIOD.1)
 }
 
-pub(crate) fn bytes_of(record: &Record) -> records::Record<'_> {
+fn bytes_of(record: &Record) -> records::Record<'_> {
     records::Record::new(record.key.as_deref(), record.value.as_deref())
 }
 
 impl Fetcher {
     /// The next write, if there is anything to save, and when to ask for another.
-    async fn next(&mut self, due: &mut Instant) -> Result<Option<Batch>> {
+    async fn next(&mut self, due: &mut Instant, margin: Duration) -> Result<Option<Batch>> {
         let (records, context) = (self.cursor.fetch().await?, self.context.clone());
         let Context { node, source, .. } = &*context;
         let step = |(&partition, &to): (&u32, &Offset)| {
@@ -154,7 +183,7 @@ impl Fetcher {
         let memory = budget.reserve(held_bytes.min(budget.limit_bytes() / 4)).await?;
         let schemas = self.registry.as_ref().map(|it| it.schemas.clone()).unwrap_or_default();
         let (reading, advance) = (self.reading.clone(), Advance { source: source.id, steps });
-        let encode = move || encode(&context, (reading, schemas), records, memory);
+        let encode = move || encode(&context, (&reading, &schemas), &records, margin, memory);
         let mut batch = env::blocking(|| env::contain(encode)).await?;
         batch.write.advance = Some(advance);
         Ok(Some(batch))
@@ -163,23 +192,30 @@ impl Fetcher {
 
 fn encode(
     context: &Context,
-    (reading, schemas): (Arc<Reading>, AvroSchemas),
-    records: Vec<Record>,
+    (reading, schemas): (&Reading, &AvroSchemas),
+    records: &[Record],
+    margin: Duration,
     mut memory: Reservation,
 ) -> Result<Batch> {
     let (Context { node, source, .. }, catalog) = (context, context.node.known_catalog());
     let (table, mut builder) = (catalog.get(source.table)?, WriteBuilder::new());
     check_unfenced(context)?;
     let writer = node.writer(reading.zone, "tidemark");
+    let mut ahead = table.clone();
+    if !margin.is_zero() {
+        Arc::make_mut(&mut ahead).clock =
+            RetentionClock::Stopped(table.clock.at(writer.now + margin));
+    }
     let decoded =
-        reading.decode((table, &writer), &schemas, &records.iter().map(bytes_of).collect_vec())?;
+        reading.decode((&ahead, &writer), schemas, &records.iter().map(bytes_of).collect_vec())?;
     node.check_room_for_segments(table)?;
     for (op, rows) in &decoded.runs {
         node.check_room_for_rows(rows)?;
         node.known_record().map(|epoch| Cutoff::count_expired(table, rows, &epoch)).transpose()?;
-        builder.push(table, *op, rows)?;
+        // Only its epoch knows whether a keyed row has expired, and it can refuse only a guarded write.
+        let is_judged = *op == Op::Insert && table.has_clock();
+        builder.push(table, if is_judged { Op::Upsert { read_at: None } } else { *op }, rows)?;
     }
-    let refused = BTreeSet::from_iter(decoded.rejects.iter().map(|(at, _)| *at));
     let rejected =
         decoded.rejects.into_iter().map(|(at, error)| (&records[at], error)).collect_vec();
     if !rejected.is_empty() {
@@ -191,15 +227,11 @@ fn encode(
         )?;
     }
     let (count, rejects) = (records.len() as u64, rejected.len() as u64);
-    let admitted = table.has_clock().then(|| {
-        let (table, runs) = (table.clone(), decoded.runs);
-        Admitted { table, writer, reading, schemas, records, refused, runs }
-    });
-    memory.resize(builder.memory_bytes() + admitted.as_ref().map_or(0, Admitted::size_bytes));
+    memory.resize(builder.memory_bytes());
     let mut write = builder.finish();
     // A record may have a field for a column that this node has yet to hear of.
     write
         .bindings
         .insert(table.id, Binding { width: Some(table.columns.len()), ..Binding::to(table) });
-    Ok(Batch { write, records: count, rejects, admitted, _memory: memory })
+    Ok(Batch { write, records: count, rejects, _memory: memory })
 }

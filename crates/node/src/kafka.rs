@@ -2,7 +2,7 @@
 
 use arrow::array::ArrayRef;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{GroupId, RegionId, RelationId, Result};
+use tidemark_base::{GroupId, RegionId, RelationId, Result, WriteAt};
 use tidemark_catalog::{Change, Offsets, SinkChange, SourceChange};
 use tidemark_cluster::requests;
 use tidemark_storage::{SourceOffsets, drop_tables_entry};
@@ -57,6 +57,11 @@ impl Node {
     /// A source's offsets in this node's replica of a region, which may be behind.
     pub fn offsets_in(&self, region: RegionId, source: RelationId) -> Result<Offsets> {
         Ok(self.replicas.region(region)?.offsets()?.remove(&source).unwrap_or_default())
+    }
+
+    /// Whether this node's replica lacks the verdict on a write.
+    pub fn lacks_verdict(&self, at: WriteAt) -> Result<bool> {
+        Ok(self.replicas.region(at.region)?.needs_settling(at.position))
     }
 
     /// The offsets in each of this node's replicas that has some.

@@ -155,7 +155,7 @@ pub enum Outcome {
     Saved(Position),
     /// Another write has saved the name.
     Duplicate,
-    /// An unsettled guarded write holds the name. Nothing was saved: ask again shortly.
+    /// An unsettled guarded write holds the name, or the source's offsets. Nothing was saved: ask again shortly.
     Undecided,
     /// One of the tables was dropped. Nothing was saved.
     TableDropped,

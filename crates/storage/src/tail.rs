@@ -294,14 +294,16 @@ impl Tail {
             return Outcome::Outdated;
         }
         let position = self.applied;
-        if let Some(advance) = header.advance {
-            // A recovery that sets the offsets back must have seen all later writes.
-            if self.is_halted() || !self.offsets.is_continued_by(&advance) {
-                return Outcome::OutOfSequence;
-            }
-            self.offsets.advance(position, advance, self.dedup.is_watched());
-        }
         let guarded = parts.iter().any(|part| part.op.is_guarded());
+        if let Some(advance) = header.advance {
+            match self.offsets.refusal(&advance) {
+                // A recovery that sets the offsets back must have seen all later writes.
+                _ if self.is_halted() => return Outcome::OutOfSequence,
+                Some(refusal) => return refusal,
+                None if guarded => _ = self.offsets.unsettled.insert(position, advance),
+                None => self.offsets.advance(position, advance, self.dedup.is_watched()),
+            }
+        }
         if let Some(&Part { table, op: Op::Arrive { deadline }, .. }) = parts.first() {
             self.intents.expect(position, table, deadline);
         }
@@ -407,6 +409,7 @@ impl Tail {
         {
             let (position, name) = first.remove_entry();
             let tables = self.unsettled_tables.remove(&position).unwrap_or_default();
+            let advance = self.offsets.unsettled.remove(&position);
             if rejected.contains(&position) {
                 let index = self.writes.partition_point(|write| write.position < position);
                 let write = self.writes.remove(index).expect("unsettled writes are not flushed");
@@ -417,7 +420,10 @@ impl Tail {
             if let Some((name, tables, retention)) = name.clone() {
                 self.dedup.save_name(position, name, tables, retention);
             }
-            self.note_accepted(position, name);
+            if let Some(advance) = advance.clone() {
+                self.offsets.advance(position, advance, self.dedup.is_watched());
+            }
+            self.note_accepted(position, name, advance);
         }
         self.settles.push_back((self.applied, through));
     }

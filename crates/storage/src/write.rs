@@ -196,7 +196,7 @@ pub struct Write {
     summary: Summary,
     pub bindings: Bindings,
     pub misses: Misses,
-    /// The records that it stands for, if it is a source's. Such a write must not be guarded.
+    /// The records that it stands for, if it is a source's.
     pub advance: Option<Advance>,
     /// Whether it has already been held back to share its costs with others.
     pub has_waited: bool,

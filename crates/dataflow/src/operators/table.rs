@@ -34,7 +34,7 @@ const UPSERT: i64 = 2;
 /// Its letter has no key, and goes to every partition.
 const TRUNCATE: i64 = 3;
 const MERGE: i64 = 4;
-/// An upsert whose write may not be guarded, as a source's is not.
+/// An upsert whose write may not be guarded.
 const INSERT: i64 = 5;
 
 /// A truncation is rejected if a partition has gained more than this since its rows were read.

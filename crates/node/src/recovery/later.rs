@@ -237,10 +237,15 @@ impl Later {
         let mut write =
             Write { tables, edited, follows: read_at.max(saved.follows), ..Write::new(at) };
         self.unsettled.extend((!is_settled).then_some(at));
-        write.is_broken = saved.guarded && (is_unfit || is_beyond && listed.has_definitions);
         let set_back = self.offsets.get(&at.region).zip(listed.advance.as_ref());
         let is_read_again =
             set_back.is_some_and(|(sources, own)| sources.contains_key(&own.source));
+        write.is_broken =
+            saved.guarded && (is_unfit || is_read_again || is_beyond && listed.has_definitions);
+        if let Some(own) = listed.advance.as_ref().filter(|_| write.is_broken) {
+            // Its region knows where a guarded write began.
+            self.offsets.entry(at.region).or_default().entry(own.source).or_default();
+        }
         write.is_void = match saved.guarded {
             true => is_beyond && (!is_settled || write.tables.is_empty()),
             false => (is_unfit || is_read_again) && self.erase(&write, listed.name, listed.advance),

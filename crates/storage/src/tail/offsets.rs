@@ -2,6 +2,8 @@
 //!
 //! A source's write says where it begins, and is saved only if that is where the last one ended.
 //! So two nodes that read the same partition, or one that sends a write again, cost only work.
+//!
+//! A guarded write moves the offsets once its epoch has accepted it. The source's next write waits for that.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -9,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Cut, Position, RelationId, Result};
 use tidemark_catalog::{EarlierOffsets, Offset, Offsets};
 
+use crate::entry::Outcome;
 use crate::region::Region;
 
 /// By source.
@@ -37,17 +40,24 @@ pub(super) struct SavedOffsets {
     watched: Vec<(Position, Advance)>,
     /// Those of the tail's writes, which a recovery may take back.
     unflushed: VecDeque<(Position, Advance)>,
+    /// Those of the writes that await a verdict, of which a source has at most one.
+    pub unsettled: BTreeMap<Position, Advance>,
 }
 
 impl SavedOffsets {
-    pub fn is_continued_by(&self, Advance { source, steps }: &Advance) -> bool {
+    pub fn refusal(&self, Advance { source, steps }: &Advance) -> Option<Outcome> {
+        if self.unsettled.values().any(|earlier| earlier.source == *source) {
+            return Some(Outcome::Undecided);
+        }
         let saved = |partition| self.newest.get(source)?.get(&partition).copied();
-        steps.iter().all(|step| saved(step.partition) == step.from)
+        steps
+            .iter()
+            .any(|step| saved(step.partition) != step.from)
+            .then_some(Outcome::OutOfSequence)
     }
 
     pub fn advance(&mut self, position: Position, advance: Advance, is_watched: bool) {
-        let steps = advance.steps.iter().map(|step| (step.partition, step.to));
-        self.newest.entry(advance.source).or_default().extend(steps);
+        take(&mut self.newest, &advance);
         self.unflushed.push_back((position, advance.clone()));
         match is_watched {
             true => self.watched.push((position, advance)),
@@ -67,17 +77,34 @@ impl SavedOffsets {
         }
     }
 
-    /// What they were at a position since which they have been watched.
-    fn through(&self, end: Position) -> SourceOffsets {
+    /// Returns to before a write, unless they are further back already.
+    pub fn take_back(&mut self, advance: &Advance) {
+        take_back(&mut self.newest, advance);
+    }
+
+    /// What they were at a cut since which they have been watched.
+    fn at(&self, cut: &Cut) -> SourceOffsets {
         let mut all = self.newest.clone();
-        for (_, later) in self.watched.iter().rev().take_while(|(at, _)| *at > end) {
-            let offsets = all.entry(later.source).or_default();
-            for step in &later.steps {
-                offsets.remove(&step.partition);
-                offsets.extend(step.from.map(|from| (step.partition, from)));
-            }
+        for (_, later) in self.watched.iter().filter(|(at, _)| *at > cut.end) {
+            take_back(&mut all, later);
+        }
+        let judged = self.unsettled.range(..=cut.end);
+        for (_, accepted) in judged.filter(|(at, _)| !cut.rejected.contains(at)) {
+            take(&mut all, accepted);
         }
         all
+    }
+}
+
+fn take(all: &mut SourceOffsets, Advance { source, steps }: &Advance) {
+    all.entry(*source).or_default().extend(steps.iter().map(|step| (step.partition, step.to)));
+}
+
+fn take_back(all: &mut SourceOffsets, Advance { source, steps }: &Advance) {
+    let offsets = all.entry(*source).or_default();
+    for step in steps {
+        let earlier = offsets.remove(&step.partition).min(step.from);
+        offsets.extend(earlier.map(|from| (step.partition, from)));
     }
 }
 
@@ -90,12 +117,13 @@ impl Region {
 
     /// Those of the sources' writes that are not flushed.
     pub fn advances(&self) -> BTreeMap<Position, Advance> {
-        self.contents.lock().tail.offsets.unflushed.iter().cloned().collect()
+        let offsets = &self.contents.lock().tail.offsets;
+        offsets.unflushed.iter().cloned().chain(offsets.unsettled.clone()).collect()
     }
 
     /// The offsets at a cut, on the terms of [`Self::names`].
     pub fn offsets_at(&self, cut: &Cut) -> Result<SourceOffsets> {
         let tail = &self.contents.lock().tail;
-        tail.names_at(cut).map(|_| tail.offsets.through(cut.end))
+        tail.names_at(cut).map(|_| tail.offsets.at(cut))
     }
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{CatalogVersion, Decision, Epoch, Position, RegionId, RelationId, Timestamp};
 use tidemark_catalog::{EarlierOffsets, Op};
 
-use super::{SavedWrite, Size, Tail};
+use super::{Advance, SavedWrite, Size, Tail};
 use crate::entry::Misses;
 use crate::guests::{IDENTITY_COLUMNS, guests_of, host_of};
 use crate::name_tables::Tables;
@@ -25,6 +25,7 @@ const REVOCABLE_BYTES: usize = 256 << 10;
 
 /// About what remembering a write takes, beside its name and its tables.
 const FIXED_BYTES: usize = 128;
+const STEP_BYTES: usize = 64;
 
 /// A write's name, the tables that it was saved for, and how long it is kept.
 pub type SavedName = (String, Tables, Duration);
@@ -139,11 +140,16 @@ struct Accepted {
     at_us: u64,
     tables: Vec<RelationId>,
     name: Option<SavedName>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    advance: Option<Advance>,
 }
 
 impl Accepted {
     fn bytes(&self) -> usize {
-        FIXED_BYTES + 4 * self.tables.len() + self.name.as_ref().map_or(0, |name| name.0.len())
+        FIXED_BYTES
+            + 4 * self.tables.len()
+            + self.name.as_ref().map_or(0, |name| name.0.len())
+            + self.advance.as_ref().map_or(0, |it| STEP_BYTES * it.steps.len())
     }
 }
 
@@ -235,13 +241,18 @@ impl Tail {
     }
 
     /// Remembers a guarded write that has just been accepted.
-    pub(super) fn note_accepted(&mut self, position: Position, name: Option<SavedName>) {
+    pub(super) fn note_accepted(
+        &mut self,
+        position: Position,
+        name: Option<SavedName>,
+        advance: Option<Advance>,
+    ) {
         let tables = self.writes[self.count_through(position) - 1].tables();
         if tables.is_empty() && name.is_none() {
             return;
         }
         let (undo, at_us) = (&mut self.undo, self.dedup.now_us());
-        let accepted = Accepted { position, at_us, tables: Vec::from_iter(tables), name };
+        let accepted = Accepted { position, at_us, tables: Vec::from_iter(tables), name, advance };
         undo.accepted_bytes += accepted.bytes();
         undo.accepted.push_back(accepted);
         while let Some(old) = undo.accepted.pop_front_if(|old| {
@@ -282,6 +293,7 @@ impl Tail {
         self.undo.accepted = left;
         for write in gone.into_iter().rev() {
             self.undo.accepted_bytes -= write.bytes();
+            write.advance.iter().for_each(|it| self.offsets.take_back(it));
             let (stay, go): (Vec<_>, Vec<_>) =
                 write.tables.into_iter().partition(|table| stuck.contains(table));
             if let Some((name, tables, retention)) =
