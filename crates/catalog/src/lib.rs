@@ -60,7 +60,9 @@ pub use plain_views::Referent;
 pub use restoring::Origin;
 pub use retention::Retention;
 pub use sinks::{Sink, SinkChange};
-pub use sources::{EarlierOffsets, KafkaOptions, Offset, Offsets, Source, SourceChange};
+pub use sources::{
+    EarlierOffsets, KafkaOptions, LastRecord, Offset, Offsets, Source, SourceChange,
+};
 pub use suspension::Backlog;
 pub use transactions::{
     Admission, Definitions, Transaction, TransactionId, TransactionStep, Transactions, aborted,

@@ -18,8 +18,19 @@ pub type EarlierOffsets = BTreeMap<RelationId, BTreeMap<u32, Option<Offset>>>;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Offset {
     pub next: u64,
-    /// The last record's offset and leader epoch, which show whether the log has been cut since.
-    pub last: Option<(u64, i32)>,
+    /// Nothing if the log had no committed record before `next`.
+    pub last: Option<LastRecord>,
+}
+
+/// The last committed record before an offset, which shows whether the log has been cut since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LastRecord {
+    pub offset: u64,
+    pub leader_epoch: Option<i32>,
+    /// Of its key, value, headers and timestamp.
+    pub digest: u64,
+    /// No committed record up to it has a later one.
+    pub max_timestamp_ms: i64,
 }
 
 impl From<u64> for Offset {

@@ -154,16 +154,20 @@ impl Command {
         }
         let topic = try_options(&options, table).await?;
         let Description { id: topic_id, partitions } = topic.describe().await?;
-        let starts = match start {
+        let earliest = topic.starts(0..partitions).await?;
+        let mut starts = match start {
             Start::Latest => topic.ends(0..partitions).await?,
             Start::At(given) if given.keys().any(|partition| *partition >= partitions) => {
                 return Err(invalid(format!("the topic has only {partitions} partitions")));
             }
             Start::At(given) => {
                 topic.check_has(&given).await?;
-                topic.starts(0..partitions).await?.into_iter().chain(given).collect()
+                earliest.clone().into_iter().chain(given).collect()
             }
         };
+        for (partition, at) in starts.iter_mut().filter(|(it, at)| **at > earliest[it]) {
+            *at = topic.place(topic_id, *partition, at.next).await?;
+        }
         let (name, (id, rejects, regions, stuck_table)) = (self.name.clone(), Default::default());
         let table = table.id;
         Ok(Source { id, name, table, rejects, options, topic_id, starts, regions, stuck_table })

@@ -28,17 +28,23 @@ pub async fn client() -> Kafka {
 pub struct Topic {
     pub name: String,
     pub partitions: i32,
+    settings: &'static [(&'static str, &'static str)],
 }
 
 impl Topic {
     pub async fn new(partitions: i32) -> Self {
-        let topic = Self { name: format!("topic-{}", fastrand::u64(..)), partitions };
+        Self::with(partitions, &[]).await
+    }
+
+    pub async fn with(partitions: i32, settings: &'static [(&str, &str)]) -> Self {
+        let topic = Self { name: format!("topic-{}", fastrand::u64(..)), partitions, settings };
         topic.create().await;
         topic
     }
 
     pub async fn create(&self) {
         let new = NewTopic::new(&self.name, self.partitions, 1).unwrap();
+        let new = self.settings.iter().fold(new, |new, it| new.with_config(it.0, it.1));
         let all = client().await.admin().create_topics([new], Default::default()).await;
         all.unwrap().into_values().for_each(Result::unwrap);
         self.await_leaders().await;
@@ -79,7 +85,9 @@ impl Topic {
     }
 
     pub fn number(&self, n: i32) -> Record {
-        self.record(format!(r#"{{"n": {n}}}"#)).partition(n % self.partitions)
+        let record = self.record(format!(r#"{{"n": {n}}}"#)).partition(n % self.partitions);
+        let needs_key = self.settings.contains(&("cleanup.policy", "compact"));
+        if needs_key { record.key(n.to_string()) } else { record }
     }
 
     pub async fn send_numbers(&self, numbers: Range<i32>) {

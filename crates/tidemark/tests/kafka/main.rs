@@ -13,6 +13,7 @@ mod guide;
 mod harness;
 mod security;
 mod sinks;
+mod snapshots;
 mod topics;
 mod workload;
 

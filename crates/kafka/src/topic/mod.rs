@@ -3,8 +3,12 @@
 //! The library goes on by itself where a log has been cut or a topic made anew, so each fetch is
 //! checked for both. `journal/kafka.md` lists the cases.
 
+mod continuity;
+
+use std::ops::Range;
 use std::time::Duration;
 
+use itertools::Itertools;
 pub use krafka::ConsumerRecord as Record;
 use krafka::admin::{DescribeTopicsOptions, ListOffsetsOptions, OffsetSpec};
 use krafka::auth::{AuthConfig, TlsConfig};
@@ -14,7 +18,9 @@ use krafka::producer::TransactionalProducer;
 use krafka::{Compression, Kafka, KrafkaError};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Offset, Offsets};
+use tokio::time::Instant;
 
+use self::continuity::{remember, was_cut};
 use crate::options::{Address, Mechanism, Tls, invalid};
 
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -26,8 +32,10 @@ const FIRST_RECORD_BYTES: usize = 16 << 10;
 const MAX_BATCH_BYTES: usize = 64 << 20;
 /// What a writer may have on its way.
 const SEND_BYTES: usize = 4 << 20;
-/// Its last record is sought among so many of the last offsets, in turn.
-const SOUGHT_WITHIN: [u64; 3] = [4, 1 << 12, 1 << 22];
+/// Its last record is sought among so many of the last offsets.
+const SOUGHT_WITHIN: u64 = 1 << 22;
+/// What a search for one record fetches at a time.
+const SEARCH_BYTES: usize = 128 << 10;
 
 #[derive(Clone)]
 pub struct Topic {
@@ -49,6 +57,8 @@ pub struct Cursor {
     /// The size for which the consumer was made, and that of the last records. The library bounds
     /// what it decompresses only by a count of records.
     record_bytes: [usize; 2],
+    /// How many the client had made when the positions were last checked against the log.
+    connections: u64,
     /// Every record before these has been given out.
     pub positions: Offsets,
 }
@@ -69,6 +79,10 @@ fn failure(error: KrafkaError) -> Error {
         _ => Code::IO_ERROR,
     };
     code.error(format!("Kafka: {error}"))
+}
+
+fn unlisted() -> Error {
+    Code::RETRY.error("Kafka: the topic is not listed")
 }
 
 fn security(address: &Address) -> AuthConfig {
@@ -187,19 +201,6 @@ impl Topic {
         Ok(())
     }
 
-    /// Fails if a partition no longer has the record of this offset and leader epoch.
-    async fn check_uncut(&self, partition: u32, (offset, epoch): (u64, i32)) -> Result<()> {
-        let (admin, asked) = (self.kafka.admin(), [(self.partition(partition), epoch)]);
-        let ends = admin.offset_for_leader_epoch(asked, Default::default()).await;
-        for end in ends.map_err(failure)?.into_values() {
-            let end = end.map_err(failure)?.end_offset;
-            if (0..=offset as i64).contains(&end) {
-                return Err(was_cut(partition, end));
-            }
-        }
-        Ok(())
-    }
-
     /// Each fetch asks for about `fetch_bytes`.
     pub async fn read(
         self,
@@ -208,15 +209,56 @@ impl Topic {
         fetch_bytes: usize,
     ) -> Result<Cursor> {
         self.partitions(topic_id).await?;
-        for (partition, last) in
-            Vec::from_iter(positions.iter().filter_map(|(it, at)| Some((*it, at.last?))))
-        {
-            self.check_uncut(partition, last).await?;
-        }
-        self.check_has(&positions).await?;
         let consumer = self.consumer(&positions, fetch_bytes, FIRST_RECORD_BYTES).await?;
-        let record_bytes = [FIRST_RECORD_BYTES; 2];
-        Ok(Cursor { topic: self, topic_id, consumer, fetch_bytes, record_bytes, positions })
+        let (topic, record_bytes, connections) = (self, [FIRST_RECORD_BYTES; 2], 0);
+        Ok(Cursor { topic, topic_id, consumer, fetch_bytes, record_bytes, connections, positions })
+    }
+
+    /// Among the committed records at some offsets, the first that is sought, or else the last.
+    async fn find(
+        &self,
+        topic_id: [u8; 16],
+        (partition, offsets): (u32, Range<u64>),
+        is_sought: impl Fn(&Record) -> bool,
+    ) -> Result<Option<Record>> {
+        if offsets.is_empty() {
+            return Ok(None);
+        }
+        let from = [(partition, offsets.start.into())].into();
+        let mut cursor = self.clone().read(topic_id, from, SEARCH_BYTES).await?;
+        let (mut found, mut at, mut moved) = (None, offsets.start, Instant::now());
+        while at < offsets.end && !found.as_ref().is_some_and(&is_sought) {
+            let records = cursor.poll().await?.into_iter();
+            let records = records.filter(|it| offsets.contains(&(it.offset as u64)));
+            found = records.find_or_last(&is_sought).or(found);
+            if std::mem::replace(&mut at, cursor.positions[&partition].next) < at {
+                moved = Instant::now();
+            } else if moved.elapsed() > PATIENCE {
+                return Err(Code::RETRY.error(format!("Kafka: partition {partition} is silent")));
+            }
+        }
+        _ = cursor.consumer.close().await;
+        Ok(found)
+    }
+
+    /// The last committed record before an offset, if it is within so many of that.
+    async fn last_before(
+        &self,
+        topic_id: [u8; 16],
+        (partition, end): (u32, u64),
+        within: u64,
+    ) -> Result<Option<Record>> {
+        let start = self.starts([partition]).await?[&partition].next;
+        let (start, mut to, mut last) = (start.max(end.saturating_sub(within)), end, None);
+        while last.is_none() && start < to {
+            let from = start.max(to.saturating_sub(4 + 16 * (end - to)));
+            (last, to) = (self.find(topic_id, (partition, from..to), |_| false).await?, from);
+        }
+        Ok(last)
+    }
+
+    fn connections(&self) -> u64 {
+        self.kafka.metrics().connections.connections_created
     }
 
     async fn consumer(
@@ -262,22 +304,11 @@ impl Writer {
         let topic = &self.topic;
         // A commit is answered before its marker is written, and an end stops at an open transaction.
         let written = topic.offsets(vec![0], OffsetSpec::Latest, false).await?[&0];
-        let (start, end) = (topic.starts([0]).await?[&0], topic.ends([0]).await?[&0]);
+        let end = topic.ends([0]).await?[&0];
         if end < written {
             return Err(Code::RETRY.error("Kafka: the topic has an open transaction"));
         }
-        for distance in SOUGHT_WITHIN {
-            let from = start.max(end.next.saturating_sub(distance).into());
-            let (mut cursor, mut last) =
-                (topic.clone().read(self.topic_id, [(0, from)].into(), SEND_BYTES).await?, None);
-            while cursor.positions[&0] < end {
-                last = cursor.fetch().await?.pop().or(last);
-            }
-            if last.is_some() || from == start {
-                return Ok(last);
-            }
-        }
-        Ok(None)
+        topic.last_before(self.topic_id, (0, end.next), SOUGHT_WITHIN).await
     }
 
     pub async fn send(&mut self, key: Option<String>, value: Vec<u8>) -> Result<()> {
@@ -305,6 +336,35 @@ impl Writer {
 impl Cursor {
     /// The next records, if some come soon. The positions may move even if none does.
     pub async fn fetch(&mut self) -> Result<Vec<Record>> {
+        loop {
+            if self.connections != self.topic.connections() {
+                self.resume().await?;
+            }
+            let (before, fetched) = (self.positions.clone(), self.poll().await);
+            if self.connections == self.topic.connections() {
+                return fetched;
+            }
+            // A new connection may lead to another log.
+            self.positions = before;
+        }
+    }
+
+    /// Checks the positions against the log, and drops what the library has fetched past them.
+    async fn resume(&mut self) -> Result<()> {
+        let Self { topic, topic_id, positions, record_bytes: [expected, _], .. } = self;
+        let connections = topic.connections();
+        topic.partitions(*topic_id).await?;
+        for (partition, at) in positions.clone() {
+            topic.check_continues(*topic_id, partition, at).await?;
+        }
+        topic.check_has(positions).await?;
+        let fresh = topic.consumer(positions, self.fetch_bytes, *expected).await?;
+        _ = std::mem::replace(&mut self.consumer, fresh).close().await;
+        self.connections = connections;
+        Ok(())
+    }
+
+    async fn poll(&mut self) -> Result<Vec<Record>> {
         let Self { topic, topic_id, consumer, positions, record_bytes: [expected, seen], .. } =
             self;
         if !(*expected / 2..=*expected * 2).contains(seen) {
@@ -315,8 +375,7 @@ impl Cursor {
         let fetched = consumer.poll(FETCH_WAIT).await;
         // This is the library's own copy, by whose id it has fetched.
         let known = consumer.fetch_metadata(Some(&topic.name)).await.map_err(failure)?;
-        let gone = || Code::RETRY.error("Kafka: the topic is not listed");
-        topic.check_id(known.topics.first().ok_or_else(gone)?.topic_id, *topic_id)?;
+        topic.check_id(known.topics.first().ok_or_else(unlisted)?.topic_id, *topic_id)?;
         if let Err(KrafkaError::NoOffset { .. }) = fetched {
             topic.check_has(positions).await?;
         }
@@ -328,16 +387,19 @@ impl Cursor {
         for run in records.chunk_by(is_sequel) {
             let (partition, last) = (run[0].partition as u32, &run[run.len() - 1]);
             let before = positions.get(&partition).and_then(|it| it.last);
-            if let Some(before) = before.filter(|(_, epoch)| Some(*epoch) != run[0].leader_epoch) {
-                topic.check_uncut(partition, before).await?;
+            if let Some(before) = before.filter(|it| it.leader_epoch != run[0].leader_epoch)
+                && let Some(to) = topic.cut_before(partition, before).await?
+            {
+                return Err(was_cut(partition, Some(to)));
             }
+            let newest = before.map_or(last.timestamp, |it| it.max_timestamp_ms);
+            let newest = run.iter().map(|it| it.timestamp).fold(newest, i64::max);
             advance(positions, partition, run[0].offset)?;
-            advance(positions, partition, last.offset + 1)?.last =
-                last.leader_epoch.map(|epoch| (last.offset as u64, epoch));
+            advance(positions, partition, last.offset + 1)?.last = Some(remember(last, newest));
         }
         for partition in Vec::from_iter(positions.keys().copied()) {
             let position = consumer.position(&topic.name, partition as i32).await;
-            advance(positions, partition, position.ok_or_else(gone)?)?;
+            advance(positions, partition, position.ok_or_else(unlisted)?)?;
         }
         Ok(records)
     }
@@ -350,14 +412,7 @@ pub fn size_bytes(records: &[Record]) -> usize {
 
 fn advance(positions: &mut Offsets, partition: u32, to: i64) -> Result<&mut Offset> {
     let position = positions.get_mut(&partition).filter(|it| it.next as i64 <= to);
-    let position = position.ok_or_else(|| was_cut(partition, to))?;
+    let position = position.ok_or_else(|| was_cut(partition, Some(to as u64)))?;
     position.next = to as u64;
     Ok(position)
-}
-
-fn was_cut(partition: u32, to: i64) -> Error {
-    Code::WRONG_STATE.error(format!(
-        "Kafka has lost records that were read, and others take their offsets; create the source \
-         again, with {partition}:{to} in its start"
-    ))
 }
