@@ -356,6 +356,7 @@ async fn a_node_whose_address_leads_to_its_twin_deletes_nothing() {
     let (node, twin) = (it.cluster.nodes[0].clone(), it.cluster.dir.path().join("twin"));
     it.cluster.stop(Signal::SIGTERM);
     // The twin writes no token, like an original that is cut off from the store.
+    let token = fs::read(it.claim()).unwrap();
     it.snapshot(&twin);
     it.cluster.set_flag(0, "--dir", text(&twin));
     it.cluster.nodes[0].log = twin.with_extension("log");
@@ -369,6 +370,7 @@ async fn a_node_whose_address_leads_to_its_twin_deletes_nothing() {
     }
     it.cluster.restart(0);
     eventually("it knows that it is a copy", async || it.knows_it_is_a_copy().then_some(())).await;
+    assert_eq!(fs::read(it.claim()).unwrap(), token, "one of them has taken the claim");
 }
 
 #[tokio::test(flavor = "multi_thread")]
