@@ -82,11 +82,15 @@ struct Heading {
 struct Failure {
     code: String,
     message: String,
+    /// Of a syntax error, in characters from 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    position: Option<usize>,
 }
 
 impl From<Error> for Failure {
-    fn from(error: Error) -> Self {
-        Self { code: error.code.as_str().into(), message: error.message }
+    fn from(mut error: Error) -> Self {
+        let position = tidemark_sql::position::take_position(&mut error);
+        Self { code: error.code.as_str().into(), message: error.message, position }
     }
 }
 

@@ -409,11 +409,13 @@ async fn wait<T>(
     interrupt.guard(work).await
 }
 
-fn fields(severity: &str, error: Error) -> Vec<(u8, String)> {
+fn fields(severity: &str, mut error: Error) -> Vec<(u8, String)> {
+    let position = tidemark_sql::position::take_position(&mut error);
     let (code, message) = (error.code.as_str().into(), error.message.replace('\0', "\\0"));
     let is_stale = error.code == Code::NOT_SUPPORTED && message.starts_with("cached plan must");
     let mut fields =
         vec![(b'S', severity.into()), (b'V', severity.into()), (b'C', code), (b'M', message)];
+    fields.extend(position.map(|position| (b'P', position.to_string())));
     // Drivers know by this routine of PostgreSQL's that they should prepare the statement again.
     fields.extend(is_stale.then(|| (b'R', "RevalidateCachedQuery".into())));
     fields

@@ -134,7 +134,8 @@ fn unsupported(command: &str, lexer: Lexer) -> Error {
 fn add(lexer: &mut Lexer) -> Result<Vec<Action>> {
     lexer.words("column");
     let if_not_exists = lexer.words("if not exists");
-    let Elements { mut columns, primary_key, mut rules } = elements(text_until(lexer, &[])?)?;
+    let text = text_until(lexer, &[])?;
+    let Elements { mut columns, primary_key, mut rules } = elements(lexer.part(text))?;
     if primary_key.is_some() {
         return Err(refusal("adding a primary key", "copy the rows into a new table"));
     }

@@ -6,7 +6,7 @@
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Column, ColumnType, MAX_COLUMNS};
 use tidemark_sql::sqlparser::ast::{self, ColumnOption, TableConstraint};
-use tidemark_sql::{column_type, identifier, parse_expr, refusal};
+use tidemark_sql::{column_type, identifier, parse_rest_as_expr, refusal};
 
 use super::alter::Action;
 use super::define::check_name;
@@ -37,14 +37,29 @@ pub struct Elements {
 }
 
 /// Reads a list of columns and constraints.
-pub fn elements(body: &str) -> Result<Elements> {
-    let (mut lexer, mut rules, mut rest) = (Lexer::new(body), Vec::new(), Vec::new());
+pub fn elements(mut lexer: Lexer) -> Result<Elements> {
+    let (mut rules, mut places, mut rest) = (Vec::new(), Vec::new(), Vec::new());
     if !lexer.is_at_end() {
-        rest.extend(lexer.list(|lexer| without_rules(lexer, &mut rules))?.into_iter().flatten());
+        lexer.list(|lexer| {
+            let start = lexer.rest();
+            if let Some(text) = without_rules(lexer, &mut rules)? {
+                places.push(lexer.part(&start[..start.len() - lexer.unread_bytes()]));
+                rest.push(text);
+            }
+            Ok(())
+        })?;
     }
-    let plain =
-        if rest.is_empty() { Elements::default() } else { plain_elements(&rest.join(","))? };
-    Ok(Elements { rules, ..plain })
+    if rest.is_empty() {
+        return Ok(Elements { rules, ..Elements::default() });
+    }
+    let locate = |error: Error| {
+        let fails_alike = |text: &String| plain_elements(text).err().as_ref() == Some(&error);
+        match rest.iter().position(fails_alike) {
+            Some(at) => places[at].locate(error),
+            None => error,
+        }
+    };
+    Ok(Elements { rules, ..plain_elements(&rest.join(",")).map_err(locate)? })
 }
 
 /// The text of one column or constraint without its default and checks, if it is not only a check.
@@ -94,7 +109,7 @@ fn ends(lexer: Lexer) -> bool {
 
 pub fn expression(lexer: &mut Lexer, stops: &[&str]) -> Result<String> {
     let sql = text_until(lexer, stops)?;
-    parse_expr(sql).map(|_| sql.into())
+    parse_rest_as_expr(lexer.part(sql)).map(|_| sql.into())
 }
 
 /// Takes at least one token, and then all before the next comma, unmatched parenthesis or one of these
@@ -135,7 +150,9 @@ pub fn new_column(name: String, data_type: ColumnType, earlier: &[Column]) -> Re
 }
 
 fn plain_elements(body: &str) -> Result<Elements> {
-    let ast::Statement::CreateTable(table) = *planned(&format!("CREATE TABLE t ({body})"))? else {
+    let ast::Statement::CreateTable(table) =
+        *planned(Lexer::new(&format!("CREATE TABLE t ({body})")))?
+    else {
         return Err(Error::internal("a table's definition parsed as another statement"));
     };
     let (mut columns, mut keys) = (Vec::<Column>::new(), Vec::new());

@@ -164,7 +164,7 @@ fn create_table(lexer: &mut Lexer, is_temporary: bool) -> Result<Definition> {
     let storage = storage(lexer)?;
     lexer.words("on commit preserve rows");
     refuse_clause(lexer)?;
-    let Elements { columns, primary_key, rules } = elements(body)?;
+    let Elements { columns, primary_key, rules } = elements(lexer.part(body))?;
     let table = table_of(name, columns, primary_key, storage)?;
     Ok(Definition::CreateTable { table: table.into(), rules, if_not_exists })
 }
@@ -287,8 +287,9 @@ fn defining_query(lexer: &mut Lexer, columns: &[String]) -> Result<String> {
         lexer.next();
         length = start.len() - lexer.rest().len();
     }
-    let mut query = start[..length].trim_ascii_end().to_owned();
-    planned(&query)?;
+    let query = start[..length].trim_ascii_end();
+    planned(lexer.part(query))?;
+    let mut query = query.to_owned();
     if !columns.is_empty() {
         let columns: Vec<_> = columns.iter().map(|name| quote(name)).collect();
         query = format!("SELECT * FROM ({query}\n) AS named ({})", columns.join(", "));

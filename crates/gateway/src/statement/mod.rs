@@ -257,13 +257,17 @@ impl Definition {
 /// The statements of a text. There is at least one, which may be [`Statement::Empty`].
 pub fn parse(sql: &str) -> Result<Vec<Statement>> {
     check_length(sql)?;
-    let (mut lexer, mut statements) = (Lexer::new(sql), Vec::new());
+    tidemark_sql::position::locating(sql, statements)
+}
+
+fn statements(mut lexer: Lexer) -> Result<Vec<Statement>> {
+    let mut statements = Vec::new();
     while let Some(text) = lexer.next_statement() {
         if statements.len() == MAX_STATEMENTS {
             let message = format!("the SQL has more than {MAX_STATEMENTS} statements");
             return Err(Code::LIMIT_EXCEEDED.error(message));
         }
-        let mut lexer = Lexer::new(text);
+        let mut lexer = lexer.part(text);
         statements.push(statement(&mut lexer)?);
         if !lexer.is_at_end() {
             return Err(lexer.unexpected());
@@ -393,8 +397,8 @@ fn unsupported_command(lexer: &mut Lexer) -> Error {
     refusal(command, advice)
 }
 
-fn planned(sql: &str) -> Result<Box<ast::Statement>> {
-    match <[_; 1]>::try_from(tidemark_sql::parse(sql)?) {
+fn planned(lexer: Lexer) -> Result<Box<ast::Statement>> {
+    match <[_; 1]>::try_from(tidemark_sql::parse_rest(lexer)?) {
         Ok([statement]) => Ok(Box::new(statement)),
         Err(_) => Err(Code::SYNTAX_ERROR.error("syntax error: expected one statement")),
     }
@@ -403,10 +407,12 @@ fn planned(sql: &str) -> Result<Box<ast::Statement>> {
 fn copy(lexer: &mut Lexer) -> Result<Statement> {
     let mut subscription = None;
     let query = if lexer.symbol(b'(') {
-        let query = lexer.enclosed()?;
-        subscription = subscribe(&mut Lexer::new(query))?;
+        let query = lexer.enclosed().map(|text| lexer.part(text))?;
+        subscription = subscribe(&mut query.clone())?;
         match &subscription {
-            Some((view, _)) => planned(&format!("SELECT * FROM {}", quote_written(view)))?,
+            Some((view, _)) => {
+                planned(Lexer::new(&format!("SELECT * FROM {}", quote_written(view))))?
+            }
             None => planned(query)?,
         }
     } else {
@@ -417,7 +423,7 @@ fn copy(lexer: &mut Lexer) -> Result<Statement> {
         }
         let columns: Vec<_> = columns.iter().map(|name| quote(name)).collect();
         let columns = if columns.is_empty() { "*".into() } else { columns.join(", ") };
-        planned(&format!("SELECT {columns} FROM {}", quote_written(&table)))?
+        planned(Lexer::new(&format!("SELECT {columns} FROM {}", quote_written(&table))))?
     };
     if !matches!(*query, ast::Statement::Query(_)) {
         return Err(Error::unsupported("COPY of a statement that is not a query"));

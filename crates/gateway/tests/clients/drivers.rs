@@ -8,6 +8,7 @@ use futures::future::join_all;
 use futures::{SinkExt, TryStreamExt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_postgres::binary_copy::{BinaryCopyInWriter, BinaryCopyOutStream};
+use tokio_postgres::error::ErrorPosition;
 use tokio_postgres::types::Type;
 
 use super::*;
@@ -478,5 +479,28 @@ async fn racing_upserts_count_once_and_return_what_they_saved() {
         ask(&client, "SELECT sum(n) FROM t").await,
         (32 - taken.iter().sum::<i32>()).to_string()
     );
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_syntax_error_has_its_position() {
+    let (server, client) = Server::with("CREATE TABLE t (a int)").await;
+    for marked in [
+        "SELECT 'åä', a,\n ^, a FROM t",
+        "SELECT 1, 2; /* , */ SELECT 1, ^, 2",
+        "SELECT a FROM t WHERE^",
+        "CREATE MATERIALIZED VIEW v AS SELECT a, ^, a FROM t WITH DATA",
+        "COPY (SELECT a, ^, a FROM t) TO STDOUT",
+        "CREATE TABLE u (a int, ^, b int)",
+        "CREATE TABLE u (a int DEFAULT 1, b int NOT ^int, c int)",
+        "CREATE TABLE u (a int CHECK (a > 1 AND ^AND a < 9))",
+        "SELECT ^'open",
+    ] {
+        let error = client.batch_execute(&marked.replace('^', "")).await.unwrap_err();
+        let error = error.as_db_error().unwrap();
+        let at = marked.chars().position(|it| it == '^').unwrap() as u32 + 1;
+        assert_eq!(error.position(), Some(&ErrorPosition::Original(at)), "{marked}");
+        assert!(!error.message().ends_with(|it: char| it.is_ascii_digit()), "{error}");
+    }
     server.stop().await;
 }

@@ -1,8 +1,12 @@
 //! PostgreSQL's lexical rules, for the parser and for the gateway, which splits a text into
 //! statements and reads the commands that need no planner. Tokens borrow from the text.
 
+use std::fmt::Write;
+use std::num::NonZeroUsize;
+
 use tidemark_base::{Code, Error, Result};
 
+use super::position::AT_BYTE;
 use crate::value::{excerpt, utf8};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -29,11 +33,22 @@ pub enum Token<'a> {
 #[derive(Clone, Copy)]
 pub struct Lexer<'a> {
     rest: &'a str,
+    /// The address of a client's text, if this is a part of one.
+    origin: Option<NonZeroUsize>,
 }
 
 impl<'a> Lexer<'a> {
     pub fn new(text: &'a str) -> Self {
-        Self { rest: text.strip_prefix('\u{feff}').unwrap_or(text) }
+        Self { rest: text.strip_prefix('\u{feff}').unwrap_or(text), origin: None }
+    }
+
+    pub(super) fn locating(text: &'a str) -> Self {
+        Self { origin: NonZeroUsize::new(text.as_ptr().addr()), ..Self::new(text) }
+    }
+
+    /// A lexer for a text that this one has given.
+    pub fn part(self, text: &'a str) -> Self {
+        Self { origin: self.origin, ..Self::new(text) }
     }
 
     /// The text from the next token on.
@@ -238,21 +253,37 @@ impl<'a> Lexer<'a> {
     }
 
     /// Takes all that is left.
-    pub fn take_rest(&mut self) -> &'a str {
-        std::mem::replace(self, Self::new("")).rest()
+    pub fn take_rest(&mut self) -> Self {
+        std::mem::replace(self, self.part(&self.rest[self.rest.len()..]))
     }
 
     /// The error for the next token.
     pub fn unexpected(mut self) -> Error {
         let start = self.rest();
-        Code::SYNTAX_ERROR.error(match self.next() {
+        let mut message = match self.next() {
             Token::End => "syntax error at end of input".into(),
             Token::Unclosed => format!("unterminated quote or comment at {}", excerpt(start)),
             _ => {
                 let token = &start[..start.len() - self.rest.len()];
                 format!("syntax error at or near {}", excerpt(token))
             }
-        })
+        };
+        if let Some(byte) = self.origin.and_then(|it| start.as_ptr().addr().checked_sub(it.get())) {
+            _ = write!(message, "{AT_BYTE}{byte}");
+        }
+        Code::SYNTAX_ERROR.error(message)
+    }
+
+    /// Gives a place to the error of an edited copy of this text: that of the last token which it may mean.
+    pub fn locate(mut self, error: Error) -> Error {
+        let mut found = None;
+        while !self.is_at_end() {
+            if (Self { origin: None, ..self }).unexpected() == error {
+                found = Some(self);
+            }
+            self.next();
+        }
+        found.map_or(error, Self::unexpected)
     }
 }
 

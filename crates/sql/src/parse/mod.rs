@@ -15,6 +15,7 @@ mod keywords;
 pub mod lexer;
 mod operand;
 mod operator;
+pub mod position;
 mod query;
 mod statement;
 mod types;
@@ -37,7 +38,17 @@ const MAX_HEIGHT: usize = 2000;
 
 /// The statements in a text.
 pub fn parse(sql: &str) -> Result<Vec<Statement>> {
-    Parser::new(sql)?.whole(Parser::statements)
+    parse_rest(Lexer::new(sql))
+}
+
+/// The statements that a lexer has yet to read.
+pub fn parse_rest(lexer: Lexer) -> Result<Vec<Statement>> {
+    Parser::at(lexer)?.whole(Parser::statements)
+}
+
+/// The expression that a lexer has yet to read.
+pub fn parse_rest_as_expr(lexer: Lexer) -> Result<Expr> {
+    Parser::at(lexer)?.whole(Parser::expr)
 }
 
 /// As [`parse`], for the query of a view that was stored in format 1. It follows the parser of
@@ -47,7 +58,7 @@ pub(crate) fn parse_lax(sql: &str) -> Result<Vec<Statement>> {
 }
 
 pub fn parse_expr(sql: &str) -> Result<Expr> {
-    Parser::new(sql)?.whole(Parser::expr)
+    parse_rest_as_expr(Lexer::new(sql))
 }
 
 /// The parts of a dotted name.
@@ -93,11 +104,15 @@ struct Parser<'a> {
 
 impl<'a> Parser<'a> {
     fn new(sql: &'a str) -> Result<Self> {
-        if sql.len() > MAX_SQL_BYTES {
+        Self::at(Lexer::new(sql))
+    }
+
+    fn at(before: Lexer<'a>) -> Result<Self> {
+        if before.unread_bytes() > MAX_SQL_BYTES {
             let message = format!("the SQL is longer than {MAX_SQL_BYTES} bytes");
             return Err(Code::LIMIT_EXCEEDED.error(message));
         }
-        let (before, mut after) = (Lexer::new(sql), Lexer::new(sql));
+        let mut after = before;
         let token = after.next_in_query();
         Ok(Self { token, before, after, is_lax: false, parentheses: 0, nesting: 0, height: 0 })
     }
