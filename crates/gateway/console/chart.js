@@ -1,7 +1,7 @@
 // A value over time, as a line or as bars.
 
 import { fill, h, svg } from "./dom.js";
-import { clock, most } from "./format.js";
+import { clock, moment, most } from "./format.js";
 
 /**
  * A bar reaches from `time` to `until`.
@@ -74,7 +74,7 @@ export function chart(label, format, height = 150) {
     const [nearest] = shown.points.toSorted((a, b) => distance(a) - distance(b));
     tip.hidden = !nearest;
     if (!nearest) return;
-    fill(tip, h("b", {}, format(nearest.value)), ` at ${clock(nearest.time)}`, nearest.note ?? "");
+    fill(tip, h("b", {}, format(nearest.value)), ` at ${moment(nearest.time)}`, nearest.note ?? "");
     const left = Math.min(at - tip.offsetWidth / 2, element.clientWidth - tip.offsetWidth);
     tip.style.left = `${Math.max(0, left)}px`;
   });

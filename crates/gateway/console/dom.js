@@ -2,7 +2,7 @@
 
 /** @typedef {Node | string | null | false} Child */
 /** @typedef {Record<string, string | number | boolean | EventListener>} Attributes */
-/** @typedef {[label: string, value: string, note: string, isBad?: boolean]} Figure */
+/** @typedef {[label: string, value: string, note: Child, isBad?: boolean]} Figure */
 
 /**
  * @template {Element} E

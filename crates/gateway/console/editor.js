@@ -1,8 +1,19 @@
-// The SQL editor. Its text and its last answer outlive a visit to another page, but not a login.
+// The SQL editor. Its text and its last answer outlive a visit to another page. Its text also
+// outlives a reload, for the same role.
 
 import { card, fill, h } from "./dom.js";
 import { counted, duration } from "./format.js";
-import { events, fullName, newName, poll, relation, result, select, send } from "./session.js";
+import {
+  events,
+  fullName,
+  newName,
+  poll,
+  relation,
+  rest,
+  result,
+  select,
+  send,
+} from "./session.js";
 import { resultTable, table } from "./table.js";
 
 const MAX_ROWS = 1000;
@@ -10,6 +21,7 @@ const WRITE = /^(INSERT|UPDATE|DELETE) /;
 const FATES = { saved: "", undone: ": rolled back, and not saved", unknown: ": may yet be saved" };
 const CANCEL_AGAIN_MS = 200;
 const DOUBLE_PRESS_MS = 500;
+const FIRST_TEXT = "SELECT * FROM system.nodes";
 
 const text = h("textarea", { "aria-label": "SQL", spellcheck: "false", rows: 9 });
 const button = h("button", { class: "primary", click }, "Run");
@@ -21,13 +33,29 @@ let running;
 /** Each run is a connection of its own, which sees the last one's rows only after a FLUSH. */
 let hasWritten = false;
 let lastPress = { atMs: -Infinity, sql: "" };
+/** The role that is logged in, once that is known. @type {string | undefined} */
+let author;
+
+/** Brings back what this role had typed before a reload. @param {string} role */
+export function resumeDraft(role) {
+  if (author === role) return;
+  author = role;
+  if (text.value === FIRST_TEXT) text.value = sessionStorage.getItem(role) ?? FIRST_TEXT;
+  sessionStorage.clear();
+}
+
+addEventListener("pagehide", () => {
+  const isKept = text.value !== FIRST_TEXT && !/password/i.test(text.value);
+  if (author && isKept) sessionStorage.setItem(author, text.value);
+});
 
 /** Leaves nothing of one role's work for the next. */
 function clear() {
   running?.request.abort();
   running = undefined;
   fill(button, "Run");
-  text.value = "SELECT * FROM system.nodes";
+  text.value = FIRST_TEXT;
+  author = undefined;
   fill(status, "Ctrl+Enter runs the selection, or all.");
   fill(output);
 }
@@ -72,6 +100,21 @@ function shown(result) {
 /** @param {string} message */
 const failure = (message) => h("p", { class: "error", role: "alert" }, message);
 
+/**
+ * The line that a syntax error is in, with a mark under it.
+ * @param {string} sql
+ * @param {number} position In characters, from 1.
+ */
+function place(sql, position) {
+  const before = [...sql]
+    .slice(0, position - 1)
+    .join("")
+    .split("\n");
+  const lead = before.at(-1) ?? "";
+  const marked = `${sql.split("\n")[before.length - 1]}\n${lead.replace(/[^\t]/gu, " ")}^`;
+  return card(`Line ${before.length}, column ${[...lead].length + 1}`, null, h("pre", {}, marked));
+}
+
 async function run() {
   const sql = chosen();
   const began = performance.now();
@@ -102,7 +145,13 @@ async function run() {
   const late = own.isCancelled && !error ? ["It ended before it could be cancelled."] : [];
   const remarks = [...late, ...notices].map((notice) => h("p", { class: "card" }, notice));
   const problem = error && failure(`${error.code}: ${error.message}`);
-  fill(output, problem, ...remarks, ...answer.results.map(shown));
+  fill(
+    output,
+    problem,
+    !!error?.position && place(sql, error.position),
+    ...remarks,
+    ...answer.results.map(shown),
+  );
 }
 
 /**
@@ -119,7 +168,7 @@ async function cancel(own) {
     // The statement may not have reached the node yet.
     while (running === own) {
       await result(sql, own.request.signal);
-      await new Promise((resolve) => setTimeout(resolve, CANCEL_AGAIN_MS));
+      await rest(CANCEL_AGAIN_MS);
     }
   } catch {
     own.request.abort();

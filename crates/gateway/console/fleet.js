@@ -29,7 +29,8 @@ export async function readFleet(signal) {
     : [];
   const nodes = listed.map((node) => {
     const role = node.id === coordinator ? "coordinator" : "";
-    return { ...node, memory: node.memory_bytes, role, leads: 0, holds: 0 };
+    const none = hasMajority ? 0 : Number.NaN;
+    return { ...node, memory: node.memory_bytes, role, leads: none, holds: none };
   });
   const byId = new Map(nodes.map((node) => [node.id, node]));
   for (const { leader, replicas } of regions) {
@@ -81,7 +82,7 @@ export function nodeMap() {
         "a",
         { ...attributes, ...current },
         isNumbered && `Node ${id}`,
-        isNumbered && h("small", {}, `leads ${leads}`),
+        isNumbered && h("small", {}, `leads ${count(leads)}`),
       );
     };
     const zones = [...Map.groupBy(nodes, (node) => node.zone)]

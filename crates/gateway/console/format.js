@@ -37,6 +37,9 @@ export function clock(unixS, stepS = 1) {
   return stepS >= 86400 ? text.slice(0, 10) : text.slice(11, stepS >= 60 ? 16 : 19);
 }
 
+/** A date and a time in UTC. @param {number} unixS */
+export const moment = (unixS) => `${clock(unixS, 86400)} ${clock(unixS)}`;
+
 /**
  * @param {number} value
  * @param {string} noun

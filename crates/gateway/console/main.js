@@ -1,7 +1,7 @@
 // The console's frame: the login, the tabs, and the page that the address names.
 
 import { fill, h } from "./dom.js";
-import { editorPage } from "./editor.js";
+import { editorPage, resumeDraft } from "./editor.js";
 import { restMs } from "./fleet.js";
 import { count } from "./format.js";
 import { kafkaPage } from "./kafka.js";
@@ -31,6 +31,8 @@ const role = h("span", { class: "faint" });
 const leave = h("button", { class: "link", click: logOut }, "Log out");
 const banner = h("p", { class: "error", role: "alert", hidden: true });
 const page = h("main", { class: "stack" });
+/** The frame's own polls last from a login until the next. @type {AbortController | undefined} */
+let stay;
 let visit = new AbortController();
 let hasLogin = false;
 
@@ -57,19 +59,29 @@ function show() {
   fill(tabs, ...links);
   leave.hidden = !hasLogin;
   fill(page, ...(PAGES.get(name)?.(signal, detail) ?? []));
+  stay ??= watchCluster();
+}
+
+function watchCluster() {
+  const watch = new AbortController();
+  const { signal } = watch;
   poll(signal, async () => {
     const sql = "SELECT current_epoch(), current_user";
     const [row] = await select(sql, { id: Number, user: String }, signal);
     fill(role, row?.user ?? null);
+    if (row) resumeDraft(row.user);
     fill(epoch, `epoch ${count(row?.id ?? Number.NaN)}`);
   });
   // SQL gets no answer once the cluster has lost its majority, and then this tells why.
   poll(signal, async () => (trouble() ? restMs((await readStatus(signal)).nodes.length) : 0));
+  return watch;
 }
 
 function askForPassword() {
   if (visit.signal.aborted) return;
   visit.abort();
+  stay?.abort();
+  stay = undefined;
   const user = h("input", { value: "tidemark", autocomplete: "username", required: true });
   const password = h("input", { type: "password", autocomplete: "current-password" });
   const refusal = h("p", { class: "error", role: "alert", hidden: true });

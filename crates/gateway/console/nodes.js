@@ -29,7 +29,7 @@ function nodeTable(mostLed) {
     },
   ];
   // In the alphabet, every other state comes before "up".
-  return table(columns, { empty: "There are no nodes.", by: "State", pageRows: 15 });
+  return table(columns, { empty: "There is no such node.", by: "State", pageRows: 15 });
 }
 
 function regionTable() {
@@ -59,6 +59,7 @@ export function nodesPage(signal, chosen) {
   let mostLed = 0;
   const id = chosen ? Number(chosen) : undefined;
   const [totals, map, list, held] = [figures(), nodeMap(), nodeTable(() => mostLed), regionTable()];
+  const unknown = h("p", { class: "empty", hidden: true }, "Unknown, without a coordinator.");
   poll(signal, async () => {
     const { nodes, regions, short, hasMajority } = await readFleet(signal);
     const leaderless = regions.filter((region) => !region.leader).length;
@@ -75,13 +76,14 @@ export function nodesPage(signal, chosen) {
     map.show(nodes, id);
     list.show(nodes.filter((node) => id === undefined || node.id === id));
     held.show(regions.filter((region) => id === undefined || region.replicas.includes(id)));
+    [held.element.hidden, unknown.hidden] = [!hasMajority, hasMajority];
     return restMs(nodes.length);
   });
   const all = h("a", { href: "#/nodes" }, "All nodes");
   return [
     totals.element,
     card("By zone", mapLegend(), map.element),
-    card(chosen ? `Node ${id}` : "Nodes", chosen ? all : list.filter, list.element),
-    card(chosen ? `Regions on node ${id}` : "Regions", held.filter, held.element),
+    card(chosen ? `Node ${chosen}` : "Nodes", chosen ? all : list.filter, list.element),
+    card(chosen ? `Regions on node ${chosen}` : "Regions", held.filter, held.element, unknown),
   ];
 }

@@ -131,7 +131,12 @@ export function overview(signal) {
     health.show([
       nodeCount(nodes),
       ["Regions", count(regions.length), `${count(short.length)} short of a replica`, !!short[0]],
-      ["Views", count(listed.length), `${count(failed)} in error`, failed > 0],
+      [
+        "Views",
+        count(listed.length),
+        h("a", { href: "#/views" }, `${count(failed)} in error`),
+        failed > 0,
+      ],
     ]);
     return restMs(nodes.length);
   });

@@ -7,6 +7,7 @@ import { nodeLink } from "./nodes.js";
 import { now, POLLING, poll, result, select } from "./session.js";
 import { table } from "./table.js";
 
+const OUTCOME_SHOWN_MS = 10_000;
 const QUERIES =
   "SELECT node_id, state, EXTRACT(EPOCH FROM started_at), sql, stages, finished_tasks, " +
   "exchanged_rows, exchanged_bytes, user_name, pid FROM system.queries";
@@ -110,14 +111,15 @@ function connectionTable(stopper) {
     },
     { name: "Last statement", value: (it) => it.sql, cell: (it) => h("code", {}, it.sql) },
     {
-      name: "Stop",
-      value: (it) => it.state,
-      cell: (it) => it.state === "active" && stopper("Stop", "cancel", it),
-    },
-    {
-      name: "End",
+      name: "Action",
       value: () => "",
-      cell: (it) => !!it.state && stopper("Disconnect", "terminate", it),
+      cell: (it) =>
+        h(
+          "span",
+          { class: "spaced" },
+          it.state === "active" && stopper("Stop", "cancel", it),
+          !!it.state && stopper("Disconnect", "terminate", it),
+        ),
     },
   ];
   return table(columns, { empty: "Nobody else is connected.", pageRows: 20 });
@@ -165,23 +167,61 @@ function exchangeTable() {
   return table(columns, { empty: "No node answers.", pageRows: 15 });
 }
 
+/**
+ * @param {Connection} connection
+ * @returns {Promise<boolean>}
+ */
+function agreesToEnd({ pid, user, application }) {
+  const whose = `connection ${pid} of ${user}${application && ` (${application})`}`;
+  const form = h(
+    "form",
+    { method: "dialog", class: "stack" },
+    h("p", {}, `End ${whose}? What it has not committed is rolled back.`),
+    h("button", {}, "Keep it"),
+    h("button", { class: "primary", value: "yes" }, "End it"),
+  );
+  const question = document.body.appendChild(h("dialog", { class: "card" }, form));
+  question.showModal();
+  return new Promise((resolve) =>
+    question.addEventListener("close", () => {
+      question.remove();
+      resolve(question.returnValue === "yes");
+    }),
+  );
+}
+
 /** @param {AbortSignal} signal */
 export function queriesPage(signal) {
-  const refusal = h("p", { class: "error", role: "alert", hidden: true });
+  const outcome = h("p", { role: "alert", hidden: true });
+  let fading = 0;
+  /**
+   * @param {string} message
+   * @param {"card" | "error"} look
+   */
+  const tell = (message, look) => {
+    [outcome.hidden, outcome.className] = [false, look];
+    fill(outcome, message);
+    clearTimeout(fading);
+    fading = window.setTimeout(() => outcome.toggleAttribute("hidden", true), OUTCOME_SHOWN_MS);
+  };
   /** @type {Stopper} */
-  const stopper = (label, verb, { pid, began }) => {
+  const stopper = (label, verb, connection) => {
+    const { pid, began } = connection;
     // By the time of the click, the connection may be running another statement.
     const same = verb === "cancel" ? `AND query_start = '${began}'` : "";
-    const click = async () => {
+    /** @param {Event} event */
+    const click = async (event) => {
+      if (event instanceof MouseEvent && event.detail > 1) return;
+      if (verb === "terminate" && !(await agreesToEnd(connection))) return;
       const sql = `SELECT pg_${verb}_backend(pid) FROM pg_stat_activity WHERE pid = ${pid} ${same}`;
-      const sent = result(sql, signal).then(({ rows }) => (rows[0] ? "" : "It had already ended."));
-      const message = await sent.catch((error) => error.message);
-      refusal.hidden = !message;
-      fill(refusal, message);
+      await result(sql, signal).then(
+        ({ rows }) => tell(rows[0] ? "Stopped." : "It had already ended.", "card"),
+        (error) => tell(error.message, "error"),
+      );
     };
     // A table keeps a cell that looks the same, so the title must tell the buttons apart.
     const title = `Connection ${pid}${same && `, statement of ${began}`}`;
-    return h("button", { class: "link", title, click }, label);
+    return h("button", { class: "link stopper", title, click }, label);
   };
   const [totals, exchanges] = [figures(), exchangeTable()];
   const [statements, connections] = [queryTable(stopper), connectionTable(stopper)];
@@ -191,7 +231,8 @@ export function queriesPage(signal) {
     const nodes = await readExchange(signal);
     const queued = queries.filter((query) => query.state === "queued").length;
     statements.show(queries);
-    connections.show(connected);
+    // A row must not move from under the pointer.
+    if (!connections.element.querySelector(".stopper:hover")) connections.show(connected);
     exchanges.show(nodes);
     totals.show([
       ["Running", count(queries.length - queued), "statements"],
@@ -203,7 +244,7 @@ export function queriesPage(signal) {
   });
   return [
     totals.element,
-    refusal,
+    outcome,
     card("Statements", statements.filter, statements.element),
     card("Connections", connections.filter, connections.element),
     card("Exchange, of queries and epochs", exchanges.filter, exchanges.element),

@@ -5,7 +5,7 @@
 /** @typedef {{ name: string, type: string }} Column */
 /** @typedef {"saved" | "undone" | "unknown"} Fate */
 /** @typedef {{ tag: string, columns: Column[], rows: (string | null)[][], is_cut: boolean, change?: Fate }} Result */
-/** @typedef {{ code: string, message: string }} Failure */
+/** @typedef {{ code: string, message: string, position?: number }} Failure */
 /** @typedef {{ results: Result[], notices: string[], error: Failure | null, unix_s: number }} Answer */
 
 /** @typedef {{ id: number, address: string, zone: string, state: string, memory_bytes: number }} NodeStatus */
@@ -14,11 +14,16 @@
 const ALL_ROWS = 1_000_000;
 /** A page's own query gives up after this, so that a frozen node does not look healthy. */
 const POLL_LIMIT_MS = 10_000;
+/** Longer than a node waits for a coordinator, so that the node can say that there is none. */
+const LOGIN_LIMIT_MS = 45_000;
 /** What a page shows is marked as old once its next answer has taken this long. */
 const OVERDUE_MS = 4000;
 /** A page rests this many times as long as its queries took, which bounds what it costs. */
 const REST_FACTOR = 4;
 const MAX_REST_MS = 15_000;
+/** The page's own requests can fill a role's connection limit, so a refused one is sent again. */
+const CROWDED_TRIES = 20;
+const CROWDED_REST_MS = 200;
 const NO_ANSWER = "The node does not answer.";
 
 /** A name by which this page finds a request of its own in `pg_stat_activity`. */
@@ -49,11 +54,15 @@ export const now = () => Date.now() / 1000 + clockAheadS;
 export async function logIn(user, password) {
   const pair = new TextEncoder().encode(`${user}:${password}`);
   const offered = `Basic ${btoa(String.fromCharCode(...pair))}`;
-  const signal = AbortSignal.timeout(POLL_LIMIT_MS);
+  const signal = AbortSignal.timeout(LOGIN_LIMIT_MS);
   const response = await ask("status", offered, signal).catch(() => undefined);
   if (!response) return NO_ANSWER;
   if (response.status === 401) return "The node did not accept that login.";
   if (response.status === 429) return "There were too many wrong passwords. Wait, and try again.";
+  if (!response.ok) {
+    const { error } = await response.json().catch(() => ({ error: response.statusText }));
+    return `The node cannot check that login: ${error}`;
+  }
   authorization = offered;
   return undefined;
 }
@@ -85,13 +94,20 @@ const ask = (path, login, signal, body) =>
  */
 export async function send(sql, signal, maxRows, name = POLLING) {
   const question = { sql, max_rows: maxRows, application_name: name, splits: true };
-  const response = await ask("sql", authorization, signal, question);
-  if (response.status === 401) logOut();
-  /** @type {Answer} */
-  const answer = await response.json();
-  clockAheadS = answer.unix_s - Date.now() / 1000;
-  return answer;
+  for (let tries = 1; ; tries++) {
+    const response = await ask("sql", authorization, signal, question);
+    if (response.status === 401) logOut();
+    /** @type {Answer} */
+    const answer = await response.json();
+    clockAheadS = answer.unix_s - Date.now() / 1000;
+    const isCrowded = response.status === 503 && answer.error?.code === "53300";
+    if (!isCrowded || tries === CROWDED_TRIES) return answer;
+    await rest(Math.random() * CROWDED_REST_MS);
+  }
 }
+
+/** @param {number} ms */
+export const rest = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 /**
  * @template T
@@ -178,7 +194,7 @@ export async function poll(signal, step, usualRestMs = 1000) {
       report(error instanceof Error ? error.message : String(error));
     }
     clearTimeout(overdue);
-    await new Promise((resolve) => setTimeout(resolve, restMs));
+    await rest(restMs);
   }
 }
 

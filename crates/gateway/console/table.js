@@ -20,10 +20,13 @@ export const isNumeric = (type) => /^(smallint|integer|bigint|real|double|numeri
  * A table that keeps its order, filter and page while its rows change.
  * @template Row
  * @param {Column<Row>[]} columns
- * @param {{ empty: string, by?: string, isFalling?: boolean, pageRows?: number }} options
- *   `by` is the column that it is sorted by at first.
+ * @param {{ empty: string, by?: string, isFalling?: boolean, pageRows?: number, isUrgent?: (row: Row) => boolean }} options
+ *   `by` is the column that it is sorted by at first. Urgent rows come first in any order.
  */
-export function table(columns, { empty, by, isFalling, pageRows = PAGE_ROWS }) {
+export function table(
+  columns,
+  { empty, by, isFalling, pageRows = PAGE_ROWS, isUrgent = () => false },
+) {
   /** @type {Row[]} */
   let rows = [];
   let order = {
@@ -54,7 +57,11 @@ export function table(columns, { empty, by, isFalling, pageRows = PAGE_ROWS }) {
    */
   function compare(a, b) {
     const [first = 0, second = 0] = [a, b].map((row) => columns[order.at]?.value(row));
-    return order.sign * (Number(first > second) - Number(first < second));
+    return (
+      Number(isUrgent(b)) - Number(isUrgent(a)) ||
+      Number(Number.isNaN(first)) - Number(Number.isNaN(second)) ||
+      order.sign * (Number(first > second) - Number(first < second))
+    );
   }
 
   /** @param {Row} row */

@@ -32,12 +32,13 @@ function sampler(picture) {
  * The tree of what the view reads, the view, and the tree of what reads it.
  * @param {string} name
  * @param {{ view: string, source: string }[]} uses
+ * @param {string[]} views
  */
-function lineage(name, uses) {
+function lineage(name, uses, views) {
   let boxesLeft = MAX_LINEAGE_BOXES;
   /** @param {string} other */
   const box = (other) =>
-    uses.some((use) => use.view === other)
+    views.includes(other) || uses.some((use) => use.view === other)
       ? h("span", { class: "box" }, viewLink(other))
       : h("span", { class: "box" }, other, h("small", {}, "table"));
   /**
@@ -57,19 +58,23 @@ function lineage(name, uses) {
 }
 
 /**
- * A view with a time is drawn along it. Any other is sampled as it changes.
+ * A view with periods of time is drawn along them. Any other is sampled as it changes.
  * @param {string} name
- * @param {import("./session.js").Column[]} columns
+ * @param {import("./session.js").Result} some
  * @param {AbortSignal} signal
  */
-function liveChart(name, columns, signal) {
-  const time = columns.find(({ type }) => /^(timestamp|date)/.test(type));
+function liveChart(name, { columns, rows }, signal) {
   const numbers = columns.filter(({ type }) => isNumeric(type)).map((column) => column.name);
   const measures = numbers.filter((column) => !/(^|_)id$/.test(column));
+  // A time with a fraction of a second is that of a single row.
+  const time = columns.find(
+    ({ type }, at) =>
+      measures[0] && /^(timestamp|date)/.test(type) && !rows.some((row) => row[at]?.includes(".")),
+  );
   const picture = chart("The view's values", compact, 220);
   let watch = new AbortController();
   const how = choice("Aggregate", ["sum", "avg", "min", "max"], start);
-  const what = choice("Column", [...new Set([...measures, ...numbers, EVERY_ROW])], start);
+  const what = choice("Column", [...new Set([...measures, EVERY_ROW, ...numbers])], start);
 
   function start() {
     watch.abort();
@@ -160,14 +165,16 @@ export function viewPage(signal, name) {
     liveColumns = JSON.stringify(some.columns);
     charting.abort();
     charting = new AbortController();
-    fill(live, liveChart(name, some.columns, AbortSignal.any([signal, charting.signal])));
+    fill(live, liveChart(name, some, AbortSignal.any([signal, charting.signal])));
   });
   const describe = async () => {
     const usage = `SELECT ${fullName("view_schema", "view_name")},
       ${fullName("table_schema", "table_name")} FROM information_schema.view_table_usage`;
-    fill(flow, ...lineage(name, await select(usage, { view: String, source: String }, signal)));
+    const uses = await select(usage, { view: String, source: String }, signal);
     const sql = `SELECT ${fullName("schemaname", "matviewname")}, definition FROM pg_matviews`;
     const all = await select(sql, { name: String, text: String }, signal);
+    const views = all.map((view) => view.name);
+    fill(flow, ...lineage(name, uses, views));
     const text = all.find((view) => view.name === name)?.text ?? "";
     if (query.textContent !== text) fill(query, text);
   };

@@ -7,7 +7,8 @@ import { table } from "./table.js";
 
 /** @typedef {Awaited<ReturnType<typeof readViews>>[number]} View */
 
-const BRIEF = ["View", "Rows", "CPU, in all"];
+const BRIEF_VIEWS = 5;
+const BRIEF = ["View", "State", "Rows", "CPU, in all"];
 
 /**
  * Times are in seconds. The figures of a view that the role may not read are NaN.
@@ -37,7 +38,7 @@ export const viewLink = (name) => h("a", { href: `#/views/${encodeURIComponent(n
 const stateOf = ({ state, progress }) =>
   h("span", {}, badge(state), progress >= 0 && ` ${Math.floor(100 * progress)}%`);
 
-/** @param {boolean} isBrief Only the costliest few. */
+/** @param {boolean} isBrief Only a few: those in error, and the costliest that the role may read. */
 export function viewTable(isBrief) {
   let mostCpu = 0;
   /** @type {import("./table.js").Column<View>[]} */
@@ -55,11 +56,21 @@ export function viewTable(isBrief) {
   ];
   const chosen = isBrief ? columns.filter(({ name }) => BRIEF.includes(name)) : columns;
   const empty = "There are no views yet. CREATE MATERIALIZED VIEW makes one.";
-  const list = table(chosen, { empty, by: "CPU, in all", isFalling: true, pageRows: 200 });
+  /** @param {View} view */
+  const isUrgent = (view) => !!view.error;
+  const list = table(chosen, {
+    empty,
+    by: "CPU, in all",
+    isFalling: true,
+    pageRows: 200,
+    isUrgent,
+  });
   /** @param {View[]} views */
   const show = (views) => {
     mostCpu = most(views.map((view) => view.cpu || 0));
-    list.show(isBrief ? views.toSorted((a, b) => b.cpu - a.cpu).slice(0, 5) : views);
+    const sound = views.filter((view) => !isUrgent(view) && view.cpu >= 0);
+    const ranked = [...views.filter(isUrgent), ...sound.sort((a, b) => b.cpu - a.cpu)];
+    list.show(isBrief ? (ranked.length ? ranked : views).slice(0, BRIEF_VIEWS) : views);
   };
   return { ...list, show };
 }

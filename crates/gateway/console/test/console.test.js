@@ -394,6 +394,97 @@ test("Stop spares a connection's next statement, and every statement is listed",
   await once(psql, "exit");
 });
 
+test("Disconnect ends the connection that was pointed at, after a question", async (context) => {
+  const page = await open(context, `${url}/#/queries`);
+  const connections = card(page, "Connections");
+  /** @param {string} name */
+  const connect = async (name) => {
+    const env = { ...process.env, PGAPPNAME: name };
+    const psql = spawn("psql", ["-X", nodes[0]?.sql ?? ""], { env });
+    context.after(() => psql.kill("SIGKILL"));
+    await connections.getByText(name).waitFor();
+    return psql;
+  };
+  const leaver = await connect("client_a");
+  await connect("client_b");
+  await connect("client_c");
+  await connections
+    .getByRole("row", { name: /client_b/ })
+    .getByText("Disconnect")
+    .hover();
+  leaver.stdin.end();
+  const names = `SELECT application_name FROM pg_stat_activity WHERE application_name LIKE 'client%'`;
+  const left = async () => (await post(page, names)).results[0].rows;
+  while ((await left()).length > 2) await page.waitForTimeout(50);
+  for (const _ of [1, 2]) await page.waitForRequest((it) => !!it.postData()?.includes("usename"));
+  await page.mouse.down();
+  await page.mouse.up();
+  assert.match(await page.getByRole("dialog").innerText(), /of tidemark \(client_b\)/);
+  await page.getByRole("button", { name: "End it" }).click();
+  while ((await left()).length > 1) await page.waitForTimeout(50);
+  assert.deepEqual(await left(), [["client_c"]]);
+});
+
+test("on a phone Stop is in sight, and a double click on it is one", async (context) => {
+  const page = await open(context, `${url}/#/queries`);
+  await page.setViewportSize({ width: 375, height: 1200 });
+  let cancels = 0;
+  page.on("request", (it) => (cancels += Number(!!it.postData()?.includes("pg_cancel"))));
+  const answer = post(page, "SELECT count(*) FROM n a, n b, n c WHERE a.i + b.i + c.i < -2");
+  const box = await card(page, "Statements").getByText("Stop", { exact: true }).boundingBox();
+  assert.ok(box && box.x + box.width <= 375);
+  await page.mouse.dblclick(box.x + 5, box.y + 5);
+  await page.getByText("Stopped.").waitFor();
+  assert.deepEqual([(await answer).error.code, cancels], ["57014", 1]);
+});
+
+test("a syntax error has its line and column, and a reload keeps the text", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  const sql = "SELECT '😀',\n  2,\n  3,, 4";
+  await run(page, sql);
+  await card(page, "Line 3, column 5").getByText("3,, 4").waitFor();
+  await page.locator("header").getByText("tidemark", { exact: true }).waitFor();
+  await page.reload();
+  await page.getByLabel("Password").fill(password);
+  await page.keyboard.press("Enter");
+  await page.locator("header").getByText("tidemark", { exact: true }).waitFor();
+  assert.equal(await page.getByRole("textbox", { name: "SQL" }).inputValue(), sql);
+});
+
+test("a view in error comes first, and then those that the role may read", async (context) => {
+  const admin = await open(context, `${url}/#/sql`);
+  await run(admin, "CREATE USER bo PASSWORD 'for a test' CONNECTION LIMIT 2");
+  await run(admin, "CREATE MATERIALIZED VIEW zero AS SELECT 0 AS id");
+  await run(admin, "CREATE MATERIALIZED VIEW zz AS SELECT id, at FROM zero, events");
+  await run(admin, "GRANT SELECT ON zz TO bo");
+  const page = await open(context, url, "for a test", "bo");
+  const costliest = card(page, "Costliest views").locator("tbody a");
+  await costliest.waitFor();
+  assert.deepEqual(await costliest.allTextContents(), ["zz"]);
+  await follow(page, "Views");
+  assert.equal(await card(page, "Views").locator("tbody a").first().innerText(), "zz");
+  await page.evaluate(() => {
+    const check = () => document.body.textContent.includes("too many conn") && alert("crowded");
+    new MutationObserver(check).observe(document.body, { subtree: true, childList: true });
+  });
+  await follow(page, "zz");
+  await card(page, "Live").locator("circle").waitFor();
+  assert.equal(await page.getByLabel("Column").inputValue(), "*");
+  await admin.goto(`${url}/#/views/zz`);
+  await card(admin, "Lineage").getByRole("link", { name: "zero" }).waitFor();
+
+  await post(admin, "CREATE MATERIALIZED VIEW zzz AS SELECT 1 / n AS x FROM once");
+  await post(admin, "INSERT INTO once VALUES (0)");
+  await follow(admin, "Overview");
+  await follow(admin, "1 in error");
+  assert.equal(await card(admin, "Views").locator("tbody a").first().innerText(), "zzz");
+});
+
+test("an address that names no node says so", async (context) => {
+  const page = await open(context, `${url}/#/nodes/abc`);
+  await card(page, "Node abc").getByText("There is no such node.").waitFor();
+});
+
 test("logging out needs no answer from the node", async (context) => {
   const page = await open(context, `${url}/#/sql`);
   await run(page, "SELECT 'private'");
@@ -512,6 +603,13 @@ test("a dead node shows as down, and a console without its node says so", async 
       .waitFor();
   }
   await overview.locator(".bad").getByText("Freshness").waitFor();
+  await card(page, "Regions").getByText("Unknown").waitFor();
+  await follow(overview, "Views");
+  assert.equal(await overview.locator(".epoch.bad").count(), 1);
+  await (await open(context, url)).getByText("1 of 3", { exact: true }).waitFor();
+  await (await open(context, url, "for a test", "bo"))
+    .getByText(/cannot check that login|has stopped/)
+    .waitFor();
   process.kill(own.pid, "SIGKILL");
   await page.getByText("The node does not answer.").waitFor();
 });
