@@ -492,7 +492,7 @@ async fn a_syntax_error_has_its_position() {
         "CREATE MATERIALIZED VIEW v AS SELECT a, ^, a FROM t WITH DATA",
         "COPY (SELECT a, ^, a FROM t) TO STDOUT",
         "CREATE TABLE u (a int, ^, b int)",
-        "CREATE TABLE u (a int DEFAULT 1, b int NOT ^int, c int)",
+        "CREATE TABLE u (a int DEFAULT 1, b numeric(9,^,2), c int)",
         "CREATE TABLE u (a int CHECK (a > 1 AND ^AND a < 9))",
         "SELECT ^'open",
     ] {

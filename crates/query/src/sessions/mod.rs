@@ -129,7 +129,11 @@ impl Session {
     pub fn begin_statement(&self, sql: Arc<str>) {
         let (activity, now) = (&mut self.0.state.lock().activity, Timestamp::now());
         activity.transaction_began.get_or_insert(now);
-        (activity.sql, activity.statement_began, activity.changed) = (sql, Some(now), now);
+        // A text that goes from being parsed to being run keeps its start, by which others know it.
+        if !(Arc::ptr_eq(&activity.sql, &sql) && activity.statement_began == Some(activity.changed))
+        {
+            (activity.sql, activity.statement_began, activity.changed) = (sql, Some(now), now);
+        }
     }
 
     /// Says how it will stand once it is no longer working, and for how long it may.
