@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::codec::FORMAT_VERSION;
 use tidemark_base::{ClusterId, Code, Error, Result, SLOTS, env};
-use tidemark_meta::{GROUPS_PER_NODE, NodeRecord, Topology};
+use tidemark_meta::{GROUPS_PER_NODE, MAX_PARTITIONS, NodeRecord, Topology, default_partitions};
 use tidemark_net::Net;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
@@ -38,9 +38,6 @@ const SEEDS_ASKED: usize = 4;
 /// Each is sent the whole topology.
 const ENLISTED_AT_ONCE: usize = 128;
 const MIN_DEFAULT_GROUPS: u32 = 12;
-/// Owners exchange all to all at every stage, and a view is read from all of them.
-const MAX_DEFAULT_PARTITIONS: u32 = 24;
-pub const MAX_PARTITIONS: u32 = 48;
 
 /// Asks a node to found a cluster with all the waiting nodes that it can find, and to count them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -249,7 +246,7 @@ impl Lobby {
         let cluster = logged[0].cluster.unwrap_or_else(|| ClusterId(env::random()));
         let groups = (nodes.len() as u32 * GROUPS_PER_NODE).max(MIN_DEFAULT_GROUPS);
         let regions = request.regions.unwrap_or(groups);
-        let partitions = request.partitions.unwrap_or(groups.min(MAX_DEFAULT_PARTITIONS));
+        let partitions = request.partitions.unwrap_or(default_partitions(nodes.len() as u32));
         let mut topology = Topology::found(nodes, regions, partitions);
         topology.format = format;
         let topology = Arc::new(topology);

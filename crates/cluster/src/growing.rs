@@ -1,4 +1,4 @@
-//! The meta leader's steps in [adding regions](tidemark_meta::Grow).
+//! The meta leader's steps in [adding regions and partitions](tidemark_meta::Grow).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -35,19 +35,21 @@ impl Cluster {
 
     pub(crate) fn next_growth(&self, state: &MetaState, roster: &mut Roster) -> Option<Grow> {
         let topology = &*state.topology;
-        let Topology { version, regions, growth: Growth { wanted, round, .. }, .. } = *topology;
+        let Topology { version, growth: Growth { round, .. }, .. } = *topology;
         if roster.nodes_since.0 != topology.staying_nodes() {
             roster.nodes_since = (topology.staying_nodes(), Instant::now());
         }
-        if wanted <= regions {
-            let has_settled = roster.nodes_since.1.elapsed() >= JOINING_FOR;
-            return topology.regions_due().filter(|_| has_settled).map(Grow::Want);
+        let partitions = topology.partitions_due().filter(|_| !state.catalog().is_restoring());
+        let due = topology.regions_due().map(Grow::Want).or(partitions.map(Grow::WantPartitions));
+        let due = due.filter(|_| roster.nodes_since.1.elapsed() >= JOINING_FOR);
+        if due.is_some() || !topology.lacks_groups() {
+            return due;
         }
         // A replica that missed a split could be all that `recover` finds of its region.
         if !topology.placement.values().flatten().all(|node| roster.is_heard(*node)) {
             return None;
         }
-        if topology.unused().next().is_none() {
+        if !topology.is_founding() {
             let fit = topology.nodes.iter().filter(|(id, it)| !it.leaving && roster.is_heard(**id));
             let nodes = Vec::from_iter(fit.map(|(id, _)| *id));
             return (nodes.len() >= topology.wanted_replicas())

@@ -54,7 +54,7 @@ impl Cluster {
             return Some(command);
         }
         if let Some(step) = self.as_leader(|state, roster| self.next_growth(state, roster)).ok()? {
-            tracing::info!(?step, "adding regions");
+            tracing::info!(?step, "adding regions or partitions");
             return Some(Command::Grow(step));
         }
         let look = |state: &MetaState, roster: &mut Roster| {

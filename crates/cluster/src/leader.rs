@@ -63,7 +63,10 @@ impl Drop for Ticket<'_> {
 impl Leader {
     pub fn urgency(&self, state: &MetaState) -> Urgency {
         let current = state.epochs.current();
-        if current.catalog != state.catalog().version || state.has_fill_work() {
+        if current.catalog != state.catalog().version
+            || state.has_fill_work()
+            || state.has_split_work()
+        {
             Urgency::Catalog
         } else if self.waiters.lock().needs.values().any(|need| !need.is_met_by(current)) {
             // During a restore there are no other clients to leave time for.

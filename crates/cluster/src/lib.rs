@@ -43,7 +43,7 @@ pub use admission::{Admission, LateQuotas, LateRows, Ticket};
 pub use clocks::median_time;
 pub use draining::LIMPING_RESTS_FOR;
 pub use folder::{COPIED, UNTRACEABLE};
-pub use founding::{Found, MAX_PARTITIONS};
+pub use founding::Found;
 pub use heartbeat::{Horizon, Known, News};
 pub use keeping::Kept;
 pub use leader::{LONGEST_HOLD, Leader, Urgency};

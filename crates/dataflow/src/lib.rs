@@ -31,6 +31,7 @@ pub use operators::lifetime::Lifetime;
 pub use operators::multiset::{Entries, Multiset, RowLayout, add_weights};
 pub use operators::operator::{Context, Need, Operator, Shape};
 pub use operators::pairs::Sides;
+pub use operators::placement::Placement;
 pub use operators::table::{
     encode_rows as encode_keyed_rows, join as join_keyed_row, keys_changed_at,
     respell as respell_keyed_row, split as split_keyed_row,
@@ -49,5 +50,6 @@ pub use runtime::diff::{Diff, Side};
 pub use runtime::owner::{Outcome, Owner, Threads};
 pub use runtime::read::Read;
 pub use runtime::reader::Reader;
+pub use runtime::split::PartitionLayout;
 pub use runtime::step::{Duties, Step};
 pub use runtime::transplant;

@@ -8,10 +8,13 @@ use futures::channel::oneshot;
 use futures::future::{BoxFuture, try_join, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
-use tidemark_base::{Code, Error, GroupId, NodeId, PartitionId, Pin, RegionId};
-use tidemark_cluster::{Cluster, LateQuotas, Outlook, Subject, Trace};
+use tidemark_base::{
+    Code, Error, GroupId, NodeId, PartitionId, PartitionSplit, Pin, RegionId, SplitPhase,
+};
+use tidemark_cluster::{Cluster, LateQuotas, NodeState, Outlook, Subject, Trace};
 use tidemark_meta::{
-    Command, Commit, EpochRecord, Fed, OpenAttempt, OwnerReport, Reply, Setting, Topology,
+    Command, Commit, EpochRecord, Fed, MetaState, OpenAttempt, OwnerReport, Reply, Setting,
+    Splitting, Topology,
 };
 use tidemark_net::Request;
 use tokio::time::{Instant, sleep};
@@ -145,6 +148,16 @@ fn deposed<T>(_: T) -> Error {
     Code::RETRY.error("this node no longer leads the meta group")
 }
 
+/// A replica that has missed the copying could be all that `recover` finds of its partition.
+fn closed_if_safe(split: PartitionSplit, topology: &Topology, outlook: &Outlook) -> PartitionSplit {
+    let groups = (0..split.children).map(|id| GroupId::State(PartitionId(id)));
+    let has_kept_up =
+        |node| matches!(outlook.nodes.get(node), Some(NodeState::Up | NodeState::Draining));
+    let closes = split.phase == SplitPhase::Copied
+        && groups.flat_map(|group| topology.replicas(group)).all(has_kept_up);
+    if closes { PartitionSplit { phase: SplitPhase::Closing, ..split } } else { split }
+}
+
 impl<'a> Attempt<'a> {
     /// Has the meta group issue an attempt, and chooses its owners.
     pub async fn begin(
@@ -156,7 +169,10 @@ impl<'a> Attempt<'a> {
     ) -> Result<Self, Error> {
         let (now, tenure) = cluster.wall_clock().await.map_err(deposed)?;
         let (began, outlook) = (Instant::now(), cluster.outlook().map_err(deposed)?);
-        let topology = cluster.read_as_leader(|state| state.topology.clone()).map_err(deposed)?;
+        let read =
+            |state: &MetaState| (state.topology.clone(), state.epochs.current().staged.len());
+        let (topology, partitions) = cluster.read_as_leader(read).map_err(deposed)?;
+        let partitions = (0..partitions as u32).map(PartitionId);
         let owner = |partition| {
             let group = GroupId::State(partition);
             let down = || Code::RETRY.error(format!("every replica of {group} is down"));
@@ -164,7 +180,7 @@ impl<'a> Attempt<'a> {
             let best = suspects.rank_by(&topology, &outlook, group, slowness).first().copied();
             best.filter(|node| outlook.nodes.contains_key(node)).ok_or_else(down)
         };
-        let owners: Vec<_> = topology.partition_ids().map(owner).collect::<Result<_, _>>()?;
+        let owners: Vec<_> = partitions.map(owner).collect::<Result<_, _>>()?;
         let setback = cluster.leader().trouble().map(|(error, _)| error);
         let begin = Command::Begin { now, setback, tenure: Some(tenure) };
         let Reply::Begun(mut open) = cluster.command_as_leader(&begin).await? else {
@@ -183,8 +199,8 @@ impl<'a> Attempt<'a> {
         });
         let (last, has_new_cohort, has_backlogs, view_time_limit) =
             seen.ok().flatten().ok_or_else(|| deposed(()))?;
-        if last.staged.len() != topology.partitions as usize {
-            return Err(Code::RETRY.error("a restore has changed the number of partitions"));
+        if last.staged.len() != owners.len() {
+            return Err(Code::RETRY.error("the number of partitions has changed"));
         }
         let EpochRecord { attempt, epoch, catalog, pinned_at, skew, .. } = *last;
         let previous = OpenAttempt { attempt, epoch, catalog, pinned_at, skew, slice: None };
@@ -207,6 +223,7 @@ impl<'a> Attempt<'a> {
             backlog_share: throttle.backlog_share(),
             homes: last.homes(),
             lacks_room: saving == Saving::RowsAndViews,
+            split: last.splitting.map(|it| closed_if_safe(it.split, &topology, &outlook)),
         };
         Ok(Self {
             cluster,
@@ -285,6 +302,7 @@ impl<'a> Attempt<'a> {
         };
         self.cluster.command_as_leader(&Command::Commit(commit)).await?;
         trace.subject = Subject::Epoch(Some(epoch));
+        self.log_split();
         let (begun, total) = (started - self.began, started.elapsed());
         tracing::debug!(%epoch, rows, ?begun, ?read, ?staged, ?total, "committed");
         let took =
@@ -305,6 +323,15 @@ impl<'a> Attempt<'a> {
             staged: owning.staged,
         };
         Ok((Summary { has_rows: rows > 0, has_backlog, is_lagging: lagging > 0 }, cost, stints))
+    }
+
+    fn log_split(&self) {
+        let now = self.cluster.read_as_leader(|state| state.epochs.current().splitting);
+        if let Some(Splitting { split, .. }) =
+            now.ok().flatten().filter(|it| Some(*it) != self.last.splitting)
+        {
+            tracing::info!(phase = ?split.phase, split.parents, split.children, "splitting the partitions");
+        }
     }
 
     /// What it has taken of a fill, and of backlogs.
@@ -455,7 +482,8 @@ impl<'a> Attempt<'a> {
     async fn own(&self, chosen: Chosen) -> Result<(Vec<OwnerReport>, Timing), Setback> {
         let of_node = |node| {
             let is_mine = |id: &PartitionId| self.job.owners[id.index()] == node;
-            let mine: Vec<_> = self.topology.partition_ids().filter(is_mine).collect();
+            let mine: Vec<_> =
+                (0..self.job.owners.len() as u32).map(PartitionId).filter(is_mine).collect();
             let bases = mine.iter().map(|id| (*id, self.last.staged[id.index()])).collect();
             let (tasks, uncollected) = chosen.clone();
             let own = Own { job: self.job.clone(), tasks, uncollected, bases };

@@ -7,8 +7,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    ArrangementId, Attempt, Homes, NodeId, Parcel, PartitionId, Pin, Position, RegionId,
-    RelationId, Result, WriteAt, env,
+    ArrangementId, Attempt, Homes, NodeId, Parcel, PartitionId, PartitionSplit, Pin, Position,
+    RegionId, RelationId, Result, WriteAt, env,
 };
 use tidemark_meta::{Fed, Intake, OpenAttempt, OwnerReport, Staged, TransactionId};
 
@@ -40,11 +40,19 @@ pub struct Job {
     /// Even an attempt without rows has found the disks full, so views put off all that they can.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub lacks_room: bool,
+    /// Then `owners` are by child.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub split: Option<PartitionSplit>,
 }
 
 impl Job {
     pub fn attempt(&self) -> Attempt {
         self.open.attempt
+    }
+
+    /// How many partitions compute the views.
+    pub fn partitions(&self) -> u32 {
+        self.split.map_or(self.owners.len() as u32, PartitionSplit::computing)
     }
 
     pub(crate) fn owner_nodes(&self) -> Vec<NodeId> {

@@ -31,6 +31,8 @@ const A_WHILE: Duration = Duration::from_secs(8);
 /// Lets the last threads of a stopped process come to rest.
 const FREEZE_DELAY: Duration = Duration::from_millis(100);
 const MOST_ADDED_REGIONS: i64 = 16;
+const MOST_SPLIT_PARTITIONS: i64 = 24;
+const COPYING_AFTER_MS: std::ops::Range<u64> = 2000..3500;
 const STORM_STEPS: usize = 16;
 /// Together more than a region holds before it writes a segment.
 const SEGMENT_WRITES: usize = 6;
@@ -59,6 +61,10 @@ pub enum Fault {
     Split,
     /// The same, and one node is killed as they come into use.
     KillInSplit,
+    /// The partitions are doubled.
+    SplitPartitions,
+    /// The same, and one node is killed about when their state is copied.
+    KillInPartitionSplit,
     /// One node returns on an empty folder.
     Empty,
     /// One node returns on an older copy of its folder.
@@ -119,6 +125,17 @@ pub(crate) struct Injector<'a> {
 
 fn malformed(error: anyhow::Error) -> Failure {
     Failure::Malformed(format!("{error:#}"))
+}
+
+async fn split_partitions(shared: &Arc<Shared>, node: usize) -> anyhow::Result<()> {
+    let open = async || Connection::open(shared, node, PATIENCE).await;
+    let count = async || Ok(open().await?.integers::<1>("SHOW partitions").await?[0][0]);
+    let count = shared.demand("SHOW succeeds", PATIENCE, count).await?;
+    let wanted = if count <= MOST_SPLIT_PARTITIONS { 2 * count } else { count };
+    let sql = format!("ALTER SYSTEM SET partitions = {wanted}");
+    shared
+        .demand("ALTER SYSTEM succeeds", PATIENCE, async || open().await?.statement(&sql).await)
+        .await
 }
 
 impl<'a> Injector<'a> {
@@ -189,6 +206,15 @@ impl<'a> Injector<'a> {
             Fault::KillInSplit => {
                 self.split(other).await?;
                 self.crash(&[node], node, Disk::Intact).await?;
+            }
+            Fault::SplitPartitions => split_partitions(self.shared, other).await?,
+            Fault::KillInPartitionSplit => {
+                let (shared, delay) = (self.shared, self.random.u64(COPYING_AFTER_MS));
+                let kill = async {
+                    sleep(Duration::from_millis(delay)).await;
+                    self.crash(&[node], node, Disk::Intact).await
+                };
+                tokio::try_join!(split_partitions(shared, other), kill)?;
             }
             Fault::Bounce => self.crash(&[node], node, Disk::Intact).await?,
             Fault::Empty => self.crash(&[node], node, Disk::Empty).await?,

@@ -12,15 +12,15 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
     ArrangementId, Attempt, CatalogVersion, Code, CohortId, Cut, Decision, Epoch, Error, Homes,
-    PartitionId, Pin, Position, RegionId, RelationId, Result, Split, Timestamp, WriteAt, codec,
-    stable_hash,
+    PartitionId, Pin, Position, RegionId, RelationId, Result, Split, SplitPhase, Timestamp,
+    WriteAt, codec, stable_hash,
 };
 use tidemark_catalog::{Backlog, PlanReport, Slice, TransactionId, ViewReport};
 
 use crate::leaps::{Skew, now_of};
 use crate::listing::Listing;
 use crate::reports::{backlogs, view_errors};
-use crate::{Fed, Strays, Topology};
+use crate::{Fed, Splitting, Strays, Topology};
 
 /// Epochs are listed for this long, or for the history if that is longer.
 pub(crate) const LISTED_FOR: Duration = Duration::from_secs(11 * 60);
@@ -65,6 +65,8 @@ pub struct EpochRecord {
     pub skew: Option<Skew>,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub splits: Vec<Split>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub splitting: Option<Splitting>,
 }
 
 /// A partition's last committed changes: their version, and where they end in its log.
@@ -231,6 +233,8 @@ pub struct OwnerReport {
     /// Only partition 0 has one, and seldom.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     pub plans: Option<Box<PlanReport>>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub split: Option<SplitPhase>,
 }
 
 /// Running totals for a table or view.
@@ -471,6 +475,7 @@ impl Epochs {
             enacted,
             strays,
             splits: last.splits.clone(),
+            splitting: last.splitting,
             epoch: open.epoch,
             attempt: open.attempt,
             attempts: u32::try_from(open.attempt.0 - last.attempt.0).unwrap_or(u32::MAX),
@@ -523,13 +528,13 @@ impl Epochs {
         self.listing.current_mut().staged.resize(partitions as usize, Staged::default());
     }
 
-    pub(crate) fn forget_recent_strays(&mut self) {
-        self.listing.current_mut().strays.forget_recent();
+    /// The record that has just been made.
+    pub(crate) fn current_mut(&mut self) -> &mut EpochRecord {
+        self.listing.current_mut()
     }
 
-    /// Puts the regions that have come into use in the record that has just been made.
-    pub(crate) fn add_regions(&mut self, topology: &Topology) {
-        self.listing.current_mut().set_regions(topology);
+    pub(crate) fn forget_recent_strays(&mut self) {
+        self.listing.current_mut().strays.forget_recent();
     }
 
     /// Takes dropped tables out of the record that has just been made.

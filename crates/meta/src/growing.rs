@@ -1,4 +1,4 @@
-//! Raising the number of regions.
+//! Raising the number of regions, and founding the groups of further [partitions](crate::splitting).
 //!
 //! The new regions are placed, founded, and only then put to use. The next epoch's record has them,
 //! and each region then does its part of the [split](tidemark_base::Homes) by itself.
@@ -8,9 +8,12 @@
 //! founder of each is ever replaced. So the first election of a round leaves no earlier round a majority.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, GroupId, NodeId, RegionId, Result, SLOTS, Split};
+use tidemark_base::{
+    Code, GroupId, NodeId, PartitionId, RegionId, RelationId, Result, SLOTS, Split,
+};
 
 use crate::{MetaState, Topology, placement};
 
@@ -28,25 +31,54 @@ pub struct Growth {
     pub replaced: BTreeSet<GroupId>,
     /// How many nodes there were when the number of regions was last chosen.
     pub sized_for: u32,
+    /// The same two for partitions.
+    pub partitions: u32,
+    pub partitions_sized_for: u32,
+    /// The partitions that are placed and not founded yet. It ends at the number that they are for.
+    pub unused_partitions: Range<u32>,
+    /// The number that a split may go to.
+    pub founded_partitions: u32,
 }
 
-/// The last two are worked out from the topology of `version`, and count only for that.
+/// A step that has a `version` is worked out from that topology, and counts only for that.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Grow {
     Want(u32),
     Place { version: u64, nodes: Vec<NodeId> },
     Use { version: u64 },
+    WantPartitions(u32),
 }
 
 impl Topology {
-    /// The regions that are placed, and not in use yet.
+    /// The groups that are placed, and not in use yet.
     pub fn unused(&self) -> impl Iterator<Item = (&GroupId, &Vec<NodeId>)> {
         let region = |id| GroupId::Region(RegionId(id));
-        self.placement.range(region(self.regions)..region(u32::MAX))
+        let Range { start, end } = self.growth.unused_partitions;
+        let partitions = GroupId::State(PartitionId(start))..GroupId::State(PartitionId(end));
+        let regions = self.placement.range(region(self.regions)..region(u32::MAX));
+        regions.chain(self.placement.range(partitions))
+    }
+
+    fn unused_regions(&self) -> u32 {
+        (self.unused().count() - self.growth.unused_partitions.len()) as u32
+    }
+
+    pub fn lacks_groups(&self) -> bool {
+        self.growth.wanted > self.regions
+            || self.growth.partitions > self.growth.founded_partitions.max(self.partitions)
+    }
+
+    /// Whether [`Grow::Use`] is the next step.
+    pub fn is_founding(&self) -> bool {
+        self.unused_regions() > 0 || self.growth.unused_partitions.end > 0
     }
 
     pub fn is_unused(&self, group: GroupId) -> bool {
-        matches!(group, GroupId::Region(id) if id.0 >= self.regions)
+        match group {
+            GroupId::Region(id) => id.0 >= self.regions,
+            GroupId::State(id) => self.growth.unused_partitions.contains(&id.0),
+            GroupId::Meta => false,
+        }
     }
 
     /// Moves groups, which takes another round if any of them is unused.
@@ -57,13 +89,14 @@ impl Topology {
         self.placement.extend(groups);
     }
 
-    /// Has the unused regions placed and founded anew, since a recovery does not revive them. It
+    /// Has the unused groups placed and founded anew, since a recovery does not revive them. It
     /// skips a round, which may have begun without any survivor's topology showing it.
     pub(crate) fn give_up_unused(&mut self) {
         let unused = BTreeSet::from_iter(self.unused().map(|(group, _)| *group));
         self.placement.retain(|group, _| !unused.contains(group));
         self.growth.round += 2;
         self.growth.replaced.clear();
+        self.growth.unused_partitions = 0..0;
     }
 
     pub fn staying_nodes(&self) -> u32 {
@@ -75,8 +108,36 @@ impl Topology {
     pub fn regions_due(&self) -> Option<u32> {
         let nodes = self.staying_nodes();
         let factor = nodes * GROUPS_PER_NODE / self.regions;
-        let has_doubled = nodes >= 2 * self.growth.sized_for.max(placement::REPLICAS as u32);
-        (has_doubled && factor >= 2).then_some(self.regions * factor)
+        let is_due = factor >= 2 && self.growth.wanted <= self.regions;
+        (is_due && self.has_doubled_since(self.growth.sized_for)).then_some(self.regions * factor)
+    }
+
+    pub(crate) fn has_doubled_since(&self, nodes: u32) -> bool {
+        self.staying_nodes() >= 2 * nodes.max(placement::REPLICAS as u32)
+    }
+
+    fn place_wanted(&mut self, nodes: &[NodeId]) {
+        let mut grown = self.clone();
+        grown.regions = self.regions.max(self.growth.wanted);
+        grown.partitions = self.partitions.max(self.growth.partitions);
+        grown.nodes.retain(|node, _| nodes.contains(node));
+        // A restore may have left idle groups.
+        let is_new = |id: &u32| !self.placement.contains_key(&GroupId::State(PartitionId(*id)));
+        let first = (0..grown.partitions).find(is_new).unwrap_or(grown.partitions);
+        if self.wants_partitions() {
+            self.growth.unused_partitions = first..grown.partitions;
+        }
+        self.place_groups_of(&grown);
+    }
+
+    fn use_groups(&mut self, last_table: RelationId) {
+        if self.unused_regions() > 0 {
+            self.splits.push(Split { regions: self.regions, last_table });
+            self.regions += self.unused_regions();
+            self.growth.sized_for = self.staying_nodes();
+        }
+        self.growth.founded_partitions = std::mem::take(&mut self.growth.unused_partitions).end;
+        (self.growth.round, self.growth.replaced) = Default::default();
     }
 }
 
@@ -85,7 +146,7 @@ impl MetaState {
         let Topology { version: current, regions, .. } = *self.topology;
         match step {
             Grow::Want(wanted) => {
-                let least = regions + self.topology.unused().count() as u32;
+                let least = regions + self.topology.unused_regions();
                 let most = (self.topology.staying_nodes() * MOST_PER_NODE).clamp(least, SLOTS);
                 if !(least..=most).contains(&wanted) {
                     let why = format!(
@@ -95,21 +156,14 @@ impl MetaState {
                 }
                 self.reshape().growth.wanted = wanted;
             }
+            Grow::WantPartitions(wanted) => self.want_partitions(wanted)?,
             Grow::Place { version, nodes } if version == current => {
-                let topology = self.reshape();
-                let mut grown = topology.clone();
-                grown.regions = grown.growth.wanted;
-                grown.nodes.retain(|node, _| nodes.contains(node));
-                topology.place_groups_of(&grown);
+                self.reshape().place_wanted(&nodes)
             }
             // A restore gives write names to the regions that it has found.
             Grow::Use { version } if version == current && !self.catalog().is_restoring() => {
                 let last_table = self.catalog().last_relation();
-                let topology = self.reshape();
-                topology.splits.push(Split { regions, last_table });
-                topology.regions += topology.unused().count() as u32;
-                let (wanted, sized_for) = (topology.growth.wanted, topology.staying_nodes());
-                topology.growth = Growth { wanted, sized_for, ..Growth::default() };
+                self.reshape().use_groups(last_table);
             }
             Grow::Place { .. } | Grow::Use { .. } => {}
         }

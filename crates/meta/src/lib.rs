@@ -19,6 +19,7 @@ mod recovering;
 mod reports;
 mod restoring;
 mod settings;
+mod splitting;
 mod state;
 mod strays;
 #[cfg(test)]
@@ -40,6 +41,7 @@ pub use machine::MetaMachine;
 pub use recovering::{Erased, Recover, Recovering, Recovery, RecoveryPlan};
 pub use restoring::Restore;
 pub use settings::{Setting, Settings};
+pub use splitting::{MAX_PARTITIONS, Splitting, default_partitions};
 pub use state::{Command, MetaState, Reply};
 pub use strays::Strays;
 pub use tidemark_catalog::TransactionId;

@@ -205,6 +205,13 @@ impl MetaState {
             staged: plan.staged.clone(),
             ..EpochRecord::clone(kept)
         };
+        // The survivors may be on either side of a split, which then begins again if it has to.
+        if self.topology.growth.partitions > 0 {
+            let topology = self.reshape();
+            topology.growth.founded_partitions =
+                topology.growth.founded_partitions.max(topology.partitions);
+            topology.partitions = plan.staged.len() as u32;
+        }
         // A restore among the lost epochs may have changed their number.
         record.staged.resize(self.topology.partitions as usize, Staged::default());
         for (region, (end, read)) in (0..).zip(plan.ends.iter().zip(&kept.ends)) {

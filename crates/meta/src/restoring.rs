@@ -32,11 +32,18 @@ impl MetaState {
         let is_from = |backup| old.origin.as_ref().is_some_and(|origin| origin.backup == backup);
         match step {
             Restore::Begin { origin, .. } if is_from(origin.backup) => {}
+            Restore::Begin { .. } | Restore::Place(_) if self.topology.wants_partitions() => {
+                return Err(
+                    Code::WRONG_STATE.error("partitions are being added; restore once they are")
+                );
+            }
             Restore::Begin { catalog, origin, stats, partitions } => {
                 self.adopt(old.begin_restore(&catalog, origin)?);
                 self.stats = stats;
                 if let Some(count) = partitions.filter(|it| *it != self.topology.partitions) {
-                    self.reshape().partitions = count;
+                    let topology = self.reshape();
+                    topology.partitions = count;
+                    (topology.growth.partitions, topology.growth.founded_partitions) = (0, 0);
                     self.epochs.repartition(count);
                 }
             }

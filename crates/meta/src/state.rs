@@ -411,7 +411,8 @@ impl MetaState {
         self.advance_transactions(commit);
         self.stats.retain(|id, _| !catalog.was_dropped(*id));
         self.epochs.retain_tables(|id| !catalog.was_dropped(id));
-        self.epochs.add_regions(&self.topology);
+        self.epochs.current_mut().set_regions(&self.topology);
+        self.advance_split(commit);
         self.epochs.trim(LISTED_FOR.max(self.settings.get(Setting::EpochHistory)));
         let now = self.epochs.current().clock;
         self.kept.retain(|_, (_, at)| now.saturating_sub(*at) < LISTED_FOR);

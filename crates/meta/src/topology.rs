@@ -13,7 +13,7 @@ pub struct Topology {
     /// Rises with every change. Zero until the cluster is founded.
     pub version: u64,
     pub regions: u32,
-    /// After a restore, `placement` may have groups for more, which are idle.
+    /// `placement` may have groups for more, during a split or after a restore.
     pub partitions: u32,
     pub nodes: BTreeMap<NodeId, NodeRecord>,
     /// The first node of each list should lead. A group's leader moves its members there.
@@ -59,6 +59,7 @@ impl Topology {
         }
         topology.placement = placement::initial(&topology);
         topology.growth.sized_for = topology.staying_nodes();
+        topology.growth.partitions_sized_for = topology.staying_nodes();
         topology
     }
 

@@ -154,9 +154,9 @@ impl Node {
         let [before, after] = sides.map(|(snapshot, view)| Some((snapshot.epoch, view.id)));
         let [old, new] = sides.map(Window::unexpired);
         let mut pages = Pages { rows: Vec::new(), memory: self.budgets.queries.charge(0) };
-        let partitions = sides[1].0.partitions();
+        let [earlier, partitions] = sides.map(|(snapshot, _)| snapshot.partitions());
         if place(sides[0])? != place(sides[1])? {
-            self.gather_pages(partitions, [before, None], old, &mut pages).await?;
+            self.gather_pages(earlier, [before, None], old, &mut pages).await?;
             self.gather_pages(partitions, [None, after], new, &mut pages).await?;
             least_time = i64::MIN;
         } else {
@@ -164,7 +164,7 @@ impl Node {
             if let Some((old, new)) = old.zip(new).filter(|(_, new)| least_time < new.from) {
                 let expiring = Some(Window { until: Some(new.from), ..old });
                 least_time =
-                    self.gather_pages(partitions, [before, None], expiring, &mut pages).await?;
+                    self.gather_pages(earlier, [before, None], expiring, &mut pages).await?;
             }
         }
         pages.into_changes(sides[1].1, new, least_time).await
@@ -255,17 +255,21 @@ impl Node {
         if versions[0] == versions[1] {
             return Ok(None);
         }
-        let mut sides = [None, None];
+        let counts = snapshots.iter().flatten().map(|(snapshot, _)| snapshot.partitions());
+        let (mut sides, partitions) = ([None, None], counts.max().unwrap_or_default());
+        let store = self.replicas.store(partition)?;
         for (side, snapshot) in sides.iter_mut().zip(snapshots) {
             let Some((snapshot, _)) = snapshot else { continue };
-            let (state, partitions) =
-                (self.read_partition(snapshot, partition).await?, snapshot.partitions());
+            let mut state = self.read_partition(snapshot, partition).await?;
+            // The last epoch before a split has all its rows in the children too.
+            if snapshot.partitions() < partitions {
+                state = store.promoted(snapshot.record().staged[partition.index()].version)?;
+            }
             let (diff, memory) = (diff.clone(), self.budgets.queries.clone());
             let opened = compute_off_thread(move || diff.open(state, partitions, &memory)).await;
             *side = Some(self.replicas.watch_for_damage(GroupId::State(partition), opened)?);
         }
-        let (store, diff) = (self.replicas.store(partition)?, diff.clone());
-        Ok(Some(Comparison { store, diff, window, versions, sides }))
+        Ok(Some(Comparison { store, diff: diff.clone(), window, versions, sides }))
     }
 }
 

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 
-use tidemark_base::{Attempt, Code, GroupId, Parcel, PartitionId, Position, RegionId, Result};
+use tidemark_base::{
+    Attempt, Code, GroupId, Parcel, PartitionId, Position, RegionId, Result, SplitPhase,
+};
 use tidemark_catalog::{Catalog, MAX_SLOW_EPOCHS, ViewReport};
 use tidemark_cluster::Cluster;
 use tidemark_dataflow::correct::Effects;
@@ -120,16 +122,10 @@ impl Dataflow {
                 failing,
                 lacks_room: job.lacks_room,
                 leaps: [last_now.since(before), job.open.now().since(now)],
+                split: job.split,
             };
-            let step = Step::new(
-                plan,
-                previous,
-                job.open.epoch,
-                now,
-                before,
-                job.owners.len() as u32,
-                duties,
-            );
+            let step =
+                Step::new(plan, previous, job.open.epoch, now, before, job.partitions(), duties);
             Ok(Planned { step, catalog, homes: job.homes.clone() })
         });
         Ok(last.insert((attempt, planned.await?)).1.clone())
@@ -163,12 +159,20 @@ impl Dataflow {
         &'a self,
         job: &'a Job,
         partition: PartitionId,
-        base: Staged,
+        mut base: Staged,
         is_empty: bool,
     ) -> Pending<'a, Box<dyn Fragment>> {
         Box::pin(async move {
             let Planned { step, catalog, .. } = self.plan(job).await?;
-            let state = self.replicas.store(partition)?.at(base.version)?;
+            let (store, phase) = (self.replicas.store(partition)?, job.split.map(|it| it.phase));
+            // No record lists what a split that was given up has staged in a further partition.
+            if phase == Some(SplitPhase::Starting) && partition.0 >= job.partitions() {
+                base.version = store.tip().committed;
+            }
+            let state = match phase {
+                Some(SplitPhase::Ready) => store.promoted(base.version)?,
+                _ => store.at(base.version)?,
+            };
             let most = (self.budgets.threads / self.owned(job)).clamp(1, MAX_STAGE_THREADS);
             let mut owner = Owner::new(
                 partition,
@@ -265,7 +269,8 @@ impl Fragment for Partition {
 
     fn finish(mut self: Box<Self>) -> Result<Finished> {
         let outcome = self.replicas.watch_for_damage(GroupId::State(self.id), self.owner.finish());
-        let Outcome { changes, rejected, effects, views, errors, queues, resident } = outcome?;
+        let Outcome { changes, rejected, effects, views, errors, queues, resident, split, .. } =
+            outcome?;
         self.residents.put(self.id, self.attempt, resident);
         let entries = match changes.is_empty() && !self.staging.has_begun() {
             true => Vec::new(),
@@ -283,6 +288,7 @@ impl Fragment for Partition {
             views,
             errors,
             queues,
+            split,
             plans: plans?.map(Box::new),
             ..Default::default()
         };

@@ -60,7 +60,7 @@ impl Snapshot {
 
     /// How many partitions hold its views and keyed tables.
     pub fn partitions(&self) -> u32 {
-        self.committed.record.staged.len() as u32
+        self.committed.record.partitions()
     }
 
     /// Whether a view has just failed or fallen behind, so that its streams are on hold from the next epoch.

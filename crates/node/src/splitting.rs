@@ -12,7 +12,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Epoch, Error, GroupId, HomeKey, Homes, RegionId, Result, env};
+use tidemark_base::{
+    Code, Epoch, Error, GroupId, HomeKey, Homes, RegionId, Result, SplitPhase, env,
+};
 use tidemark_cluster::{Cluster, Known, requests};
 use tidemark_meta::{Command, Grow};
 use tidemark_storage::{
@@ -86,6 +88,40 @@ impl Node {
             let why = "the regions will be added once every node that has replicas is up, and epochs commit";
             Code::OUTCOME_UNKNOWN.error(why)
         })
+    }
+
+    /// Raises the number of partitions, and returns once an epoch has them.
+    pub async fn set_partitions(&self, partitions: u32) -> Result<()> {
+        let cluster = self.cluster()?;
+        cluster.command(&Command::Grow(Grow::WantPartitions(partitions))).await?;
+        self.await_partitions(partitions).await
+    }
+
+    /// Its patience counts from the last epoch that has copied a slice.
+    pub(crate) async fn await_partitions(&self, partitions: u32) -> Result<()> {
+        let (mut updates, mut copied_in) = (self.cluster()?.known(), Epoch(0));
+        loop {
+            let record_of = |known: &Known| Some(known.current.as_ref()?.0.record.clone());
+            let has_advanced = |known: &Known| {
+                record_of(known).is_some_and(|it| {
+                    let is_copying =
+                        it.splitting.is_some_and(|it| it.split.phase == SplitPhase::Copying);
+                    it.partitions() >= partitions || is_copying && it.epoch > copied_in
+                })
+            };
+            let known = timeout(GROWTH_PATIENCE, updates.wait_for(has_advanced)).await;
+            let record = known.ok().and_then(|known| record_of(&*known.ok()?));
+            let record = record.ok_or_else(|| {
+                Code::OUTCOME_UNKNOWN.error(
+                    "the partitions will be added once every node that has replicas is up, and no \
+                     view fails, is behind or is suspended",
+                )
+            })?;
+            if record.partitions() >= partitions {
+                return Ok(());
+            }
+            copied_in = record.epoch;
+        }
     }
 
     /// As far as this node has heard.

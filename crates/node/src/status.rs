@@ -97,6 +97,13 @@ impl Node {
             problems(&overview, &topology, record.unwrap_or(&EpochRecord::default()));
         problems.extend(current.iter().flat_map(|current| catalog_problems(&current.catalog)));
         problems.extend(record.and_then(describe_standstill));
+        let has_suspended = current.as_ref().is_some_and(|it| !it.catalog.suspended.is_empty());
+        if topology.wants_partitions()
+            && (has_suspended || record.is_some_and(|it| !it.view_errors.is_empty()))
+        {
+            let count = topology.growth.partitions;
+            problems.push(format!("the split into {count} partitions waits until no view fails, is behind or is suspended"));
+        }
         let news = cluster.news();
         let slow = news.slow_disks.iter().filter(|node| topology.nodes.contains_key(node));
         problems.extend(slow.map(|node| format!("node {node} has a slow disk")));

@@ -8,13 +8,13 @@ use tidemark_base::{ArrangementId, Result};
 use crate::heads::Heads;
 use crate::layer::Layer;
 use crate::version::Version;
-use crate::{KeyRange, Next, Run, RunBuilder, StateRead};
+use crate::{KeyRange, Next, Run, RunBuilder, StateRead, incoming};
 
 /// Versions are compared in pieces of about this size.
 const PIECE_BYTES: usize = if cfg!(test) { 100 } else { 1 << 20 };
 
 /// Visits in order, from `start` on and while `visit` is true, at least the keys in which `version`
-/// differs from the `base` that it was built on.
+/// differs from the `base` that it was built on, or from what it has promoted of that.
 pub fn changed_keys(
     [base, version]: [&Version; 2],
     arrangement: ArrangementId,
@@ -22,11 +22,13 @@ pub fn changed_keys(
     visit: &mut dyn FnMut(&[u8]) -> bool,
 ) -> Result<()> {
     let (old, new) = (base.stack(arrangement), version.stack(arrangement));
+    let is_gone = version.stack(incoming(arrangement)).is_empty();
+    let promoted = if is_gone { base.stack(incoming(arrangement)) } else { &[] };
     let has = |stack: &[Arc<Layer>], layer| stack.iter().any(|other| Arc::ptr_eq(other, layer));
     // An attempt puts one layer on top. Once that is merged, any layer but the shared ones may tell.
     let candidates = match new.last() {
         Some(top) if top.is_from_log() => vec![top],
-        _ => old.iter().chain(new).collect(),
+        _ => old.iter().chain(promoted).chain(new).collect(),
     };
     let own = candidates.into_iter().filter(|layer| !(has(old, layer) && has(new, layer)));
     let own = own.map(|layer| layer.open().map(|()| layer.clone()));

@@ -302,7 +302,7 @@ impl Ledger {
         self.chunks.clear();
         let Some(Received { changes, mut logged }) = changes else { return Staged::Incomplete };
         let mut version = Version::clone(&self.versions[&header.base]);
-        version.stacks.retain(|id, _| !changes.dropped.iter().any(|range| range.contains(id)));
+        changes.drop_from(&mut version.stacks);
         let is_large =
             |id: &_| changes.runs.get(id).is_some_and(|run| run.encoded_bytes() >= MIN_SHED_BYTES);
         version.internal = changes.internal.iter().copied().filter(is_large).collect();

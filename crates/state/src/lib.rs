@@ -14,6 +14,7 @@ mod diff;
 mod files;
 mod heads;
 mod history;
+mod incoming;
 mod layer;
 mod ledger;
 mod manifest;
@@ -34,6 +35,7 @@ mod writer;
 
 pub use changes::{Changes, Staged, Staging};
 pub use diff::{Overrides, difference};
+pub use incoming::{INCOMING, incoming};
 pub use ledger::Tip;
 pub use memory::MemoryState;
 pub use order::{compare, same};

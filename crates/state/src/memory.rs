@@ -16,7 +16,7 @@ pub struct MemoryState {
 
 impl MemoryState {
     pub fn apply(&mut self, changes: &Changes) {
-        self.arrangements.retain(|id, _| !changes.dropped.iter().any(|range| range.contains(id)));
+        changes.drop_from(&mut self.arrangements);
         for (id, run) in &changes.runs {
             let entries = self.arrangements.entry(*id).or_default();
             run.for_each(|key, value| {

@@ -184,6 +184,13 @@ impl Store {
         Ok(self.version(version)?)
     }
 
+    /// The [incoming](crate::incoming) arrangements of a version, in place of those that it uses.
+    pub fn promoted(&self, version: Attempt) -> Result<Arc<dyn StateRead>> {
+        let mut stacks = self.version(version)?.stacks.clone();
+        crate::incoming::promote(&mut stacks);
+        Ok(Arc::new(Version { stacks, ..Version::default() }))
+    }
+
     fn version(&self, version: Attempt) -> Result<Arc<Version>> {
         let found = self.ledger.lock().find(version)?;
         Ok(found.into_version())

@@ -5,6 +5,8 @@ mod fences;
 #[path = "healing/growing.rs"]
 mod growing;
 mod harness;
+#[path = "healing/partitions.rs"]
+mod partitions;
 #[path = "healing/upgrading.rs"]
 mod upgrading;
 #[path = "healing/zones.rs"]

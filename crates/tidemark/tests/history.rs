@@ -59,6 +59,12 @@ async fn rows_that_go_cold() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn partitions_that_are_split() {
+    let faults = [SplitPartitions, KillInPartitionSplit, SplitPartitions];
+    check(&load(9, 1), Some(2), &faults).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn regions_that_are_added() {
     survive(8, 1, &[Split, KillInSplit, Split]).await;
 }

@@ -14,6 +14,11 @@ pub(crate) const CLAIMS: ArrangementId = ArrangementId(TABLE_BIT);
 
 pub(crate) const WATCHES: ArrangementId = ArrangementId(TABLE_BIT + 1);
 
+/// So does a split of the partitions, for a parent's cursor and a child's layout.
+pub(crate) const SPLIT_CURSOR: ArrangementId = ArrangementId(TABLE_BIT + 5);
+
+pub(crate) const LAYOUT: ArrangementId = ArrangementId(TABLE_BIT + 6);
+
 /// So does a restore, for the pieces of large values.
 pub(crate) const PIECES: ArrangementId = ArrangementId(TABLE_BIT + 7);
 
@@ -25,6 +30,11 @@ pub fn rows_of_table(table: RelationId) -> ArrangementId {
 /// Where a cohort's errors are stored.
 pub(crate) fn errors_of(cohort: CohortId) -> ArrangementId {
     ArrangementId(u64::from(cohort.0) << 32)
+}
+
+/// Where a cohort has the times at which its vertices stand still.
+pub(crate) fn clocks_of(cohort: CohortId) -> ArrangementId {
+    ArrangementId(errors_of(cohort).0 + 2)
 }
 
 /// Where a restored cohort has the remains of the rows that had expired before its backup.

@@ -29,8 +29,8 @@ use crate::operators::pairs::{HALF_DONE, needs_no_pairs, note_half_done, note_le
 use crate::row::byte_rows::{append, same};
 use crate::row::order::Order;
 use crate::{
-    Arrangement, Batch, ByteRows, Context, Edits, Entries, Multiset, Need, Operator, RowLayout,
-    Rows, Scalar, Shape, Sides, codec, take_rows,
+    Arrangement, Batch, ByteRows, Context, Edits, Entries, Multiset, Need, Operator, Placement,
+    RowLayout, Rows, Scalar, Shape, Sides, codec, take_rows,
 };
 
 /// How many pairs are tested against the conditions at once.
@@ -193,6 +193,18 @@ impl Operator for Joiner {
         self.by_period
             .inspect(|it| it.hide_end(&mut output, self.sides[LEFT].layout.types().len()));
         Ok(output)
+    }
+
+    fn placements(&self) -> Vec<Placement<'_>> {
+        let Side { keys, layout, is_unique, .. } = &self.sides[LEFT];
+        if keys.is_empty() && !is_unique && self.kind != JoinKind::Full {
+            let by_row =
+                |rows: &mut [&[u8]]| Ok(codec::encode_keys(&layout.decode(rows)?, rows.len()));
+            return vec![Placement::by_key(by_row), Placement::Everywhere];
+        }
+        let sides = self.sides.iter().map(|it| Placement::by_columns(it.layout.types(), &it.keys));
+        // Its notes of half-done changes, and of moderate rows.
+        sides.chain([Placement::Local, Placement::Everywhere]).collect()
     }
 
     /// A unique side's old row and the one that replaces it.

@@ -18,6 +18,7 @@ pub(crate) mod operator;
 mod origin;
 pub(crate) mod pairs;
 pub mod periods;
+pub(crate) mod placement;
 pub(crate) mod queue;
 pub(crate) mod shortlist;
 mod sorted;

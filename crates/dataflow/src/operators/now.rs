@@ -20,7 +20,7 @@ use tidemark_state::KeyRange;
 use super::moments::Moments;
 use super::sorted::Sorted;
 use super::{Describe, passing, reweighted};
-use crate::{Batch, Context, Edits, Need, Operator, Rows, Scalar, Shape, codec};
+use crate::{Batch, Context, Edits, Need, Operator, Placement, Rows, Scalar, Shape, codec};
 
 /// The rows that pass `conditions` at this epoch's `now()`.
 #[derive(Clone, Debug, PartialEq)]
@@ -45,6 +45,8 @@ type Keys = Vec<Option<Vec<u8>>>;
 struct Slider {
     spec: NowFilter,
     rows: Sorted,
+    /// Absent if its rows come straight from the readers.
+    placed_by: Option<Vec<usize>>,
     bounds: Moments<Keys>,
     floors: Moments<Keys>,
     conditions: Moments<Vec<Scalar>>,
@@ -55,7 +57,8 @@ impl Describe for NowFilter {
         let by_time = (self.time, SortOptions { descending: false, nulls_first: false });
         let rows = Sorted::new(&inputs[0].types, &[], &[by_time], self.is_set);
         let (bounds, floors, conditions) = Default::default();
-        let slider = Slider { spec: self.clone(), rows, bounds, floors, conditions };
+        let placed_by = (!inputs[0].append_only).then(|| self.placed_by.clone());
+        let slider = Slider { spec: self.clone(), rows, placed_by, bounds, floors, conditions };
         slider.conditions(Timestamp(0))?;
         Ok(Arc::new(slider))
     }
@@ -63,7 +66,7 @@ impl Describe for NowFilter {
 
 impl Operator for Slider {
     fn shape(&self, inputs: &[Rows]) -> Result<Shape> {
-        let placed_by = (!inputs[0].append_only).then(|| self.spec.placed_by.clone());
+        let placed_by = self.placed_by.clone();
         Ok(Shape {
             rows: Rows { types: inputs[0].types.clone(), append_only: false },
             needs: vec![placed_by.clone().map_or(Need::Anywhere, Need::By)],
@@ -117,6 +120,10 @@ impl Operator for Slider {
         });
         self.rows.add(&mut context.arrangement(0), &keys, &open.collect::<Vec<_>>())?;
         Ok(Batch::concat(self.rows.types(), output))
+    }
+
+    fn placements(&self) -> Vec<Placement<'_>> {
+        vec![self.rows.placement(self.placed_by.as_deref())]
     }
 
     fn follows_clock(&self) -> bool {

@@ -15,7 +15,7 @@ use crate::row::meter::Meter;
 use crate::operators::aggregate::groups::Added;
 use crate::operators::aggregate::{Groups, Kept, KnownPartners};
 use crate::operators::top::Offers;
-use crate::{Batch, Edits, Expiry, Lifetime, Rows, Sides, codec};
+use crate::{Batch, Edits, Expiry, Lifetime, Placement, Rows, Sides, codec};
 
 /// An incremental operator. All that it remembers is in its arrangements, or in its inputs' origins.
 pub trait Operator: Debug + Send + Sync {
@@ -33,6 +33,11 @@ pub trait Operator: Debug + Send + Sync {
     /// Work that its input does not bound asks the context's meter. Once that has stopped it, it
     /// returns anything, and all that it did is undone.
     fn run(&self, context: &mut Context, inputs: Vec<Batch>) -> Result<Batch>;
+
+    /// Where the entries of its first few arrangements go when their partition is split.
+    fn placements(&self) -> Vec<Placement<'_>> {
+        Vec::new()
+    }
 
     /// For how long it needs the changes to an input's row, unless that is for ever.
     fn lifetime(&self) -> Option<Lifetime> {
@@ -156,6 +161,8 @@ pub struct Context<'a> {
     pub(crate) previous_now: Option<Timestamp>,
     /// The operators that [follow the clock](Operator::follows_clock) do not run in this epoch.
     pub(crate) lacks_room: bool,
+    /// Its next run may be in each of this partition's children.
+    pub(crate) is_closing: bool,
     /// No later `now()` is before this.
     pub(crate) pinned_at: Timestamp,
     /// The same as of its last run, if that was in the last epoch.

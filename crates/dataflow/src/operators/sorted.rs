@@ -12,7 +12,7 @@ use tidemark_state::{KeyRange, Next};
 use super::{READ_BYTES_PER_MADE, ROW_OVERHEAD_BYTES};
 use crate::row::meter::Meter;
 use crate::row::order::Order;
-use crate::{Arrangement, Batch, ByteRows, Edits, Entries, add_weights, codec};
+use crate::{Arrangement, Batch, ByteRows, Edits, Entries, Placement, add_weights, codec};
 
 const ASCENDING: SortOptions = SortOptions { descending: false, nulls_first: false };
 /// A row that is worked on is held both encoded and as columns.
@@ -243,6 +243,17 @@ impl Sorted {
     /// The group's columns and then the order's, as the keys have them.
     pub fn order(&self) -> Vec<(usize, SortOptions)> {
         self.keys.iter().copied().zip(self.options.iter().copied()).collect()
+    }
+
+    /// For rows that are placed by some columns, or else are [anywhere](crate::Need::Anywhere).
+    pub fn placement<'a>(&'a self, placed_by: Option<&'a [usize]>) -> Placement<'a> {
+        Placement::by_key(move |keys| {
+            let rows = Batch::new(self.decode_columns(keys)?, vec![1; keys.len()]);
+            Ok(match placed_by {
+                Some(columns) => codec::encode_keys(&rows.select(columns), rows.len()),
+                None => codec::encode_values(&rows.columns, rows.len()),
+            })
+        })
     }
 
     /// The part of an entry key that has its group and its order.

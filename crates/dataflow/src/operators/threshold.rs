@@ -19,7 +19,9 @@ use tidemark_base::{Error, Result, codec as stored};
 
 use super::{Describe, Origin, reweighted};
 use crate::row::byte_rows::{compare, same};
-use crate::{Batch, ByteRows, Context, Edits, Need, Operator, Rows, Scalar, Shape, codec};
+use crate::{
+    Batch, ByteRows, Context, Edits, Need, Operator, Placement, Rows, Scalar, Shape, codec,
+};
 
 /// One change pays for a scan of this much, which is about one entry.
 const SCANNED_BYTES_PER_CHANGE: u64 = 32;
@@ -27,6 +29,8 @@ const SCANNED_BYTES_PER_CHANGE: u64 = 32;
 const CHANGES_PER_SHOWN: u64 = 4;
 /// The factor by which a scan changes the number of spare rows.
 const SPARE_FACTOR: u64 = 4;
+/// A child of a split has its parent's cutoff, and does not know how many of its rows that shows.
+const UNCOUNTED: i64 = i64::MIN / 2;
 /// A NULL time is never hidden.
 const BY_TIME: SortOptions = SortOptions { descending: false, nulls_first: true };
 
@@ -104,12 +108,19 @@ impl Operator for Hider {
             let moved = self.move_cutoff(context, &mut state, &least)?;
             output = Batch::concat(&self.types, [vec![output], moved].concat()).consolidated();
         }
-        if state != before {
+        if context.is_closing && state.cutoff.is_some() && self.is_of_top() {
+            state.shown_rows = UNCOUNTED;
+        }
+        if state != before || context.is_closing {
             let mut edits = Edits::default();
             edits.put(&[], &stored::to_vec(&state));
             context.arrangement(0).write(edits);
         }
         Ok(output)
+    }
+
+    fn placements(&self) -> Vec<Placement<'_>> {
+        vec![Placement::Note]
     }
 
     fn reads_origins(&self) -> bool {
@@ -127,6 +138,10 @@ fn shows(cutoff: &Option<Vec<u8>>, key: &[u8]) -> bool {
 }
 
 impl Hider {
+    fn is_of_top(&self) -> bool {
+        matches!(self.spec.wanted, Wanted::First { .. })
+    }
+
     fn sort_keys(&self, rows: &Batch) -> ByteRows {
         let (columns, options): (Vec<_>, Vec<_>) = match &self.spec.wanted {
             Wanted::First { order, .. } => order.iter().copied().unzip(),
@@ -163,9 +178,10 @@ impl Hider {
         let (is_short, limit) = match (&least, &state.cutoff) {
             (Least::All, cutoff) => return Ok(cutoff.is_some().then_some(Least::All)),
             (_, Some(_)) if bytes > max_bytes => return Ok(Some(Least::All)),
-            (Least::Rows(limit), cutoff) => {
-                (cutoff.is_some() && (state.shown_rows as u64) < *limit as u64, *limit as u64)
-            }
+            (Least::Rows(limit), cutoff) => (
+                cutoff.is_some() && (state.shown_rows.max(0) as u64) < *limit as u64,
+                *limit as u64,
+            ),
             (Least::Key(key), cutoff) => (!shows(cutoff, key), 0),
         };
         let spare_rows = state.spare_rows;

@@ -12,7 +12,11 @@ use tidemark_state::KeyRange;
 
 use super::sorted::Sorted;
 use super::{Describe, reweighted};
-use crate::{Arrangement, Batch, Context, Need, Operator, Rows, Shape};
+use crate::{Arrangement, Batch, Context, Edits, Need, Operator, Placement, Rows, Shape, codec};
+
+/// Where a page of one partition's share ended before a split, as `copies | key`. Each child then
+/// passes on the rest of its own.
+const PAGE_END: u8 = 1;
 
 /// The rows of each group after the first `skip`, and at most `limit` of them.
 #[derive(Clone, Debug, PartialEq)]
@@ -50,7 +54,14 @@ impl Operator for Pager {
 
     fn run(&self, context: &mut Context, mut inputs: Vec<Batch>) -> Result<Batch> {
         let changes = inputs.remove(0);
-        if changes.is_empty() {
+        let mut parents_end = None;
+        if self.is_share() {
+            context
+                .arrangement(PAGE_END)
+                .get_many(&[&[]], |_, it| parents_end = Some(it.to_vec()))?;
+        }
+        let leaves_note = context.is_closing && self.is_share();
+        if changes.is_empty() && parents_end.is_none() && !leaves_note {
             return Ok(changes);
         }
         let mut arrangement = context.arrangement(0);
@@ -61,18 +72,58 @@ impl Operator for Pager {
             Some(limit) => (rows(self.spec.skip), rows(self.spec.skip.saturating_add(limit))),
             None => (0, rows(self.spec.skip)),
         };
-        let before = self.pages(&arrangement, &groups, start, end)?;
+        let mut before = self.pages(&arrangement, &groups, start, end)?;
         self.rows.update(&mut arrangement, &changes)?;
         let after = self.pages(&arrangement, &groups, start, end)?;
+        let mut note = Edits::default();
+        if let Some(end) = &parents_end {
+            before = self.up_to(&before, end)?;
+        }
+        if leaves_note {
+            note.put(&[], &self.end_of(&after));
+        } else if parents_end.is_some() {
+            note.delete(&[]);
+        }
+        context.arrangement(PAGE_END).write(note);
         let parts = match self.spec.limit {
             Some(_) => vec![before.negated(), after],
             None => vec![changes, before, after.negated()],
         };
         Ok(Batch::concat(self.rows.types(), parts).consolidated())
     }
+
+    fn placements(&self) -> Vec<Placement<'_>> {
+        let TopN { group, placed_by, .. } = &self.spec;
+        match placed_by.iter().all(|column| group.contains(column)) {
+            true => vec![self.rows.placement(Some(placed_by))],
+            false if self.is_share() => vec![self.rows.placement(Some(placed_by)), Placement::Note],
+            false => Vec::new(),
+        }
+    }
 }
 
 impl Pager {
+    /// Whether it gives the first rows of each partition.
+    fn is_share(&self) -> bool {
+        let TopN { group, skip, limit, placed_by, .. } = &self.spec;
+        group.is_empty() && !placed_by.is_empty() && *skip == 0 && limit.is_some()
+    }
+
+    fn end_of(&self, page: &Batch) -> Vec<u8> {
+        let mut end = Vec::new();
+        codec::put_varint(&mut end, page.weights.last().copied().unwrap_or(0));
+        end.extend(self.rows.encode(page).iter().next_back().unwrap_or_default());
+        end
+    }
+
+    /// The rows of a child's page that its parent's had too.
+    fn up_to(&self, page: &Batch, mut end: &[u8]) -> Result<Batch> {
+        let (last_copies, keys) = (codec::take_varint(&mut end)?, self.rows.encode(page));
+        let shown = keys.iter().zip(&page.weights).take_while(|(key, _)| *key <= end);
+        let copies = shown.map(|(key, &weight)| if key == end { last_copies } else { weight });
+        Ok(reweighted(page, (0..).zip(copies)))
+    }
+
     /// The rows of each group from place `start` up to `end`.
     fn pages(
         &self,

@@ -8,7 +8,7 @@ use tidemark_base::{Error, RelationId, Result};
 use tidemark_catalog::Relation;
 
 use super::Describe;
-use crate::{Batch, Context, Expiry, Lifetime, Need, Operator, Rows, Shape};
+use crate::{Batch, Context, Expiry, Lifetime, Need, Operator, Placement, Rows, Shape};
 
 /// The changes to those of a view's rows that have not expired. Its input has the view's columns.
 #[derive(Clone, Debug, PartialEq)]
@@ -31,6 +31,11 @@ impl Operator for Unexpired {
         let changes = expiry.unexpired(&inputs[0])?;
         context.oldest = Expiry::oldest(&changes.columns[expiry.column])?.map(|at| (self.0.id, at));
         Ok(changes)
+    }
+
+    /// It has only format 3's notes, and a split waits for as long as those count.
+    fn placements(&self) -> Vec<Placement<'_>> {
+        vec![Placement::Nowhere]
     }
 
     fn expiring_view(&self) -> Option<RelationId> {

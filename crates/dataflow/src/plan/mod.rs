@@ -11,6 +11,7 @@ pub(crate) mod handover;
 pub(crate) mod heritage;
 pub(crate) mod import;
 pub(crate) mod lower;
+pub(crate) mod placement;
 pub(crate) mod retention;
 pub(crate) mod schedule;
 pub(crate) mod task;
@@ -213,6 +214,10 @@ impl Plan {
     /// Whether a view that is not suspended needs the work that a queue is for.
     pub fn is_running(&self, queue: &ArrangementId) -> bool {
         self.gates.find(queue).is_some_and(|gate| self.gates[gate].mode == Mode::Running)
+    }
+
+    pub(crate) fn has_paused_gates(&self) -> bool {
+        self.gates.iter().any(|gate| gate.mode == Mode::Paused)
     }
 
     /// Every queue in which rows may wait.

@@ -42,7 +42,7 @@ pub(crate) struct Retentions {
 }
 
 /// The arrangement of a vertex that holds the cursors of its others.
-const CURSORS: u64 = Context::ARRANGEMENTS as u64 - 1;
+pub(super) const CURSORS: u64 = Context::ARRANGEMENTS as u64 - 1;
 /// An aggregate's groups, and the two arrangements of its ordered extremes, begin with its keys.
 const GROUP_ARRANGEMENTS: u8 = 3;
 /// How many entries of one arrangement an epoch looks at. It is more while many are expired.

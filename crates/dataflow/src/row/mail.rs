@@ -65,6 +65,9 @@ pub(crate) enum Port {
     Claims,
     Losses,
     Postponed,
+    /// A parent's entries and edits for its children in a split, and the arrangements that it drops.
+    Copies,
+    CopiedDrops,
 }
 
 impl From<Port> for Address {

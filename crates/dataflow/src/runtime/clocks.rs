@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use tidemark_base::{ArrangementId, Result, Timestamp, codec as stored};
 
 use crate::operators::arrangement::Overlay;
-use crate::operators::ids::{cohort_of, errors_of};
+use crate::operators::ids::{clocks_of, cohort_of};
 use crate::{Edits, Step};
 
 /// The vertices that count by an earlier time than the plan has, by their first arrangements.
@@ -61,7 +61,7 @@ pub(crate) fn keep<T: Copy + PartialEq + Serialize + DeserializeOwned>(
     vertex: ArrangementId,
     next: impl FnOnce(Option<T>) -> Option<T>,
 ) -> Result<Option<T>> {
-    let mut all = overlay.arrangement(ArrangementId(errors_of(cohort_of(vertex)).0 + 2));
+    let mut all = overlay.arrangement(clocks_of(cohort_of(vertex)));
     let (key, mut kept, mut edits) = (vertex.0.to_be_bytes(), None, Edits::default());
     all.get_many(&[&key], |_, value| kept = Some(stored::from_slice::<T>(value)))?;
     let kept = kept.transpose()?;

@@ -15,6 +15,7 @@ pub(crate) mod read;
 pub(crate) mod reader;
 pub(crate) mod report;
 pub(crate) mod rewiring;
+pub(crate) mod split;
 pub(crate) mod step;
 pub(crate) mod tasks;
 pub mod transplant;

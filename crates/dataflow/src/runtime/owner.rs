@@ -11,7 +11,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_base::{
-    ArrangementId, Error, Parcel, PartitionId, RelationId, Result, WriteAt, codec as stored,
+    ArrangementId, Error, Parcel, PartitionId, RelationId, Result, SplitPhase, WriteAt,
+    codec as stored,
 };
 use tidemark_catalog::{SUSPENDED, ViewReport};
 use tidemark_state::{Changes, StateRead};
@@ -28,6 +29,7 @@ use crate::runtime::deferral::{Deferring, Resident};
 use crate::runtime::intake::take_in;
 use crate::runtime::reader::{store_queued, work_off_backlogs};
 use crate::runtime::report::Tally;
+use crate::runtime::split::{self, Copier};
 use crate::runtime::turn::{Shared, Tasks, store_errors};
 use crate::runtime::workspace::Workspace;
 use crate::{Errors, Expiry, Step};
@@ -47,13 +49,19 @@ pub struct Outcome {
     pub queues: Vec<ArrangementId>,
     /// For the next epoch, if this one commits.
     pub resident: Resident,
+    /// Whether some task has errors, even if its views are not served yet.
+    pub has_errors: bool,
+    /// How far this partition has come, if the epoch has copied state for a split.
+    pub split: Option<SplitPhase>,
 }
 
 /// Runs one partition's epochs. It needs nothing but the stored state, so any replica can take over.
 pub struct Owner {
     partition: PartitionId,
     threads: Threads,
+    /// Absent in a partition that a split has yet to bring into use.
     run: Option<Run>,
+    copier: Option<Copier>,
 }
 
 /// How many threads run one stage's tasks.
@@ -68,13 +76,21 @@ pub struct Threads {
 
 impl Owner {
     pub fn new(partition: PartitionId, threads: Threads) -> Self {
-        Self { partition, threads, run: None }
+        Self { partition, threads, run: None, copier: None }
     }
 
     /// Starts an epoch over the partition's last committed state. `resident` is empty, or what the
     /// very attempt that committed it left.
     pub fn begin(&mut self, step: Arc<Step>, state: Arc<dyn StateRead>, resident: Resident) {
-        let resident = if step.keeps_plan() { resident } else { resident.for_another_plan() };
+        (self.run, self.copier) = (None, Copier::new(&step, self.partition, &state));
+        if self.partition.0 >= step.partitions {
+            return;
+        }
+        let resident = match step.duties.split {
+            Some(split) if split.phase == SplitPhase::Ready => Resident::default(),
+            _ if step.keeps_plan() => resident,
+            _ => resident.for_another_plan(),
+        };
         let (tasks, workspace) =
             (step.plan.tasks.len(), Workspace::new(Overlay::new(state), resident));
         self.run = Some(Run {
@@ -101,11 +117,26 @@ impl Owner {
         if let Some(run) = &mut self.run {
             run.puts_off_drains = true;
         }
+        self.copier.iter_mut().for_each(|copier| copier.takes_slice = false);
     }
 
     /// Stage 0 takes the readers' parcels, and each later one those that the stage before returned,
     /// in any order. The last returns none.
     pub fn run_stage(&mut self, stage: usize, inputs: Vec<Bytes>) -> Result<Vec<Parcel>> {
+        let Some(mut copier) = self.copier.take() else {
+            return self.run_task_stage(stage, inputs);
+        };
+        let parcels = match copier.stage().saturating_sub(stage) {
+            0 => copier.receive(&inputs).map(|()| Vec::new()),
+            _ if self.run.is_none() => Ok(Vec::new()),
+            1 => self.run_task_stage(stage, inputs).and_then(|_| copier.send(self.finish()?)),
+            _ => self.run_task_stage(stage, inputs),
+        };
+        self.copier = Some(copier);
+        parcels
+    }
+
+    fn run_task_stage(&mut self, stage: usize, inputs: Vec<Bytes>) -> Result<Vec<Parcel>> {
         let run =
             self.run.as_mut().filter(|run| run.next_stage == stage && stage < run.step.stages());
         let run = run.ok_or_else(|| Error::internal(format!("stage {stage} is out of turn")))?;
@@ -147,7 +178,10 @@ impl Owner {
     }
 
     pub fn finish(&mut self) -> Result<Outcome> {
-        let run = self.run.take().filter(|run| run.next_stage == run.step.stages());
+        if let Some(copier) = self.copier.take() {
+            return Ok(copier.outcome);
+        }
+        let run = self.run.take().filter(|run| run.next_stage == run.step.task_stages());
         let mut run =
             run.ok_or_else(|| Error::internal("an epoch is finished before its last stage"))?;
         if !run.step.duties.lacks_room {
@@ -160,13 +194,15 @@ impl Owner {
         let queues = queues
             .chain(run.ledger.unknown.iter().chain(&run.workspace.deferrals.active).copied())
             .collect();
-        let (views, errors) = run.tally.reports(&run.step, &mut run.workspace, &run.ledger)?;
+        let (views, errors, has_errors) =
+            run.tally.reports(&run.step, &mut run.workspace, &run.ledger)?;
         let effects = Corrections::finish(&mut run.workspace);
         let mut resident = std::mem::take(&mut run.workspace.resident);
         let transplants =
             crate::runtime::transplant::receive(&mut run.inbox, run.workspace.committed())?;
         resident.mirrors = run.workspace.settle_mirrors();
         resident.mirrors.retain(|_, _| transplants.is_empty());
+        let mut changes = split::concluding(&run.step, run.workspace.committed());
         let mut runs = run.workspace.overlay.finish();
         resident.partners.get_mut().retain(|_, (dimension, _)| !runs.contains_key(dimension));
         resident.settle(&run.step.duties.limits.memory, run.step.now);
@@ -174,15 +210,17 @@ impl Owner {
         runs.extend(transplants);
         let rejected = run.rejected.into_iter().filter(|_| self.partition.0 == 0).collect();
         let obsolete = run.ledger.obsolete.iter().map(|&id| id..id.next());
-        let dropped = run.step.dropped().into_iter().chain(obsolete).collect();
+        changes.dropped.extend(run.step.dropped().into_iter().chain(obsolete));
         Ok(Outcome {
-            changes: Changes { internal, runs, dropped },
+            changes: Changes { internal, runs, ..changes },
             rejected,
             effects,
             views,
             errors,
             queues,
             resident,
+            has_errors,
+            split: None,
         })
     }
 }

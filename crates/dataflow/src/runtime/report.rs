@@ -72,13 +72,13 @@ impl Tally {
     }
 
     /// A report for each view, and for each readable one that rests on a task with errors, the
-    /// earliest such task's.
+    /// earliest such task's. Also whether any task has errors.
     pub fn reports(
         mut self,
         step: &Step,
         workspace: &mut Workspace,
         ledger: &Ledger,
-    ) -> Result<(Vec<ViewReport>, ViewErrors)> {
+    ) -> Result<(Vec<ViewReport>, ViewErrors, bool)> {
         let plan = &*step.plan;
         for (gate, why) in &ledger.faults {
             plan.gates[*gate].delays.iter().for_each(|&task| self.suspend(task, why.clone()));
@@ -179,7 +179,8 @@ impl Tally {
             reports.extend(views.iter().map(|&id| ViewReport { id, ..report.clone() }));
             view_errors.extend(views.iter().map(|&id| (id, error.clone())));
         }
-        Ok((reports, view_errors))
+        let fails = |task: &Task| sites.contains_key(&(task.cohort, task.site));
+        Ok((reports, view_errors, has_errors && plan.tasks.iter().any(fails)))
     }
 }
 

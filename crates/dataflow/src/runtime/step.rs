@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{ArrangementId, CohortId, Epoch, PartitionId, RelationId, Timestamp};
+use tidemark_base::{
+    ArrangementId, CohortId, Epoch, PartitionId, PartitionSplit, RelationId, SplitPhase, Timestamp,
+};
 use tidemark_catalog::Slice;
 
 use crate::operators::ids::{TABLE_BIT, VERTEX_ARRANGEMENTS, cohort_of, errors_of};
@@ -40,6 +42,8 @@ pub struct Duties {
     pub lacks_room: bool,
     /// By how much SQL's `now()` is ahead of the last epoch's `pinned_at`, and of this one's.
     pub leaps: [Duration; 2],
+    /// Then every child has an owner. If it is ready, they begin on their promoted state.
+    pub split: Option<PartitionSplit>,
 }
 
 /// One epoch's work.
@@ -113,7 +117,21 @@ impl Step {
 
     /// How many stages each owner runs. It is at least one.
     pub fn stages(&self) -> usize {
+        self.task_stages() + usize::from(self.copying().is_some())
+    }
+
+    pub(crate) fn task_stages(&self) -> usize {
         self.plan.stages.len().max(1)
+    }
+
+    /// The split for which a last stage [copies](super::split) state.
+    pub(crate) fn copying(&self) -> Option<PartitionSplit> {
+        self.duties.split.filter(|split| split.phase != SplitPhase::Ready)
+    }
+
+    pub(crate) fn is_closing(&self) -> bool {
+        self.duties.split.is_some_and(|it| it.phase == SplitPhase::Closing)
+            && !self.duties.lacks_room
     }
 
     /// The cohorts whose first epoch this is.

@@ -228,6 +228,7 @@ impl Tasks<'_> {
             oldest: None,
             previous_now: terms.previous_now,
             lacks_room: step.duties.lacks_room,
+            is_closing: step.is_closing(),
             pinned_at: step.now,
             previous_pinned_at: (terms.previous_now == Some(step.previous_sql_now()))
                 .then_some(step.previous_now),

@@ -100,6 +100,7 @@ impl Connection {
             SetSystem(setting, value) => node.set_setting(*setting, *value).await,
             SetCold(change) => node.change_cold(change.clone()).await,
             SetRegions(regions) => node.set_regions(*regions).await,
+            SetPartitions(partitions) => node.set_partitions(*partitions).await,
             AcceptClock => node.accept_clock().await,
             DrainNode(id) => node.drain_node(*id).await,
             RemoveNode(id) => node.remove_node(*id).await,
@@ -230,8 +231,8 @@ impl Connection {
                 }
             },
             Truncate { streams, .. } => ids.extend(streams),
-            SetSystem(..) | SetRegions(_) | SetCold(_) | AcceptClock | DrainNode(_)
-            | RemoveNode(_) => {
+            SetSystem(..) | SetRegions(_) | SetPartitions(_) | SetCold(_) | AcceptClock
+            | DrainNode(_) | RemoveNode(_) => {
                 self.authorize(|rights| rights.check_administrator("use ALTER SYSTEM")).await?;
             }
             CreateTable { table, .. } => {

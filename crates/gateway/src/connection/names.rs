@@ -142,6 +142,7 @@ fn existing_names(definition: &mut Definition) -> &mut [String] {
         | EndTruncation(_)
         | SetSystem(..)
         | SetRegions(_)
+        | SetPartitions(_)
         | AcceptClock
         | DrainNode(_)
         | RemoveNode(_) => return &mut [],

@@ -122,6 +122,7 @@ impl Connection {
                 self.last_read_epoch.map(|epoch| epoch.to_string()).unwrap_or_default()
             }
             "regions" => self.shared.node.snapshot(&[]).await?.homes().regions.to_string(),
+            "partitions" => self.shared.node.snapshot(&[]).await?.partitions().to_string(),
             "transaction_isolation" => self.transaction.isolation.into(),
             "transaction_read_only" => on_or_off(self.transaction.read_only).into(),
             _ if crate::role_limits::NAMES.contains(&name) => {

@@ -389,12 +389,17 @@ fn alter_system(lexer: &mut Lexer) -> Result<Definition> {
     if lexer.words("remove node") {
         return node(lexer).map(Definition::RemoveNode);
     }
-    if lexer.words("set regions") {
+    let count = |lexer: &mut Lexer, name| {
         if !lexer.words("to") {
             lexer.expect_symbol(b'=')?;
         }
-        let count = lexer.value()?.parse().map(Definition::SetRegions);
-        return count.map_err(|_| invalid("regions must be a whole number".into()));
+        lexer.value()?.parse().map_err(|_| invalid(format!("{name} must be a whole number")))
+    };
+    if lexer.words("set regions") {
+        return count(lexer, "regions").map(Definition::SetRegions);
+    }
+    if lexer.words("set partitions") {
+        return count(lexer, "partitions").map(Definition::SetPartitions);
     }
     let is_reset = lexer.words("reset");
     if !is_reset {

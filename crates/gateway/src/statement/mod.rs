@@ -157,6 +157,7 @@ pub enum Definition {
     SetSystem(Setting, Duration),
     SetCold(tidemark_catalog::ColdChange),
     SetRegions(u32),
+    SetPartitions(u32),
     AcceptClock,
     DrainNode(NodeId),
     RemoveNode(NodeId),
@@ -219,6 +220,7 @@ impl Definition {
             Self::Accept { .. } | Self::SuspendView(_) | Self::ResumeView(_) => false,
             Self::SetSystem(..)
             | Self::SetRegions(_)
+            | Self::SetPartitions(_)
             | Self::SetCold(_)
             | Self::AcceptClock
             | Self::DrainNode(_)
@@ -244,6 +246,7 @@ impl Definition {
             Self::SuspendView(_) | Self::ResumeView(_) => "ALTER MATERIALIZED VIEW",
             Self::SetSystem(..)
             | Self::SetRegions(_)
+            | Self::SetPartitions(_)
             | Self::SetCold(_)
             | Self::AcceptClock
             | Self::DrainNode(_)

@@ -139,6 +139,7 @@ pub(crate) async fn keep_founding(node: Weak<Node>) {
 
 impl Node {
     pub(super) async fn begin_restore(self: Arc<Self>, asked: BeginRestore) -> Result<Restoring> {
+        self.await_partitions(self.cluster()?.topology().growth.partitions).await?;
         let (BeginRestore { outline, may_forget }, before) = (asked, self.snapshot(&[]).await?);
         let partitions = before.partitions();
         let decide = move || Ok((outline.carries_state(partitions, may_forget)?, outline));
@@ -228,8 +229,12 @@ impl Node {
         let is_missing = |group: &GroupId| {
             topology.replicas(*group).contains(&self.id())
                 && cluster.host().status(*group).is_none()
+                && !topology.is_unused(*group)
         };
-        let further = (topology.partitions..).map(|id| GroupId::State(PartitionId(id)));
+        // Those that a split has begun to use may have entries.
+        let used =
+            self.known_record().map_or(topology.growth.partitions, |it| it.staged.len() as u32);
+        let further = (topology.partitions.max(used)..).map(|id| GroupId::State(PartitionId(id)));
         let placed = further.take_while(|group| topology.placement.contains_key(group));
         let missing = BTreeSet::from_iter(placed.filter(is_missing));
         if missing.is_empty() {

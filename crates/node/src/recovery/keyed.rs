@@ -8,7 +8,8 @@ use tidemark_base::{Attempt, Code, Epoch, GroupId, PartitionId, RelationId, Resu
 use tidemark_catalog::Relation;
 use tidemark_cluster::requests;
 use tidemark_dataflow::{
-    join_keyed_row, keys_changed_at, respell_keyed_row, rows_of_table, split_keyed_row,
+    PartitionLayout, join_keyed_row, keys_changed_at, respell_keyed_row, rows_of_table,
+    split_keyed_row,
 };
 use tidemark_meta::Staged;
 use tidemark_state::{Changes, MemoryState, Overrides, StateRead, Store, difference};
@@ -19,6 +20,9 @@ use crate::Node;
 /// Whether a partition can still read a version.
 #[derive(Serialize, Deserialize)]
 pub(super) struct HasVersion(pub PartitionId, pub Attempt);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct AskLayouts(pub PartitionId, pub Attempt);
 
 /// Each key with the epoch that its write follows, and its stored value unless it is deleted.
 type Rows = BTreeMap<Vec<u8>, (Epoch, Option<Vec<u8>>)>;
@@ -33,6 +37,9 @@ pub(super) struct TakeBack {
     pub base: Attempt,
     pub earlier: Attempt,
     pub attempt: Attempt,
+    /// The base is from before the end of a split, and goes on with what it had been sent.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub promotes: bool,
     /// Any other table keeps the rows of the base, and takes only the `rows` that are newer.
     pub returning: BTreeSet<RelationId>,
     pub emptied: BTreeSet<RelationId>,
@@ -43,17 +50,23 @@ pub(super) struct TakeBack {
 requests! {
     TakeBack => Staged, 534, Control;
     HasVersion => bool, 536, Control;
+    AskLayouts => [Option<PartitionLayout>; 2], 587, Control;
 }
 
 impl TakeBack {
     pub fn changes_nothing(&self) -> bool {
-        self.rows.is_empty()
+        !self.promotes
+            && self.rows.is_empty()
             && self.emptied.is_empty()
             && (self.base == self.earlier || self.returning.is_empty())
     }
 
     fn changes(mut self, store: &Store) -> Result<Changes> {
-        let (base, mut changes) = (store.at(self.base)?, Changes::default());
+        let (mut base, mut changes) = (store.at(self.base)?, Changes::default());
+        if self.promotes {
+            base = store.promoted(self.base)?;
+            changes.promote();
+        }
         let empty: Arc<dyn StateRead> = Arc::new(MemoryState::default());
         for table in &self.returning | &self.rows.keys().copied().collect() {
             let [from, to] = match self.returning.contains(&table) {
@@ -104,6 +117,10 @@ fn respell(
 impl Node {
     pub(super) fn serve_keyed_tables(self: &Arc<Self>) {
         self.net.serve_with(self, |node, _, request: TakeBack| node.take_back(request));
+        self.net.serve_with(self, |node, _, AskLayouts(partition, version)| async move {
+            let state = node.replicas.store(partition)?.at(version)?;
+            env::blocking(move || PartitionLayout::of(&*state)).await
+        });
         self.net.serve_with(self, |node, _, HasVersion(partition, version)| async move {
             match node.replicas.store(partition)?.at(version) {
                 Err(error) if error.code == Code::EPOCH_TOO_OLD => Ok(false),

@@ -24,7 +24,7 @@ use tidemark_meta::{EpochRecord, RecoveryPlan, Staged};
 use tidemark_state::Tip;
 use tidemark_storage::Salvage;
 
-use super::keyed::{HasVersion, TakeBack};
+use super::keyed::{AskLayouts, HasVersion, TakeBack};
 use super::later::{Span, Tables};
 use super::sifting::Sifted;
 use super::survey::{Known, Survey};
@@ -86,7 +86,10 @@ impl Survivors {
     }
 
     fn have_versions_of(&self, record: &EpochRecord) -> bool {
-        self.partitions.iter().zip(&record.staged).all(|(own, staged)| own.has(staged.version))
+        self.partitions
+            .iter()
+            .zip(record.staged_in_use())
+            .all(|(own, staged)| own.has(staged.version))
     }
 
     fn note_named_versions(&mut self, record: &EpochRecord) {
@@ -104,7 +107,7 @@ impl Survivors {
                 || own.iter().any(|it| it.flushed > *end)
         };
         self.regions.iter().zip(&record.ends).any(has_seen_more)
-            || self.partitions.iter().zip(&record.staged).any(is_past)
+            || self.partitions.iter().zip(record.staged_in_use()).any(is_past)
     }
 
     fn replicas(&self) -> impl Iterator<Item = &Salvage> + Clone {
@@ -207,9 +210,10 @@ impl Node {
             Ok(Partition { tip, committed, is_pending_named: false })
         };
         let topology = self.cluster()?.topology();
+        let founded = topology.partitions.max(topology.growth.founded_partitions);
         Ok(Survivors {
             regions: topology.region_ids().map(region).collect::<Result<_>>()?,
-            partitions: topology.partition_ids().map(partition).collect::<Result<_>>()?,
+            partitions: (0..founded).map(PartitionId).map(partition).collect::<Result<_>>()?,
         })
     }
 
@@ -259,7 +263,8 @@ impl Node {
             Some(common) => survivors.stuck_after(common),
             None => tables(&catalog).map(|table| table.id).collect(),
         };
-        let (is_covered, kept) = (common.is_some(), common.unwrap_or_else(|| newest.clone()));
+        let (is_covered, mut kept) = (common.is_some(), common.unwrap_or_else(|| newest.clone()));
+        Arc::make_mut(&mut kept).give_up_split();
         let is_keyed = |table: &&Arc<Relation>| matches!(table.kind, Kind::Keyed { .. });
         let keyed: BTreeSet<_> = tables(&catalog).filter(is_keyed).map(|it| it.id).collect();
 
@@ -321,6 +326,18 @@ impl Node {
             Some(pending) if own.is_pending_named || !has_failed(pending) => pending,
             _ => own.tip.committed,
         };
+        // Tables that return to an epoch also return to its partitions. Stuck ones go on past a
+        // split that any survivor has ended.
+        let mut promoting = BTreeSet::new();
+        if !stuck.is_disjoint(&keyed) {
+            let bases = Vec::from_iter(survivors.partitions.iter().map(latest));
+            let count;
+            (count, promoting) = self.newest_layout(survey, &bases, &kept).await?;
+            if count > kept.partitions() {
+                Arc::make_mut(&mut kept).staged.resize(count as usize, Staged::default());
+                stuck.extend(&keyed);
+            }
+        }
         let base = |(own, staged): (&Partition, &Staged)| {
             let is_enough = stuck.is_disjoint(&keyed) && own.can_build_on(staged.version);
             own.staged(if is_enough { staged.version } else { latest(own) })
@@ -335,6 +352,7 @@ impl Node {
             base: base.version,
             earlier: earlier.version,
             attempt,
+            promotes: promoting.contains(&partition),
             returning: returning.clone(),
             emptied: &sifted.emptied & &returning,
             rows: BTreeMap::new(),
@@ -417,6 +435,25 @@ impl Node {
             staged,
             stuck,
         })
+    }
+
+    /// How many partitions there are after the last split that an epoch or some version has ended,
+    /// and those whose versions have not ended it.
+    async fn newest_layout(
+        &self,
+        survey: &Survey,
+        versions: &[Attempt],
+        record: &EpochRecord,
+    ) -> Result<(u32, BTreeSet<u32>)> {
+        let ask = |(id, version): (u32, &Attempt)| {
+            let id = PartitionId(id);
+            self.net.call(survey.best(GroupId::State(id)).node, AskLayouts(id, *version))
+        };
+        let layouts = try_join_all(Vec::from_iter((0..).zip(versions).map(ask))).await?;
+        let later = layouts.iter().filter_map(|[own, _]| own.filter(|it| it.after >= record.epoch));
+        let count = later.map(|it| it.partitions).fold(record.partitions(), u32::max);
+        let is_due = |id: &u32| layouts[*id as usize][1].is_some_and(|it| it.partitions == count);
+        Ok((count, (0..layouts.len() as u32).filter(is_due).collect()))
     }
 
     /// Whether no partition has let an epoch's version go.

@@ -105,7 +105,7 @@ impl Layout {
         let is_same = args.partitions.is_none() || args.partitions == self.partitions;
         ensure!(
             is_same,
-            "the partitions of the cluster in {dir} are fixed: leave out --partitions"
+            "the cluster in {dir} has its partitions: leave out --partitions, or ALTER SYSTEM SET partitions"
         );
         for id in 1..=count {
             if let Some(pid) = lock::holder(&self.node_dir(id)) {

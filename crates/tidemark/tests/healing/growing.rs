@@ -17,7 +17,7 @@ async fn write_round(client: &mut Roaming, table: &str, round: u32) {
     }
 }
 
-async fn ask(client: &mut Roaming, sql: &str) -> String {
+pub async fn ask(client: &mut Roaming, sql: &str) -> String {
     client.run(&["FLUSH".into(), sql.into()]).await.join("\n")
 }
 
@@ -179,7 +179,7 @@ async fn a_recovery_to_before_a_split_frees_the_names_of_only_the_lost_writes() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_cluster_whose_nodes_have_doubled_adds_regions_by_itself() {
+async fn a_cluster_whose_nodes_have_doubled_adds_regions_and_partitions_by_itself() {
     let mut cluster =
         Cluster::start(&["--nodes", "6", "--regions", "1", "--partitions", "1"]).await;
     cluster.kill(&[0, 1, 2, 3, 4, 5]).await;
@@ -198,6 +198,7 @@ async fn a_cluster_whose_nodes_have_doubled_adds_regions_by_itself() {
     assert_eq!(ask(client, "SHOW regions").await, "12");
     (3..6).for_each(|index| cluster.restart(index));
     await_answer(&cluster, "SHOW regions", "24").await;
+    await_answer(&cluster, "SHOW partitions", "24").await;
     for round in 0..2 {
         write_round(client, "t", round).await;
     }

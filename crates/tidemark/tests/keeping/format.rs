@@ -66,6 +66,7 @@ async fn a_cluster_of_format_1_opens_whole_and_goes_on() {
     sampler::check_life(&client, ROUNDS).await;
     run(&client, ["INSERT INTO stale VALUES (now(), 1)", "FLUSH", "DELETE FROM stale"]).await;
     assert_eq!(rows(&client, "SELECT * FROM stalest").await.unwrap(), ["5"]);
+    sampler::check_split(&client, ROUNDS).await;
     assert_undamaged(dir.path());
 }
 

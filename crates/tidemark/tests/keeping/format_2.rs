@@ -163,6 +163,7 @@ async fn a_cluster_of_format_2_is_upgraded_through_a_kill_and_goes_on() {
     let nodes = upgrade_through_a_kill(dir.path()).await;
     check_life(&nodes.connect(HOSTS[0]).await, answers).await;
     sampler::check_roles(|user, password| url(&format!("{user}:{password}"), HOSTS[0])).await;
+    sampler::check_split(&nodes.connect(HOSTS[0]).await, ROUNDS).await;
     assert_undamaged(dir.path());
 }
 

@@ -96,6 +96,7 @@ async fn a_cluster_of_format_3_opens_whole_and_goes_on() {
     let nodes = Nodes::start(dir.path());
     check_life(&nodes.connect(HOSTS[0]).await, &url("bob:his", HOSTS[0]), answers).await;
     sampler::check_roles(|user, password| url(&format!("{user}:{password}"), HOSTS[0])).await;
+    sampler::check_split(&nodes.connect(HOSTS[0]).await, ROUNDS).await;
     assert_undamaged(dir.path());
 }
 

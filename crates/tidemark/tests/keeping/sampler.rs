@@ -157,6 +157,15 @@ pub async fn check_life(client: &Client, rounds: i64) {
 }
 
 /// Checks that a role has its password and its rights, given the URL for a user and a password.
+/// Splits the partitions after [`check_life`], and checks that the views go on correctly.
+pub async fn check_split(client: &Client, rounds: i64) {
+    let before = contents(client).await;
+    run(client, ["ALTER SYSTEM SET partitions = 6"]).await;
+    assert_same(&contents(client).await, &before);
+    write(client, rounds + 2).await;
+    check_views(client).await;
+}
+
 pub async fn check_roles(url_for: impl Fn(&str, &str) -> String) {
     assert!(connect(&url_for("ann", "not hers")).await.is_err());
     let ann = connect(&url_for("ann", "hers")).await.unwrap();

@@ -230,7 +230,7 @@ impl Race {
 }
 
 #[test]
-fn corrections_reach_views_of_many_shapes() {
+pub fn corrections_reach_views_of_many_shapes() {
     for seed in crate::seeds(1) {
         Race::run(shapes::with_views(seed), 14, shapes::change_tables);
     }

@@ -1,5 +1,6 @@
 //! The view engine in one process: readers, owners and their state, taken through epochs.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,8 +11,8 @@ use arrow::array::RecordBatch;
 use datafusion::logical_expr::Expr;
 use tidemark_base::machine::StateMachine;
 use tidemark_base::{
-    ArrangementId, Attempt, CohortId, Epoch, Error, Parcel, PartitionId, Position, RegionId,
-    RelationId, Result, Timestamp, WriteAt,
+    ArrangementId, Attempt, CohortId, Epoch, Error, Parcel, PartitionId, PartitionSplit, Position,
+    RegionId, RelationId, Result, SplitPhase, Timestamp, WriteAt,
 };
 use tidemark_catalog::{Backlog, Catalog, Change, Op, Relation, RetentionClock, SUSPENDED, Slice};
 use tidemark_dataflow::{
@@ -20,6 +21,13 @@ use tidemark_dataflow::{
 use tidemark_sql::Zone;
 use tidemark_state::{Changes, KeyRange, MemoryState, Next, Search, StateRead, Store, Visit};
 use tidemark_views::Planner;
+
+thread_local! {
+    /// If it is set, this thread's engines split their partitions now and then, and count that here.
+    pub static SPLITS: Cell<Option<usize>> = const { Cell::new(None) };
+}
+
+const MOST_SPLIT_PARTITIONS: u32 = 12;
 
 pub struct Engine {
     pub catalog: Catalog,
@@ -71,6 +79,7 @@ pub struct Engine {
     slices: u64,
     plan: Arc<Plan>,
     partitions: Vec<(Owner, Arc<MemoryState>)>,
+    split: Option<PartitionSplit>,
     residents: BTreeMap<usize, Resident>,
     /// If there are any, each partition's state is kept here instead, and views cannot be read.
     pub stores: Vec<Store>,
@@ -200,6 +209,7 @@ impl Engine {
             partitions: (0..partitions as u32)
                 .map(|p| (Owner::new(PartitionId(p), threads(p)), Arc::default()))
                 .collect(),
+            split: None,
             residents: BTreeMap::new(),
             stores: Vec::new(),
             writes: Vec::new(),
@@ -339,7 +349,9 @@ impl Engine {
         let (witness, fatal) = (self.witness.clone(), std::mem::take(&mut self.fatal));
         let read_whole = self.read_whole.clone();
         let leaps = [std::mem::replace(&mut self.last_leap, self.leap), self.leap];
+        self.advance_split();
         let duties = Duties {
+            split: self.split,
             slice,
             limits,
             queues,
@@ -350,7 +362,8 @@ impl Engine {
             lacks_room: self.lacks_room,
             ..Duties::default()
         };
-        let (then, partitions) = (self.now, self.partitions.len() as u32);
+        let (then, partitions) =
+            (self.now, self.split.map_or(self.in_use(), PartitionSplit::computing));
         self.now = Timestamp(then.0 + elapsed.as_micros() as i64);
         self.epoch = self.epoch.next();
         self.revise_clocks(then);
@@ -377,15 +390,49 @@ impl Engine {
         self.errors.clear();
         self.backlogs.clear();
         self.is_importing = false;
-        let mut slowest = Duration::ZERO;
+        let (mut slowest, mut phases) = (Duration::ZERO, Vec::new());
         for partition in 0..self.partitions.len() {
             let started = Instant::now();
             let outcome = self.partitions[partition].0.finish().unwrap();
             self.costs.finish += started.elapsed();
             slowest = slowest.max(started.elapsed());
+            phases.push(outcome.split);
             self.apply(partition, outcome);
         }
         self.costs.critical_path += slowest;
+        let phase = phases.into_iter().min().flatten();
+        SPLITS
+            .set(SPLITS.get().map(|it| it + usize::from(self.split.is_some() && phase.is_none())));
+        self.split = self.split.zip(phase).map(|(split, phase)| PartitionSplit { phase, ..split });
+    }
+
+    /// Starts, closes or gives up a split, as the coordinator does.
+    fn advance_split(&mut self) {
+        let parents = self.in_use();
+        match &mut self.split {
+            _ if SPLITS.get().is_none() => {}
+            None if parents <= MOST_SPLIT_PARTITIONS && self.random.u32(..2 + parents) == 0 => {
+                let children = parents * self.random.u32(2..4);
+                let threads = Threads { most: 1, bytes_each: 1, rows_each: 50 };
+                let child = |id| (Owner::new(PartitionId(id), threads), Arc::default());
+                self.partitions.extend((parents..children).map(child));
+                self.split =
+                    Some(PartitionSplit { parents, children, phase: SplitPhase::Starting });
+            }
+            Some(_) if self.random.u8(..20) == 0 => {
+                self.partitions.truncate(parents as usize);
+                self.split = None;
+            }
+            Some(split) if split.phase == SplitPhase::Copied && self.random.u8(..4) > 0 => {
+                split.phase = SplitPhase::Closing;
+            }
+            _ => {}
+        }
+    }
+
+    /// How many partitions the last epoch is read in.
+    fn in_use(&self) -> u32 {
+        self.split.map_or(self.partitions.len() as u32, |split| split.parents)
     }
 
     /// Stops and starts the views' clocks, as the meta group does when an attempt begins.
@@ -402,13 +449,18 @@ impl Engine {
     fn begin(&mut self, step: &Arc<Step>) {
         for (partition, (owner, state)) in self.partitions.iter_mut().enumerate() {
             let stored = self.stores.get(partition).map(|it| it.at(it.tip().highest_seen).unwrap());
+            let (mut state, mut promotion) = (state.clone(), Changes::default());
+            if self.split.is_some_and(|split| split.phase == SplitPhase::Ready) {
+                promotion.promote();
+                Arc::make_mut(&mut state).apply(&promotion);
+            }
             // Now and then a partition has a new owner.
             let is_new = self.is_unruly && self.random.u8(..8) == 0;
             let resident =
                 self.residents.remove(&partition).filter(|_| !is_new).unwrap_or_default();
             owner.begin(
                 Arc::clone(step),
-                stored.unwrap_or(Arc::new(Counted(state.clone(), self.costs.scanned.clone()))),
+                stored.unwrap_or(Arc::new(Counted(state, self.costs.scanned.clone()))),
                 resident,
             );
             if self.puts_off_drains {
@@ -551,8 +603,7 @@ impl Engine {
             return Err(error.clone());
         }
         let all: Vec<_> = (0..relation.columns.len()).collect();
-        let read =
-            self.plan.read(relation.id, &all, filters, self.partitions.len() as u32, self.now)?;
+        let read = self.plan.read(relation.id, &all, filters, self.in_use(), self.now)?;
         let mut batches = Vec::new();
         for partition in read.partitions() {
             read.rows(&*self.partitions[partition.index()].1, &mut |batch| {
@@ -565,7 +616,8 @@ impl Engine {
 
     /// The last epoch's plan, and each partition's state.
     pub fn state(&self) -> (Arc<Plan>, Vec<Arc<MemoryState>>) {
-        (self.plan.clone(), self.partitions.iter().map(|(_, state)| state.clone()).collect())
+        let in_use = &self.partitions[..self.in_use() as usize];
+        (self.plan.clone(), in_use.iter().map(|(_, state)| state.clone()).collect())
     }
 
     /// Whether the last epoch may have left rows deferred, so that its counts of rows lag.

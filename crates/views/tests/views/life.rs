@@ -40,7 +40,7 @@ pub fn start_creating(world: &mut World, views: &[(String, String)]) {
 }
 
 #[test]
-fn views_that_are_filled_in_slices_match_their_queries() {
+pub fn views_that_are_filled_in_slices_match_their_queries() {
     for seed in crate::seeds(1) {
         let mut world = shapes::world(seed);
         (0..3).for_each(|_| shapes::epoch(&mut world));
@@ -124,7 +124,7 @@ fn a_views_expired_rows_are_hidden_and_its_state_stops_growing() {
 }
 
 #[test]
-fn windows_tops_and_sliding_views_expire_and_catch_up_in_any_order() {
+pub fn windows_tops_and_sliding_views_expire_and_catch_up_in_any_order() {
     let ranked = format!(
         "SELECT *, rank() OVER (PARTITION BY bucket ORDER BY c) AS r,
            sum(c) OVER (PARTITION BY k ORDER BY bucket) AS running FROM ({BY_MINUTE}) m"

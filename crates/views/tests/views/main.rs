@@ -33,6 +33,7 @@ mod rewiring;
 mod schema;
 mod shapes;
 mod sliding;
+mod splits;
 mod tpch;
 mod unseen;
 mod windows;

@@ -79,7 +79,7 @@ fn generated_views_of_empty_tables_and_views_match_their_queries() {
 }
 
 #[test]
-fn generated_views_match_their_queries() {
+pub fn generated_views_match_their_queries() {
     let (mut created, mut empty) = (0, 0);
     for seed in crate::seeds(2) {
         let mut world = World::new(seed);

@@ -104,7 +104,7 @@ fn views_stay_right_as_those_that_share_their_state_are_dropped() {
 }
 
 #[test]
-fn views_of_many_shapes_match_their_queries() {
+pub fn views_of_many_shapes_match_their_queries() {
     let worlds =
         crate::seeds(2).into_iter().map(|seed| run(seed, if seed % 2 == 0 { 1 } else { 4 }));
     let empty =

@@ -94,7 +94,7 @@ fn change(world: &mut World, random: &mut fastrand::Rng) {
 }
 
 #[test]
-fn windows_are_right_however_their_partitions_are_cut_and_sliced() {
+pub fn windows_are_right_however_their_partitions_are_cut_and_sliced() {
     for seed in crate::seeds(1) {
         let (mut world, mut random) = (with_views(seed, queries()), fastrand::Rng::with_seed(seed));
         // At first there are no blocks, as in format 1.

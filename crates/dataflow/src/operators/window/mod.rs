@@ -38,7 +38,7 @@ use self::whole::Call;
 use super::sorted::{Changes, Revision, Sorted};
 use super::{Describe, ROW_OVERHEAD_BYTES};
 use crate::operators::queue::SliceOrder;
-use crate::{Batch, Context, Need, Operator, Rows, Shape, position_of, schema_of};
+use crate::{Batch, Context, Need, Operator, Placement, Rows, Shape, position_of, schema_of};
 
 /// The arrangement that has the input.
 const ROWS: u8 = 0;
@@ -118,6 +118,10 @@ impl Operator for Windower {
         };
         context.meter.keep(output.iter().map(bytes_of).sum());
         Ok(Batch::concat(&self.types, output))
+    }
+
+    fn placements(&self) -> Vec<Placement<'_>> {
+        (0..3).map(|_| Placement::by_columns(self.rows.types(), &self.partition)).collect()
     }
 
     fn indivisible_by(&self, _: usize) -> Option<Vec<usize>> {

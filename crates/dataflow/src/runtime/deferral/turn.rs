@@ -106,7 +106,7 @@ struct Queue {
     header: Header,
     remembered: Remembered,
     excluded: BTreeSet<ArrangementId>,
-    /// No row may go on waiting, because the terms no longer hold or a retraction may come unseen.
+    /// No row may go on waiting, because the terms no longer hold, a retraction may come unseen, or a split ends.
     is_closed: bool,
     has_rows: bool,
     /// Present if this epoch's rows may be deferred.
@@ -278,7 +278,9 @@ impl Queue {
             // No row comes or goes, so the next epoch with room finds the queue as this one does.
             terms.is_some_and(|it| !deferral.can_owe(it, &near_limit))
         } else {
-            is_blocked(step, deferral) || terms.is_some_and(|it| !deferral.allows(it, &excluded))
+            step.is_closing()
+                || is_blocked(step, deferral)
+                || terms.is_some_and(|it| !deferral.allows(it, &excluded))
         };
         remembered.prefilter.take_if(|_| is_closed);
         let deferral = Arc::clone(deferral);
