@@ -43,6 +43,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [witnesses](witnesses.md) | A vote without a copy, so that a dead machine and then a zone stop nothing |
 | [rolling-upgrades](rolling-upgrades.md) | One version for a cluster, which new nodes write until all are new |
 | [splits](splits.md) | Adding regions without moving a row |
+| [partition-splits](partition-splits.md) | Dividing view state under load |
 | [healing](healing.md) | A node's identity, placement, and going on without a majority |
 | [full-disks](full-disks.md) | Epochs that need no room, so that `DROP` and expiry can make some |
 | [damage](damage.md) | Replacing a damaged replica before deleting it |

@@ -49,11 +49,4 @@ Halvard's 150 views at 30,000 rows/s from 48 producers, on 24 local nodes. One r
 
 No write was refused, and the slowest took 0.4 s. At this rate fewer partitions cost less. They would be the limit once twelve owners are saturated, which was not measured.
 
-## Partitions are not split yet
-
-`partition_of` divides a hash range, so a multiple gives each new partition one parent, and the founding above would serve as it is. The rest is in `dataflow`:
-
-1. Each arrangement must declare its placement: by a prefix of its key, by its value, everywhere, or local. Stored state does not say. About 30 places work one out.
-2. Deferred rows are kept by a stripe that is derived from the number of partitions, and backlogs' queues are local. Both must be empty in the epoch of the change.
-3. A child starts from its parent's checkpoint, and takes the parent's later changes until it has caught up. One epoch then has the new number, and merges drop the foreign keys.
-4. `EpochRecord::staged` already says how many partitions an epoch has, so reads of earlier epochs would stay right.
+Partitions have since been [split too](partition-splits.md).
