@@ -64,6 +64,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [view-sharing](view-sharing.md) | Planning many views as one graph |
 | [cohorts](cohorts.md) | Sharing state among views that are created one at a time |
 | [backfill](backfill.md) | Filling a view inside ordinary epochs |
+| [paused-fills](paused-fills.md) | Correcting a stream while a view of it is filled |
 | [backlog](backlog.md) | Queueing a costly view's input, so that it delays only itself |
 | [windows](windows.md) | Window functions and percentiles at the cost of the rows that change |
 | [retention-length](retention-length.md) | The longest that an interval can be, and lengthening stored retentions |

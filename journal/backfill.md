@@ -123,5 +123,4 @@ at half a million rows a node. A slice that has grown past 250,000 rows may now 
 | With fewer columns | 7.1M, 5.9M | 12, 17 |
 | And wider slices | 13.4M, 12.6M | 7, 8 |
 
-Each is one run of an optimized build, on 12 cores of a very busy machine. Corrections still wait for a fill. They could go on if the judge of
-a deletion knew each region's unread position, spared the filling cohort the rows before it, and rescanned for its extremes only after it.
+Each is one run of an optimized build, on 12 cores of a very busy machine. Corrections [no longer wait](paused-fills.md).

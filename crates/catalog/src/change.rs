@@ -35,7 +35,7 @@ pub enum Change {
     Suspend(RelationId),
     /// Lets a suspended view go on, with the readers that were suspended only for its sake.
     Resume(RelationId),
-    /// Gives up the fills that no one waits for, because they hold up a correction.
+    /// Gives up the fills that no one waits for. Formats 1 to 3 logged it for a correction.
     StopMerges,
     /// Changes roles or grants, if this role may.
     Access(RoleId, AccessChange),

@@ -213,12 +213,21 @@ impl Catalog {
         sources
     }
 
-    /// Whether a table's rows must stay as they are, because a view is being filled from them or a
+    /// Whether a table's rows must stay where they are, because a view is being filled from them or a
     /// truncation has chosen them by their positions.
     pub fn is_frozen(&self, table: RelationId) -> bool {
         self.fillings().any(|(id, filling)| {
             filling.truncates.contains_key(&table)
                 || self.sources_of(&self.members(id).collect()).contains(&table)
+        })
+    }
+
+    /// Whether a frozen stream can be corrected while the fills are paused. An heir's history is a
+    /// difference of two states, which extremes that are mended would spoil.
+    pub fn is_correctable_in_pause(&self, stream: RelationId) -> bool {
+        !self.fillings().any(|(id, filling)| {
+            filling.truncates.contains_key(&stream)
+                || filling.heir.is_some() && self.history_of(id).contains(&stream)
         })
     }
 

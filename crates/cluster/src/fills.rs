@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Attempt, Code, CohortId, Position, RegionId, Result};
-use tidemark_meta::Progress;
+use tidemark_meta::{PausedFills, Progress};
 
 use crate::{Cluster, requests};
 
@@ -15,9 +15,13 @@ struct FetchUnread(Attempt, Vec<RegionId>);
 #[derive(Clone, Serialize, Deserialize)]
 struct FetchProgress;
 
+#[derive(Clone, Serialize, Deserialize)]
+struct FetchPausedFills(u64);
+
 requests! {
     FetchUnread => Option<Vec<(RegionId, Position)>>, 350, Control;
     FetchProgress => BTreeMap<CohortId, Progress>, 351, Control;
+    FetchPausedFills => Option<PausedFills>, 358, Control;
 }
 
 impl Cluster {
@@ -35,7 +39,15 @@ impl Cluster {
         self.ask(FetchProgress).await
     }
 
+    /// How far the fills have come, if they are paused for this correction.
+    pub async fn paused_fills(&self, correction: u64) -> Result<Option<PausedFills>> {
+        self.ask(FetchPausedFills(correction)).await
+    }
+
     pub(crate) fn serve_fills(self: &Arc<Self>) {
+        self.answer(|cluster, _, FetchPausedFills(correction)| async move {
+            cluster.read_as_leader(|state| state.paused_fills(correction))
+        });
         self.answer(|cluster, _, FetchUnread(attempt, regions)| async move {
             cluster.read_as_leader(|state| state.unread(attempt, &regions))
         });

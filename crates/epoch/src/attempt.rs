@@ -203,7 +203,15 @@ impl<'a> Attempt<'a> {
             return Err(Code::RETRY.error("the number of partitions has changed"));
         }
         let EpochRecord { attempt, epoch, catalog, pinned_at, skew, .. } = *last;
-        let previous = OpenAttempt { attempt, epoch, catalog, pinned_at, skew, slice: None };
+        let previous = OpenAttempt {
+            attempt,
+            epoch,
+            catalog,
+            pinned_at,
+            skew,
+            slice: None,
+            paused_since: None,
+        };
         let (nodes, is_large) = (topology.nodes.len(), cluster.squads().is_some());
         let forwards = is_large || BTreeSet::from_iter(&owners).len() > FEW_NODES;
         let is_sparse = nodes > FEW_NODES && last.input_rows < FEW_ROWS * nodes as u64;

@@ -149,6 +149,9 @@ pub struct OpenAttempt {
     pub slice: Option<Slice>,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub skew: Option<Skew>,
+    /// The first attempt of the fills' [pause](crate::PausedFills), if there is one.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub paused_since: Option<Attempt>,
 }
 
 impl OpenAttempt {
@@ -375,7 +378,7 @@ impl Epochs {
         &mut self,
         (pinned_at, skew): (Timestamp, Option<Skew>),
         catalog: CatalogVersion,
-        slice: Option<Slice>,
+        (slice, paused_since): (Option<Slice>, Option<Attempt>),
     ) -> OpenAttempt {
         self.last_attempt = self.last_attempt.next();
         let epoch = self.current().epoch.next();
@@ -386,6 +389,7 @@ impl Epochs {
             pinned_at,
             slice,
             skew,
+            paused_since,
         })
     }
 
@@ -558,7 +562,8 @@ mod tests {
 
     /// Begins an attempt, and returns a right commit that takes region 0 to `end`.
     fn attempt(epochs: &mut Epochs, end: u64) -> Commit {
-        let open = epochs.begin((epochs.next_time(Timestamp(0)), None), CatalogVersion(0), None);
+        let open =
+            epochs.begin((epochs.next_time(Timestamp(0)), None), CatalogVersion(0), (None, None));
         let start = epochs.current().ends[0];
         let idle = Pin { region: RegionId(1), start: Position(0), end: Position(0) };
         let pins = vec![Pin { region: RegionId(0), start, end: Position(end) }, idle];

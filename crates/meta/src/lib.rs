@@ -7,6 +7,7 @@ mod arising;
 mod clock_holds;
 mod epochs;
 mod expiring;
+mod fill_pauses;
 mod fills;
 mod growing;
 mod lapsing;
@@ -34,6 +35,7 @@ pub use epochs::{
     digest,
 };
 pub use expiring::expired;
+pub use fill_pauses::{FILL_PAUSE_LEASE, PausedFills};
 pub use fills::{Fed, Progress};
 pub use growing::{GROUPS_PER_NODE, Grow, Growth};
 pub use leaps::{Skew, Tenure};

@@ -11,6 +11,7 @@ use tidemark_base::{
 use tidemark_catalog::{Alteration, Catalog, Change, TransactionStep, Versions};
 
 use crate::epochs::LISTED_FOR;
+use crate::fill_pauses::FillPauses;
 use crate::leaps::{Leaps, Tenure};
 use crate::pieces::{Joined, Piece, Pieces};
 use crate::recovering::{Recover, Recovering, halted};
@@ -76,6 +77,9 @@ pub enum Command {
     Grow(Grow),
     /// Stops a keyed table's clock for this long.
     HoldClock(RelationId, Duration),
+    /// Asks for a pause of the fills on behalf of this correction, or renews that.
+    PauseFills(u64),
+    ResumeFills(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -115,6 +119,8 @@ pub struct MetaState {
     /// When each [`Command::HoldClock`] ends, by the cluster's clock.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub(crate) clock_holds: BTreeMap<RelationId, Duration>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub(crate) fill_pauses: FillPauses,
     /// The format that the entry at hand was written in.
     #[serde(skip)]
     pub(crate) entry_format: Option<u8>,
@@ -137,6 +143,7 @@ impl Default for MetaState {
             kept: BTreeMap::new(),
             leaps: Leaps::default(),
             clock_holds: BTreeMap::new(),
+            fill_pauses: FillPauses::default(),
             entry_format: None,
         }
     }
@@ -226,6 +233,8 @@ impl MetaState {
             Command::Place { .. } | Command::FinishUpgrade { .. } => {}
             Command::Grow(step) => self.grow(step)?,
             Command::HoldClock(table, length) => self.hold_clock(table, length),
+            Command::PauseFills(id) => self.fill_pauses.ask(id, self.epochs.current().clock),
+            Command::ResumeFills(id) => self.fill_pauses.release(id),
             Command::Set(setting, value) => self.settings.set(setting, value)?,
             Command::Alter { request, change } => {
                 return self.alter_once(request, change);
@@ -248,8 +257,8 @@ impl MetaState {
                 let slice = self.prepare(now, setback);
                 self.hold_for_fills(now);
                 self.revise_clocks(now);
-                let catalog = self.catalog().version;
-                return Ok(Reply::Begun(self.epochs.begin((now, skew), catalog, slice)));
+                let (catalog, fills) = (self.catalog().version, (slice, self.fill_pauses.since()));
+                return Ok(Reply::Begun(self.epochs.begin((now, skew), catalog, fills)));
             }
             Command::Commit(mut commit) => {
                 if !self.replays_before(4) {

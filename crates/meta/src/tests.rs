@@ -180,6 +180,27 @@ fn a_merge_that_gives_way_waits_longer_each_time() {
 }
 
 #[test]
+fn fills_pause_for_those_who_asked_first_and_then_get_a_turn() {
+    let mut script = Script::new(30_000_000);
+    script.create("new");
+    let open = script.begin();
+    script.state.apply(Command::PauseFills(1)).unwrap();
+    assert_eq!(script.state.paused_fills(1), None, "a slice is under way");
+    script.commit(open).unwrap();
+    assert_eq!(script.epoch(), 0);
+    let paused = script.state.paused_fills(1).unwrap();
+    script.create("newer");
+    script.state.apply(Command::PauseFills(2)).unwrap();
+    assert_eq!(script.epoch(), 0);
+    assert_eq!([1, 2].map(|id| script.state.paused_fills(id)), [Some(paused.clone()), None]);
+    script.state.apply(Command::ResumeFills(1)).unwrap();
+    assert!(script.epoch() > 0 && script.epoch() == 0);
+    assert!(script.state.paused_fills(2).unwrap().since > paused.since);
+    // The second writer has died.
+    assert!((0..FILL_PAUSE_LEASE.as_secs()).any(|_| script.epoch() > 0));
+}
+
+#[test]
 fn a_slice_that_skips_or_repeats_history_cannot_commit() {
     let faults: [fn(&mut Vec<Pin>); 3] =
         [|it| it[0].end.0 -= 1, |it| it[0].end.0 += 1, |it| it.push(it[0])];

@@ -30,7 +30,7 @@ const MAX_FAILED_SLICES: u32 = 16;
 const CHEAP_CPU: Duration = Duration::from_secs(2);
 /// Cohorts are merged once no statement has changed the catalog for this long.
 const MERGE_AFTER: Duration = Duration::from_secs(5);
-/// That time doubles, up to this, whenever a merge gives way to a correction.
+/// That time doubles, up to this, whenever a merge is put off.
 const LONGEST_MERGE_PAUSE: Duration = Duration::from_secs(3600);
 /// Until then one epoch in this many looks for views to renew, which may be wrong and so cannot wait.
 const EPOCHS_PER_RENEWAL: u64 = 8;
@@ -70,6 +70,10 @@ impl Views {
         self.merge_pause = LONGEST_MERGE_PAUSE.min(self.merge_pause * 2);
         self.next_merge_at = now + self.merge_pause;
     }
+
+    pub fn unread(&self) -> BTreeMap<CohortId, Vec<Position>> {
+        self.fills.iter().map(|(id, fill)| (*id, fill.unread.clone())).collect()
+    }
 }
 
 impl MetaState {
@@ -92,8 +96,8 @@ impl MetaState {
 
     /// Whether the next epoch would bring a fill, a backlog or a stopped clock forward, and so should not wait for its interval.
     pub fn has_fill_work(&self) -> bool {
-        self.views.fills.keys().any(|id| Some(*id) != self.views.stalled)
-            || self.catalog().can_start_fill()
+        let can_advance = self.views.fills.keys().any(|id| Some(*id) != self.views.stalled);
+        (can_advance || self.catalog().can_start_fill()) && !self.fill_pauses.is_wanted()
             || self.clock_holds.is_empty()
                 && self.catalog().has_clock_to_start(&self.epochs.current().view_errors)
             || self.has_view_behind()
@@ -149,6 +153,10 @@ impl MetaState {
         let (failed, now) =
             (self.epochs.last_attempt().0 - last.attempt.0, now.max(last.pinned_at));
         if failed == 0 {
+            self.fill_pauses.revise(last.attempt.next(), last.clock);
+            if self.fill_pauses.since().is_some() {
+                return None;
+            }
             if self.replays_before(3) || !self.trial_needs_fill() {
                 self.start_cohort(now);
             }

@@ -51,6 +51,8 @@ pub(crate) struct Planned {
     pub step: Arc<Step>,
     pub catalog: Arc<Catalog>,
     pub homes: tidemark_base::Homes,
+    /// The first attempt of the fills' pause, if there is one.
+    pub paused_since: Option<Attempt>,
 }
 
 impl Dataflow {
@@ -126,7 +128,12 @@ impl Dataflow {
             };
             let step =
                 Step::new(plan, previous, job.open.epoch, now, before, job.partitions(), duties);
-            Ok(Planned { step, catalog, homes: job.homes.clone() })
+            Ok(Planned {
+                step,
+                catalog,
+                homes: job.homes.clone(),
+                paused_since: job.open.paused_since,
+            })
         });
         Ok(last.insert((attempt, planned.await?)).1.clone())
     }

@@ -2,7 +2,7 @@
 //!
 //! A reader takes its regions' unread rows in turn, from the newest back, until it has what the
 //! attempt's slice allows. It reports the ranges, and the commit records them as read. The rows are
-//! those of the last epoch; no correction or move changes them while a cohort fills.
+//! those of the last epoch. None moves while a cohort fills, or is deleted in an epoch with a slice.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -6,9 +6,10 @@
 //! ```
 //! The write names its intents, so the one record that accepts it changes every region's scans and
 //! every view together. Whoever stops halfway leaves only intents, which run out. A postponed write
-//! is sent again, with what a [`rescan`] has found.
+//! is sent again, with what a [`rescan`] has found, or during a pause of the [`fills`].
 
 mod expiring;
+mod fills;
 mod legacy;
 mod moving;
 mod reading;
@@ -27,9 +28,10 @@ use tidemark_base::{
     Code, Epoch, Error, GroupId, Homes, Map, Ordinals, RegionId, RelationId, Reservation, Result,
     RowSet, Timestamp, WriteAt, codec, env, stable_hash,
 };
-use tidemark_catalog::{Catalog, Change, Relation};
+use tidemark_catalog::{Catalog, Relation};
 use tidemark_dataflow::correct::{LONGEST_CORRECTION, Note};
 use tidemark_epoch::compute_off_thread;
+use tidemark_meta::PausedFills;
 use tidemark_sql::batch::size_bytes;
 use tidemark_storage::{Intent, Write, guests_of, identities, intend_entry, map_keys};
 use tokio::time::{Instant, sleep};
@@ -49,9 +51,11 @@ const RUNS_AN_INTENT: usize = 32_768;
 const INTENTS_AT_ONCE: usize = 256;
 /// A correction whose rescans others keep overtaking counts as a conflict after this many.
 const MAX_RESCANS: u32 = 3;
-/// How often, and how long, a correction is sent again while a view of its stream is being filled.
-const FILL_PAUSE: Duration = Duration::from_millis(250);
-const FILL_PATIENCE: Duration = Duration::from_secs(300);
+/// How often, and how long, a correction is sent again while a view of its stream cannot take it.
+const RETRY_EVERY: Duration = Duration::from_millis(250);
+const PATIENCE: Duration = Duration::from_secs(300);
+/// How often it asks whether the fills have been paused.
+const POLL_EVERY: Duration = Duration::from_millis(20);
 /// What an epoch holds of a correction: this much for each row, and its values this many times over
 /// if views only aggregate them, and for each time that they are passed on as they are.
 const BYTES_PER_ROW: usize = 32;
@@ -212,6 +216,16 @@ fn not_saved(error: Error) -> Error {
     if faults.contains(&error.code) { Code::RETRY.error(error.message) } else { error }
 }
 
+/// Sleeps before a correction's next try, unless it has waited for too long.
+async fn wait(started: Instant, longest: Duration) -> Result<()> {
+    if started.elapsed() > PATIENCE {
+        let why = "a view of this table is still being filled, or is catching up";
+        return Err(Code::RETRY.error(why));
+    }
+    sleep(longest.min(started.elapsed())).await;
+    Ok(())
+}
+
 impl Node {
     /// Reserves what an epoch needs to take some old and new rows of a correction, or fails with `53200`.
     pub async fn reserve_correction(
@@ -242,8 +256,8 @@ impl Node {
         connection_producer: &str,
     ) -> Result<Saved> {
         let _held = (deletions.read.clone(), deletions.memory.clone());
-        let spared = Some(&deletions.spared).filter(|it| !it.is_empty());
-        let spared = spared.map(codec::to_vec).unwrap_or_default();
+        let omitted = deletions.spared.clone();
+        let (mut spared, mut lease, mut fills) = (omitted.encode(None), None, None);
         let homes = deletions.read.as_ref().map(|read| read.homes()).unwrap_or_default();
         let (envelope, rows) = deletions.finish();
         let mut envelope = envelope.mixed_with(&homes);
@@ -268,10 +282,20 @@ impl Node {
             postponed_in = snapshot.epoch;
             if inquiries.is_empty() {
                 self.check_correctable(&snapshot, envelope.definitions.keys())?;
-                self.wait_for_fills(&snapshot.catalog, started.elapsed()).await?;
+                fills =
+                    self.pause_fills((&snapshot.catalog, &envelope), &mut lease, started).await?;
+                spared = match &fills {
+                    Some(it) => self
+                        .spare_fills(it, &rows, omitted.clone())
+                        .await
+                        .map_err(not_saved)?
+                        .encode(Some(it.since)),
+                    None => omitted.encode(None),
+                };
             } else if rescans < MAX_RESCANS {
                 rescans += 1;
-                let mends = self.rescan(&snapshot, inquiries, &envelope.note).await;
+                let mends =
+                    self.rescan(&snapshot, inquiries, (&envelope.note, fills.as_ref())).await;
                 envelope.note.mends = mends.map_err(not_saved)?;
             } else {
                 return Err(refusal);
@@ -279,19 +303,31 @@ impl Node {
         }
     }
 
-    /// Pauses a correction that was postponed, and has nothing to look for.
-    async fn wait_for_fills(&self, catalog: &Catalog, waited: Duration) -> Result<()> {
-        if waited > FILL_PATIENCE {
-            return Err(
-                Code::RETRY.error("a view of this table is still being filled, or is catching up")
-            );
+    /// For a correction that was postponed, and has nothing to look for: has the fills paused if that
+    /// helps, and otherwise only waits.
+    async fn pause_fills(
+        &self,
+        (catalog, envelope): (&Catalog, &Envelope),
+        lease: &mut Option<fills::Lease>,
+        started: Instant,
+    ) -> Result<Option<PausedFills>> {
+        let (cluster, streams) = (self.cluster()?, || envelope.definitions.keys());
+        if !streams().any(|id| catalog.is_frozen(*id))
+            || !streams().all(|id| catalog.is_correctable_in_pause(*id))
+        {
+            *lease = None;
+            return wait(started, RETRY_EVERY).await.map(|()| None);
         }
-        if catalog.fillings().any(|(cohort, _)| catalog.is_merge(cohort)) {
-            // If this fails, the next pause tries again.
-            let _ = self.alter(Change::StopMerges).await;
+        match lease {
+            Some(_) => wait(started, RETRY_EVERY).await?,
+            None => *lease = Some(fills::Lease::take(cluster.clone(), envelope.note.id)),
         }
-        sleep(FILL_PAUSE.min(waited)).await;
-        Ok(())
+        loop {
+            wait(started, POLL_EVERY).await?;
+            if let Some(fills) = cluster.paused_fills(envelope.note.id).await.map_err(not_saved)? {
+                return Ok(Some(fills));
+            }
+        }
     }
 
     /// Logs a note's intents, and lists them in it.

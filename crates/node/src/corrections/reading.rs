@@ -1,7 +1,9 @@
 //! A reader's part in corrections, beside passing on their rows like any other write's.
 
 use arrow::array::RecordBatch;
-use tidemark_base::{CohortId, Parcel, Position, RegionId, RelationId, Result, WriteAt, codec};
+use tidemark_base::{
+    Attempt, CohortId, Parcel, Position, RegionId, RelationId, Result, WriteAt, codec,
+};
 use tidemark_catalog::{Op, Relation};
 use tidemark_dataflow::correct::{Correction, Note, Objection, report_decided};
 use tidemark_storage::SavedWrite;
@@ -30,7 +32,7 @@ pub(crate) fn read_note(
     }
     let (envelope, rest) = codec::split::<Envelope>(note)?;
     let envelope = envelope.mixed_with(&planned.homes);
-    let spared = if rest.is_empty() { Spared::default() } else { codec::from_slice(rest)? };
+    let (spared, pause) = Spared::decode(rest)?;
     let parts = |cohort: CohortId, visit: &mut dyn FnMut(RelationId, Op, &RecordBatch)| {
         let all = write.parts.iter().enumerate();
         for (index, part) in all.filter(|(_, it)| envelope.definitions.contains_key(&it.table)) {
@@ -50,7 +52,7 @@ pub(crate) fn read_note(
         parts: &parts,
     };
     let threads = (rows / ROWS_PER_THREAD).min(max_threads);
-    Ok((correction.read(objection(planned, write, &envelope), threads)?, spared))
+    Ok((correction.read(objection(planned, write, (&envelope, pause)), threads)?, spared))
 }
 
 /// The note of a correction or a move.
@@ -60,9 +62,9 @@ pub(crate) fn note_of(write: &SavedWrite) -> Result<Option<Note>> {
 }
 
 fn objection(
-    Planned { catalog, .. }: &Planned,
+    Planned { catalog, paused_since, .. }: &Planned,
     write: &SavedWrite,
-    envelope: &Envelope,
+    (envelope, pause): (&Envelope, Option<Attempt>),
 ) -> Option<Objection> {
     let is_unchanged = |(id, read): (&_, &u64)| {
         let Ok(stream) = catalog.get(*id) else { return false };
@@ -79,5 +81,10 @@ fn objection(
     if !envelope.definitions.iter().all(is_unchanged) {
         return Some(Objection::Conflict);
     }
-    envelope.definitions.keys().any(|id| catalog.is_frozen(*id)).then_some(Objection::NotNow)
+    let mut streams = envelope.definitions.keys();
+    let knows_fills = match pause {
+        None => !streams.any(|id| catalog.is_frozen(*id)),
+        own => own == *paused_since && streams.all(|id| catalog.is_correctable_in_pause(*id)),
+    };
+    (!knows_fills).then_some(Objection::NotNow)
 }

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Epoch, Error, GroupId, PartitionId, RegionId, RelationId, Result, RowSet, Timestamp,
+    Epoch, Error, GroupId, PartitionId, Position, RegionId, RelationId, Result, RowSet, Timestamp,
 };
 use tidemark_catalog::{Catalog, Relation};
 use tidemark_cluster::requests;
@@ -22,9 +22,11 @@ use tidemark_dataflow::correct::{
 };
 use tidemark_dataflow::{Expiry, Plan};
 use tidemark_epoch::compute_off_thread;
+use tidemark_meta::PausedFills;
 use tidemark_storage::{Condition, Filter, Piece, Remains, Test, Value, map_keys};
 
 use super::expiring::{given_to, read_whole};
+use super::fills::unread_in;
 use super::legacy::{Legacy, gap_for};
 use crate::upkeep::num_cores;
 use crate::{Cutoff, Node, Snapshot};
@@ -54,6 +56,9 @@ struct Scan {
     deleted: Deleted,
     /// When the correction read those.
     read_at: Timestamp,
+    /// For each of the regions, the last position that the inquiry's cohort has not been given.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    unread: Vec<Position>,
 }
 
 /// Asks what the legacy of the inquiry's cohort holds.
@@ -75,6 +80,7 @@ impl Node {
         self.net.serve_with(self, |node, _, ask| node.answer_postponement(ask));
         self.net.serve_with(self, |node, _, scan| node.answer_scan(scan));
         self.net.serve_with(self, |node, _, recall| node.answer_recall(recall));
+        self.serve_unread_rows();
     }
 
     /// The last epoch that postponed a correction, and the groups that it began to watch.
@@ -117,13 +123,14 @@ impl Node {
         &self,
         snapshot: &Snapshot,
         inquiries: Vec<Inquiry>,
-        note: &Note,
+        (note, fills): (&Note, Option<&PausedFills>),
     ) -> Result<Vec<Mends>> {
         let (plan, epoch) = (&self.plan(snapshot)?, snapshot.epoch);
         let mend = |inquiry: Inquiry| async move {
             let regions = self.regions_for(snapshot, &Rescan::new(plan, &inquiry)?)?;
             let (inquiry, plan) = (Arc::new(inquiry), plan.clone());
-            let scan = |regions| Scan {
+            let scan = |regions: Vec<_>| Scan {
+                unread: regions.iter().map(|id| unread_in(fills, inquiry.cohort(), *id)).collect(),
                 epoch,
                 deleted: note.claims.clone(),
                 read_at: note.read_at,
@@ -172,11 +179,11 @@ impl Node {
             let source =
                 Arc::new(Source::new(snapshot.catalog.get(id)?, &keys, snapshot.pinned_at));
             let deleted = scan.deleted.get(&id).cloned().unwrap_or_default();
-            for &region in &scan.regions {
+            for (&region, &unread) in scan.regions.iter().zip_eq(&scan.unread) {
                 let (all, own) =
                     self.all_rows(&snapshot, region, &source.stream, scan.read_at).await?;
-                let wanted =
-                    all.into_iter().filter(|it| it.may_match(&source.stream, &source.filter));
+                let given = all.into_iter().filter_map(|it| it.within(unread, Position(u64::MAX)));
+                let wanted = given.filter(|it| it.may_match(&source.stream, &source.filter));
                 pieces.extend(wanted.map(|piece| (source.clone(), piece.without(deleted.clone()))));
                 let gap = gap_for(
                     (&snapshot.catalog, scan.inquiry.cohort()),

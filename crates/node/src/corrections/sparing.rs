@@ -1,17 +1,18 @@
 //! Keeping a deletion from the cohorts that never got its row.
 //!
 //! A view that is created while a stream's held rows are hidden goes without them. If another view
-//! then fails, they can be corrected. A deleted row reaches the readers without its identity, so the
-//! writer lists those that each cohort lacks, by their places among the rows that it deletes.
+//! then fails, they can be corrected. A cohort that is [being filled](super::fills) lacks rows too.
+//! A deleted row reaches the readers without its identity, so the writer lists those that each
+//! cohort lacks, by their places among the rows that it deletes.
 
 use std::collections::BTreeMap;
 
 use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{CohortId, Error, Ordinals, RelationId, Result};
+use tidemark_base::{Attempt, CohortId, Error, Ordinals, RelationId, Result, RowSet, codec};
 use tidemark_catalog::{Catalog, Op, Relation};
-use tidemark_storage::SavedWrite;
+use tidemark_storage::{SavedWrite, identities};
 
 use crate::Cutoff;
 
@@ -22,6 +23,18 @@ pub(crate) struct Spared(BTreeMap<RelationId, OfStream>);
 struct OfStream {
     deleted: u32,
     lacking: BTreeMap<CohortId, Ordinals>,
+    /// Only the writer has the deleted rows' identities.
+    #[serde(skip)]
+    identities: Vec<Vec<ArrayRef>>,
+}
+
+impl OfStream {
+    fn spare(&mut self, cohort: CohortId, places: Ordinals) {
+        if places.count() > 0 {
+            let known = self.lacking.entry(cohort).or_default();
+            *known = known.union(&places);
+        }
+    }
 }
 
 impl Spared {
@@ -37,18 +50,36 @@ impl Spared {
         for (cohort, omitted) in catalog.lacking_held_rows(stream) {
             let Some(cutoff) = Cutoff::of_omission(stream, omitted) else { continue };
             let lacked = cutoff.covered(&columns[cutoff.expiry.column], identity)?;
-            let more: Ordinals = lacked.set_indices().map(|row| own.deleted + row as u32).collect();
-            if more.count() > 0 {
-                let known = own.lacking.entry(cohort).or_default();
-                *known = known.union(&more);
-            }
+            own.spare(cohort, lacked.set_indices().map(|row| own.deleted + row as u32).collect());
         }
         own.deleted += identity[0].len() as u32;
+        own.identities.push(identity.into());
         Ok(())
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.values().all(|it| it.lacking.is_empty())
+    /// Notes that a cohort has yet to be given these of a stream's deleted rows.
+    pub fn add_unread(&mut self, cohort: CohortId, stream: RelationId, unread: &RowSet) {
+        let own = self.0.entry(stream).or_default();
+        let rows = (0..).zip(own.identities.iter().flat_map(|it| identities(it)));
+        let lacked =
+            rows.filter(|(_, (at, row))| unread.get(at).is_some_and(|it| it.contains(*row)));
+        own.spare(cohort, lacked.map(|(place, _)| place).collect());
+    }
+
+    /// What follows a note's envelope: this, and then the pause of the fills during which it is true
+    /// of them, as far as those say anything.
+    pub fn encode(&self, paused_since: Option<Attempt>) -> Vec<u8> {
+        match paused_since {
+            Some(since) => codec::to_vec(&(self, since)),
+            None if self.0.values().all(|it| it.lacking.is_empty()) => Vec::new(),
+            None => codec::to_vec(self),
+        }
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<(Self, Option<Attempt>)> {
+        let (spared, rest) =
+            if bytes.is_empty() { Default::default() } else { codec::split(bytes)? };
+        Ok((spared, (!rest.is_empty()).then(|| codec::from_slice(rest)).transpose()?))
     }
 
     /// Those of the `rows` of a write's part that a cohort takes, unless that is all of them.

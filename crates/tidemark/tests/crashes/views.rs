@@ -18,7 +18,12 @@ const TOTALS: &str =
     "SELECT n % 10 AS digit, count(*) AS rows, sum(n) AS total FROM big GROUP BY 1";
 
 async fn load_big(client: &Client) {
-    client.batch_execute("CREATE TABLE big (n bigint NOT NULL, padding text)").await.unwrap();
+    load_big_with(client, "").await;
+}
+
+async fn load_big_with(client: &Client, options: &str) {
+    let table = format!("CREATE TABLE big (n bigint NOT NULL, padding text) {options}");
+    client.batch_execute(&table).await.unwrap();
     let padding = "-".repeat(PADDING_BYTES);
     for write in 0..WRITES {
         let (first, last) = (write * ROWS_PER_WRITE, (write + 1) * ROWS_PER_WRITE - 1);
@@ -488,4 +493,33 @@ async fn held_rows_are_hidden_until_a_view_fails_and_leave_only_the_views_that_g
         check("1", "3 16 1", "3 16 1", "1 5 10").await;
         assert_eq!(rows(&client, "SELECT * FROM ratio").await.unwrap(), ["130"]);
     }
+}
+
+/// Rows that have moved home lie at other positions than their identities say.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stream_is_corrected_while_a_view_of_it_is_filled() {
+    const EXTREMES: &str =
+        "SELECT n % 10 AS digit, count(*), sum(n), min(n), max(n) FROM big GROUP BY 1";
+    const PROGRESS: &str = "SELECT progress < 1 FROM system.views";
+    let mut cluster = Cluster::start(&SMALL).await;
+    let client = cluster.connect(0).await;
+    load_big_with(&client, "WITH (shard_by = 'n')").await;
+    client.batch_execute("ALTER SYSTEM SET compaction_delay = '1s'").await.unwrap();
+    let has_moved =
+        async || (cluster.metric("tidemark_moved_rows_total").await > 0.0).then_some(());
+    eventually("rows move home", has_moved).await;
+    start(cluster.connect(1).await, format!("CREATE MATERIALIZED VIEW extremes AS {EXTREMES}"));
+    await_midway(&cluster, "extremes", "backfilling").await;
+    // It takes rows of every write, and all groups' extremes, whichever writes have been read.
+    let edges = format!("n % {ROWS_PER_WRITE} NOT BETWEEN 20 AND {ROWS_PER_WRITE} - 21");
+    let update = format!("UPDATE big SET n = 777, padding = NULL WHERE {edges}");
+    assert_eq!(client.execute(&update, &[]).await.unwrap(), 40 * WRITES);
+    assert_eq!(ask(&cluster, PROGRESS).await, ["t"], "the correction has waited for the fill");
+
+    let coordinator = cluster.coordinator().await;
+    start(cluster.connect(coordinator).await, "DELETE FROM big WHERE n % 1000 = 21".into());
+    ask(&cluster, "DELETE FROM big WHERE n % 1000 = 22").await;
+    cluster.kill(&[coordinator]).await;
+    await_answer(&cluster, "SELECT state FROM system.views", "running").await;
+    assert_equal(&cluster, "extremes", EXTREMES).await;
 }
