@@ -21,7 +21,7 @@ pub(crate) fn prepare(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
             }
             _ => return Ok(Transformed::no(node)),
         };
-        let families = by_order(calls);
+        let families = families(calls);
         // An aggregate keeps at least one key, but a DISTINCT may be dropped whole.
         let safe_keys = usize::from(matches!(node, LogicalPlan::Aggregate(_)));
         if families.len() == 1
@@ -110,6 +110,38 @@ pub(crate) fn compute_lists_below(plan: LogicalPlan) -> Result<LogicalPlan> {
 /// Whether DataFusion may know a column of an operator's result to be unique.
 fn makes_key(plan: &LogicalPlan) -> bool {
     matches!(plan, LogicalPlan::Aggregate(_) | LogicalPlan::Distinct(_) | LogicalPlan::Window(_))
+}
+
+/// The calls, in lists that one aggregate each computes. A percentile is made of each value's count,
+/// and beside a DISTINCT or a percentile of other values, that would be each combination's.
+fn families(calls: &[Expr]) -> Vec<Vec<Expr>> {
+    let (mut counted, mut distinct, mut others) =
+        (Vec::<(Expr, Vec<Expr>)>::new(), Vec::new(), Vec::new());
+    for call in calls.iter().cloned() {
+        if let Expr::AggregateFunction(it) = call.clone().unalias_nested().data
+            && let Some(value) = it.params.args.first()
+        {
+            if matches!(it.func.name(), "percentile_cont" | "percentile_disc" | "mode") {
+                match counted.iter_mut().find(|(known, _)| known == value) {
+                    Some((_, calls)) => calls.push(call),
+                    None => counted.push((value.clone(), vec![call])),
+                }
+                continue;
+            }
+            distinct.extend(it.params.distinct.then(|| value.clone()));
+        }
+        others.push(call);
+    }
+    match &counted[..] {
+        [] => by_order(calls),
+        [(value, _)] if distinct.iter().all(|it| it.column_refs() == value.column_refs()) => {
+            by_order(calls)
+        }
+        _ => {
+            let others = by_order(&others).into_iter().filter(|calls| !calls.is_empty());
+            others.chain(counted.into_iter().map(|(_, calls)| calls)).collect()
+        }
+    }
 }
 
 /// The calls, in lists that have at most one ORDER BY each. One aggregate can follow only one order.

@@ -120,6 +120,9 @@ async fn no_table_passes_through_the_gateway() {
     queries.extend(MARKS.map(|mark| format!("SELECT count(*), sum(f.id) FROM h f WHERE {mark}")));
     queries.push(format!("SELECT {} FROM f", AGGREGATES.join(", ")));
     queries.push(format!("SELECT {}, {} FROM f", AGGREGATES[1], AGGREGATES[7]));
+    let median =
+        "CAST(2 * percentile_cont(0.5) WITHIN GROUP (ORDER BY CAST(v AS double precision)) AS int)";
+    queries.push(format!("SELECT {median}, {}, count(*) FROM f", AGGREGATES[1]));
     queries.push(wide_unequal_join("LEFT", "f.k + 1000 < d.k"));
     queries.push("SELECT string_agg(DISTINCT s, ',' ORDER BY s DESC) FROM f".into());
     let numbered = "SELECT CAST(row_number() OVER () AS bigint) AS n, lag(1) OVER () AS p FROM f";
