@@ -99,6 +99,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [numerics](numerics.md) | A scale for each value, and one sum of floats |
 | [subqueries](subqueries.md) | One planner for subqueries, and what generated statements found |
 | [as-of-joins](as-of-joins.md) | The row that held at a time, as a window and a search |
+| [expiring-joins](expiring-joins.md) | Freeing a join's rows by its view's retention and its time bounds |
 | [stopping](stopping.md) | Stopping work, and what a connection may hold |
 | [queries](queries.md) | Where to cut a plan, and keeping analysts away from epochs |
 | [query-stages](query-stages.md) | Holding each stage in place of pipelining |

@@ -27,3 +27,7 @@ this one and no last expression can fail, which rules out `kw / sum(kw) OVER ()`
 
 What would mend every shape is to let the view's time stand still, as under a retention, so that it passes through whole states. A read would wait for
 one whose time is after the read began, and read all else at that earlier epoch. That takes a read at two epochs, in queries, transactions and backups. It was not built either.
+
+**Mended for totals of all rows.** A `count`, `sum` or `avg` `OVER ()` is now a join of the rows with an aggregate, and the view is read from that join. The first script,
+of `sum(kw) OVER ()`, holds. Where the pairs must still be made, all partitions share them, and none is stored. The script now has `rank()`, which stays behind.
+`a_row_changes_every_share_of_a_grand_total_with_a_few_entries` tests it.

@@ -157,6 +157,13 @@ impl Retention {
         Self { former: until.map(|until| Former { length, until }), ..longer }
     }
 
+    /// One that keeps every row for so much longer.
+    pub fn longer_by(self, more: Duration) -> Self {
+        let nominal = self.nominal().saturating_add(more);
+        let former = self.former.map(|it| Former { length: it.length.saturating_add(more), ..it });
+        Self { secs: nominal.as_secs(), nanos: nominal.subsec_nanos(), former, ..self }
+    }
+
     /// A retention of formats 1 to 3, as the longest that can have been meant from `until` on.
     fn lengthened(self, relation: &Relation, until: Timestamp) -> Self {
         let months = (self.secs / DAY.as_secs() / 30) as i64;

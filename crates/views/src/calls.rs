@@ -7,7 +7,9 @@
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::AggregateFunction;
-use datafusion::logical_expr::{Expr, lit};
+use datafusion::logical_expr::{
+    Expr, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, lit,
+};
 use tidemark_base::{Error, Result};
 use tidemark_dataflow::{Call, Function};
 
@@ -67,6 +69,39 @@ fn family(call: &AggregateFunction) -> Family {
 
 fn filter_of(call: &AggregateFunction) -> Vec<Expr> {
     call.params.filter.iter().flat_map(|filter| conjuncts((**filter).clone())).collect()
+}
+
+fn running_call(call: &AggregateFunction, output: &DataType) -> Option<Call> {
+    let function = running_function(call)?;
+    let counts_rows = |argument: &Expr| {
+        function == Function::Count && argument.as_literal().is_some_and(|v| !v.is_null())
+    };
+    let argument = call.params.args.first().filter(|argument| !counts_rows(argument)).cloned();
+    Some(Call { function, argument, filter: filter_of(call), output: output.clone() })
+}
+
+/// The count, sum or mean of its whole partition that a window function gives every row, if it does.
+pub fn total_of_partition(window: &Expr, output: &DataType) -> Option<Call> {
+    let Expr::WindowFunction(window) = window else { return None };
+    let WindowFunctionDefinition::AggregateUDF(function) = &window.fun else { return None };
+    let (params, frame) = (window.params.clone(), &window.params.window_frame);
+    let are_all_peers = params.order_by.is_empty() && frame.units != WindowFrameUnits::Rows;
+    let is_whole = frame.start_bound.is_unbounded()
+        && (frame.end_bound.is_unbounded()
+            || are_all_peers && frame.end_bound == WindowFrameBound::CurrentRow);
+    let call = AggregateFunction::new_udf(
+        function.clone(),
+        params.args,
+        params.distinct,
+        params.filter,
+        vec![],
+        None,
+    );
+    running_call(&call, output).filter(|it| {
+        let adds_up = matches!(it.function, Function::Count | Function::Sum)
+            || it.function == Function::Avg && output.is_floating();
+        is_whole && adds_up && family(&call) == Family::Running
+    })
 }
 
 impl Converter {
@@ -131,12 +166,7 @@ impl Converter {
     }
 
     fn running(&self, id: Id, call: &AggregateFunction) -> Call {
-        let function = running_function(call).expect("the family has only running functions");
-        let counts_rows = |argument: &Expr| {
-            function == Function::Count && argument.as_literal().is_some_and(|v| !v.is_null())
-        };
-        let argument = call.params.args.first().filter(|argument| !counts_rows(argument)).cloned();
-        Call { function, argument, filter: filter_of(call), output: self.types.get(id).clone() }
+        running_call(call, self.types.get(id)).expect("the family has only running functions")
     }
 
     fn distinct_calls(

@@ -1,7 +1,7 @@
 """A view that is behind catches up unaided.
 
-Trigger: a view gives each of 400,000 readings the total of all, and one reading arrives every
-50 ms.
+Trigger: a view gives each of 400,000 readings its rank among all, and one low reading arrives
+every 50 ms.
 Expected: it can be read. Got: 40001 "catching up" after a minute's wait, for as long as the
 trickle goes on.
 Control: the trickle stops before the read.
@@ -27,7 +27,7 @@ with Cluster(sys.argv[1]) as cluster, cluster.connect(1) as db:
     db.execute("CREATE TABLE readings (site int, kw bigint)")
     db.execute("INSERT INTO readings SELECT g, g FROM generate_series(1, 400000) g")
     db.execute(
-        "CREATE MATERIALIZED VIEW shares AS SELECT site, kw, sum(kw) OVER () AS total FROM readings"
+        "CREATE MATERIALIZED VIEW ranks AS SELECT site, kw, rank() OVER (ORDER BY kw) FROM readings"
     )
     done = threading.Event()
     thread = threading.Thread(target=trickle)
@@ -36,7 +36,7 @@ with Cluster(sys.argv[1]) as cluster, cluster.connect(1) as db:
         time.sleep(3)
         if "--control" in sys.argv:
             done.set()
-        got = db.execute("SELECT count(*) FROM shares WHERE site = 7").fetchone()[0]
+        got = db.execute("SELECT count(*) FROM ranks WHERE site = 7").fetchone()[0]
     except psycopg.Error as error:
         got = f"{error.sqlstate} {error}"
     finally:

@@ -10,6 +10,8 @@
 //!
 //! A turn that pairs too many rows is stopped, and is given its changes in slices. If one changed row
 //! is still too much, the turn pauses at a stored row, and stores the changed one after the last.
+//!
+//! A row that no view needs any more takes no change and meets none, whether or not it has been swept.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -29,8 +31,8 @@ use crate::operators::pairs::{HALF_DONE, needs_no_pairs, note_half_done, note_le
 use crate::row::byte_rows::{append, same};
 use crate::row::order::Order;
 use crate::{
-    Arrangement, Batch, ByteRows, Context, Edits, Entries, Multiset, Need, Operator, Placement,
-    RowLayout, Rows, Scalar, Shape, Sides, codec, take_rows,
+    Arrangement, Batch, ByteRows, Context, Edits, Entries, Expiry, Multiset, Need, Operator,
+    Placement, RowLayout, Rows, Scalar, Shape, Sides, codec, take_rows,
 };
 
 /// How many pairs are tested against the conditions at once.
@@ -80,6 +82,7 @@ pub struct JoinSide {
 
 #[derive(Debug)]
 struct Joiner {
+    description: Join,
     kind: JoinKind,
     sides: [Side; 2],
     nulls_match: Vec<bool>,
@@ -150,7 +153,15 @@ impl Describe for Join {
             let layout = RowLayout::new(&inputs[side].types, &stored_by);
             Side { keys, layout, is_unique, is_tracked: is_tracked[side] }
         });
-        Ok(Arc::new(Joiner { kind: self.kind, sides, nulls_match, conditions, by_period, types }))
+        Ok(Arc::new(Joiner {
+            description: self.clone(),
+            kind: self.kind,
+            sides,
+            nulls_match,
+            conditions,
+            by_period,
+            types,
+        }))
     }
 }
 
@@ -180,7 +191,10 @@ impl Operator for Joiner {
             note_left_rows(context, &inputs[LEFT]);
         }
         for side in [RIGHT, LEFT].into_iter().filter(|&side| !inputs[side].is_empty()) {
-            let mut changes = self.without_null_keys(side, &inputs[side], &mut output);
+            let unexpired =
+                expiry(context, side).map(|it| it.unexpired(&inputs[side])).transpose()?;
+            let changes = unexpired.as_ref().unwrap_or(&inputs[side]);
+            let mut changes = self.without_null_keys(side, changes, &mut output);
             if side == RIGHT && bookmark.is_none() && needs_no_pairs(context, &changes)? {
                 changes = self.store_replaced(context, &changes)?;
             }
@@ -197,14 +211,18 @@ impl Operator for Joiner {
 
     fn placements(&self) -> Vec<Placement<'_>> {
         let Side { keys, layout, is_unique, .. } = &self.sides[LEFT];
+        // Those of half-done changes, and of moderate rows.
+        let notes = [Placement::Local, Placement::Everywhere];
         if keys.is_empty() && !is_unique && self.kind != JoinKind::Full {
             let by_row =
                 |rows: &mut [&[u8]]| Ok(codec::encode_keys(&layout.decode(rows)?, rows.len()));
-            return vec![Placement::by_key(by_row), Placement::Everywhere];
+            return [Placement::by_key(by_row), Placement::Everywhere]
+                .into_iter()
+                .chain(notes)
+                .collect();
         }
         let sides = self.sides.iter().map(|it| Placement::by_columns(it.layout.types(), &it.keys));
-        // Its notes of half-done changes, and of moderate rows.
-        sides.chain([Placement::Local, Placement::Everywhere]).collect()
+        sides.chain(notes).collect()
     }
 
     /// A unique side's old row and the one that replaces it.
@@ -212,11 +230,19 @@ impl Operator for Joiner {
         self.sides[side].is_unique.then(|| self.sides[side].layout.keys().to_vec())
     }
 
-    fn sides(&self) -> Option<Sides> {
-        let [left, right] = &self.sides;
+    fn join(&self) -> Option<(&Join, [Multiset; 2])> {
         let rows = |it: &Side| Multiset::new(it.layout.types(), it.layout.keys(), it.is_unique);
-        self.is_readable().then(|| Sides { left: rows(left), right: rows(right) })
+        Some((&self.description, self.sides.each_ref().map(rows)))
     }
+
+    fn sides(&self) -> Option<Sides> {
+        let (_, [left, right]) = self.is_readable().then(|| self.join())??;
+        Some(Sides { left, right })
+    }
+}
+
+fn expiry(context: &Context, side: usize) -> Option<Expiry> {
+    [context.expiry, context.right_expiry][side]
 }
 
 impl Joiner {
@@ -225,7 +251,7 @@ impl Joiner {
         let [left, right] = &self.sides;
         let is_by_time = matches!(*left.layout.keys(), [key] if matches!(left.layout.types()[key], DataType::Timestamp(..)));
         let is_plain = self.kind == JoinKind::Inner && self.conditions.is_empty();
-        is_by_time && is_plain && right.is_unique
+        (is_by_time || left.keys.is_empty() && !left.is_unique) && is_plain && right.is_unique
     }
 
     /// Stores the right rows that only replace one, and gives back the other changes.
@@ -306,7 +332,7 @@ impl Joiner {
         let mut gained = vec![0; stored.rows.len()];
         let pair_bytes = widest_bytes + entries.iter().map(<[u8]>::len).max().unwrap_or(0);
         let chunk = (CHUNK_BYTES / pair_bytes.max(1)).clamp(1, PAIRS_PER_CHUNK);
-        let mut candidates = match &self.by_period {
+        let candidates = match &self.by_period {
             None => Either::Left(key_of_change.iter().zip(0..).flat_map(|(&key, changed)| {
                 rows_of_key[key as usize].clone().map(move |stored| (changed, stored))
             })),
@@ -319,6 +345,11 @@ impl Joiner {
                 Either::Right(by_period.pairs(side, both, distinct.len())?)
             }
         };
+        let expired =
+            expiry(context, 1 - side).map(|it| it.expired(&stored.rows.columns[it.column]));
+        let expired = expired.transpose()?;
+        let mut candidates = candidates
+            .filter(|(_, row)| expired.as_ref().is_none_or(|it| !it.value(*row as usize)));
         loop {
             let (changed_rows, stored_rows) = candidates.by_ref().take(chunk).unzip();
             let pairs = Pairs { changed: changed_rows, stored: stored_rows };

@@ -7,15 +7,15 @@ use std::sync::Arc;
 use tidemark_base::{ArrangementId, Error, PartitionId, RelationId, Result, Timestamp};
 use tidemark_state::{KeyRange, StateRead};
 
-use crate::operators::Origin;
 use crate::operators::arrangement::{Arrangement, Overlay};
 use crate::operators::queue::SliceOrder;
+use crate::operators::{Join, Origin};
 use crate::row::meter::Meter;
 
 use crate::operators::aggregate::groups::Added;
 use crate::operators::aggregate::{Groups, Kept, KnownPartners};
 use crate::operators::top::Offers;
-use crate::{Batch, Edits, Expiry, Lifetime, Placement, Rows, Sides, codec};
+use crate::{Batch, Edits, Expiry, Lifetime, Multiset, Placement, Rows, Sides, codec};
 
 /// An incremental operator. All that it remembers is in its arrangements, or in its inputs' origins.
 pub trait Operator: Debug + Send + Sync {
@@ -62,6 +62,11 @@ pub trait Operator: Debug + Send + Sync {
     /// Whether it has work to do when `now()` moves.
     fn follows_clock(&self) -> bool {
         false
+    }
+
+    /// If it is a join that keeps its inputs: what it does, and how its first two arrangements begin.
+    fn join(&self) -> Option<(&Join, [Multiset; 2])> {
+        None
     }
 
     /// How its inputs are stored, if it is a join from whose state a view can be read.
@@ -171,6 +176,8 @@ pub struct Context<'a> {
     pub(crate) expiry_clock: Timestamp,
     /// Which of the vertex's stored rows take no more changes.
     pub(crate) expiry: Option<Expiry>,
+    /// The same of a join's right side.
+    pub(crate) right_expiry: Option<Expiry>,
     /// The least time among the changes that it has taken from a view with a retention.
     pub(crate) oldest: Option<(RelationId, Timestamp)>,
 }

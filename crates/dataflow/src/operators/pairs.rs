@@ -1,6 +1,6 @@
 //! A view that is read from a join's own state, so that its pairs are never stored.
 //!
-//! The join is inner, on one timestamp, with one right row for each. The view's entries are the left
+//! The join is inner, on one timestamp or on no key, with one right row for each. The view's entries are the left
 //! side's, and each is *completed* with its right row when it is read. So a right row that changes
 //! is one write, however many rows of the view it is in. The epoch makes those pairs only if
 //! they could change the view's errors or its count, or if it has readers.
@@ -14,7 +14,7 @@ use crate::row::tame::are_moderate;
 use crate::{Arrangement, Batch, ByteRows, Context, Edits, Multiset, Operator, codec};
 
 /// The size of an encoded timestamp.
-pub(crate) const KEY_BYTES: usize = 9;
+const KEY_BYTES: usize = 9;
 /// The join's arrangements besides its left side.
 const RIGHT: u64 = 1;
 pub(crate) const HALF_DONE: u8 = 2;
@@ -94,12 +94,21 @@ impl Sides {
             .chain(second.filter(|&it| codec::key_is_lossless(&types[it])))
             .collect()
     }
+
+    /// How many of those choose the partition. Without a key, no number of them does.
+    pub(crate) fn partition_keys(&self) -> usize {
+        if self.left.layout().keys().is_empty() { usize::MAX } else { 1 }
+    }
 }
 
 impl Pairs {
     /// If the operator is such a join.
     pub fn of(operator: &dyn Operator, state: ArrangementId) -> Option<Self> {
         Some(Self { state, sides: operator.sides()? })
+    }
+
+    fn key_bytes(&self) -> usize {
+        self.sides.right.layout().keys().len() * KEY_BYTES
     }
 
     pub fn right_state(&self) -> ArrangementId {
@@ -115,7 +124,7 @@ impl Pairs {
         mut found: impl FnMut(usize, [&[u8]; 2]),
     ) -> Result<()> {
         let mut distinct = ByteRows::default();
-        let prefix = |key: &[u8]| key.get(..KEY_BYTES).map(|it| distinct.push_distinct(it));
+        let prefix = |key: &[u8]| key.get(..self.key_bytes()).map(|it| distinct.push_distinct(it));
         let places = keys.iter().map(prefix).collect::<Option<Vec<_>>>();
         let (places, distinct) = (places.ok_or_else(codec::malformed)?, distinct.slices());
         let values = |state| {
@@ -173,7 +182,7 @@ impl Pairs {
         visit: &mut dyn FnMut(&[u8]) -> bool,
     ) -> Result<()> {
         let mut goes_on = Ok(true);
-        changed(self.right_state(), &start[..start.len().min(KEY_BYTES)], &mut |right| {
+        changed(self.right_state(), &start[..start.len().min(self.key_bytes())], &mut |right| {
             let range = KeyRange { start: right.max(start).to_vec(), ..KeyRange::prefix(right) };
             let mut wants_more = true;
             let scanned = state.scan(self.state, &[range], &mut |_, key, _| {

@@ -178,10 +178,11 @@ impl<'a> Lowering<'a> {
             if !self.tasks.contains_key(&id) {
                 self.lower(id, vertex)?;
             }
-            if let Vertex::Aggregate(_) | Vertex::Rollup(_) | Vertex::Arrange { .. } = vertex
-                && let Some(&lifetime) = self.lifetimes.get(&id)
-                && let Some(sweep) = Sweep::new(graph, id, self.store(id).0, lifetime)
-            {
+            let sweep = self.lifetimes.get(&id).and_then(|&lifetime| match vertex.is_stored() {
+                true => Sweep::new(graph, id, self.store(id).0, lifetime),
+                false => Sweep::of_join(graph, id, lifetime),
+            });
+            if let Some(sweep) = sweep {
                 self.plan.retentions.sweeps.insert(state_of(graph.cohort, id), sweep);
             }
             for (view, output) in views.iter().filter(|(_, output)| output.last_vertex() == id) {
@@ -556,7 +557,7 @@ impl<'a> Lowering<'a> {
                 (Store::Rows(Multiset::new(types, keys, *is_unique)), keys.clone(), *partition_keys)
             }
             Vertex::Operator { operator, .. } if let Some(sides) = operator.sides() => {
-                (Store::Rows(sides.left.clone()), sides.sorted_by(), 1)
+                (Store::Rows(sides.left.clone()), sides.sorted_by(), sides.partition_keys())
             }
             Vertex::Top(top) => {
                 (Store::Top(Ranking::new(top, types)), top.keys.clone(), top.partition_keys)
@@ -576,7 +577,8 @@ impl<'a> Lowering<'a> {
         let (input, (store, keys, partition_keys)) =
             (self.tasks[&output.vertex], self.store(output.vertex));
         let mapper = self.graph.endings[&view.id].clone();
-        let (types, placed_by) = (mapper.types(), mapper.follow(&keys[..partition_keys]));
+        let (types, placed_by) =
+            (mapper.types(), keys.get(..partition_keys).and_then(|it| mapper.follow(it)));
         let state = state_of(self.graph.cohort, output.vertex);
         let (index, schema) =
             (output.index.map(|id| state_of(self.graph.cohort, id)), view.schema());

@@ -16,6 +16,7 @@ pub(crate) mod retention;
 pub(crate) mod schedule;
 pub(crate) mod task;
 pub(crate) mod threads;
+mod time_bounds;
 pub(crate) mod units;
 pub(crate) mod unplanned;
 

@@ -4,6 +4,7 @@
 //! all that rests on it are views with a retention, and one of its columns is their time column or
 //! a finer time that it is bucketed from. Its expired rows are *frozen*: a change to one is dropped,
 //! so a late row never starts a group again from nothing. A [`Sweep`] then deletes them at leisure.
+//! A join's sides have lifetimes too, by its [time bounds](super::time_bounds).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,9 +19,12 @@ use tidemark_state::{KeyRange, Next};
 use crate::operators::arrangement::{Chunk, Overlay};
 use crate::operators::lifetime::Lifetime;
 use crate::operators::stored::Store;
+use crate::plan::time_bounds;
 use crate::row::bucket::Bucket;
 use crate::row::mail::TaskId;
-use crate::{Context, Edits, Entries, Expiry, Graph, Output, Vertex, VertexId, codec, position_of};
+use crate::{
+    Context, Edits, Expiry, Graph, Multiset, Output, Vertex, VertexId, codec, position_of,
+};
 
 /// What a plan knows of its views' retentions.
 #[derive(Debug, Default)]
@@ -58,6 +62,8 @@ pub(crate) fn lifetimes(
     views: &[(&Arc<Relation>, &Output)],
 ) -> BTreeMap<VertexId, Lifetime> {
     let mut needs = Needs::default();
+    // An earlier release's backlogs may owe a reader the pairs of expired rows.
+    let frees_joins = views.iter().all(|(view, _)| !view.is_of_earlier_release());
     for (view, output) in views {
         let need = below(graph, Lifetime::of(view), &output.columns, output.vertex);
         needs.add(output.vertex, need);
@@ -76,11 +82,22 @@ pub(crate) fn lifetimes(
             Vertex::Rollup(it) => {
                 let Vertex::Aggregate(facts) = graph.vertex(it.facts) else { continue };
                 let need = below(graph, own, &it.keys, it.facts);
-                needs.add(it.facts, need.filter(|need| need.column < facts.keys.len()));
-                needs.add(it.dimension, None);
+                let need = need.filter(|need| need.column < facts.keys.len());
+                needs.add(it.facts, need);
+                let need = need.and_then(|need| time_bounds::of_dimension(graph, it, need));
+                needs.add(it.dimension, need.filter(|_| frees_joins));
             }
             vertex @ (Vertex::Arrange { .. } | Vertex::Union(_)) => {
                 vertex.inputs().into_iter().for_each(|input| needs.add(input, own));
+            }
+            Vertex::Operator { inputs, operator } if let Some((join, _)) = operator.join() => {
+                // A view that is read from a join counts pairs, which no sweep could take back.
+                let is_free = frees_joins && graph.outputs.values().all(|it| it.vertex != id);
+                let own = own.filter(|_| is_free);
+                needs.0.insert(id, own);
+                let sides =
+                    own.map_or([None; 2], |own| time_bounds::of_join(graph, (join, inputs), own));
+                inputs.iter().zip(sides).for_each(|(&input, need)| needs.add(input, need));
             }
             Vertex::Operator { inputs, operator } => {
                 inputs.iter().for_each(|&input| needs.add(input, operator.lifetime()));
@@ -147,11 +164,19 @@ fn below(
 /// Deletes the expired rows of one stored vertex, a stretch of keys an epoch.
 #[derive(Debug)]
 pub(crate) struct Sweep {
+    /// The first has the views' own retention.
+    parts: Vec<Swept>,
+    /// The tasks of the views that are read from the vertex.
+    pub views: Vec<TaskId>,
+}
+
+/// One of a vertex's arrangements.
+#[derive(Debug)]
+struct Swept {
+    number: u8,
     store: Store,
     lifetime: Lifetime,
     is_date: bool,
-    /// The tasks of the views that are read from the vertex.
-    pub views: Vec<TaskId>,
 }
 
 /// Where a sweep goes on, when, and how far.
@@ -165,28 +190,46 @@ struct Cursor {
 impl Sweep {
     /// `None` if the vertex cannot let rows go: a group lives on unless its time is among its keys.
     pub fn new(graph: &Graph, vertex: VertexId, store: Store, lifetime: Lifetime) -> Option<Self> {
-        let can_expire = match &store {
-            Store::Groups(schema) => lifetime.column < schema.key_types.len(),
-            Store::Rows(_) => true,
-            Store::Table(_) | Store::Top(_) => false,
+        let stores = match store {
+            Store::Groups(schema) if lifetime.column < schema.key_types.len() => {
+                (0..GROUP_ARRANGEMENTS).map(|_| Store::Groups(Arc::clone(&schema))).collect()
+            }
+            Store::Rows(_) => vec![store],
+            Store::Groups(_) | Store::Table(_) | Store::Top(_) => return None,
         };
         let is_date = graph.rows(vertex).types[lifetime.column] == DataType::Date32;
-        can_expire.then_some(Self { store, lifetime, is_date, views: Vec::new() })
+        let part = |(number, store)| Swept { number, store, lifetime, is_date };
+        Some(Self { parts: (0..).zip(stores).map(part).collect(), views: Vec::new() })
+    }
+
+    /// `None` unless the vertex is a join that can let rows go.
+    pub fn of_join(graph: &Graph, vertex: VertexId, lifetime: Lifetime) -> Option<Self> {
+        let Vertex::Operator { inputs, operator } = graph.vertex(vertex) else { return None };
+        let (join, sides) = operator.join()?;
+        let part = |(number, (rows, lifetime)): (u8, (Multiset, Option<Lifetime>))| {
+            let is_date = rows.layout().types()[lifetime?.column] == DataType::Date32;
+            Some(Swept { number, store: Store::Rows(rows), lifetime: lifetime?, is_date })
+        };
+        let sides = sides.into_iter().zip(time_bounds::of_join(graph, (join, inputs), lifetime));
+        let mut parts = Vec::from_iter((0..).zip(sides).filter_map(part));
+        parts.sort_by_key(|it| it.lifetime.retention.length());
+        (!parts.is_empty()).then_some(Self { parts, views: Vec::new() })
     }
 
     /// A keyed table's time is in its key, so no change brings an expired row back.
     pub fn of_table(table: &Relation, store: Store) -> Option<Self> {
         let lifetime = Lifetime::of(table)?;
         let is_date = table.columns[lifetime.column].data_type.arrow() == DataType::Date32;
-        Some(Self { store, lifetime, is_date, views: Vec::new() })
+        Some(Self { parts: vec![Swept { number: 0, store, lifetime, is_date }], views: Vec::new() })
     }
 
-    pub fn expiry(&self, now: Timestamp) -> Expiry {
-        Expiry::new(self.lifetime.column, self.is_date, self.lifetime.retention, now)
+    /// Which rows of the vertex's first two arrangements have expired.
+    pub fn expiries(&self, now: Timestamp) -> [Option<Expiry>; 2] {
+        [0, 1].map(|number| Some(self.parts.iter().find(|it| it.number == number)?.expiry(now)))
     }
 
     pub fn retention(&self) -> Retention {
-        self.lifetime.retention
+        self.parts[0].lifetime.retention
     }
 
     /// Deletes what has expired by `clock`, and returns those entries of the vertex's rows.
@@ -196,20 +239,23 @@ impl Sweep {
         state: ArrangementId,
         (clock, now): (Timestamp, Timestamp),
     ) -> Result<Chunk> {
-        if matches!(self.store, Store::Groups(_)) {
-            (1..GROUP_ARRANGEMENTS)
-                .try_for_each(|it| self.sweep(overlay, state, it, (clock, now)).map(drop))?;
-        }
-        self.sweep(overlay, state, 0, (clock, now))
+        self.parts[1..].iter().try_for_each(|it| it.run(overlay, state, (clock, now)).map(drop))?;
+        self.parts[0].run(overlay, state, (clock, now))
+    }
+}
+
+impl Swept {
+    fn expiry(&self, now: Timestamp) -> Expiry {
+        Expiry::new(self.lifetime.column, self.is_date, self.lifetime.retention, now)
     }
 
-    fn sweep(
+    fn run(
         &self,
         overlay: &mut Overlay,
         state: ArrangementId,
-        number: u8,
         (clock, now): (Timestamp, Timestamp),
     ) -> Result<Chunk> {
+        let number = self.number;
         let (swept, cursors) =
             (ArrangementId(state.0 + u64::from(number)), ArrangementId(state.0 + CURSORS));
         let mut cursor = Ok(Cursor::default());
@@ -261,7 +307,7 @@ impl Sweep {
             Store::Groups(schema) => {
                 codec::decode_keys(&schema.key_types[..=column], &mut keys.slices())?
             }
-            Store::Rows(rows) => rows.decode(&Entries(keys.joined_with(values)))?.columns,
+            Store::Rows(rows) => rows.layout().decode(&mut keys.joined_with(values).slices())?,
             Store::Table(table) => table.decode_stored(keys, values)?.columns,
             Store::Top(_) => unreachable!("it has no sweep"),
         };

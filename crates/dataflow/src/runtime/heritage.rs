@@ -108,8 +108,8 @@ impl Heritage {
     ) -> Result<Vec<bool>> {
         let mut columns = codec::decode_keys(&schema.key_types, &mut keys)?;
         let (retentions, mut skipped) = (&step.plan.retentions, vec![false; keys.len()]);
-        if let Some(sweep) = retentions.sweeps.get(&heir) {
-            let expiry = sweep.expiry(*retentions.stopped_clocks.get(&heir).unwrap_or(&step.now));
+        let clock = step.plan.clock(heir, step.now);
+        if let Some([Some(expiry), _]) = retentions.sweeps.get(&heir).map(|it| it.expiries(clock)) {
             skipped = expiry.expired(&columns[expiry.column])?.iter().collect();
         }
         let Some(eraser) = &self.eraser else { return Ok(skipped) };

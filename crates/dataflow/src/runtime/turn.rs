@@ -203,6 +203,8 @@ impl Tasks<'_> {
     ) -> Result<Output> {
         let (step, task) = (self.step, &self.step.plan.tasks[id]);
         let expiry_clock = self.clocks.of(step, task.state);
+        let sweep = step.plan.retentions.sweeps.get(&task.state);
+        let [expiry, right_expiry] = sweep.map(|it| it.expiries(expiry_clock)).unwrap_or_default();
         let mended = mending.as_ref().map(Mending::keys).unwrap_or_default();
         let context = Context {
             deferred: step,
@@ -219,12 +221,8 @@ impl Tasks<'_> {
             partitions: step.partitions,
             now: terms.now,
             expiry_clock,
-            expiry: step
-                .plan
-                .retentions
-                .sweeps
-                .get(&task.state)
-                .map(|sweep| sweep.expiry(expiry_clock)),
+            expiry,
+            right_expiry,
             oldest: None,
             previous_now: terms.previous_now,
             lacks_room: step.duties.lacks_room,

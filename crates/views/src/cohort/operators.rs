@@ -11,11 +11,11 @@ use tidemark_dataflow::{Aggregate, Top, VertexId};
 
 use super::aggregate::stored_keys;
 use super::{Builder, Flow, Projected};
-use crate::calls::count;
+use crate::calls::{count, total_of_partition};
 use crate::draft::{Node, Spec};
 use crate::expr::{as_column, col, columns_of, join_key, replace, uses_only};
 use crate::now::{Comparisons, floor};
-use crate::tree::{Id, Ids, JoinKind, Tree};
+use crate::tree::{Id, Ids, JoinKind, Op, Tree};
 
 fn sort_options(order: &[SortExpr]) -> impl Iterator<Item = SortOptions> {
     order.iter().map(|sort| SortOptions { descending: !sort.asc, nulls_first: sort.nulls_first })
@@ -202,6 +202,16 @@ impl Builder<'_> {
             Some((_, Expr::WindowFunction(first))) => &first.params.order_by[..],
             Some(_) => &[],
         };
+        // Each change alters every row, which a join spreads over the partitions or leaves to reads.
+        let total =
+            |(id, call): &&(Id, Expr)| Some((*id, total_of_partition(call, self.types.get(*id))?));
+        if partition.is_empty()
+            && !self.is_of_earlier_release
+            && let Some(calls) = calls.iter().map(total).collect()
+        {
+            let totals = Op::Aggregate { keys: Vec::new(), calls }.over(input.clone());
+            return self.join(&[input.clone(), totals], JoinKind::Inner, &[], needed);
+        }
         let operands = calls.iter().flat_map(|(_, call)| operands_of(call));
         let operands = operands.filter(|operand| operand.as_literal().is_none());
         let sorted = order.iter().map(|sort| &sort.expr);

@@ -51,7 +51,8 @@ impl Builder<'_> {
         (is_key && self.is_period(rows, period)).then(|| vec![period, name])
     }
 
-    /// A view of all that a join of rows with their period's one row gives, read from its state.
+    /// A view of all that a join of rows with their period's one row gives, or with the one row for them
+    /// all, read from its state.
     pub(super) fn pairs_of_join(&self, flow: &Flow, columns: &[Expr]) -> Option<Output> {
         let Node::Operator { inputs, operator: Spec::Join(join) } = self.draft.node(flow.vertex)
         else {
@@ -61,18 +62,21 @@ impl Builder<'_> {
         let is_plain = join.kind == JoinKind::Inner && join.conditions.is_empty();
         // A read copies the right row for each of many left ones.
         let is_narrow = self.draft.facts(inputs[1]).types.iter().all(has_fixed_width);
-        if !is_plain || !is_narrow || left.is_unique || !self.is_by_period(inputs[1], &right.keys) {
+        let has_one_row = right.keys.is_empty() && right.is_unique && !self.is_of_earlier_release
+            || self.is_by_period(inputs[1], &right.keys);
+        if !is_plain || !is_narrow || left.is_unique || !has_one_row {
             return None;
         }
         // Reads must be pruned by the column by which the view's own rows would be stored.
-        let second = (0..self.draft.facts(inputs[0]).types.len()).find(|it| *it != left.keys[0])?;
+        let second =
+            (0..self.draft.facts(inputs[0]).types.len()).find(|it| !left.keys.contains(it))?;
         let name = columns.iter().find(|it| types.of(it).is_ok_and(|it| is_name(&it)));
         let is_pruned = name.is_none_or(|name| *name == col(second));
         // Either side's key gives the same value, and a read knows the left one.
         let width = self.draft.facts(inputs[0]).types.len();
-        let by_left = |it: &Expr| match *it == col(width + right.keys[0]) {
-            true => col(left.keys[0]),
-            false => it.clone(),
+        let by_left = |it: &Expr| match right.keys.first() {
+            Some(key) if *it == col(width + key) => col(left.keys[0]),
+            _ => it.clone(),
         };
         let columns = columns.iter().map(by_left).collect();
         let output = Output { vertex: flow.vertex, filter: Vec::new(), columns, index: None };

@@ -343,7 +343,7 @@ fn a_window_that_grows_with_the_square_of_its_rows_fails_until_they_are_few() {
 
 #[test]
 fn a_window_partition_that_is_too_large_fails_until_it_shrinks() {
-    let query = "SELECT DISTINCT count(*) OVER () AS n FROM t, t t2, t t3";
+    let query = "SELECT DISTINCT count(*) OVER (PARTITION BY t.n) AS n FROM t, t t2, t t3";
     let mut world = world_with(&[("v", query)]);
     world.insert("t", (0..200).map(|id| vec![id.into(), 0.into(), 0.0.into()]).collect());
     assert_eq!(after_epoch(&mut world, "v"), "54000");

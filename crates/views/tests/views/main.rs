@@ -11,6 +11,7 @@ mod copies;
 mod corrections;
 mod deferral;
 mod engine;
+mod expiring_joins;
 mod expiry;
 mod full_disks;
 mod generator;

@@ -82,3 +82,31 @@ fn shares_are_imported_while_a_change_of_their_total_is_half_done() {
     }
     world.catch_up_and_check();
 }
+
+#[test]
+fn a_row_changes_every_share_of_a_grand_total_with_a_few_entries() {
+    let mut world = with_little_room(&[
+        ("totals", "SELECT k, n, sum(n) OVER () AS total, count(*) OVER () AS rows FROM s"),
+        ("wide", "SELECT k, n, sum(CAST(n AS bigint)) OVER () AS total FROM s"),
+        (
+            "shares",
+            "SELECT k, n, f / nullif(sum(f) OVER (), 0) AS share
+             FROM (SELECT k, n, CAST(n AS double precision) AS f FROM s) q",
+        ),
+    ]);
+    append(&mut world, (0..6000).map(|k| (k, 1)));
+    world.catch_up_and_check();
+    for k in 0..3 {
+        append(&mut world, [(k, 5)]);
+        world.commit_and_check(MINUTE);
+        assert_eq!(
+            world.engine.backlogs,
+            [].into(),
+            "{}",
+            world.engine.planner.explain_cohorts(&world.engine.catalog).unwrap()
+        );
+        let entries: usize = world.engine.costs.changes.values().map(|it| it.0).sum();
+        assert!(entries < 60, "{entries} entries");
+    }
+    assert_eq!(rows_read(&world, "totals", &[ident("k").eq(lit(2))]), 2);
+}

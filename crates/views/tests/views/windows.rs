@@ -168,7 +168,7 @@ fn an_appended_row_takes_little_memory_however_large_its_partition_is() {
 
 #[test]
 fn a_row_that_changes_a_whole_partition_is_worked_off_in_slices() {
-    for call in ["rank() OVER (ORDER BY n)", "sum(n) OVER ()"] {
+    for call in ["rank() OVER (ORDER BY n)", "sum(n) OVER (PARTITION BY k)"] {
         let query = format!("SELECT n, {call} AS a FROM s");
         let mut world = with_little_room(&[("costly", &query), ("v", "SELECT count(*) FROM s")]);
         append(&mut world, (0..20_000).map(|n| (1, n * 7919 % 20_000)));
