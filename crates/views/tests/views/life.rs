@@ -156,6 +156,9 @@ pub fn windows_tops_and_sliding_views_expire_and_catch_up_in_any_order() {
             world.catch_up_and_check();
         }
         assert_eq!(world.always_empty(), [""; 0]);
+        // A split of the partitions ends only while no view is behind.
+        world.engine.is_strained = false;
+        (0..20).for_each(|_| minute(&mut world));
     }
 }
 
