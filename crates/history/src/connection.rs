@@ -1,5 +1,6 @@
 //! What the clients of a run share, and one recorded connection.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -9,7 +10,7 @@ use tidemark_client::Server;
 use tokio::task::JoinHandle;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
-use crate::record::{Action, Failure, Reading, Recorder, When, Write};
+use crate::record::{Action, Failure, Feature, Reading, Recorder, When, Write};
 use crate::schema::NULL;
 use crate::shapes::{Source, read_sql};
 
@@ -37,6 +38,10 @@ pub struct Shared {
     pub named: Mutex<Vec<(u64, Write)>>,
     /// The id, rows and time of each acknowledged write of readings.
     pub metered: Mutex<Vec<(u64, u32, i64)>>,
+    /// The features of which a scenario has been played to its end.
+    pub played: Mutex<BTreeSet<Feature>>,
+    /// The brokers for sources.
+    pub kafka: Option<String>,
     /// When the last look began that found deferred rows.
     pub deferred_at_us: AtomicU64,
     /// Whether the clients that start early epochs are to wait, so that rows are deferred.
@@ -46,7 +51,7 @@ pub struct Shared {
 }
 
 impl Shared {
-    pub fn new(recorder: Recorder, urls: Vec<Addresses>) -> Arc<Self> {
+    pub fn new(recorder: Recorder, urls: Vec<Addresses>, kafka: Option<String>) -> Arc<Self> {
         Arc::new(Self {
             recorder,
             run_name: format!("{:08x}", fastrand::u32(..)),
@@ -54,6 +59,8 @@ impl Shared {
             sampled: Mutex::default(),
             named: Mutex::default(),
             metered: Mutex::default(),
+            played: Mutex::default(),
+            kafka,
             deferred_at_us: AtomicU64::new(0),
             is_lull: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),

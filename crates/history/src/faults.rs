@@ -28,6 +28,8 @@ use crate::writing::Style;
 
 /// "Down for a while": several times the `replace_after` that is set meanwhile.
 const A_WHILE: Duration = Duration::from_secs(8);
+/// The stall that must cost no more than time.
+const LONG_PAUSE: Duration = Duration::from_secs(30);
 /// Lets the last threads of a stopped process come to rest.
 const FREEZE_DELAY: Duration = Duration::from_millis(100);
 const MOST_ADDED_REGIONS: i64 = 16;
@@ -51,8 +53,12 @@ pub enum Fault {
     PauseCoordinator,
     /// The coordinator is frozen for a while, and as it wakes another node is, until the rest serve.
     MovingPause,
+    /// One node is frozen for 30 s.
+    LongPause,
     /// SIGTERM and a restart.
     Terminate,
+    /// The same for every node in turn.
+    RollingRestart,
     /// DRAIN, then SIGTERM and a restart.
     Drain,
     /// A new node joins, and some node is removed.
@@ -194,12 +200,22 @@ impl<'a> Injector<'a> {
                 let served = demand_service(self.shared, other, "while one is dead").await;
                 self.start(&[node]).and(served)?;
             }
-            Fault::Pause | Fault::PauseCoordinator => self.pause(node, other, None).await?,
+            Fault::Pause | Fault::PauseCoordinator => {
+                self.pause(node, other, Duration::ZERO, None).await?
+            }
+            Fault::LongPause => self.pause(node, other, LONG_PAUSE, None).await?,
             Fault::MovingPause => {
                 let next = others.iter().find(|&&next| next != other);
-                self.pause(node, other, Some(*next.context("a pause moves among three")?)).await?;
+                let next = *next.context("a pause moves among three")?;
+                self.pause(node, other, A_WHILE, Some(next)).await?;
             }
             Fault::Terminate => self.terminate(node).await?,
+            Fault::RollingRestart => {
+                for node in all {
+                    self.terminate(node).await?;
+                    self.await_ready().await?;
+                }
+            }
             Fault::Drain => self.drain(node, other).await?,
             Fault::Replace | Fault::ReplaceInStorm => self.replace(node, other, fault).await?,
             Fault::Split => self.split(other).await?,
@@ -367,6 +383,7 @@ impl<'a> Injector<'a> {
         &mut self,
         node: usize,
         other: usize,
+        at_least: Duration,
         next: Option<usize>,
     ) -> anyhow::Result<()> {
         let overtaking = Overtaking::prepare(self.shared, other, &[node], &mut self.random).await;
@@ -374,7 +391,7 @@ impl<'a> Injector<'a> {
         let frozen = Instant::now();
         let served = demand_service(self.shared, other, "while one is frozen").await;
         let linger = Duration::from_millis(self.random.u64(..1500));
-        let until = if next.is_some() { frozen + A_WHILE } else { Instant::now() + linger };
+        let until = (frozen + at_least).max(Instant::now() + linger);
         let overtaking = match overtaking {
             Ok(overtaking) if overtaking.redefine().await.is_ok() => Some(overtaking),
             _ => None,

@@ -30,6 +30,7 @@ mod readings;
 pub mod record;
 mod run;
 mod samples;
+mod scenarios;
 mod schema;
 mod shapes;
 mod stamps;

@@ -15,6 +15,7 @@ pub use crate::keeping::Kept;
 pub use crate::overtaking::Way;
 pub use crate::readings::{Amendment, Panel, Slice};
 pub use crate::samples::Correction;
+pub use crate::scenarios::{Feature, ScenarioId, Step};
 pub use crate::schema::{Change, Row, Write};
 pub use crate::shapes::{Shape, Source};
 
@@ -58,6 +59,20 @@ pub enum Action {
     /// A block that swaps a table's rows, and each state that readers saw in turn: the count and sum
     /// of the table and of its view, and the count of the block's other table.
     Swapped(Result<(), Failure>, Vec<[i64; 5]>),
+    /// One attempt at a step of a scenario.
+    Step(ScenarioId, Step, Result<(), Failure>),
+    /// The rows that show what the steps have done.
+    Seen(ScenarioId, Vec<String>),
+    /// Beside the steps, a total has grown by `least` when this ends. It may by `most` once it begins.
+    Added {
+        scenario: ScenarioId,
+        least: i64,
+        most: i64,
+    },
+    /// That total after a FLUSH, as each table and view has it.
+    Counted(ScenarioId, Vec<i64>),
+    /// A query that must come to give 0, and what it gave last.
+    Awaited(ScenarioId, String, Vec<i64>),
     /// A named write was sent again to a cluster restored at this epoch, which then had its rows
     /// so many times.
     Resent {
@@ -314,6 +329,7 @@ impl Event {
             | Action::Suspend(_, result)
             | Action::Resume(_, result)
             | Action::Rewrite(result)
+            | Action::Step(_, _, result)
             | Action::Overtaken(_, result, _)
             | Action::Swapped(result, _)
             | Action::Archived { outcome: result, .. }

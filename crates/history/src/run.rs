@@ -23,7 +23,7 @@ use crate::shapes::{Shape, Source};
 use crate::summary::Report;
 use crate::workload::{Client, Role, list_epochs};
 use crate::writing::Style;
-use crate::{cues, metering, probing};
+use crate::{cues, metering, probing, scenarios};
 
 /// How long the cluster gets for anything that it must do. It catches a hang, not a slow machine.
 pub const PATIENCE: Duration = Duration::from_secs(90);
@@ -62,6 +62,9 @@ pub struct Load {
     /// Allows `53200`, for nodes that have less memory than the load needs.
     #[arg(long)]
     pub short_memory: bool,
+    /// Checks sources too, with new topics named `history_*` at these Kafka brokers.
+    #[arg(long, value_name = "BROKERS")]
+    pub kafka: Option<String>,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -119,7 +122,8 @@ pub async fn drive(
         http: remote.http.get(node).cloned(),
         listen: remote.listen.get(node).cloned(),
     });
-    let shared = Shared::new(Recorder::create(&record_path(dir))?, addresses.collect());
+    let shared =
+        Shared::new(Recorder::create(&record_path(dir))?, addresses.collect(), load.kafka.clone());
     let commands = remote.commands.as_ref().map(|binary| commands(binary, None, dir, load));
     let faults = async {
         let probes = remote.timed.then(|| probing::start(&shared, Timing::Partitions));
@@ -148,7 +152,8 @@ pub async fn run_local(
     flags.extend(local.partitions.map(|count| format!(" --partitions {count}")));
     let mut cluster = Cluster::start(binary, &dir.join("cluster"), &flags).await?;
     let commands = commands(binary, Some(dir.join("cluster/secret")), dir, load);
-    let shared = Shared::new(Recorder::create(&record_path(dir))?, cluster.addresses());
+    let shared =
+        Shared::new(Recorder::create(&record_path(dir))?, cluster.addresses(), load.kafka.clone());
     let mut injector = Injector::new(&shared, &mut cluster, Rng::with_seed(!load.seed));
     injector.cold = (local.cold == Some(None)).then(|| ColdFolder::create(dir)).transpose()?;
     let cold_store = local.cold.clone().flatten().or(injector.cold.as_ref().map(ColdFolder::url));
@@ -210,6 +215,9 @@ async fn conduct(
     }
     let start_us = shared.recorder.now_us();
     let mut outcome = faults.and(replay(shared, load, first_epoch).await);
+    if load.clients > 0 {
+        outcome = outcome.and(scenarios::play_missing(shared, load.seed).await);
+    }
     outcome = outcome.and(conclude(shared, first_epoch).await);
     if let Some(backups) = &mut backups {
         outcome = outcome.and(backups.restore_all(shared).await);
@@ -265,6 +273,7 @@ fn spawn_clients(shared: &Arc<Shared>, load: &Load, first_epoch: i64) -> JoinSet
         roles.extend([Role::Amender, Role::Curator, Role::Gauge]);
     }
     roles.extend((load.clients > 0).then_some(Role::Absentee));
+    roles.extend(vec![Role::Player; load.clients.div_ceil(2).into()]);
     let mut random = Rng::with_seed(load.seed);
     let spawn = |(index, role)| {
         let node =

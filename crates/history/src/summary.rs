@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use crate::check::{Violation, check, outages_us};
-use crate::record::{Action, Change, Event, Failure, Shape, When, Write};
+use crate::record::{Action, Change, Event, Failure, Feature, Shape, When, Write};
 use crate::writing::UNNAMED;
 
 const SHOWN_VIOLATIONS: usize = 3;
@@ -140,6 +140,16 @@ fn coverage(action: &Action) -> Option<(&'static str, u64)> {
         Action::Lapsed(_) => ("holds that lapsed", 1),
         Action::Overtaken(..) => ("writes overtaken by a definition", 1),
         Action::Swapped(..) => ("blocks that swapped a table's rows", 1),
+        Action::Step((Feature::Alter, _), _, Ok(())) => ("steps that alter a table", 1),
+        Action::Step((Feature::Erasure, _), _, Ok(())) => ("steps of erasure", 1),
+        Action::Step((Feature::Schemas, _), _, Ok(())) => ("steps among schemas", 1),
+        Action::Step((Feature::Source, _), _, Ok(())) => ("steps beneath a source", 1),
+        Action::Added { scenario: (Feature::Source, _), least, .. } => {
+            ("records of sources", *least as u64)
+        }
+        Action::Added { scenario: (Feature::KeyedRetention, _), least: 1.., .. } => {
+            ("writes of expiring keys", 1)
+        }
         Action::Resent { .. } => ("writes sent again after a restore", 1),
         Action::Traded(lots) => ("lots traded in explained scans", *lots),
         Action::Recreated(..) => ("tables dropped and created again", 1),

@@ -10,15 +10,15 @@ use tokio::time::{Instant, sleep};
 use tokio_postgres::SimpleQueryMessage;
 
 use crate::connection::{Connection, RETRY_PAUSE, Shared};
-use crate::guarding;
 use crate::record::{Action, Failure, Kept, When};
 use crate::samples::{self, Correction};
 use crate::schema::{self, Change, Write};
 use crate::shapes::{CHANGING, Shape, Source};
 use crate::subscribing::Mirror;
 use crate::writing::Style;
+use crate::{guarding, scenarios};
 
-const TIMEOUT: Duration = Duration::from_secs(8);
+pub const TIMEOUT: Duration = Duration::from_secs(8);
 /// A sentinel outwaits most pauses, so that it hears what a node says as it wakes.
 const SENTINEL_TIMEOUT: Duration = Duration::from_secs(30);
 /// How many saved names a client keeps, to send one again much later.
@@ -82,6 +82,8 @@ pub enum Role {
     Keeper,
     /// Leaves another role's views suspended until their holds lapse.
     Absentee,
+    /// Plays one scenario after another.
+    Player,
     /// Gives rights and takes them back.
     Guard,
     /// Lists the epochs and their pins, which do not stay for ever.
@@ -102,6 +104,7 @@ impl Role {
                 | Definer
                 | Keeper
                 | Absentee
+                | Player
                 | Guard
         )
     }
@@ -164,6 +167,7 @@ impl Client {
                 Role::Definer => (self.define_somehow().await, 1500),
                 Role::Keeper => (self.keep().await, 200),
                 Role::Absentee => (self.outstay_holds().await, 4000),
+                Role::Player => (scenarios::play_any(&self.shared, &mut self.random).await, 200),
                 Role::Guard => (self.guard().await, 500),
                 Role::Watcher => (self.watch().await, 2000),
             };

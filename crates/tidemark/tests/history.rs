@@ -16,9 +16,9 @@ async fn survive(seed: u64, restores: usize, faults: &[Fault]) {
 }
 
 fn load(seed: u64, restores: usize) -> Load {
-    let (fresh, short_memory) = (false, false);
+    let (fresh, short_memory, kafka) = (false, false, None);
     let (clients, bulk_rate, steady_rate) = (2, 10_000, 40_000);
-    Load { seed, seconds: 0, clients, bulk_rate, steady_rate, restores, fresh, short_memory }
+    Load { seed, seconds: 0, clients, bulk_rate, steady_rate, restores, fresh, short_memory, kafka }
 }
 
 async fn check(load: &Load, partitions: Option<u32>, faults: &[Fault]) -> Report {
@@ -67,6 +67,14 @@ async fn partitions_that_are_split() {
 #[tokio::test(flavor = "multi_thread")]
 async fn regions_that_are_added() {
     survive(8, 1, &[Split, KillInSplit, Split]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs Kafka"]
+async fn sources() {
+    let brokers = std::env::var("TIDEMARK_KAFKA").expect("run this under scripts/with-kafka");
+    let load = Load { kafka: Some(brokers), steady_rate: 0, ..load(9, 0) };
+    check(&load, None, &[KillCoordinator, Pause, Older, KillInSplit, KillAll]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

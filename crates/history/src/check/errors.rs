@@ -27,13 +27,14 @@ pub fn check(events: &[Event], verdict: &mut Verdict) {
             (_, Some(Failure::Malformed(why))) => {
                 verdict.broken(Promise::CompleteResults, format!("a malformed answer {at}: {why}"));
             }
-            (action, Some(Failure::Error(code, message))) => {
+            (action, Some(failure @ Failure::Error(code, message))) => {
                 let is_allowed = PASSING_CODES.contains(&code.as_str())
                     || is_strained(event, code)
                     || code == "53200" && holds_the_bulk(action)
                     || code == "55000" && definitions.met_a_rival(event)
                     // An upsert must set every column, and the table now has one more.
                     || code == "0A000" && matches!(action, Action::Overtaken(Way::Upsert, ..))
+                    || matches!(action, Action::Step(_, step, _) if step.allows(failure))
                     || reads::divided_by_zero(event).is_some()
                     || rights::is_denied(event)
                     || keeping::is_refusal(event);

@@ -15,6 +15,7 @@ mod names;
 mod promptness;
 mod reads;
 mod rights;
+mod scenarios;
 #[cfg(test)]
 mod tests;
 mod writes;
@@ -66,6 +67,16 @@ pub enum Promise {
     Recreation,
     /// An added column holds what was written to it, and is NULL elsewhere.
     AddedColumns,
+    /// A column that is renamed, dropped, widened or given a default changes no other value.
+    Alterations,
+    /// A DELETE from a view takes just what the expired rows of its keys gave.
+    Erasure,
+    /// A name means the first table on the path as the statement begins.
+    Schemas,
+    /// Views count a key once, however often it is sent, and each update of it. Its row expires.
+    KeyedRetention,
+    /// A source saves each record once, as a row or a reject.
+    Sources,
     /// Rows expire by the epoch's `now()`, and views keep what they gave.
     Retention,
     /// Another role's stopped view holds back expiry only for a while, and is then right or fenced.
@@ -214,6 +225,7 @@ pub fn check(events: &[Event]) -> Vec<Violation> {
     keeping::check(events, &mut verdict);
     promptness::check(events, &mut verdict);
     rights::check(events, &mut verdict);
+    scenarios::check(events, &mut verdict);
     loads::check(events, &mut verdict);
     let census = events.iter().rev().find_map(|event| match &event.action {
         Action::Census(epoch, placed) => Some((*epoch, placed)),

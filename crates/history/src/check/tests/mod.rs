@@ -5,6 +5,7 @@ mod changes;
 mod errors;
 mod expiry;
 mod lives;
+mod scenarios;
 
 use super::Promise::{self, *};
 use super::check;
