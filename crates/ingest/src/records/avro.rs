@@ -1,17 +1,19 @@
 //! Avro records, each after a zero byte and the id of its schema in a registry.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, ArrayRef, AsArray, StringArray, StructArray};
-use arrow::datatypes::{DataType, FieldRef};
-use arrow::json::writer::{EncoderOptions, make_encoder};
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, StringArray, StructArray, UnionArray};
+use arrow::compute::interleave;
+use arrow::datatypes::{DataType, FieldRef, Int32Type};
+use arrow::error::ArrowError;
+use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
 use arrow_avro::reader::{Decoder, ReaderBuilder};
 use arrow_avro::schema::{AvroSchema, Fingerprint, FingerprintAlgorithm, SchemaStore};
 use serde_json::Value;
 use tidemark_catalog::ColumnType;
 
-use super::connect::Logical;
+use super::connect::{Logical, scaled};
 use super::*;
 use crate::arrays::{cast, converted};
 
@@ -138,6 +140,8 @@ fn as_column(
 ) -> Result<ArrayRef> {
     let (sent, name) = (array.data_type(), &column.name);
     match column.data_type {
+        _ if let Some(union) = array.as_union_opt() => of_union(reading, union, column),
+        _ if let Some(texts) = wide_decimals(array)? => converted(&texts, column, reading.zone),
         ColumnType::Timestamp | ColumnType::TimestampTz if sent.is_integer() => {
             let times = DataType::Timestamp(reading.time_unit.ok_or_else(lacks_time_unit)?, None);
             converted(
@@ -154,8 +158,72 @@ fn as_column(
     }
 }
 
+/// Each value is read as a field of its own type would be.
+fn of_union(reading: &Reading, union: &UnionArray, column: &Column) -> Result<ArrayRef> {
+    let (mut places, mut branches) = (HashMap::new(), Vec::new());
+    for (id, field) in union.fields().iter().filter(|it| union.type_ids().contains(&it.0)) {
+        places.insert(id, branches.len());
+        branches.push(as_column(reading, field, union.child(id), column)?);
+    }
+    let rows = (0..union.len()).map(|row| (places[&union.type_id(row)], union.value_offset(row)));
+    let branches = Vec::from_iter(branches.iter().map(AsRef::as_ref));
+    interleave(&branches, &Vec::from_iter(rows)).map_err(malformed)
+}
+
+/// The texts of decimals of over 38 digits, or of Debezium's for a `numeric` without a scale.
+fn wide_decimals(array: &ArrayRef) -> Result<Option<ArrayRef>> {
+    if let DataType::Decimal256(..) = array.data_type() {
+        return arrow::compute::cast(array, &DataType::Utf8).map(Some).map_err(malformed);
+    }
+    let parts = array.as_struct_opt().filter(|it| it.column_names() == ["scale", "value"]);
+    let parts = parts.and_then(|it| {
+        it.column(0).as_primitive_opt::<Int32Type>().zip(it.column(1).as_binary_opt::<i32>())
+    });
+    let Some((scales, values)) = parts else { return Ok(None) };
+    let text =
+        |row| array.is_valid(row).then(|| scaled(values.value(row), scales.value(row).into()));
+    let texts = (0..array.len()).map(|row| text(row).transpose());
+    Ok(Some(Arc::new(texts.collect::<Result<StringArray>>()?)))
+}
+
+/// Writes NaN and the infinities as strings, as PostgreSQL does. Arrow would write `null`.
+#[derive(Debug)]
+struct WholeFloats;
+
+struct FloatEncoder<'a>(Float64Array, NullableEncoder<'a>);
+
+impl EncoderFactory for WholeFloats {
+    fn make_default_encoder<'a>(
+        &self,
+        field: &'a FieldRef,
+        array: &'a dyn Array,
+        _: &'a EncoderOptions,
+    ) -> std::result::Result<Option<NullableEncoder<'a>>, ArrowError> {
+        static PLAIN: LazyLock<EncoderOptions> = LazyLock::new(Default::default);
+        if !array.data_type().is_floating() {
+            return Ok(None);
+        }
+        let values = arrow::compute::cast(array, &DataType::Float64)?.as_primitive().clone();
+        let encoder = FloatEncoder(values, make_encoder(field, array, &PLAIN)?);
+        Ok(Some(NullableEncoder::new(Box::new(encoder), array.nulls().cloned())))
+    }
+}
+
+impl Encoder for FloatEncoder<'_> {
+    fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
+        match self.0.value(row) {
+            f64::INFINITY => out.extend(br#""Infinity""#),
+            f64::NEG_INFINITY => out.extend(br#""-Infinity""#),
+            value if value.is_nan() => out.extend(br#""NaN""#),
+            _ => self.1.encode(row, out),
+        }
+    }
+}
+
 fn as_json(field: &FieldRef, array: &ArrayRef) -> Result<ArrayRef> {
-    let options = EncoderOptions::default().with_explicit_nulls(true);
+    let options = EncoderOptions::default()
+        .with_explicit_nulls(true)
+        .with_encoder_factory(Arc::new(WholeFloats));
     let mut encoder = make_encoder(field, array, &options).map_err(malformed)?;
     let text = |row| {
         let mut bytes = array.is_valid(row).then(Vec::new)?;

@@ -58,13 +58,21 @@ pub fn logical_types(schema: &str, is_event: bool) -> Result<HashMap<String, Log
 
 /// The text of a decimal, given the Base64 of its unscaled value.
 pub fn decimal(base64: &str, scale: i64) -> Result<String> {
+    match BASE64_STANDARD.decode(base64) {
+        Ok(bytes) => scaled(&bytes, scale),
+        Err(_) => Err(malformed("the schema says that it is a decimal in Base64, and it is not")),
+    }
+}
+
+/// The same, given its bytes.
+pub fn scaled(bytes: &[u8], scale: i64) -> Result<String> {
     /// More digits than any column holds, and few enough to print at once.
     const MAX_BYTES: usize = 1024;
-    match BASE64_STANDARD.decode(base64) {
-        Ok(bytes) if (1..=MAX_BYTES).contains(&bytes.len()) => {
-            Ok(format!("{}e{}", BigInt::from_signed_bytes_be(&bytes), scale.saturating_neg()))
+    match bytes.len() {
+        1..=MAX_BYTES => {
+            Ok(format!("{}e{}", BigInt::from_signed_bytes_be(bytes), scale.saturating_neg()))
         }
-        _ => Err(malformed("the schema says that it is a decimal in Base64, and it is not")),
+        length => Err(malformed(format!("a decimal has {length} bytes"))),
     }
 }
 

@@ -180,3 +180,28 @@ fn avro_follows_each_records_schema_and_never_joins_two() {
     ];
     check(&Reading { is_debezium: true, ..plain(Format::Avro) }, &schemas, &events);
 }
+
+#[test]
+fn avro_keeps_unions_unscaled_decimals_and_nested_infinities() {
+    let field = |name, of| json!({"name": name, "type": of});
+    let record = |name, fields: &[_]| json!({"type": "record", "name": name, "fields": fields});
+    let unscaled = record("D", &[field("scale", json!("int")), field("value", json!("bytes"))]);
+    let wide = json!({"type": "bytes", "logicalType": "decimal", "precision": 60, "scale": 2});
+    let fields = [
+        field("meter_id", json!(["int", "string"])),
+        field("kwh", json!(["null", unscaled, wide])),
+        field("note", json!({"type": "array", "items": "float"})),
+    ];
+    let mut schemas = AvroSchemas::default();
+    schemas.add(1, record("R", &fields));
+    let cases = [
+        (value(b"\0\0\0\0\x01\0\x02\0\0"), "1|||[]"),
+        (value(b"\0\0\0\0\x01\x02\x022\x02\x02\x02\x0f\0"), "2||1.50|[]"),
+        (value(b"\0\0\0\0\x01\x02\x02x\0\0"), "22P02"),
+        (
+            value(b"\0\0\0\0\x01\0\x06\x04\x02\xff\x04\0\0\x80\x3f\0\0\x80\x7f\0"),
+            r#"3||-0.01|[1.0,"Infinity"]"#,
+        ),
+    ];
+    check(&plain(Format::Avro), &schemas, &cases);
+}

@@ -272,7 +272,7 @@ impl Parser<'_> {
             "with",
         ];
         self.among(OTHERS).map_or(self.unexpected(), |word| {
-            let advice = "a column can be NOT NULL or a PRIMARY KEY, and its default is NULL";
+            let advice = "there are NOT NULL, PRIMARY KEY, DEFAULT and CHECK";
             refusal(format!("the {of} constraint {}", word.to_uppercase()), advice)
         })
     }
