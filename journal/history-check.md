@@ -300,6 +300,30 @@ A development build of `e26f901` has the two fixes, and reaches a peer through a
 in 27 faults of damaged, empty and older disks, and with `--fresh` in 8 cut links and in all 11 faults. In those two the longest outage was 4.4 s.
 The test program took 261 s on two cores that it shared with other work.
 
+## Scenarios
+
+`ALTER`, erasure, schemas, keyed retention and sources had no recorded client.
+
+| problem | choice |
+|---|---|
+| The exact model knows fixed tables, and each write's epoch. A definition's epoch cannot be read. | One client takes a script's steps in turn, so a read must show one of the states between the last step that had returned and the last that had begun. |
+| A step in doubt may still run when its node wakes, so sending it again proves nothing. | The scenario goes on only if a read shows its effect. |
+| Steps in turn meet no racing write. | A second client adds rows that no step touches. Their count must lie between those acknowledged and those sent. |
+| Under dense faults a short run may finish no scenario. | Each kind that has not ended is played after the load. |
+
+| planted bug | caught by |
+|---|---|
+| A rename or drop forgets the table's defaults | `Alterations`, 5 times in 29 faults |
+| Erasure does not subtract the rows that are left | `Erasure`, 32 times in that run |
+| The path's first schema is skipped | `Schemas`, 51 times |
+| A write whose key has expired is accepted | `KeyedRetention`, 30 times |
+| A `HoldClock` never ends | `KeyedRetention`, 3 times in 13 faults |
+| A region does not compare a source's offsets | **Nothing** in three runs, then `Sources` in one run of two, with five faults each |
+
+The last needs a node that wakes with records in hand, and a scenario was over before that. A source now has a client of its own, and lives for a minute.
+
+They found [one needless error](bugs/block_cannot_drop_a_view_that_is_being_filled.md).
+
 ## Known faults of other engines
 
 Each of these has shipped in a system like this one.

@@ -17,7 +17,9 @@ use crate::cold::{self, ColdFolder};
 use crate::connection::{Addresses, Connection, Shared, epoch_of};
 use crate::faults::{Fault, Injector};
 use crate::loading::Files;
-use crate::record::{Action, Failure, Kept, Panel, Placed, Recorder, Strain, Timing, When};
+use crate::record::{
+    Action, Failure, Feature, Kept, Panel, Placed, Recorder, Strain, Timing, When,
+};
 use crate::schema::{self, Write};
 use crate::shapes::{Shape, Source};
 use crate::summary::Report;
@@ -273,7 +275,8 @@ fn spawn_clients(shared: &Arc<Shared>, load: &Load, first_epoch: i64) -> JoinSet
         roles.extend([Role::Amender, Role::Curator, Role::Gauge]);
     }
     roles.extend((load.clients > 0).then_some(Role::Absentee));
-    roles.extend(vec![Role::Player; load.clients.div_ceil(2).into()]);
+    roles.extend(vec![Role::Player(None); load.clients.div_ceil(2).into()]);
+    roles.extend(load.kafka.is_some().then_some(Role::Player(Some(Feature::Source))));
     let mut random = Rng::with_seed(load.seed);
     let spawn = |(index, role)| {
         let node =

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use tokio_postgres::SimpleQueryMessage;
 
 use crate::connection::{Connection, RETRY_PAUSE, Shared};
-use crate::record::{Action, Failure, Kept, When};
+use crate::record::{Action, Failure, Feature, Kept, When};
 use crate::samples::{self, Correction};
 use crate::schema::{self, Change, Write};
 use crate::shapes::{CHANGING, Shape, Source};
@@ -82,8 +82,8 @@ pub enum Role {
     Keeper,
     /// Leaves another role's views suspended until their holds lapse.
     Absentee,
-    /// Plays one scenario after another.
-    Player,
+    /// Plays one scenario after another, of this feature or of any.
+    Player(Option<Feature>),
     /// Gives rights and takes them back.
     Guard,
     /// Lists the epochs and their pins, which do not stay for ever.
@@ -104,7 +104,7 @@ impl Role {
                 | Definer
                 | Keeper
                 | Absentee
-                | Player
+                | Player(_)
                 | Guard
         )
     }
@@ -167,7 +167,9 @@ impl Client {
                 Role::Definer => (self.define_somehow().await, 1500),
                 Role::Keeper => (self.keep().await, 200),
                 Role::Absentee => (self.outstay_holds().await, 4000),
-                Role::Player => (scenarios::play_any(&self.shared, &mut self.random).await, 200),
+                Role::Player(feature) => {
+                    (scenarios::play(&self.shared, feature, &mut self.random).await, 200)
+                }
                 Role::Guard => (self.guard().await, 500),
                 Role::Watcher => (self.watch().await, 2000),
             };

@@ -32,6 +32,8 @@ use crate::workload::TIMEOUT;
 
 /// How often a statement is sent that keeps failing without effect.
 const MOST_TRIES: usize = 40;
+/// How long a source is fed after its steps, so that nodes wake with records that others have saved.
+const SOURCE_LIFE: Duration = Duration::from_secs(60);
 const POLL_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -45,26 +47,27 @@ pub enum Feature {
 }
 
 impl Feature {
-    fn all(shared: &Shared) -> Vec<Self> {
-        let always = [Self::Alter, Self::Erasure, Self::Schemas, Self::KeyedRetention];
-        always.into_iter().chain(shared.kafka.is_some().then_some(Self::Source)).collect()
-    }
+    const WITHOUT_KAFKA: [Self; 4] =
+        [Self::Alter, Self::Erasure, Self::Schemas, Self::KeyedRetention];
 }
 
 /// A feature, and a number that is unique in the run.
 pub type ScenarioId = (Feature, u64);
 
-pub async fn play_any(shared: &Arc<Shared>, random: &mut Rng) -> Result<(), Failure> {
-    let feature = match shared.kafka.is_some() && random.bool() {
-        true => Feature::Source,
-        false => random.choice(Feature::all(shared)).expect("there are features"),
-    };
+/// Plays a scenario of this feature, or of any.
+pub async fn play(
+    shared: &Arc<Shared>,
+    feature: Option<Feature>,
+    random: &mut Rng,
+) -> Result<(), Failure> {
+    let feature = feature.or(random.choice(Feature::WITHOUT_KAFKA)).expect("there are features");
     Scenario::new(shared, feature, random).play(random).await
 }
 
 /// Plays each scenario that the faults never let end, so that every run checks every feature.
 pub async fn play_missing(shared: &Arc<Shared>, seed: u64) -> anyhow::Result<()> {
-    let mut missing = Feature::all(shared);
+    let mut missing = Vec::from(Feature::WITHOUT_KAFKA);
+    missing.extend(shared.kafka.is_some().then_some(Feature::Source));
     missing.retain(|feature| !shared.played.lock().contains(feature));
     let play = async |feature| {
         let random = &mut Rng::with_seed(seed);
@@ -79,7 +82,7 @@ struct Scenario {
     id: ScenarioId,
     schema: String,
     script: Script,
-    /// One that begins after the load has until then. Any other ends with the load.
+    /// Until when it may outlast the load: if it begins later, or has a source to wait for.
     deadline: Option<Instant>,
     is_over: AtomicBool,
 }
@@ -89,7 +92,8 @@ impl Scenario {
         let id = (feature, shared.next_id());
         let schema = format!("history_{}_{}", shared.run_name, id.1);
         let script = Script::of(feature, &schema, random);
-        let deadline = (!shared.is_running()).then(|| Instant::now() + 2 * PATIENCE);
+        let may_outlast = !shared.is_running() || feature == Feature::Source;
+        let deadline = may_outlast.then(|| Instant::now() + 2 * PATIENCE);
         Self { shared: shared.clone(), id, schema, script, deadline, is_over: false.into() }
     }
 
@@ -106,6 +110,13 @@ impl Scenario {
                     Feature::KeyedRetention => lead.resend_and_update().await,
                     _ => lead.take_steps().await,
                 };
+                let until = Instant::now() + SOURCE_LIFE;
+                while self.id.0 == Feature::Source
+                    && self.shared.is_running()
+                    && Instant::now() < until
+                {
+                    sleep(RETRY_PAUSE).await;
+                }
                 self.is_over.store(true, Ordering::Relaxed);
                 outcome
             };
