@@ -69,6 +69,9 @@ impl Step {
         }
         targets.iter().try_for_each(|&id| match self.definition {
             Truncate { .. } => rights.check(catalog.get(id)?, Privilege::Truncate),
+            Drop { .. } if catalog.is_pending(id) => {
+                rights.check_alterable(&catalog.relations[&id])
+            }
             _ => rights.check_alterable(catalog.get(id)?),
         })
     }

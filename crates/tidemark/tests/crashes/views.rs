@@ -107,11 +107,14 @@ async fn a_fill_is_cancelled_or_dropped_and_separate_fills_end_up_sharing() {
     assert_eq!(creating.await.unwrap().as_deref(), Some("57014"));
     await_answer(&cluster, "SELECT count(*) FROM system.views", "0").await;
 
-    let (creating, client) =
-        (start(cluster.connect(1).await, create("a")), cluster.connect(2).await);
-    await_midway(&cluster, "a", "backfilling").await;
-    client.batch_execute("DROP MATERIALIZED VIEW a").await.unwrap();
-    assert_eq!(creating.await.unwrap().as_deref(), Some("57014"));
+    let client = cluster.connect(2).await;
+    client.batch_execute("CREATE SCHEMA s").await.unwrap();
+    for drop in ["DROP MATERIALIZED VIEW s.a", "DROP SCHEMA s CASCADE"] {
+        let creating = start(cluster.connect(1).await, create("s.a"));
+        await_midway(&cluster, "s.a", "backfilling").await;
+        client.batch_execute(drop).await.unwrap();
+        assert_eq!(creating.await.unwrap().as_deref(), Some("57014"));
+    }
 
     for name in ["a", "b", "c"] {
         client.batch_execute(&create(name)).await.unwrap();
