@@ -70,7 +70,7 @@ pub use paces::Periods;
 pub use reads::{Placement, Snapshot};
 pub use recovery::{Recoveries, recover};
 pub use status::{NodeStatus, Status, status};
-pub use system::SystemTable;
+pub use system::{Conditions, SystemTable};
 pub use tidemark_cluster::{Found as Founding, LONGEST_HOLD, REMOVED, Ticket};
 pub use tidemark_meta::MAX_PARTITIONS;
 pub use tidemark_meta::{EpochRecord, Recovery, Setting};

@@ -12,6 +12,7 @@ use tidemark_base::{Epoch, Error, GroupId, Result};
 use tidemark_catalog::{Column, ColumnType};
 use tidemark_cluster::{Cluster, requests};
 use tidemark_exchange::Stats;
+use tidemark_storage::{Test, Value};
 
 use crate::Node;
 use crate::kafka::{ListSinks, ListSources, columns_of};
@@ -31,6 +32,35 @@ pub enum SystemTable {
     Sources,
     Sinks,
     ColdObjects,
+}
+
+/// Tests that all the wanted rows of a system table pass, each with its column's name.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Conditions(pub Vec<(String, Test)>);
+
+impl Conditions {
+    fn on(&self, column: &str) -> impl Iterator<Item = &Test> {
+        self.0.iter().filter(move |(name, _)| name == column).map(|(_, test)| test)
+    }
+
+    pub(crate) fn admit(&self, column: &str, value: Value) -> bool {
+        self.on(column).all(|test| test.may_pass(&value))
+    }
+
+    /// A range that holds all the wanted values of a column of integers or times.
+    pub(crate) fn range(&self, column: &str) -> RangeInclusive<i64> {
+        let number = |value: Option<&Value>| match value {
+            Some(Value::Int(number)) => Some(*number),
+            _ => None,
+        };
+        let bounds = self.on(column).map(|test| match test {
+            Test::Between { low, high } => (number(low.as_ref()), number(high.as_ref())),
+            Test::OneOf(values) => (number(values.iter().min()), number(values.iter().max())),
+        });
+        let (lows, highs): (Vec<_>, Vec<_>) = bounds.unzip();
+        lows.into_iter().flatten().fold(i64::MIN, i64::max)
+            ..=highs.into_iter().flatten().fold(i64::MAX, i64::min)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -198,14 +228,15 @@ pub(crate) fn texts<T>(rows: &[T], value: impl Fn(&T) -> Option<String>) -> Arra
 }
 
 impl Node {
-    /// The lists of epochs, pins and errors may leave out the epochs that are not `wanted`.
+    /// Long lists may leave out rows that fail the conditions.
     pub async fn system_table(
         &self,
         table: SystemTable,
-        wanted: RangeInclusive<u64>,
+        conditions: &Conditions,
     ) -> Result<RecordBatch> {
+        let (first, last) = conditions.range("epoch").into_inner();
         // An epoch's pins start where those of the one before end.
-        let listed = Epoch(wanted.start().saturating_sub(1))..=Epoch(*wanted.end());
+        let listed = Epoch(first.max(1) as u64 - 1)..=Epoch(last.max(0) as u64);
         let cluster = self.cluster()?;
         let columns = match table {
             SystemTable::Nodes => nodes(cluster).await?,
@@ -217,7 +248,7 @@ impl Node {
             SystemTable::Epochs => epochs(cluster, listed).await?,
             SystemTable::EpochPins => epoch_pins(cluster, listed).await?,
             SystemTable::EpochErrors => epoch_errors(cluster, listed).await?,
-            SystemTable::ColdObjects => self.cold_objects().await?,
+            SystemTable::ColdObjects => self.cold_objects(conditions).await?,
             SystemTable::Exchange => self.exchanges().await,
             SystemTable::SlowWrites | SystemTable::SlowEpochs => self.slow_steps(table).await?,
         };

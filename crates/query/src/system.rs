@@ -1,6 +1,5 @@
 //! The tables that describe the cluster, which are live, and the catalog, which is the epoch's.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BooleanArray, RecordBatch, StringArray, new_null_array};
@@ -12,9 +11,8 @@ use tidemark_base::{Error, Result, Timestamp};
 use tidemark_catalog::ColumnType::{self, BigInt, Int, Text, TimestampTz};
 use tidemark_catalog::access::{Privilege, Rights, RoleId};
 use tidemark_catalog::{Catalog, Column, Kind, Relation, UTC};
-use tidemark_node::{Node, SystemTable};
+use tidemark_node::{Conditions, Node, SystemTable};
 use tidemark_sql::error;
-use tidemark_storage::{Test, Value};
 
 use crate::run::Context;
 use crate::sessions::activity;
@@ -159,7 +157,7 @@ impl System {
     pub(crate) async fn read(
         self,
         context: &Context,
-        epochs: RangeInclusive<u64>,
+        conditions: &Conditions,
         drafted: Option<&Drafted>,
     ) -> Result<RecordBatch> {
         let (node, registry) = (&context.engine.node, &context.engine.registry);
@@ -169,7 +167,7 @@ impl System {
         let rights = catalog.rights(user.role)?;
         let rows = match self {
             Self::Node(table @ SystemTable::Views) => {
-                let mut views = node.system_table(table, epochs).await?;
+                let mut views = node.system_table(table, conditions).await?;
                 if !rights.is_administrator() {
                     // Listing them may have brought a newer catalog.
                     let catalog = node.known_catalog();
@@ -184,9 +182,9 @@ impl System {
                 | SystemTable::ColdObjects),
             ) => {
                 rights.check_administrator(&format!("read system.{}", table.name()))?;
-                return node.system_table(table, epochs).await;
+                return node.system_table(table, conditions).await;
             }
-            Self::Node(table) => return node.system_table(table, epochs).await,
+            Self::Node(table) => return node.system_table(table, conditions).await,
             Self::Queries => queries(context, &rights).await,
             Self::Activity => activity::rows(&context.engine.sessions, &rights).await,
             Self::Sizes => {
@@ -296,20 +294,9 @@ fn column_row(relation: &Relation, index: usize) -> Row {
     row
 }
 
-/// A range that holds the `epoch` of every row that meets the conditions.
-pub(crate) fn wanted_epochs(conjuncts: &[Expr]) -> RangeInclusive<u64> {
-    let number = |value: Option<&Value>| match value {
-        Some(Value::Int(number)) => Some((*number).max(0) as u64),
-        _ => None,
-    };
+pub(crate) fn conditions(conjuncts: &[Expr]) -> Conditions {
     let tests = conjuncts.iter().filter_map(crate::prune::test);
-    let bounds = tests.filter(|(column, _)| column.name == "epoch").map(|(_, test)| match &test {
-        Test::Between { low, high } => (number(low.as_ref()), number(high.as_ref())),
-        Test::OneOf(values) => (number(values.iter().min()), number(values.iter().max())),
-    });
-    let (lows, highs): (Vec<_>, Vec<_>) = bounds.unzip();
-    lows.into_iter().flatten().fold(0, u64::max)
-        ..=highs.into_iter().flatten().fold(u64::MAX, u64::min)
+    Conditions(tests.map(|(column, test)| (column.name.clone(), test)).collect())
 }
 
 /// A view's error can quote its sources' values, and its size and cost follow from them, so those

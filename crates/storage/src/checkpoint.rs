@@ -1,4 +1,5 @@
-//! A region on disk: a `manifest` that names one tail file, the segments and the files of names.
+//! A region on disk: a `manifest` that names one tail file, the segments, the files of names
+//! and the pages of cold objects.
 //!
 //! Files are synced before the manifest that names them replaces the last one, and are deleted only
 //! after a manifest without them has. A crash therefore leaves a whole checkpoint, and perhaps some
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::machine::{Checkpoint, KnownFile};
 use tidemark_base::{Code, Error, Position, RegionId, RelationId, Result, Set, codec, fs};
 
+use crate::cold::PAGE_EXTENSION;
 use crate::expiry::Expired;
 use crate::file::{Caching, OwnedFile};
 use crate::name_file::{self, NameFile, NameFileInfo};
@@ -75,6 +77,8 @@ struct Manifest {
     expired: BTreeMap<RelationId, Expired>,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_2")]
     names: Vec<(String, NameFileInfo)>,
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pages: Vec<String>,
 }
 
 /// The files of one checkpoint, which stay on disk while it lives.
@@ -84,6 +88,7 @@ pub struct Saved {
     tail: OwnedFile,
     pub segments: Arc<Segments>,
     names: Vec<Arc<NameFile>>,
+    pages: Vec<Arc<OwnedFile>>,
     at: Instant,
 }
 
@@ -96,8 +101,12 @@ impl Saved {
         segments: Arc<Segments>,
     ) -> Result<Self> {
         let file = OwnedFile::create(dir, TAIL_EXTENSION, &codec::encode(tail), Caching::Keep)?;
-        let names = tail.dedup.files.clone();
-        Ok(Self { region, position: tail.applied, tail: file, segments, names, at: Instant::now() })
+        Ok(Self::of(region, tail, file, segments))
+    }
+
+    fn of(region: RegionId, tail: &Tail, file: OwnedFile, segments: Arc<Segments>) -> Self {
+        let (names, pages, at) = (tail.dedup.files.clone(), tail.page_files(), Instant::now());
+        Self { region, position: tail.applied, tail: file, segments, names, pages, at }
     }
 
     /// Reads the checkpoint in `dir`, if there is one, and removes the files that it does not name.
@@ -176,25 +185,18 @@ impl Saved {
             opened.verify()?;
             names.push(Arc::new(opened));
         }
+        let pages = manifest.pages.iter().map(|name| file(name, PAGE_EXTENSION).map(Arc::new));
+        let pages = pages.collect::<Result<Vec<_>>>()?;
+        pages.iter().try_for_each(|page| verify_sealed(page))?;
         let file = file(&manifest.tail, TAIL_EXTENSION)?;
         let contents = std::fs::read(file.path()).map_err(|error| file.read_error(error))?;
         let mut tail: Tail = codec::decode(&contents).map_err(|error| file.corrupted(error))?;
         if tail.applied != manifest.position {
             return Err(file.corrupted("it belongs to another checkpoint"));
         }
-        tail.dedup.attach(names.clone());
-        let segments = Arc::new(segments);
-        Ok((
-            Self {
-                region,
-                position: tail.applied,
-                tail: file,
-                segments,
-                names,
-                at: Instant::now(),
-            },
-            tail,
-        ))
+        tail.dedup.attach(names);
+        tail.attach_pages(&pages);
+        Ok((Self::of(region, &tail, file, Arc::new(segments)), tail))
     }
 
     /// Makes this the checkpoint that `dir` opens at, and releases the files of the one before.
@@ -212,13 +214,14 @@ impl Saved {
         Ok(())
     }
 
-    /// Checks the files that only a restart reads: the manifest in `dir`, and the tail's.
+    /// Checks the files that are seldom read: the manifest in `dir`, the tail's, and the pages.
     pub fn verify(&self, dir: &Path) -> Result<()> {
-        for file in [&OwnedFile::listed(dir, MANIFEST), &self.tail] {
-            let contents = file.on_disk()?.read_all().map_err(|error| file.read_error(error))?;
-            codec::unseal(&contents).map_err(|error| file.corrupted(error))?;
-        }
-        Ok(())
+        verify_sealed(&OwnedFile::listed(dir, MANIFEST))?;
+        self.sealed_files().try_for_each(verify_sealed)
+    }
+
+    fn sealed_files(&self) -> impl Iterator<Item = &OwnedFile> {
+        self.pages.iter().map(Arc::as_ref).chain([&self.tail])
     }
 
     pub fn share(self: &Arc<Self>) -> Checkpoint {
@@ -232,7 +235,7 @@ impl Saved {
 
     fn files(&self) -> impl Iterator<Item = &OwnedFile> {
         let names = self.names.iter().map(|names| &names.file);
-        self.segments.iter().map(|segment| &segment.file).chain(names).chain([&self.tail])
+        self.segments.iter().map(|segment| &segment.file).chain(names).chain(self.sealed_files())
     }
 
     fn manifest(&self) -> Bytes {
@@ -244,6 +247,7 @@ impl Saved {
             purged: self.segments.purged.clone(),
             expired: self.segments.expired.clone(),
             names: self.names.iter().map(|names| (names.file.name(), names.info)).collect(),
+            pages: self.pages.iter().map(|file| file.name()).collect(),
         })
     }
 }
@@ -265,10 +269,15 @@ impl Region {
     }
 }
 
+fn verify_sealed(file: &OwnedFile) -> Result<()> {
+    let contents = file.on_disk()?.read_all().map_err(|error| file.read_error(error))?;
+    codec::unseal(&contents).map(drop).map_err(|error| file.corrupted(error))
+}
+
 fn remove_strays(dir: &Path, listed: &BTreeSet<&Path>) -> Result<()> {
     for entry in dir.read_dir()? {
         let path = entry?.path();
-        let ours = [TAIL_EXTENSION, segment::EXTENSION, name_file::EXTENSION];
+        let ours = [TAIL_EXTENSION, segment::EXTENSION, name_file::EXTENSION, PAGE_EXTENSION];
         let is_ours = path.extension().is_some_and(|own| ours.iter().any(|it| own == *it));
         if is_ours && !listed.contains(path.as_path()) {
             std::fs::remove_file(path)?;

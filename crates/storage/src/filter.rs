@@ -54,6 +54,10 @@ impl Value {
 }
 
 impl Test {
+    pub fn may_pass(&self, value: &Value) -> bool {
+        self.may_match(&Bounds::Between(value.clone(), value.clone()))
+    }
+
     pub(crate) fn may_match(&self, bounds: &Bounds) -> bool {
         let (least, greatest) = match bounds {
             Bounds::Unknown => return true,

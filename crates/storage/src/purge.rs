@@ -110,6 +110,7 @@ impl Region {
         let cold = tail.restraint(self.id, table.id);
         drop(contents);
 
+        let cold = cold.map(|read| read(&tombstones)).transpose()?;
         let oldest = cold.as_ref().map_or(oldest, |cold| cold.horizon(&tombstones, oldest));
         let is_free = |(at, own): &(&WriteAt, &Vec<Tombstone>)| {
             !cold.as_ref().is_some_and(|cold| cold.keeps(**at, own, oldest))

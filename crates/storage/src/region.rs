@@ -18,7 +18,7 @@ use tidemark_base::{
 use tidemark_catalog::Relation;
 
 use crate::checkpoint::{MANIFEST, Saved, Segments};
-use crate::cold::{List, Objects};
+use crate::cold::{Bounded, List, Objects};
 use crate::dedup::NamesThrough;
 use crate::file::Caching;
 use crate::filter::Filter;
@@ -185,14 +185,17 @@ impl Region {
             });
             let flushed = flushed.map(|segment| Piece::of_segment(self.id, segment, cut.end));
             let all = flushed.chain(Piece::of_tail(self.id, &parts));
-            let objects = cold.iter().flat_map(|list| {
-                let own = list.objects[usize::from(of_guests.is_some())].iter();
-                let wanted = own.filter(|object| match &of_guests {
-                    Some(filter) => object.may_match(filter, usize::MAX),
-                    None => object.may_match(filter, table.columns.len()),
-                });
-                wanted.map(|it| Piece::of_object(self.id, self.cold_piece(list, it), cut.end))
-            });
+            let mut objects = Vec::new();
+            if let Some(list) = &cold {
+                let is_wanted = |holds_guests: bool, bounds: &Bounded| match &of_guests {
+                    Some(filter) => holds_guests && bounds.may_match(filter, usize::MAX),
+                    None => !holds_guests && bounds.may_match(filter, table.columns.len()),
+                };
+                let read = list.objects.read(|page| is_wanted(page.holds_guests, &page.bounds))?;
+                let wanted = read.iter().filter(|it| is_wanted(it.holds_guests, &it.bounds));
+                objects.extend(wanted.map(|object| self.cold_piece(list, object)));
+            }
+            let objects = objects.into_iter().map(|it| Piece::of_object(self.id, it, cut.end));
             let visible = (objects.filter_map(|piece| piece.within(start, cut.end)))
                 .chain(all.filter_map(|piece| piece.within(hot_start, cut.end)));
             let wanted = visible.filter(|piece| piece.may_match(table, filter));

@@ -211,7 +211,7 @@ impl Piece {
                 segment.may_match(&guests::filter(table, filter), usize::MAX)
             }
             Contents::Object(cold) => {
-                cold.object.may_match(&guests::filter(table, filter), usize::MAX)
+                cold.object.bounds.may_match(&guests::filter(table, filter), usize::MAX)
             }
             Contents::Tail(_) => true,
         }
@@ -233,7 +233,7 @@ impl Piece {
                 hidden_may_match && segment.may_match(filter, table.columns.len())
             }
             Contents::Object(cold) => {
-                hidden_may_match && cold.object.may_match(filter, table.columns.len())
+                hidden_may_match && cold.object.bounds.may_match(filter, table.columns.len())
             }
             Contents::Tail(_) => hidden_may_match,
         }

@@ -124,7 +124,7 @@ impl Region {
         self.delete_segments(&tables, oldest);
         self.delete_offloaded();
         let purged = self.purge_all(&mut disk, &tables, pinned, oldest.pinned_at);
-        let purged = purged.and(self.maintain_names(&mut disk));
+        let purged = purged.and(self.maintain_names(&mut disk)).and(self.maintain_pages());
 
         let tiered = catalog.cold.store.iter().flat_map(|_| catalog.live());
         disk.schedule.cold_after = tiered.filter_map(|stream| stream.cold_after).min();

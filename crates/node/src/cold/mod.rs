@@ -2,6 +2,7 @@
 //! that this node leads. `storage` has the protocol.
 
 mod claims;
+mod listing;
 mod place;
 mod tending;
 
@@ -9,22 +10,18 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, BooleanArray, Int64Array, StringBuilder};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{
-    Code, Epoch, Error, GroupId, NodeId, Position, RegionId, RelationId, Result, env,
-};
+use tidemark_base::{Code, Error, GroupId, NodeId, Position, RegionId, Result, env};
 use tidemark_catalog::{Change, ColdChange};
 use tidemark_cluster::requests;
 use tidemark_objects::Stores;
-use tidemark_storage::Listing;
 
 pub(crate) use self::claims::{Claims, forget_claims, keep_claiming};
+use self::listing::{ListObjects, Listings};
 pub(crate) use self::tending::keep_tending;
 use crate::Node;
-use crate::system::{numbers, texts};
 
 /// The object by which a store is known. A node that lacks it writes nothing there, for its folder
 /// may be a mount that is missing.
@@ -43,14 +40,6 @@ struct HoldsAny {
     store: String,
     urls: Vec<String>,
 }
-
-#[derive(Serialize, Deserialize)]
-struct ListObjects {
-    epoch: Epoch,
-    regions: Vec<RegionId>,
-}
-
-type Listings = Vec<(RelationId, RegionId, Listing)>;
 
 requests! {
     ReadMarker => Bytes, 580, Control;
@@ -133,57 +122,9 @@ impl Node {
             return Ok(true);
         }
         self.cluster()?.reach(GroupId::Region(region), position, CATCH_UP_WITHIN).await?;
-        let region = self.replicas.region(region)?;
-        let is_held = env::blocking(move || region.holds_any(&urls)).await;
+        let replica = self.replicas.region(region)?;
+        let is_held = env::blocking(move || replica.holds_any(&urls)).await;
+        let is_held = self.replicas.watch_for_damage(GroupId::Region(region), is_held)?;
         Ok(is_held || !self.is_claim_intact(&store).await?)
-    }
-
-    /// The columns of `system.cold_objects`.
-    pub(crate) async fn cold_objects(&self) -> Result<Vec<ArrayRef>> {
-        let snapshot = self.snapshot(&[]).await?;
-        let (epoch, all) = (snapshot.epoch, 0..snapshot.record().ends.len() as u32);
-        let ask = |regions| ListObjects { epoch, regions };
-        let all = Vec::from_iter(all.map(RegionId));
-        let listings = self.ask_replicas(all, |id| GroupId::Region(*id), ask).await?;
-        // An object may be newer than the first snapshot, and lack a column that it has.
-        let catalog = self.snapshot(&[]).await?.catalog.clone();
-        let (mut rows, mut select_lists) = (Vec::new(), StringBuilder::new());
-        for (stream, region, Listing { namings, objects }) in listings.iter().flatten() {
-            let Ok(stream) = catalog.get(*stream) else { continue };
-            let lists = Vec::from_iter(namings.iter().map(|naming| naming.select_list(stream)));
-            select_lists.extend(objects.iter().map(|object| Some(&lists[object.naming])));
-            rows.extend(objects.iter().map(|object| (&stream.name, region, object)));
-        }
-        let times = rows.iter().map(|(.., object)| object.times);
-        Ok(vec![
-            texts(&rows, |(table, ..)| Some(table.to_string())),
-            numbers(&rows, |(_, region, _)| region.0.into()),
-            texts(&rows, |(.., object)| Some(object.url.clone())),
-            numbers(&rows, |(.., object)| object.rows),
-            numbers(&rows, |(.., object)| object.bytes),
-            Arc::new(times.clone().map(|times| Some(times?.0.0)).collect::<Int64Array>()),
-            Arc::new(times.map(|times| Some(times?.1.0)).collect::<Int64Array>()),
-            Arc::new(rows.iter().map(|it| Some(it.2.has_deleted_rows)).collect::<BooleanArray>()),
-            Arc::new(select_lists.finish()),
-        ])
-    }
-
-    async fn list_own_objects(self: Arc<Self>, asked: ListObjects) -> Result<Listings> {
-        let (snapshot, mut regions) = (self.snapshot_held(asked.epoch).await?, Vec::new());
-        for id in asked.regions {
-            let end = snapshot.record().cut(id).reach();
-            self.cluster()?.reach(GroupId::Region(id), end, CATCH_UP_WITHIN).await?;
-            regions.push((id, self.replicas.region(id)?));
-        }
-        Ok(env::blocking(move || {
-            let streams = snapshot.catalog.live().filter(|table| table.is_stream());
-            let all = streams.flat_map(|stream| regions.iter().map(move |region| (stream, region)));
-            all.map(|(stream, (id, region))| {
-                (stream.id, *id, region.cold_objects(stream, &snapshot.record().cut(*id)))
-            })
-            .filter(|(.., listing)| !listing.objects.is_empty())
-            .collect()
-        })
-        .await)
     }
 }

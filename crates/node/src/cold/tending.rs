@@ -176,7 +176,7 @@ impl Visit {
 
     async fn plan(&self, goal: Goal, stream: &Arc<Relation>) -> Result<Option<Plan>> {
         let stream = stream.clone();
-        self.off_thread(move |it| Ok(it.region.plan_cold(goal, &stream, &it.moment))).await
+        self.off_thread(move |it| it.region.plan_cold(goal, &stream, &it.moment)).await
     }
 
     /// It is no reason to come back sooner, as corrections may call for one after every epoch.
@@ -199,9 +199,9 @@ impl Visit {
             let place = (id, replicas);
             tender.expirer.if_free(place, &stream, &current, moment.oldest, |summarize| {
                 let goal = Goal::Expire { sums_up: summarize.is_some() };
-                if let Some(mut plan) = region.plan_cold(goal, &stream, &moment) {
-                    entry = plan.sum_up(summarize).map(|()| Some(plan.finish()));
-                }
+                let finish = |mut plan: Plan| plan.sum_up(summarize).map(|()| plan.finish());
+                let plan = region.plan_cold(goal, &stream, &moment);
+                entry = plan.and_then(|plan| plan.map(finish).transpose());
             })?;
             entry
         })
@@ -214,7 +214,7 @@ impl Visit {
         if !self.current.catalog.was_dropped(stream) || oldest.epoch < gone_by() {
             return Ok(false);
         }
-        self.step(move |it| Ok(it.region.drop_cold_entry(stream, &it.moment))).await
+        self.step(move |it| it.region.drop_cold_entry(stream, &it.moment)).await
     }
 
     async fn upload(&self, goal: Goal, stream: &Arc<Relation>) -> Result<bool> {

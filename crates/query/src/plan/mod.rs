@@ -460,10 +460,10 @@ fn scanned(context: &Arc<Context>, scan: TableScan) -> Result<Part> {
             provider_as_source(Arc::new(scan))
         }
         Source::System(table, drafted) => {
-            let epochs = crate::system::wanted_epochs(&scan.filters);
+            let wanted = crate::system::conditions(&scan.filters);
             let open = move || {
-                let (context, epochs, drafted) = (reader.clone(), epochs.clone(), drafted.clone());
-                stream::once(async move { table.read(&context, epochs, drafted.as_deref()).await })
+                let (context, wanted, drafted) = (reader.clone(), wanted.clone(), drafted.clone());
+                stream::once(async move { table.read(&context, &wanted, drafted.as_deref()).await })
                     .boxed()
             };
             provider_as_source(Arc::new(Leaf::of(schema, estimated_rows, open)))

@@ -4,15 +4,13 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Cut, Epoch, Position, RelationId, Result, Set, Timestamp};
-use tidemark_catalog::Relation;
+use tidemark_base::{Code, Epoch, Position, RelationId, Result, Set, Timestamp};
 
 use super::naming::Naming;
 use super::object::{ColdPiece, Name, Object};
-use super::tombstones::Buried;
+use super::pages::Paged;
 use crate::entry::{Entry, Outcome};
-use crate::expiry::{Expired, time_column};
-use crate::guests::guests_of;
+use crate::expiry::Expired;
 use crate::region::Region;
 use crate::segment::EXTENSION;
 use crate::tail::Tail;
@@ -26,8 +24,7 @@ pub(crate) struct List {
     /// The objects hold the stream's rows and guests up to here, and no others. Whatever else a
     /// replica still has of those positions does not count.
     pub through: Position,
-    /// Of the stream's own rows, and of its guests. Each are in log order.
-    pub objects: [Vec<Arc<Object>>; 2],
+    pub objects: Paged,
     /// Every place that objects have been put in.
     pub(super) folders: Vec<String>,
     /// Every set of names that objects have given their columns.
@@ -37,10 +34,6 @@ pub(crate) struct List {
 impl List {
     pub(super) fn url(&self, Name { folder, id }: Name) -> String {
         format!("{}/{id:016x}.{EXTENSION}", self.folders[folder as usize])
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = &Arc<Object>> {
-        self.objects.iter().flatten()
     }
 }
 
@@ -74,7 +67,7 @@ pub(crate) enum Step {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Replacement {
     pub through: Position,
-    pub removed: Vec<Name>,
+    pub removed: Vec<(Name, Position)>,
     /// One that is also removed keeps its contents.
     pub added: Vec<Object>,
     /// Present if theirs is new to the list.
@@ -114,18 +107,12 @@ impl ColdStream {
             self.doubted_from.inspect(|read_at| self.expired.doubt(*read_at));
         }
         let listed: Set<_> = added.iter().map(|object| object.name).collect();
-        self.loose.extend(removed.iter().map(|name| (*name, at)));
+        self.loose.extend(removed.iter().map(|(name, _)| (*name, at)));
         self.loose.retain(|(name, _)| !listed.contains(name));
-        let removed = Set::from_iter(removed);
         self.change_list(|list| {
             list.through = through;
             list.namings.extend(naming);
-            list.objects.iter_mut().for_each(|own| own.retain(|it| !removed.contains(&it.name)));
-            for object in added {
-                let own = &mut list.objects[usize::from(object.holds_guests)];
-                let span = |it: &Object| (it.first, it.last);
-                own.insert(own.partition_point(|it| span(it) <= span(&object)), Arc::new(object));
-            }
+            list.objects.replace(&removed, added);
         });
     }
 }
@@ -166,7 +153,7 @@ impl Tail {
             }
         }
         cold.doubted_from = None;
-        let names = cold.list.iter().count() + cold.loose.len() + cold.announced.len();
+        let names = cold.list.objects.len() + cold.loose.len() + cold.announced.len();
         if names > 0 || !self.dropped.contains(&stream) {
             self.cold.insert(stream, cold);
         }
@@ -197,32 +184,9 @@ impl Tail {
     pub(crate) fn rewind_cold(&mut self, from: Position) {
         for cold in self.cold.values_mut() {
             cold.version = self.applied;
-            cold.change_list(|list| {
-                let reached = list.objects.iter_mut().flatten().filter(|it| it.last >= from);
-                reached.for_each(|object| Arc::make_mut(object).purged_through = None);
-            });
+            cold.change_list(|list| list.objects.unpurge_from(from));
         }
     }
-}
-
-/// A stream's objects in one region, as users are told of them.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Listing {
-    pub namings: Vec<Naming>,
-    pub objects: Vec<Listed>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Listed {
-    pub url: String,
-    /// An index into its listing's namings.
-    pub naming: usize,
-    pub rows: u64,
-    pub bytes: u64,
-    /// The least and greatest value of the time column.
-    pub times: Option<(Timestamp, Timestamp)>,
-    /// It may have rows that were deleted or truncated, and is yet to be written again.
-    pub has_deleted_rows: bool,
 }
 
 /// Objects that will never be listed again.
@@ -255,11 +219,16 @@ impl Region {
         ColdPiece { list, object, store, file: None }
     }
 
-    /// Whether a scan or a backup of this replica may still read one of these objects.
-    pub fn holds_any(&self, urls: &[String]) -> bool {
+    /// Whether a scan or a backup of this replica may still read one of these loose objects. Blocks.
+    pub fn holds_any(&self, urls: &[String]) -> Result<bool> {
         let lists: Vec<_> = self.held_lists.lock().iter().filter_map(Weak::upgrade).collect();
         let urls = Set::from_iter(urls);
-        lists.iter().any(|list| list.iter().any(|object| urls.contains(&list.url(object.name))))
+        for list in lists {
+            if list.objects.read(|_| true)?.iter().any(|it| urls.contains(&list.url(it.name))) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Some of the objects that were loose before a time, in the folders that are this cluster's own.
@@ -275,45 +244,13 @@ impl Region {
             *since < before && is_owned(&list.folders[name.folder as usize])
         };
         let names: Vec<_> = loose.iter().filter(is_due).map(|it| it.0).take(MAX_NAMES).collect();
-        let is_over = contents.tail.dropped.contains(&stream)
-            && loose.is_empty()
-            && list.iter().next().is_none();
+        let is_over =
+            contents.tail.dropped.contains(&stream) && loose.is_empty() && list.objects.len() == 0;
         // Names that are still announced are of an upload that has failed. Any step frees them.
         (!names.is_empty() || !announced.is_empty() || is_over).then_some(())?;
         let urls = names.iter().map(|name| list.url(*name)).collect();
         let (version, step) = (*version, Step::Forget(names));
         let entry = Entry::Cold { stream, version, at: now, step }.seal(&[]);
         Some(Sweep { urls, position: version, entry })
-    }
-
-    /// The objects that hold a stream's rows.
-    pub fn cold_objects(&self, stream: &Relation, cut: &Cut) -> Listing {
-        let contents = self.contents.lock();
-        let Some(list) = self.hold_list(&contents.tail, stream.id) else {
-            return Listing::default();
-        };
-        let buried = Buried::of(self.id, &contents.tail, stream.id);
-        // The log has yet to turn these into tombstones.
-        let is_undecided = |id| contents.tail.intents.is_deleting(id, cut);
-        let is_undecided = is_undecided(stream.id) || is_undecided(guests_of(stream.id));
-        drop(contents);
-        let (stale, start) = (buried.stale(&list, Epoch(u64::MAX)), stream.start_in(self.id));
-        let listed = |object: &Arc<Object>| {
-            let table = if object.holds_guests { guests_of(stream.id) } else { stream.id };
-            let times = time_column(stream, table).and_then(|column| object.bounds_of(column));
-            let instant = |time| super::plan::instant_of(stream, time);
-            Listed {
-                url: list.url(object.name),
-                naming: object.naming as usize,
-                rows: object.rows as u64,
-                bytes: object.trailer.object_bytes(),
-                times: times.map(|(low, high)| (instant(low), instant(high))),
-                has_deleted_rows: is_undecided
-                    || object.first <= start
-                    || stale.contains(&object.name),
-            }
-        };
-        let objects = list.iter().filter(|object| object.last > start).map(listed).collect();
-        Listing { namings: list.namings.clone(), objects }
     }
 }

@@ -17,8 +17,10 @@
 #[cfg(test)]
 mod costs;
 mod list;
+mod listing;
 mod naming;
 mod object;
+mod pages;
 mod plan;
 mod tombstones;
 mod upload;
@@ -29,10 +31,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidemark_base::Result;
 
+pub use self::list::Sweep;
 pub(crate) use self::list::{ColdStream, List, Step};
-pub use self::list::{Listed, Listing, Sweep};
+pub use self::listing::{Listed, Listing};
 pub use self::naming::Naming;
-pub(crate) use self::object::ColdPiece;
+pub(crate) use self::object::{Bounded, ColdPiece};
+pub(crate) use self::pages::PAGE_EXTENSION;
 pub use self::plan::{Goal, Moment};
 pub use self::upload::Plan;
 

@@ -63,10 +63,12 @@ impl Naming {
     }
 }
 
-/// DuckDB would take an era at the end of a timestamp for a time zone, and ignore it.
+/// DuckDB would take an era at the end of a timestamp for a time zone, and ignore it. Polars casts no
+/// text to a boolean.
 fn literal(text: &str, data_type: ColumnType) -> String {
     match text.strip_suffix("BC").filter(|_| data_type.arrow().is_temporal()) {
         Some(time) => quote(&time.replacen(' ', " (BC) ", 1), '\''),
+        None if data_type == ColumnType::Boolean => text.into(),
         None => quote(text, '\''),
     }
 }

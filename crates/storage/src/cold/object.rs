@@ -36,10 +36,13 @@ pub(crate) struct Object {
     pub is_home_among: u32,
     /// The greatest value of the time column, unless a row has none.
     pub newest: Option<i64>,
-    /// The least and greatest of the key, of each time and of guests' identities, by column.
-    pub bounds: Box<[(u16, i64, i64)]>,
+    pub bounds: Bounded,
     pub trailer: Trailer,
 }
+
+/// The least and greatest of the key, of each time and of guests' identities, by column.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Bounded(pub(super) Box<[(u16, i64, i64)]>);
 
 impl Object {
     /// `table` is the one that its rows are stored as.
@@ -68,19 +71,34 @@ impl Object {
             purged_through: None,
             is_home_among: 0,
             newest: time.and_then(bounds).map(|(.., high)| high),
-            bounds: (0..info.columns.len()).filter(is_kept).filter_map(bounds).collect(),
+            bounds: Bounded((0..info.columns.len()).filter(is_kept).filter_map(bounds).collect()),
             trailer,
         }
     }
 
-    pub fn bounds_of(&self, column: usize) -> Option<(i64, i64)> {
-        self.bounds.iter().find(|it| usize::from(it.0) == column).map(|it| (it.1, it.2))
+    /// How a step says that it is removed.
+    pub fn key(&self) -> (Name, Position) {
+        (self.name, self.first)
+    }
+}
+
+impl Bounded {
+    /// What holds for the rows of both.
+    pub fn join(&self, other: &Self) -> Self {
+        let join = |&(column, low, high): &(u16, i64, i64)| {
+            other.of(column.into()).map(|other| (column, low.min(other.0), high.max(other.1)))
+        };
+        Self(self.0.iter().filter_map(join).collect())
+    }
+
+    pub fn of(&self, column: usize) -> Option<(i64, i64)> {
+        self.0.iter().find(|it| usize::from(it.0) == column).map(|it| (it.1, it.2))
     }
 
     /// As [`Segment::may_match`].
     pub fn may_match(&self, filter: &Filter, width: usize) -> bool {
         filter.conditions.iter().all(|Condition { column, test }| {
-            let bounds = self.bounds_of(*column).filter(|_| *column < width);
+            let bounds = self.of(*column).filter(|_| *column < width);
             bounds.is_none_or(|(low, high)| test.may_match(&Bounds::integers(low, high)))
         })
     }

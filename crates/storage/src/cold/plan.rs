@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_base::{Cut, Epoch, Position, RelationId, Timestamp, WriteAt, env};
+use tidemark_base::{Cut, Epoch, Position, RelationId, Result, Timestamp, WriteAt, env};
 use tidemark_catalog::{ColumnType, Relation};
 
 use super::list::{ColdStream, List, MAX_NAMES, Replacement, Step};
@@ -117,23 +117,39 @@ impl Region {
     }
 
     /// The entry that removes some objects of a stream that no readable epoch has, if any are left.
-    pub fn drop_cold_entry(&self, stream: RelationId, moment: &Moment) -> Option<Bytes> {
-        let tail = &self.contents.lock().tail;
-        let ColdStream { list, version, .. } = tail.cold.get(&stream)?;
-        (list.iter().next().is_some() || !tail.dropped.contains(&stream)).then_some(())?;
+    pub fn drop_cold_entry(&self, stream: RelationId, moment: &Moment) -> Result<Option<Bytes>> {
+        let contents = self.contents.lock();
+        let is_noted = contents.tail.dropped.contains(&stream);
+        let cold =
+            contents.tail.cold.get(&stream).filter(|it| it.list.objects.len() > 0 || !is_noted);
+        let Some((list, version)) = cold.map(|it| (it.list.clone(), it.version)) else {
+            return Ok(None);
+        };
+        drop(contents);
         let step = Step::Replace(Box::new(Replacement {
             through: list.through,
-            removed: list.iter().map(|object| object.name).take(MAX_NAMES).collect(),
+            removed: list
+                .objects
+                .read(|_| true)?
+                .iter()
+                .map(|it| it.key())
+                .take(MAX_NAMES)
+                .collect(),
             oldest_whole: moment.oldest.epoch,
             is_dropped: true,
             ..Replacement::default()
         }));
-        Some(Entry::Cold { stream, version: *version, at: moment.now, step }.seal(&[]))
+        Ok(Some(Entry::Cold { stream, version, at: moment.now, step }.seal(&[])))
     }
 
     /// What there is to do towards a goal, if anything. A plan that writes objects must be made
-    /// again after a [`Self::begin_entry`] has named them.
-    pub fn plan_cold(&self, goal: Goal, stream: &Arc<Relation>, moment: &Moment) -> Option<Plan> {
+    /// again after a [`Self::begin_entry`] has named them. Blocks.
+    pub fn plan_cold(
+        &self,
+        goal: Goal,
+        stream: &Arc<Relation>,
+        moment: &Moment,
+    ) -> Result<Option<Plan>> {
         let Moment { cut, oldest, .. } = moment;
         let contents = self.contents.lock();
         let (tail, unenrolled) = (&contents.tail, ColdStream::default());
@@ -175,19 +191,26 @@ impl Region {
         match goal {
             Goal::Offload { .. } | Goal::Purge => {
                 let ripe = plan.buried.ripe(oldest.pinned_at);
-                (!plan.buried.is_behind(ripe, promised, enrolled_at)).then_some(())?;
+                if plan.buried.is_behind(ripe, promised, enrolled_at) {
+                    return Ok(None);
+                }
                 plan.purges_through = ripe.max(promised);
                 match goal {
-                    Goal::Offload { merges } => self.plan_offload(plan, &segments, limit, merges),
+                    Goal::Offload { merges } => {
+                        let plan = self.plan_offload(plan, &segments, limit);
+                        plan.map(|it| if merges { self.merge_small(it) } else { Ok(it) })
+                            .transpose()
+                    }
                     _ => self.plan_purge(plan),
                 }
             }
             Goal::Truncate => {
-                let dead = plan.list.iter().filter(|object| object.last <= plan.start);
-                plan.replacement.removed = dead.map(|it| it.name).take(MAX_NAMES).collect();
-                (!plan.replacement.removed.is_empty()).then_some(plan)
+                let early = plan.list.objects.read(|page| page.first <= plan.start)?;
+                let dead = early.iter().filter(|object| object.last <= plan.start);
+                plan.replacement.removed = dead.map(|it| it.key()).take(MAX_NAMES).collect();
+                Ok((!plan.replacement.removed.is_empty()).then_some(plan))
             }
-            Goal::Expire { .. } if !is_current => None,
+            Goal::Expire { .. } if !is_current => Ok(None),
             Goal::Expire { sums_up } => {
                 let piece = |list: &Arc<List>, object: &Arc<Object>| {
                     let piece = Piece::of_object(self.id, self.cold_piece(list, object), cut.end);
@@ -202,13 +225,7 @@ impl Region {
         }
     }
 
-    fn plan_offload(
-        &self,
-        mut plan: Plan,
-        segments: &Segments,
-        limit: Position,
-        merges: bool,
-    ) -> Option<Plan> {
+    fn plan_offload(&self, mut plan: Plan, segments: &Segments, limit: Position) -> Option<Plan> {
         let (stream, after) = (plan.stream.clone(), plan.list.through);
         let hot = [stream.id, guests_of(stream.id)].map(|id| segments.after(id, after));
         let ends = hot.iter().filter_map(|own| due_through(own, &stream, plan.moment.now));
@@ -223,15 +240,6 @@ impl Region {
                 }
                 groups.last_mut()?.segments.push(segment.clone());
             }
-            if let Some(first) = groups.first_mut().filter(|_| merges) {
-                for object in plan.list.objects[usize::from(holds_guests)].iter().rev() {
-                    let is_small = object.rows <= SMALL_ROWS.min(first.rows * MERGE_RATIO);
-                    if !is_small || !first.grow((object.rows, object.plain_bytes), capacity) {
-                        break;
-                    }
-                    first.objects.insert(0, self.cold_piece(&plan.list, object));
-                }
-            }
             plan.groups.extend(groups);
         }
         plan.replacement.through = through;
@@ -241,10 +249,29 @@ impl Region {
         (!plan.groups.is_empty() || shares_remains).then_some(plan)
     }
 
-    fn plan_purge(&self, mut plan: Plan) -> Option<Plan> {
-        let stale = plan.buried.stale(&plan.list, plan.purges_through);
+    /// Has an offload's first objects take in the small ones before them.
+    fn merge_small(&self, mut plan: Plan) -> Result<Plan> {
+        let capacity = Capacity::new(&self.budget);
+        for alike in plan.groups.chunk_by_mut(|a, b| a.holds_guests == b.holds_guests) {
+            let first = &mut alike[0];
+            for object in plan.list.objects.latest(first.holds_guests)?.iter().rev() {
+                let is_small = object.rows <= SMALL_ROWS.min(first.rows * MERGE_RATIO);
+                if !is_small || !first.grow((object.rows, object.plain_bytes), capacity) {
+                    break;
+                }
+                first.objects.insert(0, self.cold_piece(&plan.list, object));
+            }
+        }
+        Ok(plan)
+    }
+
+    fn plan_purge(&self, mut plan: Plan) -> Result<Option<Plan>> {
+        let objects = (plan.list.objects).read(|page| {
+            page.first <= plan.start || plan.buried.reaches(page, plan.purges_through)
+        })?;
+        let stale = plan.buried.stale(&objects, plan.purges_through);
         let is_stale = |it: &&Arc<Object>| stale.contains(&it.name) || it.first <= plan.start;
-        let left = plan.list.iter().filter(|object| object.last > plan.start);
+        let left = objects.iter().filter(|object| object.last > plan.start);
         let mut stale: Vec<_> = left.filter(is_stale).collect();
         // One that cannot be read must not keep the others waiting for ever.
         stale.sort_by_cached_key(|_| env::random());
@@ -254,7 +281,7 @@ impl Region {
             ..Group::new(object.holds_guests, (object.rows, object.plain_bytes))
         };
         plan.groups = stale.into_iter().take(count).map(group).collect();
-        (!plan.groups.is_empty()).then_some(plan)
+        Ok((!plan.groups.is_empty()).then_some(plan))
     }
 }
 
@@ -265,18 +292,20 @@ impl Plan {
         time: Timestamp,
         count: usize,
         piece: impl Fn(&Arc<List>, &Arc<Object>) -> Option<Piece>,
-    ) -> Option<Self> {
+    ) -> Result<Option<Self>> {
         let at = |position| WriteAt { region: self.buried.region, position };
-        let pinned = self.list.iter().filter(|object| object.last <= self.moment.cut.end);
-        let all =
-            pinned.filter_map(|it| Some((it, Reach::new(&self.stream, it.newest?, at(it.last))?)));
+        let expired = |newest: Option<i64>, position| {
+            Reach::new(&self.stream, newest?, at(position)).filter(|it| it.live_until < time)
+        };
+        let objects = self.list.objects.read(|page| expired(page.newest, page.first).is_some())?;
+        let pinned = objects.iter().filter(|object| object.last <= self.moment.cut.end);
+        let all = pinned.filter_map(|it| Some((it, expired(it.newest, it.last)?)));
         let (mut pieces, mut reach) = (Vec::new(), None);
-        for (object, own) in all.filter(|(_, reach)| reach.live_until < time).take(count) {
-            self.replacement.removed.push(object.name);
+        for (object, own) in all.take(count) {
+            self.replacement.removed.push(object.key());
             pieces.extend(piece(&self.list, object));
             reach = Some(own.and(reach));
         }
-        self.expiring = Some((pieces, reach?));
-        Some(self)
+        Ok(reach.map(|reach| Self { expiring: Some((pieces, reach)), ..self }))
     }
 }

@@ -97,7 +97,7 @@ impl Plan {
         let all = Merged::new(&table, &inputs)?;
         let kept = self.kept(region, (&table, &group), &inputs, &all)?;
 
-        self.replacement.removed.extend(group.objects.iter().map(|it| it.object.name));
+        self.replacement.removed.extend(group.objects.iter().map(|it| it.object.key()));
         let purged_through = Some(self.purges_through);
         if let ([only], [], 0) = (&group.objects[..], &group.segments[..], kept.false_count()) {
             self.replacement.added.push(Object { purged_through, ..Object::clone(&only.object) });

@@ -388,7 +388,7 @@ impl Region {
         let settled = settled.flat_map(|it| &it.parts).filter(|part| has_rows(part));
         let objects = contents.tail.cold.iter().flat_map(|(&id, cold)| {
             let table = move |holds_guests| if holds_guests { guests_of(id) } else { id };
-            cold.list.iter().map(move |it| (table(it.holds_guests), it.width.into()))
+            cold.list.objects.widths().map(move |it| (table(it.0), it.1.into()))
         });
         Salvage {
             is_halted: undo.is_halted,

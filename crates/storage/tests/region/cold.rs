@@ -201,11 +201,11 @@ impl Group {
     /// Does all of a change but to log it.
     fn prepare(&mut self, leader: usize, goal: Goal, lag: u64) -> Option<Plan> {
         let (moment, stream) = (self.moment(lag), self.stream.clone());
-        let mut plan = self.region(leader).plan_cold(goal, &stream, &moment)?;
-        if UPLOADS.contains(&goal) {
+        let mut plan = self.region(leader).plan_cold(goal, &stream, &moment).unwrap()?;
+        if matches!(goal, Goal::Offload { .. } | Goal::Purge) {
             let names = (Some("store".into()), plan.objects().max(1));
             let at = self.log(self.region(leader).begin_entry(stream.id, names, &moment)?);
-            plan = self.region(leader).plan_cold(goal, &stream, &moment)?;
+            plan = self.region(leader).plan_cold(goal, &stream, &moment).unwrap()?;
             assert!(plan.is_begun_at(at));
         }
         plan.sum_up(Some(&summarize)).unwrap();
@@ -219,7 +219,8 @@ impl Group {
         let (moment, id) = (self.moment(lag), self.stream.id);
         self.region(leader).begin_entry(id, (None, 0), &moment).map(|entry| self.log(entry));
         let sweep = self.region(leader).sweep(id, (moment.oldest.pinned_at, moment.now), |_| true);
-        let is_held = |urls| self.replicas.iter().any(|replica| replica.region.holds_any(urls));
+        let is_held =
+            |urls| self.replicas.iter().any(|replica| replica.region.holds_any(urls).unwrap());
         if let Some(sweep) = sweep.as_ref().filter(|sweep| !is_held(&sweep.urls)) {
             self.store.objects.lock().retain(|url, _| !sweep.urls.contains(url));
             self.log(sweep.entry.clone());
@@ -268,7 +269,11 @@ impl Group {
     }
 
     fn listed(&self, index: usize) -> BTreeSet<String> {
-        let listed = self.region(index).cold_objects(&self.stream, &self.cut(self.epoch())).objects;
+        let listed = self
+            .region(index)
+            .cold_objects(&self.stream, &self.cut(self.epoch()), &(i64::MIN..=i64::MAX))
+            .unwrap()
+            .objects;
         assert!(listed.iter().all(|object| !object.has_deleted_rows));
         listed.into_iter().map(|object| object.url).collect()
     }
@@ -279,7 +284,7 @@ impl Group {
 }
 
 /// Returns how many checks have met a whole summary.
-fn run(seed: u64) -> usize {
+fn run(seed: u64, offload: Goal) -> usize {
     let (mut random, mut group) = (fastrand::Rng::with_seed(seed), Group::new());
     let (mut pending, mut summaries) = (Vec::<Plan>::new(), 0);
     // The tier may be turned on late, and segments may expire without waiting to go cold.
@@ -302,7 +307,7 @@ fn run(seed: u64) -> usize {
                 group.maintain(index, lag);
             }
             13..17 if step >= first_offload => {
-                let goals = [UPLOADS[0], UPLOADS[0], UPLOADS[1], Goal::Expire { sums_up: true }];
+                let goals = [offload, offload, UPLOADS[1], Goal::Expire { sums_up: true }];
                 pending.extend(group.prepare(index, goals[random.usize(..4)], lag));
             }
             17..19 => _ = pending.pop().map(|plan| group.log(plan.finish())),
@@ -329,8 +334,12 @@ fn run(seed: u64) -> usize {
 #[test]
 fn replicas_that_share_objects_have_each_row_once() {
     let seeds = std::env::var("TIDEMARK_COLD_SEEDS").map_or(12, |count| count.parse().unwrap());
-    let summaries: usize = (0..seeds).inspect(|seed| println!("seed {seed}")).map(run).sum();
-    assert!(summaries > 500, "{summaries}");
+    // Without merges there are many objects, and so many pages.
+    for offload in [true, false].map(|merges| Goal::Offload { merges }) {
+        let seeds = (0..seeds).inspect(|seed| println!("seed {seed}, {offload:?}"));
+        let summaries: usize = seeds.map(|seed| run(seed, offload)).sum();
+        assert!(summaries > 500, "{summaries}");
+    }
 }
 
 /// A group whose `count` rows have all gone cold.
@@ -384,6 +393,15 @@ fn any_flipped_byte_of_an_object_is_an_error_that_blames_no_replica() {
 
 #[test]
 fn a_recovery_takes_back_a_write_that_has_gone_cold_and_ends_an_upload() {
+    take_back_a_write(false);
+}
+
+#[test]
+fn a_recovery_takes_back_a_write_whose_object_is_listed_in_a_page() {
+    take_back_a_write(true);
+}
+
+fn take_back_a_write(is_paged: bool) {
     let mut group = offloaded(10);
     let (end, mut upload) = (group.ends[2], None);
     for _ in 0..2 {
@@ -392,7 +410,10 @@ fn a_recovery_takes_back_a_write_that_has_gone_cold_and_ends_an_upload() {
         let position = group.save(&write, 0..0, 0);
         group.log(settle_entry(position, &[]));
         group.replicas[0].flush();
-        upload = group.prepare(0, UPLOADS[0], 0);
+        upload = group.prepare(0, Goal::Offload { merges: !is_paged }, 0);
+    }
+    for index in (0..3).filter(|_| is_paged) {
+        group.maintain(index, 0);
     }
     group.replicas.iter_mut().for_each(|replica| replica.rewind(end, &[]));
     group.log(upload.unwrap().finish());

@@ -11,7 +11,7 @@ use tidemark_base::codec;
 use tokio_postgres::Client;
 
 use crate::backups::{refusal, succeeds, text};
-use crate::harness::load::segments;
+use crate::harness::load::{files, segments};
 use crate::harness::{Cluster, connect, eventually, rows};
 
 const TOTALS: &str = "SELECT count(*), sum(n), sum(kw) FROM t";
@@ -410,4 +410,40 @@ async fn segments_and_objects_with_altered_columns_are_read() {
     it.ask("INSERT INTO t VALUES ('2020-01-01', 1, 5000000000, 0, 3)").await;
     it.await_only(3001).await;
     assert_eq!(it.ask("SELECT sum(n), sum(phase) FROM t").await, ["5004501500 3003"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn objects_are_listed_by_their_times_and_a_replica_with_a_damaged_list_is_rebuilt() {
+    let it = Tiered::empty("3").await;
+    it.ask("CREATE TABLE t (day date) WITH (time_column = 'day', cold_after = '1 second')").await;
+    let mut count = 0;
+    // Each object is too large to be merged with the next.
+    for (year, rows) in (2020..).zip([243, 81, 27, 9, 3]) {
+        count += rows;
+        it.ask(&format!("SET write_id = 'meter:{year}'")).await;
+        it.ask(&format!(
+            "INSERT INTO t SELECT date '{year}-01-01' + n FROM generate_series(1, {rows}) n"
+        ))
+        .await;
+        it.await_only(count).await;
+    }
+    for (condition, expected) in [
+        ("table_name = 't' AND max_time >= '2022-01-28 00:00Z'", &["3", "9", "27"][..]),
+        ("max_time > '2021-02-02' AND min_time < '2021-02-01' AND region_id >= 0", &["81"]),
+        ("min_time > '2021-01-01' AND max_time < '2023-01-05'", &["27", "81"]),
+        ("table_name IN ('s', 'u')", &[]),
+    ] {
+        let sql = format!("SELECT row_count FROM system.cold_objects WHERE {condition} ORDER BY 1");
+        assert_eq!(it.ask(&sql).await, expected, "{condition}");
+    }
+
+    let pages = || files(&it.cluster.nodes[0].dir, "objects");
+    // Only a development build has pages for so few objects.
+    assert_eq!(!pages().is_empty(), cfg!(debug_assertions));
+    pages().iter().for_each(|page| fs::write(page, "damaged").unwrap());
+    eventually("the pages are replaced", async || {
+        assert_eq!(answer(&it.client, "SELECT count(day) FROM t").await, [count.to_string()]);
+        pages().iter().all(|it| fs::read(it).is_ok_and(|it| it != b"damaged")).then_some(())
+    })
+    .await;
 }
