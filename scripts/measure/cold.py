@@ -67,6 +67,10 @@ class Run:
             self.ask(f"""CREATE TABLE {table}
                 WITH (shard_by = 'substation_id', time_column = 'ts'{more})
                 AS SELECT * FROM readings WHERE false""")
+        # Old rows have long since moved to their homes, and so must those that are copied here.
+        self.ask("ALTER SYSTEM SET compaction_delay = '1s'")
+        scattered = "GROUP BY substation_id HAVING min(_region) < max(_region)"
+        until(lambda: not self.ask(f"SELECT 1 FROM readings {scattered} LIMIT 1"))
         busiest = "mode() WITHIN GROUP (ORDER BY substation_id)"
         self.homes = self.ask(f"SELECT _region, {busiest} FROM readings GROUP BY 1")
         self.seconds, self.rows = seconds + 2, self.ask("SELECT count(*) FROM readings")[0][0]
@@ -89,8 +93,10 @@ class Run:
         pages = (Path(f"/proc/{it['pid']}/statm").read_text().split() for it in self.nodes.nodes)
         own = sum(int(it[1]) - int(it[2]) for it in pages) * os.sysconf("SC_PAGE_SIZE")
         disk = megabytes(self.folder, "data/node*/replicas/region-*/*/*")
+        lists = 1000 * megabytes(self.folder, "data/node*/replicas/region-*/*/*.objects")
         print(f"{rows} rows in {count} objects of {size / rows:.1f} bytes a row")
         print(f"  all nodes: {disk:.1f} MB in regions, {own / 1e6:.0f} MB of memory")
+        print(f"    of which {lists:.0f} kB on disk list the objects")
 
     def cache(self, size: str) -> None:
         self.ask(f"ALTER SYSTEM SET cold_cache = '{size}'")
@@ -163,6 +169,9 @@ class Run:
                 process.kill()
         size = megabytes(Path(node["dir"]), "replicas/region-*/*/*")
         print(f"  rebuilding a node: {time.monotonic() - began:.1f} s, {size:.1f} MB in regions")
+        print(
+            f"    and {megabytes(Path(node['dir']), 'replicas/state-*/*/*'):.1f} MB in partitions"
+        )
 
 
 def main() -> None:

@@ -54,7 +54,7 @@ const TRIALS_PER_SCAN: usize = 4;
 /// How many late tasks of a class a node has repeated elsewhere at a time.
 const MAX_REPEATS: usize = 16;
 /// How many threads of a class may wait for the cold store.
-const MAX_FETCHES: usize = 64;
+pub(crate) const MAX_FETCHES: usize = 64;
 /// A join's left side is built once for all threads if it is known to be at most this large.
 const SHARED_BUILD_BYTES: usize = 512 << 20;
 

@@ -22,6 +22,7 @@ use tidemark_node::Cutoff;
 use tidemark_sql::external;
 use tidemark_storage::{Amount, Batches, Condition, Filter, Piece, Test, Value};
 
+use crate::lanes::MAX_FETCHES;
 use crate::leaf::{Leaf, yielding};
 use crate::run::{Context, is_transient};
 use crate::tables::scan_schema;
@@ -33,7 +34,9 @@ use crate::{Rows, prune};
 /// How far a read of view state runs ahead of its consumer.
 const READ_AHEAD_BATCHES: usize = 2;
 /// A scan fetches about this many objects at a time, and at least two for each of its partitions.
+/// A lookup takes only a few pages of each, and so as many as its lane allows.
 const OBJECTS_AT_ONCE: usize = 16;
+const LOOKUP_KEYS: usize = 8;
 
 /// Some units of a relation, all of which this node holds.
 pub(crate) struct Scan {
@@ -136,7 +139,8 @@ impl Scan {
         }
         let objects = pieces.iter().filter(|(_, piece)| piece.is_cold()).count();
         let partitions = scan.pile.fill(&context.engine, pieces, context.partitions())?;
-        let ahead = objects.div_ceil(partitions).clamp(1, (OBJECTS_AT_ONCE / partitions).max(2));
+        let at_once = if scan.is_by_key() { MAX_FETCHES } else { OBJECTS_AT_ONCE };
+        let ahead = objects.div_ceil(partitions).clamp(1, (at_once / partitions).max(2));
         let open = move |partition| scan.clone().drain(scan.pile.open(partition), ahead);
         Ok(Leaf::new(schema, partitions, self.estimated_rows, Arc::new(open)))
     }
@@ -157,6 +161,13 @@ impl StreamScan {
         let (node, snapshot) = (&context.engine.node, context.snapshot()?);
         let pieces = node.scan_region_where(snapshot, region, relation, filter).await;
         pieces.map_err(|error| context.replica_failed(GroupId::Region(region), error))
+    }
+
+    fn is_by_key(&self) -> bool {
+        self.filter.conditions.iter().any(|Condition { column, test }| {
+            self.relation.shard_by() == Some(*column)
+                && matches!(test, Test::OneOf(keys) if keys.len() <= LOOKUP_KEYS)
+        })
     }
 
     /// About the size of a piece's batches.
