@@ -16,7 +16,9 @@ use tidemark_cluster::{NodeState, Outlook};
 use tidemark_meta::Topology;
 use tokio::time::Instant;
 
+use crate::laggards::Laggards;
 use crate::protocol::Source;
+use crate::stragglers::Role;
 
 #[derive(Default)]
 pub struct Suspects(BTreeMap<NodeId, Instant>);
@@ -71,6 +73,7 @@ pub struct Squads<'a> {
     pub topology: &'a Topology,
     pub outlook: &'a Outlook,
     pub suspects: &'a Suspects,
+    pub laggards: &'a Laggards,
     /// The owners and the coordinator. A reader that fails is replaced cheaply only if it is none.
     pub busy: &'a [NodeId],
 }
@@ -86,18 +89,19 @@ impl Squads<'_> {
         let mut taken = BTreeMap::<_, u32>::new();
         let host = |node| self.topology.nodes.get(&node).map(|record| record.host());
         self.busy.iter().for_each(|node| _ = taken.insert(host(*node), 1));
-        let lead = |sources: Vec<Source>| {
+        let lead = |(squad, sources): (u32, Vec<Source>)| {
             let mut members: Vec<_> = sources.iter().map(|source| source.nodes[0]).collect();
             members.sort();
             members.dedup();
             let reader = members.into_iter().min_by_key(|&node| {
                 let is_unwell = self.outlook.nodes.get(&node) != Some(&NodeState::Up);
                 let load = (self.busy.contains(&node), taken.get(&host(node)).copied());
-                (self.suspects.suspicion(node), is_unwell, load)
+                let slowness = self.laggards.slowness(Role::Reader(squad), node);
+                (self.suspects.suspicion(node), is_unwell, slowness, load)
             })?;
             *taken.entry(host(reader)).or_default() += 2;
             Some((reader, sources))
         };
-        squads.into_values().filter_map(lead).collect()
+        squads.into_iter().filter_map(lead).collect()
     }
 }

@@ -81,6 +81,7 @@ impl Saving {
 
 pub struct Attempt<'a> {
     cluster: &'a Cluster,
+    laggards: &'a Laggards,
     topology: Arc<Topology>,
     outlook: Outlook,
     began: Instant,
@@ -163,7 +164,7 @@ impl<'a> Attempt<'a> {
     pub async fn begin(
         cluster: &'a Cluster,
         suspects: &Suspects,
-        laggards: &Laggards,
+        laggards: &'a Laggards,
         throttle: &Throttle,
         saving: Saving,
     ) -> Result<Self, Error> {
@@ -176,7 +177,7 @@ impl<'a> Attempt<'a> {
         let owner = |partition| {
             let group = GroupId::State(partition);
             let down = || Code::RETRY.error(format!("every replica of {group} is down"));
-            let slowness = |node| laggards.slowness(partition, node);
+            let slowness = |node| laggards.slowness(Role::Owner(partition), node);
             let best = suspects.rank_by(&topology, &outlook, group, slowness).first().copied();
             best.filter(|node| outlook.nodes.contains_key(node)).ok_or_else(down)
         };
@@ -235,6 +236,7 @@ impl<'a> Attempt<'a> {
         };
         Ok(Self {
             cluster,
+            laggards,
             topology,
             outlook,
             began,
@@ -406,7 +408,7 @@ impl<'a> Attempt<'a> {
         readings: &mut Readings,
         suspects: &Suspects,
     ) -> Result<BTreeMap<NodeId, Vec<Source>>, Error> {
-        let Self { topology, outlook, .. } = self;
+        let Self { topology, outlook, laggards, .. } = self;
         let mut sources = Vec::new();
         for region in regions {
             let mut nodes = suspects.rank(topology, outlook, GroupId::Region(region));
@@ -418,7 +420,7 @@ impl<'a> Attempt<'a> {
             }
         }
         let busy = &[self.owner_nodes(), vec![self.cluster.id()]].concat();
-        let squads = Squads { count: self.squads, topology, outlook, suspects, busy };
+        let squads = Squads { count: self.squads, topology, outlook, suspects, laggards, busy };
         Ok(squads.share_out(sources))
     }
 

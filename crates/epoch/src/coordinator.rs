@@ -126,8 +126,7 @@ impl<'a> Coordinator<'a> {
     ) -> Result<Summary, ()> {
         let cluster = self.cluster;
         let mut trace = cluster.trace(Subject::Epoch(None), "begin", self.pacer.slow_from());
-        let Self { suspects, laggards, throttle, .. } = &*self;
-        let begun = Attempt::begin(cluster, suspects, laggards, throttle, saving);
+        let begun = Attempt::begin(cluster, &self.suspects, &self.laggards, &self.throttle, saving);
         let (outcome, owners) = match begun.await {
             Ok(attempt) => {
                 let outcome = tokio::select! {

@@ -1,96 +1,103 @@
-//! Giving each partition to the fastest of its replicas.
+//! Giving each partition to the fastest of its replicas, and each squad to its fastest member.
 //!
-//! Owners work in lockstep, so an epoch takes as long as the slowest. Among many machines one is
-//! always slower than the rest, though far from a [straggler](crate::stragglers). So a partition that
-//! keeps taking longer than the others tries its next replica, and ends on the best of those tried.
+//! An epoch takes as long as its slowest reader and its slowest owner. Among many machines one is
+//! always slower than the rest, though far from a [straggler](crate::stragglers). So a role that
+//! keeps taking longer than its like tries its next node, and ends on the best of those tried.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidemark_base::{NodeId, PartitionId};
+use tidemark_base::NodeId;
 use tokio::time::Instant;
 
 use crate::stragglers::{Role, Stint};
 
-/// With fewer owners than this, every node has work already.
-const MANY_OWNERS: usize = 12;
-/// Owners are judged over this many epochs, and all that move then do so in the same one.
-const WINDOW_EPOCHS: u32 = 32;
-/// An owner is slow if it takes this many times as long as the median one, and this much longer.
+/// With fewer owners or readers than this, every node has work already.
+const MANY_NODES: usize = 12;
+/// They are judged over this many epochs, and all that move then do so in the same one.
+const WINDOW_EPOCHS: usize = 16;
+/// A node is slow if it takes this many times as long as the median one, and this much longer.
 const FACTOR: f64 = 1.4;
-const MARGIN: Duration = Duration::from_millis(20);
-/// A new owner starts cold, so one that has been tried must have done this much better.
+const OWNER_MARGIN: Duration = Duration::from_millis(15);
+/// A reader keeps nothing, so it moves for a smaller gain.
+const READER_MARGIN: Duration = Duration::from_millis(7);
+/// A new node starts cold, so one that has been tried must have done this much better.
 const STAYING_BONUS: f64 = 0.85;
 const REMEMBERED_FOR: Duration = Duration::from_secs(1800);
 
 #[derive(Default)]
 pub struct Laggards {
-    epochs: u32,
-    /// The sum and the number of each owner's stints in this window.
-    window: BTreeMap<(PartitionId, NodeId), (Duration, u32)>,
-    /// Each slow owner's time in hundredths of the median one's, and when it was last seen.
-    slow: BTreeMap<(PartitionId, NodeId), (u32, Instant)>,
+    epochs: usize,
+    window: BTreeMap<(Role, NodeId), Vec<Duration>>,
+    /// Each slow node's time in hundredths of the median one's, and when it was last seen.
+    slow: BTreeMap<(Role, NodeId), (u32, Instant)>,
 }
 
 impl Laggards {
     /// Zero unless it has been slow.
-    pub fn slowness(&self, partition: PartitionId, node: NodeId) -> u32 {
-        self.slow.get(&(partition, node)).map_or(0, |(percent, _)| *percent)
+    pub fn slowness(&self, role: Role, node: NodeId) -> u32 {
+        self.slow.get(&(role, node)).map_or(0, |(percent, _)| *percent)
     }
 
     /// Takes a committed epoch's stints.
     pub fn note(&mut self, stints: &[Stint]) {
         for &Stint { role, node, took } in stints {
-            if let Role::Owner(partition) = role {
-                let (sum, count) = self.window.entry((partition, node)).or_default();
-                (*sum, *count) = (*sum + took, *count + 1);
-            }
+            self.window.entry((role, node)).or_default().push(took);
         }
         self.epochs += 1;
         if self.epochs.is_multiple_of(WINDOW_EPOCHS) {
-            self.judge();
+            self.slow.retain(|_, (_, at)| at.elapsed() < REMEMBERED_FOR);
+            self.judge(|role| matches!(role, Role::Owner(_)), OWNER_MARGIN);
+            self.judge(|role| matches!(role, Role::Reader(_)), READER_MARGIN);
+            self.window.clear();
         }
     }
 
-    fn judge(&mut self) {
-        self.slow.retain(|_, (_, at)| at.elapsed() < REMEMBERED_FOR);
-        let steady = std::mem::take(&mut self.window).into_iter();
-        let steady = steady.filter(|(_, (_, count))| *count > WINDOW_EPOCHS / 2);
-        let mut means: Vec<_> = steady.map(|(owner, (sum, count))| (sum / count, owner)).collect();
-        if means.len() < MANY_OWNERS {
+    fn judge(&mut self, is_alike: fn(Role) -> bool, margin: Duration) {
+        let mut medians = Vec::new();
+        for (&(role, node), times) in &mut self.window {
+            if is_alike(role) && times.len() > WINDOW_EPOCHS / 2 {
+                times.sort();
+                medians.push((times[times.len() / 2], (role, node)));
+            }
+        }
+        if medians.len() < MANY_NODES {
             return;
         }
-        means.sort();
-        let usual = means[means.len() / 2].0;
-        for (mean, owner) in means {
-            if mean <= usual.mul_f64(FACTOR).max(usual + MARGIN) {
-                self.slow.remove(&owner);
+        medians.sort();
+        let usual = medians[medians.len() / 2].0;
+        for (took, holder) in medians {
+            if took <= usual.mul_f64(FACTOR).max(usual + margin) {
+                self.slow.remove(&holder);
                 continue;
             }
-            let percent = 100.0 * mean.div_duration_f64(usual);
-            let bonus = if self.slow.contains_key(&owner) { STAYING_BONUS } else { 1.0 };
-            self.slow.insert(owner, ((percent * bonus) as u32, Instant::now()));
+            tracing::debug!(?holder, ?took, ?usual, "a node is slower than its like");
+            let percent = 100.0 * took.div_duration_f64(usual);
+            let bonus = if self.slow.contains_key(&holder) { STAYING_BONUS } else { 1.0 };
+            self.slow.insert(holder, ((percent * bonus) as u32, Instant::now()));
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tidemark_base::PartitionId;
+
     use super::*;
 
-    /// Which of its replicas owns the first of many partitions in each window, if they take these times.
-    fn choices(partitions: u32, replicas_ms: [u64; 3]) -> Vec<u32> {
+    /// Which of three nodes has the first of many roles in each window, if they take these times.
+    fn choices(role: fn(u32) -> Role, roles: u32, replicas_ms: [u64; 3]) -> Vec<u32> {
         let mut laggards = Laggards::default();
         let window = |_| {
-            let slowness = |replica: &u32| laggards.slowness(PartitionId(0), NodeId(*replica));
+            let slowness = |replica: &u32| laggards.slowness(role(0), NodeId(*replica));
             let replica = (0..3).min_by_key(slowness).unwrap();
-            let stint = |partition| {
+            let stint = |number| {
                 let own = (replica, replicas_ms[replica as usize]);
-                let (node, ms) = if partition == 0 { own } else { (partition + 2, 60) };
-                let (role, took) = (Role::Owner(PartitionId(partition)), Duration::from_millis(ms));
+                let (node, ms) = if number == 0 { own } else { (number + 2, 60) };
+                let (role, took) = (role(number), Duration::from_millis(ms));
                 Stint { role, node: NodeId(node), took }
             };
-            let stints: Vec<_> = (0..partitions).map(stint).collect();
+            let stints: Vec<_> = (0..roles).map(stint).collect();
             (0..WINDOW_EPOCHS).for_each(|_| laggards.note(&stints));
             replica
         };
@@ -98,10 +105,12 @@ mod tests {
     }
 
     #[test]
-    fn a_partition_ends_on_its_fastest_replica() {
-        assert_eq!(choices(24, [75, 40, 40]), [0; 6]);
-        assert_eq!(choices(24, [130, 70, 40]), [0, 1, 1, 1, 1, 1]);
-        assert_eq!(choices(24, [130, 110, 200]), [0, 1, 2, 1, 1, 1]);
-        assert_eq!(choices(6, [130, 70, 40]), [0; 6]);
+    fn a_partition_or_a_squad_ends_on_its_fastest_node() {
+        for role in [|it| Role::Owner(PartitionId(it)), Role::Reader as fn(_) -> _] {
+            assert_eq!(choices(role, 24, [75, 40, 40]), [0; 6]);
+            assert_eq!(choices(role, 24, [130, 70, 40]), [0, 1, 1, 1, 1, 1]);
+            assert_eq!(choices(role, 24, [130, 110, 200]), [0, 1, 2, 1, 1, 1]);
+            assert_eq!(choices(role, 6, [130, 70, 40]), [0; 6]);
+        }
     }
 }
