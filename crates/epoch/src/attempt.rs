@@ -409,14 +409,21 @@ impl<'a> Attempt<'a> {
         suspects: &Suspects,
     ) -> Result<BTreeMap<NodeId, Vec<Source>>, Error> {
         let Self { topology, outlook, laggards, .. } = self;
-        let mut sources = Vec::new();
+        let (mut alike, mut sources) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for region in regions {
-            let mut nodes = suspects.rank(topology, outlook, GroupId::Region(region));
+            let group = GroupId::Region(region);
+            let place = (outlook.leaders.get(&group).copied(), topology.replicas(group));
+            alike.entry(place).or_default().push((region, self.last.ends[region.index()]));
+        }
+        for starts in alike.into_values() {
+            let mut nodes = suspects.rank(topology, outlook, GroupId::Region(starts[0].0));
             nodes.retain(|node| !self.is_empty && !readings.failed.contains(node));
-            if nodes.is_empty() {
+            if !nodes.is_empty() {
+                sources.push(Source { starts, nodes });
+                continue;
+            }
+            for (region, _) in starts {
                 self.leave_out(region, readings, readings.cause.clone())?;
-            } else {
-                sources.push(Source { region, start: self.last.ends[region.index()], nodes });
             }
         }
         let busy = &[self.owner_nodes(), vec![self.cluster.id()]].concat();
@@ -482,7 +489,7 @@ impl<'a> Attempt<'a> {
         tasks: Vec<(TaskId, (NodeId, Vec<Source>))>,
     ) -> Vec<BoxFuture<'_, Progress>> {
         let read = |(task, (node, sources)): (_, (_, Vec<Source>))| {
-            let regions = sources.iter().map(|source| source.region).collect();
+            let regions = sources.iter().flat_map(|it| &it.starts).map(|it| it.0).collect();
             let reply = self.delegate(node, Read { job: self.job.clone(), task, sources });
             reply.map(move |reply| Progress::Read(task, node, regions, reply.into())).boxed()
         };

@@ -21,7 +21,7 @@ use crate::transfer::{self, Edge, Received};
 /// A replica that does not reach its start this soon leaves the region to another.
 const CATCH_UP_WITHIN: Duration = Duration::from_millis(100);
 /// No source is called late sooner than this.
-const LEAST_PATIENCE: Duration = Duration::from_millis(150);
+const LEAST_PATIENCE: Duration = Duration::from_millis(50);
 /// A source is late once it has taken this many times as long as the median one.
 const LATE_FACTOR: u32 = 3;
 
@@ -45,10 +45,11 @@ struct Gathering {
 
 impl Gathering {
     fn new(reader: NodeId, sources: Vec<Source>) -> Self {
-        let want = |Source { region, start, nodes }| {
-            (region, Wanted { start, untried: nodes.into(), awaited: Vec::new() })
-        };
-        let wanted = sources.into_iter().map(want).collect();
+        let mut wanted = BTreeMap::new();
+        for Source { starts, nodes } in sources {
+            let want = |start| Wanted { start, untried: nodes.clone().into(), awaited: Vec::new() };
+            wanted.extend(starts.into_iter().map(|(region, start)| (region, want(start))));
+        }
         Self { reader, wanted, reply: ReadReply::default(), parcels: Vec::new() }
     }
 
@@ -208,8 +209,7 @@ mod tests {
     #[test]
     fn an_answer_that_was_partly_overtaken_is_dropped_whole_and_asked_for_again() {
         let source = |(region, nodes): (u32, [u32; 2])| Source {
-            region: RegionId(region),
-            start: Position(0),
+            starts: vec![(RegionId(region), Position(0))],
             nodes: nodes.map(NodeId).into(),
         };
         let sources = [(0, [1, 2]), (1, [1, 3]), (2, [9, 2])].map(source);

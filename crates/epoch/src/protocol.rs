@@ -35,11 +35,10 @@ pub struct Read {
     pub sources: Vec<Source>,
 }
 
-/// Where a region's range begins, and who can read it, the best first.
+/// Where some regions' ranges begin, and who can read them, the best first.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Source {
-    pub region: RegionId,
-    pub start: Position,
+    pub starts: Vec<(RegionId, Position)>,
     /// Never empty.
     pub nodes: Vec<NodeId>,
 }
