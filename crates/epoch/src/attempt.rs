@@ -371,8 +371,12 @@ impl<'a> Attempt<'a> {
         let (reads, readers) =
             assign((0..self.job.homes.regions).map(RegionId).collect(), &mut readings, suspects)?;
         let (mut running, mut choose) = (FuturesUnordered::from_iter(reads), Some(choose));
-        // A reader that is an owner too is never replaced.
-        match choose.take_if(|_| readers.iter().all(|(_, node)| self.job.owners.contains(node))) {
+        // Owners that are told of the tasks at once save a round, but no reader can then be replaced.
+        // One that is an owner too never is. A squad's reader is, once an attempt has failed.
+        let is_first = self.job.attempt().0 == self.last.attempt.0 + 1;
+        let is_final = is_first && self.squads.is_some()
+            || readers.iter().all(|(_, node)| self.job.owners.contains(node));
+        match choose.take_if(|_| is_final) {
             Some(choose) => _ = choose.send((readers.iter().map(|it| it.0).collect(), readers)),
             None => running.extend(self.start_collects(readers)),
         }
@@ -385,7 +389,8 @@ impl<'a> Attempt<'a> {
             match reply {
                 Ok(reply) => self.accept(task, node, regions, reply, &mut readings)?,
                 Err(setback) => {
-                    let reader = setback.node.filter(|node| !self.job.owners.contains(node));
+                    let reader =
+                        setback.node.filter(|node| !is_final && !self.job.owners.contains(node));
                     let Some(reader) = reader else { return Err(setback) };
                     tracing::warn!(%reader, error = %setback.failure.error, "reassigning regions");
                     suspects.add(reader, SUSPECT_FOR);

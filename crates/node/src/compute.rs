@@ -14,7 +14,7 @@ use tidemark_dataflow::correct::Effects;
 use tidemark_dataflow::{Duties, Limits, Outcome, Owner, Step, Threads};
 use tidemark_epoch::{Compute, Finished, Fragment, Job, Reading, compute_off_thread};
 use tidemark_meta::{OwnerReport, Staged};
-use tidemark_state::Staging;
+use tidemark_state::{Staging, StateRead};
 use tokio::time::Instant;
 
 use crate::crashes::Crashes;
@@ -181,15 +181,12 @@ impl Dataflow {
                 _ => store.at(base.version)?,
             };
             let most = (self.budgets.threads / self.owned(job)).clamp(1, MAX_STAGE_THREADS);
-            let mut owner = Owner::new(
+            let owner = Owner::new(
                 partition,
                 Threads { most, bytes_each: STAGE_THREAD_BYTES, rows_each: STAGE_THREAD_ROWS },
             );
             let stages = step.stages();
-            owner.begin(step, state, self.residents.take(partition, job.previous.attempt));
-            if is_empty {
-                owner.put_off_drains();
-            }
+            let start = Some(Start { step, state, committed: job.previous.attempt, is_empty });
             let (replicas, attempt) = (self.replicas.clone(), job.attempt());
             let planned = (partition == PartitionId(0)).then(|| (self.plans.clone(), catalog));
             Ok(Box::new(Partition {
@@ -198,6 +195,7 @@ impl Dataflow {
                 staging: Staging::new(attempt, base.version),
                 stages,
                 owner,
+                start,
                 replicas,
                 residents: self.residents.clone(),
                 planned,
@@ -254,10 +252,19 @@ struct Partition {
     staging: Staging,
     stages: usize,
     owner: Owner,
+    /// Present until the first stage, so that an attempt which fails before that forgets nothing.
+    start: Option<Start>,
     replicas: Arc<Replicas>,
     residents: Arc<Residents>,
     /// Present in the one partition that reports what the planner has found out.
     planned: Option<(Arc<Plans>, Arc<Catalog>)>,
+}
+
+struct Start {
+    step: Arc<Step>,
+    state: Arc<dyn StateRead>,
+    committed: Attempt,
+    is_empty: bool,
 }
 
 impl Fragment for Partition {
@@ -266,6 +273,12 @@ impl Fragment for Partition {
     }
 
     fn run_stage(&mut self, stage: usize, inputs: Vec<Bytes>) -> Result<Vec<Parcel>> {
+        if let Some(Start { step, state, committed, is_empty }) = self.start.take() {
+            self.owner.begin(step, state, self.residents.take(self.id, committed));
+            if is_empty {
+                self.owner.put_off_drains();
+            }
+        }
         let parcels = self.owner.run_stage(stage, inputs);
         self.replicas.watch_for_damage(GroupId::State(self.id), parcels)
     }
