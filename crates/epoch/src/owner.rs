@@ -132,7 +132,7 @@ impl Participant {
         let stages = fragments.first().map_or(1, |it| it.fragment.stages());
         let open = |stage| {
             let (ours, place) = ((job, self.cluster.id()), (stage, stage + 2 == stages));
-            Shuffle::open(&self.exchange, ours, place, background.clone())
+            Shuffle::open((&self.exchange, &self.direct_senders), ours, place, background.clone())
         };
         let (shuffles, mut waited) = (Vec::from_iter((0..stages - 1).map(open)), Duration::ZERO);
         for (stage, shuffle) in shuffles.into_iter().enumerate() {

@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 
 use crate::Compute;
 use crate::protocol::{Collect, Failure, Fetch, IsCollecting, Own, Ping, Read, TaskId};
+use crate::shuffle::DirectSenders;
 use crate::transfer::{Edge, Received};
 
 const IDLE_POLL: Duration = Duration::from_millis(5);
@@ -32,6 +33,7 @@ pub struct Participant {
     collectors: Mutex<BTreeMap<(Attempt, TaskId), Option<Collector>>>,
     /// The stages that this node ran in next to no time, when it last owned partitions.
     pub(crate) brief_stages: Mutex<BTreeSet<usize>>,
+    pub(crate) direct_senders: DirectSenders,
 }
 
 impl Participant {
@@ -41,9 +43,16 @@ impl Participant {
         compute: Arc<dyn Compute>,
     ) -> Arc<Self> {
         let (net, mut known) = (cluster.net().clone(), cluster.known());
-        let (newest, collectors, brief_stages) = Default::default();
-        let participant =
-            Arc::new(Self { cluster, exchange, compute, newest, collectors, brief_stages });
+        let (newest, collectors, brief_stages, direct_senders) = Default::default();
+        let participant = Arc::new(Self {
+            cluster,
+            exchange,
+            compute,
+            newest,
+            collectors,
+            brief_stages,
+            direct_senders,
+        });
         net.serve(|_, _: Ping| ready(Ok(())));
         net.serve_with(&participant, |this, _, Collect { attempt, tasks }| {
             this.collect(attempt, tasks);

@@ -9,7 +9,8 @@
 //! owner ◄─ large parcels ── those owners
 //! ```
 //! The forwarder holds a bounded amount for each pair. Each End is acknowledged in the packet that
-//! goes back next, so a stage costs a pair of nodes one packet each way.
+//! goes back next, so a stage costs a pair of nodes one packet each way. An owner expects large
+//! parcels from those who sent them last time, so those need not wait for the forwarder's word.
 
 use std::collections::BTreeMap;
 
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::mpsc::UnboundedSender;
 use futures::future::{BoxFuture, try_join_all};
+use parking_lot::Mutex;
 use tidemark_base::{NodeId, Parcel, Result, codec, env};
 use tidemark_exchange::{Exchange, Input};
 
@@ -32,6 +34,9 @@ const SIMULATED_FORWARDED_BYTES: usize = 4;
 /// Work that an owner must see through, and that its next stage does not wait for.
 pub type Background<'a> = UnboundedSender<BoxFuture<'a, Result<()>>>;
 
+/// By stage, the owners that sent to this one directly in its last attempt.
+pub type DirectSenders = Mutex<BTreeMap<usize, Vec<NodeId>>>;
+
 /// One owner's part in the exchange after one stage.
 pub struct Shuffle<'a> {
     exchange: &'a Exchange,
@@ -41,13 +46,15 @@ pub struct Shuffle<'a> {
     forwarder: Option<NodeId>,
     /// From the forwarder, or else from every owner.
     input: Input,
+    expected: BTreeMap<NodeId, Input>,
+    direct_senders: &'a DirectSenders,
     background: Background<'a>,
 }
 
 impl<'a> Shuffle<'a> {
     /// An input that is open early has already pulled, which saves its stage a round trip.
     pub fn open(
-        exchange: &'a Exchange,
+        (exchange, direct_senders): (&'a Exchange, &'a DirectSenders),
         (job, me): (&'a Job, NodeId),
         (stage, is_last): (usize, bool),
         background: Background<'a>,
@@ -65,7 +72,11 @@ impl<'a> Shuffle<'a> {
             let forwarding = forward(exchange, job, stage, input.with_delayed_closes());
             _ = background.unbounded_send(forwarding.boxed());
         }
-        Self { exchange, job, me, stage, forwarder, input, background }
+        let mut expected = direct_senders.lock().remove(&stage).unwrap_or_default();
+        expected.retain(|node| forwarder.is_some() && owners.contains(node));
+        let open = |node| (node, Edge::Stage(stage).input(exchange, attempt, &[node]));
+        let expected = expected.into_iter().map(open).collect();
+        Self { exchange, job, me, stage, forwarder, input, expected, direct_senders, background }
     }
 
     /// Sends the parcels that `running` gives, and takes in the other owners' from the start.
@@ -73,7 +84,17 @@ impl<'a> Shuffle<'a> {
         self,
         running: impl Future<Output = Result<(T, Vec<Parcel>)>>,
     ) -> Result<(T, Received)> {
-        let Self { exchange, job, me, stage, forwarder, input, background } = self;
+        let Self {
+            exchange,
+            job,
+            me,
+            stage,
+            forwarder,
+            input,
+            mut expected,
+            direct_senders,
+            background,
+        } = self;
         let sending = async {
             let (ran, parcels) = running.await?;
             let mut direct = transfer::by_owner(job, parcels)?;
@@ -95,9 +116,14 @@ impl<'a> Shuffle<'a> {
         let receiving = async {
             let mut received = Received::from(input).await?;
             if let Some(named) = forwarder.and_then(|forwarder| received.trailers.get(&forwarder)) {
-                let from: Vec<NodeId> = codec::from_slice(named)?;
-                let input = Edge::Stage(stage).input(exchange, job.attempt(), &from);
-                received.merge(Received::from(input).await?);
+                let mut from: Vec<NodeId> = codec::from_slice(named)?;
+                direct_senders.lock().insert(stage, from.clone());
+                expected.retain(|node, _| from.contains(node));
+                from.retain(|node| !expected.contains_key(node));
+                let others = Edge::Stage(stage).input(exchange, job.attempt(), &from);
+                let direct = expected.into_values().chain([others]).map(Received::from);
+                let direct = try_join_all(direct.collect::<Vec<_>>()).await?;
+                direct.into_iter().for_each(|more| received.merge(more));
             }
             Ok(received)
         };
