@@ -63,6 +63,7 @@ impl Dataflow {
         budgets: Budgets,
         (crashes, whole_reads, residents): (Arc<Crashes>, Arc<WholeReads>, Arc<Residents>),
     ) -> Self {
+        tokio::spawn(plans.clone().keep_ahead(cluster.clone()));
         let last_step = Default::default();
         Self { cluster, replicas, plans, budgets, crashes, whole_reads, last_step, residents }
     }

@@ -2,14 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_base::{CatalogVersion, Result, env};
 use tidemark_catalog::{Catalog, PlanReport};
+use tidemark_cluster::Cluster;
 use tidemark_dataflow::Plan;
 use tidemark_views::Planner;
 
 const CACHED_PLANS: usize = 4;
+/// A catalog is planned ahead once it has stood for this long, so that a run of definitions is planned once.
+const SETTLED_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct Plans {
@@ -33,6 +37,22 @@ impl Plans {
             cached.pop_first();
         }
         Ok(cached.entry(catalog.version).or_insert(plan).clone())
+    }
+
+    /// Most nodes of a large cluster have no part in its epochs. With a plan at hand, they delay none
+    /// when they are given one.
+    pub async fn keep_ahead(self: Arc<Self>, cluster: Arc<Cluster>) {
+        let (mut seen, mut planned) = (None, None);
+        loop {
+            tokio::time::sleep(SETTLED_AFTER).await;
+            let Some(known) = cluster.squads().and(cluster.newest_known()) else { continue };
+            let (plans, catalog) = (self.clone(), { known }.catalog.clone());
+            if seen.replace(catalog.version) == seen
+                && std::mem::replace(&mut planned, seen) != seen
+            {
+                _ = env::blocking(move || plans.of(&catalog)).await;
+            }
+        }
     }
 
     /// A catalog from before an upgrade, with the fences that a review of it sets.
