@@ -32,6 +32,8 @@ const FIRST_REPORTS_WITHIN: Duration = Duration::from_millis(500);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(320);
 /// The pause after an epoch that has left views behind for want of room. Each takes a little more.
 const FULL_DISKS_PAUSE: Duration = Duration::from_secs(1);
+/// An attempt goes on for this long after limping nodes were sent to rest. Giving it up costs about as much.
+const LIMPING_GRACE: Duration = Duration::from_millis(700);
 /// Nodes that answer the coordinator, but cannot reach a peer that they need, are passed over for this long.
 const ESTRANGED_FOR: Duration = Duration::from_secs(15);
 
@@ -129,11 +131,13 @@ impl<'a> Coordinator<'a> {
         let begun = Attempt::begin(cluster, &self.suspects, &self.laggards, &self.throttle, saving);
         let (outcome, owners) = match begun.await {
             Ok(attempt) => {
+                let mut limping = Vec::new();
                 let outcome = tokio::select! {
                     biased;
                     outcome = attempt.run(&mut self.suspects, self.last_commit, &mut trace) => outcome,
-                    nodes = cluster.rest_the_limping(late_at) => Err(self.go_without(&nodes)),
+                    setback = until_held_up(cluster, late_at, &mut limping) => Err(setback),
                 };
+                limping.iter().for_each(|node| self.suspects.add(*node, LIMPING_RESTS_FOR));
                 (outcome, attempt.owner_nodes())
             }
             Err(error) => (Err(error.into()), Vec::new()),
@@ -164,14 +168,6 @@ impl<'a> Coordinator<'a> {
                 Err(())
             }
         }
-    }
-
-    fn go_without(&mut self, limping: &[NodeId]) -> Setback {
-        limping.iter().for_each(|node| self.suspects.add(*node, LIMPING_RESTS_FOR));
-        let nodes = limping.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
-        Code::RETRY
-            .error(format!("a machine or link is slow; moving work away from node {nodes}"))
-            .into()
     }
 
     fn relieve_stragglers(&mut self, stints: &[Stint]) {
@@ -224,4 +220,18 @@ impl<'a> Coordinator<'a> {
             let _ = timeout(left.min(LONGEST_BACKOFF), select(demands.0, demands.1)).await;
         }
     }
+}
+
+/// Sends the nodes that limp to rest once an epoch is late, and adds them to `limping`.
+async fn until_held_up(
+    cluster: &Arc<Cluster>,
+    late_at: Instant,
+    limping: &mut Vec<NodeId>,
+) -> Setback {
+    *limping = cluster.rest_the_limping(late_at).await;
+    let nodes = limping.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
+    let why = format!("a machine or link is slow; moving work away from node {nodes}");
+    tracing::warn!("{why}");
+    sleep(LIMPING_GRACE).await;
+    Code::RETRY.error(why).into()
 }
