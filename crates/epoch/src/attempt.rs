@@ -57,6 +57,8 @@ pub struct Summary {
     pub has_rows: bool,
     pub has_backlog: bool,
     pub is_lagging: bool,
+    /// The cluster is so large that its nodes mostly waited, and need no rest before the next.
+    pub is_restful: bool,
 }
 
 /// What an attempt goes without, so that it needs less room.
@@ -332,7 +334,12 @@ impl<'a> Attempt<'a> {
             computing: reading.computing + owning.computing,
             staged: owning.staged,
         };
-        Ok((Summary { has_rows: rows > 0, has_backlog, is_lagging: lagging > 0 }, cost, stints))
+        let is_restful = self.cluster.squads().is_some();
+        Ok((
+            Summary { has_rows: rows > 0, has_backlog, is_lagging: lagging > 0, is_restful },
+            cost,
+            stints,
+        ))
     }
 
     fn log_split(&self) {

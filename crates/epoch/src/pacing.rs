@@ -48,7 +48,8 @@ impl Pacer {
         let (took, mut longest) =
             (self.recent.back().copied().unwrap_or_default(), settings.longest_interval());
         if settings.follows_load() && (has_writes || self.last.has_rows) {
-            longest = (self.usual() * 100 / BUSY_PERCENT).clamp(SHORTEST_PERIOD, longest);
+            let usual = if self.last.is_restful { Duration::ZERO } else { self.usual() };
+            longest = (usual * 100 / BUSY_PERCENT).clamp(SHORTEST_PERIOD, longest);
         }
         let early = match urgency {
             _ if self.last.has_backlog => Duration::ZERO,
