@@ -11,6 +11,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [ingest-cost](ingest-cost.md) | Sharing packets and syncs, and encoding a segment once for three replicas |
 | [write-batching](write-batching.md) | One wait for a busy node's writes, flushing in less memory, and measuring side by side |
 | [hot-memory](hot-memory.md) | Reusing freed blocks, smaller heaps for threads, and Flight in batches |
+| [large-statements](large-statements.md) | Spooling a transaction that is too large for one write |
 | [linked-history](linked-history.md) | Keeping the history of view state in the log's files, and pacing what is still written |
 | [log-files](log-files.md) | Direct I/O into recycled files, built and taken out; what the stalls were |
 | [segments](segments.md) | Parquet with our own pages and indexes; when to merge and delete |

@@ -77,7 +77,7 @@ impl Catalog {
     fn kept_still(&self, errors: &Errors) -> BTreeSet<RelationId> {
         let waiting = self.unfilled.iter().flat_map(|(id, it)| [Some(*id), it.replaces()]);
         let filled = self.with_sources(self.being_filled().chain(waiting.flatten()));
-        &filled | &self.held_by(self.stopped(errors))
+        &(&filled | &self.stilled_by_spools()) | &self.held_by(self.stopped(errors))
     }
 
     /// Whether some clock that stands still waits only for more epochs.
@@ -107,7 +107,7 @@ impl Catalog {
         };
         // A view reports no errors until an epoch has served it.
         let filled = self.with_sources(self.being_filled().chain(ran.being_filled()));
-        let kept = self.kept_still(errors);
+        let (filled, kept) = (&filled | &self.stilled_by_spools(), self.kept_still(errors));
         let next = |view: &Relation| {
             let stop = [(&stopped, last), (&filled, now)].into_iter();
             match (view.clock, stop.filter(|it| it.0.contains(&view.id)).map(|it| it.1).next()) {

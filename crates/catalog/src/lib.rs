@@ -26,6 +26,7 @@ mod retention;
 mod rewiring;
 mod sinks;
 mod sources;
+mod spools;
 mod suspension;
 #[cfg(test)]
 mod tests;
@@ -63,6 +64,7 @@ pub use sinks::{Sink, SinkChange};
 pub use sources::{
     EarlierOffsets, KafkaOptions, LastRecord, Offset, Offsets, Source, SourceChange,
 };
+pub use spools::Spool;
 pub use suspension::Backlog;
 pub use transactions::{
     Admission, Definitions, Transaction, TransactionId, TransactionStep, Transactions, aborted,

@@ -15,6 +15,7 @@ impl Catalog {
     pub fn recovered(&self) -> Self {
         let mut next = Self { version: self.version.next_era(), ..self.clone() };
         self.transactions.open.keys().for_each(|id| next.abort(*id));
+        next.transactions.spools.clear();
         next.last_relation.0 += SKIPPED_IDS;
         next.last_cohort.0 += SKIPPED_IDS;
         Arc::make_mut(&mut next.access).skip_ids(SKIPPED_IDS);

@@ -19,10 +19,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    CatalogVersion, Code, CohortId, Error, Position, RelationId, Result, Timestamp, WriteAt,
+    CatalogVersion, Code, CohortId, Error, Position, RegionId, RelationId, Result, Timestamp,
+    WriteAt,
 };
 
-use crate::{Catalog, Change, Expired, Filling, Relation};
+use crate::{Catalog, Change, Expired, Filling, Relation, Spool};
 
 /// The version of the catalog in which the transaction began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,11 +31,18 @@ pub struct TransactionId(pub CatalogVersion);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum TransactionStep {
-    Begin { creates: u32, patience: Duration },
+    Begin {
+        creates: u32,
+        patience: Duration,
+    },
     Prepare(TransactionId, Definitions),
     Abort(TransactionId),
     Lock(TransactionId, BTreeSet<RelationId>),
     Renew(TransactionId),
+    /// Only among a transaction's definitions.
+    Apply(Spool),
+    /// An epoch has all that a region had of this spool.
+    Applied(RelationId, RegionId),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -60,6 +68,9 @@ pub struct Transactions {
     pub open: BTreeMap<TransactionId, Transaction>,
     /// The write of the last one that was committed.
     committed: Option<WriteAt>,
+    /// Those that are committed, until they have been applied.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub spools: BTreeMap<RelationId, Spool>,
     /// In a gateway's copy that has a transaction's own definitions, the catalog that they lie over.
     #[serde(skip)]
     pub stored: Option<Arc<Catalog>>,
@@ -134,8 +145,12 @@ impl Transaction {
             }
             _ => own.alters().is_some_and(|own| other.alters() == Some(own)),
         };
-        (take_turns || self.definitions.take_turns)
-            && self.definitions.changes.iter().any(|own| others.iter().any(|it| clash(own, it)))
+        let is_first = |own: &Change, other: &Change| {
+            (take_turns || self.definitions.take_turns) && clash(own, other)
+                || own.is_disturbed_by(other)
+                || other.is_disturbed_by(own)
+        };
+        self.definitions.changes.iter().any(|own| others.iter().any(|it| is_first(own, it)))
     }
 }
 
@@ -165,6 +180,8 @@ impl Catalog {
             }
             TransactionStep::Prepare(id, definitions) => self.prepare(id, definitions, expired)?,
             TransactionStep::Abort(id) => self.abort(id),
+            TransactionStep::Apply(spool) => self.commit_spool(spool)?,
+            TransactionStep::Applied(id, region) => self.note_applied(id, region),
             TransactionStep::Renew(id) => {
                 self.transactions.open.get_mut(&id).ok_or_else(aborted)?.renewals += 1;
             }
@@ -339,6 +356,7 @@ impl Catalog {
             .open
             .iter()
             .any(|(id, it)| it.goes_before(change) || it.excludes(*id, change))
+            || self.must_wait_for_spool(change)
         {
             return true;
         }

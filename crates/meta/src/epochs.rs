@@ -255,6 +255,9 @@ pub struct RelationStats {
     /// Some partition has reported, in the last epoch, that the view may have counted a late change.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub may_count_late: bool,
+    /// The last epoch that took in a write to it, even one that it rejected.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub written_in: Epoch,
 }
 
 impl RelationStats {

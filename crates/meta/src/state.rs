@@ -410,7 +410,10 @@ impl MetaState {
         let catalog = catalog.ok_or_else(|| Error::internal("a catalog is missing"))?;
         for (table, intake) in &commit.intake {
             let totals = Intake { strays: Default::default(), ..*intake };
-            self.stats.entry(*table).or_default().intake.add(totals);
+            let written_in = if self.replays_before(4) { Epoch(0) } else { commit.epoch };
+            let stats = self.stats.entry(*table).or_default();
+            stats.intake.add(totals);
+            stats.written_in = written_in;
         }
         self.account(commit, &catalog);
         match self.replays_before(2) {

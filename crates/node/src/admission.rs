@@ -54,12 +54,18 @@ pub(crate) fn rejection(
 /// later load would find.
 fn is_overtaken(catalog: &Catalog, write: &SavedWrite) -> Result<bool> {
     let parts = || write.parts.iter().filter_map(|it| Some((it, catalog.get(it.table).ok()?)));
-    let streams = || parts().filter(|(part, table)| part.op == Op::Insert && table.is_stream());
+    let streams = || {
+        let spools = catalog.transactions.spools.values();
+        let own = spools.filter(|it| Some(it.transaction) == write.transaction());
+        let spooled = own.flat_map(|it| it.tables.values()).filter_map(|id| catalog.get(*id).ok());
+        let inserted = parts().filter(|(part, _)| part.op == Op::Insert).map(|(_, table)| table);
+        inserted.chain(spooled).filter(|table| table.is_stream())
+    };
     for (part, table) in parts() {
         if matches!(part.op, Op::Replace { .. }) && table.is_load_ledger() {
             let records = part.decode(table)?;
             let mut ids = records.column(0).as_string::<i32>().iter().flatten();
-            if ids.any(|id| streams().any(|(_, stream)| catalog.outlives_load(stream, id))) {
+            if ids.any(|id| streams().any(|stream| catalog.outlives_load(stream, id))) {
                 return Ok(true);
             }
         }

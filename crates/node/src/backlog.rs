@@ -17,6 +17,7 @@ const READ_PATIENCE: Duration = Duration::from_secs(60);
 impl Snapshot {
     fn is_catching_up(&self, view: &RelationId) -> bool {
         self.record().backlogs.contains_key(view) && !self.catalog.suspended.contains_key(view)
+            || self.catalog.spool_error(*view).is_some()
     }
 }
 
@@ -28,7 +29,8 @@ impl Node {
         relations: impl Iterator<Item = RelationId>,
     ) -> Result<Arc<Snapshot>> {
         let snapshot = self.once_reviewed(snapshot).await?;
-        if snapshot.record().backlogs.is_empty() {
+        if snapshot.record().backlogs.is_empty() && snapshot.catalog.transactions.spools.is_empty()
+        {
             return Ok(snapshot);
         }
         let relations: Vec<_> = relations.collect();

@@ -119,7 +119,7 @@ impl Snapshot {
         let view = self.catalog.find(name)?;
         view.check_followable()?;
         self.catalog.check_unfenced(view.id)?;
-        self.view_error(view.id).cloned().map_or(Ok(view.clone()), Err)
+        self.view_error(view.id).map_or(Ok(view.clone()), Err)
     }
 }
 

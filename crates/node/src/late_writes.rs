@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_base::{RelationId, Timestamp};
+use tidemark_catalog::Relation;
 use tidemark_cluster::{LateRows, Ticket};
 use tidemark_storage::Appended;
 
@@ -29,8 +30,17 @@ impl Node {
         let now = Timestamp::now().0.saturating_add(self.cluster().ok()?.clock_offset_us());
         let age = time.map(|time| Timestamp(now).since(time.max(Timestamp(0))));
         let age = age.or((rows >= UNTIMED_ROWS).then_some(LATE_AFTER))?;
-        let has_views = || self.known_catalog().defined().any(|it| it.sources().contains(&stream));
-        (age >= LATE_AFTER && has_views()).then_some(LateRows { stream, rows, age })
+        (age >= LATE_AFTER && self.has_views(stream)).then_some(LateRows { stream, rows, age })
+    }
+
+    /// The same for a piece of a spool. Readers wait for those, so they count as hardly late.
+    pub(crate) fn bulk_lateness(&self, table: &Relation, rows: u64) -> Option<LateRows> {
+        let late = LateRows { stream: table.id, rows, age: LATE_AFTER };
+        (table.is_stream() && self.has_views(table.id)).then_some(late)
+    }
+
+    pub fn has_views(&self, table: RelationId) -> bool {
+        self.known_catalog().defined().any(|it| it.sources().contains(&table))
     }
 
     /// Waits until the epochs have room for a write. It is then saved with the ticket's id, if it has one.

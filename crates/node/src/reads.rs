@@ -54,8 +54,10 @@ impl Snapshot {
         Arc::new(Self { catalog, shows_held_rows: true, committed, _kept: None, ..*self })
     }
 
-    pub fn view_error(&self, view: RelationId) -> Option<&Error> {
-        self.catalog.suspended.get(&view).or(self.committed.record.view_errors.get(&view))
+    pub fn view_error(&self, view: RelationId) -> Option<Error> {
+        let own =
+            self.catalog.suspended.get(&view).or(self.committed.record.view_errors.get(&view));
+        self.catalog.spool_error(view).or_else(|| own.cloned())
     }
 
     /// How many partitions hold its views and keyed tables.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tidemark_base::{CatalogVersion, Code, Epoch, Error, RelationId, Result, env};
 use tidemark_catalog::{
-    Catalog, Change, Definitions, Transaction, TransactionId, TransactionStep, aborted,
+    Catalog, Change, Definitions, Spool, Transaction, TransactionId, TransactionStep, aborted,
 };
 use tidemark_cluster::Need;
 use tidemark_meta::Command;
@@ -152,6 +152,13 @@ impl Node {
             .await_epoch(Need { epoch, ..Need::default() }, EPOCH_PATIENCE)
             .await
             .map(drop)
+    }
+
+    /// Waits until the committed spools of some kind have been applied.
+    pub async fn await_spools(&self, is_awaited: impl Fn(&Spool) -> bool) -> Result<()> {
+        let is_free = |it: &Catalog| !it.transactions.spools.values().any(&is_awaited);
+        let need = Need { catalog: self.known_catalog().version, ..Need::default() };
+        self.await_catalog(need, is_free).await.map(drop).map_err(not_saved)
     }
 
     /// Waits for a relation that another connection is creating. Says whether it can now be read.

@@ -27,7 +27,7 @@ fn state(catalog: &Catalog, view: RelationId, has_error: bool, is_behind: bool) 
         Some(_) => "backfilling",
         None if catalog.suspended.contains_key(&view) => "suspended",
         None if catalog.check_unfenced(view).is_err() => "fenced",
-        None if is_behind => "catching_up",
+        None if is_behind || catalog.spool_error(view).is_some() => "catching_up",
         None if has_error => "error",
         None => "running",
     }

@@ -352,7 +352,8 @@ impl Node {
     }
 
     /// Checks a write against the catalog that this node knows, and returns that one's version. It
-    /// waits while another's transaction has locked one of the tables, or is about to give its name away.
+    /// waits while another's transaction has locked one of the tables, or is about to give its name away,
+    /// and while a spool is applied to a keyed one.
     async fn check_terms(&self, terms: Terms<'_>) -> Result<CatalogVersion> {
         let is_in_the_way = |id, other: &Transaction| {
             Some(id) != terms.transaction
@@ -360,6 +361,9 @@ impl Node {
         };
         let is_decided = |catalog: &Catalog| {
             !catalog.transactions.open.iter().any(|(id, other)| is_in_the_way(*id, other))
+                && !catalog.spooled_tables().any(|id| {
+                    terms.bindings.contains_key(&id) && !catalog.relations[&id].is_stream()
+                })
         };
         let mut catalog = self.known_catalog();
         if !is_decided(&catalog) {

@@ -188,7 +188,7 @@ pub(crate) fn start(
             return Err(missing);
         }
         if let Some(error) = snapshot.view_error(relation.id) {
-            return Err(error.clone());
+            return Err(error);
         }
     }
     if prepared.is_trivial

@@ -40,6 +40,7 @@ mod scan;
 mod segment;
 mod ship;
 mod slice;
+mod spool;
 mod survey;
 mod tail;
 mod tokens;
@@ -69,6 +70,7 @@ pub use rows::{MAX_ROW_BYTES, Part, column, working_bytes};
 pub use scan::{Batches, Piece};
 pub use ship::Flush;
 pub use slice::{Amount, at_hand_after, slice_start};
+pub use spool::SpoolPiece;
 pub use tail::{
     Advance, Heritage, OffsetStep, Range, Rewind, Salvage, SavedName, SavedWrite, SourceOffsets,
 };

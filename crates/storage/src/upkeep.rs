@@ -18,6 +18,7 @@ use crate::region::{Disk, Region};
 use crate::rows::Part;
 use crate::segment::{Merged, Segment, Source, Unflushed, Workspace, WriteSpan};
 use crate::ship::Flush;
+use crate::spool;
 use crate::tail::SavedWrite;
 
 /// Tombstones that were not due are looked at again after this long.
@@ -53,6 +54,11 @@ struct Tables<'a> {
 
 impl Tables<'_> {
     fn fate(&self, id: RelationId) -> Fate {
+        if let Some(id) = spool::spool_of(id) {
+            // Its segments are read once, so they are not worth merging.
+            let is_kept = self.catalog.keeps_spool(id);
+            return if is_kept { Fate::Readable(spool::table(id).into()) } else { Fate::Dropped };
+        }
         if let Some(stream) = guests::host_of(id) {
             return match self.fate(stream) {
                 Fate::Live(stream) => Fate::Live(Arc::new(guests::table(&stream))),

@@ -94,6 +94,14 @@ impl WriteBuilder {
         self.summary.appended
     }
 
+    /// Takes out the parts since a mark.
+    pub fn split_off(&mut self, mark: WriteMark) -> Result<Vec<Part>> {
+        let parts = parts_of(&self.parts[mark.0..]).collect::<Result<_>>()?;
+        self.rewind(mark);
+        self.parts.shrink_to_fit();
+        Ok(parts)
+    }
+
     /// Refuses whatever a flush could not store, because by then the write is acknowledged.
     pub fn check(table: &Relation, rows: &RecordBatch) -> Result<()> {
         if table.is_view() {
@@ -141,6 +149,10 @@ impl WriteBuilder {
             transaction: None,
         }
     }
+}
+
+fn parts_of(mut bytes: &[u8]) -> impl Iterator<Item = Result<Part>> {
+    std::iter::from_fn(move || Part::take(&mut bytes).transpose())
 }
 
 fn check_size(bytes: usize, rows: u64) -> Result<()> {
@@ -244,6 +256,21 @@ impl Write {
             transaction: Some(transaction),
             ..self.with_guarded(&Part::of_commit(transaction))?
         })
+    }
+
+    /// Gives a table the parts that were encoded for it, perhaps under another id.
+    pub fn of_parts(parts: &[u8], table: &Relation) -> Result<Self> {
+        let mut builder = WriteBuilder::new();
+        builder.parts.reserve(parts.len());
+        builder.summary.touches_keyed = !table.is_stream();
+        for part in parts_of(parts) {
+            let mut part = part?;
+            part.table = table.id;
+            part.encode(&mut builder.parts);
+            builder.summary.rows += u64::from(part.rows);
+            builder.summary.is_guarded |= part.op.is_guarded();
+        }
+        Ok(builder.finish())
     }
 
     /// A write that only gives view state to its epoch.

@@ -5,6 +5,8 @@ mod full_disks;
 mod harness;
 #[path = "limits/history.rs"]
 mod history;
+#[path = "limits/spools.rs"]
+mod spools;
 #[path = "limits/statements.rs"]
 mod statements;
 
@@ -149,7 +151,8 @@ async fn memory_stays_within_the_cap() {
     noise.check(&cluster).await;
     assert_within_cap(&cluster, "with epochs stalled");
 
-    assert_eq!(code(&noise.try_write(CAP_MIB).await.unwrap_err()), "53200");
+    noise.try_write(CAP_MIB).await.unwrap();
+    noise.check(&cluster).await;
     assert_within_cap(&cluster, "after a huge COPY");
 
     cluster.nodes[1].signal(Signal::SIGSTOP);
@@ -189,8 +192,7 @@ async fn rows_that_compress_to_nothing_stop_no_epoch() {
             "INSERT INTO keyed SELECT i, repeat('x', 1000) FROM generate_series(1, {rows}) g (i)"
         )
     };
-    assert_eq!(code(&client.batch_execute(&fill(20_000_000)).await.unwrap_err()), "53200");
-    client.batch_execute(&fill(5000)).await.unwrap();
+    client.batch_execute(&fill(300_000)).await.unwrap();
 
     // Twice the cap once decoded.
     let row = Bytes::from("x".repeat(1 << 20) + "\n");
@@ -201,7 +203,7 @@ async fn rows_that_compress_to_nothing_stop_no_epoch() {
     copy.finish().await.unwrap();
     let both = "FLUSH; SELECT bytes, (SELECT count(*) FROM keyed) FROM total";
     let answer = eventually("an answer", async || rows(&client, both).await.ok()).await;
-    assert_eq!(answer, [format!("{} 5000", (2 * CAP_MIB) << 20)]);
+    assert_eq!(answer, [format!("{} 300000", (2 * CAP_MIB) << 20)]);
     assert_within_cap(&cluster, "after rows that compress to nothing");
 }
 

@@ -4,15 +4,16 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidemark_base::{Code, Error, Result};
+use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::access::Privilege;
-use tidemark_catalog::{Catalog, Definitions, overtaken};
-use tidemark_node::OpenTransaction;
+use tidemark_catalog::{Catalog, Change, Definitions, Relation, TransactionStep, overtaken};
+use tidemark_node::{Node, OpenTransaction, Snapshot, SpoolWriter};
 use tidemark_sql::refusal;
 
 use super::constraints::NewConstraints;
 use super::draft::Draft;
 use super::tentative::MAX_REDRAFTS;
+use super::unsaved::{Unsaved, placed_table};
 use super::{Connection, offload};
 use crate::lease;
 use crate::statement::Definition;
@@ -22,6 +23,7 @@ struct Ready {
     open: OpenTransaction,
     before: Arc<Catalog>,
     after: Arc<Catalog>,
+    spool: Option<RelationId>,
 }
 
 impl Connection {
@@ -30,17 +32,37 @@ impl Connection {
         if self.transaction.repeat.is_some() {
             Box::pin(self.check_repeat()).await?;
         }
-        match self.transaction.draft.is_empty() {
+        match self.is_one_write()? {
             true => self.save().await,
             false => Box::pin(self.commit_draft()).await,
         }
+    }
+
+    fn is_one_write(&mut self) -> Result<bool> {
+        let has_spool = self.transaction.unsaved.as_mut().map_or(Ok(false), Unsaved::has_spool)?;
+        Ok(self.transaction.draft.is_empty() && !has_spool)
+    }
+
+    pub(super) fn spool(&self) -> Option<&SpoolWriter> {
+        self.transaction.unsaved.as_ref()?.spool.as_deref()
+    }
+
+    /// Looks for a spool's conflicts, given the epoch of the transaction's lock.
+    pub(super) async fn check_spool(&mut self, locked: &Snapshot) -> Result<()> {
+        let (Some(spool), node) = (self.spool(), &self.shared.node) else { return Ok(()) };
+        let checked = spool.check_conflicts(node, locked).await;
+        if checked == Err(Node::rejection()) {
+            let tables = spool.tables().filter(|it| !it.is_stream()).map(|it| it.id).collect();
+            self.contention.note_conflict(node, tables).await;
+        }
+        checked
     }
 
     pub(super) async fn commit_draft(&mut self) -> Result<()> {
         let turns = self.contention.keep_turns();
         let mut redrafts = if self.transaction.draft.tentative() > 0 { MAX_REDRAFTS } else { 0 };
         let (draft, ready) = loop {
-            if self.transaction.repeat.is_some() || self.transaction.draft.is_empty() {
+            if self.transaction.repeat.is_some() || self.is_one_write()? {
                 let draft = std::mem::take(&mut self.transaction.draft);
                 self.save().await?;
                 return self.check_defined(&draft).await;
@@ -63,7 +85,7 @@ impl Connection {
                 ready => break (self.transaction.draft.clone(), ready?),
             }
         };
-        let Some(Ready { open, before, after }) = ready else {
+        let Some(Ready { open, before, after, spool }) = ready else {
             self.transaction.draft = Draft::default();
             let (notices, zone, only) =
                 (self.take_notices(), self.settings.zone, &draft.steps()[0]);
@@ -95,6 +117,9 @@ impl Connection {
             true => lease::outlast(&node).await,
             false => self.announce_definition().await,
         }
+        if let Some(id) = spool {
+            node.await_spools(|it| it.id == id).await?;
+        }
         let ids: Vec<_> = views.iter().map(|view| view.id).collect();
         for view in views {
             node.await_view(view).await?;
@@ -117,6 +142,11 @@ impl Connection {
     /// definition without a write. After a failure the transaction still has all that it had.
     async fn prepare_commit(&mut self) -> Result<Option<Ready>> {
         let (node, draft) = (self.shared.node.clone(), self.transaction.draft.clone());
+        if let Some(spool) = self.transaction.unsaved.as_mut().and_then(|it| it.spool.as_mut()) {
+            spool.flush(&node).await?;
+            let own: BTreeSet<_> = spool.tables().map(|it| it.id).collect();
+            node.await_spools(|it| it.tables.values().any(|id| own.contains(id))).await?;
+        }
         let before = node.catalog().await?;
         self.check_removals(&draft, &before)?;
         let repeated = |first_id| {
@@ -151,8 +181,22 @@ impl Connection {
         let mut definitions = Definitions { emptied, take_turns, ..draft.definitions() };
         self.transaction.oids.assign(&mut definitions.changes, open.first_id);
         definitions.changes.extend(check);
+        let after = draft.over(before.clone());
+        let id_of = |table: &Relation| match self.transaction.draft.touches(table.id) {
+            true => {
+                let table = placed_table(table, &after, open.first_id)?;
+                after.rights(self.user.role)?.check(table, Privilege::Insert).map(|()| table.id)
+            }
+            false => Ok(table.id),
+        };
+        let spool = self.spool().map(|it| it.to_commit(open.id, id_of)).transpose()?;
+        let id = spool.as_ref().map(|it| it.id);
+        definitions.changes.extend(spool.map(TransactionStep::Apply).map(Change::Transaction));
         open.prepare(definitions).await?;
-        Ok(Some(Ready { open, after: draft.over(before.clone()), before }))
+        if let Some(spool) = self.spool() {
+            spool.check_expiry(&node).await?;
+        }
+        Ok(Some(Ready { open, after, before, spool: id }))
     }
 
     fn check_removals(&self, draft: &Draft, catalog: &Arc<Catalog>) -> Result<()> {

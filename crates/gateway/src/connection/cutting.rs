@@ -9,7 +9,7 @@
 //! Another's write between two such points would lose only some of its rows. So a commit with several
 //! locks the tables of the last two kinds before the fill starts, and then deletes the rows that the
 //! second kind has gained. No write to them then falls between any two of the points.
-//! The same lock ends the test of [new constraints](super::constraints).
+//! The same lock ends the test of [new constraints](super::constraints), and keeps others from the keyed tables of a spool.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -24,6 +24,7 @@ use tidemark_storage::identities;
 
 use super::Connection;
 use super::constraints::NewConstraints;
+use super::draft::is_provisional;
 use crate::statement::{Definition, qualified};
 
 impl Connection {
@@ -50,13 +51,17 @@ impl Connection {
         }
         let dropped = before.live().filter(|it| !it.is_view() && after.get(it.id).is_err());
         let at_commit: BTreeSet<_> = dropped.map(|it| it.id).chain(keyed.iter().copied()).collect();
-        let tested = constraints.tables();
+        let mut tested = constraints.tables();
+        let spooled = self.spool().into_iter().flat_map(|it| it.tables());
+        tested
+            .extend(spooled.filter(|it| !it.is_stream() && !is_provisional(it.id)).map(|it| it.id));
         if usize::from(refills) + deleted.len() + usize::from(!at_commit.is_empty()) < 2
             && tested.is_empty()
         {
             return Ok(None);
         }
         let snapshot = open.lock(&(&at_commit | &deleted) | &tested).await?.with_held_rows();
+        self.check_spool(&snapshot).await?;
         self.test_the_rest(&mut constraints, &snapshot).await?;
         let mut emptied = BTreeSet::new();
         for stream in deleted {

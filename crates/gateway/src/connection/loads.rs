@@ -66,6 +66,7 @@ impl Connection {
                 op,
                 read_clock: None,
                 is_drafted: false,
+                has_views: false,
                 is_by_key: false,
             };
             if rows.num_rows() == 0 { Ok(()) } else { unsaved.push(target, rows) }

@@ -2,7 +2,9 @@
 //!
 //! Most are encoded as they come. Two kinds wait: a run of small INSERTs, such as a driver's batch,
 //! which is encoded as one part, and the rows of tables that the transaction's draft defines, whose
-//! ids are not known yet.
+//! ids are not known yet. Rows that are too many for one write go to a [spool](spooling).
+
+mod spooling;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
@@ -12,12 +14,15 @@ use arrow::compute::concat_batches;
 use tidemark_base::{Code, Error, RelationId, Reservation, Result, Timestamp};
 use tidemark_catalog::{Catalog, Kind, Op, Relation};
 use tidemark_dataflow::{ByteRows, codec};
-use tidemark_node::Deletions;
+use tidemark_node::{Deletions, SpoolMark, SpoolWriter};
 use tidemark_sql::batch::size_bytes;
+use tidemark_sql::refusal;
 use tidemark_storage::{Appended, Binding, Bindings, Misses, Write, WriteBuilder, WriteMark};
 
+use self::spooling::Streak;
 use super::draft::{is_provisional, real_id};
 use super::parking::{Bulk, Parked};
+use super::tentative::created_first;
 use crate::Shared;
 
 /// A batch up to this size joins the run, and the run ends with this many of them.
@@ -51,6 +56,13 @@ pub struct Unsaved {
     pub shrunk: BTreeSet<RelationId>,
     /// The bytes of both builders and the drafted batches, while those are without them.
     parked: Option<Parked>,
+    pub spool: Option<Box<SpoolWriter>>,
+    streak: Option<Streak>,
+    pub pushed_rows: u64,
+    /// How many the cluster has.
+    regions: u32,
+    /// Whether it has what only works in one write.
+    pub stays_whole: bool,
 }
 
 /// Where rows go, and what they do there.
@@ -61,6 +73,7 @@ pub struct Target {
     /// The table's clock at the epoch that the rows were made from, if that is known.
     pub read_clock: Option<Timestamp>,
     pub is_drafted: bool,
+    pub has_views: bool,
     /// Whether an UPDATE or DELETE chose them by their keys alone.
     pub is_by_key: bool,
 }
@@ -77,10 +90,11 @@ pub struct Mark {
     drafted: usize,
     keys: usize,
     unlisted: BTreeSet<RelationId>,
+    spool: Option<SpoolMark>,
 }
 
 impl Unsaved {
-    pub fn new(memory: Reservation) -> Self {
+    pub fn new(memory: Reservation, regions: u32) -> Self {
         let (builder, rehearsal, run, drafted) = Default::default();
         let (tables, bindings, deletions, keys, unlisted) = Default::default();
         Self {
@@ -99,6 +113,11 @@ impl Unsaved {
             grown: BTreeSet::new(),
             shrunk: BTreeSet::new(),
             parked: None,
+            spool: None,
+            streak: None,
+            pushed_rows: 0,
+            regions,
+            stays_whole: false,
         }
     }
 
@@ -227,8 +246,8 @@ impl Unsaved {
         Ok(())
     }
 
-    /// Adds all the rows or none.
-    fn encode(&mut self, target: &Target, rows: RecordBatch) -> Result<()> {
+    /// Adds all the rows to the write, or none.
+    fn keep(&mut self, target: &Target, rows: RecordBatch) -> Result<()> {
         let (builder, drafted_bytes) = match target.is_drafted {
             true => (&mut self.rehearsal, size_bytes(&rows)),
             false => (&mut self.builder, 0),
@@ -247,7 +266,9 @@ impl Unsaved {
 
     pub fn mark(&mut self) -> Result<Mark> {
         self.end_run()?;
+        self.streak = None;
         Ok(Mark {
+            spool: self.spool.as_mut().map(|it| it.mark()),
             builder: self.builder.mark(),
             rehearsal: self.rehearsal.mark(),
             tables: self.tables.clone(),
@@ -262,6 +283,11 @@ impl Unsaved {
 
     pub fn rewind(&mut self, mark: Mark) -> Result<()> {
         self.unpark()?;
+        self.streak = None;
+        match (&mut self.spool, mark.spool) {
+            (Some(spool), Some(mark)) => spool.rewind(mark),
+            (spool, _) => *spool = None,
+        }
         self.builder.rewind(mark.builder);
         self.rehearsal.rewind(mark.rehearsal);
         self.drafted.truncate(mark.drafted);
@@ -275,22 +301,31 @@ impl Unsaved {
     /// The rows that it has for a drafted table.
     pub fn rows_of(&mut self, table: RelationId) -> Result<impl Iterator<Item = RecordBatch>> {
         self.end_run()?;
+        if let Some(table) = self.spooled(table) {
+            let what = format!("reading \"{}\" after giving it so many rows", table.name);
+            return Err(refusal(&what, "COMMIT first"));
+        }
         let own = self.drafted.iter().filter(move |(target, _)| target.table.id == table);
         Ok(own.map(|(_, rows)| rows.clone()))
     }
 
     /// How many batches those are.
     pub fn batches_of(&mut self, table: RelationId) -> Result<usize> {
-        Ok(self.rows_of(table)?.count())
+        self.end_run()?;
+        Ok(self.drafted.iter().filter(|(target, _)| target.table.id == table).count())
     }
 
     /// Forgets so many of those, from the first on. [`Self::redirect`] must follow.
     pub fn drop_batches(&mut self, table: RelationId, count: usize) -> Result<()> {
+        if let Some(table) = self.spooled(table) {
+            return Err(created_first(&table.name));
+        }
         if self.batches_of(table)? == count {
             self.tables.remove(&table);
             self.bindings.remove(&table);
             self.unlisted.remove(&table);
         }
+        self.streak = None;
         let taken = self.drafted.extract_if(.., |(target, _)| target.table.id == table).take(count);
         let bytes = taken.map(|(_, rows)| size_bytes(&rows)).sum();
         self.memory.resize(self.memory.bytes().saturating_sub(bytes));
@@ -303,6 +338,7 @@ impl Unsaved {
             return Ok(());
         }
         let count = self.batches_of(table)?;
+        self.spool.iter_mut().for_each(|it| it.discard(table));
         self.drop_batches(table, count)?;
         if count == 0 { Ok(()) } else { self.redirect(&BTreeMap::new(), |_| true) }
     }
@@ -315,6 +351,7 @@ impl Unsaved {
         is_drafted: impl Fn(RelationId) -> bool,
     ) -> Result<()> {
         self.end_run()?;
+        self.redirect_spool(successors)?;
         let (mut drafted, rehearsal) =
             (std::mem::take(&mut self.drafted), std::mem::take(&mut self.rehearsal));
         // What a new table's successor has already is the TRUNCATE that came before all its rows.
@@ -331,7 +368,7 @@ impl Unsaved {
         self.unlisted = self.unlisted.iter().copied().map(moved).collect();
         drafted.into_iter().try_for_each(|(target, rows)| {
             let table = successors.get(&target.table.id).unwrap_or(&target.table).clone();
-            self.encode(&Target { is_drafted: is_drafted(table.id), table, ..target }, rows)
+            self.keep(&Target { is_drafted: is_drafted(table.id), table, ..target }, rows)
         })
     }
 
@@ -348,10 +385,7 @@ impl Unsaved {
         self.bindings =
             self.bindings.iter().map(|(id, it)| (real_id(*id, first_id), *it)).collect();
         for (Target { table: drafted, op, .. }, rows) in std::mem::take(&mut self.drafted) {
-            let table = catalog.get(real_id(drafted.id, first_id))?;
-            if (&table.columns, &table.design) != (&drafted.columns, &drafted.design) {
-                return Err(Code::RETRY.error(format!("\"{}\" has been altered", table.name)));
-            }
+            let table = placed_table(&drafted, catalog, first_id)?;
             self.builder.push(table, op, &rows)?;
             self.tables.remove(&drafted.id);
             self.tables.insert(table.id, !table.is_stream());
@@ -361,20 +395,14 @@ impl Unsaved {
     }
 
     pub fn finish(&mut self) -> Result<Write> {
-        for table in std::mem::take(&mut self.truncated).into_values() {
-            let nothing = RecordBatch::new_empty(table.schema());
-            self.push(
-                Target {
-                    table,
-                    op: Op::Truncate,
-                    read_clock: None,
-                    is_drafted: false,
-                    is_by_key: false,
-                },
-                nothing,
-            )?;
-        }
         self.end_run()?;
+        for table in std::mem::take(&mut self.truncated).into_values() {
+            self.note_emptied(&table);
+            // A spool that deletes its rows has found that no one has added others.
+            if !self.spool.as_ref().is_some_and(|it| it.deletes_from(table.id)) {
+                self.builder.push(&table, Op::Truncate, &RecordBatch::new_empty(table.schema()))?;
+            }
+        }
         let mut write = std::mem::take(&mut self.builder).finish();
         // A savepoint may have taken the statement back, and a new table had no rows to find.
         self.misses.retain(|(table, _)| self.bindings.contains_key(table));
@@ -382,6 +410,19 @@ impl Unsaved {
         write.bindings = std::mem::take(&mut self.bindings);
         Ok(write)
     }
+}
+
+/// A drafted table as the commit leaves it in `catalog`.
+pub fn placed_table<'a>(
+    drafted: &Relation,
+    catalog: &'a Catalog,
+    first_id: RelationId,
+) -> Result<&'a Arc<Relation>> {
+    let table = catalog.get(real_id(drafted.id, first_id))?;
+    if (&table.columns, &table.design) != (&drafted.columns, &drafted.design) {
+        return Err(Code::RETRY.error(format!("\"{}\" has been altered", table.name)));
+    }
+    Ok(table)
 }
 
 /// A stream's rows have none.

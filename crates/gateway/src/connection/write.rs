@@ -28,6 +28,8 @@ use crate::statement::Statement;
 
 /// More than this is decoded and encoded off the threads that serve sockets.
 const MAX_INLINE_BYTES: usize = 256 << 10;
+/// Up to so many rows, it does not matter what they cost their epoch.
+const FEW_ROWS: u64 = 100_000;
 /// At most what a transaction reserves for each byte and row of its batches.
 const RESERVED_PER_BYTE: usize = 2;
 const RESERVED_PER_ROW: usize = 64;
@@ -114,14 +116,21 @@ impl Connection {
 
     pub(super) fn target(&self, table: &Arc<Relation>, op: Op) -> Target {
         let is_drafted = self.transaction.draft.touches(table.id);
-        Target { table: table.clone(), op, read_clock: None, is_drafted, is_by_key: false }
+        Target {
+            table: table.clone(),
+            op,
+            read_clock: None,
+            is_drafted,
+            has_views: false,
+            is_by_key: false,
+        }
     }
 
     pub fn writer(&self) -> Writer {
         self.shared.node.writer(self.settings.zone, &self.user.name)
     }
 
-    pub(super) async fn push_to(&mut self, target: Target, rows: RecordBatch) -> Result<u64> {
+    pub(super) async fn push_to(&mut self, mut target: Target, rows: RecordBatch) -> Result<u64> {
         let count = rows.num_rows() as u64;
         if count == 0 {
             return Ok(0);
@@ -137,6 +146,9 @@ impl Connection {
         unsaved
             .make_room(&self.shared, RESERVED_PER_BYTE * bytes + RESERVED_PER_ROW * rows.num_rows())
             .await;
+        unsaved.pushed_rows += count;
+        target.has_views =
+            unsaved.pushed_rows > FEW_ROWS && self.shared.node.has_views(target.table.id);
         let is_small = bytes <= MAX_INLINE_BYTES;
         let writer = (!matches!(target.op, Op::Delete { .. })).then(|| self.writer());
         let push = move || {
@@ -145,7 +157,10 @@ impl Connection {
             });
             Ok((checked.and_then(|()| unsaved.push(target, rows)), unsaved))
         };
-        let (pushed, mut unsaved) = if is_small { push() } else { offload(push).await }?;
+        let (mut pushed, mut unsaved) = if is_small { push() } else { offload(push).await }?;
+        if let Some(spool) = unsaved.spool.as_mut().filter(|_| pushed.is_ok()) {
+            pushed = Box::pin(spool.send(&self.shared.node)).await;
+        }
         unsaved.park(&self.shared);
         self.transaction.unsaved = Some(unsaved);
         pushed.map(|()| count)
@@ -257,6 +272,8 @@ impl Connection {
             // A role sees only its own rows of the ledger, and so deletes only those.
             if prepared.is_truncation && !table.is_stream() && !table.is_load_ledger() {
                 unsaved.truncated.insert(table.id, table.clone());
+                let chains = self.shared.node.known_catalog().chains_of_history(&[table.id].into());
+                unsaved.stays_whole |= !chains.is_empty();
             } else if is_past(op, held) {
                 // The held epoch may have rows that others have deleted, and no read must find them.
                 unsaved.note_emptied(table);
@@ -391,6 +408,7 @@ impl Connection {
         let values = rows.project(&all.collect::<Vec<_>>()).map_err(Error::internal)?;
         let reserved = self.shared.node.reserve_correction((&snapshot.catalog, stream.id), &values);
         let (reserved, mut unsaved) = (reserved.await?, self.take_unsaved());
+        unsaved.stays_whole |= rows.num_columns() > width + IDENTITY_COLUMNS;
         let added = unsaved.deletions.add((snapshot, reserved), stream, rows.columns());
         self.transaction.unsaved = Some(unsaved);
         added?;
@@ -411,7 +429,8 @@ impl Connection {
     }
 
     pub(super) fn take_unsaved(&mut self) -> Unsaved {
-        let new = || Unsaved::new(self.shared.node.write_budget().charge(0));
+        let node = &self.shared.node;
+        let new = || Unsaved::new(node.write_budget().charge(0), node.regions());
         self.transaction.unsaved.take().unwrap_or_else(new)
     }
 
@@ -434,9 +453,12 @@ impl Connection {
         // Left set, a name that is saved would drop the next write, whatever brought these rows.
         self.note_write(name.is_some());
         let unsure = self.transaction.ingest.filter(|it| name.is_some() && !it.is_whole);
-        let (rows, Unsaved { tables, deletions, mut memory, .. }) = (write.rows(), unsaved);
+        let Unsaved { tables, deletions, mut memory, spool, .. } = unsaved;
+        let rows = write.rows() + spool.as_ref().map_or(0, |it| it.rows());
         if let Some(definitions) = definitions {
             write = write.committing(definitions)?;
+        } else if spool.is_some() {
+            return Err(Error::internal("a spool has no transaction"));
         } else if rows == 0 && name.is_none() && !write.is_guarded() {
             self.contention.forget();
             return Ok(false);

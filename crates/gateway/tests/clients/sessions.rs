@@ -106,11 +106,11 @@ async fn idle_transactions_give_their_memory_to_other_writers_and_still_commit()
     copy(&plain, "t", megabytes).await;
     plain.batch_execute("SAVEPOINT s; INSERT INTO t VALUES ('undone')").await.unwrap();
     drafting.batch_execute("BEGIN; CREATE TABLE u (a text)").await.unwrap();
-    copy(&drafting, "u", megabytes / 3 * 2).await;
+    copy(&drafting, "u", megabytes / 2).await;
     copy(&writer, "t", megabytes).await;
     plain.batch_execute("ROLLBACK TO s; COMMIT").await.unwrap();
     drafting.batch_execute("COMMIT").await.unwrap();
-    for (table, megabytes) in [("t", 2 * megabytes), ("u", megabytes / 3 * 2)] {
+    for (table, megabytes) in [("t", 2 * megabytes), ("u", megabytes / 2)] {
         let sql = format!("FLUSH; SELECT count(*), sum(length(a)) FROM {table}");
         assert_eq!(
             ask(&writer, &sql).await,

@@ -98,6 +98,7 @@ impl Holds {
 
 impl Node {
     pub(super) async fn begin_backup(self: Arc<Self>) -> Result<Begun> {
+        self.await_spools(|_| true).await?;
         let mut regions = self.regions();
         self.tell_regions(watch_names_entry()).await?;
         let (flushed, started) = (self.flush().await?.epoch, Instant::now());
@@ -126,6 +127,9 @@ impl Node {
         }
         // It keeps the epoch readable until the other nodes have opened it.
         let snapshot = self.snapshot_held(epoch).await?;
+        if snapshot.catalog.spooled_tables().next().is_some() {
+            return Err(Code::RETRY.error("a large transaction is being applied"));
+        }
         if snapshot.lacks_holds() {
             return Err(Code::RETRY.error("a view has just begun to fail"));
         }

@@ -17,6 +17,7 @@ use crate::guests::{IDENTITY_COLUMNS, guests_of, host_of};
 use crate::name_tables::Tables;
 use crate::region::Region;
 use crate::rows::Part;
+use crate::spool::spool_of;
 
 /// An accepted write can be taken back for this long, by the log's clock,
 const REVOCABLE_US: u64 = 600_000_000;
@@ -334,7 +335,7 @@ fn table_of(id: RelationId) -> (RelationId, usize) {
 
 fn widest(stored: impl Iterator<Item = (RelationId, usize)>) -> BTreeMap<RelationId, usize> {
     let mut widths = BTreeMap::new();
-    for (id, width) in stored {
+    for (id, width) in stored.filter(|(id, _)| spool_of(*id).is_none()) {
         let (table, more) = table_of(id);
         let widest = widths.entry(table).or_default();
         *widest = width.saturating_sub(more).max(*widest);

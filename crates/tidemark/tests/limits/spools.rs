@@ -1,0 +1,145 @@
+//! Transactions that are too large for one write are whole or absent, in every epoch that can be read.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+
+use futures::SinkExt;
+use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
+
+use crate::harness::{Cluster, connect, eventually, rows};
+
+/// Over twice what a node has for writes, even once compressed.
+const WIDE_ROWS: &str = "SELECT g AS n, md5(g::text) || md5((-g)::text) || md5(g || 'a') || \
+                         md5(g || 'b') AS text FROM generate_series(1, 300000) g";
+const TOTALS: &str = "count(*), count(DISTINCT n), sum(length(text))";
+const ALL: &str = "300000 300000 38400000";
+
+async fn small_nodes(nodes: &str) -> Cluster {
+    Cluster::start(&["--nodes", nodes, "--memory", "256MiB"]).await
+}
+
+async fn run(client: &Client, statements: &[&str]) {
+    for sql in statements {
+        client.batch_execute(sql).await.unwrap_or_else(|error| panic!("{sql}: {error:?}"));
+    }
+}
+
+async fn answer(client: &Client, sql: &str) -> String {
+    rows(client, sql).await.unwrap_or_else(|error| panic!("{sql}: {error:?}")).join("; ")
+}
+
+/// The answers that a query gives while a statement runs, and once after it.
+async fn answers_during(cluster: &Cluster, statement: &str, query: &str) -> Vec<String> {
+    let (writer, reader) = (cluster.connect(0).await, cluster.connect(0).await);
+    let (is_done, mut seen) = (Cell::new(false), BTreeSet::from([answer(&reader, query).await]));
+    let read = async {
+        while !is_done.get() {
+            match rows(&reader, query).await {
+                Ok(rows) => seen.extend(rows),
+                Err(error) => assert_eq!(error.code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE)),
+            }
+        }
+        seen.insert(answer(&reader, query).await);
+    };
+    tokio::join!(read, async {
+        run(&writer, &[statement]).await;
+        is_done.set(true);
+    });
+    Vec::from_iter(seen)
+}
+
+#[tokio::test]
+async fn streams_take_statements_that_pass_a_nodes_memory_for_writes() {
+    let cluster = small_nodes("1").await;
+    let client = cluster.connect(0).await;
+    run(&client, &[&format!("CREATE TABLE first AS {WIDE_ROWS}")]).await;
+    assert_eq!(answer(&client, &format!("SELECT {TOTALS} FROM first")).await, ALL);
+
+    let view = "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t";
+    run(&client, &["CREATE TABLE t (n int, text text)", "CREATE TABLE log (n int)", view]).await;
+    let failing = "INSERT INTO t SELECT n + 0 / (n - 299999), text FROM ({WIDE_ROWS}) w";
+    let failed = client.batch_execute(&failing.replace("{WIDE_ROWS}", WIDE_ROWS)).await;
+    assert_eq!(failed.unwrap_err().code(), Some(&SqlState::DIVISION_BY_ZERO));
+
+    let block = "BEGIN; SET LOCAL write_id = 'p:1'; INSERT INTO log VALUES (1); \
+                 INSERT INTO t SELECT * FROM first; SAVEPOINT s; INSERT INTO t SELECT * FROM first; \
+                 ROLLBACK TO s; INSERT INTO t VALUES (0, ''); COMMIT";
+    let counts = "SELECT (TABLE v), count(*), (SELECT count(*) FROM log) FROM t";
+    assert_eq!(answers_during(&cluster, block, counts).await, ["0 0 0", "300001 300001 1"]);
+    assert_eq!(answers_during(&cluster, block, counts).await, ["300001 300001 1"]);
+
+    run(&client, &["BEGIN", "TRUNCATE t"]).await;
+    let source = cluster.connect(0).await;
+    let mut copied = std::pin::pin!(source.copy_out("COPY first TO STDOUT").await.unwrap());
+    let mut sink = std::pin::pin!(client.copy_in("COPY t FROM STDIN").await.unwrap());
+    sink.send_all(&mut copied).await.unwrap();
+    assert_eq!(sink.finish().await.unwrap(), 300_000);
+    run(&client, &["COMMIT"]).await;
+    let totals = answer(&client, &format!("SELECT (TABLE v), {TOTALS} FROM t")).await;
+    assert_eq!(totals, format!("300000 {ALL}"));
+}
+
+#[tokio::test]
+async fn a_large_keyed_table_is_filled_updated_and_emptied() {
+    let cluster = small_nodes("1").await;
+    let client = cluster.connect(0).await;
+    let view = "CREATE MATERIALIZED VIEW v AS SELECT count(*), sum(length(text)) FROM t";
+    run(&client, &["CREATE TABLE t (n int PRIMARY KEY, text text)", view]).await;
+    let insert = "INSERT INTO t SELECT g, repeat('x', 100) FROM generate_series(1, 150000) g";
+    let steps = [
+        (&*format!("{insert}; INSERT INTO t VALUES (1, '')"), ["0 NULL", "150000 14999900"]),
+        ("UPDATE t SET text = text || 'y'", ["150000 14999900", "150000 15149900"]),
+        (&format!("TRUNCATE t; {insert} WHERE g > 10"), ["149990 14999000", "150000 15149900"]),
+        ("DELETE FROM t WHERE n > 11", ["1 100", "149990 14999000"]),
+    ];
+    for (statement, states) in steps {
+        assert_eq!(answers_during(&cluster, statement, "TABLE v").await, states, "{statement}");
+    }
+
+    run(&client, &[insert, "BEGIN", "UPDATE t SET text = text || 'y'"]).await;
+    run(&cluster.connect(0).await, &["UPDATE t SET text = 'other' WHERE n = 149999"]).await;
+    let lost = client.batch_execute("COMMIT").await.unwrap_err();
+    assert_eq!(lost.code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE));
+    assert_eq!(answer(&client, "TABLE v").await, "150000 14999905");
+}
+
+#[tokio::test]
+async fn a_large_statement_is_refused_whole_if_a_keyed_row_expires_before_its_commit() {
+    let cluster = small_nodes("1").await;
+    let (client, other) = (cluster.connect(0).await, cluster.connect(0).await);
+    let table = "CREATE TABLE t (n int, ts timestamptz, text text, PRIMARY KEY (n, ts)) \
+                 WITH (time_column = 'ts', retention = '10 seconds')";
+    let view = "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t";
+    let lasting =
+        "INSERT INTO t SELECT g, '2999-01-01', repeat('x', 100) FROM generate_series(1, 150000) g";
+    let fleeting = "INSERT INTO t VALUES (0, now(), '')";
+    run(&client, &[table, view, "BEGIN", lasting, fleeting]).await;
+    run(&other, &["FLUSH", fleeting]).await;
+    let is_empty = async || (answer(&other, "SELECT count(*) FROM t").await == "0").then_some(());
+    eventually("the row expires", is_empty).await;
+    let refused = client.batch_execute("COMMIT").await.unwrap_err();
+    assert_eq!(refused.code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE));
+    assert_eq!(answers_during(&cluster, lasting, "TABLE v").await, ["1", "150001"]);
+}
+
+#[tokio::test]
+async fn a_large_statement_that_has_committed_is_applied_once_though_all_nodes_die() {
+    let mut cluster = small_nodes("3").await;
+    let (client, other) = (cluster.connect(0).await, cluster.connect(1).await);
+    let view = "CREATE MATERIALIZED VIEW v AS SELECT n % 1000 AS k, count(*) FROM t GROUP BY 1";
+    run(&client, &["CREATE TABLE t (n int)", "CREATE TABLE log (n int)", view]).await;
+    let block = "INSERT INTO log VALUES (1); INSERT INTO t SELECT generate_series(1, 2000000)";
+    let crash = async {
+        let is_committed = async || (answer(&other, "TABLE log").await == "1").then_some(());
+        eventually("the transaction commits", is_committed).await;
+        cluster.kill(&[0, 1, 2]).await;
+    };
+    _ = tokio::join!(client.batch_execute(block), crash);
+    (0..3).for_each(|index| cluster.restart(index));
+    let sql = "SELECT count(*), sum(n), (SELECT sum(count) FROM v) FROM t";
+    let totals = async || rows(&connect(&cluster.nodes[2].sql).await.ok()?, sql).await.ok();
+    assert_eq!(eventually("it is applied", totals).await, ["2000000 2000001000000 2000000"]);
+    let widest = "SELECT max(input_rows) < 2000000 FROM system.epochs";
+    assert_eq!(answer(&cluster.connect(2).await, widest).await, "t");
+}
