@@ -217,10 +217,10 @@ async fn conduct(
     }
     let start_us = shared.recorder.now_us();
     let mut outcome = faults.and(replay(shared, load, first_epoch).await);
+    outcome = outcome.and(conclude(shared, first_epoch).await);
     if load.clients > 0 {
         outcome = outcome.and(scenarios::play_missing(shared, load.seed).await);
     }
-    outcome = outcome.and(conclude(shared, first_epoch).await);
     if let Some(backups) = &mut backups {
         outcome = outcome.and(backups.restore_all(shared).await);
     }
