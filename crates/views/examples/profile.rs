@@ -4,6 +4,9 @@
 //! second, of each producer), `mixed=1`, `substations`, `cycle` (of deferral, in seconds), `views` and `without` (parts of their names, with commas between), and
 //! `rereads`, which times only the readers' work, that many times over one epoch's rows. It ends with
 //! the last epoch's largest arrangements, and its costliest views.
+//!
+//! For another workload, `sql` names a script of tables and then views, and `rows` a folder with an Arrow stream
+//! `TABLE.arrows` for each table. An epoch takes `batches` of each stream's.
 
 #![allow(dead_code, reason = "the tests' engine has more than a profile needs")]
 
@@ -12,10 +15,14 @@ mod engine;
 #[path = "../tests/views/schema.rs"]
 mod schema;
 
+use std::fs::File;
+use std::io::BufReader;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow::array::*;
+use arrow::compute::cast;
+use arrow::ipc::reader::StreamReader;
 use engine::Engine;
 use fastrand::Rng;
 use itertools::Itertools;
@@ -55,9 +62,14 @@ fn main() {
     let open =
         |name: usize| Store::open(dir.path().join(name.to_string()), budget.clone()).unwrap();
     engine.stores = (0..number("partitions", 12)).map(open).collect();
-    schema::tables(schema::HALVARD_TABLES).into_iter().for_each(|table| engine.create(table));
+    let script = argument("sql").map(|path| std::fs::read_to_string(path).unwrap());
+    let (tables, views) = match &script {
+        Some(script) => script.split_at(script.find("CREATE MATERIALIZED").unwrap()),
+        None => (schema::HALVARD_TABLES, schema::HALVARD_VIEWS),
+    };
+    schema::tables(tables).into_iter().for_each(|table| engine.create(table));
     let started = Instant::now();
-    for (name, query) in schema::views(schema::HALVARD_VIEWS) {
+    for (name, query) in schema::views(views) {
         let is_among = |parts: String| parts.split(',').any(|part| name.contains(part));
         if argument("views").is_none_or(is_among) && !argument("without").is_some_and(is_among) {
             engine.create_view(name, query).unwrap();
@@ -67,7 +79,10 @@ fn main() {
     println!("created the views one by one in {:.0?}", started.elapsed());
 
     let mut random = Rng::with_seed(1);
-    load_dimensions(&mut engine, &mut random);
+    let mut streams = argument("rows").map(|folder| open_rows(&mut engine, &folder, tables));
+    if streams.is_none() {
+        load_dimensions(&mut engine, &mut random);
+    }
     let shares = traffic_shares(&mut random);
     if let times @ 1.. = number("rereads", 0) {
         write_readings(&mut engine, &mut random, &shares);
@@ -76,8 +91,11 @@ fn main() {
         return println!("readers: {nanos:.0} ns a row at best; parcels {} KiB", bytes >> 10);
     }
     for epoch in 0..number("epochs", 8) {
-        write_readings(&mut engine, &mut random, &shares);
-        if (epoch + 1) % (5000 / number("ms", 1000)).max(1) == 0 {
+        match &mut streams {
+            Some(all) => all.iter_mut().for_each(|it| it.write(&mut engine, number("batches", 1))),
+            None => write_readings(&mut engine, &mut random, &shares),
+        }
+        if streams.is_none() && (epoch + 1) % (5000 / number("ms", 1000)).max(1) == 0 {
             let id = random.i32(0..substation_count() as i32);
             write(&mut engine, "substations", substations(&mut random, id..id + 1));
         }
@@ -113,6 +131,33 @@ fn main() {
 fn write(engine: &mut Engine, table: &str, columns: Vec<ArrayRef>) {
     let schema = engine.catalog.find(table).unwrap().schema();
     engine.write(table, Op::Insert, RecordBatch::try_new(schema, columns).unwrap());
+}
+
+/// One table's rows in a file.
+struct Recorded(String, StreamReader<BufReader<File>>);
+
+impl Recorded {
+    fn write(&mut self, engine: &mut Engine, batches: usize) {
+        let schema = engine.catalog.find(&self.0).unwrap().schema();
+        for batch in self.1.by_ref().take(batches).map(Result::unwrap) {
+            let fields = schema.fields().iter();
+            let columns = fields.map(|it| cast(&batch[it.name()], it.data_type()).unwrap());
+            write(engine, &self.0, columns.collect());
+        }
+    }
+}
+
+/// Loads the keyed tables whole, and gives the streams' rows.
+fn open_rows(engine: &mut Engine, folder: &str, tables: &str) -> Vec<Recorded> {
+    let mut streams = Vec::new();
+    for table in schema::tables(tables) {
+        let file = File::open(format!("{folder}/{}.arrows", table.name)).unwrap();
+        let mut rows =
+            Recorded(table.name.clone(), StreamReader::try_new_buffered(file, None).unwrap());
+        if table.is_stream() { streams.push(rows) } else { rows.write(engine, usize::MAX) }
+    }
+    engine.commit(Duration::from_secs(1));
+    streams
 }
 
 fn load_dimensions(engine: &mut Engine, random: &mut Rng) {
