@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::array::{
     ArrayRef, AsArray, BinaryArray, Float64Array, Int64Array, RecordBatch, new_null_array,
 };
-use arrow::compute::{cast, filter, interleave, partition};
+use arrow::compute::{SortOptions, cast, filter, interleave, partition};
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::WindowFunction;
@@ -80,12 +80,14 @@ enum Kind {
     Total(AggregateFunctionExpr),
 }
 
-/// Rows in order, with what the calls need of them. They may be a part of their partition.
+/// Rows in order, with what the calls need of them. They are a part of one partition, or several whole ones.
 pub(super) struct Ordered {
     rows: RecordBatch,
+    /// None is empty.
+    partitions: Vec<Range<usize>>,
     /// By call.
     operands: Vec<Operands>,
-    /// The rows that tie, if a call ranks them.
+    /// The rows that tie, if a call can tell.
     peers: Vec<Range<usize>>,
 }
 
@@ -142,33 +144,34 @@ impl Piecewise {
         a.totals == b.totals && self.calls.iter().enumerate().all(agrees)
     }
 
-    pub fn prepare(&self, rows: RecordBatch) -> Computed<Ordered> {
+    /// `partitions` cover the rows.
+    pub fn prepare(
+        &self,
+        rows: RecordBatch,
+        mut partitions: Vec<Range<usize>>,
+    ) -> Computed<Ordered> {
+        partitions.retain(|it| !it.is_empty());
         let keys = match self.has_peers {
             true => self.calls[0].physical.order_by_columns(&rows)?,
             false => Vec::new(),
         };
         let options = keys.iter().map(|key| key.options.unwrap_or_default()).collect_vec();
-        let (keys, count) = (keys.into_iter().map(|key| key.values).collect_vec(), rows.num_rows());
-        let peers = match self.calls.iter().any(Call::ranks) {
-            false => Vec::new(),
-            true if keys.is_empty() => std::iter::once(0..count).collect(),
-            true => partition(&keys)?.ranges(),
-        };
+        let keys = keys.into_iter().map(|key| key.values).collect_vec();
+        let ties = if keys.is_empty() { Vec::new() } else { partition(&keys)?.ranges() };
+        let ends = ties.iter().map(|it| it.end).merge(partitions.iter().map(|it| it.end));
+        let ends = std::iter::once(0).chain(ends).dedup();
+        let peers = ends.tuple_windows().map(|(start, end)| start..end).collect_vec();
         let operands = |call: &Call| {
-            let mut frames: Vec<Range<usize>> = Vec::new();
-            if let Some(frame) = &call.frame {
-                let mut finder = WindowFrameContext::new(Arc::clone(frame), options.clone());
-                for row in 0..count {
-                    let last = frames.last().unwrap_or(&(0..0));
-                    frames.push(finder.calculate_range(&keys, last, count, row)?);
-                }
+            let mut frames = Vec::new();
+            for (frame, own) in call.frame.iter().cartesian_product(&partitions) {
+                add_frames(&mut frames, frame, (own, &peers), (&keys, &options))?;
             }
             let args = call.args.iter().map(|arg| values_of(arg, &rows)).try_collect()?;
             let filter = call.filter.as_ref().map(|it| values_of(it, &rows)).transpose()?;
             Ok(Operands { args, filter, frames })
         };
         let operands = self.calls.iter().map(operands).collect::<Computed<_>>()?;
-        Ok(Ordered { rows, operands, peers })
+        Ok(Ordered { rows, partitions, operands, peers })
     }
 
     /// The row and its neighbours. Both ends rise with the row.
@@ -206,17 +209,23 @@ impl Piecewise {
         }
     }
 
-    /// The results of a piece, which has rows.
+    /// The results of a piece, which has rows. Without a setting, it is all of some partitions.
     pub fn evaluate(
         &self,
         rows: &Ordered,
         piece: &Range<usize>,
-        setting: &Setting,
+        setting: Option<&Setting>,
     ) -> Computed<Vec<ArrayRef>> {
-        let own = rows.rows.slice(piece.start, piece.len());
         let evaluate = |(at, call): (usize, &Call)| {
-            call.limits.check(&own).map_err(external)?;
-            let states = [&setting.carried, &setting.totals].map(|it| state(it, at));
+            let check =
+                |own: Range<usize>| call.limits.check(&rows.rows.slice(own.start, own.len()));
+            // Only the limit on text grows with the rows, so that several could pass where one fails.
+            match call.returns.is_string() {
+                true => rows.cut(piece).try_for_each(check),
+                false => check(piece.clone()),
+            }
+            .map_err(external)?;
+            let states = setting.map(|it| [&it.carried, &it.totals].map(|it| state(it, at)));
             Ok(cast(&call.evaluate((rows, &rows.operands[at]), piece, states)?, &call.returns)?)
         };
         self.calls.iter().enumerate().map(evaluate).collect()
@@ -227,7 +236,38 @@ fn state(states: &States, call: usize) -> &[u8] {
     states.get(call).map_or(&[], Vec::as_slice)
 }
 
+/// Appends the frames of one partition's rows. `peers` and `keys` are of all partitions.
+fn add_frames(
+    frames: &mut Vec<Range<usize>>,
+    frame: &Arc<WindowFrame>,
+    (own, peers): (&Range<usize>, &[Range<usize>]),
+    (keys, options): (&[ArrayRef], &[SortOptions]),
+) -> Computed<()> {
+    let is_running =
+        frame.start_bound.is_unbounded() && frame.end_bound == WindowFrameBound::CurrentRow;
+    if is_running && frame.units != WindowFrameUnits::Rows {
+        let peers = peers[peers.partition_point(|it| it.start < own.start)..].iter();
+        for peers in peers.take_while(|it| it.start < own.end) {
+            frames.resize(peers.end, own.start..peers.end);
+        }
+        return Ok(());
+    }
+    let keys = keys.iter().map(|key| key.slice(own.start, own.len())).collect_vec();
+    let (mut finder, mut last) =
+        (WindowFrameContext::new(Arc::clone(frame), options.to_vec()), 0..0);
+    for row in 0..own.len() {
+        last = finder.calculate_range(&keys, &last, own.len(), row)?;
+        frames.push(own.start + last.start..own.start + last.end);
+    }
+    Ok(())
+}
+
 impl Ordered {
+    /// Each partition's part of a piece.
+    fn cut(&self, piece: &Range<usize>) -> impl Iterator<Item = Range<usize>> {
+        self.partitions.iter().map(|it| it.start.max(piece.start)..it.end.min(piece.end))
+    }
+
     fn peers_of(&self, piece: &Range<usize>) -> &[Range<usize>] {
         let at = |row: usize| self.peers.partition_point(|peers| peers.start < row);
         &self.peers[at(piece.start)..at(piece.end)]
@@ -327,13 +367,18 @@ impl Call {
         &self,
         (rows, operands): (&Ordered, &Operands),
         piece: &Range<usize>,
-        [carried, total]: [&[u8]; 2],
+        states: Option<[&[u8]; 2]>,
     ) -> Computed<ArrayRef> {
-        let picked = |default: &ScalarValue, pick: &dyn Fn(usize) -> Option<usize>| {
-            Run::default().add_picks(&operands.args[0], piece.clone().map(pick), default)?;
-            let picks = piece.clone().map(|row| pick(row).map_or((1, 0), |row| (0, row)));
+        // `pick` is given a row and its partition.
+        let picked = |default: &ScalarValue,
+                      pick: &dyn Fn(usize, &Range<usize>) -> Option<usize>| {
+            let parts = rows.cut(piece).zip(&rows.partitions);
+            let picks = parts.flat_map(|(part, all)| part.map(|row| pick(row, all))).collect_vec();
+            Run::default().add_picks(&operands.args[0], picks.iter().copied(), default)?;
+            let picks = picks.into_iter().map(|row| row.map_or((1, 0), |row| (0, row)));
             Ok(interleave(&[&operands.args[0], &default.to_array()?], &picks.collect_vec())?)
         };
+        let null = || ScalarValue::try_new_null(operands.args[0].data_type());
         let for_all = |value: ScalarValue| {
             Run::default().add(&value, piece.len())?;
             value.to_array_of_size(piece.len())
@@ -342,50 +387,86 @@ impl Call {
             let value = decoded(operands.args[0].data_type(), bytes.get(1..).unwrap_or_default())?;
             for_all(ScalarValue::try_from_array(&value, 0)?)
         };
-        match &self.kind {
-            Kind::Shift(by, default) => picked(default, &|row| {
-                row.checked_add_signed(*by as isize).filter(|&it| it < rows.rows.num_rows())
+        let each = |add: &dyn Fn(Range<usize>, &mut Values) -> Computed<()>| {
+            let mut values = Values(Vec::with_capacity(piece.len()), Run::default());
+            rows.cut(piece).try_for_each(|part| add(part, &mut values))?;
+            ScalarValue::iter_to_array(values.0)
+        };
+        let (carried, total) = (states.map_or(&[][..], |it| it[0]), states.map(|it| it[1]));
+        match (&self.kind, total) {
+            (Kind::Shift(by, default), _) => picked(default, &|row, all| {
+                row.checked_add_signed(*by as isize).filter(|it| all.contains(it))
             }),
-            Kind::Pick(place) => picked(&ScalarValue::try_new_null(&self.returns)?, &|row| {
+            (Kind::Pick(place), _) => picked(&null()?, &|row, _| {
                 let mut frame = operands.frames[row].clone();
                 match place {
                     Some(place) => frame.nth(*place),
                     None => frame.next_back(),
                 }
             }),
-            Kind::First => repeated(&self.carry((rows, operands), piece, carried)?),
-            Kind::Last => repeated(total),
-            Kind::Total(aggregate) => for_all(resumed(aggregate, total)?.evaluate()?),
-            Kind::Running(aggregate) => running(resumed(aggregate, carried)?, operands, piece),
-            Kind::Sliding(aggregate) => sliding(aggregate, operands, piece),
-            _ => Ok(self.numbers(rows, piece, count(carried)?, count(total)?)),
+            (Kind::First, None) => picked(&null()?, &|_, all| Some(all.start)),
+            (Kind::First, Some(_)) => repeated(&self.carry((rows, operands), piece, carried)?),
+            (Kind::Last, None) => picked(&null()?, &|_, all| Some(all.end - 1)),
+            (Kind::Last, Some(total)) => repeated(total),
+            (Kind::Total(aggregate), None) => each(&|part, values| {
+                let mut accumulator = aggregate.create_accumulator()?;
+                accumulator.update_batch(&operands.of(part.clone())?)?;
+                values.push(accumulator.evaluate()?, part.len())
+            }),
+            (Kind::Total(aggregate), Some(total)) => {
+                for_all(resumed(aggregate, total)?.evaluate()?)
+            }
+            (Kind::Running(aggregate), _) => {
+                each(&|part, values| running(resumed(aggregate, carried)?, operands, part, values))
+            }
+            (Kind::Sliding(aggregate), _) => {
+                each(&|part, values| sliding(aggregate, operands, part, values))
+            }
+            _ => Ok(self.numbers(rows, piece, count(carried)?, total.map(count).transpose()?)),
         }
     }
 
-    /// The results of a ranking function, given its count before the piece and the partition's rows.
-    fn numbers(&self, rows: &Ordered, piece: &Range<usize>, earlier: i64, all: i64) -> ArrayRef {
-        let place = |row: usize| earlier + (row - piece.start) as i64;
-        let peers = rows.peers_of(piece).iter().zip(1..);
-        let peers = peers.flat_map(|each| std::iter::repeat_n(each, each.0.len()));
-        let whole = |it: &mut dyn Iterator<Item = i64>| Arc::new(Int64Array::from_iter_values(it));
-        let share = |parts: &mut dyn Iterator<Item = i64>, of: i64| {
-            Arc::new(Float64Array::from_iter_values(parts.map(|it| it as f64 / of.max(1) as f64)))
-        };
-        match self.kind {
-            Kind::Rank => whole(&mut peers.map(|(peers, _)| place(peers.start) + 1)),
-            Kind::DenseRank => whole(&mut peers.map(|(_, number)| earlier + number)),
-            Kind::PercentRank => share(&mut peers.map(|(peers, _)| place(peers.start)), all - 1),
-            Kind::CumeDist => share(&mut peers.map(|(peers, _)| place(peers.end)), all),
-            Kind::Ntile(tiles) => {
-                // The first tiles have one row more. A total that is not yet current may be too small.
-                let (size, larger) = (all / tiles, all % tiles);
-                let tile = |place: i64| match place - larger * (size + 1) {
-                    ..0 => place / (size + 1) + 1,
-                    rest => larger + rest / size.max(1) + 1,
-                };
-                whole(&mut piece.clone().map(|row| tile(place(row))))
+    /// The results of a ranking function, given its count before the piece and, unless the piece has
+    /// them all, the partition's rows.
+    fn numbers(
+        &self,
+        rows: &Ordered,
+        piece: &Range<usize>,
+        earlier: i64,
+        all: Option<i64>,
+    ) -> ArrayRef {
+        // A share is the first over the second.
+        let mut numbers = Vec::with_capacity(piece.len());
+        for part in rows.cut(piece) {
+            let all = all.unwrap_or(part.len() as i64);
+            let place = |row: usize| earlier + (row - part.start) as i64;
+            let peers = rows.peers_of(&part).iter().zip(1..);
+            let peers = peers.flat_map(|each| std::iter::repeat_n(each, each.0.len()));
+            match self.kind {
+                Kind::Rank => numbers.extend(peers.map(|(it, _)| (place(it.start) + 1, 1))),
+                Kind::DenseRank => numbers.extend(peers.map(|(_, number)| (earlier + number, 1))),
+                Kind::PercentRank => {
+                    numbers.extend(peers.map(|(it, _)| (place(it.start), all - 1)))
+                }
+                Kind::CumeDist => numbers.extend(peers.map(|(it, _)| (place(it.end), all))),
+                Kind::Ntile(tiles) => {
+                    // The first tiles have one row more. A total that is not yet current may be too small.
+                    let (size, larger) = (all / tiles, all % tiles);
+                    let tile = |place: i64| match place - larger * (size + 1) {
+                        ..0 => place / (size + 1) + 1,
+                        rest => larger + rest / size.max(1) + 1,
+                    };
+                    numbers.extend(part.clone().map(|row| (tile(place(row)), 1)))
+                }
+                _ => numbers.extend(part.clone().map(|row| (place(row) + 1, 1))),
             }
-            _ => whole(&mut piece.clone().map(|row| place(row) + 1)),
+        }
+        let numbers = numbers.into_iter();
+        match self.kind {
+            Kind::PercentRank | Kind::CumeDist => Arc::new(Float64Array::from_iter_values(
+                numbers.map(|(part, of)| part as f64 / of.max(1) as f64),
+            )),
+            _ => Arc::new(Int64Array::from_iter_values(numbers.map(|it| it.0))),
         }
     }
 }
@@ -479,38 +560,46 @@ fn resumed(aggregate: &AggregateFunctionExpr, state: &[u8]) -> Computed<Box<dyn 
     Ok(accumulator)
 }
 
+/// An aggregate's results so far, and the tally of the text that they repeat.
+struct Values(Vec<ScalarValue>, Run);
+
+impl Values {
+    fn push(&mut self, value: ScalarValue, rows: usize) -> Computed<()> {
+        self.1.add(&value, rows)?;
+        self.0.extend(std::iter::repeat_n(value, rows));
+        Ok(())
+    }
+}
+
 fn running(
     mut accumulator: Box<dyn Accumulator>,
     operands: &Operands,
-    piece: &Range<usize>,
-) -> Computed<ArrayRef> {
-    let (mut end, mut results) = (piece.start, Vec::with_capacity(piece.len()));
-    let mut run = Run::default();
-    for frame in &operands.frames[piece.clone()] {
+    piece: Range<usize>,
+    values: &mut Values,
+) -> Computed<()> {
+    let mut end = piece.start;
+    for frame in &operands.frames[piece] {
         if frame.end > end {
             accumulator.update_batch(&operands.of(end..frame.end)?)?;
             end = frame.end;
         }
-        let result = accumulator.evaluate()?;
-        run.add(&result, 1)?;
-        results.push(result);
+        values.push(accumulator.evaluate()?, 1)?;
     }
-    ScalarValue::iter_to_array(results)
+    Ok(())
 }
 
 fn sliding(
     aggregate: &AggregateFunctionExpr,
     operands: &Operands,
-    piece: &Range<usize>,
-) -> Computed<ArrayRef> {
+    piece: Range<usize>,
+    values: &mut Values,
+) -> Computed<()> {
     let mut accumulator = aggregate.create_sliding_accumulator()?;
-    let (first, mut results) =
-        (operands.frames[piece.start].start, Vec::with_capacity(piece.len()));
+    let first = operands.frames[piece.start].start;
     let mut held = first..first;
-    let mut run = Run::default();
-    for frame in &operands.frames[piece.clone()] {
+    for frame in &operands.frames[piece] {
         if frame.is_empty() {
-            results.push(aggregate.default_value(aggregate.field().data_type())?);
+            values.0.push(aggregate.default_value(aggregate.field().data_type())?);
             continue;
         }
         if frame.end > held.end {
@@ -520,11 +609,9 @@ fn sliding(
             accumulator.retract_batch(&operands.of(held.start..frame.start)?)?;
         }
         held = frame.clone();
-        let result = accumulator.evaluate()?;
-        run.add(&result, 1)?;
-        results.push(result);
+        values.push(accumulator.evaluate()?, 1)?;
     }
-    ScalarValue::iter_to_array(results)
+    Ok(())
 }
 
 fn count(mut state: &[u8]) -> Computed<i64> {

@@ -11,6 +11,7 @@ use tidemark_sql::repeats::RESULT_COPIES;
 
 use super::{Computed, Windower};
 use crate::operators::sorted::Revision;
+use crate::row::meter::Meter;
 use crate::{Batch, Context, codec, take_rows};
 
 /// So many rows are computed in memory at once, with a row for each copy.
@@ -70,26 +71,33 @@ impl Results {
         places: &[u32],
         compute: impl FnOnce() -> Computed<Vec<ArrayRef>>,
     ) -> bool {
-        let meter = context.meter;
+        let added = self.try_add(context.meter, places, compute);
+        added.map_err(|error| context.raise(error, self.sign)).unwrap_or(false)
+    }
+
+    /// The same, but a failure leaves no trace.
+    pub fn try_add(
+        &mut self,
+        meter: &Meter,
+        places: &[u32],
+        compute: impl FnOnce() -> Computed<Vec<ArrayRef>>,
+    ) -> Result<bool> {
         let values = match places.len() {
-            0 => return false,
+            0 => return Ok(false),
             1..=MAX_PIECE_ROWS => match meter.repeating(compute) {
                 Some(values) => values.map_err(tidemark_sql::error),
-                None => return false,
+                None => return Ok(false),
             },
             _ => Err(Code::LIMIT_EXCEEDED
                 .error(format!("a window partition or group has over {MAX_PIECE_ROWS} rows"))),
-        };
-        let Ok(values) = values.map_err(|error| context.raise(error, self.sign)) else {
-            return false;
-        };
+        }?;
         let texts = values.iter().filter_map(|it| it.as_string_opt::<i32>());
         let text_bytes: usize = texts.map(|it| it.offsets().lengths().sum::<usize>()).sum();
         self.text_bytes += text_bytes;
         meter.hold(text_bytes * RESULT_COPIES);
         self.rows.extend_from_slice(&places[..values[0].len()]);
         self.pieces.push(values);
-        true
+        Ok(true)
     }
 
     /// The rows that are lost, and those that are gained.

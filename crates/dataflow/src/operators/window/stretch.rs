@@ -9,7 +9,7 @@ use super::piecewise::{Ordered, Piecewise};
 use super::results::Copies;
 use crate::operators::sorted::{Revision, first_where, span_of};
 
-/// One side of a revision, for some of its rows that are of one window partition.
+/// One side of a revision, for some rows of one window partition, or all of several.
 pub(super) struct Side<'a> {
     copies: &'a Copies,
     /// Its part of the copies. Positions here count from the start of that.
@@ -19,8 +19,19 @@ pub(super) struct Side<'a> {
 
 impl<'a> Side<'a> {
     pub fn new(calls: &Piecewise, copies: &'a Copies, entries: &Range<usize>) -> Result<Self> {
-        let span = copies.span(entries);
-        let rows = calls.prepare(copies.rows.slice(span.start, span.len()));
+        Self::of_partitions(calls, copies, std::slice::from_ref(entries))
+    }
+
+    /// For the rows of at least one partition. They are neighbours.
+    pub fn of_partitions(
+        calls: &Piecewise,
+        copies: &'a Copies,
+        all: &[Range<usize>],
+    ) -> Result<Self> {
+        let span = copies.span(&(all[0].start..all[all.len() - 1].end));
+        let partitions = all.iter().map(|entries| copies.span(entries));
+        let partitions = partitions.map(|it| it.start - span.start..it.end - span.start).collect();
+        let rows = calls.prepare(copies.rows.slice(span.start, span.len()), partitions);
         Ok(Self { copies, span, rows: rows.map_err(tidemark_sql::error)? })
     }
 

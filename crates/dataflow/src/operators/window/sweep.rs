@@ -33,6 +33,8 @@ const MARKS: u8 = 2;
 const MAX_MARKS: usize = 4096;
 /// Settings are corrected for twice as many blocks each time, up to so many.
 const MAX_STRIDE_BLOCKS: usize = 128;
+/// So many small partitions are computed together, between two looks at the time.
+const PARTITIONS_AT_ONCE: usize = 128;
 /// A margin of more blocks is that of a wide frame.
 const NARROW_MARGIN_BLOCKS: usize = 2;
 
@@ -162,31 +164,56 @@ impl Sweep<'_, '_> {
     ) {
         let (piece, calls) = (side.piece(entries), self.calls);
         let places = &side.places()[piece.clone()];
-        to.add(self.context, places, || calls.evaluate(&side.rows, &piece, setting));
+        to.add(self.context, places, || calls.evaluate(&side.rows, &piece, Some(setting)));
     }
 
     fn carry(&self, side: &Side, entries: &Range<usize>, carried: &States) -> Result<States> {
         self.calls.carry(&side.rows, &side.piece(entries), carried).map_err(tidemark_sql::error)
     }
 
-    /// The setting of a partition that is one block.
-    fn own_setting(&self, side: &Side, entries: &Range<usize>) -> Result<Setting> {
-        let carried = self.calls.has_totals().then(|| self.carry(side, entries, &States::new()));
-        let totals = self.calls.totals(&carried.transpose()?.unwrap_or_default());
-        Ok(Setting { carried: States::new(), totals })
+    /// Computes neighbouring partitions that are each one block.
+    fn compute_whole(
+        &mut self,
+        to: &mut Results,
+        copies: &Copies,
+        partitions: &[Range<usize>],
+    ) -> Result<()> {
+        let (side, calls) = (Side::of_partitions(self.calls, copies, partitions)?, self.calls);
+        let evaluate = || calls.evaluate(&side.rows, &(0..side.places().len()), None);
+        if partitions.len() == 1 {
+            to.add(self.context, side.places(), evaluate);
+        } else if to.try_add(self.context.meter, side.places(), evaluate).is_err() {
+            // Each error belongs to one partition, and goes when that is mended.
+            partitions.chunks(1).try_for_each(|one| self.compute_whole(to, copies, one))?;
+        }
+        Ok(())
     }
 
     fn apply_to_unlisted(&mut self, partitions: &[KeyRange], changes: &Changes) -> Result<()> {
         let Some(revision) = self.read(partitions, Some(changes))? else { return Ok(()) };
         let (copies, mut results) = (Copies::both(self.window, &revision)?, Results::pair());
-        let meter = self.context.meter;
-        for partition in partitions.iter().take_while(|_| meter.has_time()) {
-            let entries = span_of(&revision.keys, partition);
-            let old = Side::new(self.calls, &copies[0], &entries)?;
-            self.compute(&mut results[0], &old, &entries, &self.own_setting(&old, &entries)?);
-            let new = Side::new(self.calls, &copies[1], &entries)?;
-            let rows = (&revision, &new, entries);
-            self.rewrite(&partition.start, Block::default(), rows, &mut results[1])?;
+        let (meter, keys, mut end) = (self.context.meter, &revision.keys, 0);
+        let spans = Vec::from_iter(partitions.iter().map(|partition| {
+            let start = end;
+            end += (start..keys.len()).take_while(|&at| partition.reaches(keys.get(at))).count();
+            start..end
+        }));
+        let (most_rows, mut first) = (2 * self.block_rows, 0);
+        while first < spans.len() && meter.has_time() {
+            let small =
+                spans[first..].iter().take_while(|it| copies[1].span(it).len() <= most_rows);
+            let small = small.take(PARTITIONS_AT_ONCE).count();
+            let own = &spans[first..first + small.max(1)];
+            self.compute_whole(&mut results[0], &copies[0], own)?;
+            if small > 0 {
+                revision.save(own[0].start..own[small - 1].end, &mut self.rows);
+                self.compute_whole(&mut results[1], &copies[1], own)?;
+            } else {
+                let new = Side::new(self.calls, &copies[1], &own[0])?;
+                let rows = (&revision, &new, own[0].clone());
+                self.rewrite(&partitions[first].start, Block::default(), rows, &mut results[1])?;
+            }
+            first += own.len();
         }
         self.pass_on(&revision, results)
     }
@@ -297,7 +324,8 @@ impl Sweep<'_, '_> {
         let mut cuts = self.cuts(partition, revision, side, &entries)?;
         let is_whole = block.start.is_empty() && block.end.is_none();
         if is_whole && cuts.is_empty() {
-            self.compute(results, side, &entries, &self.own_setting(side, &entries)?);
+            let (all, calls) = (side.piece(&entries), self.calls);
+            results.add(self.context, side.places(), || calls.evaluate(&side.rows, &all, None));
             return Ok(Setting::default());
         }
         cuts.push((entries.end, block.end));
