@@ -23,6 +23,7 @@ pub(crate) mod unplanned;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
 use tidemark_base::{ArrangementId, CohortId, Error, RelationId, Result, Timestamp};
 use tidemark_catalog::{Catalog, Kind, Relation, RetentionClock};
 
@@ -74,6 +75,8 @@ pub struct Plan {
     pub(crate) unplanned: BTreeMap<CohortId, Unplanned>,
     pub(crate) streams: BTreeMap<RelationId, Arc<Relation>>,
     pub(crate) deferrals: Deferrals,
+    /// By a stream's first task: when a reader last found it not worth forwarding, and from how many rows.
+    pub(crate) kept_streams: Mutex<BTreeMap<TaskId, (Timestamp, usize)>>,
 }
 
 impl Plan {

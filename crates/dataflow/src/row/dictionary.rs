@@ -1,6 +1,7 @@
 //! Gives each distinct value of one column a dense number.
 
 use std::hash::BuildHasher;
+use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::NullBuffer;
@@ -18,6 +19,12 @@ pub(crate) const NONE: u32 = u32::MAX;
 /// The cache of words has this many slots for each value, within these bounds.
 const SLOTS_PER_VALUE: usize = 8;
 const SLOTS: std::ops::RangeInclusive<usize> = 256..=1 << 15;
+/// Words are close together if their range has at most this many for each row, and in all.
+const NEAR_PER_ROW: usize = 64;
+const MAX_NEAR: usize = 1 << 17;
+const SAMPLE_ROWS: usize = 256;
+/// With more values outside that range, all go through the cache.
+const MAX_STRAYS: usize = 16;
 /// So many rows at a time are checked for having one value.
 const STRETCH_ROWS: usize = 128;
 
@@ -85,9 +92,10 @@ impl Dictionary {
         self.values.count as usize
     }
 
-    /// The bytes of values that are longer than a word, which are held twice.
+    /// The bytes of values that are longer than a word, which are held twice, and of any table by value.
     pub fn long_bytes(&self) -> usize {
-        2 * self.strings.all.size_bytes()
+        2 * (self.strings.longs.size_bytes() + size_of_val(&self.strings.shorts[..]))
+            + size_of_val(&self.words.near[..])
     }
 
     /// Each row's number.
@@ -118,13 +126,18 @@ impl Dictionary {
             _ if self.data_type == DataType::Utf8 => {
                 let texts = column.as_string::<i32>();
                 let (bytes, offsets) = (texts.value_data(), texts.value_offsets());
-                let texts =
-                    offsets.windows(2).map(|ends| &bytes[ends[0] as usize..ends[1] as usize]);
-                strings.assign(values, nulls, texts)
+                let texts = offsets.windows(2).map(|ends| ends[0] as usize..ends[1] as usize);
+                strings.assign(values, nulls, bytes, texts)
             }
             _ => {
                 let keys = codec::encode_keys(std::slice::from_ref(column), column.len());
-                strings.assign(values, None, keys.iter())
+                let starts = [0].iter().chain(&keys.ends);
+                strings.assign(
+                    values,
+                    None,
+                    &keys.bytes,
+                    starts.zip(&keys.ends).map(|it| *it.0..*it.1),
+                )
             }
         };
         if !values.new_rows.is_empty() {
@@ -143,9 +156,13 @@ impl Dictionary {
     }
 }
 
-/// Values that fit a word. A cache with one place for each answers nearly all rows.
+/// Values that fit a word.
 #[derive(Default)]
 struct Words {
+    /// If the first batch's lie close together, as most ids do: the number of each from `least` on.
+    near: Vec<u32>,
+    least: u64,
+    /// For the others. With one place for each, it answers nearly all rows.
     cache: Vec<(u64, u32)>,
     all: Map<u64, u32>,
 }
@@ -159,7 +176,21 @@ impl Words {
         column: &[T],
         word_of: impl Fn(T) -> u64,
     ) -> Vec<u32> {
-        let expected = if self.all.is_empty() { column.len() / 16 } else { self.all.len() };
+        if values.count == 0 {
+            self.choose_near(column.iter().map(|&value| word_of(value)));
+        }
+        if !self.near.is_empty() && self.all.len() <= MAX_STRAYS {
+            let (near, least, all) = (&mut self.near[..], self.least, &mut self.all);
+            return number_words(values, nulls, column, |values, row, value| {
+                let word = word_of(value);
+                match near.get_mut(word.wrapping_sub(least) as usize) {
+                    Some(number @ &mut NONE) => (*number = values.admit(row), *number).1,
+                    Some(number) => *number,
+                    None => Self::find((&mut [], 0), all, values, row, word),
+                }
+            });
+        }
+        let expected = if values.count == 0 { column.len() / 16 } else { values.count as usize };
         let slots = (expected * SLOTS_PER_VALUE).clamp(*SLOTS.start(), *SLOTS.end());
         if slots > self.cache.len() {
             // An empty slot has a word that belongs in another.
@@ -168,66 +199,171 @@ impl Words {
         }
         let (cache, all) = (&mut self.cache[..], &mut self.all);
         let shift = 64 - cache.len().ilog2();
-        let mut number = |values: &mut Values, row, value| {
+        let (near, least) = (&mut self.near[..], self.least);
+        number_words(values, nulls, column, |values, row, value| {
             let word = word_of(value);
             // Multiples of the golden ratio spread neighbouring words evenly.
             let slot = &mut cache[(word.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> shift) as usize];
             if slot.0 != word {
-                *slot = (word, Self::find(all, values, row, word));
+                *slot = (word, Self::find((near, least), all, values, row, word));
             }
             slot.1
-        };
-        if nulls.is_some_and(|nulls| nulls.null_count() > 0) {
-            return values.number(column.iter().copied(), nulls, number);
+        })
+    }
+
+    fn choose_near(&mut self, words: impl ExactSizeIterator<Item = u64>) {
+        let (room, step) =
+            (MAX_NEAR.min(words.len() * NEAR_PER_ROW), words.len() / SAMPLE_ROWS + 1);
+        let bounds = |(least, most): (u64, u64), word| (least.min(word), most.max(word));
+        let (least, most) = words.step_by(step).fold((u64::MAX, 0), bounds);
+        // Small numbers mostly count from zero. One large value, as a time bucket is, has no neighbours.
+        let least = if most < room as u64 { 0 } else { least };
+        if let Some(span) =
+            most.checked_sub(least).filter(|&it| it < room as u64 && (it > 0 || least == 0))
+        {
+            self.least = least.saturating_sub(span / 8);
+            self.near = vec![NONE; (most - self.least + span / 8) as usize + 16];
         }
-        let mut numbers = Vec::with_capacity(column.len());
-        for stretch in column.chunks(STRETCH_ROWS) {
-            let (first, start) = (stretch[0], numbers.len());
-            // A time bucket is the same for long stretches.
-            let is_same = || stretch.iter().fold(true, |is_same, &it| is_same & (it == first));
-            if first == stretch[stretch.len() - 1] && is_same() {
-                numbers.resize(start + stretch.len(), number(values, start, first));
-            } else {
-                numbers.extend(
-                    stretch.iter().enumerate().map(|(row, &it)| number(values, start + row, it)),
-                );
-            }
-        }
-        numbers
     }
 
     #[cold]
-    fn find(all: &mut Map<u64, u32>, values: &mut Values, row: usize, word: u64) -> u32 {
-        *all.entry(word).or_insert_with(|| values.admit(row))
+    fn find(
+        (near, least): (&mut [u32], u64),
+        all: &mut Map<u64, u32>,
+        values: &mut Values,
+        row: usize,
+        word: u64,
+    ) -> u32 {
+        let number = near.get_mut(word.wrapping_sub(least) as usize).unwrap_or_else(|| {
+            if all.len() == all.capacity() {
+                all.reserve(spare_for(all.len()));
+            }
+            all.entry(word).or_insert(NONE)
+        });
+        if *number == NONE {
+            *number = values.admit(row);
+        }
+        *number
     }
+}
+
+#[inline(always)]
+fn number_words<T: Copy + PartialEq>(
+    values: &mut Values,
+    nulls: Option<&NullBuffer>,
+    column: &[T],
+    mut number: impl FnMut(&mut Values, usize, T) -> u32,
+) -> Vec<u32> {
+    if nulls.is_some_and(|nulls| nulls.null_count() > 0) {
+        return values.number(column.iter().copied(), nulls, number);
+    }
+    let mut numbers = vec![0; column.len()];
+    let stretches = column.chunks(STRETCH_ROWS).zip(numbers.chunks_mut(STRETCH_ROWS));
+    for ((stretch, numbers), start) in stretches.zip((0..).step_by(STRETCH_ROWS)) {
+        let first = stretch[0];
+        // A time bucket is the same for long stretches.
+        let is_same = || stretch.iter().fold(true, |is_same, &it| is_same & (it == first));
+        if first == stretch[stretch.len() - 1] && is_same() {
+            numbers.fill(number(values, start, first));
+            continue;
+        }
+        for (row, (out, &value)) in numbers.iter_mut().zip(stretch).enumerate() {
+            *out = number(values, start + row, value);
+        }
+    }
+    numbers
 }
 
 /// Values as bytes.
 #[derive(Default)]
 struct Strings {
-    /// Each value's place in `all`, and its number.
-    table: HashTable<(u32, u32)>,
-    all: ByteRows,
+    /// Each short value's place in `shorts`, and its number.
+    short_table: HashTable<(u32, u32)>,
+    shorts: Vec<Short>,
+    /// The same for the others, in `longs`.
+    long_table: HashTable<(u32, u32)>,
+    longs: ByteRows,
     hasher: RandomState,
 }
 
+/// A value, zeros, and last its length. These are hashed and compared with no branch on the length.
+type Short = [u128; 2];
+
+/// By length, the bits of a [`Short`] that the value takes.
+static SHORT_MASKS: [Short; size_of::<Short>()] = {
+    let (mut masks, mut bytes) = ([[0; 2]; size_of::<Short>()], 0);
+    while bytes < masks.len() {
+        let part = (1 << (bytes % 16 * 8)) - 1;
+        masks[bytes] = if bytes < 16 { [part, 0] } else { [u128::MAX, part] };
+        bytes += 1;
+    }
+    masks
+};
+
+/// The first `length` of some bytes, unless that is too many.
+#[inline(always)]
+fn short(bytes: &[u8], length: usize) -> Option<Short> {
+    let (mask, mut padded) = (SHORT_MASKS.get(length)?, [0; size_of::<Short>()]);
+    match bytes.first_chunk() {
+        Some(whole) => padded = *whole,
+        None => padded[..bytes.len()].copy_from_slice(bytes),
+    }
+    let half = |at: usize| u128::from_le_bytes(padded.as_chunks().0[at]) & mask[at];
+    Some([half(0), half(1) | (length as u128) << 120])
+}
+
 impl Strings {
-    fn assign<'a>(
+    /// Each of `strings` is a range of `bytes`.
+    fn assign(
         &mut self,
         values: &mut Values,
         nulls: Option<&NullBuffer>,
-        strings: impl Iterator<Item = &'a [u8]>,
+        bytes: &[u8],
+        strings: impl Iterator<Item = Range<usize>>,
     ) -> Vec<u32> {
-        let Self { table, all, hasher } = self;
-        values.number(strings, nulls, |values, row, string| {
+        let Self { short_table, shorts, long_table, longs, hasher } = self;
+        let hash_of = |short: &Short| hasher.hash_one((short[0], short[1]));
+        values.number(strings, nulls, |values, row, range| {
+            if let Some(short) = short(&bytes[range.start..], range.len()) {
+                let hash = hash_of(&short);
+                if let Some(known) = short_table.find(hash, |it| shorts[it.0 as usize] == short) {
+                    return known.1;
+                }
+                let entry = (shorts.len() as u32, values.admit(row));
+                shorts.push(short);
+                insert(short_table, hash, entry, |place| hash_of(&shorts[place]));
+                return entry.1;
+            }
+            let string = &bytes[range];
             let hash = hasher.hash_one(string);
-            if let Some(known) = table.find(hash, |known| same(all.get(known.0 as usize), string)) {
+            if let Some(known) = long_table.find(hash, |it| same(longs.get(it.0 as usize), string))
+            {
                 return known.1;
             }
-            let entry = (all.len() as u32, values.admit(row));
-            all.push(string);
-            table.insert_unique(hash, entry, |known| hasher.hash_one(all.get(known.0 as usize)));
+            let entry = (longs.len() as u32, values.admit(row));
+            longs.push(string);
+            insert(long_table, hash, entry, |place| hasher.hash_one(longs.get(place)));
             entry.1
         })
     }
+}
+
+/// Growing hashes every value again, so it is done in few, large steps.
+#[inline(never)]
+fn insert(
+    table: &mut HashTable<(u32, u32)>,
+    hash: u64,
+    entry: (u32, u32),
+    hash_at: impl Fn(usize) -> u64,
+) {
+    let hash_of = |known: &(u32, u32)| hash_at(known.0 as usize);
+    if table.len() == table.capacity() {
+        table.reserve(spare_for(table.len()), hash_of);
+    }
+    table.insert_unique(hash, entry, hash_of);
+}
+
+/// How much room a full table gains.
+pub(crate) fn spare_for(values: usize) -> usize {
+    (3 * values).clamp(24, 1 << 14)
 }

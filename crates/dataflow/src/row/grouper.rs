@@ -10,7 +10,7 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use tidemark_base::Map;
 
-use crate::row::dictionary::{Dictionary, NONE};
+use crate::row::dictionary::{Dictionary, NONE, spare_for};
 use crate::take_rows;
 
 /// The most slots that pairs have for each number on their larger side.
@@ -173,6 +173,9 @@ impl Pairs {
         if slot.0 != NONE {
             let known = self.displaced.get(&(major, minor)).copied();
             if slot.1 & IS_MAPPED == 0 {
+                if self.displaced.len() == self.displaced.capacity() {
+                    self.displaced.reserve(spare_for(self.displaced.len()));
+                }
                 self.displaced.insert((major, slot.0), slot.1);
             }
             if let Some(number) = known {
@@ -232,7 +235,13 @@ mod tests {
 
     fn row() -> impl Strategy<Value = Row> {
         use prop::option::of;
-        (of(-20..20), of("[ab]{0,2}"), of(0i16..2), of(0usize..5), of(0i128..2))
+        (
+            of(prop_oneof![9 => 0..40, 1 => -20..900]),
+            of("(\0|c{14}|c{30})?[ab]{0,2}"),
+            of(0i16..2),
+            of(0usize..5),
+            of(0i128..2),
+        )
     }
 
     fn columns(rows: &[Row]) -> Vec<ArrayRef> {

@@ -14,6 +14,7 @@
 //! says by which columns the rows were placed, how many there are and what they take when decoded.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use arrow::array::new_null_array;
 use tidemark_catalog::Relation;
@@ -34,7 +35,9 @@ use crate::{Batch, Plan, Step, codec, take_rows};
 
 /// The choice is made from this many rows.
 const SAMPLE_ROWS: usize = 32 << 10;
-/// After that, rows are forwarded once there are this many for each partition.
+/// Choosing costs a quarter as much as combining them. So a choice to keep rows holds for this long, unless more come.
+const KEEP_FOR: Duration = Duration::from_secs(1);
+/// After the choice, rows are forwarded once there are this many for each partition.
 const LETTER_ROWS: usize = 512;
 /// Wide rows make a chunk at this size instead.
 const CHUNK_BYTES: usize = 4 << 20;
@@ -184,8 +187,13 @@ impl Forwarder {
         let (chunk, rows) = (std::mem::take(&mut self.chunk), std::mem::take(&mut self.chunk_rows));
         self.chunk_bytes = 0;
         let is_unmade = matches!(self.choice, Choice::Unmade);
-
-        if rows == 0 || is_unmade && rows < MIN_ROWS && !is_deferring(step, route) {
+        let was_kept = || {
+            let last = step.plan.kept_streams.lock().get(&route[0]).copied();
+            last.is_some_and(|(at, sampled)| {
+                at < step.now && step.now < at + KEEP_FOR && rows <= sampled + sampled / 2
+            })
+        };
+        if rows == 0 || is_unmade && (rows < MIN_ROWS || was_kept()) && !is_deferring(step, route) {
             return chunk;
         }
         let needs = Needs::of(&step.plan, route);
@@ -193,6 +201,9 @@ impl Forwarder {
         if is_unmade {
             self.choice =
                 needs.choose_key((step, route), &rows).map_or(Choice::Keep, Choice::Forward);
+            if matches!(self.choice, Choice::Keep) {
+                step.plan.kept_streams.lock().insert(route[0], (step.now, rows.len()));
+            }
         }
         match &self.choice {
             // A few very wide rows could make a letter that no block of the exchange holds.

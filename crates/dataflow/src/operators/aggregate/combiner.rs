@@ -20,7 +20,6 @@ use super::layout::{Layout, Mapping, Part, Slot};
 use super::merge::{Audience, Partials};
 use super::states::States;
 use super::tally::{Candidates, Tally};
-use crate::ByteRows;
 use crate::operators::shortlist::Shortlist;
 use crate::operators::top::Offers;
 use crate::row::byte_rows::append;
@@ -29,6 +28,7 @@ use crate::row::dictionary::Dictionary;
 use crate::row::frame::{ExprId, Frame};
 use crate::row::grouper::{KeyId, Numbered, Numbering};
 use crate::row::mail::{Address, Outbox};
+use crate::{ByteRows, take_rows};
 
 /// A smaller batch says too little about cardinalities.
 const SAMPLE_ROWS: usize = 1024;
@@ -311,7 +311,13 @@ fn hubs(families: &[(&Family, &Layout)], frame: &Frame) -> Vec<(Keys, Layout)> {
         // A batch spans a moment, so it hides how many times there are.
         Some(values) if !matches!(values.data_type(), DataType::Timestamp(..)) => {
             let mut dictionary = Dictionary::new(values.data_type());
-            dictionary.assign(values);
+            // Most keys that have many values show it at once.
+            for rows in [4 * FEW_VALUES, SAMPLE_ROWS] {
+                if dictionary.len() <= FEW_VALUES {
+                    let rows = (0..frame.rows as u32).step_by(frame.rows / rows).collect_vec();
+                    dictionary.assign(&take_rows(std::slice::from_ref(values), &rows)[0]);
+                }
+            }
             Some(dictionary.len()).filter(|&count| count <= FEW_VALUES).unwrap_or(usize::MAX)
         }
         _ => usize::MAX,
