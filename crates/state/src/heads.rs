@@ -1,9 +1,11 @@
 //! Several layers read as one: each key once, from the newest layer that has it.
 
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use tidemark_base::Result;
 
+use crate::KeyRange;
 use crate::layer::Layer;
 use crate::order::{compare, same};
 use crate::run::Cursor;
@@ -15,7 +17,8 @@ pub struct Heads {
     least: Vec<usize>,
     /// The others that are not at their end, descending by key and then oldest first. While the same
     /// cursors stay ahead of the last, as they do for long stretches, these cost nothing.
-    waiting: Vec<usize>,
+    /// Each comes with its key's head, which settles most comparisons.
+    waiting: Vec<(u128, usize)>,
 }
 
 impl Heads {
@@ -53,11 +56,38 @@ impl Heads {
     pub fn catch_up(&mut self, key: &[u8]) -> Result<()> {
         if self.key().is_some_and(|least| compare(least, key).is_lt()) {
             let Self { cursors, least, waiting } = self;
-            least.extend(std::iter::from_fn(|| waiting.pop_if(|it| cursors[*it].is_before(key))));
+            let behind = std::iter::from_fn(|| waiting.pop_if(|it| cursors[it.1].is_before(key)));
+            least.extend(behind.map(|it| it.1));
             least.iter().try_for_each(|&cursor| cursors[cursor].catch_up(key).map(drop))?;
             self.rank();
         }
         Ok(())
+    }
+
+    /// Moves forwards to a range, and from now on reads only the cursors that are bits of `mask`.
+    /// Counts a miss for each of those that has no key in the range.
+    #[inline]
+    pub fn focus(&mut self, mut mask: u64, range: &KeyRange, misses: &mut [usize]) -> Result<()> {
+        self.waiting.clear();
+        self.least.clear();
+        while mask != 0 {
+            let cursor = mask.trailing_zeros() as usize;
+            match self.cursors[cursor].catch_up(&range.start)?.is_some_and(|it| range.reaches(it)) {
+                true => self.least.push(cursor),
+                false => misses[cursor] += 1,
+            }
+            mask &= mask - 1;
+        }
+        if self.least.len() > 1 {
+            self.rank();
+        }
+        Ok(())
+    }
+
+    /// The current key's head. There is one.
+    #[inline]
+    pub fn head(&self) -> u128 {
+        self.cursors[self.least[0]].head()
     }
 
     #[inline]
@@ -65,9 +95,12 @@ impl Heads {
         for &cursor in &self.least {
             self.cursors[cursor].advance()?;
         }
+        if self.trade_places() {
+            return Ok(());
+        }
         let key_of = |cursor: &usize| self.cursors[*cursor].key();
         let is_rank_unchanged = self.key().is_some_and(|key| {
-            let next = self.waiting.last().and_then(key_of);
+            let next = self.waiting.last().and_then(|next| key_of(&next.1));
             self.least[1..].iter().all(|other| key_of(other).is_some_and(|at| same(at, key)))
                 && next.is_none_or(|next| compare(key, next).is_lt())
         });
@@ -77,12 +110,39 @@ impl Heads {
         Ok(())
     }
 
+    /// Ranks a lone cursor that has moved, if heads are enough for that.
+    #[inline(always)]
+    fn trade_places(&mut self) -> bool {
+        let [least] = &mut self.least[..] else { return false };
+        let (head, waiting) = (self.cursors[*least].head(), &mut self.waiting[..]);
+        let (_, cursor) = match *waiting {
+            _ if head == u128::MAX => return false,
+            [] => return true,
+            [.., next] if head < next.0 => return true,
+            [.., later, next] if later.0 == next.0 => return false,
+            [.., next] => next,
+        };
+        if waiting.iter().fold(false, |is_tied, other| is_tied | (other.0 == head)) {
+            return false;
+        }
+        // Where it belongs cannot be predicted, so all are passed without a branch.
+        let mut carried = (head, std::mem::replace(least, cursor));
+        for place in (1..waiting.len()).rev() {
+            let other = waiting[place - 1];
+            (waiting[place], carried) =
+                select_unpredictable(other.0 < head, (other, carried), (carried, other));
+        }
+        waiting[0] = carried;
+        true
+    }
+
     /// The cursor whose whole block starts here, if no other layer has a key inside it.
+    #[inline]
     pub fn lone_block(&self) -> Option<&Cursor<Arc<Layer>>> {
         let &[cursor] = &self.least[..] else { return None };
         let cursor = &self.cursors[cursor];
         let (_, [_, last]) = cursor.whole_block()?;
-        let next = self.waiting.last().and_then(|&other| self.cursors[other].key());
+        let next = self.waiting.last().and_then(|other| self.cursors[other.1].key());
         next.is_none_or(|next| last < next).then_some(cursor)
     }
 
@@ -96,24 +156,25 @@ impl Heads {
         let Self { cursors, least, waiting } = self;
         for index in least.drain(..) {
             let Some(key) = cursors[index].key() else { continue };
-            let is_earlier = |other: usize| {
-                cursors[other]
-                    .key()
-                    .is_some_and(|at| compare(at, key).then(other.cmp(&index)).is_lt())
+            let own = (cursors[index].head(), index);
+            let is_earlier = |(head, other): (u128, usize)| {
+                let is_less = |at| compare(at, key).then(other.cmp(&index)).is_lt();
+                head < own.0 || head == own.0 && cursors[other].key().is_some_and(is_less)
             };
             // The largest layer moves most often, and seldom goes far back.
             let mut place = waiting.len();
-            waiting.push(index);
+            waiting.push(own);
             while place > 0 && is_earlier(waiting[place - 1]) {
                 waiting[place] = waiting[place - 1];
                 place -= 1;
             }
-            waiting[place] = index;
+            waiting[place] = own;
         }
-        let Some(key) = waiting.last().and_then(|&first| cursors[first].key()) else { return };
-        least.extend(waiting.pop());
-        while let Some(tied) =
-            waiting.pop_if(|it| cursors[*it].key().is_some_and(|at| same(at, key)))
+        let Some((head, first)) = waiting.pop() else { return };
+        let key = cursors[first].key().expect("no cursor waits at its end");
+        least.push(first);
+        while let Some((_, tied)) =
+            waiting.pop_if(|it| it.0 == head && cursors[it.1].key().is_some_and(|at| same(at, key)))
         {
             least.push(tied);
         }

@@ -16,8 +16,10 @@ use tidemark_base::{Budget, Reservation, Result, codec};
 use crate::files::{DataFile, Extent, Files, PIECE_BYTES, is_worth_linking};
 use crate::run::{
     BLOCK_BYTES, Contents, Fingerprint, Index, MIN_PAGE_BYTES, Pages, Run, Section, Source, Totals,
+    filter,
 };
 use crate::spill::has_room;
+use crate::stems::{Stem, StemFilter};
 
 /// An index takes about this many times its stored size while it is read.
 const INDEX_GROWTH: usize = 4;
@@ -56,6 +58,7 @@ struct Place {
     /// A part of `memory`, a copy that outlives it, or nothing if even that was too much.
     filters: Option<Bytes>,
     index: Option<Contents>,
+    stems: Option<Arc<StemFilter>>,
     charge: Reservation,
 }
 
@@ -74,7 +77,8 @@ impl Layer {
         let fingerprint = Fingerprint::read(bytes, |at, bytes| run.read_bytes(at, bytes)).ok();
         let (filters, charge) = (Some(encoded.slice(offset as usize..)), budget.charge(0));
         let (memory, index) = (Some(encoded), Some(Contents::Whole(index)));
-        let place = Place { memory, disk: None, logged, filters, index, charge }.into();
+        let place =
+            Place { memory, disk: None, logged, filters, index, stems: None, charge }.into();
         Self { origin, bytes, fingerprint, shape: Shape { totals, index_at }.into(), place }
             .charged()
     }
@@ -87,7 +91,15 @@ impl Layer {
         budget: &Budget,
     ) -> Arc<Self> {
         let (bytes, disk, charge) = (extent.bytes, Some(extent), budget.charge(0));
-        let place = Place { memory: None, disk, logged: None, filters: None, index: None, charge };
+        let place = Place {
+            memory: None,
+            disk,
+            logged: None,
+            filters: None,
+            index: None,
+            stems: None,
+            charge,
+        };
         Self { origin, bytes, fingerprint, shape: OnceLock::new(), place: place.into() }.charged()
     }
 
@@ -165,6 +177,28 @@ impl Layer {
         self.place.read().filters.clone()
     }
 
+    /// Its index, and its filters if they are in memory.
+    pub fn summaries(&self) -> (Contents, Option<Bytes>) {
+        let Place { index, filters, .. } = &*self.place.read();
+        (index.clone().expect("a layer is opened before it is read"), filters.clone())
+    }
+
+    /// Its filter of such stems, which may not be whole yet.
+    pub(crate) fn stems(&self, stem: &Stem) -> Option<Arc<StemFilter>> {
+        self.place.read().stems.clone().filter(|it| it.stem == *stem)
+    }
+
+    /// The same, but it is started if there is none of any kind, and room for one.
+    pub(crate) fn start_stems(&self, stem: &Stem) -> Option<Arc<StemFilter>> {
+        let bytes = filter::size_bytes(self.entries().max(1) as usize);
+        self.change_place(|place| {
+            if place.stems.is_none() && has_room(place.charge.budget(), bytes) {
+                place.stems = Some(Arc::new(StemFilter::new(stem, bytes)));
+            }
+        });
+        self.stems(stem)
+    }
+
     fn filters_bytes(&self) -> usize {
         self.shape().totals.filters_extent().1
     }
@@ -203,7 +237,7 @@ impl Layer {
         self.change_place(|place| {
             assert!(place.disk.is_some(), "a layer is written before it is evicted");
             if !keep_filters {
-                place.filters = None;
+                (place.filters, place.stems) = (None, None);
             } else if place.memory.is_some() {
                 let copy =
                     |filters: &Bytes| Bytes::copy_from_slice(&filters[..self.filters_bytes()]);
@@ -239,6 +273,7 @@ impl Layer {
             Some(Contents::Paged(pages)) => pages.heap_bytes(),
             None => 0,
         };
+        let index_bytes = index_bytes + place.stems.as_ref().map_or(0, |it| it.size_bytes);
         place.charge.resize(size_of::<Self>() + size_of::<Index>() + index_bytes + held_bytes);
     }
 

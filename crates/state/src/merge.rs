@@ -14,6 +14,7 @@ use crate::files::Files;
 use crate::heads::Heads;
 use crate::layer::Layer;
 use crate::order::same;
+use crate::run::filter::FilterKind;
 use crate::run::{BLOCK_BYTES, Cursor, Source};
 use crate::writer::RunWriter;
 
@@ -31,6 +32,8 @@ pub struct Merge {
     /// Oldest first. The one that shadowed the last key is asked first, and then the newer ones.
     shadows: Vec<Cursor<Arc<Layer>>>,
     last_shadow: usize,
+    /// No shadow has a key from here on whose head is less than this.
+    next_shadow: u128,
     /// With nothing below them, deletes have no more to hide.
     drops_deletes: bool,
     output: RunWriter,
@@ -52,9 +55,10 @@ impl Merge {
             heads: Heads::new(&stack[inputs.clone()])?,
             shadows: shadows.cloned().map(Cursor::new).collect::<Result<_>>()?,
             last_shadow: 0,
+            next_shadow: 0,
             drops_deletes: inputs.start == 0,
             inputs: stack[inputs].to_vec(),
-            output: RunWriter::new(RunBuilder::with_filters(
+            output: RunWriter::new(RunBuilder::with_capacity(
                 input_bytes.min(FIRST_ROOM_BYTES) as usize
             )),
         })
@@ -104,9 +108,9 @@ impl Merge {
     fn copy_block(&mut self) -> Result<Option<usize>> {
         let Some(cursor) = self.heads.lone_block() else { return Ok(None) };
         let Some((block, bounds @ [first, last])) = cursor.whole_block() else { return Ok(None) };
-        // Small blocks are rewritten so that they fill up, and those from the log to get filters.
+        // Small blocks are rewritten so that they fill up, and those of earlier formats to get new filters.
         if block.raw_bytes() < BLOCK_BYTES / 2
-            || !block.shape.has_filter
+            || block.shape.filter != FilterKind::Mixed
             || (self.drops_deletes && block.shape.deletes > 0)
         {
             return Ok(None);
@@ -141,14 +145,23 @@ impl Merge {
         Ok(work_bytes)
     }
 
+    #[inline]
     fn is_shadowed(&mut self) -> Result<bool> {
+        if self.heads.head() < self.next_shadow { Ok(false) } else { self.ask_shadows() }
+    }
+
+    fn ask_shadows(&mut self) -> Result<bool> {
+        let (head, mut next) = (self.heads.head(), u128::MAX);
         let key = self.heads.key().expect("there is an entry");
         for shadow in (self.last_shadow..self.shadows.len()).chain(0..self.last_shadow) {
-            if self.shadows[shadow].catch_up(key)?.is_some_and(|found| same(found, key)) {
+            let cursor = &mut self.shadows[shadow];
+            if cursor.head() <= head && cursor.catch_up(key)?.is_some_and(|it| same(it, key)) {
                 self.last_shadow = shadow;
                 return Ok(true);
             }
+            next = next.min(cursor.head());
         }
+        self.next_shadow = next;
         Ok(false)
     }
 }

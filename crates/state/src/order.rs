@@ -1,4 +1,4 @@
-//! The order of keys. They are so short that a call to `memcmp` costs more than comparing them.
+//! Comparing and copying keys. They are so short that a call to the C library costs more than the work.
 
 use std::cmp::Ordering;
 
@@ -70,6 +70,48 @@ pub(crate) fn shared_back(a: &[u8], b: &[u8]) -> usize {
         end -= 8;
     }
     a.len() - end + a[..end].iter().zip(&b[..end]).rev().take_while(|(a, b)| a == b).count()
+}
+
+/// Appends a few bytes as two words that overlap, which is quicker than a call to `memcpy`.
+#[inline(always)]
+pub fn append(out: &mut Vec<u8>, bytes: &[u8]) {
+    #[inline(always)]
+    fn overlapping<const N: usize>(out: &mut Vec<u8>, bytes: &[u8]) {
+        let (Some(first), Some(last)) = (bytes.first_chunk::<N>(), bytes.last_chunk::<N>()) else {
+            unreachable!("the caller checked the length")
+        };
+        let last_start = out.len() + bytes.len() - N;
+        out.extend_from_slice(first);
+        out.truncate(last_start);
+        out.extend_from_slice(last);
+    }
+    match bytes.len() {
+        1 => out.push(bytes[0]),
+        2..4 => overlapping::<2>(out, bytes),
+        4..8 => overlapping::<4>(out, bytes),
+        8..16 => overlapping::<8>(out, bytes),
+        16..=32 => overlapping::<16>(out, bytes),
+        33..=64 => overlapping::<32>(out, bytes),
+        _ => out.extend_from_slice(bytes),
+    }
+}
+
+/// The same for a copy between slices of one length.
+#[inline(always)]
+pub(crate) fn copy(to: &mut [u8], from: &[u8]) {
+    #[inline(always)]
+    fn overlapping<const N: usize>(to: &mut [u8], from: &[u8]) {
+        let last = from.len() - N;
+        to[last..][..N].copy_from_slice(&word::<N>(from, last));
+        to[..N].copy_from_slice(&word::<N>(from, 0));
+    }
+    match from.len() {
+        4..8 => overlapping::<4>(to, from),
+        8..16 => overlapping::<8>(to, from),
+        16..=32 => overlapping::<16>(to, from),
+        33..=64 => overlapping::<32>(to, from),
+        _ => to.copy_from_slice(from),
+    }
 }
 
 #[cfg(test)]

@@ -35,14 +35,7 @@ pub trait StateRead: Send + Sync {
         search: Search,
         visit: &mut Visit,
     ) -> Result<()> {
-        let mut unused = Vec::new();
-        self.scan(arrangement, ranges, &mut |range, key, value| match search
-            .guide
-            .is_none_or(|is_wanted| is_wanted(key, &mut unused))
-        {
-            true => visit(range, key, value),
-            false => Next::Continue,
-        })
+        search.filter(|visit| self.scan(arrangement, ranges, visit), visit)
     }
 
     /// Whether reading an arrangement is known not to wait for the disk, as things stand.

@@ -11,7 +11,7 @@ use crate::heads::Heads;
 use crate::layer::Layer;
 use crate::order::{compare, same};
 use crate::sketch::{Candidates, Sketches, Test};
-use crate::{KeyRange, Next, Visit};
+use crate::{KeyRange, Next, Stem, Visit};
 
 /// A scan asks whether it should stop once in so many seeks.
 const SEEKS_PER_CHECK: usize = 4096;
@@ -25,15 +25,36 @@ pub struct Search<'a> {
     pub guide: Option<&'a Guide<'a>>,
     /// Wanted entries pass all of these. They serve only a scan of all keys.
     pub tests: Option<(&'a Sketches, &'a [Test<'a>])>,
+    /// Each range has the keys of one such stem. It leaves nothing out, and only saves seeks.
+    pub stem: Option<&'a Stem>,
 }
 
 impl Search<'_> {
+    /// Visits those entries of a plain scan that the guide wants.
+    pub fn filter(
+        &self,
+        scan: impl FnOnce(&mut Visit) -> Result<()>,
+        visit: &mut Visit,
+    ) -> Result<()> {
+        let mut unused = Vec::new();
+        scan(&mut |range, key, value| match self.guide.is_none_or(|it| it(key, &mut unused)) {
+            true => visit(range, key, value),
+            false => Next::Continue,
+        })
+    }
+
     pub(crate) fn run(
         &self,
         layers: &[Arc<Layer>],
         ranges: &[KeyRange],
         visit: &mut Visit,
     ) -> Result<()> {
+        if let (Some(stem), None) = (self.stem, self.guide)
+            && layers.len() <= u64::BITS as usize
+            && let Some(hashes) = stem.hashes(ranges)
+        {
+            return stem.scan(layers, (ranges, &hashes), visit);
+        }
         let sketched = match self.tests {
             Some((sketches, tests)) if *ranges == [KeyRange::all()] => sketches.of(layers, tests),
             _ => Vec::new(),

@@ -13,7 +13,8 @@ use tidemark_base::machine::StateMachine;
 use tidemark_base::{ArrangementId, Attempt, Budget, Code, Position, codec};
 
 use crate::{
-    Changes, KeyRange, MemoryState, Next, Run, RunBuilder, Sketches, Staged, StateRead, Store,
+    Changes, Field, KeyRange, MemoryState, Next, Run, RunBuilder, Search, Sketches, Staged,
+    StateRead, Stem, Store,
 };
 
 mod links;
@@ -88,6 +89,21 @@ fn observe(state: &dyn StateRead, seed: u64) -> tidemark_base::Result<Vec<Sighti
                 4 if index > 0 => Next::Stop,
                 _ => Next::Continue,
             }
+        })?;
+        let fields = [vec![Field::Bytes(2)], vec![Field::Bytes(1)], vec![Field::Terminated]];
+        let stem = Stem(fields[if random.u8(..8) == 0 { 1 } else { id.0 as usize % 3 }].clone());
+        let mut prefixes = Vec::from_iter(keys.iter().filter_map(|key| match stem.0[0] {
+            Field::Bytes(_) => key.get(..2),
+            Field::Terminated => key.get(..=key.iter().position(|it| *it == 0)?),
+        }));
+        prefixes.dedup();
+        // This one has several stems, or is out of order.
+        prefixes.extend((random.u8(..8) == 0).then_some(&[7][..]));
+        let ranges = Vec::from_iter(prefixes.into_iter().map(KeyRange::prefix));
+        let search = Search { stem: Some(&stem), ..Search::default() };
+        state.search(id, &ranges, search, &mut |index, key, value| {
+            seen.push((index, key.to_vec(), value.to_vec()));
+            if random.u8(..) < 4 { Next::NextRange } else { Next::Continue }
         })?;
     }
     Ok(seen)

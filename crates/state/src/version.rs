@@ -3,16 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use tidemark_base::{ArrangementId, Code, Error, Result, Set};
 
 use crate::layer::Layer;
-use crate::order::same;
-use crate::run::{Cursor, filter};
-use crate::{KeyRange, Search, StateRead, Visit};
-
-/// Stepping over this many entries costs less than a search.
-const NEAR_ENTRIES: usize = 8;
+use crate::{KeyRange, Search, StateRead, Visit, probe};
 
 /// Oldest first. The layers that come from merges lie below those that come from the log.
 pub type Stack = Arc<[Arc<Layer>]>;
@@ -105,23 +99,7 @@ impl StateRead for Version {
         keys: &[&[u8]],
         found: &mut dyn FnMut(usize, &[u8]),
     ) -> Result<()> {
-        let mut missing: Vec<usize> = (0..keys.len()).collect();
-        for layer in self.readable(arrangement)?.iter().rev() {
-            if missing.is_empty() {
-                break;
-            }
-            let (mut probe, mut kept) = (Probe::new(layer, missing.len())?, 0);
-            for at in 0..missing.len() {
-                let index = missing[at];
-                if !probe.finds(keys[index])? {
-                    (missing[kept], kept) = (index, kept + 1);
-                } else if let (_, Some(value)) = probe.cursor.entry()? {
-                    found(index, value);
-                }
-            }
-            missing.truncate(kept);
-        }
-        Ok(())
+        probe::get_many(self.readable(arrangement)?, keys, found)
     }
 
     fn scan(
@@ -141,40 +119,6 @@ impl StateRead for Version {
         visit: &mut Visit,
     ) -> Result<()> {
         search.run(self.readable(arrangement)?, ranges, visit)
-    }
-}
-
-/// Looks for ascending keys in one layer. Only one that passes the filter costs a block.
-struct Probe {
-    cursor: Cursor<Arc<Layer>>,
-    filters: Option<Bytes>,
-    /// How far it walks towards a key before it searches.
-    steps: usize,
-}
-
-impl Probe {
-    fn new(layer: &Arc<Layer>, keys: usize) -> Result<Self> {
-        let is_dense = layer.entries() <= (keys * NEAR_ENTRIES / 2) as u64;
-        let steps = if is_dense { NEAR_ENTRIES } else { 1 };
-        Ok(Self { cursor: Cursor::new(layer.clone())?, filters: layer.filters_in_memory(), steps })
-    }
-
-    /// Whether the layer has an entry for `key`. If so, the cursor is at it.
-    #[inline(always)]
-    fn finds(&mut self, key: &[u8]) -> Result<bool> {
-        let order = self.cursor.approach(key, self.steps)?;
-        if order.is_lt() && self.may_have(key)? {
-            self.cursor.leap(key)?;
-            return Ok(self.cursor.key().is_some_and(|at| same(at, key)));
-        }
-        Ok(order.is_eq())
-    }
-
-    fn may_have(&mut self, key: &[u8]) -> Result<bool> {
-        self.cursor.skip_blocks_before(key)?;
-        let Some(block) = self.cursor.block() else { return Ok(false) };
-        let filters = self.filters.as_ref().filter(|_| block.shape.has_filter);
-        Ok(filters.is_none_or(|all| filter::may_contain(&all[block.filter()], filter::hash(key))))
     }
 }
 

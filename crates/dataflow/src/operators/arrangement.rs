@@ -10,16 +10,19 @@ use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 
+use arrow::datatypes::DataType;
 use parking_lot::Mutex;
 use tidemark_base::{ArrangementId, Result};
-use tidemark_state::{Guide, KeyRange, Next, Run, RunBuilder, Search, StateRead, Visit, compare};
+use tidemark_state::{
+    Field, KeyRange, Next, Run, RunBuilder, Search, StateRead, Stem, Visit, compare,
+};
 
 pub(crate) use self::chunk::{CHUNK_BYTES, Chunk, Values, get_chunks, scan_chunks};
 use self::mirror::Lagging;
 pub(crate) use self::slots::{Changed, Found, Mirror};
 use crate::row::byte_rows::ByteRows;
 use crate::row::order::Order;
-use crate::row::unmetered;
+use crate::row::{codec, unmetered};
 
 /// Puts and deletes, in any order. The last one for a key wins.
 #[derive(Clone, Debug, Default)]
@@ -472,19 +475,28 @@ impl Arrangement<'_> {
 }
 
 impl Arrangement<'_> {
-    /// As [`Self::scan`], but it may leave out what `guide` does not want.
+    /// As [`Self::scan`], but it may leave out what `search` rules out.
     pub(crate) fn search(
         &self,
         ranges: &[KeyRange],
-        guide: &Guide,
+        search: Search,
         visit: &mut Visit,
     ) -> Result<()> {
-        let search = Search { guide: Some(guide), tests: None };
         let stored = |visit: &mut Visit| self.state.search(self.id, ranges, search, visit);
         match &self.written {
             Some(written) => written.edits().scan_over(stored, ranges, visit),
             None => stored(visit),
         }
+    }
+
+    /// As [`Self::scan`], for ascending ranges that each have one [stem](stem_of).
+    pub(crate) fn scan_stems(
+        &self,
+        stem: &Stem,
+        ranges: &[KeyRange],
+        mut visit: impl FnMut(usize, &[u8], &[u8]) -> Next,
+    ) -> Result<()> {
+        self.search(ranges, Search { stem: Some(stem), ..Search::default() }, &mut visit)
     }
 
     /// Visits a bounded number of entries from `start` on, and returns the key after them.
@@ -505,6 +517,13 @@ impl Arrangement<'_> {
         })?;
         Ok(next)
     }
+}
+
+/// The start of keys that has ascending columns of these types.
+pub(crate) fn stem_of(types: &[DataType], columns: &[usize]) -> Stem {
+    let field =
+        |&it: &usize| codec::fixed_bytes(&types[it]).map_or(Field::Terminated, Field::Bytes);
+    Stem(columns.iter().map(field).collect())
 }
 
 /// Weaves edits into a scan of the committed state.

@@ -24,9 +24,10 @@ use itertools::Either;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Result, codec as stored};
 use tidemark_catalog::SUSPENDED;
-use tidemark_state::{KeyRange, Next};
+use tidemark_state::{KeyRange, Next, Stem};
 
 use super::{ByPeriod, Describe, READ_BYTES_PER_MADE, ROW_OVERHEAD_BYTES, passing, reweighted};
+use crate::operators::arrangement::stem_of;
 use crate::operators::pairs::{HALF_DONE, needs_no_pairs, note_half_done, note_left_rows};
 use crate::row::byte_rows::{append, same};
 use crate::row::order::Order;
@@ -97,6 +98,7 @@ struct Joiner {
 #[derive(Debug)]
 struct Side {
     keys: Vec<usize>,
+    stem: Stem,
     /// Its keys are those, and then any column that orders their rows.
     layout: RowLayout,
     is_unique: bool,
@@ -151,7 +153,8 @@ impl Describe for Join {
             let stored_by =
                 Vec::from_iter(keys.iter().copied().chain(by_period.map(|it| it.order_of(side))));
             let layout = RowLayout::new(&inputs[side].types, &stored_by);
-            Side { keys, layout, is_unique, is_tracked: is_tracked[side] }
+            let stem = stem_of(&inputs[side].types, &keys);
+            Side { keys, stem, layout, is_unique, is_tracked: is_tracked[side] }
         });
         Ok(Arc::new(Joiner {
             description: self.clone(),
@@ -535,7 +538,7 @@ impl Side {
             if !start.is_empty() {
                 ranges.iter_mut().for_each(|range| range.start = start.to_vec());
             }
-            arrangement.scan(&ranges, found)?;
+            arrangement.scan_stems(&self.stem, &ranges, found)?;
         }
         let mut rows = entries.0.slices();
         let columns = self.layout.decode(&mut rows)?;

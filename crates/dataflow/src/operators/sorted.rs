@@ -7,8 +7,9 @@ use arrow::compute::SortOptions;
 use arrow::datatypes::DataType;
 use itertools::{EitherOrBoth, Itertools};
 use tidemark_base::Result;
-use tidemark_state::{KeyRange, Next};
+use tidemark_state::{KeyRange, Next, Stem};
 
+use super::arrangement::stem_of;
 use super::{READ_BYTES_PER_MADE, ROW_OVERHEAD_BYTES};
 use crate::row::meter::Meter;
 use crate::row::order::Order;
@@ -24,6 +25,7 @@ const WORKING_COPIES: usize = 2;
 pub(super) struct Sorted {
     types: Vec<DataType>,
     group: Vec<usize>,
+    stem: Stem,
     /// The group's columns, then the order's.
     keys: Vec<usize>,
     options: Vec<SortOptions>,
@@ -67,7 +69,7 @@ impl Revision {
 
 /// Where the keys of a range are among ascending ones.
 pub(super) fn span_of(keys: &ByteRows, range: &KeyRange) -> Range<usize> {
-    let start = first_where(0..keys.len(), |at| keys.get(at) >= &range.start[..]);
+    let start = first_where(0..keys.len(), |at| codec::compare(keys.get(at), &range.start).is_ge());
     start..first_where(start..keys.len(), |at| !range.reaches(keys.get(at)))
 }
 
@@ -93,7 +95,8 @@ impl Sorted {
         let (keys, options): (Vec<_>, Vec<_>) = keys.unzip();
         let is_in_key = |c: &usize| keys.contains(c) && codec::key_is_lossless(&types[*c]);
         let rest = (0..types.len()).filter(|column| !is_in_key(column)).collect();
-        Self { types: types.to_vec(), group: group.to_vec(), keys, options, rest, is_set }
+        let stem = stem_of(types, group);
+        Self { types: types.to_vec(), group: group.to_vec(), stem, keys, options, rest, is_set }
     }
 
     pub fn types(&self) -> &[DataType] {
@@ -151,7 +154,7 @@ impl Sorted {
     ) -> Result<(Batch, Vec<u32>)> {
         let (mut entries, mut indexes) = (Entries::default(), Vec::new());
         let mut seen = 0;
-        arrangement.scan(ranges, |range, key, mut value| {
+        arrangement.scan_stems(&self.stem, ranges, |range, key, mut value| {
             if indexes.last() != Some(&(range as u32)) {
                 seen = 0;
             }
@@ -204,7 +207,7 @@ impl Sorted {
         (meter, is_work): (&Meter, bool),
     ) -> Result<Option<Revision>> {
         let (mut stored, mut weights) = (ByteRows::default(), Vec::new());
-        arrangement.scan(ranges, |_, key, mut value| {
+        arrangement.scan_stems(&self.stem, ranges, |_, key, mut value| {
             stored.push(key);
             weights.push(codec::take_varint(&mut value).ok());
             let bytes = key.len() + ROW_OVERHEAD_BYTES;
@@ -220,7 +223,9 @@ impl Sorted {
         let (mut revision, mut copies_bytes) = (Revision::default(), 0usize);
         let changed = ranges.iter().flat_map(|range| span_of(&changes.keys, range));
         let changed = changed.map(|at| (changes.keys.get(at), changes.added[at]));
-        for row in stored.iter().zip(weights).merge_join_by(changed, |a, b| a.0.cmp(b.0)) {
+        for row in
+            stored.iter().zip(weights).merge_join_by(changed, |a, b| codec::compare(a.0, b.0))
+        {
             let (key, before, added) = match row {
                 EitherOrBoth::Left((key, before)) => (key, before, 0),
                 EitherOrBoth::Right((key, added)) => (key, 0, added),

@@ -1,5 +1,6 @@
 //! Byte strings in one allocation.
 
+pub(crate) use tidemark_state::append;
 pub use tidemark_state::{compare, same};
 
 use crate::row::order::Order;
@@ -91,26 +92,5 @@ impl ByteRows {
             equal.iter().for_each(|&row| places[row as usize] = place as u32);
         }
         (order.firsts(self), places)
-    }
-}
-
-/// Appends a few bytes as two words that overlap, which is quicker than a call to `memcpy`.
-#[inline(always)]
-pub(crate) fn append(out: &mut Vec<u8>, bytes: &[u8]) {
-    #[inline(always)]
-    fn overlapping<const N: usize>(out: &mut Vec<u8>, bytes: &[u8]) {
-        let (Some(first), Some(last)) = (bytes.first_chunk::<N>(), bytes.last_chunk::<N>()) else {
-            unreachable!("the caller checked the length")
-        };
-        let last_start = out.len() + bytes.len() - N;
-        out.extend_from_slice(first);
-        out.truncate(last_start);
-        out.extend_from_slice(last);
-    }
-    match bytes.len() {
-        4..8 => overlapping::<4>(out, bytes),
-        8..16 => overlapping::<8>(out, bytes),
-        16..=32 => overlapping::<16>(out, bytes),
-        _ => out.extend_from_slice(bytes),
     }
 }

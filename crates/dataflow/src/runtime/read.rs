@@ -311,7 +311,11 @@ impl Read {
             .skip
             .as_ref()
             .map(|skip| -> Box<Guide> { Box::new(move |key, target| skip.guide(key, target)) });
-        let search = Search { guide: guide.as_deref(), tests: sketches.map(|it| (it, &tests[..])) };
+        let search = Search {
+            guide: guide.as_deref(),
+            tests: sketches.map(|it| (it, &tests[..])),
+            stem: None,
+        };
         state.search(id, &self.ranges, search, visit)
     }
 

@@ -8,6 +8,7 @@ use super::index::{Index, Shape};
 use super::keys::KeyWriter;
 use super::section::Packer;
 use super::{Run, filter, malformed};
+use crate::order::append;
 
 /// The size at which a block is closed, before compression.
 pub const BLOCK_BYTES: usize = if cfg!(test) { 128 } else { 16 << 10 };
@@ -33,8 +34,7 @@ struct OpenBlock {
     value_bytes: usize,
     deletes: u32,
     first_key: Vec<u8>,
-    /// Absent if blocks get no filters.
-    hashes: Option<Vec<u64>>,
+    hashes: Vec<u64>,
 }
 
 impl RunBuilder {
@@ -53,12 +53,6 @@ impl RunBuilder {
         let mut builder = Self { is_transient: true, ..Self::with_capacity(bytes) };
         builder.value_packer.stop_compressing();
         builder
-    }
-
-    /// For a run that may live long enough to go to disk, where a filter saves a read.
-    pub(crate) fn with_filters(bytes: usize) -> Self {
-        let open = OpenBlock { hashes: Some(Vec::new()), ..OpenBlock::default() };
-        Self { open, ..Self::with_capacity(bytes) }
     }
 
     pub fn delete(&mut self, key: &[u8]) {
@@ -96,7 +90,7 @@ impl RunBuilder {
 
     #[inline]
     pub(crate) fn try_push(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
-        self.encoded.extend_from_slice(value.unwrap_or_default());
+        append(&mut self.encoded, value.unwrap_or_default());
         self.push_key(key, value.map(<[u8]>::len))
     }
 
@@ -109,9 +103,7 @@ impl RunBuilder {
         if !self.keys.push(key, open.value_bytes, value_bytes) && !is_first {
             return Err(malformed("a run's keys are out of order"));
         }
-        if let Some(hashes) = &mut open.hashes {
-            hashes.push(filter::hash(key));
-        }
+        open.hashes.push(filter::hash(key));
         open.value_bytes += value_bytes.unwrap_or(0);
         open.deletes += u32::from(value_bytes.is_none());
         if open.value_bytes + self.keys.size_bytes() >= BLOCK_BYTES {
@@ -169,12 +161,10 @@ impl RunBuilder {
             keys: self.key_packer.pack(&mut self.encoded, start, entries),
             entries: entries as u32,
             deletes: std::mem::take(&mut open.deletes),
-            has_filter: open.hashes.is_some(),
+            filter: filter::FilterKind::Mixed,
         };
         self.index.push(shape, &open.first_key, self.keys.last.get());
-        if let Some(hashes) = &mut open.hashes {
-            filter::append(&mut self.filters, hashes);
-            hashes.clear();
-        }
+        filter::append(&mut self.filters, &open.hashes);
+        open.hashes.clear();
     }
 }

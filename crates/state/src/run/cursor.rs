@@ -80,6 +80,12 @@ impl<S: Source> Cursor<S> {
         (!self.is_at_end).then(|| self.key.get())
     }
 
+    /// The current key's [head](Key::head), or the greatest at the end.
+    #[inline(always)]
+    pub fn head(&self) -> u128 {
+        if self.is_at_end { u128::MAX } else { self.key.head() }
+    }
+
     /// The current key and its value, or `None` for a delete. The cursor is not at the end.
     #[inline]
     pub fn entry(&mut self) -> Result<(&[u8], Option<&[u8]>)> {

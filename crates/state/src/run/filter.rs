@@ -1,12 +1,40 @@
-//! A Bloom filter for each merged block. A key's bits share one word, so a probe is one load.
+//! A Bloom filter for each block. A key's bits share one word, so a probe is one load.
+
+use serde::{Deserialize, Serialize};
 
 const BITS_PER_KEY: usize = 12;
 const WORD_BYTES: usize = 8;
 
-pub fn hash(key: &[u8]) -> u64 {
-    tidemark_base::stable_hash(key)
+/// The first two are stored as `false` and `true` were in formats 1 to 3.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FilterKind {
+    Absent,
+    /// The high bits of a key's stable hash choose its word. They may have chosen its partition too,
+    /// and then all keys crowd into a few words.
+    Unmixed,
+    Mixed,
 }
 
+/// Multiplying by the second undoes the first.
+const MIXERS: [u32; 2] = [0x9e37_79b9, 0x144c_bc89];
+const _: () = assert!(MIXERS[0].wrapping_mul(MIXERS[1]) == 1);
+
+#[inline]
+fn times(hash: u64, factor: u32) -> u64 {
+    u64::from(((hash >> 32) as u32).wrapping_mul(factor)) << 32 | u64::from(hash as u32)
+}
+
+#[inline]
+pub fn hash(key: &[u8]) -> u64 {
+    times(tidemark_base::stable_hash(key), MIXERS[0])
+}
+
+/// A key's hash for a filter that is [`FilterKind::Unmixed`].
+pub fn unmixed(hash: u64) -> u64 {
+    times(hash, MIXERS[1])
+}
+
+#[inline]
 pub fn size_bytes(keys: usize) -> usize {
     (keys * BITS_PER_KEY).div_ceil(64) * WORD_BYTES
 }
@@ -14,20 +42,41 @@ pub fn size_bytes(keys: usize) -> usize {
 pub fn append(filters: &mut Vec<u8>, hashes: &[u64]) {
     let start = filters.len();
     filters.resize(start + size_bytes(hashes.len()), 0);
-    let (words, _) = filters[start..].as_chunks_mut::<WORD_BYTES>();
+    insert(&mut filters[start..], hashes);
+}
+
+pub fn insert(filter: &mut [u8], hashes: &[u64]) {
+    let (words, _) = filter.as_chunks_mut::<WORD_BYTES>();
     for &hash in hashes {
         let (word, bits) = locate(hash, words.len());
         words[word] = (u64::from_le_bytes(words[word]) | bits).to_le_bytes();
     }
 }
 
+#[inline]
 pub fn may_contain(filter: &[u8], hash: u64) -> bool {
     let (words, _) = filter.as_chunks::<WORD_BYTES>();
     let (word, bits) = locate(hash, words.len());
     u64::from_le_bytes(words[word]) & bits == bits
 }
 
+#[inline]
 fn locate(hash: u64, words: usize) -> (usize, u64) {
     let bits = (0..5).fold(0, |bits, nth| bits | 1 << ((hash >> (6 * nth)) & 63));
     ((((hash >> 32) * words as u64) >> 32) as usize, bits)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn few_absent_keys_pass_though_all_are_of_one_partition() {
+        let keys = (0u64..).map(u64::to_be_bytes);
+        let keys = keys.filter(|key| tidemark_base::stable_hash(key) >> 58 == 0).take(2000);
+        let (hashes, mut filter) = (Vec::from_iter(keys.map(|key| hash(&key))), Vec::new());
+        append(&mut filter, &hashes[..1000]);
+        let passing = hashes.iter().filter(|hash| may_contain(&filter, **hash)).count();
+        assert!((1000..1030).contains(&passing), "{passing}");
+    }
 }

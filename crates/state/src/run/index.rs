@@ -9,6 +9,7 @@ use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Result, codec};
 
+use super::filter::FilterKind;
 use super::section::Section;
 use super::{filter, malformed};
 use crate::order::compare;
@@ -24,7 +25,7 @@ pub struct Shape {
     pub values: Section,
     pub entries: u32,
     pub deletes: u32,
-    pub has_filter: bool,
+    pub filter: FilterKind,
 }
 
 impl Shape {
@@ -53,9 +54,22 @@ impl Block {
         self.shape.keys.raw_bytes as usize + self.shape.values.raw_bytes as usize
     }
 
+    /// Whether a key with this hash passes its filter, among the run's `filters`.
+    #[inline]
+    pub fn may_have(&self, filters: &[u8], hash: u64) -> bool {
+        let hash = match self.shape.filter {
+            FilterKind::Absent => return true,
+            FilterKind::Unmixed => filter::unmixed(hash),
+            FilterKind::Mixed => hash,
+        };
+        filter::may_contain(&filters[self.filter()], hash)
+    }
+
     /// Its place among the run's filters.
+    #[inline]
     pub fn filter(&self) -> Range<usize> {
-        let keys = if self.shape.has_filter { self.shape.entries as usize } else { 0 };
+        let keys =
+            if self.shape.filter != FilterKind::Absent { self.shape.entries as usize } else { 0 };
         self.filter_offset..self.filter_offset + filter::size_bytes(keys)
     }
 }
@@ -148,8 +162,14 @@ impl Index {
         let is_before = |block: &Block| compare(self.last_key(block), key).is_lt();
         match self.blocks.get(from..).unwrap_or_default() {
             [first, ..] if !is_before(first) => from,
-            [_, second, ..] if !is_before(second) => from + 1,
-            rest => from + rest.partition_point(is_before),
+            rest => {
+                let mut end = 2;
+                while rest.get(end - 1).is_some_and(is_before) {
+                    end *= 4;
+                }
+                let start = end / 4;
+                from + start + rest[start..end.min(rest.len())].partition_point(is_before)
+            }
         }
     }
 

@@ -12,12 +12,13 @@
 
 use bytes::Bytes;
 
-use crate::order::{compare, shared_back, shared_front};
+use crate::order::{append, compare, copy, shared_back, shared_front};
 
 const RESTART_ENTRIES: usize = if cfg!(test) { 3 } else { 16 };
 const RESTART_BYTES: usize = 8;
 /// A short patch is applied as one word, which may reach this far past the key.
 const WORD_BYTES: usize = 8;
+const HEAD_BYTES: usize = size_of::<u128>();
 
 /// One key, with room to patch it a word at a time.
 #[derive(Default)]
@@ -32,16 +33,23 @@ impl Key {
         &self.padded[..self.len]
     }
 
+    /// Its first bytes, and then zeros. Of two keys, one with a lesser head is the lesser.
+    #[inline(always)]
+    pub fn head(&self) -> u128 {
+        let head = self.padded.first_chunk().map_or(0, |head| u128::from_be_bytes(*head));
+        if self.len >= HEAD_BYTES { head } else { head & !(u128::MAX >> (8 * self.len)) }
+    }
+
     #[inline]
     pub fn set(&mut self, key: &[u8]) {
         self.resize(key.len());
-        self.padded[..key.len()].copy_from_slice(key);
+        copy(&mut self.padded[..key.len()], key);
     }
 
     #[inline]
     fn resize(&mut self, len: usize) {
-        if self.padded.len() < len + WORD_BYTES {
-            self.padded.resize(len + WORD_BYTES, 0);
+        if self.padded.len() < len + HEAD_BYTES {
+            self.padded.resize(len + HEAD_BYTES, 0);
         }
         self.len = len;
     }
@@ -97,11 +105,12 @@ impl KeyWriter {
             self.bytes.truncate(self.bytes.len() - WORD_BYTES + patch.len());
             self.last.patch(start, patch.len(), word.to_le_bytes());
         } else {
-            self.bytes.push(0);
-            for number in [start, patch.len(), key.len(), tag] {
-                push_number(&mut self.bytes, number);
+            let header = [0, start, patch.len(), key.len(), tag];
+            match key.len() | tag < 0x80 {
+                true => self.bytes.extend_from_slice(&header.map(|number| number as u8)),
+                false => header.into_iter().for_each(|it| push_number(&mut self.bytes, it)),
             }
-            self.bytes.extend_from_slice(patch);
+            append(&mut self.bytes, patch);
             self.last.set(key);
         }
         ascends
@@ -201,7 +210,7 @@ impl KeyReader {
             return None;
         }
         key.resize(len);
-        key.padded.get_mut(start..end)?.copy_from_slice(patch);
+        copy(key.padded.get_mut(start..end)?, patch);
         (self.next_start, self.value_tag) = (at, tag);
         Some(())
     }

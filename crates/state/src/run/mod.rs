@@ -25,7 +25,7 @@ use tidemark_base::{Code, Error, Result};
 pub(crate) use builder::BLOCK_BYTES;
 pub use builder::RunBuilder;
 pub(crate) use cursor::{Contents, Cursor, Source};
-pub(crate) use index::{Index, Totals};
+pub(crate) use index::{Index, Totals, is_whole};
 pub(crate) use pages::{MIN_PAGE_BYTES, Pages};
 pub(crate) use section::Section;
 

@@ -83,6 +83,8 @@ pub struct Engine {
     residents: BTreeMap<usize, Resident>,
     /// If there are any, each partition's state is kept here instead, and views cannot be read.
     pub stores: Vec<Store>,
+    /// How many entries each of those has applied.
+    logged: BTreeMap<usize, u64>,
     writes: Vec<(RelationId, Op, RecordBatch)>,
     /// The streams' rows, for views that are created later. `None` keeps none.
     pub history: Option<Vec<(RelationId, RecordBatch)>>,
@@ -212,6 +214,7 @@ impl Engine {
             split: None,
             residents: BTreeMap::new(),
             stores: Vec::new(),
+            logged: BTreeMap::new(),
             writes: Vec::new(),
             history: Some(Vec::new()),
         }
@@ -474,8 +477,10 @@ impl Engine {
             return Arc::make_mut(&mut self.partitions[partition].1).apply(changes);
         };
         let (started, base) = (Instant::now(), store.tip().highest_seen);
-        for (entry, index) in changes.entries(Attempt(base.0 + 1), base).into_iter().zip(1..) {
-            store.apply(Position(base.0 << 16 | index), entry);
+        for entry in changes.entries(Attempt(base.0 + 1), base) {
+            let logged = self.logged.entry(partition).or_default();
+            *logged += 1;
+            store.apply(Position(*logged), entry);
         }
         store.maintain(base).unwrap();
         self.costs.upkeep += started.elapsed();

@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use arrow::array::{ArrayRef, new_empty_array};
 use itertools::Itertools;
 use tidemark_base::{Result, Set};
-use tidemark_state::{KeyRange, Next, Visit};
+use tidemark_state::{KeyRange, Next, Search, Visit};
 
 use super::accumulate::Partial;
 use super::blend::Blend;
@@ -217,7 +217,8 @@ impl Rescan<'_, '_> {
         let mut pause = None;
         let stored = |visit: &mut Visit| {
             let id = self.rollups.facts.0;
-            let search = |visit: &mut Visit| overlay.arrangement(id).search(&ranges, &guide, visit);
+            let guided = Search { guide: Some(&guide), ..Search::default() };
+            let search = |visit: &mut Visit| overlay.arrangement(id).search(&ranges, guided, visit);
             deferred.edits(overlay, id, &ranges)?.scan_over(
                 search,
                 &ranges,

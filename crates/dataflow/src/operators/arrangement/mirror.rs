@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tidemark_base::{ArrangementId, Result};
-use tidemark_state::{KeyRange, StateRead, Visit};
+use tidemark_state::{KeyRange, Search, StateRead, Visit};
 
 use super::slots::{Changed, Mirror};
 use super::{Arrangement, Edits, Overlay, Written};
@@ -41,6 +41,19 @@ impl StateRead for Mirrored {
         };
         mirror.scan(ranges, visit);
         Ok(())
+    }
+
+    fn search(
+        &self,
+        id: ArrangementId,
+        ranges: &[KeyRange],
+        search: Search,
+        visit: &mut Visit,
+    ) -> Result<()> {
+        match self.mirrors.contains_key(&id) {
+            true => search.filter(|visit| self.scan(id, ranges, visit), visit),
+            false => self.stored.search(id, ranges, search, visit),
+        }
     }
 
     fn stored_bytes(&self, arrangements: Range<ArrangementId>) -> u64 {
