@@ -257,6 +257,14 @@ impl Layer {
         Ok(())
     }
 
+    /// Whether it has given up all the memory that it can, and no read will bring any back.
+    pub fn is_spent(&self) -> bool {
+        let Place { memory, filters, index, .. } = &*self.place.read();
+        let has_least =
+            |it: &Shape| matches!(index, Some(Contents::Paged(_))) || !is_pageable(&it.index_at);
+        memory.is_none() && filters.is_none() && self.shape.get().is_some_and(has_least)
+    }
+
     fn is_paged(&self) -> bool {
         matches!(self.place.read().index, Some(Contents::Paged(_)))
     }

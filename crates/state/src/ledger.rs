@@ -99,6 +99,8 @@ pub struct Ledger {
     chunks_charge: Reservation,
     /// Every layer and its size, oldest first, including those that only a reader still holds.
     layers: Vec<(Weak<Layer>, u64)>,
+    /// Those that are left out of that, since they are history and have no more memory to give up.
+    spent: Vec<Weak<Layer>>,
     budget: Budget,
     /// Totals since this ledger was made.
     pub logged_bytes: usize,
@@ -126,6 +128,7 @@ impl Ledger {
             chunks: chunks.into_iter().map(|bytes| Chunk { bytes, logged: None }).collect(),
             chunks_charge,
             layers,
+            spent: Vec::new(),
             budget,
             logged_bytes: 0,
             attempts: 0,
@@ -175,9 +178,10 @@ impl Ledger {
     /// behind the newest to the history. Returns what held their layers, for the caller to drop.
     pub fn expire(&mut self, oldest: Attempt, keeps_shortcuts: bool) -> impl Sized + use<> {
         // Looking at every layer is dear, so the dead go only when they would make the list grow.
-        if self.layers.len() > self.layers.capacity() / 4 * 3 {
+        if self.layers.len() + self.spent.len() > self.layers.capacity() / 4 * 3 {
+            self.spent.retain(|layer| layer.strong_count() > 0);
             self.layers.retain(|(layer, _)| layer.strong_count() > 0);
-            self.layers.reserve(self.layers.len());
+            self.layers.reserve(self.layers.len() + 2 * self.spent.len());
         }
         self.record();
         self.oldest = oldest.min(self.progress.committed);
@@ -341,7 +345,19 @@ impl Ledger {
         }
     }
 
-    /// Every layer of at least this size that is alive, oldest first.
+    /// Every layer that is alive.
+    pub fn all_layers(&self) -> Vec<Arc<Layer>> {
+        self.spent.iter().filter_map(Weak::upgrade).chain(self.layers(0)).collect()
+    }
+
+    /// Sets aside layers that no spill need look at again.
+    pub fn note_spent(&mut self, spent: &[&Arc<Layer>]) {
+        let spent: Set<_> = spent.iter().map(|layer| Arc::as_ptr(layer)).collect();
+        let listed = self.layers.extract_if(.., |(layer, _)| spent.contains(&layer.as_ptr()));
+        self.spent.extend(listed.map(|(layer, _)| layer));
+    }
+
+    /// Every layer of at least this size that is alive and not spent, oldest first.
     pub fn layers(&self, min_bytes: u64) -> Vec<Arc<Layer>> {
         let large = self.layers.iter().filter(|(_, bytes)| *bytes >= min_bytes);
         large.filter_map(|(layer, _)| layer.upgrade()).collect()

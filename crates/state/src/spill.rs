@@ -57,13 +57,15 @@ impl Spill {
     }
 
     /// `layers` are those that may leave, oldest first. `newest` are those of the newest versions.
-    pub fn relieve(
+    /// Returns those of history that have nothing left to give up.
+    pub fn relieve<'a>(
         &mut self,
         files: &mut Files,
         budget: &Budget,
-        layers: &[Arc<Layer>],
+        layers: &'a [Arc<Layer>],
         newest: &[Arc<Layer>],
-    ) -> Result<()> {
+    ) -> Result<Vec<&'a Arc<Layer>>> {
+        let mut spent = Vec::new();
         let is_over = |eighths| room_below(budget, eighths).is_none();
         if !layers.is_empty() {
             let is_newest: Set<_> = newest.iter().map(Arc::as_ptr).collect();
@@ -90,8 +92,9 @@ impl Spill {
             for layer in newest.iter().take_while(|_| is_over(FILTER_EIGHTHS)) {
                 layer.evict_index()?;
             }
+            spent.extend(history.into_iter().filter(|layer| layer.is_spent()));
         }
-        newest.iter().try_for_each(|layer| layer.load_summaries(budget))
+        newest.iter().try_for_each(|layer| layer.load_summaries(budget)).map(|()| spent)
     }
 
     fn evict(&mut self, files: &mut Files, layer: &Layer, keep_filters: bool) -> Result<()> {

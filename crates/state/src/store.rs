@@ -235,7 +235,7 @@ impl Store {
     pub fn scrub(&self, is_thorough: bool, pace: &dyn Fn(u64)) -> Result<()> {
         let saved = self.upkeep.lock().saved_runs()?;
         let placed = |layer: Arc<Layer>| Some((layer.extent()?, layer.fingerprint));
-        let all = if is_thorough { self.ledger.lock().layers(0) } else { Vec::new() };
+        let all = if is_thorough { self.ledger.lock().all_layers() } else { Vec::new() };
         let newest = self.ledger.lock().newest();
         let lasting = distinct_layers(newest.values()).into_iter().filter_map(placed);
         drop(newest);
@@ -282,9 +282,12 @@ impl Store {
         drop(ledger);
         let newest = distinct_layers(newest.values());
         let relieved = upkeep.spill.relieve(&mut upkeep.files, &self.budget, &layers, &newest);
+        if let Some(spent) = relieved.as_ref().ok().filter(|spent| !spent.is_empty()) {
+            self.ledger.lock().note_spent(spent);
+        }
         let mut stats = self.stats.lock();
         (stats.versions, stats.layers) = (versions, newest.len());
-        relieved
+        relieved.map(drop)
     }
 
     fn save(&self, upkeep: &mut Upkeep, link_life: Duration) -> Result<(Position, Saved)> {
@@ -312,7 +315,7 @@ impl Store {
     /// Gives the layers that lie in the log's files a place in the store's own.
     fn copy_out(&self) -> Result<()> {
         let is_linked = |layer: &Arc<Layer>| layer.extent().is_some_and(|at| at.file.is_link);
-        let layers = self.ledger.lock().layers(0);
+        let layers = self.ledger.lock().all_layers();
         let mut linked = layers.into_iter().filter(is_linked).peekable();
         while linked.peek().is_some() {
             let (mut upkeep, mut file, mut bytes) = (self.upkeep.lock(), None, 0);
