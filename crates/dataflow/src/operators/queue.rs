@@ -10,6 +10,8 @@
 
 mod packed;
 
+use std::sync::Arc;
+
 use arrow::array::new_null_array;
 use arrow::compute::SortOptions;
 use arrow::datatypes::DataType;
@@ -50,7 +52,7 @@ pub struct SliceOrder {
 /// How the rows of one input of a task are queued.
 #[derive(Clone, Debug)]
 pub(crate) struct Layout {
-    pub types: Vec<DataType>,
+    pub types: Arc<[DataType]>,
     /// The columns that the task reads, ascending. The others come back as NULL.
     pub kept: Vec<usize>,
     /// The columns that make a group. Without them each row is one.
@@ -93,7 +95,14 @@ pub(crate) struct Slice {
 impl Layout {
     pub fn whole(types: Vec<DataType>) -> Self {
         let kept = (0..types.len()).collect();
-        Self { kept, types, group: None, order: None, is_chunked: false, packed: None }
+        Self {
+            kept,
+            types: types.into(),
+            group: None,
+            order: None,
+            is_chunked: false,
+            packed: None,
+        }
     }
 
     pub fn encode(&self, input: usize, rows: &Batch, queued: &mut Queued) {

@@ -22,6 +22,7 @@ use tidemark_catalog::Relation;
 
 use crate::operators::aggregate;
 use crate::operators::map::Mapper;
+use crate::plan::lower::LastCompiled;
 use crate::{Aggregate, Batch, Function, Operator, Rollup, Rows, Scalar, Top, VertexId, codec};
 
 /// What a vertex computes. The last four kinds are *stored*: a view can be read from their state.
@@ -102,7 +103,7 @@ pub struct Bequest {
 }
 
 /// One cohort's vertices and views. Its state's layout depends on nothing else.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct Graph {
     pub(crate) cohort: CohortId,
     pub(crate) vertices: Vec<(Vertex, Rows)>,
@@ -111,6 +112,7 @@ pub struct Graph {
     /// the graph comes to be in.
     pub(crate) maps: BTreeMap<VertexId, Mapper>,
     pub(crate) endings: BTreeMap<RelationId, Mapper>,
+    pub(crate) compiled: LastCompiled,
     pub(crate) bequest: Option<Bequest>,
     /// Of keys that are followed by their numbers, it gives the numbers of the [erased](Bequest::erased).
     pub(crate) eraser: Option<Mapper>,
@@ -118,8 +120,8 @@ pub struct Graph {
 
 impl Graph {
     pub fn new(cohort: CohortId) -> Self {
-        let (vertices, outputs, maps, endings) = Default::default();
-        Self { cohort, vertices, outputs, maps, endings, bequest: None, eraser: None }
+        let (vertices, outputs, maps, endings, compiled) = Default::default();
+        Self { cohort, vertices, outputs, maps, endings, compiled, bequest: None, eraser: None }
     }
 
     pub fn with_bequest(self, bequest: Bequest) -> Result<Self> {

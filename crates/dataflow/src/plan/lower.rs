@@ -4,6 +4,7 @@
 //! A task runs in the stage of its latest input, or one later if that input's letters may come from
 //! another partition. Vertices that no live view needs get no task.
 
+mod compiled;
 mod gates;
 mod origins;
 
@@ -14,6 +15,8 @@ use datafusion::logical_expr::Expr;
 use tidemark_base::{Error, RelationId, Result};
 use tidemark_catalog::{Catalog, Relation};
 
+pub(crate) use self::compiled::LastCompiled;
+use self::compiled::{Combined, Compiled};
 use crate::operators::aggregate::{Combine, Merge, Rollups, Schema};
 use crate::operators::ids::{errors_of, state_of};
 use crate::operators::map::Mapper;
@@ -22,7 +25,7 @@ use crate::operators::queue::Layout;
 use crate::operators::stored::{Store, Stored};
 use crate::operators::top::Ranking;
 use crate::plan::Plan;
-use crate::plan::demand::{Consumer, Consumers, Demand};
+use crate::plan::demand::{Consumer, Consumers};
 use crate::plan::gates::{Gate, Name};
 use crate::plan::import::{Import, Use};
 use crate::plan::retention::{Sweep, lifetimes};
@@ -81,7 +84,7 @@ pub(crate) struct Lowering<'a> {
     catalog: &'a Catalog,
     cohorts: &'a [Arc<Graph>],
     views: Vec<(&'a Arc<Relation>, &'a Output)>,
-    is_live: Vec<bool>,
+    compiled: Arc<Compiled>,
     /// The live vertices that have yet to be lowered.
     pending: BTreeSet<VertexId>,
     lifetimes: BTreeMap<VertexId, Lifetime>,
@@ -93,7 +96,8 @@ pub(crate) struct Lowering<'a> {
     finished: BTreeMap<VertexId, TaskId>,
     /// Each exchange's input, need and receiver.
     exchanges: Vec<(TaskId, Need, TaskId)>,
-    demand: Demand,
+    /// How all columns of each vertex that views are read from would be queued.
+    layouts: BTreeMap<VertexId, Layout>,
     /// Who reads each expression of each combine.
     readers: Vec<((TaskId, ExprId), Consumers)>,
     /// The task that ends each view.
@@ -130,16 +134,9 @@ impl<'a> Lowering<'a> {
     fn new(catalog: &'a Catalog, cohorts: &'a [Arc<Graph>], graph: &'a Graph) -> Self {
         let views = graph.outputs.iter().filter(|(id, _)| catalog.computes(graph.cohort, **id));
         let views: Vec<_> = views.map(|(id, output)| (&catalog.relations[id], output)).collect();
-        let mut is_live = vec![false; graph.vertices.len()];
-        views.iter().for_each(|(_, output)| is_live[output.last_vertex().0] = true);
-        views.iter().filter_map(|it| graph.copy_for(it.0.id)).for_each(|it| is_live[it.0] = true);
-        for id in (0..is_live.len()).rev() {
-            if is_live[id] {
-                inputs_of(graph, VertexId(id)).iter().for_each(|input| is_live[input.0] = true);
-            }
-        }
-        let demand = Demand::new(graph, views.iter().map(|(view, it)| (view.id, *it)), &is_live);
-        let (tasks, schemas, finished, exchanges, readers, ends, sources, units) =
+        let compiled = Compiled::of(graph, views.iter().map(|(view, _)| view.id).collect());
+        let is_live = &compiled.is_live;
+        let (tasks, schemas, finished, exchanges, layouts, readers, ends, sources, units) =
             Default::default();
         Self {
             plan: Plan::default(),
@@ -149,12 +146,12 @@ impl<'a> Lowering<'a> {
             graph,
             catalog,
             cohorts,
-            is_live,
+            compiled,
             tasks,
             schemas,
             finished,
             exchanges,
-            demand,
+            layouts,
             readers,
             ends,
             sources,
@@ -210,7 +207,7 @@ impl<'a> Lowering<'a> {
     }
 
     fn live(&self) -> impl Iterator<Item = (VertexId, &'a Vertex)> {
-        self.graph.vertices().filter(|(id, _)| self.is_live[id.0])
+        self.graph.vertices().filter(|(id, _)| self.compiled.is_live[id.0])
     }
 
     /// Adds a task that has no state, columns or errors of its own. It waits a stage if
@@ -407,26 +404,18 @@ impl<'a> Lowering<'a> {
         };
         let (ids, aggregates): (Vec<VertexId>, Vec<&Aggregate>) =
             self.live().filter_map(over_input).unzip();
-        let never_null: Vec<usize> = match self.graph.vertex(input) {
-            Vertex::Source(table) if !table.is_view() => {
-                (0..table.columns.len()).filter(|&column| !table.columns[column].nullable).collect()
-            }
-            _ => Vec::new(),
-        };
-        let mut combine = Combine::new(self.graph.rows(input), &never_null, &aggregates)?;
-        let tops = self.add_tops(input, &mut combine)?;
-        let members = ids.iter().copied().zip(aggregates.iter().copied());
-        let readers = self.demand.apply(&mut combine, members, tops.iter().map(|top| top.0))?;
-        let units = units_of((self.graph, &self.is_live, &self.demand), input, &mut combine)?;
-        let layout = self.aggregated_columns(input);
-        let (combine, input) = (Arc::new(combine), self.rows_of(input)?);
-        let send = self.push(Work::Send(Sender::Combine(Arc::clone(&combine))), vec![input], false);
-        self.readers.extend(readers.into_iter().map(|(expr, readers)| ((send, expr), readers)));
-        for (number, unit, readers) in units {
+        let combined =
+            self.compiled.combines.get_or(input, || self.compile(input, &ids, &aggregates))?;
+        let (Combined { combine, tops, readers, units, layout }, input) =
+            (&*combined, self.rows_of(input)?);
+        let send = self.push(Work::Send(Sender::Combine(Arc::clone(combine))), vec![input], false);
+        self.readers.extend(readers.iter().map(|(expr, readers)| ((send, *expr), readers.clone())));
+        for (number, unit, readers) in units.iter().cloned() {
             let gate = Gate::new(self.graph.cohort, Name::Unit(number), send, vec![layout.clone()]);
-            self.units.push((Gate { unit: Some(Arc::new(unit)), ..gate }, readers));
+            self.units.push((Gate { unit: Some(unit), ..gate }, readers));
         }
-        for (index, (id, top, columns)) in tops.into_iter().enumerate() {
+        for (index, &(id, ref columns)) in tops.iter().enumerate() {
+            let Vertex::Top(top) = self.graph.vertex(id) else { unreachable!("it is a top's") };
             let placed_by = top.keys[..top.partition_keys].to_vec();
             let is_local = self.is_placed_by(input, placed_by.iter().map(|&key| &columns[key]));
             let work = Work::Top(Rank {
@@ -449,10 +438,10 @@ impl<'a> Lowering<'a> {
                 .live()
                 .any(|(_, vertex)| matches!(vertex, Vertex::Rollup(rollup) if rollup.facts == id));
             let task =
-                self.push(Work::Merge(Merge::new(&combine, index, is_facts)), vec![gather], false);
+                self.push(Work::Merge(Merge::new(combine, index, is_facts)), vec![gather], false);
             self.bind_groups(id, task, &combine.members[index].schema);
             let is_unread =
-                |call: &usize| self.demand.of(id, aggregate.keys.len() + call).is_empty();
+                |call: &usize| self.compiled.demand.of(id, aggregate.keys.len() + call).is_empty();
             let unread = (0..aggregate.calls.len()).filter(is_unread);
             self.plan
                 .unread_calls
@@ -461,12 +450,44 @@ impl<'a> Lowering<'a> {
         Ok(())
     }
 
+    fn compile(
+        &self,
+        input: VertexId,
+        ids: &[VertexId],
+        aggregates: &[&Aggregate],
+    ) -> Result<Combined> {
+        let never_null: Vec<usize> = match self.graph.vertex(input) {
+            Vertex::Source(table) if !table.is_view() => {
+                (0..table.columns.len()).filter(|&column| !table.columns[column].nullable).collect()
+            }
+            _ => Vec::new(),
+        };
+        let mut combine = Combine::new(self.graph.rows(input), &never_null, aggregates)?;
+        let tops = self.add_tops(input, &mut combine)?;
+        let members = ids.iter().copied().zip(aggregates.iter().copied());
+        let readers =
+            self.compiled.demand.apply(&mut combine, members, tops.iter().map(|top| top.0))?;
+        let units = units_of(
+            (self.graph, &self.compiled.is_live, &self.compiled.demand),
+            input,
+            &mut combine,
+        )?;
+        let units = units.into_iter().map(|(number, unit, readers)| (number, unit.into(), readers));
+        Ok(Combined {
+            combine: combine.into(),
+            tops,
+            readers: readers.into_iter().collect(),
+            units: units.collect(),
+            layout: self.aggregated_columns(input),
+        })
+    }
+
     /// Adds the live tops over `input`, and gives each with its columns in terms of the input's.
     fn add_tops(
         &self,
         input: VertexId,
         combine: &mut Combine,
-    ) -> Result<Vec<(VertexId, &'a Top, Vec<Expr>)>> {
+    ) -> Result<Vec<(VertexId, Vec<Expr>)>> {
         let mut tops = Vec::new();
         for (id, vertex) in self.live() {
             let Vertex::Top(top) = vertex else { continue };
@@ -474,7 +495,7 @@ impl<'a> Lowering<'a> {
             if vertex == input {
                 let ranking = Arc::new(Ranking::new(top, &self.graph.rows(id).types));
                 combine.add_top(&ranking, filter, &columns)?;
-                tops.push((id, top, columns));
+                tops.push((id, columns));
             }
         }
         Ok(tops)
@@ -573,16 +594,12 @@ impl<'a> Lowering<'a> {
         }
     }
 
-    fn publish(&mut self, view: &Arc<Relation>, output: &Output) -> Result<()> {
-        let (input, (store, keys, partition_keys)) =
-            (self.tasks[&output.vertex], self.store(output.vertex));
-        let mapper = self.graph.endings[&view.id].clone();
-        let (types, placed_by) =
-            (mapper.types(), keys.get(..partition_keys).and_then(|it| mapper.follow(it)));
+    fn stored(&self, view: &Relation, output: &Output) -> Stored {
+        let (store, keys, partition_keys) = self.store(output.vertex);
         let state = state_of(self.graph.cohort, output.vertex);
         let (index, schema) =
             (output.index.map(|id| state_of(self.graph.cohort, id)), view.schema());
-        let stored = Arc::new(Stored {
+        Stored {
             state,
             index,
             pairs: match self.graph.vertex(output.vertex) {
@@ -596,9 +613,17 @@ impl<'a> Lowering<'a> {
                 .collect(),
             keys,
             partition_keys,
-            mapper,
+            mapper: self.graph.endings[&view.id].clone(),
             schema,
-        });
+        }
+    }
+
+    fn publish(&mut self, view: &Arc<Relation>, output: &Output) -> Result<()> {
+        let stored = self.compiled.stored.get_or(view.id, || Ok(self.stored(view, output)))?;
+        let (input, state, types) =
+            (self.tasks[&output.vertex], stored.state, stored.mapper.types());
+        let placed_by =
+            stored.keys.get(..stored.partition_keys).and_then(|it| stored.mapper.follow(it));
         let work = Work::View(View {
             id: view.id,
             name: view.name.clone(),
@@ -608,7 +633,8 @@ impl<'a> Lowering<'a> {
         let inputs = [input].into_iter().chain(output.index.map(|id| self.tasks[&id])).collect();
         let id = self.push(work, inputs, false);
         self.ends.insert(view.id, id);
-        let layout = Layout::whole(self.graph.rows(output.vertex).types.clone());
+        let whole = || Layout::whole(self.graph.rows(output.vertex).types.clone());
+        let layout = self.layouts.entry(output.vertex).or_insert_with(whole).clone();
         let layouts = vec![Layout { kept: stored.mapper.reads.clone(), ..layout }];
         self.plan.gates.push(Gate::new(self.graph.cohort, Name::View(view.id), id, layouts));
         let task = &mut self.plan.tasks[id];

@@ -67,7 +67,7 @@ impl Plan {
             work,
             inputs: Vec::from_iter(input),
             stage: input.map_or(first_stage, |input| self.tasks[input].stage),
-            types: gate.layouts.first().map(|it| it.types.clone()).unwrap_or_default(),
+            types: gate.layouts.first().map(|it| it.types.to_vec()).unwrap_or_default(),
             placed_by: None,
             cohort: Some(cohort),
             state: errors_of(cohort),
