@@ -55,7 +55,28 @@ The disk's peak, which includes their creation and the merge, was 1,191 MB again
 |---|---|
 | Move both states into one cohort | Equal accumulators differ by the rows that expired between the two creations, so they cannot be kept once. |
 | Give the new view the older one's expired rows | It would not equal its query. |
-| Let a new rollup read an older cohort's facts, for the buckets after its cutoff, with the one bucket at the cutoff as its own | It needs tasks that rest on another cohort's hidden state, and a way to add a call to an aggregate. This is what we would try. |
+| Let a new rollup read an older cohort's facts, for the buckets after its cutoff, with the one bucket at the cutoff as its own | It needs tasks that rest on another cohort's hidden state, and a way to add a call to an aggregate. |
+| Let no row of the stream expire from the first `CREATE` to the merge | It is a small change, and would share fully. But queries would show expired rows, and views that are created on different days gain nothing. |
+| Keep those rows hidden, and give each view a filter for the ones that it has | No two views then share an accumulator: about 450 for a row, where Halvard's now have about 35. |
+| One combine and one queue of deferred rows for all cohorts of a stream | No answer is at stake. But 51 rollups still probe their own facts. |
+| Serve old buckets from the old cohort, and new ones from a shared one | A view would have two homes, in reads, subscriptions, imports and heirs. |
+| Make every view an [heir](erasing.md): marked calls in its own groups, and a key in shared facts that says whose history a group is | It is closest to full sharing, and is what we would try. But the bucket at the cutoff would keep an extreme that a correction can no longer take out, and tops and joins have no heirs. |
+
+### What unshared cohorts cost
+
+Rows expired all the time while the 150 views were created one by one, which left 134 cohorts. We expected their groups to cost the most. But the profile
+was of [deferral](deferral.md): some 70 cohorts each stored, sieved and drained a copy of the same rows, for one aggregate apiece.
+
+| three nodes, an epoch a second | CPU-s for a million rows | median epoch | peak disk |
+|---|---|---|---|
+| 30,000 rows/s, one cohort | 33 | 112 ms | 0.9 GB |
+| 134 cohorts, all deferring | 90 | 484 ms | 3.6 GB |
+| 134 cohorts, none deferring | 60 | 244 ms | 3.0 GB |
+| 150,000 rows/s, all deferring | | | Stopped at 8.4 GB |
+| The same, none deferring | 22 | 808 ms | 5.4 GB |
+
+Each is one run of an optimized build, on six cores of a machine with a load of 12 to 43. So only a stream's first four cohorts with one or two targets now start a queue.
+That leaves a cluster with a few views as it was. The rule itself was not timed. The cost is still 1.8 times the CPU and 3.5 times the disk of one cohort, against a target of 1.25.
 
 ## At most 256 views
 
@@ -67,4 +88,8 @@ Planning follows the square of a cohort's views. With a cap on what joins and me
 | The largest node's peak, of 3,072 MiB | 3,187 | 906 | 164 |
 | CPU-s for a million rows | 53 | 41 | 13 |
 
-The profile of a `CREATE` is now flat. Each catalog still lowers every cohort, and is sent whole. These are single runs of optimized builds on a very busy machine.
+These are single runs of optimized builds on a very busy machine.
+
+Three fifths of a `CREATE` then went to lowering the cohorts that had not changed, and to freeing their last plan. A graph now keeps its compiled aggregates for as long as
+the same views are live. Ten `CREATE`s in a row took 0.25 s and 0.52 CPU-s each at 2,000 views, against 0.39 and 0.86 before. At 200 views they took 0.07 and 0.15, against 0.10 and 0.20.
+Each catalog is still copied, sent and turned into tasks whole.

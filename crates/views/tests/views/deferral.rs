@@ -625,3 +625,16 @@ fn a_read_reserves_the_memory_for_the_rows_that_it_combines() {
         assert_eq!(memory.used_bytes(), 0);
     }
 }
+
+#[test]
+fn only_a_few_lone_aggregates_keep_their_own_copies_of_the_rows() {
+    let mut world = world(1, "", true);
+    (world.engine.shares_cohort, world.engine.is_unruly) = (false, false);
+    let names = ["v1", "v2", "v3", "v4", "v5", "v6"];
+    names.iter().for_each(|name| world.create_view(name, "SELECT k, sum(x) FROM s GROUP BY 1"));
+    for _ in 0..5 {
+        write(&mut world, 2000, 4000);
+        world.commit_and_check(SECOND);
+    }
+    assert_eq!(names.map(|name| world.engine.defers(name)), [true, true, true, true, false, false]);
+}

@@ -36,6 +36,10 @@ const HOLD_STEP_MICROS: i64 = 5_000_000;
 /// A queue is started by so many rows in each of so many epochs in a row, and not by one large write.
 const MIN_ROWS: usize = 256;
 const MIN_EPOCHS: u32 = 3;
+/// Each queue stores and drains its own copy of the rows, which a lone aggregate hardly repays. So of
+/// a stream's cohorts that have fewer targets than this, only so many start one.
+const MANY_TARGETS: usize = 3;
+const MAX_SMALL_QUEUES: usize = 4;
 /// Deferring is given up for this long after so many epochs in which it did not pay.
 const PAUSE: Duration = Duration::from_secs(60);
 const MAX_STRIKES: u32 = 8;
@@ -328,7 +332,9 @@ impl Queue {
     fn sorter(&mut self, step: &Step, key: &[usize], rows: usize) -> Option<Arc<Mutex<Sorter>>> {
         let (terms, held) = (&self.header.terms, self.header.held(key));
         self.has_rows |= rows >= MIN_ROWS;
-        let is_enough = self.has_rows && self.remembered.streak + 1 >= MIN_EPOCHS
+        let is_enough = self.has_rows
+            && self.remembered.streak + 1 >= MIN_EPOCHS
+            && may_start(step, &self.deferral, key)
             || !step.duties.limits.deferral.is_selective;
         let is_wanted = match terms {
             Some(terms) => terms.key == key,
@@ -452,6 +458,15 @@ impl Queue {
             owed.facts.entry(target.expect("it is owed").state).or_default().push(kept);
         }
     }
+}
+
+fn may_start(step: &Step, deferral: &Deferral, key: &[usize]) -> bool {
+    let is_small = |it: &Deferral| {
+        let targets = it.targets.iter().filter(|it| it.key.as_deref() == Some(key));
+        it.stream.id == deferral.stream.id && (1..MANY_TARGETS).contains(&targets.count())
+    };
+    let small = step.plan.deferrals.all.iter().filter(|it| is_small(it));
+    !is_small(deferral) || small.take(MAX_SMALL_QUEUES).any(|it| it.queue == deferral.queue)
 }
 
 /// Whether the stream's rows may be queued at a gate on their way, and retractions with them.
