@@ -48,6 +48,11 @@ An epoch for each region would make each record of a large cluster several times
 A fill held back the time by which all regions expire and purge rows, and stopped all moves. Both were already guarded for the streams that it reads, so the wider guards are gone.
 Corrections of those streams still wait.
 
+## Spilling
+
+A store that is short of memory went through every layer of its history in each round of upkeep, though most had long left memory. That was an eighth of the CPU
+while history was loaded at `--memory 256MiB`. Such layers are now set aside. The gain was not timed.
+
 ## Many views
 
 A new view is planned with its whole cohort, and the node then lowers the old cohort once and the new one twice. Most of that was compiling the same expressions, each

@@ -47,6 +47,12 @@ seven stay for good. Now such a layer is sketched when a second search meets it.
 
 The first read is no quicker than before, and a one-off query gains nothing. That is what an index would still add.
 
+## Other views' groups
+
+A view of rare events, such as sags, is read from an aggregate that has every group. In `bench --profile aged`, with state of five times `--memory`, reads of views
+took 37% of a node's CPU, and two thirds of that was decoding groups. The codes at the front of a stored group tell whether the view's own count is zero, so a read now
+passes over those without copying them. It still visits every key. Reading 1,000 rows out of a million groups took 0.04 CPU-s, against 0.46 (debug builds, the mean of 20 reads).
+
 ## Point reads
 
 A read took 480 µs of CPU, over a third of it in waking threads: it went to a query thread, from there to a blocking thread, and back through two channels.

@@ -20,7 +20,7 @@ pub(crate) struct Mapper {
     filter: Vec<ExprId>,
     /// The columns that the filter only requires to be above zero, and its other conditions. Nearly
     /// every view asks that of a count, which grows without changing the answer.
-    signs: Vec<usize>,
+    pub signs: Vec<usize>,
     other_filter: Vec<ExprId>,
     columns: Vec<ExprId>,
     /// For each column, the input's column that it copies, if that is all it does.

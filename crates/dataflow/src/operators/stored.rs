@@ -6,7 +6,7 @@ use arrow::datatypes::{DataType, SchemaRef};
 use tidemark_base::{ArrangementId, Error, Result};
 use tidemark_state::{KeyRange, Visit};
 
-use crate::operators::aggregate::{Groups, Schema};
+use crate::operators::aggregate::{Groups, Schema, Slot};
 use crate::operators::arrangement::{Chunk, scan_chunks};
 use crate::operators::flow::Flow;
 use crate::operators::map::Mapper;
@@ -58,6 +58,21 @@ impl Stored {
             None => self.store.decode(chunk)?,
         };
         flow.map(&self.mapper, columns, errors, None)
+    }
+
+    /// Tells most entries that are only other views' groups, without decoding them.
+    pub fn is_foreign(&self) -> impl Fn(&[u8]) -> bool {
+        let count = match &self.store {
+            Store::Groups(schema) if self.index.is_none() => {
+                self.mapper.signs.iter().find_map(|it| {
+                    let call = &schema.calls[it.checked_sub(schema.key_types.len())?];
+                    let Slot::Count(word) = call.plain_count()? else { return None };
+                    Some((&schema.layout, word))
+                })
+            }
+            _ => None,
+        };
+        move |value| count.is_some_and(|(layout, word)| layout.counts_nothing(value, word))
     }
 
     /// All that a read needs.

@@ -9,7 +9,7 @@ use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::utils::split_conjunction;
 use itertools::Itertools;
 use tidemark_base::{
-    ArrangementId, Budget, Code, Error, PartitionId, RelationId, Result, Timestamp,
+    ArrangementId, Budget, Code, Error, PartitionId, RelationId, Result, Timestamp, stop,
 };
 use tidemark_sql::batch::{batch_of, size_bytes};
 use tidemark_state::{Guide, KeyRange, Measure, Next, Search, Sketches, StateRead, Test, Visit};
@@ -211,7 +211,20 @@ impl Read {
         emit: &mut dyn FnMut(RecordBatch) -> bool,
     ) -> Result<()> {
         let mut take = |chunk| self.emit(chunk, emit);
-        scan_chunks(|visit| self.scan(state, visit), |it| self.resolve(state, it, &mut take))
+        let is_foreign = self.stored.is_foreign();
+        let scan = |visit: &mut Visit| {
+            let mut skipped = 0usize;
+            self.scan(state, &mut |range, key, value| {
+                if !is_foreign(value) {
+                    return visit(range, key, value);
+                }
+                skipped += 1;
+                let stops = skipped.is_multiple_of(BATCH_ROWS) && stop::check().is_err();
+                if stops { Next::Stop } else { Next::Continue }
+            })?;
+            stop::check()
+        };
+        scan_chunks(scan, |it| self.resolve(state, it, &mut take))
     }
 
     /// Gives `take` the entries to decode, for those that have been scanned.

@@ -177,6 +177,15 @@ fn window<const N: usize>(bytes: &[u8], at: usize) -> [u8; N] {
     *bytes[at..].first_chunk().expect("there is room")
 }
 
+impl Layout {
+    /// Whether an encoded group has no errors, and zero in the count that is this one of its words.
+    #[inline]
+    pub fn counts_nothing(&self, group: &[u8], word: usize) -> bool {
+        let has_no_rare = group.get(self.is_count.len() / 4).is_some_and(|it| it & HAS_RARE == 0);
+        has_no_rare && group[word / 4] >> (word % 4 * 2) & 3 == 0
+    }
+}
+
 impl States {
     /// Appends a group.
     #[inline]
