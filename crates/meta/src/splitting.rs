@@ -22,7 +22,7 @@ const LONGEST_HELD: Duration = Duration::from_secs(600);
 
 /// Owners exchange all to all at every stage, so in a large cluster only a few of the nodes are owners.
 pub fn default_partitions(nodes: u32) -> u32 {
-    (nodes * GROUPS_PER_NODE).clamp(12, 24).max(nodes / 12).min(MAX_PARTITIONS)
+    (nodes * GROUPS_PER_NODE).clamp(12, 24).max(nodes / 24).min(MAX_PARTITIONS)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
