@@ -217,6 +217,9 @@ impl<'a> Attempt<'a> {
         };
         let (nodes, is_large) = (topology.nodes.len(), cluster.squads().is_some());
         let forwards = is_large || BTreeSet::from_iter(&owners).len() > FEW_NODES;
+        // The owner of the first partition has more to do than the others.
+        let forwarder = laggards.quick_owner().filter(|node| owners.contains(node));
+        let forwarder = forwarder.or(owners.last().copied()).filter(|_| forwards);
         let is_sparse = nodes > FEW_NODES && last.input_rows < FEW_ROWS * nodes as u64;
         let squads = cluster.squads().or(is_sparse.then(|| nodes.isqrt() as u32));
         open.slice.iter_mut().for_each(|it| it.rows = throttle.fill_rows(it.cohort, it.rows));
@@ -227,7 +230,7 @@ impl<'a> Attempt<'a> {
             previous,
             queues: last.queues.clone(),
             owners,
-            forwards,
+            forwarder,
             view_time_limit,
             failing: last.failing().collect(),
             width: throttle.width(failures),

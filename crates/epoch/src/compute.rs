@@ -22,8 +22,8 @@ pub struct Job {
     pub queues: BTreeSet<ArrangementId>,
     /// By partition.
     pub owners: Vec<NodeId>,
-    /// Whether small parcels between the owners go through one of them.
-    pub forwards: bool,
+    /// The owner that small parcels between the owners go through, if any.
+    pub forwarder: Option<NodeId>,
     pub view_time_limit: Duration,
     /// The views that the last epoch left failing on a row.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]

@@ -31,12 +31,18 @@ pub struct Laggards {
     window: BTreeMap<(Role, NodeId), Vec<Duration>>,
     /// Each slow node's time in hundredths of the median one's, and when it was last seen.
     slow: BTreeMap<(Role, NodeId), (u32, Instant)>,
+    quick_owner: Option<NodeId>,
 }
 
 impl Laggards {
     /// Zero unless it has been slow.
     pub fn slowness(&self, role: Role, node: NodeId) -> u32 {
         self.slow.get(&(role, node)).map_or(0, |(percent, _)| *percent)
+    }
+
+    /// An owner that has time to spare. It stays the same while it is among the quicker half.
+    pub fn quick_owner(&self) -> Option<NodeId> {
+        self.quick_owner
     }
 
     /// Takes a committed epoch's stints.
@@ -47,13 +53,16 @@ impl Laggards {
         self.epochs += 1;
         if self.epochs.is_multiple_of(WINDOW_EPOCHS) {
             self.slow.retain(|_, (_, at)| at.elapsed() < REMEMBERED_FOR);
-            self.judge(|role| matches!(role, Role::Owner(_)), OWNER_MARGIN);
+            let quick = self.judge(|role| matches!(role, Role::Owner(_)), OWNER_MARGIN);
+            let kept = self.quick_owner.filter(|node| quick.contains(node));
+            self.quick_owner = kept.or(quick.first().copied());
             self.judge(|role| matches!(role, Role::Reader(_)), READER_MARGIN);
             self.window.clear();
         }
     }
 
-    fn judge(&mut self, is_alike: fn(Role) -> bool, margin: Duration) {
+    /// Returns the quicker half, the quickest first.
+    fn judge(&mut self, is_alike: fn(Role) -> bool, margin: Duration) -> Vec<NodeId> {
         let mut medians = Vec::new();
         for (&(role, node), times) in &mut self.window {
             if is_alike(role) && times.len() > WINDOW_EPOCHS / 2 {
@@ -62,11 +71,11 @@ impl Laggards {
             }
         }
         if medians.len() < MANY_NODES {
-            return;
+            return Vec::new();
         }
         medians.sort();
         let usual = medians[medians.len() / 2].0;
-        for (took, holder) in medians {
+        for &(took, holder) in &medians {
             if took <= usual.mul_f64(FACTOR).max(usual + margin) {
                 self.slow.remove(&holder);
                 continue;
@@ -76,6 +85,7 @@ impl Laggards {
             let bonus = if self.slow.contains_key(&holder) { STAYING_BONUS } else { 1.0 };
             self.slow.insert(holder, ((percent * bonus) as u32, Instant::now()));
         }
+        medians[..medians.len() / 2].iter().map(|(_, (_, node))| *node).collect()
     }
 }
 
@@ -99,6 +109,10 @@ mod tests {
             };
             let stints: Vec<_> = (0..roles).map(stint).collect();
             (0..WINDOW_EPOCHS).for_each(|_| laggards.note(&stints));
+            assert!(
+                replicas_ms[replica as usize] <= 60
+                    || laggards.quick_owner() != Some(NodeId(replica))
+            );
             replica
         };
         (0..6).map(window).collect()

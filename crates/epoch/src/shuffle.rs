@@ -60,8 +60,7 @@ impl<'a> Shuffle<'a> {
         background: Background<'a>,
     ) -> Self {
         let (owners, attempt) = (job.owner_nodes(), job.attempt());
-        // The owner of the first partition has more to do than the others.
-        let forwarder = job.owners.last().copied().filter(|_| job.forwards);
+        let forwarder = job.forwarder;
         let input = match forwarder {
             Some(forwarder) => Edge::FromForwarder(stage).input(exchange, attempt, &[forwarder]),
             None => Edge::Stage(stage).input(exchange, attempt, &owners),
