@@ -25,6 +25,8 @@ use crate::replicas::Replicas;
 
 /// Each thread combines on its own, so another is started only for this many more rows.
 pub(crate) const ROWS_PER_THREAD: u64 = 50_000;
+/// The same for a squad's reader, whose cores are idle while the whole cluster waits for it.
+const SQUAD_ROWS_PER_THREAD: u64 = 12_000;
 /// The same for threads beyond one for each region.
 const ROWS_PER_FURTHER_THREAD: u64 = 90_000;
 /// Threads take rows in pieces of about this many, and so end together however they are delayed.
@@ -102,7 +104,7 @@ impl Dataflow {
         if let Some(parcels) = uncombined(&mut shares) {
             return Ok((reading, parcels));
         }
-        self.feed(job, shares, reading).await
+        self.feed(job, (shares, ROWS_PER_THREAD), reading).await
     }
 
     /// Half of the epoch's width is shared by all, and half by those that need more.
@@ -139,6 +141,8 @@ impl Dataflow {
         job: &Job,
         ranges: Vec<Bytes>,
     ) -> Result<(Reading, Vec<Parcel>)> {
+        let rows_per_thread =
+            if ranges.len() > 1 { SQUAD_ROWS_PER_THREAD } else { ROWS_PER_THREAD };
         let mut shares = Vec::new();
         for bytes in ranges {
             let ranges: Vec<(RegionId, Vec<SavedWrite>)> =
@@ -146,19 +150,19 @@ impl Dataflow {
             let share = |(region, writes)| Share { region, writes };
             shares.extend(ranges.into_iter().map(share));
         }
-        self.feed(job, shares, Reading::default()).await
+        self.feed(job, (shares, rows_per_thread), Reading::default()).await
     }
 
     async fn feed(
         &self,
         job: &Job,
-        shares: Vec<Share>,
+        (shares, rows_per_thread): (Vec<Share>, u64),
         mut reading: Reading,
     ) -> Result<(Reading, Vec<Parcel>)> {
         let planned = self.plan(job).await?;
         let max_threads = self.budgets.threads;
         let rows: u64 = shares.iter().map(Share::rows).sum();
-        let wanted = rows.div_ceil(ROWS_PER_THREAD).min(shares.len() as u64);
+        let wanted = rows.div_ceil(rows_per_thread).min(shares.len() as u64);
         let wanted = wanted.max(rows / ROWS_PER_FURTHER_THREAD).max(1) as usize;
         let mut pieces: Vec<_> = shares.into_iter().flat_map(Share::into_pieces).collect();
         // The largest are taken first, from the end.
