@@ -55,6 +55,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [failover](failover.md) | Where a fault's seconds go: a lost zone, a restart, a slow node, and the clients' share |
 | [rounds](rounds.md) | What an epoch costs whatever its rows: packets, a forwarder, and queues that are never merged |
 | [replay](replay.md) | Replicating view state every epoch, against replaying it; both were built |
+| [fleet-rounds](fleet-rounds.md) | Where an epoch of 600 nodes waits: for slow machines more than for messages |
 | [fleet](fleet.md) | What broke at 600 nodes; direct fan-in against squads |
 | [small-writes](small-writes.md) | What a large cluster costs outside its views; triples with one leader |
 | [ageing](ageing.md) | Costs that followed a cluster's age: copies of replicas, lists of segments, strays, and definitions |

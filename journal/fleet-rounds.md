@@ -44,3 +44,39 @@ Do these changes halve the epoch, and end those spikes? Only the same machines c
 | Idle nodes plan a settled catalog ahead | The first epoch of a new reader or owner |
 | An attempt gets 0.7 s more after a limping machine is sent to rest | The spikes |
 | No rest between epochs | A tenth of the period |
+
+## The second run
+
+It was on other machines, for 220 s, and was valid with all views right. **It had 50 partitions, not 24,** since the default had changed in between and we had not noticed.
+So the split to 48 was refused, and the owners' rows below compare two things at once. No change has a run of its own.
+
+| healthy | first run | second |
+|---|---|---|
+| Freshness p50; p99; worst, s | 0.70; 1.77; 2.16 | 0.54; 1.07; 1.40 |
+| Median epoch, ms | 343 | 255 |
+| Until all readers have answered | 150 | 89 |
+| of which the slowest reader; the coordinator | 122; 28 | 77; 12 |
+| The median owner's own work | 34 | 21 |
+| Its whole time, with its waits | 143 | 135 |
+| Attempts given up | 2 | 0 |
+| Cores, over the whole run | 82 | 87 |
+
+**The aim of 0.5 s is missed, and so is 0.8.** The readers gained about what we expected. The owners gained next to nothing from having a third of the rows each: every exchange got slower, and
+the slowest of 50 is slower than that of 24. Pulling early shows no gain, and neither does calling the owners early, since 50 calls and answers cost more than 24.
+The forwarder was judged slow in most windows. It shared the coordinator's machine.
+
+The coordinator's planned restart cost 3.3 s, where it had cost 5.3. Once, three machines limped within two seconds, two attempts were given up, and freshness reached 3.5 s.
+
+These came after that run, and **are not measured at full size:**
+
+- One partition for 24 nodes, so 25 at this size.
+- The forwarder is one of the quicker owners.
+- A squad's reader takes a thread for each 12,000 rows. The hottest squad has three times the median's.
+- A reader decodes the writes of many regions as one batch. It had made a batch for each region, which here is one write of 62 rows.
+
+## What is left
+
+- **A failed attempt costs every owner its mirrors.** The next epoch then spent 0.8 s among the owners. That is in every fault's figure. A planned restart could at least hand over between two epochs.
+- **Reading the next epoch while the owners compute this one** would take a third off the period. It needs an attempt that rests on one which may yet fail.
+- A write takes about 0.14 s of every dashboard's freshness, half of it waiting for its batch.
+- The gateway spends 12% of a small write's CPU on copying futures of 30 kB.

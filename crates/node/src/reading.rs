@@ -207,12 +207,14 @@ struct Feed {
     max_threads: usize,
     /// What the notes of corrections call for.
     noted: Vec<Parcel>,
+    /// A large cluster has about one small write in a region, so these span regions.
+    waiting: BTreeMap<RelationId, Appends>,
 }
 
 /// Plain appends to one stream that wait to be decoded together.
-struct Appends<'a> {
+struct Appends {
     at: WriteAt,
-    parts: Vec<&'a Part>,
+    parts: Vec<(RegionId, Part)>,
     rows: u32,
     plain_bytes: usize,
 }
@@ -220,7 +222,8 @@ struct Appends<'a> {
 impl Feed {
     fn new(planned: Planned, max_threads: usize) -> Self {
         let reader = Reader::new(planned.step.clone());
-        Self { reader, planned, intake: BTreeMap::new(), max_threads, noted: Vec::new() }
+        let (intake, noted, waiting) = Default::default();
+        Self { reader, planned, intake, max_threads, noted, waiting }
     }
 
     fn run(
@@ -229,33 +232,44 @@ impl Feed {
         shares: impl Iterator<Item = Share>,
     ) -> Result<(BTreeMap<RelationId, Intake>, Vec<Parcel>)> {
         for Share { region, writes } in shares {
-            let fed = self.writes(region, &writes);
-            replicas.watch_for_damage(GroupId::Region(region), fed)?;
+            self.writes(replicas, region, &writes)?;
+        }
+        let catalog = self.planned.catalog.clone();
+        while let Some(&id) = self.waiting.keys().next() {
+            self.append(replicas, catalog.get(id)?)?;
         }
         Ok((self.intake, [self.reader.finish()?, self.noted].concat()))
     }
 
-    fn writes(&mut self, region: RegionId, writes: &[SavedWrite]) -> Result<()> {
-        let catalog = self.planned.catalog.clone();
-        let mut waiting = BTreeMap::new();
+    fn writes(
+        &mut self,
+        replicas: &Replicas,
+        region: RegionId,
+        writes: &[SavedWrite],
+    ) -> Result<()> {
+        let (catalog, group) = (self.planned.catalog.clone(), GroupId::Region(region));
         for write in writes {
             let at = WriteAt { region, position: write.position };
-            if let Some(parcels) = rejection(&self.planned, at, write)? {
+            if let Some(parcels) =
+                replicas.watch_for_damage(group, rejection(&self.planned, at, write))?
+            {
                 self.noted.extend(parcels);
                 continue;
             }
-            let (noted, spared) = read_note(&self.planned, region, write, self.max_threads)?;
+            let note = read_note(&self.planned, region, write, self.max_threads);
+            let (noted, spared) = replicas.watch_for_damage(group, note)?;
             self.noted.extend(noted);
             for (index, part) in write.parts.iter().enumerate() {
                 if let Some(state) = part.state() {
-                    let state: Transplant = codec::from_slice(state)?;
+                    let state: Transplant =
+                        replicas.watch_for_damage(group, codec::from_slice(state))?;
                     self.noted.extend(state.parcels(&self.planned.step));
                 }
                 // Gateways write only to tables of committed epochs, so a missing one was dropped.
                 let Ok(table) = catalog.get(part.table) else { continue };
                 if write.guarded || !table.is_stream() {
-                    let rows = part.decode(table)?;
-                    self.count(at, table, part.op, &rows)?;
+                    let rows = replicas.watch_for_damage(group, part.decode(table))?;
+                    self.count(table, part.op, &rows, [(region, rows.num_rows())])?;
                     let shares = spared.shares((write, index), &rows)?;
                     match shares.is_empty() {
                         true => self.reader.push(at, write.guarded, table.id, part.op, &rows)?,
@@ -263,41 +277,60 @@ impl Feed {
                     }
                     continue;
                 }
-                let appends = waiting.entry(table.id).or_insert(Appends {
+                let appends = self.waiting.entry(table.id).or_insert(Appends {
                     at,
                     parts: Vec::new(),
                     rows: 0,
                     plain_bytes: 0,
                 });
-                appends.parts.push(part);
+                appends.parts.push((region, part.clone()));
                 appends.rows += part.rows;
                 appends.plain_bytes += part.plain_bytes();
                 if appends.rows >= BATCH_ROWS || appends.plain_bytes >= BATCH_BYTES {
-                    self.append(table, waiting.remove(&table.id))?;
+                    self.append(replicas, table)?;
                 }
             }
         }
-        waiting
-            .into_iter()
-            .try_for_each(|(id, appends)| self.append(catalog.get(id)?, Some(appends)))
+        Ok(())
     }
 
-    fn append(&mut self, table: &Relation, appends: Option<Appends>) -> Result<()> {
-        let Some(Appends { at, parts, .. }) = appends else { return Ok(()) };
-        let rows = Part::decode_all(&parts, table)?;
-        self.count(at, table, Op::Insert, &rows)?;
+    fn append(&mut self, replicas: &Replicas, table: &Relation) -> Result<()> {
+        let Some(Appends { at, parts, .. }) = self.waiting.remove(&table.id) else { return Ok(()) };
+        let rows = Part::decode_all(&Vec::from_iter(parts.iter().map(|it| &it.1)), table);
+        for (region, part) in parts.iter().filter(|_| rows.is_err()) {
+            replicas.watch_for_damage(GroupId::Region(*region), part.decode(table))?;
+        }
+        let of_region = |parts: &[(RegionId, Part)]| {
+            (parts[0].0, parts.iter().map(|(_, part)| part.rows as usize).sum())
+        };
+        let (rows, regions) = (rows?, parts.chunk_by(|a, b| a.0 == b.0).map(of_region));
+        self.count(table, Op::Insert, &rows, regions)?;
         self.reader.push(at, false, table.id, Op::Insert, &rows)
     }
 
-    fn count(&mut self, at: WriteAt, table: &Relation, op: Op, rows: &RecordBatch) -> Result<()> {
+    /// `regions` has how many of the rows are in each, in their order.
+    fn count(
+        &mut self,
+        table: &Relation,
+        op: Op,
+        rows: &RecordBatch,
+        regions: impl IntoIterator<Item = (RegionId, usize)>,
+    ) -> Result<()> {
         let intake = self.intake.entry(table.id).or_default();
         let (count, oldest) = (rows.num_rows() as u64, oldest(table, rows)?);
         intake.add(Intake { rows: count, oldest, ..Intake::default() });
-        if let (Kind::Stream { shard_by: Some(key) }, Op::Insert) = (&table.kind, op)
-            && !intake.strays.contains(&at.region)
-            && !all_at_home(rows.column(*key), (table.id, at.region), &self.planned.homes)?
-        {
-            intake.strays.insert(at.region);
+        let (Kind::Stream { shard_by: Some(key) }, Op::Insert) = (&table.kind, op) else {
+            return Ok(());
+        };
+        let mut start = 0;
+        for (region, count) in regions {
+            let keys = rows.column(*key).slice(start, count);
+            start += count;
+            if !intake.strays.contains(&region)
+                && !all_at_home(&keys, (table.id, region), &self.planned.homes)?
+            {
+                intake.strays.insert(region);
+            }
         }
         Ok(())
     }
