@@ -122,7 +122,8 @@ impl Dataflow {
         for (region, end) in unread {
             let (replica, cut) = (self.replicas.region(region)?, last.record.cut(region));
             let pieces = streams.iter().map(|(stream, _)| replica.scan(stream, &cut));
-            let mut pieces = pieces.collect::<Result<Vec<_>>>()?;
+            let pieces = pieces.collect::<Result<Vec<_>>>();
+            let mut pieces = self.replicas.watch_for_damage(GroupId::Region(region), pieces)?;
             let start = slice_start(pieces.iter().flatten(), end, allowed);
             // An epoch never waits for the cold store.
             let start = at_hand_after(pieces.iter_mut().flatten(), start, end)?;
