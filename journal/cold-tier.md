@@ -79,7 +79,7 @@ Its lists still name every object, so a read of a deleted one fails with `58P01`
 
 ## What a replica remembers
 
-About 230 bytes for an object: positions, rows, the bounds of times and of the key, and where its trailer is. All else
+About 80 bytes on disk for an object: positions, rows, the bounds of times and of the key, and where its trailer is. All else
 that a manifest has for a segment is a section of the object. So a read is two round trips, trailer and then pages,
 and other columns prune only after the first.
 
@@ -102,35 +102,83 @@ and a reader that takes its schema from the first file would round the others.
 
 Doubles as doubles make an object 12 to 14 bytes a row, where a segment has 9.6. One scale for a whole table would need every later value to fit it.
 
-The benchmark ran at 400,000 rows/s for 75 s without analysts, with `cold_after = '10 seconds'`, alternately without and with a store. All 30 million rows went cold,
-and no answer was wrong. The load average was 140 to 210 on 32 cores, so freshness says nothing, and the third pair was not valid.
+The benchmark ran at 300,000 rows/s for 60 s without analysts, with `cold_after = '10 seconds'`, alternately without and with a store. Nodes, store and
+benchmark had six cores, which builds also used. All runs were valid, and 85 to 100% of the rows were cold at the end.
 
-| pair | CPU s for a million rows, without | with | p99 freshness, without | with |
-|---|---|---|---|---|
-| 1 | 6.73 | 6.42 | 2.4 s | 5.5 s |
-| 2 | 6.65 | 6.30 | 7.5 s | 10.5 s |
-| 3 | 4.82 | 5.79 | 61 s | 6.6 s |
+| in the order run | epochs | CPU s for a million rows | p99 freshness |
+|---|---|---|---|
+| without | 581 | 13.98 | 0.27 s |
+| with | 277 | 11.09 | 3.80 s |
+| without | 213 | 10.22 | 2.02 s |
+| with | 535 | 14.61 | 0.51 s |
+| without | 334 | 12.67 | 0.78 s |
+| with | 119 | 9.18 | 1.50 s |
 
-A lookup over about 19 objects took 70 to 150 requests: a trailer for each, then a dictionary and a page for each column. Joining ranges that lie
-close would save some. Its p95 was 900 ms against a target of 200, and 276 ms with no delay at all, so it must be measured on a quiet machine first.
+CPU follows the number of epochs that the machine had time for. The two runs that kept up differ by 1.05 times. Freshness needs a quiet machine.
 
-## What still grows with the history
+## Lookups
 
-**The list of objects.** `costs_by_the_number_of_objects` (storage, ignored) gives, as the best of 20 in a development build:
+The first p95 was 900 ms against a target of 200, and we guessed that ranges had to be joined. A log of the requests showed otherwise. An object's pages
+lie megabytes apart, and are fetched side by side anyway. But most regions were being read: some of the benchmark's producers write away from home, and the
+script measured while those rows were still being moved. It also made a second backup 257 MB. Rows of three years ago are at rest, so the script now waits for that.
 
-| objects in a region | a lookup | a leader's idle round | applying a step | in each checkpoint |
-|---|---|---|---|---|
-| 1,000 | 7 µs | 31 µs | 13 µs | 77 kB |
-| 10,000 | 87 µs | 0.34 ms | 0.14 ms | 750 kB |
-| 100,000 | 1.1 ms | 4.0 ms | 1.3 ms | 7.5 MB |
+| 20 ms for each request | requests | p50 | p95 |
+|---|---|---|---|
+| While rows move | 219 | 405 ms | 569 ms |
+| At rest, the same build | 52 | 90 ms | 135 ms |
+| At rest, 64 objects at a time instead of 16; two runs | 58, 51 | 61, 72 ms | 84, 85 ms |
 
-200 TB in 12,000 regions are 1,200 to 2,500 objects each, so an index was not built. If a region ever has 100,000, put each 256 neighbours'
-descriptions in an index object, and keep only its bounds. Scans would then need to wait for the store before they can list their pieces.
+The floor is two round trips, or 40 ms. One write in 200 is six hours late, so each object's times span six hours, and a lookup of one hour reads the objects of seven.
 
-**View state** (a design, not built). Old time buckets stay on the partitions' replicas for ever. They are not final, since a correction or a late row
-may change any, so a sealed bucket must stay writable.
+## The list of objects
 
-1. Only an arrangement whose keys begin with the bucket can be sealed by range. Others need that order first, which is a new `Cohort::LAYOUT`.
-2. A partition's leader writes a range of old keys, as of a version that has left the history, as one run in an object. The steps are this tier's.
-3. The entry makes that run the bottom layer of the range, and replicas drop its older entries from their own layers. Later changes lie above it, and their deletes are kept until it is sealed again.
-4. The hard part is that an epoch reads state to change it, and must never wait for the store. Input for a sealed range has to wait in the view's backlog until its blocks are in the cache, as a fill's slice does. That would make a dashboard wait for the store after one late row, unless the change is kept as a deferred row that reads add in.
+It was all in memory and in every checkpoint, and a leader went through it each second.
+
+| option | verdict |
+|---|---|
+| Pack it tighter | A third of the memory, and the same checkpoints. |
+| Index objects in the store | Nothing local at all. But listing a scan's pieces, and forgetting a tombstone, would wait for the store, and fills do the first within an epoch. |
+| Pages in each replica's folder | Chosen. Memory has the bounds of each 512. The disk still grows, by a 100,000th of the history. |
+
+Applying a step must not read a file, so it only notes additions and removals, and upkeep writes the pages again. A page is part of a checkpoint like a segment,
+so kills, transfers and the scrub treat it as one. A rewind notes in the bounds from where purges are taken back. Development builds have pages of three, so that every test meets them.
+
+`costs_by_the_number_of_objects`, the best of 15 in a development build. The old sizes are 232 and 75 bytes an object, and the old rounds are scaled from other lengths.
+
+| objects in each of 60 regions | memory, before | now | checkpoints, before | now | pages | an idle round, before | now |
+|---|---|---|---|---|---|---|---|
+| 250 | 3.5 MB | 12 kB | 1.1 MB | 8 kB | 1.2 MB | 8 µs | 1 µs |
+| 2,500, as at 200 TB | 35 MB | 60 kB | 11 MB | 19 kB | 12 MB | 80 µs | 1 µs |
+| 25,000 | 350 MB | 588 kB | 110 MB | 134 kB | 119 MB | 900 µs | 2 µs |
+
+Finding one hour now reads a page, which takes 0.17 ms where 2,500 objects in memory took 0.02. One region with all 30 million objects of 200 TB had 12 MB of memory
+and 2.5 GB of pages, and found an hour in 4 ms.
+
+A scan of everything still makes a piece for each object before it starts, and so does each slice of a fill. The manifest still lists all segments, but with the tier those follow `cold_after`.
+
+## View state: a design, not built
+
+The 150 views had 281 MB after 5 minutes of readings at 50,000 rows/s, and 1,276 MB after 50. That is 32 GB a day on each replica.
+
+Two things stand in the way of sealing old buckets. An aggregate's key ends with its bucket, so they are no range of keys. And they are not at rest: the main job
+changes a substation five times a second, and a change of its district or kind reads all its buckets. Late rows and corrections read theirs too. Merging an
+aggregate's groups has no queue, so a store that is away would stop every epoch.
+
+| option | verdict |
+|---|---|
+| Keep large layers in the store, behind the cache | Little code. Any miss makes an epoch wait for the store, and a rebuilt replica has only misses. |
+| Queue the input that misses | All views of the cohort are behind while the store is away, after one late row. |
+| Sealed buckets are final | That is a retention with an archive, and no longer the view's query. |
+| Changes to sealed groups are kept as deltas, which reads add | The one that keeps the promises, for aggregates that no other operator reads. |
+
+The steps for the last:
+
+1. An arrangement declares where its keys have the bucket. A search says which buckets it wants, so that recent reads pass over sealed layers.
+2. A log entry names the objects and a version. No replica merges across that version, or drops a delete above it.
+3. The leader writes that version's old buckets as a run, and a second entry makes it the bottom layer. Replicas drop those keys from their layers below the version.
+4. Merging writes a delta for a sealed bucket, as it defers a row today. Removing an extreme needs the stored group, so that correction waits for the store.
+
+Facts below a join would stay on the nodes, and they appear to be most of this state: the largest views are those by kind. For them a retention is the remedy.
+
+A rebuild also copies a partition's older versions. Those reach back only `epoch_history`, so they do not grow with the history. Leaving them out was not done:
+an open transaction would lose its snapshot once all of a partition's replicas had moved.

@@ -67,10 +67,11 @@ class Run:
             self.ask(f"""CREATE TABLE {table}
                 WITH (shard_by = 'substation_id', time_column = 'ts'{more})
                 AS SELECT * FROM readings WHERE false""")
-        # Old rows have long since moved to their homes, and so must those that are copied here.
+        # Some producers write away from home, and old rows have long since been moved.
         self.ask("ALTER SYSTEM SET compaction_delay = '1s'")
-        scattered = "GROUP BY substation_id HAVING min(_region) < max(_region)"
-        until(lambda: not self.ask(f"SELECT 1 FROM readings {scattered} LIMIT 1"))
+        places, before = "SELECT _region, count(*) FROM readings GROUP BY 1 ORDER BY 1", None
+        while before != (before := self.ask(places)):
+            time.sleep(min(15, seconds + 5))
         busiest = "mode() WITHIN GROUP (ORDER BY substation_id)"
         self.homes = self.ask(f"SELECT _region, {busiest} FROM readings GROUP BY 1")
         self.seconds, self.rows = seconds + 2, self.ask("SELECT count(*) FROM readings")[0][0]
@@ -87,8 +88,13 @@ class Run:
             self.write(copy)
         totals = "SELECT sum(row_count), sum(bytes), count(*) FROM system.cold_objects"
         totals += " WHERE table_name = 'history'"
-        until(lambda: self.ask(totals)[0][0] == copies.stop * self.rows)
-        time.sleep(min(15, self.seconds))
+
+        def is_at_rest() -> bool:
+            before = self.ask(totals)
+            time.sleep(min(30, self.seconds))
+            return self.ask(totals) == before and before[0][0] == copies.stop * self.rows
+
+        until(is_at_rest)
         rows, size, count = self.ask(totals)[0]
         pages = (Path(f"/proc/{it['pid']}/statm").read_text().split() for it in self.nodes.nodes)
         own = sum(int(it[1]) - int(it[2]) for it in pages) * os.sysconf("SC_PAGE_SIZE")
@@ -174,16 +180,42 @@ class Run:
         )
 
 
+def main_job(program: str, folder: Path, store: s3.Store, rate: int, *, is_tiered: bool) -> None:
+    """Runs the benchmark, while its rows go cold as fast as they come or else not at all."""
+    variables = store.variables(relayed=False)
+    with cluster.start(program, folder / "data", "--memory", "4GiB", variables=variables) as nodes:
+        run, urls = Run(program, folder, nodes, store), ",".join(it["sql"] for it in nodes.nodes)
+        if is_tiered:
+            run.ask(f"ALTER SYSTEM SET cold_store = 's3://{s3.BUCKET}/cold'")
+        flags = f"--rate {rate} --analysts 0 --connect {urls}".split()
+        with subprocess.Popen([program, "bench", *flags]) as bench:
+            until(lambda: run.ask("SELECT 1 FROM system.views"))
+            run.ask("ALTER TABLE readings SET (cold_after = '10 seconds')")
+            until(lambda: run.ask("SELECT 1 FROM readings LIMIT 1"))
+            cpu_s = nodes.cpu_s()
+            bench.wait()
+        cpu_s = nodes.cpu_s() - cpu_s
+        [(rows,)] = run.ask("SELECT count(*) FROM readings")
+        [(cold,)] = run.ask("SELECT coalesce(sum(row_count), 0) FROM system.cold_objects")
+        print(f"{cold} of {rows} rows are cold: {1e6 * cpu_s / rows:.2f} CPU s for a million")
+    shutil.rmtree(folder / "data")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     binary.add_options(parser)
     parser.add_argument("--seconds", type=binary.positive, default=360, help="of one copy")
     parser.add_argument("--lookups", type=binary.positive, default=100)
     parser.add_argument("--direct", action="store_true", help="no relay, and so no delay")
+    parser.add_argument("--rate", type=binary.positive, help="only run the benchmark, six times")
     options = parser.parse_args()
     program = binary.prepare(options)
     with tempfile.TemporaryDirectory(dir=options.dir) as name, s3.start(Path(name, "s3")) as store:
         folder, variables = Path(name), store.variables(relayed=not options.direct)
+        if options.rate:
+            for is_tiered in [False, True] * 3:
+                main_job(program, folder, store, options.rate, is_tiered=is_tiered)
+            return
         flags = ["--memory", "4GiB"]
         with cluster.start(program, folder / "data", *flags, variables=variables) as nodes:
             run = Run(program, folder, nodes, store)
