@@ -13,6 +13,8 @@ pub enum Placement<'a> {
     ByPrefix(Vec<DataType>),
     /// To the owner of what this makes of their keys.
     ByKey(Box<Hashed<'a>>),
+    /// To one child, since whoever reads them asks every partition.
+    Anywhere,
     /// To every child.
     Everywhere,
     /// The same, for what an operator tells its children in the epoch that

@@ -31,7 +31,7 @@ impl<'a> Placements<'a> {
         this.declare(CLAIMS, [by_key_from(size_of::<u64>())]);
         for &cohort in &plan.cohorts {
             this.declare(clocks_of(cohort), [Placement::Everywhere]);
-            this.declare(legacy_of(cohort), [by_key_from(0)]);
+            this.declare(legacy_of(cohort), [Placement::Anywhere]);
             // A split waits for the views that fail, so these are the errors of dropped ones.
             this.declare(errors_of(cohort), [Placement::Nowhere]);
         }

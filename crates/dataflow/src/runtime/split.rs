@@ -227,6 +227,9 @@ impl Copier {
                     debug_assert_eq!(parent, self.partition.0, "{id} is not placed as it declares");
                     post(owner)
                 }
+                None if matches!(placement, Placement::Anywhere) => {
+                    self.children().take(1).for_each(post)
+                }
                 None => self.children().for_each(post),
             }
         }

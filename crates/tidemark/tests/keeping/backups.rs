@@ -472,3 +472,27 @@ async fn a_value_of_view_state_that_passes_a_message_is_backed_up_and_restored()
     let restored = rows(&target.connect(0).await, digests).await.unwrap();
     assert_eq!((restored.len(), restored), (100, rows(&client, digests).await.unwrap()));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_summary_of_expired_rows_outlasts_a_split_of_partitions() {
+    let flags = ["--nodes", "1", "--partitions", "3"];
+    let (old, new) = (Cluster::start(&flags).await, Cluster::start(&flags).await);
+    let client = old.connect(0).await;
+    for sql in [
+        "CREATE TABLE t (ts timestamptz, n int) WITH (time_column = 'ts', retention = '1 day')",
+        "CREATE MATERIALIZED VIEW top AS SELECT n FROM t ORDER BY n DESC LIMIT 2",
+        "INSERT INTO t VALUES ('2001-01-01', 1), ('2001-01-01', 2), (now(), 3), (now(), 4)",
+    ] {
+        client.batch_execute(sql).await.unwrap();
+    }
+    let backup = old.dir.path().join("backup");
+    for (verb, cluster) in [("backup", &old), ("restore", &new)] {
+        let arguments = [verb, text(&backup), "--dir", text(cluster.dir.path())];
+        succeeds(tidemark().args(arguments).output().unwrap());
+    }
+    let client = new.connect(0).await;
+    for sql in ["ALTER SYSTEM SET partitions = 6", "DELETE FROM t"] {
+        client.batch_execute(sql).await.unwrap();
+    }
+    assert_eq!(rows(&client, "TABLE top ORDER BY n").await.unwrap(), ["1", "2"]);
+}
