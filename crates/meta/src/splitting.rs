@@ -140,7 +140,7 @@ mod tests {
             (founders..nodes).for_each(|n| _ = topology.join(record(n)));
             topology.partitions_due().unwrap_or(0)
         };
-        let cases = [(3, 5), (3, 6), (3, 24), (4, 8), (5, 100), (3, 600), (24, 100), (24, 1200)];
+        let cases = [(3, 5), (3, 6), (3, 24), (4, 8), (5, 100), (3, 1200), (24, 100), (24, 2400)];
         assert_eq!(cases.map(due), [0, 24, 24, 32, 0, 48, 0, 96]);
     }
 }

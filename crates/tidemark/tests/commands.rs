@@ -63,9 +63,9 @@ async fn up_stops_its_nodes_and_reopens_the_same_data_on_the_same_ports() {
 #[test]
 fn up_keeps_nothing_of_a_cluster_that_it_cannot_found() {
     let dir = tempfile::tempdir().unwrap();
-    let up = ["up", "--port", "0", "--partitions", "49", "--dir"];
+    let up = ["up", "--port", "0", "--partitions", "513", "--dir"];
     let output = tidemark().args(up).arg(dir.path()).output().unwrap();
-    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("48"));
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("512"));
     assert_eq!(dir.path().read_dir().unwrap().count(), 0);
 }
 
