@@ -35,7 +35,7 @@ The meta group now notes the last epoch that wrote each table.
 | beside | a spool |
 |---|---|
 | A kill | Before the commit, it is deleted 30 s after its gateway has gone. Afterwards each region's next leader goes on from the offset. |
-| A fill | Its writes are history or changes by their positions. The new view cannot be read before the last piece. |
+| A fill | Its writes are history or changes by their positions. If the table has a retention, the fill [starts only after the last](bugs/new_view_takes_part_of_a_spool.md). |
 | Expiry | The clocks of the table and its views stand still, so no reader keeps a bucket with half of the rows. |
 | `TRUNCATE`, `ALTER TABLE` | The meta group has one wait for the other. An `ALTER` before the commit fails it, like any write. |
 | A source | It goes on for a stream, and waits for a keyed table. |

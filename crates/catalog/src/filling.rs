@@ -64,7 +64,11 @@ impl Catalog {
                 && (!filling.truncates.is_empty()
                     || self.members(id).any(|v| self.home(v).is_some()))
         };
-        !self.is_restoring() && !self.waiting().is_empty() && !self.fillings().any(takes_over)
+        let waiting = self.waiting();
+        !self.is_restoring()
+            && !waiting.is_empty()
+            && !self.fillings().any(takes_over)
+            && !self.would_split_spool(waiting)
     }
 
     /// The unfilled views and the truncations that no filling cohort has.

@@ -100,6 +100,14 @@ impl Catalog {
         if tables.is_empty() { tables } else { self.with_dependents(tables) }
     }
 
+    /// Whether a fill for these views and truncations could leave out a spool's expired rows so far,
+    /// and take those of its later pieces.
+    pub(crate) fn would_split_spool(&self, waiting: BTreeSet<RelationId>) -> bool {
+        let mut expiring =
+            self.spooled_tables().filter(|it| self.relations[it].retention.is_some());
+        expiring.any(|it| self.with_sources(self.with_dependents(waiting.clone())).contains(&it))
+    }
+
     pub(crate) fn must_wait_for_spool(&self, change: &Change) -> bool {
         self.spooled_tables().any(|table| change.disturbs(table))
             || change.spools_into().iter().any(|table| self.truncating.contains(table))

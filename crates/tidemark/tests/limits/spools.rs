@@ -143,3 +143,21 @@ async fn a_large_statement_that_has_committed_is_applied_once_though_all_nodes_d
     let widest = "SELECT max(input_rows) < 2000000 FROM system.epochs";
     assert_eq!(answer(&cluster.connect(2).await, widest).await, "t");
 }
+
+#[tokio::test]
+async fn a_view_that_is_created_meanwhile_has_no_part_of_a_large_statement_whose_rows_had_expired()
+{
+    let cluster = small_nodes("1").await;
+    let (client, other) = (cluster.connect(0).await, cluster.connect(0).await);
+    let table = "CREATE TABLE t (ts timestamptz) WITH (time_column = 'ts', retention = '1 day')";
+    let view = |name| format!("CREATE MATERIALIZED VIEW {name} AS SELECT count(*) FROM t");
+    run(&client, &[table, "CREATE TABLE log (n int)", &view("earlier")]).await;
+    let block = ["INSERT INTO log VALUES (1); \
+                  INSERT INTO t SELECT '2020-01-01' FROM generate_series(1, 2000000)"];
+    tokio::join!(run(&client, &block), async {
+        let is_committed = async || (answer(&other, "TABLE log").await == "1").then_some(());
+        eventually("the transaction commits", is_committed).await;
+        run(&other, &["FLUSH", "FLUSH", &view("later")]).await;
+    });
+    assert_eq!(answer(&other, "SELECT (TABLE earlier), (TABLE later)").await, "2000000 0");
+}
