@@ -23,7 +23,40 @@ impl Float for f64 {
     const PLAIN_BELOW: f64 = 1e15;
 }
 
+/// The shortest digits of a double like a measurement, with at most four places and no needless point.
+/// No two numbers of fifteen digits are the same double, so nothing shorter needs to be sought.
+pub fn short_decimal(value: f64, buffer: &mut [u8; 20]) -> Option<&[u8]> {
+    let magnitude = value.abs();
+    let (mut rest, mut places, mut start) = ((magnitude * 1e4 + 0.5) as i64, 4, buffer.len());
+    if !(1..10i64.pow(15)).contains(&rest) || rest as f64 / 1e4 != magnitude {
+        return None;
+    }
+    while places > 0 && rest % 10 == 0 {
+        (rest, places) = (rest / 10, places - 1);
+    }
+    let mut put = |byte| {
+        start -= 1;
+        buffer[start] = byte;
+    };
+    while rest > 0 || places >= 0 {
+        put(b'0' + (rest % 10) as u8);
+        (rest, places) = (rest / 10, places - 1);
+        if places == 0 {
+            put(b'.');
+        }
+    }
+    if value < 0.0 {
+        put(b'-');
+    }
+    Some(&buffer[start..])
+}
+
 pub(super) fn put_text<T: Float>(out: &mut BytesMut, value: T, format_1: bool) {
+    if T::BITS == f64::MANTISSA_DIGITS
+        && let Some(digits) = short_decimal(value.into(), &mut [0; _])
+    {
+        return out.put_slice(digits);
+    }
     let magnitude = value.into().abs();
     if magnitude == 0.0 || (1e-4..T::PLAIN_BELOW).contains(&magnitude) {
         let mut buffer = ryu::Buffer::new();
@@ -77,4 +110,27 @@ fn is_midway<T: Float>(text: &str) -> bool {
     let fives = u32::try_from(power).ok().and_then(|power| 5u128.checked_pow(power));
     let product = fives.and_then(|fives| fives.checked_mul(whole.into()));
     product.is_some_and(|it| it.ilog2() - it.trailing_zeros() == T::BITS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn short_decimals_have_the_shortest_digits() {
+        let mut found = 0;
+        for seed in 0..100_000u64 {
+            let hash = tidemark_base::stable_hash(&seed.to_le_bytes()) as i64;
+            let value = (hash >> (seed % 64)) as f64 / 10f64.powi((seed % 7) as i32);
+            if let Some(digits) = short_decimal(value, &mut [0; _]) {
+                let text = ryu::Buffer::new().format(value).to_owned();
+                assert_eq!(digits, text.strip_suffix(".0").unwrap_or(&text).as_bytes());
+                found += 1;
+            }
+        }
+        assert!(found > 50_000);
+        for value in [-0.0, f64::NAN, f64::INFINITY, 0.1 + 0.2] {
+            assert_eq!(short_decimal(value, &mut [0; _]), None);
+        }
+    }
 }

@@ -18,6 +18,7 @@ mod zone;
 use tidemark_base::{Code, Error, Result};
 
 pub use array::{check_array_length, split_array};
+pub use float::short_decimal;
 pub(crate) use interval::{ALL_FIELDS, parse_fields as parse_interval};
 pub use interval::{parse_duration, parse_retention, parse_zone_minutes};
 pub(crate) use numeric::{NEGATIVE as NUMERIC_NEGATIVE, read_numeric};

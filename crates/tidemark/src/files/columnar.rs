@@ -9,7 +9,7 @@ use anyhow::{Context, bail};
 use arrow::array::timezone::Tz;
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, Field, Float32Type, Int64Type, Schema, TimeUnit};
+use arrow::datatypes::{DataType, Field, Float32Type, Float64Type, Int64Type, Schema, TimeUnit};
 use arrow::ipc::convert::try_schema_from_ipc_buffer;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -22,7 +22,7 @@ use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 use tidemark_catalog::ColumnType;
 use tidemark_ingest::json::whole;
 use tidemark_sql::Zone;
-use tidemark_sql::value::{JULIAN_DAY_OF_1970, MICROS_PER_SECOND, SECONDS_PER_DAY};
+use tidemark_sql::value::{JULIAN_DAY_OF_1970, MICROS_PER_SECOND, SECONDS_PER_DAY, short_decimal};
 
 use super::source::Source;
 use super::table::Kind;
@@ -99,7 +99,7 @@ pub fn read(file: File, source: &mut Source) -> anyhow::Result<()> {
     let used = ProjectionMask::roots(raw.parquet_schema(), used);
     let rows = raw.metadata().file_metadata().num_rows() as u64;
     let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(file, raw);
-    let (mut number, mut text) = (0, String::new());
+    let mut number = 0;
     for batch in reader.with_projection(used).build()? {
         let (batch, mut arrays) = (batch?, Vec::new());
         for (array, (place, form)) in batch.columns().iter().zip(&columns) {
@@ -109,25 +109,64 @@ pub fn read(file: File, source: &mut Source) -> anyhow::Result<()> {
         let mut shown = Vec::new();
         for (array, &(place, form)) in arrays.iter().zip(&columns) {
             let formatter = ArrayFormatter::try_new(array, &FormatOptions::new())?;
-            shown.push((place, form, array, array.logical_nulls(), formatter));
+            shown.push((place, form, array, array.logical_nulls(), formatter, Latest::of(array)));
         }
         for row in 0..batch.num_rows() {
             number += 1;
-            for (place, form, array, nulls, formatter) in &shown {
+            for (place, form, array, nulls, formatter, latest) in &mut shown {
                 if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
                     continue;
                 }
-                text.clear();
                 let column = &table.columns[*place];
-                let written = form.write(array, formatter, row, &mut text);
-                written.with_context(|| format!("row {number}: column {}", column.name))?;
-                source.set(*place, if column.kind == Kind::Integer { whole(&text) } else { &text });
+                let written = latest.text_of(row, |text| form.write(array, formatter, row, text));
+                let text =
+                    written.with_context(|| format!("row {number}: column {}", column.name))?;
+                source.set(*place, if column.kind == Kind::Integer { whole(text) } else { text });
             }
             source.end_row(number)?;
         }
         source.progress.show(number, rows);
     }
     Ok(())
+}
+
+/// The text of a column's last value. Neighbouring rows often have the same time.
+struct Latest<'a> {
+    numbers: Option<&'a [i64]>,
+    doubles: Option<&'a [f64]>,
+    number: Option<i64>,
+    text: String,
+}
+
+impl<'a> Latest<'a> {
+    fn of(array: &'a ArrayRef) -> Self {
+        let numbers = array.as_primitive_opt::<Int64Type>().map(|it| &it.values()[..]);
+        let doubles = array.as_primitive_opt::<Float64Type>().map(|it| &it.values()[..]);
+        Self { numbers, doubles, number: None, text: String::new() }
+    }
+
+    /// What `write` gives for a row, unless there is a quicker way to the same.
+    fn text_of(
+        &mut self,
+        row: usize,
+        write: impl FnOnce(&mut String) -> anyhow::Result<()>,
+    ) -> anyhow::Result<&str> {
+        let (number, buffer) = (self.numbers.map(|it| it[row]), &mut [0; _]);
+        if number.is_none() || number != self.number {
+            self.text.clear();
+            match self.doubles.and_then(|it| short_decimal(it[row], buffer)) {
+                Some(digits) => {
+                    self.text.extend(digits.iter().map(|byte| char::from(byte & 0x7f)));
+                    if !digits.contains(&b'.') {
+                        self.text.push_str(".0");
+                    }
+                }
+                None => write(&mut self.text)?,
+            }
+            self.number = number;
+        }
+        Ok(&self.text)
+    }
 }
 
 /// What [`read`] would make of these values, had `export` written them. NULLs give any text.

@@ -55,6 +55,8 @@ pub struct Fingerprint {
     pub digest_above_last: String,
     /// The smallest hashes of its rows, which are the same whatever the rows' order.
     sample: BTreeMap<u64, Seen>,
+    /// The smallest hash for which that has had no room.
+    last_dropped: Option<u64>,
     /// For the length of each earlier load, one less, and [`FIRST_ROWS`], the digest of as many of these rows.
     beginnings: BTreeMap<i64, Option<String>>,
     /// Whether the first rows all differ. Rows that repeat may be alike by chance.
@@ -192,11 +194,10 @@ impl Fingerprint {
         if let Some(first_row) = self.sampled.get_mut(&hash) {
             first_row.get_or_insert(self.rows);
         }
-        let largest = || self.sample.last_key_value().map(|(largest, _)| *largest);
-        if self.sample.len() < LARGE_SAMPLE_ROWS || Some(hash) <= largest() {
+        if self.last_dropped.is_none_or(|dropped| hash < dropped) {
             self.sample.entry(hash).or_insert(Seen { first_row: self.rows, count: 0 }).count += 1;
             if self.sample.len() > LARGE_SAMPLE_ROWS {
-                self.sample.pop_last();
+                self.last_dropped = self.sample.pop_last().map(|(hash, _)| hash);
             }
         }
         self.opens_distinctly |= self.rows == FIRST_ROWS && self.sample.len() as i64 == FIRST_ROWS;

@@ -35,10 +35,12 @@ pub struct Literal {
     /// The lengths of the earlier loads.
     lengths: HashSet<i64>,
     readings: [Values; READINGS.len()],
+    /// The rows as they are loaded. It stands for the readings that have not differed yet.
+    loaded: Values,
 }
 
 /// The rows in one reading.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Values {
     rows: i64,
     digest: Xxh3,
@@ -79,6 +81,9 @@ impl Literal {
     pub fn begin_chunk(&mut self, chunk: &Chunk, table: &Table, zone: Zone) -> anyhow::Result<()> {
         let texts = READINGS.map(|(_, reading)| chunk.read_as(reading));
         for (own, text) in self.readings.iter_mut().zip(&texts) {
+            if text.is_some() && !own.has_differed {
+                own.clone_from(&self.loaded);
+            }
             own.differs = text.is_some();
             own.has_differed |= own.differs;
         }
@@ -96,13 +101,18 @@ impl Literal {
 
     /// Takes a line as it is loaded, with one spelling for each value.
     pub fn add(&mut self, values: &[u8]) {
-        for own in self.readings.iter_mut().filter(|it| !it.differs) {
+        self.loaded.add(values, &self.lengths);
+        for own in self.readings.iter_mut().filter(|it| it.has_differed && !it.differs) {
             own.add(values, &self.lengths);
         }
     }
 
+    fn readings(&self) -> impl Iterator<Item = &Values> {
+        self.readings.iter().map(|own| if own.has_differed { own } else { &self.loaded })
+    }
+
     pub fn has(&self, earlier: &Record) -> bool {
-        READINGS.iter().zip(&self.readings).any(|(&(mark, reading), own)| {
+        READINGS.iter().zip(self.readings()).any(|(&(mark, reading), own)| {
             let Some(own) = own.digest_of_first(earlier.rows_in_file) else { return false };
             let theirs = earlier.sample.split(' ').find_map(|word| word.strip_prefix(mark));
             let loaded =
@@ -113,7 +123,7 @@ impl Literal {
     }
 
     pub fn first_row_hashes(&self) -> impl Iterator<Item = u64> {
-        self.readings.iter().filter_map(|it| it.first_row_hash)
+        self.readings().filter_map(|it| it.first_row_hash)
     }
 
     pub fn words(&self) -> impl Iterator<Item = String> {

@@ -169,7 +169,11 @@ impl Chunk {
     }
 
     pub fn rows(&self) -> impl Iterator<Item = &[u8]> {
-        self.data.split_inclusive(|&byte| byte == b'\n')
+        let mut rest = &self.data[..];
+        std::iter::from_fn(move || {
+            let length = memchr::memchr(b'\n', rest).map_or(rest.len(), |at| at + 1);
+            rest.split_off(..length).filter(|row| !row.is_empty())
+        })
     }
 
     /// The data without `--null`, and in this reading if one is given, unless that changes nothing.
@@ -212,6 +216,9 @@ impl Chunk {
 }
 
 fn escape(value: &str, data: &mut Vec<u8>) {
+    if !value.bytes().fold(false, |found, byte| found | (byte == b'\\') | (byte <= b'\r')) {
+        return data.extend_from_slice(value.as_bytes());
+    }
     for byte in value.bytes() {
         match byte {
             b'\\' => data.extend(br"\\"),
