@@ -76,7 +76,34 @@ the throttle and [resident keys](resident-keys.md), so this is their sum. It sti
 | Largest node, MiB | 4,057, 4,529, 4,586 | 4,503, 4,563, 4,654 | |
 
 Every target is still missed. In all three new runs, the progress line at 70 s shows a p99 of about 1 s, and those from 80 s on show 0.21 to 0.34 s.
-So the tail comes from something that happens at a fixed point of the run. It has not been traced.
+We took that for something that happens at a fixed point of the run, such as the first expiry of history. That was a wrong guess.
+
+## The tail is the disk's
+
+`tidemark bench --profile dense` at 03df6f7d, on a quiet 32-core AMD EPYC virtual machine. Each second, a script read the kernel's counters for the disk,
+and it also collected `system.slow_epochs`. These are single runs in this order, and all were valid.
+
+| data, and flags | seconds | freshness p50, s | p99 | worst | CPU for a row, µs | the worst seconds |
+|---|---|---|---|---|---|---|
+| On disk | 85 | 0.243 | 1.10 | 1.49 | 3.47 | 0 to 2, 34 to 45, 70 to 76 |
+| On disk | 180 | 0.208 | 3.31 | 4.78 | 3.46 | 45 to 50, 78 to 89, 117 to 123 |
+| **In memory** | 80 | 0.159 | 0.232 | 0.323 | 3.54 | |
+| On disk, `--analysts 0` | 80 | 0.232 | 1.69 | 1.97 | 2.76 | 24 to 35, 49 to 52, 77 to 79 |
+| On disk, `--epoch-interval 50ms` | 20 | 0.139 | 0.221 | 0.273 | 3.35 | It ended before the first slow spell. |
+
+- Slow spells come every 25 to 40 s. They need no analysts, and begin before any history has expired. Nearly all their slow epochs are longest in `stage`.
+- In a spell the disk mostly takes 320 to 420 MB/s, and the nodes use fewer cores than usual. Outside one they write about 410 MB/s.
+- Between spells, a usual second's worst freshness is 0.23 s, both in the first 20 s and from 160 to 180 s. Nothing later was run.
+- The disk is also read at 50 to 150 MB/s at times, even without readers. The scrub is the likely cause, though three nodes should read only 48 MiB/s. It counts the runs that it checks, and not what it reads ahead.
+
+We infer that the spells are the host writing back its own cache. That cannot be seen from the guest. If so, only fewer bytes will help. None of these has been tried:
+
+| change | gain, by estimate | cost |
+|---|---|---|
+| Twice the log between a partition's checkpoints | 9 of 138 bytes a row | Longer replay. More memory, unless history is linked and evicted between checkpoints. |
+| Checkpoints and flushes wait while the log's writer has a backlog | A third of the bytes during a spell | Memory for tails |
+| The scrub counts what it reads, and waits likewise | Up to 100 MB/s of reads | Damage is found later. |
+| The queue of deferred rows refers to the regions' logs | 33 bytes a row | [A redesign](deferral.md#the-options) |
 
 ## Through a rolling restart
 
