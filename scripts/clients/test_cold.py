@@ -133,7 +133,7 @@ def test_the_manuals_query_gives_duckdb_todays_columns(tiered: Tiered, tmp_path:
     assert len(tiered.urls()) >= len(CHANGES)
     [(query,)] = tiered.ask(recipe)
     query = re.sub(r"s3://[^']+", lambda url: tiered.download(url[0], tmp_path), query)
-    theirs = duckdb.sql(query).to_arrow_table()
+    theirs = duckdb.execute(query).to_arrow_table()
     assert theirs is not None
     with psycopg.connect(tiered.nodes.url(0)) as db:
         ours = db.execute("TABLE readings")
