@@ -411,10 +411,13 @@ impl Engine {
 
     /// Starts, closes or gives up a split, as the coordinator does.
     fn advance_split(&mut self) {
-        let parents = self.in_use();
+        // The first leaves nothing to chance, so that it ends in the first calm epochs.
+        let (parents, is_first) = (self.in_use(), SPLITS.get() == Some(0));
         match &mut self.split {
             _ if SPLITS.get().is_none() => {}
-            None if parents <= MOST_SPLIT_PARTITIONS && self.random.u32(..2 + parents) == 0 => {
+            None if parents <= MOST_SPLIT_PARTITIONS
+                && (is_first || self.random.u32(..2 + parents) == 0) =>
+            {
                 let children = parents * self.random.u32(2..4);
                 let threads = Threads { most: 1, bytes_each: 1, rows_each: 50 };
                 let child = |id| (Owner::new(PartitionId(id), threads), Arc::default());
@@ -422,11 +425,13 @@ impl Engine {
                 self.split =
                     Some(PartitionSplit { parents, children, phase: SplitPhase::Starting });
             }
-            Some(_) if self.random.u8(..20) == 0 => {
+            Some(_) if !is_first && self.random.u8(..20) == 0 => {
                 self.partitions.truncate(parents as usize);
                 self.split = None;
             }
-            Some(split) if split.phase == SplitPhase::Copied && self.random.u8(..4) > 0 => {
+            Some(split)
+                if split.phase == SplitPhase::Copied && (is_first || self.random.u8(..4) > 0) =>
+            {
                 split.phase = SplitPhase::Closing;
             }
             _ => {}
