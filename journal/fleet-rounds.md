@@ -80,3 +80,9 @@ These came after that run, and **are not measured at full size:**
 - **Reading the next epoch while the owners compute this one** would take a third off the period. It needs an attempt that rests on one which may yet fail.
 - A write takes about 0.14 s of every dashboard's freshness, half of it waiting for its batch.
 - The gateway spends 12% of a small write's CPU on copying futures of 30 kB.
+
+## The third question
+
+What sets the p99, now that there are 25 partitions again? A dashboard lacks a write's time, two epochs and its own read, so the p99 follows the slowest tenth of epochs and not the median.
+On one machine that tail is waits for a core, which says nothing of 150. The run logs each stage on each owner, and each time that a machine keeps a sleeper waiting.
+For part of it the analysts' scan threads get the kernel's idle policy, to see whether they are what delays the epochs.
