@@ -522,7 +522,7 @@ Two things to expect:
 
 - **Restarting the coordinator's node can cost about 5 s.** For 3 s of that, `system.regions` also showed up to 540 regions short of a replica.
   None of the other restarts raised an alarm.
-- **The median write took 57 ms,** since it waits for its node's [next batch](../docs/replication.md#sharing-the-cost-of-small-writes).
+- **The median write took 57 ms,** since it waits for its node's [next batch](../crates/replication/README.md#sharing-the-cost-of-small-writes).
   A producer that sends each write as soon as the last is answered does not wait.
 
 ### Growth
@@ -555,3 +555,101 @@ The `dense` profile for 45 s, with one node on each four-core machine and produc
 
 The second misses the aim of 80%. At 28 million, epochs kept up but 1.7% of the rows were saved late.
 The busiest producer has 2.6% of the rows, and sends one write at a time, which [allows 20 million](small-writes.md#a-hot-producer).
+
+# Parts by themselves
+
+These are of builds up to 0.2.0, on machines that had other work.
+
+## Backups
+
+Three nodes with `--memory 4GiB` and the command, on one 32-core AMD EPYC that had more other work than
+cores. Folders were in memory, so syncs cost nothing. Each figure is the median of three runs, or has a \* if
+there was one. CPU is that of all nodes.
+
+| data | backup's size | `backup` | `restore` |
+|---|---|---|---|
+| 30 million readings, and 150 views of 4.5 million rows | 509 MiB | 1.3 s, 13 CPU s | 7.2 s, 30 CPU s |
+| The same, in SeaweedFS 4.18 on loopback | | 1.6 s\* | 8.9 s\*, over TLS |
+| The same, into five nodes with 20 partitions, which fills the views | | | 12 s\*, 66 CPU s |
+| The same, into `--memory 256MiB` with `--jobs 1` | | | 27 s\*, 62 CPU s |
+| A keyed table of 10 million rows | 71 MiB | 0.4 s\*, 2 CPU s | 4.1 s, 14 CPU s |
+
+```sh
+tidemark bench --connect "$URLS" --profile small --preload 10min --seconds 5 --no-readers
+time tidemark backup monday --dir data
+time tidemark restore monday --dir new
+```
+
+## Replication alone
+
+```
+cargo run -p tidemark-replication --example hosts -- 8 0 2400 100
+```
+
+This runs three hosts in one process on one disk. On a 32-core machine that other work had at a
+load of 46, so that the disk was the limit, it used 1.7 cores:
+
+| proposals | p50 | p99 |
+|---|---|---|
+| 2,400 a second of 30 KB, to 16 regions | 44 ms | 365 ms |
+| 12 at once each second of 8.3 MB, to view state | 316 ms | 535 ms |
+| 20 a second of 500 bytes, to the meta group | 49 ms | 224 ms |
+
+## The exchange alone
+
+`cargo run --release -p tidemark-exchange --example NAME` gives these, here over loopback on a shared 32-core AMD EPYC.
+
+| `NAME` | case | result |
+|---|---|---|
+| `faults -- fan-in` | 500 senders in 20 processes send ten blocks of 4 MB each to one receiver. | 4.8 s, or 5.0 s with half the acknowledgements lost. No block is resent. The receiver peaks at 16 MiB of buffers and 58 MiB in all, and no sender waits over 0.7 s. |
+| `faults -- frozen` | 16 processes send 128,000 blocks of 64 KiB, and the receiver is stopped for 30 s. | The senders retain 383 MiB throughout. Every block is taken once and in order within 1.5 s of waking, and none is resent. |
+| `latency` | Three nodes make seven all-to-all exchanges of 1 kB in a row. | Median 1.7 ms and p99 2.8 ms, or 2.4 and 9.3 ms if inputs are opened stage by stage |
+| `latency` | One node is connected to 500 others, all idle. | 0.04 cores in all |
+
+## The state store alone
+
+```sh
+cargo run --release -p tidemark-state --example load -- 1024 600 100   # MiB, epochs, % of keys touched
+```
+
+One partition takes 83,300 keys an epoch over 100 arrangements, with values of 32 to 400 bytes that
+are half random: 12.4 MiB of log an epoch, with 60 epochs of history. Single runs on one thread of a
+shared AMD EPYC machine at a load average of 30, with files in the page cache. The example has no log to link to, so it writes its history too.
+
+| memory budget | 1,024 MiB | 512 MiB | 64 MiB |
+|---|---|---|---|
+| encode, on the owner (ns a key) | 115 | 112 | 114 |
+| apply, on each replica (ns a key) | 50 | 45 | 39 |
+| upkeep, on each replica (ns a key) | 93 | 143 | 233 |
+| peak memory charged (MiB) | 781 | 397 | 69 |
+| bytes written for each byte of log | 0.21 | 0.70 | 1.13 |
+| batched look-up of an absent, cold, hot key (ns) | 189, 86, 13 | 266, 120, 13 | 316, 215, 18 |
+| prefix scan of 21 rows (µs) | 41 | 34 | 49 |
+
+With 1,024 MiB and a random half of the keys touched each epoch, upkeep is 285 ns a key and 0.48
+bytes are written for each byte of log.
+
+## Storage alone
+
+`cargo run --release -p tidemark-storage --example costs -- ROWS_PER_WRITE` measures these, on one
+thread of an AMD EPYC, for a million rows of nine columns (50 bytes a row in memory). Times are the
+best of seven, on a machine with other work; slow runs were up to twice as long.
+
+| for each row | writes of 1,250 rows | writes of 20 rows |
+|---|---|---|
+| Encode, at the gateway | 14 ns | 135 ns |
+| Apply, on each replica | 2 ns | 29 ns |
+| Decode, for the epoch | 6 ns | 48 ns |
+| Flush, on each replica that encodes | 62 ns | 146 ns |
+| Scan all columns of a segment | 20 ns | 20 ns |
+| In the log | 11.3 bytes | 17.4 bytes |
+| In a segment | 9.6 bytes | 11.7 bytes |
+
+Looking up one key takes 0.3 ms in a segment that has it, and 8 µs in one that does not.
+
+## TLS
+
+TLS costs a node 0.04 CPU-seconds for a million rows of binary `COPY`, at 96 bytes a row, and 1.4 ms for
+each login. That is the CPU time of its `client` threads while psql ran `\copy r FROM file binary` with
+`sslmode=disable` and `require` in turn: medians of seven runs of 6,000,000 rows, and means of 100 logins,
+with a release build on a busy 32-core AMD EPYC machine.

@@ -13,7 +13,7 @@
 //! Parquet *segments*. A checkpoint is the segments and a copy of the remaining tail. Old
 //! segments may go on to the [cold tier](cold).
 //!
-//! `docs/storage-format.md` describes the bytes.
+//! This crate's `README.md` describes the bytes.
 
 mod appended;
 mod bits;

@@ -1,6 +1,6 @@
 # Suspected bugs, and what is untried
 
-Most of [the known issues](known-issues.md) have a script. These have none yet. Most come from reading the code, and "seen" marks those that a run showed.
+Most of [the known issues](../docs/known-issues.md) have a script. These have none yet. Most come from reading the code, and "seen" marks those that a run showed.
 
 ## May lose data or answer wrongly
 
@@ -10,7 +10,7 @@ None is open.
 
 | part | suspicion |
 |---|---|
-| Memory | The cap may be passed by restoring rows that are too long to be written to that node. So it may by [copies of a long text after a window](../journal/bugs/long_text_behind_join_passes_the_cap.md). The budgets overlap, and only one mix of them is tested. |
+| Memory | The cap may be passed by restoring rows that are too long to be written to that node. So it may by [copies of a long text after a window](bugs/long_text_behind_join_passes_the_cap.md). The budgets overlap, and only one mix of them is tested. |
 | Stalls | One huge write, an update of a whole dimension, a large correction or a replacement's exchange holds up other views for seconds (seen). A slightly lossy link, or one that is bad between only two nodes, slows every epoch to a few seconds (seen). A block of thousands of `CREATE TABLE` is quadratic. A row whose copies pass an eighth of `--memory` suspends all views of its source in its cohort, and so does a bug in one of them. |
 | Disks | Replicas that are all damaged, each elsewhere, are kept but not mended. Just after the disks fill, `INSERT ... SELECT` can wait 60 s and get `40001`, not `53100` (seen). A node that was away cannot catch up while its disk is nearly full, even on the meta group, so `DROP` then needs both others (seen). A node may not start without a free byte (seen). On full disks, epochs may still stop for a new view over deferred rows, for about a hundred different `now()` filters, or once hours of epochs have used the log's last room. A disk that fills in one leap has no reserves. A half-fetched replica that is also damaged is closed, and not fetched again. |
 | Set-aside folders | If two nodes of three set their data aside, the cluster waits. `status` does not mention `untraced.N`, and may advise `recover` though that data is newer (seen). |
