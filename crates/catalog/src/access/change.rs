@@ -63,7 +63,11 @@ pub enum AccessChange {
         owner: RoleName,
         if_not_exists: bool,
     },
-    DropSchema(String),
+    DropSchema {
+        name: String,
+        /// Whether the transaction has dropped all the relations that it saw in there.
+        cascade: bool,
+    },
     SetSchemaOwner(String, RoleName),
     DefaultPrivileges(DefaultsChange),
     Comment(Commented, String),
@@ -187,7 +191,7 @@ impl Catalog {
                     outcome => outcome?,
                 }
             }
-            AccessChange::DropSchema(name) => edit.drop_schema(&name)?,
+            AccessChange::DropSchema { name, cascade } => edit.drop_schema(&name, cascade)?,
             AccessChange::SetSchemaOwner(name, owner) => edit.set_schema_owner(&name, &owner)?,
             AccessChange::DefaultPrivileges(change) => edit.set_default_privileges(&change)?,
             AccessChange::Comment(on, text) => edit.comment(on, &text)?,

@@ -145,11 +145,15 @@ impl Edit<'_> {
         }
     }
 
-    pub(super) fn drop_schema(&mut self, name: &str) -> Result<()> {
+    pub(super) fn drop_schema(&mut self, name: &str, cascade: bool) -> Result<()> {
         self.own_schema(name)?;
         if let Some(relation) =
             self.catalog.defined().find(|it| self.catalog.split(&it.name).0 == name)
         {
+            if cascade {
+                let message = format!("another connection has created \"{}\"", relation.name);
+                return Err(Code::RETRY.error(message));
+            }
             return Err(Code::DEPENDENT_OBJECTS.error(format!(
                 "cannot drop schema {name} because it has {}; use CASCADE to drop that too",
                 relation.name

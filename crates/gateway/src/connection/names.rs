@@ -107,7 +107,7 @@ impl Connection {
                 )
                 .await?;
             }
-            let change = AccessChange::DropSchema(name.clone());
+            let change = AccessChange::DropSchema { name: name.clone(), cascade };
             self.define(
                 &Definition::Access(AccessCommand { tag: "DROP SCHEMA", change, password: None }),
                 false,

@@ -111,6 +111,26 @@ async fn a_column_that_the_texts_own_table_had_is_added_to_its_rival() {
     server.stop().await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cascade_that_meets_a_newer_table_can_be_tried_again() {
+    const DROP: &str = "DROP SCHEMA s CASCADE";
+    let (server, client) = Server::with("").await;
+    let other = server.connect("").await.unwrap();
+    for begun in [format!("{DROP}; BEGIN"), format!("BEGIN; {DROP}")] {
+        for rest in ["", "CREATE TABLE z (n int);"] {
+            assert_eq!(ask(&client, "CREATE SCHEMA s").await, "");
+            assert_eq!(ask(&client, &begun).await, "");
+            assert_eq!(ask(&other, "CREATE TABLE s.t AS SELECT 1 AS n").await, "");
+            assert_eq!(ask(&client, &format!("{rest} COMMIT")).await, "40001", "{begun}; {rest}");
+            ask(&client, "ROLLBACK").await;
+            assert_eq!(ask(&other, "SELECT * FROM s.t").await, "1");
+            assert_eq!(ask(&client, "DROP SCHEMA s").await, "2BP01");
+            assert_eq!(ask(&client, DROP).await, "");
+        }
+    }
+    server.stop().await;
+}
+
 const PAIR: &str = "CREATE TABLE t (low int, high int); INSERT INTO t VALUES (10, 99);
     CREATE MATERIALIZED VIEW v AS SELECT low, high FROM t";
 const SWAP: &str = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT high, low FROM t";
