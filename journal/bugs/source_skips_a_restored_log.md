@@ -6,7 +6,7 @@
 
 **Cause.** [We compared leader epochs](source_skips_a_cut_log.md), but a restored controller gives the same ones out again, and keeps the topic's id.
 
-**Fix.** An offset is saved with a digest of the last record and the highest timestamp so far. `CREATE SOURCE` finds both for its start.
+**First fix.** An offset is saved with a digest of the last record and the highest timestamp so far. `CREATE SOURCE` finds both for its start.
 They travel with the offset, so a kill, a backup and `recover` need nothing new. A reader reads again from that record up to its offset:
 
 | it finds | so |
@@ -28,11 +28,30 @@ The epoch alone may name too late an offset, once it has repeated.
 | Begin every fetch a record earlier | A fetch never waits, and each brings a producer's whole batch again. |
 | A digest of every record | Each connection would read the whole topic again, and compaction would change the digest. |
 
-**What cannot be told.** Both cases need repeated leader epochs, and timestamps that are not the time of sending.
+**What that left open.** Both cases need repeated leader epochs, and timestamps that are not the time of sending.
 
 - *The last record may have been compacted.* A source reads `a b c` at offsets 0 to 2. Kafka goes back to `a`, gets `x c d c`, and compacts offset 2.
-  If `x` has the bytes and the timestamp of `b`, every answer of the broker is that of a log that was never restored, so no client can tell.
-  If it differs, only a client that remembers each record can. Compaction may leave any one of them, so the client must answer "did I read this?" for each, and no state of a fixed size does.
-- *The same record comes to the same offset,* with its timestamp. Any one earlier record may be the only difference, so only reading them all again can tell.
+  To see that `x` is new, a client must answer "did I read this?" for any record, and no state of a fixed size does.
+- *The same record comes to the same offset,* with its timestamp. Any one earlier record may be the only difference.
 
-**Tests.** `tests/kafka/snapshots.rs`.
+We first called these untellable. That holds only for a client that never writes.
+
+**Second fix: a mark.** A restored Kafka begins a new leader epoch. So either the last record's epoch began before the snapshot, and its end shows the cut, or it began after.
+Before a source saves any record of a new epoch, it commits an offset for a consumer group with a random name, and saves that name with its own offset.
+In the second case the snapshot lacks that group, whatever the records are. A source that finds no other sign, and no group, fails.
+
+| option | why not |
+|---|---|
+| Digests of the last thousand records | It narrows both cases, and closes neither. |
+| Stop if the broker has restarted | No answer says so. A restore looks more like no restart, since the epoch is the same. |
+| One group, with a rising number | A commit that is sent again could reach the restored Kafka, and hide the restore. |
+| A mark before every write | It adds a round trip to every row's freshness, and a group each time. |
+
+The cost is one commit for each election, and one every 12 hours, since Kafka forgets a group after seven days. A source stops needlessly if it was away for longer than that,
+if someone deletes the group, or if a restore lost its mark and none of its records. Topics drop their records after seven days too, by default.
+
+**What is not promised.** The first fix alone guards a Kafka that is put together from different times, so that its groups are newer than its controller and the topic,
+or that goes back with no election, as from a snapshot of a machine's memory. Neither was tested. In the first, marks tell nothing however often they are made, and in the example above
+every answer can be that of a log that was never restored. In the second, only a mark before every write would tell.
+
+**Tests.** `tests/kafka/snapshots.rs`. `a_restore_that_leaves_no_sign_in_the_log_is_an_error` has both cases.

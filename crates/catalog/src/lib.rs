@@ -62,7 +62,7 @@ pub use restoring::Origin;
 pub use retention::Retention;
 pub use sinks::{Sink, SinkChange};
 pub use sources::{
-    EarlierOffsets, KafkaOptions, LastRecord, Offset, Offsets, Source, SourceChange,
+    EarlierOffsets, KafkaMark, KafkaOptions, LastRecord, Offset, Offsets, Source, SourceChange,
 };
 pub use spools::Spool;
 pub use suspension::Backlog;

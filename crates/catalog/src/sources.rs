@@ -5,6 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidemark_base::env::Timestamp;
 use tidemark_base::{Code, Error, RegionId, RelationId, Result};
 
 use crate::Catalog;
@@ -31,6 +32,15 @@ pub struct LastRecord {
     pub digest: u64,
     /// No committed record up to it has a later one.
     pub max_timestamp_ms: i64,
+    pub mark: Option<KafkaMark>,
+}
+
+/// Something that was left in Kafka after a leader epoch had begun. A restore to before then loses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KafkaMark {
+    /// This comes first, so that renewing a mark advances its offset.
+    pub made_at: Timestamp,
+    pub id: u64,
 }
 
 impl From<u64> for Offset {

@@ -168,6 +168,7 @@ impl Command {
         for (partition, at) in starts.iter_mut().filter(|(it, at)| **at > earliest[it]) {
             *at = topic.place(topic_id, *partition, at.next).await?;
         }
+        topic.mark(&mut starts).await?;
         let (name, (id, rejects, regions, stuck_table)) = (self.name.clone(), Default::default());
         let table = table.id;
         Ok(Source { id, name, table, rejects, options, topic_id, starts, regions, stuck_table })

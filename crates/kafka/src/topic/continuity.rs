@@ -3,6 +3,7 @@
 //! After an unclean election or a restore of Kafka, other records take offsets that have been read.
 //! A restore repeats leader epochs too, so the last record is read again and compared. If compaction
 //! may have removed it, the sign is an earlier record whose timestamp is above all that were read.
+//! Those signs say where the log was cut. If there is none, the place's mark decides.
 //! `journal/bugs/source_skips_a_restored_log.md` has the cases.
 
 use krafka::admin::{ConfigResource, DescribeConfigsOptions, ListOffsetsOptions};
@@ -19,7 +20,7 @@ pub(super) fn remember(record: &Record, max_timestamp_ms: i64) -> LastRecord {
     let hashes = parts.map(|it| it.map_or(0, stable_hash)).chain([record.timestamp as u64]);
     let digest = stable_hash(&Vec::from_iter(hashes.flat_map(u64::to_le_bytes)));
     let (offset, leader_epoch) = (record.offset as u64, record.leader_epoch);
-    LastRecord { offset, leader_epoch, digest, max_timestamp_ms }
+    LastRecord { offset, leader_epoch, digest, max_timestamp_ms, mark: None }
 }
 
 /// `to` is the first offset that is known to be lost.
@@ -60,9 +61,17 @@ impl Topic {
             return is_whole.then_some(()).ok_or_else(|| was_cut(partition, None));
         };
         let cut = self.cut_before(partition, last).await?.or((end < next).then_some(end));
+        // Where records have been dropped unread, that is the error to give.
+        let check_mark = async || match last.mark.filter(|_| start <= next) {
+            Some(mark) => self.check_mark(partition, mark).await,
+            None => Ok(()),
+        };
+        let unmarked = LastRecord { mark: None, ..last };
         let is_replaced = match found {
             _ if cut.is_some() => true,
-            Some(record) if remember(&record, last.max_timestamp_ms) == last => return Ok(()),
+            Some(record) if remember(&record, last.max_timestamp_ms) == unmarked => {
+                return check_mark().await;
+            }
             Some(_) => true,
             None => start <= last.offset && self.is_compacted().await == Some(false),
         };
@@ -72,7 +81,7 @@ impl Topic {
         let is_new = |it: &Record| it.timestamp > last.max_timestamp_ms;
         let new = self.find(topic_id, (partition, from..end), is_new).await?.filter(is_new);
         match new.map(|it| it.offset as u64).into_iter().chain(cut).min() {
-            None if !is_replaced => Ok(()),
+            None if !is_replaced => check_mark().await,
             to => Err(was_cut(partition, to)),
         }
     }

@@ -4,6 +4,7 @@
 //! checked for both. `journal/kafka.md` lists the cases.
 
 mod continuity;
+mod marks;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -17,7 +18,7 @@ use krafka::error::ErrorCode;
 use krafka::producer::TransactionalProducer;
 use krafka::{Compression, Kafka, KrafkaError};
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::{Offset, Offsets};
+use tidemark_catalog::{LastRecord, Offset, Offsets};
 use tokio::time::Instant;
 
 use self::continuity::{remember, was_cut};
@@ -340,7 +341,10 @@ impl Cursor {
             if self.connections != self.topic.connections() {
                 self.resume().await?;
             }
-            let (before, fetched) = (self.positions.clone(), self.poll().await);
+            let (before, mut fetched) = (self.positions.clone(), self.poll().await);
+            if fetched.is_ok() {
+                fetched = self.topic.mark(&mut self.positions).await.and(fetched);
+            }
             if self.connections == self.topic.connections() {
                 return fetched;
             }
@@ -395,7 +399,10 @@ impl Cursor {
             let newest = before.map_or(last.timestamp, |it| it.max_timestamp_ms);
             let newest = run.iter().map(|it| it.timestamp).fold(newest, i64::max);
             advance(positions, partition, run[0].offset)?;
-            advance(positions, partition, last.offset + 1)?.last = Some(remember(last, newest));
+            let mark =
+                before.filter(|it| it.leader_epoch == last.leader_epoch).and_then(|it| it.mark);
+            advance(positions, partition, last.offset + 1)?.last =
+                Some(LastRecord { mark, ..remember(last, newest) });
         }
         for partition in Vec::from_iter(positions.keys().copied()) {
             let position = consumer.position(&topic.name, partition as i32).await;

@@ -1,6 +1,6 @@
 //! A source tells a log that Kafka has restored from one that it has only thinned.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use krafka::consumer::AutoOffsetReset;
@@ -18,6 +18,41 @@ async fn commit(topic: &Topic, records: impl Iterator<Item = krafka::Record>) {
     producer.commit().await.unwrap();
 }
 
+const EAGER_COMPACTION: &[(&str, &str)] =
+    &[("cleanup.policy", "compact"), ("segment.ms", "1"), ("min.cleanable.dirty.ratio", "0")];
+
+fn folders() -> [PathBuf; 2] {
+    ["data", "snapshot"].map(|it| Path::new(&variable("_CONTROL")).with_file_name(it))
+}
+
+fn take_snapshot() {
+    control("stop");
+    assert!(Command::new("cp").arg("-a").args(folders()).status().unwrap().success());
+    control("start");
+}
+
+fn restore_snapshot() {
+    let [data, snapshot] = folders();
+    control("kill");
+    std::fs::remove_dir_all(&data).unwrap();
+    std::fs::rename(snapshot, data).unwrap();
+    control("start");
+}
+
+/// Waits until compaction has removed the record at an offset.
+async fn await_compaction(topic: &Topic, offset: i64) {
+    eventually("the last record is compacted", async || {
+        // The newest segment is left alone, so this begins another.
+        topic.send_numbers(6..7).await;
+        let builder = client().await.consumer_without_group().enable_auto_commit(false);
+        let consumer = builder.auto_offset_reset(AutoOffsetReset::Earliest).build().await.unwrap();
+        consumer.assign(&topic.name, vec![0]).await.unwrap();
+        consumer.seek(&topic.name, 0, offset).await.unwrap();
+        (consumer.recv().await.unwrap()?.offset > offset).then_some(())
+    })
+    .await
+}
+
 /// Has a source read a topic into a table of its own name.
 async fn read(cluster: &Cluster, name: &str, topic: &Topic, start: &str) {
     let source = topic.source(&format!("format = 'json', start = '{start}'"));
@@ -32,14 +67,14 @@ async fn a_broker_that_is_restored_and_passes_the_offset_is_an_error() {
     let (frozen, mut killed) = (one_node().await, one_node().await);
     let [plain, marked, idle] = [Topic::new(1).await, Topic::new(1).await, Topic::new(1).await];
     let compacted = Topic::with(1, &[("cleanup.policy", "compact")]).await;
-    let [data, snapshot] =
-        ["data", "snapshot"].map(|it| Path::new(&variable("_CONTROL")).with_file_name(it));
     for topic in [&plain, &marked, &compacted, &idle] {
         topic.send_numbers(0..5).await;
     }
-    control("stop");
-    assert!(Command::new("cp").arg("-a").args([&data, &snapshot]).status().unwrap().success());
-    control("start");
+    for cluster in [&frozen, &killed] {
+        read(cluster, "idle", &idle, "earliest").await;
+        catch_up(cluster).await;
+    }
+    take_snapshot();
     for topic in [&plain, &marked, &compacted] {
         topic.send_numbers(5..10).await;
     }
@@ -48,16 +83,12 @@ async fn a_broker_that_is_restored_and_passes_the_offset_is_an_error() {
         read(cluster, "late", &plain, "latest").await;
         read(cluster, "marked", &marked, "earliest").await;
         read(cluster, "compacted", &compacted, "earliest").await;
-        read(cluster, "idle", &idle, "earliest").await;
         catch_up(cluster).await;
     }
 
     frozen.nodes[0].signal(Signal::SIGSTOP);
     killed.kill(&[0]).await;
-    control("kill");
-    std::fs::remove_dir_all(&data).unwrap();
-    std::fs::rename(snapshot, data).unwrap();
-    control("start");
+    restore_snapshot();
     plain.send_numbers(10..15).await;
     // A marker takes the last record's offset, which looks as if that had been compacted.
     commit(&marked, (10..14).map(|n| marked.number(n).timestamp(1))).await;
@@ -86,11 +117,45 @@ async fn a_broker_that_is_restored_and_passes_the_offset_is_an_error() {
 
 #[tokio::test]
 #[ignore = "needs Kafka"]
+async fn a_restore_that_leaves_no_sign_in_the_log_is_an_error() {
+    let _broker = BROKER.write().await;
+    let mut cluster = one_node().await;
+    let (repeated, compacted) = (Topic::new(1).await, Topic::with(1, EAGER_COMPACTION).await);
+    let topics = [("repeated", &repeated), ("compacted", &compacted)];
+    let send = async |numbers: &[i32]| {
+        for (_, topic) in topics {
+            topic.send(numbers.iter().map(|n| topic.number(*n).timestamp(1))).await;
+        }
+    };
+    send(&[0]).await;
+    // So each has a mark that the snapshot keeps, of an earlier leader epoch.
+    for (name, topic) in topics {
+        read(&cluster, name, topic, "earliest").await;
+    }
+    catch_up(&cluster).await;
+    take_snapshot();
+    send(&[1, 2]).await;
+    catch_up(&cluster).await;
+
+    cluster.kill(&[0]).await;
+    restore_snapshot();
+    send(&[9, 2]).await;
+    compacted.send_numbers(2..3).await;
+    await_compaction(&compacted, 2).await;
+    cluster.restart(0);
+    for (name, _) in topics {
+        let sql = format!("SELECT error FROM system.sources WHERE name = '{name}'");
+        await_text(&cluster, &sql, "restored").await;
+        let sql = format!("FLUSH; SELECT n FROM {name} ORDER BY 1");
+        assert_eq!(answer(&cluster, &sql).await, ["0", "1", "2"]);
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
 async fn a_source_goes_on_when_its_last_record_is_compacted_or_dropped() {
     let _broker = BROKER.read().await;
-    let eager =
-        &[("cleanup.policy", "compact"), ("segment.ms", "1"), ("min.cleanable.dirty.ratio", "0")];
-    let (compacted, dropped) = (Topic::with(1, eager).await, Topic::new(1).await);
+    let (compacted, dropped) = (Topic::with(1, EAGER_COMPACTION).await, Topic::new(1).await);
     let mut cluster = one_node().await;
     for (name, topic) in [("compacted", &compacted), ("dropped", &dropped)] {
         commit(topic, (0..5).map(|n| topic.number(n))).await;
@@ -102,16 +167,7 @@ async fn a_source_goes_on_when_its_last_record_is_compacted_or_dropped() {
     admin.delete_records([(dropped.partition(0), 5)], Default::default()).await.unwrap();
     dropped.send_numbers(5..7).await;
     compacted.send_numbers(4..6).await;
-    eventually("the last record is compacted", async || {
-        // The newest segment is left alone, so this begins another.
-        compacted.send_numbers(6..7).await;
-        let builder = client().await.consumer_without_group().enable_auto_commit(false);
-        let consumer = builder.auto_offset_reset(AutoOffsetReset::Earliest).build().await.unwrap();
-        consumer.assign(&compacted.name, vec![0]).await.unwrap();
-        consumer.seek(&compacted.name, 0, 4).await.unwrap();
-        (consumer.recv().await.unwrap()?.offset > 4).then_some(())
-    })
-    .await;
+    await_compaction(&compacted, 4).await;
     cluster.restart(0);
     catch_up(&cluster).await;
     let sql = "SELECT count(DISTINCT n), (SELECT count(*) FROM dropped) FROM compacted";
