@@ -69,6 +69,21 @@ impl Catalog {
         losses
     }
 
+    /// Whether a view's query, bound today, gives exactly its rows. Such a view can have no history.
+    pub fn can_recompute(&self, view: RelationId) -> bool {
+        let view = &self.relations[&view];
+        let is_plain = |id: &RelationId| {
+            let source = &self.relations[id];
+            source.retention.is_none()
+                && !source.is_load_ledger()
+                && view.source_versions.get(id) == Some(&source.schema_version)
+        };
+        view.standing == Standing::Current
+            && view.retention.is_none()
+            && view.seen_columns.is_empty()
+            && view.sources().iter().all(is_plain)
+    }
+
     /// The names of the views that would lose something if all were filled again.
     pub fn views_with_history(&self, expired: &Expired) -> impl Iterator<Item = &str> {
         let views = self.live().map(|relation| relation.id).collect();

@@ -132,6 +132,9 @@ pub struct Catalog {
     /// In a copy that is [for one view](Self::as_seen_by), that view.
     #[serde(skip)]
     pub seen_by: Option<Arc<Relation>>,
+    /// In a gateway's copy, the materialized views whose queries are run in place of reading them.
+    #[serde(skip)]
+    pub recomputed: BTreeSet<RelationId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,10 +1,15 @@
 //! Waiting for views that are behind.
+//!
+//! Each new row may change more rows of a window than an epoch can write, so that its view is never
+//! whole. A read then runs the view's query at its epoch, which gives the same rows.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
 use tidemark_base::{Code, RelationId, Result};
+use tidemark_catalog::access::{Privilege, Rights, RoleId};
 use tidemark_cluster::Need;
 use tokio::time::timeout;
 
@@ -13,6 +18,8 @@ use crate::{Node, Snapshot};
 
 /// A read waits this long for its views to catch up, before it is told to try again.
 const READ_PATIENCE: Duration = Duration::from_secs(60);
+/// A window's view that has been behind for this long is unlikely to be whole soon.
+const RECOMPUTE_AFTER: Duration = Duration::from_secs(30);
 
 impl Snapshot {
     fn is_catching_up(&self, view: &RelationId) -> bool {
@@ -23,10 +30,12 @@ impl Snapshot {
 
 impl Node {
     /// The epoch in which to read these relations: this one, or a later one if some are behind.
+    /// With a role, it does not wait for the views [that it recomputes](Self::views_to_recompute).
     pub async fn snapshot_with(
         &self,
         snapshot: Arc<Snapshot>,
         relations: impl Iterator<Item = RelationId>,
+        role: Option<RoleId>,
     ) -> Result<Arc<Snapshot>> {
         let snapshot = self.once_reviewed(snapshot).await?;
         if snapshot.record().backlogs.is_empty() && snapshot.catalog.transactions.spools.is_empty()
@@ -34,18 +43,47 @@ impl Node {
             return Ok(snapshot);
         }
         let relations: Vec<_> = relations.collect();
-        let caught_up = timeout(READ_PATIENCE, self.until_caught_up(snapshot, &relations)).await;
-        match caught_up {
+        match timeout(READ_PATIENCE, self.until_caught_up(snapshot, &relations, role)).await {
             Ok(snapshot) => snapshot,
             Err(_) => self.snapshot(&[]).await,
         }
+    }
+
+    /// The views, among these relations and under them, whose queries a role's read runs in their place.
+    pub fn views_to_recompute(
+        &self,
+        snapshot: &Snapshot,
+        relations: impl Iterator<Item = RelationId>,
+        role: RoleId,
+    ) -> BTreeSet<RelationId> {
+        if snapshot.record().backlogs.is_empty() {
+            return BTreeSet::new();
+        }
+        let mut views = snapshot.catalog.with_sources(relations);
+        views.retain(|view| self.recomputes(snapshot, *view, role));
+        views
+    }
+
+    /// The reader's conditions may meet rows that the view leaves out, so it must be allowed to read those.
+    fn recomputes(&self, snapshot: &Snapshot, view: RelationId, role: RoleId) -> bool {
+        let (backlog, catalog) = (snapshot.record().backlogs.get(&view), &snapshot.catalog);
+        let is_readable = |id: &RelationId| {
+            let check = |rights: Rights| rights.check(&catalog.relations[id], Privilege::Select);
+            catalog.rights(role).and_then(check).is_ok()
+                && (!snapshot.is_catching_up(id) || self.recomputes(snapshot, *id, role))
+        };
+        backlog.is_some_and(|it| snapshot.pinned_at.since(it.since) >= RECOMPUTE_AFTER)
+            && snapshot.view_error(view).is_some_and(|error| error.code == Code::RETRY)
+            && catalog.spool_error(view).is_none()
+            && self.plan(snapshot).is_ok_and(|plan| plan.is_recomputable(view))
+            && catalog.relations[&view].sources().iter().all(is_readable)
     }
 
     /// Returns once a view that was resumed, and those that read it, have no backlog.
     pub(crate) async fn await_resumed(&self, view: RelationId) -> Result<()> {
         let snapshot = self.snapshot(&[]).await.map_err(in_doubt)?;
         let views = Vec::from_iter(snapshot.catalog.with_dependents([view].into()));
-        let snapshot = self.until_caught_up(snapshot, &views).await.map_err(in_doubt)?;
+        let snapshot = self.until_caught_up(snapshot, &views, None).await.map_err(in_doubt)?;
         let catalog = &snapshot.catalog;
         catalog.suspended.get(&catalog.get(view)?.id).cloned().map_or(Ok(()), Err)
     }
@@ -75,8 +113,13 @@ impl Node {
         &self,
         mut snapshot: Arc<Snapshot>,
         views: &[RelationId],
+        role: Option<RoleId>,
     ) -> Result<Arc<Snapshot>> {
-        while views.iter().any(|view| snapshot.is_catching_up(view)) {
+        let is_awaited = |snapshot: &Snapshot, view: &RelationId| {
+            snapshot.is_catching_up(view)
+                && role.is_none_or(|role| !self.recomputes(snapshot, *view, role))
+        };
+        while views.iter().any(|view| is_awaited(&snapshot, view)) {
             let need = Need { epoch: snapshot.epoch.next(), ..Need::default() };
             // An epoch that is held keeps its version of all state.
             drop(snapshot);

@@ -74,10 +74,13 @@ pub(crate) fn scan_schema(relation: &Relation) -> SchemaRef {
 }
 
 /// How a relation is read. If a transaction has defined it, a new table is empty, a new column is NULL,
-/// and a new view is its query.
+/// and a new view is its query. So is a view that is recomputed.
 fn table_of(relation: &Arc<Relation>, catalog: &Catalog) -> Result<Table> {
     let of = |own: &Arc<Relation>| Table::of(relation, Arc::new(Source::Relation(own.clone())));
-    let Some(stored) = &catalog.transactions.stored else { return Ok(of(relation)) };
+    let Some(stored) = &catalog.transactions.stored else {
+        let query = relation.query().filter(|_| catalog.recomputed.contains(&relation.id));
+        return Ok(Table { query: query.map(String::from), ..of(relation) });
+    };
     if stored.was_dropped(relation.id) {
         return Err(Code::RETRY.error(format!("\"{}\" has been dropped", relation.name)));
     }

@@ -72,6 +72,10 @@ pub struct Plan {
     /// The calls that no view reads any more, by their aggregate's first arrangement.
     pub(crate) unread_calls: BTreeSet<(ArrangementId, usize)>,
     pub(crate) gates: Gates,
+    /// The views that rest on a window in blocks, and [can be recomputed](Catalog::can_recompute).
+    recomputable: BTreeSet<RelationId>,
+    /// The tasks of those windows. Passes over their partitions may follow each other for ever.
+    pub(crate) endless_windows: BTreeSet<TaskId>,
     pub(crate) unplanned: BTreeMap<CohortId, Unplanned>,
     pub(crate) streams: BTreeMap<RelationId, Arc<Relation>>,
     pub(crate) deferrals: Deferrals,
@@ -107,6 +111,7 @@ impl Plan {
             cohorts.iter().filter_map(|graph| Heritage::of(graph, &plan)).collect();
         plan.index();
         plan.index_gates(catalog);
+        plan.index_windows(catalog);
         plan.streams =
             plan.routes.keys().map(|id| (*id, Arc::clone(&catalog.relations[id]))).collect();
         plan.retentions.fenced = catalog.fenced().map(|it| it.id).collect();
@@ -213,6 +218,26 @@ impl Plan {
             }
         }
         self.gates.index(&self.tasks, &self.routes, &wanted, &timed);
+    }
+
+    fn index_windows(&mut self, catalog: &Catalog) {
+        let is_window = |id: &&TaskId| match &self.tasks[**id].work {
+            Work::Operator(Apply { operator, .. }) => operator.slice_order().is_some(),
+            _ => false,
+        };
+        for (&view, (last, _)) in &self.relations {
+            let windows = self.views.get(last).into_iter().flatten().filter(is_window);
+            let mut windows = windows.peekable();
+            if windows.peek().is_some() && catalog.can_recompute(view) {
+                self.recomputable.insert(view);
+                self.endless_windows.extend(windows);
+            }
+        }
+    }
+
+    /// Whether a window may keep a view behind for good, and its query can stand in for it.
+    pub fn is_recomputable(&self, view: RelationId) -> bool {
+        self.recomputable.contains(&view)
     }
 
     /// Whether a view that is not suspended needs the work that a queue is for.

@@ -12,6 +12,7 @@ use datafusion::common::ScalarValue;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tidemark_base::{Code, Error, RelationId, Reservation, Result, WriteAt, env};
+use tidemark_catalog::access::RoleId;
 use tidemark_catalog::names::{SearchPath, written};
 use tidemark_catalog::{Catalog, Column, ColumnType, Kind, Relation};
 use tidemark_node::Snapshot;
@@ -433,7 +434,7 @@ impl Connection {
                 bound = Box::pin(self.bind_at(&prepared.statement, &shape, &catalog)).await?;
             }
         }
-        let plan = bound.plan;
+        let Bound { plan, lists, .. } = bound;
         if let Some(given) = given
             && self.redraft_for(&plan, &catalog).await?
         {
@@ -458,7 +459,10 @@ impl Connection {
             Box::pin(self.unless_repeat(error)).await?;
         }
         self.transaction.has_begun = true;
-        let whole = self.with_own_rows(&plan)?;
+        let mut whole = self.with_own_rows(&plan)?;
+        if let Some(at) = at.filter(|it| !it.record().backlogs.is_empty()) {
+            whole = Box::pin(self.recomputing(prepared, (whole, lists), at)).await?;
+        }
         let rows = self.shared.engine.run(&whole, parameters, snapshot.clone());
         let rows = AssertUnwindSafe(rows).catch_unwind();
         let rows =
@@ -467,6 +471,38 @@ impl Connection {
             let _kept = &memory;
         });
         Ok(Running { plan, snapshot, rows: rows.boxed() })
+    }
+
+    /// A transaction's own definitions may change what a view's query means.
+    fn role_that_recomputes(&self, plan: &Plan) -> Option<RoleId> {
+        let may = matches!(plan.action, Action::Read) && self.transaction.draft.is_empty();
+        may.then_some(self.user.role)
+    }
+
+    /// The plan, or one that runs the queries of the views which stay behind.
+    async fn recomputing(
+        &mut self,
+        prepared: &Prepared,
+        (plan, lists): (Arc<Plan>, Vec<(usize, usize)>),
+        snapshot: &Snapshot,
+    ) -> Result<Arc<Plan>> {
+        let Some(role) = self.role_that_recomputes(&plan) else { return Ok(plan) };
+        let reads = plan.reads.iter().map(|read| read.id);
+        let recomputed = self.shared.node.views_to_recompute(snapshot, reads, role);
+        if recomputed.is_empty() {
+            return Ok(plan);
+        }
+        let mut catalog = Catalog::clone(&snapshot.catalog);
+        catalog.recomputed = recomputed;
+        let shape = Shape { hints: plan.parameters.iter().copied().map(Some).collect(), lists };
+        let types = |plan: &Plan| Vec::from_iter(plan.columns.iter().map(|it| it.data_type));
+        match self.bind(&prepared.statement, &shape, &catalog.into()).await {
+            Ok(bound) if types(&bound.plan) == types(&plan) => {
+                self.authorize_plan(prepared, &bound.plan).await.map(|()| bound.plan)
+            }
+            // It is told that the view is catching up.
+            _ => Ok(plan),
+        }
     }
 
     async fn reserve_for_lists(&self, parameters: &[ScalarValue]) -> Result<Option<Reservation>> {
@@ -552,7 +588,8 @@ impl Connection {
         };
         if !is_fixed && let Some(plan) = plan {
             let relations = plan.reads.iter().map(|relation| relation.id);
-            snapshot = self.shared.node.snapshot_with(snapshot, relations).await?;
+            let role = self.role_that_recomputes(plan);
+            snapshot = self.shared.node.snapshot_with(snapshot, relations, role).await?;
         }
         if self.transaction.holds_epoch() && self.transaction.held.is_none() {
             self.transaction.held = Some(self.shared.node.keep(&snapshot).await?);

@@ -382,6 +382,36 @@ async fn backlogs_outlast_a_crash_of_all_nodes_and_are_in_backups() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rank_that_every_new_row_changes_is_read_while_rows_keep_coming() {
+    const ROWS: u64 = 200_000;
+    let cluster = Cluster::start(&["--nodes", "1", "--memory", "512MiB"]).await;
+    let writer = cluster.connect(0).await;
+    for statement in [
+        "CREATE TABLE s (site int, kw bigint)",
+        &format!("INSERT INTO s SELECT g, g + 1 FROM generate_series(1, {ROWS}) g"),
+        "CREATE MATERIALIZED VIEW ranks AS SELECT *, rank() OVER (ORDER BY kw) FROM s",
+        "CREATE MATERIALIZED VIEW sevens AS SELECT * FROM ranks WHERE site % 7 = 0",
+        "ALTER TABLE s ADD COLUMN unseen int",
+        "INSERT INTO s VALUES (0, 1); FLUSH",
+    ] {
+        writer.batch_execute(statement).await.unwrap();
+    }
+    let trickle = tokio::spawn(async move {
+        loop {
+            _ = writer.batch_execute("INSERT INTO s VALUES (0, 1)").await;
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    });
+    for view in ["ranks", "sevens"] {
+        let sql = format!(
+            "SELECT rank - (SELECT count(*) FROM s WHERE site = 0) FROM {view} WHERE site = 7"
+        );
+        assert_eq!(ask(&cluster, &sql).await, ["7"]);
+    }
+    trickle.abort();
+}
+
 /// A stream with a retention, and a suspended view of it whose next rows wait in a backlog.
 async fn with_suspended_view() -> (Cluster, Client) {
     let cluster = Cluster::start(&SMALL).await;

@@ -170,6 +170,9 @@ impl<'a> Passage<'a> {
             (None, started) => {
                 started.take().into_iter().for_each(|mut it| it.rows.remove(queue, &queued));
                 header.ran_at = Some(terms.now);
+                if step.plan.endless_windows.contains(&gate.task) {
+                    header.made_bytes = 0;
+                }
             }
         }
         header.made_bytes += terms.meter.made_bytes() as u64;
