@@ -1,4 +1,4 @@
-# A window over a large, changing partition stays behind (open)
+# A window over a large, changing partition stays behind (open under a retention)
 
 **Found by.** A reading of the docs' known limits, and then an independent test, both by a model.
 
@@ -29,5 +29,15 @@ What would mend every shape is to let the view's time stand still, as under a re
 one whose time is after the read began, and read all else at that earlier epoch. That takes a read at two epochs, in queries, transactions and backups. It was not built either.
 
 **Mended for totals of all rows.** A `count`, `sum` or `avg` `OVER ()` is now a join of the rows with an aggregate, and the view is read from that join. The first script,
-of `sum(kw) OVER ()`, holds. Where the pairs must still be made, all partitions share them, and none is stored. The script now has `rank()`, which stays behind.
+of `sum(kw) OVER ()`, holds. Where the pairs must still be made, all partitions share them, and none is stored. The same with `rank()` stayed behind.
 `a_row_changes_every_share_of_a_grand_total_with_a_few_entries` tests it.
+
+**Mended for reads of views that can have no history.** A view equals its query at each epoch, and a transaction already reads its new views that way. So once such a view
+has been behind for 30 s, a read is bound again with the view written out. With 400,000 ranks on a debug build at a load of 60, the first read waited 28 s, and later ones took 0.3 to 0.7 s.
+The limit of 16 GiB would have suspended the view after some hundred passes, so for these windows it counts each pass alone.
+`a_rank_that_every_new_row_changes_is_read_while_rows_keep_coming` tests it.
+
+- Only windows do this. A join that explodes would explode in the query too.
+- The reader must be allowed to read the sources. Its conditions are pushed into the query, where an error could quote a row that the view leaves out.
+- The view itself is still behind, and goes on making passes. Ranking in the read, from the window's stored input, would end that and serve views with history too.
+  But imports, subscriptions and skip scans all take a view's entries one at a time. It was not built.
