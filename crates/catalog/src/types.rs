@@ -30,6 +30,7 @@ pub enum ColumnType {
     Interval,
     /// `numeric` without a precision. Each value has its own scale, in bytes that sort by value.
     AnyNumeric,
+    Uuid,
 }
 
 impl ColumnType {
@@ -48,6 +49,7 @@ impl ColumnType {
             Self::TimestampTz => DataType::Timestamp(TimeUnit::Microsecond, Some(UTC.into())),
             Self::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
             Self::AnyNumeric => DataType::Binary,
+            Self::Uuid => DataType::FixedSizeBinary(16),
         }
     }
 
@@ -74,6 +76,7 @@ impl ColumnType {
             Timestamp(_, Some(_)) => Self::TimestampTz,
             Interval(_) | Duration(_) => Self::Interval,
             Binary => Self::AnyNumeric,
+            FixedSizeBinary(16) => Self::Uuid,
             Dictionary(_, values) => return Self::holding(values),
             _ => return None,
         })
@@ -99,6 +102,7 @@ impl fmt::Display for ColumnType {
             Self::Timestamp => "timestamp without time zone",
             Self::TimestampTz => "timestamp with time zone",
             Self::Interval => "interval",
+            Self::Uuid => "uuid",
         })
     }
 }

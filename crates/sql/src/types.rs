@@ -27,6 +27,7 @@ pub fn column_type(name: &DataType) -> Result<ColumnType> {
             }
         },
         Sql::Text => Text,
+        Sql::Uuid => Uuid,
         Sql::Varchar(length) | Sql::CharacterVarying(length) | Sql::CharVarying(length) => {
             match *length {
                 None => Varchar { max_chars: None },
@@ -50,7 +51,7 @@ pub fn column_type(name: &DataType) -> Result<ColumnType> {
 fn missing_type(name: &str) -> Error {
     let advice = match name.split(['(', ' ']).next().unwrap_or(name) {
         "serial" | "smallserial" | "bigserial" => "use int or bigint, and give each row its value",
-        "uuid" | "json" | "jsonb" | "xml" | "inet" | "char" | "character" => "use text",
+        "json" | "jsonb" | "xml" | "inet" | "char" | "character" => "use text",
         "timestamp" | "timestamptz" => "leave the precision out, for microseconds",
         "time" => "use interval, for the time since midnight",
         "money" => "use numeric(18,2)",
@@ -133,6 +134,7 @@ fn family_and_rank(data_type: ColumnType) -> (u8, u8) {
         TimestampTz => (1, 2),
         Text | Varchar { .. } => (2, 0),
         Boolean => (3, 0),
+        Uuid => (10, 0),
         Interval => (4, 0),
     }
 }

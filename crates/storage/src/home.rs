@@ -46,7 +46,14 @@ fn visit_keys(keys: &dyn Array, mut visit: impl FnMut(HomeKey, usize) -> bool) -
     let options = FormatOptions::new();
     let text = ArrayFormatter::try_new(keys, &options).map_err(Error::internal)?;
     // A time too far off to be shown counts as NULL.
-    let text = |row| text.value(row).try_to_string().unwrap_or_default();
+    let text = |row| {
+        let mut text = text.value(row).try_to_string().unwrap_or_default();
+        if keys.as_fixed_size_binary_opt().is_some() && keys.is_valid(row) {
+            // Arrow leaves out the hyphens of a uuid.
+            [8, 13, 18, 23].into_iter().for_each(|at| text.insert(at, '-'));
+        }
+        text
+    };
     Ok((0..keys.len()).all(|row| visit(HomeKey::of(&text(row)), 1)))
 }
 

@@ -14,8 +14,8 @@ mod varint;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayData, ArrayRef, AsArray, BooleanArray, NullArray, NullBufferBuilder, StringBuilder,
-    make_array,
+    Array, ArrayData, ArrayRef, AsArray, BooleanArray, FixedSizeBinaryArray, NullArray,
+    NullBufferBuilder, StringBuilder, make_array,
 };
 use arrow::buffer::{Buffer, NullBuffer, ScalarBuffer};
 use arrow::compute::{SortOptions, cast};
@@ -41,6 +41,7 @@ pub(crate) enum Class {
     Unsigned(usize),
     Float(usize),
     Interval,
+    Uuid,
     Text,
 }
 
@@ -60,6 +61,7 @@ impl Class {
             UInt8 | UInt16 | UInt32 | UInt64 => Self::Unsigned(width),
             Float32 | Float64 => Self::Float(width),
             Interval(IntervalUnit::MonthDayNano) => Self::Interval,
+            FixedSizeBinary(16) => Self::Uuid,
             // The bytes of a numeric without a scale are text.
             Utf8 | LargeUtf8 | Utf8View | Binary => Self::Text,
             _ => return None,
@@ -76,7 +78,7 @@ impl Class {
             Self::Null => 0,
             Self::Boolean | Self::Text => 1,
             Self::Signed(width) | Self::Unsigned(width) | Self::Float(width) => width,
-            Self::Interval => 16,
+            Self::Interval | Self::Uuid => 16,
         }
     }
 }
@@ -277,6 +279,10 @@ impl ColumnWriter<'_> {
                 };
                 (number ^ i128::MIN).to_be_bytes()
             }),
+            Class::Uuid => {
+                let values = column.as_fixed_size_binary().value_data().as_chunks::<16>().0;
+                self.fixed(values.iter().copied())
+            }
             Class::Text => self.text(column),
         }
     }
@@ -369,6 +375,10 @@ fn decode(
         Class::Float(4) => numbers!(|b| unflip_float(u32::from_be_bytes(b).into(), 4) as u32),
         Class::Float(_) => numbers!(|b| unflip_float(u64::from_be_bytes(b), 8)),
         Class::Interval => numbers!(|b| interval(i128::from_be_bytes(b) ^ i128::MIN, lossless)),
+        Class::Uuid => {
+            let (values, nulls) = decode_fixed(rows, invert, |bytes: [u8; 16]| bytes)?;
+            Arc::new(FixedSizeBinaryArray::new(16, values.into_flattened().into(), nulls))
+        }
         Class::Text => cast(&decode_text(rows, invert)?, data_type).map_err(|_| malformed())?,
     })
 }

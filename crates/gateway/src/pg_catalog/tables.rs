@@ -20,7 +20,7 @@ const BTREE_OID: u64 = 403;
 const TABLESPACE_OID: u64 = 1663;
 
 /// The types that `pg_type` lists, with their names in SQL and their sizes.
-pub const TYPES: [(Type, &str, i16); 15] = [
+pub const TYPES: &[(Type, &str, i16)] = &[
     (Type::BOOL, "boolean", 1),
     (Type::INT2, "smallint", 2),
     (Type::INT4, "integer", 4),
@@ -34,6 +34,7 @@ pub const TYPES: [(Type, &str, i16); 15] = [
     (Type::TIMESTAMP, "timestamp without time zone", 8),
     (Type::TIMESTAMPTZ, "timestamp with time zone", 8),
     (Type::INTERVAL, "interval", 16),
+    (Type::UUID, "uuid", 16),
     (Type::OID, "oid", 4),
     (Type::NAME, "name", 64),
 ];

@@ -11,7 +11,7 @@ use crate::connection::list;
 use crate::value::{Format, Zone, check_array_length, split_array, utf8};
 
 /// Each type, and the type of its arrays.
-const ARRAYS: [(Type, Type); 14] = [
+const ARRAYS: &[(Type, Type)] = &[
     (Type::BOOL, Type::BOOL_ARRAY),
     (Type::INT2, Type::INT2_ARRAY),
     (Type::INT4, Type::INT4_ARRAY),
@@ -21,6 +21,7 @@ const ARRAYS: [(Type, Type); 14] = [
     (Type::FLOAT8, Type::FLOAT8_ARRAY),
     (Type::NUMERIC, Type::NUMERIC_ARRAY),
     (Type::TEXT, Type::TEXT_ARRAY),
+    (Type::UUID, Type::UUID_ARRAY),
     (Type::VARCHAR, Type::VARCHAR_ARRAY),
     (Type::DATE, Type::DATE_ARRAY),
     (Type::TIMESTAMP, Type::TIMESTAMP_ARRAY),

@@ -49,6 +49,7 @@ pub fn describe(data_type: ColumnType) -> (u32, i16, i32) {
         }
         ColumnType::AnyNumeric => (Type::NUMERIC, -1, None),
         ColumnType::Text => (Type::TEXT, -1, None),
+        ColumnType::Uuid => (Type::UUID, 16, None),
         ColumnType::Varchar { max_chars } => (Type::VARCHAR, -1, max_chars.map(|n| n as i32)),
         ColumnType::Date => (Type::DATE, 4, None),
         ColumnType::Timestamp => (Type::TIMESTAMP, 8, None),
@@ -64,6 +65,7 @@ pub fn declared(oid: u32) -> Result<Option<ColumnType>> {
         None if oid == 0 => return Ok(None),
         Some(Type::UNKNOWN) => return Ok(None),
         Some(Type::BOOL) => ColumnType::Boolean,
+        Some(Type::UUID) => ColumnType::Uuid,
         Some(Type::INT2) => ColumnType::SmallInt,
         Some(Type::INT4) => ColumnType::Int,
         Some(Type::INT8 | Type::OID) => ColumnType::BigInt,

@@ -33,7 +33,7 @@ pub(crate) fn pin(plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 fn is_drawn(expr: &Expr) -> bool {
-    let draws = |part: &Expr| matches!(part, Expr::ScalarFunction(it) if it.name() == "random");
+    let draws = |part: &Expr| matches!(part, Expr::ScalarFunction(it) if matches!(it.name(), "random" | "uuid"));
     expr.exists(|part| Ok(draws(part))).unwrap_or(true)
 }
 

@@ -39,6 +39,10 @@ pub(crate) fn hash_rows(columns: &[ArrayRef], rows: usize) -> Vec<u64> {
                     keys.as_binary::<i32>().iter().map(|it| it.map_or(0, stable_hash)),
                 );
             }
+            (DataType::FixedSizeBinary(_), _) => {
+                let uuids = array.as_fixed_size_binary().iter();
+                add(hashes, array, uuids.map(|it| it.map_or(0, stable_hash)));
+            }
             (DataType::Interval(_), _) => {}
             (_, Some(2)) => add(hashes, array, values::<u16>(array).iter().map(|&it| it.into())),
             (_, Some(4)) => add(hashes, array, values::<u32>(array).iter().map(|&it| it.into())),

@@ -303,7 +303,7 @@ impl Binder<'_> {
         Ok(match (name, args, extreme(name)) {
             ("count", [value], _) => Some(clauses.count_values(value)),
             _ if is_of_sums(name) => self.of_sums(name, args, clauses)?,
-            (_, [value], Some(function)) if value.data_type != Some(Boolean) => {
+            (_, [value], Some(function)) if !matches!(value.data_type, Some(Boolean | Uuid)) => {
                 let data_type = if value.type_or_text().arrow() == Text.arrow() {
                     Text
                 } else {

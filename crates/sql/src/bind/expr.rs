@@ -470,6 +470,7 @@ fn fallback_name(sql: &Sql) -> &'static str {
                 Double => "float8",
                 Numeric { .. } | AnyNumeric => "numeric",
                 Text => "text",
+                Uuid => "uuid",
                 Varchar { .. } => "varchar",
                 Date => "date",
                 Timestamp => "timestamp",

@@ -103,7 +103,7 @@ impl Binder<'_> {
 
     fn of_session(&mut self, name: &str, args: &[Typed]) -> Result<Option<Typed>> {
         let text = |text: &str| Typed::new(lit(text), Text);
-        let varies = matches!(name, "current_epoch" | "random");
+        let varies = matches!(name, "current_epoch" | "random" | "gen_random_uuid");
         refuse(&[(self.for_view && varies, &format!("{name}() in a view"))])?;
         let mut now_as = |returns| {
             self.uses_epoch = true;
@@ -126,6 +126,10 @@ impl Binder<'_> {
                 Typed::call(Kernel::CurrentEpoch, vec![], BigInt)
             }
             ("random", []) => Typed::new(math::random().call(vec![]), Double),
+            ("gen_random_uuid", []) => {
+                let text = Typed::new(string::uuid().call(vec![]), Text);
+                Typed::new(self.convert(text, Uuid)?, Uuid)
+            }
             ("version", []) => {
                 text(concat!("PostgreSQL 16.0 (Tidemark ", env!("CARGO_PKG_VERSION"), ")"))
             }

@@ -165,6 +165,7 @@ fn built_in(name: &str, modifiers: &[i64]) -> Option<DataType> {
         ("float4", []) => DataType::Real,
         ("float8", []) => DataType::DoublePrecision,
         ("text", []) => DataType::Text,
+        ("uuid", []) => DataType::Uuid,
         ("date", []) => DataType::Date,
         ("regclass", []) => DataType::Regclass,
         ("float", [] | [_]) => DataType::Float(digits),

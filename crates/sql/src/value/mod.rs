@@ -12,6 +12,7 @@ mod numeric;
 mod read;
 mod time;
 mod time_words;
+mod uuid;
 mod write;
 mod zone;
 

@@ -15,7 +15,7 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType;
 
 use super::numeric::{Decimal, MAX_DIGITS};
-use super::{Format, Zone, excerpt, interval, invalid_syntax, parse_boolean, time, utf8};
+use super::{Format, Zone, excerpt, interval, invalid_syntax, parse_boolean, time, utf8, uuid};
 
 /// A column that is being filled from a client's values.
 pub struct ColumnReader {
@@ -41,6 +41,7 @@ enum Values {
     Date(Vec<i32>),
     Timestamp(Vec<i64>),
     Interval(Vec<IntervalMonthDayNano>),
+    Uuid(Vec<[u8; 16]>),
 }
 
 /// Runs `$body` on the vector that has one element for each row.
@@ -55,6 +56,7 @@ macro_rules! with_rows {
             | Values::AnyNumeric($rows, _) => $body,
             Values::BigInt($rows) | Values::Timestamp($rows) => $body,
             Values::Real($rows) => $body,
+            Values::Uuid($rows) => $body,
             Values::Double($rows) => $body,
             Values::Numeric($rows, ..) => $body,
             Values::Interval($rows) => $body,
@@ -70,6 +72,7 @@ impl Values {
             ColumnType::Int => Self::Int(vec![]),
             ColumnType::BigInt => Self::BigInt(vec![]),
             ColumnType::Real => Self::Real(vec![]),
+            ColumnType::Uuid => Self::Uuid(vec![]),
             ColumnType::Double => Self::Double(vec![]),
             ColumnType::Numeric { precision, scale } => Self::Numeric(vec![], precision, scale),
             ColumnType::Text | ColumnType::Varchar { .. } => Self::Text(vec![], vec![]),
@@ -113,6 +116,7 @@ impl ColumnReader {
             Values::Int(rows) => rows.push(parse_integer(text()?, data_type)?),
             Values::BigInt(rows) => rows.push(parse_integer(text()?, data_type)?),
             Values::Real(rows) => rows.push(parse_float(text()?, data_type)?),
+            Values::Uuid(rows) => rows.push(uuid::parse(utf8(bytes)?)?),
             Values::Double(rows) => rows.push(parse_float(text()?, data_type)?),
             Values::Numeric(rows, precision, scale) => {
                 rows.push(Decimal::read(bytes, Format::Text)?.fit(*precision, *scale)?);
@@ -147,6 +151,7 @@ impl ColumnReader {
             }
             Values::AnyNumeric(ends, all) => push_numeric(bytes, Format::Binary, ends, all)?,
             Values::Text(..) => return self.push_text(bytes),
+            Values::Uuid(rows) => rows.push(exactly(bytes, data_type)?),
             Values::Date(rows) => {
                 rows.push(binary_date(exactly(bytes, data_type)?).ok_or_else(time::out_of_range)?);
             }
@@ -171,6 +176,7 @@ impl ColumnReader {
         match self.values {
             Values::Boolean(_) => Some(1),
             Values::SmallInt(_) => Some(2),
+            Values::Uuid(_) => Some(16),
             Values::Int(_) | Values::Real(_) | Values::Date(_) => Some(4),
             Values::BigInt(_) | Values::Double(_) | Values::Timestamp(_) => Some(8),
             Values::Numeric(..)
@@ -186,6 +192,7 @@ impl ColumnReader {
         let run = Run { input, stride, offset };
         match &mut self.values {
             Values::Boolean(rows) => run.read(rows, |bytes| Some(bytes != [0])),
+            Values::Uuid(rows) => run.read(rows, Some),
             Values::SmallInt(rows) => run.read(rows, |bytes| Some(i16::from_be_bytes(bytes))),
             Values::Int(rows) => run.read(rows, |bytes| Some(i32::from_be_bytes(bytes))),
             Values::BigInt(rows) => run.read(rows, |bytes| Some(i64::from_be_bytes(bytes))),
@@ -233,6 +240,7 @@ impl ColumnReader {
             Values::Real(rows) => primitive::<Float32Type>(one_nan(rows, f32::NAN), nulls, of),
             Values::Double(rows) => primitive::<Float64Type>(one_nan(rows, f64::NAN), nulls, of),
             Values::Numeric(rows, ..) => primitive::<Decimal128Type>(rows, nulls, of),
+            Values::Uuid(rows) => uuid::column(rows, nulls),
             Values::Text(mut offsets, bytes) => {
                 offsets.insert(0, 0);
                 Arc::new(StringArray::new(OffsetBuffer::new(offsets.into()), bytes.into(), nulls))

@@ -1,12 +1,14 @@
 //! Writing the values of an Arrow column.
 
-use arrow::array::{Array, AsArray, BinaryArray, BooleanArray, RecordBatch, StringArray};
+use arrow::array::{
+    Array, AsArray, BinaryArray, BooleanArray, FixedSizeBinaryArray, RecordBatch, StringArray,
+};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::*;
 use bytes::{BufMut, BytesMut};
 use tidemark_base::{Error, Result};
 
-use super::{Format, Zone, float, interval, numeric, time};
+use super::{Format, Zone, float, interval, numeric, time, uuid};
 use crate::number::Digits;
 
 /// A column whose type has been looked up once, for all its rows.
@@ -27,6 +29,7 @@ enum Values<'a> {
     Numeric(&'a [i128], i8),
     AnyNumeric(&'a BinaryArray),
     Text(&'a StringArray),
+    Uuid(&'a FixedSizeBinaryArray),
     Date(&'a [i32]),
     Timestamp(&'a [i64], Option<Zone>),
     Interval(&'a [IntervalMonthDayNano]),
@@ -59,6 +62,7 @@ impl<'a> ColumnWriter<'a> {
             }
             DataType::Binary => Values::AnyNumeric(array.as_binary()),
             DataType::Utf8 => Values::Text(array.as_string()),
+            DataType::FixedSizeBinary(16) => Values::Uuid(array.as_fixed_size_binary()),
             DataType::Date32 => Values::Date(slice::<Date32Type>(array)),
             DataType::Timestamp(TimeUnit::Microsecond, zoned) => {
                 let zone = zoned.is_some().then_some(zone);
@@ -115,6 +119,7 @@ impl<'a> ColumnWriter<'a> {
             Values::Double(rows) => float::put_text(out, rows[row], self.format_1),
             Values::Numeric(rows, scale) => numeric::put_text(out, rows[row], scale),
             Values::AnyNumeric(rows) => Digits::decode(rows.value(row))?.put_text(out),
+            Values::Uuid(rows) => uuid::put_text(out, rows.value(row)),
             Values::Text(rows) => out.put_slice(rows.value(row).as_bytes()),
             Values::Date(rows) => return time::put_date(out, rows[row]),
             Values::Timestamp(rows, zone) => return time::put_timestamp(out, rows[row], zone),
@@ -133,6 +138,7 @@ impl<'a> ColumnWriter<'a> {
             Values::Double(rows) => out.put_f64(rows[row]),
             Values::Numeric(rows, scale) => numeric::put_binary(out, rows[row], scale),
             Values::AnyNumeric(rows) => Digits::decode(rows.value(row))?.put_binary(out),
+            Values::Uuid(rows) => out.put_slice(rows.value(row)),
             Values::Text(rows) => out.put_slice(rows.value(row).as_bytes()),
             Values::Date(rows) => {
                 let days = rows[row].checked_sub(time::BINARY_ORIGIN_DAYS);

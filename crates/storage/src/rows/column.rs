@@ -7,8 +7,8 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryArray, BooleanArray, NullBufferBuilder, PrimitiveArray,
-    StringArray,
+    Array, ArrayRef, AsArray, BinaryArray, BooleanArray, FixedSizeBinaryArray, NullBufferBuilder,
+    PrimitiveArray, StringArray,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::{
@@ -115,6 +115,11 @@ fn to_lanes(array: &dyn Array, data_type: ColumnType) -> (Form, Lanes<'_>) {
                 return long(low);
             }
             (Form::Wide, Lanes::Halves([lane(&values, |v| (v >> 64) as i64), low]))
+        }
+        ColumnType::Uuid => {
+            let values = array.as_fixed_size_binary().value_data().as_chunks().0;
+            let half = |shift: u32| lane(values, |v| (i128::from_be_bytes(v) >> shift) as i64);
+            (Form::Wide, Lanes::Halves([half(64), half(0)]))
         }
         ColumnType::Interval => {
             let values = filled::<IntervalMonthDayNanoType>(array);
@@ -256,6 +261,11 @@ pub fn decode(columns: &[Encoded], data_type: ColumnType) -> Result<ArrayRef> {
             Form::Wide => c.wide(out, |high, low| i128::from(high) << 64 | i128::from(low as u64)),
             _ => c.narrow(out, i128::from),
         }),
+        ColumnType::Uuid => {
+            let halves = |high: i64, low: i64| [high.to_be_bytes(), low.to_be_bytes()];
+            let bytes = all.values(|c, out| c.wide(out, halves))?.into_flattened().into_flattened();
+            Ok(Arc::new(FixedSizeBinaryArray::new(16, bytes.into(), all.nulls())))
+        }
         ColumnType::Interval => all.array::<IntervalMonthDayNanoType>(|c, out| {
             c.wide(out, |high, low| {
                 IntervalMonthDayNano::new((high >> 32) as i32, high as i32, low)

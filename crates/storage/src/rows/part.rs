@@ -95,6 +95,7 @@ fn plain_bytes(batch: &RecordBatch) -> usize {
         let text = array.as_string_opt::<i32>().map(|text| text.offsets());
         match text.or_else(|| Some(array.as_binary_opt::<i32>()?.offsets())) {
             Some(offsets) => (offsets[array.len()] - offsets[0]) as usize + 4 * array.len(),
+            None if let Some(uuids) = array.as_fixed_size_binary_opt() => uuids.value_data().len(),
             None => array.data_type().primitive_width().unwrap_or(1) * array.len(),
         }
     };

@@ -1,8 +1,8 @@
 //! Every type keeps its very bits through the log, a segment and a merge.
 
 use arrow::array::{
-    ArrayRef, BinaryArray, BooleanArray, Date32Array, Decimal128Array, Float32Array, Float64Array,
-    Int16Array, IntervalMonthDayNanoArray, StringArray,
+    ArrayRef, BinaryArray, BooleanArray, Date32Array, Decimal128Array, FixedSizeBinaryArray,
+    Float32Array, Float64Array, Int16Array, IntervalMonthDayNanoArray, StringArray,
 };
 use arrow::compute::{concat_batches, nullif, sort_to_indices, take_record_batch};
 use arrow::datatypes::IntervalMonthDayNano;
@@ -12,7 +12,7 @@ use tidemark_storage::{MAX_ROW_BYTES, Part};
 
 use super::*;
 
-const TYPES: [ColumnType; 18] = {
+const TYPES: [ColumnType; 19] = {
     use ColumnType::*;
     const fn numeric(precision: u8, scale: i8) -> ColumnType {
         Numeric { precision, scale }
@@ -36,6 +36,7 @@ const TYPES: [ColumnType; 18] = {
         numeric(38, 10),
         Varchar { max_chars: Some(99) },
         AnyNumeric,
+        Uuid,
     ]
 };
 
@@ -69,6 +70,10 @@ fn array(data_type: ColumnType, rows: usize, is_wild: bool, random: &mut Rng) ->
         }
         ColumnType::Text | ColumnType::Varchar { .. } => {
             Arc::new(StringArray::from_iter_values(numbers.map(text)))
+        }
+        ColumnType::Uuid => {
+            let bytes = numbers.map(|n| i128::from(n).wrapping_pow(3).to_be_bytes());
+            Arc::new(FixedSizeBinaryArray::try_from_iter(bytes).unwrap())
         }
         ColumnType::AnyNumeric => {
             Arc::new(BinaryArray::from_iter_values(numbers.map(|n| format!(">5001{}1.", n as u32))))
