@@ -204,6 +204,13 @@ impl Replica {
         if is_trial && is_holding_back && (own.0, own.1) > (last.term, last.position) {
             // The candidate may not win without this replica, which must then run, reluctant or not.
             self.election.countdown = self.election.countdown.map(|it| it.min(SPLIT_TICKS));
+            // A witness whose other fellow is gone has no third voter to wait for.
+            let is_gone = |id: ReplicaId| context.links.silent_ticks(id.node) >= DOUBTFUL_TICKS;
+            if self.health() == Health::Witness
+                && self.membership.all_voters().all(|id| id == self.id || id == from || is_gone(id))
+            {
+                (self.node.raft.leader_id, self.election.countdown) = (raft::INVALID_ID, Some(0));
+            }
         }
         self.step(envelope);
         if !is_trial && self.term() == term && self.raft().vote == from.to_raft() {
