@@ -37,6 +37,8 @@ const BATCH_ROWS: u32 = 8192;
 const BATCH_BYTES: usize = 4 << 20;
 /// A node leaves its rows to its reader while they decode to at most this much.
 const UNCOMBINED_BYTES: usize = 2 << 20;
+/// What some regions leave of an epoch's width is offered to the others so many times.
+const WIDENINGS: usize = 4;
 
 struct Pinned {
     id: RegionId,
@@ -107,7 +109,7 @@ impl Dataflow {
         self.feed(job, (shares, ROWS_PER_THREAD), reading).await
     }
 
-    /// Half of the epoch's width is shared by all, and half by those that need more.
+    /// Half of the epoch's width is shared by all, and what is left by those that need more.
     fn pin(&self, job: &Job, starts: Vec<(RegionId, Position)>) -> Result<Vec<Pinned>> {
         let pin = |id, start, max_bytes| {
             let region = self.replicas.region(id)?;
@@ -115,13 +117,17 @@ impl Dataflow {
             Ok(Pinned { id, start, is_cut: range.end < applied, range })
         };
         let width = (self.budgets.read_bytes as f64 * job.width) as usize;
-        let share = |regions: usize| width / 2 / regions.max(1);
-        let least = share(starts.len());
-        let first = starts.into_iter().map(|(id, start)| pin(id, start, least));
-        let first = first.collect::<Result<Vec<_>>>()?;
-        let most = least + share(first.iter().filter(|pinned| pinned.is_cut).count());
-        let widen = |it: Pinned| if it.is_cut { pin(it.id, it.start, most) } else { Ok(it) };
-        let mut all = first.into_iter().map(widen).collect::<Result<Vec<_>>>()?;
+        let mut most = width / 2 / starts.len().max(1);
+        let first = starts.into_iter().map(|(id, start)| pin(id, start, most));
+        let mut all = first.collect::<Result<Vec<_>>>()?;
+        for _ in 0..WIDENINGS {
+            let left = width.saturating_sub(all.iter().map(|it| it.range.bytes.min(most)).sum());
+            let cut = Vec::from_iter(all.iter_mut().filter(|it| it.is_cut));
+            most += left.checked_div(cut.len()).unwrap_or(0);
+            for it in cut.into_iter().filter(|it| it.range.bytes < most) {
+                *it = pin(it.id, it.start, most)?;
+            }
+        }
         // A write is taken whole. The regions in which one far exceeds their share take turns.
         let mut large = Vec::from_iter(all.iter_mut().filter(|it| it.range.bytes > 2 * most));
         let first = stable_hash(&job.attempt().0.to_le_bytes()) as usize % large.len().max(1);
