@@ -4,15 +4,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Error, NodeId, Result};
+use tidemark_base::{Code, Error, GroupId, NodeId, Result};
 use tidemark_meta::{MetaState, NodeRecord};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tidemark_replication::Status;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::roster::Roster;
 use crate::routing::PATIENCE;
 use crate::{Cluster, requests};
 
 const DRAIN_POLL: Duration = Duration::from_millis(20);
+/// A coordinator that drains waits this long for its attempt, and then begins none for this long.
+const ATTEMPT_ENDS_WITHIN: Duration = Duration::from_secs(1);
+const LEAD_MOVES_WITHIN: Duration = Duration::from_millis(500);
 const LIMPING_POLL: Duration = Duration::from_millis(100);
 /// Afterwards it gets its leaderships back only once it limps no more.
 pub const LIMPING_RESTS_FOR: Duration = Duration::from_secs(60);
@@ -94,12 +98,25 @@ impl Cluster {
 
     /// Hands over this node's leaderships, as far as others can take them within `patience`.
     pub async fn hand_over(&self, patience: Duration) -> Result<()> {
-        self.change_draining(|draining| draining.is_for_good = true);
-        self.await_handovers(patience).await
+        let deadline = Instant::now() + patience;
+        self.drain_between_attempts(|draining| draining.is_for_good = true).await;
+        self.await_handovers(deadline).await
     }
 
-    async fn await_handovers(&self, patience: Duration) -> Result<()> {
-        let deadline = Instant::now() + patience;
+    /// An attempt that loses its coordinator is lost, and with it what every owner remembers.
+    async fn drain_between_attempts(&self, change: impl FnOnce(&mut Draining)) {
+        let _turn = timeout(ATTEMPT_ENDS_WITHIN, self.leader.take_turn()).await;
+        self.change_draining(change);
+        let has_fellow = |status: Status| {
+            status.leads && status.members.iter().any(|it| it.node != self.id() && it.caught_up)
+        };
+        let deadline = Instant::now() + LEAD_MOVES_WITHIN;
+        while self.host.status(GroupId::Meta).is_some_and(has_fellow) && Instant::now() < deadline {
+            sleep(DRAIN_POLL).await;
+        }
+    }
+
+    async fn await_handovers(&self, deadline: Instant) -> Result<()> {
         loop {
             let statuses = self.host.statuses();
             let mut led = statuses.iter().filter(|(_, status)| status.leader == Some(self.id()));
@@ -117,8 +134,9 @@ impl Cluster {
         self.net.serve_with(self, |cluster, _, _: Drain| async move {
             // A refusal leaves the node as it was.
             let drain = async move {
-                cluster.change_draining(|draining| draining.rests += 1);
-                let outcome = cluster.await_handovers(PATIENCE).await;
+                let deadline = Instant::now() + PATIENCE;
+                cluster.drain_between_attempts(|draining| draining.rests += 1).await;
+                let outcome = cluster.await_handovers(deadline).await;
                 cluster.change_draining(|draining| {
                     draining.rests -= 1;
                     draining.is_for_good |= outcome.is_ok();

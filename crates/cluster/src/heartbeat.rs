@@ -6,8 +6,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Attempt, Epoch, GroupId, NodeId, Result, Timestamp, codec, release};
+use tidemark_base::{
+    Attempt, Epoch, GroupId, NodeId, PartitionId, Result, Timestamp, codec, release,
+};
 use tidemark_meta::{NodeRecord, Setting, Settings, Topology};
+use tidemark_net::Liveness;
 use tidemark_replication::Member;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -126,6 +129,9 @@ pub(crate) struct Report {
     /// The latest version that its release knows.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub newest_format: u8,
+    /// The peers that it has found gone. A new meta leader need not wait for their reports.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub lost: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -148,6 +154,18 @@ pub struct News {
     /// Absent until a new meta leader has heard which epochs the nodes hold.
     pub horizon: Option<Horizon>,
     pub wall_clock: Timestamp,
+    /// Only for the meta group's replicas, one of which is the next coordinator.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub tuning: Option<Tuning>,
+}
+
+/// What a coordinator has learned from its epochs, and its successor starts with.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tuning {
+    /// How much an epoch may read, as a share of the most that memory allows.
+    pub width: f64,
+    /// The replicas that were slow as owners, with their time in hundredths of the median one's.
+    pub slow_owners: Vec<(PartitionId, NodeId, u32)>,
 }
 
 /// The oldest epoch that must stay readable.
@@ -369,6 +387,7 @@ impl Cluster {
             wall_clock: Timestamp::now(),
             oldest_held: self.lookups.oldest_held(),
             newest_format: codec::FORMAT_VERSION,
+            lost: self.lost_peers(),
         };
         let search = Search { patience, is_stubborn: true, trace: None };
         let asked = Instant::now();
@@ -382,6 +401,21 @@ impl Cluster {
             known.news = Arc::new(news);
         });
         true
+    }
+
+    /// The nodes that this one shares groups with and has found gone. After a silence of its own,
+    /// as in an outage of all, it is no judge of that.
+    fn lost_peers(&self) -> Vec<NodeId> {
+        let Known { topology, placed, .. } = match &*self.known.borrow() {
+            known if known.is_in_touch() => known.clone(),
+            _ => return Vec::new(),
+        };
+        let peers = BTreeSet::from_iter(placed.iter().flat_map(|it| topology.replicas(*it)));
+        peers
+            .into_iter()
+            .copied()
+            .filter(|it| self.net.liveness(*it) != Liveness::Presumed)
+            .collect()
     }
 
     async fn catch_up_with(&self, version: u64) -> Result<()> {

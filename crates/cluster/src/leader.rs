@@ -13,7 +13,7 @@ use tidemark_replication::Refusal;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-use crate::heartbeat::{Horizon, News, REPORT_EVERY, Report};
+use crate::heartbeat::{Horizon, News, REPORT_EVERY, Report, Tuning};
 use crate::lookup::Need;
 use crate::roster::Roster;
 use crate::{Cluster, Outlook, Overview, Upgrade};
@@ -44,6 +44,7 @@ pub struct Leader {
     concluded: Notify,
     /// Why the last attempt failed, and how many in a row have failed with that code.
     trouble: Mutex<Option<(Error, u32)>>,
+    turn: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -74,6 +75,11 @@ impl Leader {
         } else {
             Urgency::None
         }
+    }
+
+    /// An attempt holds this, and so does a planned handover, which thus falls between two.
+    pub async fn take_turn(&self) -> tokio::sync::MutexGuard<'_, ()> {
+        self.turn.lock().await
     }
 
     pub fn has_writes_since(&self, time: Instant) -> bool {
@@ -131,7 +137,11 @@ impl Cluster {
         let term = self.meta_term()?;
         let mut roster = self.leader.roster.lock();
         roster.take_if(|roster| roster.term != term);
-        let new = || Roster::new(term, self.known_to_be_down());
+        let new = || {
+            let mut roster = Roster::new(term, self.known_to_be_down());
+            roster.tuning.clone_from(&self.news().tuning);
+            roster
+        };
         self.read_as_leader(|state| look(state, roster.get_or_insert_with(new)))
     }
 
@@ -158,6 +168,16 @@ impl Cluster {
 
     pub fn outlook(&self) -> Result<Outlook, Refusal> {
         self.as_leader(|state, roster| roster.outlook(&state.topology))
+    }
+
+    /// What the last coordinator has left, if this node has heard of it.
+    pub fn tuning(&self) -> Option<Tuning> {
+        self.as_leader(|_, roster| roster.tuning.clone()).ok()?
+    }
+
+    /// Passes what the coordinator has learned on to those who may succeed it.
+    pub fn set_tuning(&self, tuning: Tuning) {
+        _ = self.as_leader(|_, roster| roster.tuning = Some(tuning));
     }
 
     /// The time of day, as most nodes have it, and for how long this node has led.
@@ -209,6 +229,7 @@ impl Cluster {
                 (Instant::now(), roster.down(&state.topology), horizon(state, roster))
             });
             let (_, down, horizon) = roster.digest.insert(digest).clone();
+            let may_succeed = state.topology.replicas(GroupId::Meta).contains(&from);
             let news = News {
                 topology_version: state.topology.version,
                 epoch: state.epochs.current().epoch,
@@ -218,6 +239,7 @@ impl Cluster {
                 slow_disks: roster.slow_disks.clone(),
                 horizon,
                 wall_clock: Timestamp::now(),
+                tuning: roster.tuning.as_ref().filter(|_| may_succeed).cloned(),
             };
             (news, is_behind.then(|| state.topology.clone()))
         })

@@ -44,7 +44,7 @@ pub use clocks::median_time;
 pub use draining::LIMPING_RESTS_FOR;
 pub use folder::{COPIED, UNTRACEABLE};
 pub use founding::Found;
-pub use heartbeat::{Horizon, Known, News};
+pub use heartbeat::{Horizon, Known, News, Tuning};
 pub use keeping::Kept;
 pub use leader::{LONGEST_HOLD, Leader, Urgency};
 pub use lookup::{Committed, Need, REMOVED};

@@ -12,7 +12,7 @@ use tidemark_replication::Member;
 use tokio::time::Instant;
 
 use crate::clocks::Clocks;
-use crate::heartbeat::{Horizon, Led, Report};
+use crate::heartbeat::{Horizon, Led, Report, Tuning};
 use crate::{LONGEST_HOLD, Upgrade};
 
 /// A node that has not reported for this long is down.
@@ -111,7 +111,7 @@ pub(crate) struct Roster {
     since: Instant,
     down_after: Duration,
     reports: BTreeMap<NodeId, (Instant, Report)>,
-    /// Those that were down when the term began, and have not reported since.
+    /// Those that have not reported in this term, and that the last leader or a peer has found gone.
     absent: BTreeSet<NodeId>,
     /// The groups whose leaders have said that they lead no more: when, who, and its last word.
     vacated: Map<GroupId, (Instant, NodeId, Led)>,
@@ -129,6 +129,8 @@ pub(crate) struct Roster {
     pub upgraded_since: Option<Instant>,
     /// How many nodes there are, and since when.
     pub nodes_since: (u32, Instant),
+    /// The coordinator's, and at first its predecessor's.
+    pub tuning: Option<Tuning>,
 }
 
 impl Roster {
@@ -150,6 +152,7 @@ impl Roster {
             digest,
             upgraded_since: None,
             nodes_since: (0, since),
+            tuning: None,
         }
     }
 
@@ -166,6 +169,7 @@ impl Roster {
             let heat = self.heat_of(group) + bytes as f64 / HEAT_FADES_OVER.as_secs_f64();
             self.heat.insert(group, (Instant::now(), heat));
         }
+        self.absent.extend(report.lost.iter().filter(|it| !self.reports.contains_key(it)));
         self.absent.remove(&node);
         self.slow_disks.remove(&node);
         self.slow_disks.extend(report.is_disk_slow.then_some(node));
@@ -450,6 +454,17 @@ mod tests {
         assert_eq!(down_after(2, &[1, 2, 3]).await, [4, 5]);
         assert_eq!(down_after(2, &[1]).await, [0; 0]);
         assert_eq!(down_after(4, &[1]).await, [2, 3, 4, 5]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_leader_waits_for_no_node_that_a_peer_has_lost() {
+        let (mut roster, topology) = (Roster::new(1, BTreeSet::new()), listed(4));
+        roster.hear(NodeId(1), Report::default());
+        roster.hear(NodeId(2), Report { lost: vec![NodeId(1), NodeId(3)], ..Report::default() });
+        assert_eq!(roster.down(&topology), [NodeId(3)].into());
+        assert_eq!(roster.unheard(&topology), [NodeId(4)].into());
+        roster.hear(NodeId(3), Report::default());
+        assert!(roster.down(&topology).is_empty());
     }
 
     #[tokio::test(start_paused = true)]

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, select};
 use tidemark_base::{Code, Error, GroupId, NodeId};
-use tidemark_cluster::{Cluster, LIMPING_RESTS_FOR, Subject};
+use tidemark_cluster::{Cluster, LIMPING_RESTS_FOR, Subject, Tuning};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::assign::Suspects;
@@ -53,6 +53,8 @@ struct Coordinator<'a> {
     pacer: Pacer,
     throttle: Throttle,
     last_commit: Instant,
+    /// The owners of the last attempt, if it has committed. Any other starts cold.
+    warm_owners: Vec<NodeId>,
     /// Why the last attempt failed, if that was for want of room, and what the next goes without.
     full_disks: Option<(Error, Saving)>,
 }
@@ -70,6 +72,7 @@ impl<'a> Coordinator<'a> {
             pacer,
             throttle,
             last_commit,
+            warm_owners: Vec::new(),
             full_disks,
         }
     }
@@ -80,6 +83,10 @@ impl<'a> Coordinator<'a> {
 
     async fn lead(mut self) {
         tracing::info!(term = self.term, "coordinating epochs");
+        if let Some(Tuning { width, slow_owners }) = self.cluster.tuning() {
+            self.throttle.inherit(width);
+            self.laggards.inherit(slow_owners);
+        }
         if timeout(FIRST_REPORTS_WITHIN, self.hear_from_owners()).await.is_err() {
             self.cluster.hear_from_all().await;
         }
@@ -127,6 +134,10 @@ impl<'a> Coordinator<'a> {
         full_disks: Option<Error>,
     ) -> Result<Summary, ()> {
         let cluster = self.cluster;
+        let _turn = cluster.leader().take_turn().await;
+        if !self.leads() {
+            return Err(());
+        }
         let mut trace = cluster.trace(Subject::Epoch(None), "begin", self.pacer.slow_from());
         let begun = Attempt::begin(cluster, &self.suspects, &self.laggards, &self.throttle, saving);
         let (outcome, owners) = match begun.await {
@@ -152,12 +163,19 @@ impl<'a> Coordinator<'a> {
         self.full_disks = failure.clone().filter(|_| needs_room).zip(saving.more());
         // Those who wait for their rows are still told why.
         self.cluster.leader().conclude(failure.or(full_disks));
+        let is_cold = std::mem::take(&mut self.warm_owners) != owners;
         match outcome {
             Ok((summary, cost, stints)) => {
                 tracing::debug!(?cost, "an epoch has ended");
+                if is_cold {
+                    self.throttle.note_cold_start();
+                }
                 self.throttle.note(&cost);
                 self.laggards.note(&stints);
-                self.relieve_stragglers(&stints);
+                self.relieve_stragglers(&stints, is_cold);
+                self.warm_owners = owners;
+                let (width, slow_owners) = (self.throttle.width(0), self.laggards.slow_owners());
+                cluster.set_tuning(Tuning { width, slow_owners });
                 Ok(summary)
             }
             Err(setback) => {
@@ -170,8 +188,8 @@ impl<'a> Coordinator<'a> {
         }
     }
 
-    fn relieve_stragglers(&mut self, stints: &[Stint]) {
-        for node in self.stragglers.judge(stints) {
+    fn relieve_stragglers(&mut self, stints: &[Stint], is_cold: bool) {
+        for node in self.stragglers.judge(stints, is_cold) {
             for node in self.cluster.rest(node, RESTS_FOR) {
                 tracing::warn!(%node, "this node keeps epochs waiting; moving its work away");
                 self.suspects.add(node, RESTS_FOR);
@@ -189,8 +207,11 @@ impl<'a> Coordinator<'a> {
         let unreachable = setback.failure.unreachable;
         let mut culprits = vec![reporter];
         if unreachable != Some(reporter) {
-            let net = self.cluster.net();
-            let ping = |&node| async move { net.call(node, Ping).await.err().map(|_| node) };
+            let cluster = self.cluster;
+            let ping = |&node| async move {
+                let is_down = cluster.first_down(&[node]).is_ok_and(|it| it.is_some());
+                (is_down || cluster.net().call(node, Ping).await.is_err()).then_some(node)
+            };
             let silent: Vec<_> =
                 join_all(owners.iter().map(ping)).await.into_iter().flatten().collect();
             if !silent.is_empty() {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidemark_base::NodeId;
+use tidemark_base::{NodeId, PartitionId};
 use tokio::time::Instant;
 
 use crate::stragglers::{Role, Stint};
@@ -38,6 +38,21 @@ impl Laggards {
     /// Zero unless it has been slow.
     pub fn slowness(&self, role: Role, node: NodeId) -> u32 {
         self.slow.get(&(role, node)).map_or(0, |(percent, _)| *percent)
+    }
+
+    /// What keeps the partitions where they are under the next coordinator.
+    pub fn slow_owners(&self) -> Vec<(PartitionId, NodeId, u32)> {
+        let owner = |(&(role, node), &(percent, _))| match role {
+            Role::Owner(partition) => Some((partition, node, percent)),
+            Role::Coordinator | Role::Reader(_) => None,
+        };
+        self.slow.iter().filter_map(owner).collect()
+    }
+
+    pub fn inherit(&mut self, slow_owners: Vec<(PartitionId, NodeId, u32)>) {
+        for (partition, node, percent) in slow_owners {
+            self.slow.insert((Role::Owner(partition), node), (percent, Instant::now()));
+        }
     }
 
     /// An owner that has time to spare. It stays the same while it is among the quicker half.
@@ -91,8 +106,6 @@ impl Laggards {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_base::PartitionId;
-
     use super::*;
 
     /// Which of three nodes has the first of many roles in each window, if they take these times.

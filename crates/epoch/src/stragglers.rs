@@ -46,8 +46,9 @@ pub struct Stragglers {
 }
 
 impl Stragglers {
-    /// Takes a committed epoch's stints, and returns the nodes that have now proved slow.
-    pub fn judge(&mut self, stints: &[Stint]) -> Vec<NodeId> {
+    /// Takes a committed epoch's stints, and returns the nodes that have now proved slow. An epoch
+    /// that `is_cold` proves little, and moving its slowest owner would only cause another.
+    pub fn judge(&mut self, stints: &[Stint], is_cold: bool) -> Vec<NodeId> {
         let usual = |like: Role| {
             let is_alike =
                 |it: &&Stint| std::mem::discriminant(&it.role) == std::mem::discriminant(&like);
@@ -61,7 +62,8 @@ impl Stragglers {
         };
         let streak = |it: &Stint| {
             let (key, is_gross) = ((it.role, it.node), it.took > usual(it.role) + GROSS_MARGIN);
-            let strikes = if is_gross && stints.len() >= MANY_NODES { EPOCHS } else { 1 };
+            let strikes =
+                if is_gross && !is_cold && stints.len() >= MANY_NODES { EPOCHS } else { 1 };
             (key, self.streaks.get(&key).copied().unwrap_or(0) + strikes)
         };
         self.streaks = stints.iter().filter(is_slow).map(streak).collect();
@@ -88,7 +90,7 @@ mod tests {
             took: Duration::from_millis(ms),
         };
         let stints: Vec<_> = (0..).zip(owners).map(stint).collect();
-        stragglers.judge(&stints).into_iter().map(|node| node.0).collect()
+        stragglers.judge(&stints, false).into_iter().map(|node| node.0).collect()
     }
 
     #[tokio::test(start_paused = true)]

@@ -94,6 +94,7 @@ pub struct Throttle {
     calm: Option<(Duration, f64)>,
     since_probe: u32,
     is_probe: bool,
+    is_cold: bool,
     /// How many epochs in a row have had backlogs.
     epochs_behind: u32,
     live_rows_at: Option<Instant>,
@@ -108,6 +109,7 @@ impl Default for Throttle {
             calm,
             since_probe,
             is_probe,
+            is_cold: false,
             epochs_behind: 0,
             live_rows_at,
         }
@@ -115,9 +117,15 @@ impl Default for Throttle {
 }
 
 impl Throttle {
-    /// The width of an attempt that follows so many failed ones, also of other coordinators.
+    /// Goes on at the width that another coordinator has reached.
+    pub fn inherit(&mut self, width: f64) {
+        self.width = width.clamp(MIN_WIDTH, 1.0);
+    }
+
+    /// The width of an attempt that follows so many failed ones, also of other coordinators. One
+    /// failure is most likely a machine's, and leaves a backlog that needs all the width.
     pub fn width(&self, failures: u64) -> f64 {
-        (self.width / (failures as f64).exp2()).max(MIN_WIDTH)
+        (self.width / (failures.saturating_sub(1) as f64).exp2()).max(MIN_WIDTH)
     }
 
     pub fn fill_rows(&self, cohort: CohortId, first_rows: u64) -> u64 {
@@ -159,6 +167,11 @@ impl Throttle {
             Work::Late(_) => *quota < FIRST_LATE_ROWS,
             Work::Backlogs => *quota < FIRST_BACKLOG_SHARE,
         });
+    }
+
+    /// Owners have started cold in the epoch that is noted next, so its time is not that of its rows.
+    pub fn note_cold_start(&mut self) {
+        self.is_cold = true;
     }
 
     pub fn note(&mut self, cost: &Cost) {
@@ -209,7 +222,8 @@ impl Throttle {
     fn scale_width(&mut self, cost: &Cost) {
         let by = |factor| scaled(cost.width, cost.used_width, factor);
         let by_time = by(WIDEST_COMPUTING.div_duration_f64(cost.computing));
-        let by_time = by_time.max(MIN_WIDTH_FOR_TIME);
+        let least = if std::mem::take(&mut self.is_cold) { cost.width } else { 0.0 };
+        let by_time = by_time.max(least).max(MIN_WIDTH_FOR_TIME);
         // An epoch that has read next to nothing shows nothing of what rows cost.
         if cost.used_width >= MIN_WIDTH / 2.0 {
             self.width = by_time.min(by(WIDEST_STAGING / cost.staged)).clamp(MIN_WIDTH, 1.0);
@@ -322,7 +336,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn the_width_follows_what_is_staged_and_halves_with_each_failure() {
+    async fn the_width_follows_what_is_staged_and_halves_with_each_further_failure() {
         let mut throttle = Throttle::default();
         let mut settle = |staged_per_width: f64, seconds| {
             for _ in 0..20 {
@@ -330,10 +344,22 @@ mod tests {
                 let (used_width, staged) = (width, width * staged_per_width);
                 throttle.note(&Cost { width, used_width, staged, computing, ..Cost::default() });
             }
-            [0, 2, 99].map(|failures| (1.0 / throttle.width(failures)).round())
+            [1, 3, 99].map(|failures| (1.0 / throttle.width(failures)).round())
         };
         assert_eq!(settle(1.0, 0), [1.0, 4.0, 256.0]);
         assert_eq!(settle(80.0, 0), [40.0, 160.0, 256.0]);
         assert_eq!(settle(1.0, 60), [16.0, 64.0, 256.0]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_successor_keeps_the_width_through_its_cold_epoch() {
+        let (mut throttle, computing) = (Throttle::default(), Duration::from_secs(4));
+        throttle.inherit(0.5);
+        throttle.note_cold_start();
+        let widths = [(); 2].map(|()| {
+            throttle.note(&Cost { width: 0.5, used_width: 0.5, computing, ..Cost::default() });
+            throttle.width(0)
+        });
+        assert_eq!(widths, [0.5, 0.25]);
     }
 }
