@@ -31,6 +31,8 @@ pub enum ColumnType {
     /// `numeric` without a precision. Each value has its own scale, in bytes that sort by value.
     AnyNumeric,
     Uuid,
+    /// A time of day, from 00:00 to 24:00.
+    Time,
 }
 
 impl ColumnType {
@@ -50,6 +52,7 @@ impl ColumnType {
             Self::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
             Self::AnyNumeric => DataType::Binary,
             Self::Uuid => DataType::FixedSizeBinary(16),
+            Self::Time => DataType::Time64(TimeUnit::Microsecond),
         }
     }
 
@@ -75,6 +78,7 @@ impl ColumnType {
             Timestamp(_, None) => Self::Timestamp,
             Timestamp(_, Some(_)) => Self::TimestampTz,
             Interval(_) | Duration(_) => Self::Interval,
+            Time32(_) | Time64(_) => Self::Time,
             Binary => Self::AnyNumeric,
             FixedSizeBinary(16) => Self::Uuid,
             Dictionary(_, values) => return Self::holding(values),
@@ -103,6 +107,7 @@ impl fmt::Display for ColumnType {
             Self::TimestampTz => "timestamp with time zone",
             Self::Interval => "interval",
             Self::Uuid => "uuid",
+            Self::Time => "time without time zone",
         })
     }
 }

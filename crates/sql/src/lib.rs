@@ -23,14 +23,16 @@ mod wide;
 
 pub use bind::{
     Action, Bound, Extras, KeyUse, Table, Tables, Writer, as_subquery, bind, column_name,
-    constant_as_sql, define_plain_view, keeps_key, outer_references, undefined_table,
+    constant_as_sql, define_plain_view, expanded, keeps_key, outer_references, undefined_table,
+    unnested,
 };
 pub use datafusion::sql::sqlparser;
 pub use error::{error, external, refusal, too_many_rows};
 pub use functions::{
     Function, Phase, canonical, canonical_numerics, counted_set, exact_aggregates, extreme,
-    interpolate, is_measured, is_recomputed, mark_if_cut, measured, numerics_as_text, opaque,
-    ordered_set, percentile_cont, ranking, recomputed, repeats, running_text,
+    infinite_key, interpolate, is_measured, is_recomputed, mark_if_cut, measured, numerics_as_text,
+    opaque, ordered_set, percentile_cont, ranking, recomputed, repeats, running_text, time_key,
+    with_finite_key,
 };
 pub use lower::{
     Arguments, compile, converted, drop_repeated_keys, evaluate_constant, failing, fenced, folded,

@@ -14,6 +14,8 @@ const WEEK_SECONDS: usize = 7 * SECONDS_PER_DAY as usize;
 const YEAR_SECONDS: i64 = 366 * SECONDS_PER_DAY;
 /// The zones' rules go back no further.
 const MAX_PAST_SECONDS: u64 = 200 * YEAR_SECONDS as u64;
+/// A zone that comes from a column may be the furthest west or east, and its clocks may change.
+const OFFSET_HOURS: [i32; 2] = [-13, 14];
 
 /// The relation, with a retention under which no row expires early for someone in this zone.
 pub fn allowing_for_zone(relation: Relation, zone: Zone) -> Relation {
@@ -54,6 +56,9 @@ fn add_local_zones(view: &Relation, catalog: &Catalog, zones: &mut Vec<Zone>) ->
             && !zones.contains(&zone)
         {
             zones.push(zone);
+        }
+        if Function::of(part).is_some_and(|function| function.kernel == Kernel::InNamedZone) {
+            zones.extend(OFFSET_HOURS.map(|hours| Zone::Fixed { seconds_east: hours * 3600 }));
         }
         Ok(TreeNodeRecursion::Continue)
     };

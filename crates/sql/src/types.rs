@@ -43,6 +43,7 @@ pub fn column_type(name: &DataType) -> Result<ColumnType> {
         Sql::Date => Date,
         Sql::Timestamp(None | Some(6), Tz | WithTimeZone) => TimestampTz,
         Sql::Timestamp(None | Some(6), _) => Timestamp,
+        Sql::Time(None | Some(6), _) => Time,
         Sql::Interval { fields: None, precision: None } => Interval,
         _ => return Err(missing_type(&name.to_string().to_lowercase())),
     })
@@ -52,8 +53,8 @@ fn missing_type(name: &str) -> Error {
     let advice = match name.split(['(', ' ']).next().unwrap_or(name) {
         "serial" | "smallserial" | "bigserial" => "use int or bigint, and give each row its value",
         "json" | "jsonb" | "xml" | "inet" | "char" | "character" => "use text",
-        "timestamp" | "timestamptz" => "leave the precision out, for microseconds",
-        "time" => "use interval, for the time since midnight",
+        "timestamp" | "timestamptz" | "time" => "leave the precision out, for microseconds",
+        "timetz" => "use time, and keep the zone's name beside it",
         "money" => "use numeric(18,2)",
         _ => return Error::unsupported(format!("type {name}")),
     };
@@ -136,6 +137,7 @@ fn family_and_rank(data_type: ColumnType) -> (u8, u8) {
         Boolean => (3, 0),
         Uuid => (10, 0),
         Interval => (4, 0),
+        Time => (20, 0),
     }
 }
 
@@ -177,15 +179,19 @@ pub(crate) enum Context {
 pub(crate) fn can_cast(from: ColumnType, to: ColumnType, context: Context) -> bool {
     let ((from_family, from_rank), (to_family, to_rank)) =
         (family_and_rank(from), family_and_rank(to));
-    let needed = if from_family == to_family && from_rank <= to_rank {
-        Context::Implicit
-    } else if from_family == to_family || is_text(to) {
-        Context::Assignment
-    } else if is_text(from) || matches!((from, to), (Int, Boolean) | (Boolean, Int)) {
-        Context::Explicit
-    } else {
-        return false;
-    };
+    let needed =
+        if from_family == to_family && from_rank <= to_rank || (from, to) == (Time, Interval) {
+            Context::Implicit
+        } else if from_family == to_family
+            || is_text(to)
+            || matches!((from, to), (Timestamp | TimestampTz | Interval, Time))
+        {
+            Context::Assignment
+        } else if is_text(from) || matches!((from, to), (Int, Boolean) | (Boolean, Int)) {
+            Context::Explicit
+        } else {
+            return false;
+        };
     context >= needed
 }
 

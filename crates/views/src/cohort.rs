@@ -185,6 +185,7 @@ impl Builder<'_> {
             }
             Op::Map(added) => self.computed(&tree.inputs[0], added, needed),
             Op::Filter(terms) => self.filtered(&tree.inputs[0], terms, needed),
+            Op::Expand { lists, ordinal } => self.expand(&tree.inputs[0], lists, *ordinal, needed),
             Op::Union { columns, branches } => self.union(&tree.inputs, columns, branches, needed),
             Op::Aggregate { keys, calls } => self.aggregate(&tree.inputs[0], keys, calls, needed),
             Op::Rollup { .. } => self.rollup(tree, needed),

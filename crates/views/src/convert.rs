@@ -11,6 +11,7 @@ use datafusion::logical_expr::{
 use itertools::Itertools;
 use tidemark_base::{Code, Error, Result};
 use tidemark_dataflow::Scalar;
+use tidemark_dataflow::operators::Expand;
 use tidemark_sql::RelationSource;
 
 use crate::correlation::{append_keys, draws_at_random};
@@ -150,7 +151,7 @@ impl Converter {
             }
             LogicalPlan::EmptyRelation(node) => self.values(&node.schema, &[]),
             LogicalPlan::RecursiveQuery(_) => Err(refuse("WITH RECURSIVE")),
-            LogicalPlan::Unnest(_) => Err(refuse("unnest")),
+            LogicalPlan::Unnest(node) => self.expand(node),
             other => Err(refuse(other.display())),
         }
     }
@@ -231,6 +232,42 @@ impl Converter {
         Ok(tree)
     }
 
+    /// The node's last list only numbers the elements of the others.
+    fn expand(&mut self, node: &df::Unnest) -> Result<Query> {
+        let Query { tree, mut outputs } = self.query(&node.input)?;
+        let mut lists = Vec::new();
+        for column in &node.exec_columns {
+            let at = node.input.schema().index_of_column(column).map_err(tidemark_sql::error)?;
+            let id = self.types.add(Expand::element_of(&self.types.of(&outputs[at])?)?);
+            lists.push((id, std::mem::replace(&mut outputs[at], col(id))));
+        }
+        let (ordinal, _) = lists.pop().ok_or_else(|| Error::internal("nothing is unnested"))?;
+        Ok(Query { tree: Op::Expand { lists, ordinal }.over(tree), outputs })
+    }
+
+    /// An inner join with a function of the left row needs no join: it expands the left rows.
+    fn expand_beside(
+        &mut self,
+        left: Query,
+        node: &df::Join,
+        right: &LogicalPlan,
+    ) -> Result<Query> {
+        self.outer.push(Scope::new(node.left.schema().clone(), left.outputs.clone()));
+        let right = self.query(right);
+        self.outer.pop();
+        let Query { mut tree, outputs } = right?;
+        let mut leaf = &mut tree;
+        while !leaf.inputs.is_empty() {
+            leaf = &mut leaf.inputs[0];
+        }
+        *leaf = left.tree;
+        let scope = Scope::new(node.schema.clone(), [left.outputs, outputs].concat());
+        if let Some(condition) = &node.filter {
+            tree = self.filter(tree, &scope, condition)?;
+        }
+        Ok(Query { tree, outputs: scope.outputs })
+    }
+
     fn aggregate(&mut self, node: &df::Aggregate) -> Result<Query> {
         let (mut tree, scope) = self.input(&node.input)?;
         let keys = self.exprs(&mut tree, &scope, &node.group_expr)?;
@@ -246,6 +283,9 @@ impl Converter {
         use JoinType::*;
         let mut left = self.query(&node.left)?;
         let (mut right, pairing) = match &*node.right {
+            LogicalPlan::Subquery(it) if node.join_type == Inner && only_expands(&it.subquery) => {
+                return self.expand_beside(left, node, &it.subquery);
+            }
             LogicalPlan::Subquery(subquery) => {
                 let scope = Scope::new(node.left.schema().clone(), left.outputs.clone());
                 self.lateral(&mut left.tree, &scope, subquery)?
@@ -549,4 +589,25 @@ fn ends_in_order(plan: &LogicalPlan) -> bool {
         LogicalPlan::Limit(_) | LogicalPlan::Projection(_) => ends_in_order(plan.inputs()[0]),
         _ => false,
     }
+}
+
+/// Whether a correlated plan only unnests lists of its one row, and computes on their elements.
+fn only_expands(mut plan: &LogicalPlan) -> bool {
+    let mut expands = false;
+    while !plan.expressions().iter().any(|it| has_subquery(it) || it.is_volatile()) {
+        match plan {
+            LogicalPlan::EmptyRelation(it) => return it.produce_one_row && expands,
+            // Otherwise it becomes a leaf of a query's tree, with its row inside.
+            _ if expands && tidemark_sql::outer_references(plan).is_empty() => return false,
+            LogicalPlan::Unnest(_) if !tidemark_sql::outer_references(plan).is_empty() => {
+                expands = true
+            }
+            LogicalPlan::Projection(_)
+            | LogicalPlan::Filter(_)
+            | LogicalPlan::Sort(df::Sort { fetch: None, .. }) => {}
+            _ => return false,
+        }
+        plan = plan.inputs()[0];
+    }
+    false
 }

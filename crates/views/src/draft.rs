@@ -10,7 +10,8 @@ use datafusion::logical_expr::Expr;
 use tidemark_base::{CohortId, Error, RelationId, Result};
 use tidemark_catalog::{ColumnType, Kind, Relation};
 use tidemark_dataflow::operators::{
-    Clock, Describe, Join, JoinKind, LookupJoin, NowFilter, Threshold, TopN, Unexpired, Window,
+    Clock, Describe, Expand, Join, JoinKind, LookupJoin, NowFilter, Threshold, TopN, Unexpired,
+    Window,
 };
 use tidemark_dataflow::{Aggregate, Batch, Call, Graph, Output, RollupCall, Vertex, VertexId};
 
@@ -35,6 +36,7 @@ pub enum Spec {
     Unexpired(Unexpired),
     Threshold(Threshold),
     LookupJoin(LookupJoin),
+    Expand(Expand),
 }
 
 /// What the planner knows of a node's rows.
@@ -73,6 +75,7 @@ impl Spec {
             Self::Unexpired(unexpired) => unexpired,
             Self::Threshold(threshold) => threshold,
             Self::LookupJoin(join) => join,
+            Self::Expand(expand) => expand,
         };
         let rows: Vec<_> = inputs.iter().map(|&input| graph.rows(input).clone()).collect();
         Ok(Vertex::Operator { operator: description.build(&rows)?, inputs })
@@ -237,6 +240,14 @@ impl Draft {
                 ..input.placed(&join.keys[0])
             },
             Spec::Threshold(_) => input,
+            Spec::Expand(expand) => {
+                let mut types = input.types;
+                for list in &expand.lists {
+                    types.add(Expand::element_of(&types.of(list)?)?);
+                }
+                types.add(DataType::Int64);
+                Facts { types, ..Facts::default() }
+            }
             Spec::TopN(top) => input.placed(&top.placed_by),
             Spec::Window(window) => {
                 let mut facts = input.placed(&window.partition);

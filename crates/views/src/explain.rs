@@ -177,6 +177,7 @@ impl<'a> Explainer<'a> {
     fn describe_operator(&self, spec: &Spec, inputs: &[VertexId], seen: Vec<String>) -> String {
         match spec {
             Spec::Clock => "Clock".into(),
+            Spec::Expand(_) => "A row for each element of a series or array; keeps nothing".into(),
             Spec::Unexpired(view) => format!("Changes to the unexpired rows of {}", view.0.name),
             Spec::Dimension { columns, .. } => format!("Map {}", named(columns, &seen)),
             Spec::TopN(top) => {

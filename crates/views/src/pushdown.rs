@@ -36,6 +36,11 @@ pub fn push_filters(tree: Tree, mut predicates: Vec<Expr>) -> Tree {
             below[0] = take(&mut predicates, |term| !uses_any(term, &added));
             op
         }
+        Op::Expand { .. } => {
+            let own = inputs[0].columns();
+            below[0] = take(&mut predicates, |term| uses_only(term, &own));
+            op
+        }
         Op::Aggregate { ref keys, .. } | Op::Group { ref keys, .. } if !keys.is_empty() => {
             let ids = keys.iter().map(|&(id, _)| id).collect();
             let keys: Bindings = keys.iter().cloned().collect();

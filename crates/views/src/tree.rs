@@ -42,6 +42,11 @@ pub enum Op {
     /// Adds columns. Needed where an outer join pads them with NULL.
     Map(Vec<(Id, Expr)>),
     Filter(Vec<Expr>),
+    /// Repeats a row for each element of its lists, and adds those and their number.
+    Expand {
+        lists: Vec<(Id, Expr)>,
+        ordinal: Id,
+    },
     Join {
         kind: JoinKind,
         on: Vec<Expr>,
@@ -166,7 +171,9 @@ impl Op {
         match self {
             Op::Scan { .. } | Op::Constant { .. } | Op::Clock(_) | Op::Plan { .. } => Vec::new(),
             Op::Group { keys, calls } => keys.iter().chain(calls).map(|(_, expr)| expr).collect(),
-            Op::Map(columns) => columns.iter().map(|(_, expr)| expr).collect(),
+            Op::Map(columns) | Op::Expand { lists: columns, .. } => {
+                columns.iter().map(|(_, expr)| expr).collect()
+            }
             Op::Filter(exprs) | Op::Join { on: exprs, .. } => exprs.iter().collect(),
             Op::Aggregate { keys, calls } => {
                 let calls = calls.iter().flat_map(|(_, c)| c.argument.iter().chain(&c.filter));
@@ -199,6 +206,7 @@ impl Op {
             Op::Group { keys, calls } => ids(keys).chain(ids(calls)).collect(),
             Op::Clock(id) | Op::Join { kind: JoinKind::Mark(id), .. } => vec![id],
             Op::Map(added) | Op::Window { calls: added, .. } => ids(added).collect(),
+            Op::Expand { lists, ordinal } => ids(lists).chain([ordinal]).collect(),
             Op::Aggregate { keys, calls } => ids(keys).chain(ids(calls)).collect(),
             Op::Rollup { keys, calls, .. } => ids(keys)
                 .chain(calls.iter_mut().flat_map(|call| [&mut call.0, &mut call.1]))
@@ -213,7 +221,9 @@ impl Op {
             Op::Group { keys, calls } => {
                 keys.iter_mut().chain(calls).map(|(_, expr)| expr).collect()
             }
-            Op::Map(columns) => columns.iter_mut().map(|(_, expr)| expr).collect(),
+            Op::Map(columns) | Op::Expand { lists: columns, .. } => {
+                columns.iter_mut().map(|(_, expr)| expr).collect()
+            }
             Op::Filter(exprs) | Op::Join { on: exprs, .. } => exprs.iter_mut().collect(),
             Op::Aggregate { keys, calls } => {
                 let calls =
@@ -304,6 +314,9 @@ impl Tree {
             Op::Map(added) | Op::Window { calls: added, .. } => {
                 &self.inputs[0].columns() | &ids(added)
             }
+            Op::Expand { lists, ordinal } => {
+                self.inputs[0].columns().into_iter().chain(ids(lists)).chain([*ordinal]).collect()
+            }
             Op::Join { kind: JoinKind::Mark(mark), .. } => {
                 &self.inputs[0].columns() | &Ids::from([*mark])
             }
@@ -351,7 +364,7 @@ impl Tree {
     /// Whether any row of the result stands for one row of a stream.
     pub fn has_stream_rows(&self) -> bool {
         match &self.op {
-            Op::Join { .. } | Op::Map(_) | Op::Filter(_) => {
+            Op::Join { .. } | Op::Map(_) | Op::Filter(_) | Op::Expand { .. } => {
                 self.inputs.iter().any(Tree::has_stream_rows)
             }
             _ => self.is_stream(),
@@ -378,7 +391,7 @@ impl Tree {
                 self.inputs[0].is_unique_on(exprs)
             }
             Op::Constant { rows, .. } => rows.len() <= 1,
-            Op::Union { .. } | Op::Plan { .. } => false,
+            Op::Union { .. } | Op::Plan { .. } | Op::Expand { .. } => false,
         }
     }
 

@@ -20,7 +20,7 @@ use datafusion::logical_expr::{
 use itertools::Itertools;
 use tidemark_base::{Error, Result};
 use tidemark_dataflow::Function;
-use tidemark_sql::{as_subquery, canonical, error, external, ranking};
+use tidemark_sql::{as_subquery, canonical, error, expanded, external, ranking};
 
 use crate::convert::{Converter, Query, has_subquery};
 use crate::expr::{Bindings, col, or_else, substitute, uses_any, uses_only};
@@ -139,6 +139,18 @@ impl Converter {
                 let added = added.into_iter().map(|(id, expr)| (id, input.translate(expr)));
                 let added = added.collect();
                 self.with_columns(input, added)
+            }
+            Op::Expand { lists, ordinal } => {
+                let Rows { plan, mut columns } = input;
+                let lists = lists.into_iter().map(|(id, list)| (id, substitute(list, &columns)));
+                let lists = lists.collect_vec();
+                let mut name = |id| {
+                    let name = self.fresh_name();
+                    columns.insert(id, Column::from_name(&name).into());
+                    name
+                };
+                let lists = lists.into_iter().map(|(id, list)| (list, name(id))).collect();
+                Ok(Rows { plan: expanded(plan, lists, name(ordinal))?, columns })
             }
             Op::Group { keys, calls } => self.group_rows(input, keys, calls),
             // Only a scalar subquery makes these calls. It reads the greatest of at most one value.

@@ -5,6 +5,7 @@ pub(crate) mod arrangement;
 mod by_period;
 pub(crate) mod describe;
 pub(crate) mod errors;
+mod expand;
 pub(crate) mod flow;
 pub(crate) mod ids;
 mod join;
@@ -37,6 +38,7 @@ use arrow::buffer::BooleanBuffer;
 use tidemark_base::Result;
 
 pub use self::by_period::ByPeriod;
+pub use expand::Expand;
 pub use join::{Join, JoinKind, JoinSide};
 pub use lookup::LookupJoin;
 pub use now::{Clock, NowFilter};

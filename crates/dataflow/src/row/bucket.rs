@@ -7,7 +7,9 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
 use tidemark_base::Result;
 use tidemark_catalog::UTC;
-use tidemark_sql::value::{MICROS, MICROS_PER_DAY, MICROS_PER_SECOND, timestamp_out_of_range};
+use tidemark_sql::value::{
+    MICROS, MICROS_PER_DAY, MICROS_PER_SECOND, is_infinite, timestamp_out_of_range,
+};
 
 use crate::position_of;
 use crate::row::codec::{natives, primitive};
@@ -85,7 +87,7 @@ impl Bucket {
     /// The start of the bucket that holds a time. The infinities are buckets of their own.
     #[inline]
     pub fn start(&self, micros: i64) -> i64 {
-        if micros == i64::MAX {
+        if is_infinite(micros) {
             return micros;
         }
         let past = micros.rem_euclid(self.width_micros) - self.offset_micros;

@@ -35,6 +35,7 @@ pub const TYPES: &[(Type, &str, i16)] = &[
     (Type::TIMESTAMPTZ, "timestamp with time zone", 8),
     (Type::INTERVAL, "interval", 16),
     (Type::UUID, "uuid", 16),
+    (Type::TIME, "time without time zone", 8),
     (Type::OID, "oid", 4),
     (Type::NAME, "name", 64),
 ];

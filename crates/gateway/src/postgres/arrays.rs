@@ -26,6 +26,7 @@ const ARRAYS: &[(Type, Type)] = &[
     (Type::DATE, Type::DATE_ARRAY),
     (Type::TIMESTAMP, Type::TIMESTAMP_ARRAY),
     (Type::TIMESTAMPTZ, Type::TIMESTAMPTZ_ARRAY),
+    (Type::TIME, Type::TIME_ARRAY),
     (Type::INTERVAL, Type::INTERVAL_ARRAY),
 ];
 

@@ -54,6 +54,7 @@ pub fn describe(data_type: ColumnType) -> (u32, i16, i32) {
         ColumnType::Date => (Type::DATE, 4, None),
         ColumnType::Timestamp => (Type::TIMESTAMP, 8, None),
         ColumnType::TimestampTz => (Type::TIMESTAMPTZ, 8, None),
+        ColumnType::Time => (Type::TIME, 8, None),
         ColumnType::Interval => (Type::INTERVAL, 16, None),
     };
     (known.oid(), size, modifier.map_or(-1, |modifier| modifier.saturating_add(4)))
@@ -77,6 +78,7 @@ pub fn declared(oid: u32) -> Result<Option<ColumnType>> {
         Some(Type::DATE) => ColumnType::Date,
         Some(Type::TIMESTAMP) => ColumnType::Timestamp,
         Some(Type::TIMESTAMPTZ) => ColumnType::TimestampTz,
+        Some(Type::TIME) => ColumnType::Time,
         Some(Type::INTERVAL) => ColumnType::Interval,
         other => {
             let name = other.map_or_else(|| oid.to_string(), |known| known.name().into());

@@ -180,14 +180,16 @@ impl<'a> Rows<'a> {
                 {
                     let days =
                         value.parse().ok().and_then(|it: i32| it.checked_sub(BINARY_ORIGIN_DAYS));
+                    let days = days.filter(|&days| days != i32::MIN);
                     return reader
                         .push_binary(&days.ok_or_else(timestamp_out_of_range)?.to_be_bytes());
                 }
                 (b'-' | b'0'..=b'9', Timestamp | TimestampTz, _) => {
                     let micros =
                         micros(value, logical.or(reading.time_unit.map(Logical::Instant)))?;
-                    return reader
-                        .push_binary(&micros.saturating_sub(BINARY_ORIGIN_MICROS).to_be_bytes());
+                    // No number stands for an infinite time.
+                    let since = micros.saturating_sub(BINARY_ORIGIN_MICROS).max(i64::MIN + 1);
+                    return reader.push_binary(&since.to_be_bytes());
                 }
                 (b'-' | b'0'..=b'9', Interval, _) => return Err(lacks_interval_unit()),
                 (_, SmallInt | Int | BigInt, _) => whole(value).into(),

@@ -18,6 +18,7 @@ const BOUND: f64 = 0.4;
 const PATTERN: f64 = 0.1;
 const UNKNOWN: f64 = 0.5;
 const ROWS_PER_GROUP: f64 = 5.0;
+const ROWS_PER_LIST: f64 = 10.0;
 const SYSTEM_TABLE_ROWS: f64 = 1000.0;
 
 #[derive(Clone, Copy, Debug)]
@@ -88,6 +89,7 @@ pub(crate) fn of_node(node: &LogicalPlan, inputs: &[Estimate]) -> Estimate {
             }
         }
         (LogicalPlan::Values(values), _) => Estimate::exactly(values.values.len() as f64),
+        (LogicalPlan::Unnest(_), [input]) => Estimate::exactly(input.rows * ROWS_PER_LIST),
         (_, [input]) => *input,
         _ => Estimate::exactly(inputs.iter().map(|input| input.rows).sum()),
     }

@@ -8,14 +8,14 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema};
 use datafusion::error::{DataFusionError, Result};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::utils::{conjunction, merge_schema};
 use datafusion::logical_expr::{
-    Aggregate, Expr, ExprSchemable, JoinType, Limit, LogicalPlan, Projection, Sort, Window,
+    Aggregate, Expr, ExprSchemable, Filter, JoinType, Limit, LogicalPlan, Projection, Sort, Window,
 };
 use tidemark_catalog::ColumnType;
 use tidemark_sql::{
     drop_repeated_keys, has_varying_list, is_measured, mark_if_cut, measured, opaque,
-    short_circuit, with_varying_lists,
+    short_circuit, time_key, with_finite_key, with_varying_lists,
 };
 
 /// More rows than any query has, with room to add an offset.
@@ -227,6 +227,18 @@ pub(crate) fn measure_ranges(plan: LogicalPlan) -> Result<LogicalPlan> {
     let measured = plan.transform_up(|node| {
         let LogicalPlan::Window(window) = &node else { return Ok(Transformed::no(node)) };
         let (names, schema) = (NamePreserver::new(&node), window.input.schema().clone());
+        let calls = window.window_expr.iter().map(|it| it.clone().unalias_nested().data);
+        let check = calls.filter_map(|call| match call {
+            Expr::WindowFunction(call) => time_key(&call).cloned().map(with_finite_key),
+            _ => None,
+        });
+        let node = match conjunction(check) {
+            None => node,
+            Some(check) => {
+                let input = LogicalPlan::Filter(Filter::try_new(check, window.input.clone())?);
+                LogicalPlan::Window(Window { input: input.into(), ..window.clone() })
+            }
+        };
         let measure = |part| match part {
             Expr::WindowFunction(call) if is_measured(&call.params.window_frame) => {
                 Ok(Transformed::yes(measured(&call, &schema)?.into()))
@@ -235,7 +247,7 @@ pub(crate) fn measure_ranges(plan: LogicalPlan) -> Result<LogicalPlan> {
         };
         node.map_expressions(|expr| {
             let name = names.save(&expr);
-            Ok(expr.transform_up(measure)?.update_data(|expr| name.restore(expr)))
+            Ok(Transformed::yes(name.restore(expr.transform_up(measure)?.data)))
         })
     });
     Ok(measured?.data)

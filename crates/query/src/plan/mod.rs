@@ -158,6 +158,7 @@ pub(crate) fn computes_in_order(plan: &LogicalPlan, computes: bool) -> bool {
             computes_in_order(&node.input, computes || !node.expr.iter().all(is_column))
         }
         LogicalPlan::Filter(node) => computes_in_order(&node.input, true),
+        LogicalPlan::Unnest(node) => computes_in_order(&node.input, true),
         LogicalPlan::Limit(node) => computes_in_order(&node.input, computes),
         LogicalPlan::SubqueryAlias(node) => computes_in_order(&node.input, computes),
         _ => false,
@@ -247,6 +248,7 @@ impl Part {
             let place = match &node {
                 LogicalPlan::Filter(_)
                 | LogicalPlan::Projection(_)
+                | LogicalPlan::Unnest(_)
                 | LogicalPlan::SubqueryAlias(_) => Place::Nodes(Box::new(fragment.topped(node))),
                 LogicalPlan::Aggregate(it) if fragment.keeps_together(&it.group_expr) => {
                     keyed(fragment, node)

@@ -160,7 +160,9 @@ fn compare_as_dates(test: &BinaryExpr, schema: &DFSchema) -> Option<Expr> {
     };
     let date = cast.args.first().filter(|_| cast.name() == "cast")?;
     let op = match op {
-        _ if date.get_type(schema).ok()? != Date32 => return None,
+        _ if date.get_type(schema).ok()? != Date32 || tidemark_sql::value::is_infinite(time) => {
+            return None;
+        }
         Operator::Lt if time.rem_euclid(DAY_US) > 0 => Operator::LtEq,
         Operator::GtEq if time.rem_euclid(DAY_US) > 0 => Operator::Gt,
         Operator::Lt | Operator::LtEq | Operator::Gt | Operator::GtEq => *op,

@@ -104,6 +104,7 @@ enum Operator {
     Limit {
         has_skip: bool,
     },
+    Unnest,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -150,6 +151,7 @@ fn encode_into(plan: &LogicalPlan, wire: &mut Wire) -> Result<()> {
             fetch: sort.fetch,
         },
         LogicalPlan::Limit(limit) => Operator::Limit { has_skip: limit.skip.is_some() },
+        LogicalPlan::Unnest(_) => Operator::Unnest,
         _ => return Err(unknown()),
     };
     let encode = |expr: &Expr| {
@@ -225,6 +227,10 @@ impl Operator {
                 let keys =
                     keys.map(|(key, (asc, nulls_first))| SortExpr::new(key, asc, nulls_first));
                 LogicalPlan::Sort(Sort { expr: keys.collect(), input: input()?, fetch })
+            }
+            Self::Unnest => {
+                let lists = exprs.iter().filter_map(|list| list.try_as_col().cloned());
+                tidemark_sql::unnested(input()?, lists.collect())?
             }
             Self::Limit { has_skip } => {
                 let mut bounds = exprs.into_iter().map(Box::new);

@@ -8,7 +8,7 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType;
 
 use super::scope::Place;
-use super::{Binder, Typed, aggregate, excerpt, name_parts, refuse, window};
+use super::{Binder, Typed, aggregate, excerpt, expand, name_parts, refuse, window};
 use crate::identifier;
 
 /// A call, taken apart.
@@ -118,7 +118,10 @@ impl Binder<'_> {
             )));
         }
         let args = self.exprs(call.args.iter().copied(), at)?;
-        let value = self.scalar(&call.name, args)?;
+        let value = match expand::is_set_function(&call.name) {
+            true => self.set_call(&call.name, &args, at)?,
+            false => self.scalar(&call.name, args)?,
+        };
         call.check_not_aggregate()?;
         Ok(value)
     }

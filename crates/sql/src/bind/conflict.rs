@@ -13,6 +13,7 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::ast;
 use tidemark_base::{Code, Result};
 use tidemark_catalog::Relation;
+use tidemark_catalog::names::parts_of;
 
 use super::dml::assignments_of;
 use super::ordering::take_order;
@@ -46,7 +47,9 @@ pub(super) fn check_target(on: &ast::OnConflict, table: &Relation, key: &[usize]
             is_key.then_some(()).ok_or_else(|| Code(*b"42P10").error(message))
         }
         Some(ast::ConflictTarget::OnConstraint(name)) => match name_parts(name)?.join(".") {
-            name if !key.is_empty() && name == format!("{}_pkey", table.name) => Ok(()),
+            name if !key.is_empty() && name == format!("{}_pkey", parts_of(&table.name).1) => {
+                Ok(())
+            }
             name => Err(Code::UNDEFINED_OBJECT.error(format!(
                 "constraint \"{name}\" for table \"{}\" does not exist",
                 table.name

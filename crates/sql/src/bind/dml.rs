@@ -8,6 +8,7 @@ use datafusion::logical_expr::{Distinct, DistinctOn, Expr, JoinType, LogicalPlan
 use datafusion::sql::sqlparser::ast::{self, Expr as Sql, SetExpr, TableFactor};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType::{self, AnyNumeric, Double, Interval, Real};
+use tidemark_catalog::names::parts_of;
 use tidemark_catalog::{Column, Kind, Relation};
 
 use super::coerce::null_of;
@@ -135,7 +136,7 @@ impl Binder<'_> {
             action = reads.then_some(&clause.action);
         }
         let alias = insert.table_alias.as_ref().map(|it| identifier(&it.alias));
-        let name = alias.unwrap_or_else(|| relation.name.clone());
+        let name = alias.unwrap_or_else(|| parts_of(&relation.name).1.into());
         let (plan, mut row) = match action {
             None if insert.returning.is_none() => return Ok(rows),
             None => (rows.plan.clone(), rows.values().into_iter().map(|it| it.expr).collect()),

@@ -274,6 +274,14 @@ impl Binder<'_> {
         {
             return self.numeric_of(value, Context::Explicit);
         }
+        use ast::DataType::{Time, Timestamp};
+        if let Timestamp(Some(digits), _) | Time(Some(digits), _) = to {
+            let mut plain = to.clone();
+            if let Timestamp(precision, _) | Time(precision, _) = &mut plain {
+                *precision = None;
+            }
+            return Ok(rounded_time(self.explicit_cast(value, &plain)?, *digits));
+        }
         let to = column_type(to)?;
         let cast = self.cast(value, to, Context::Explicit)?;
         if matches!(to, ColumnType::Numeric { .. }) {
@@ -414,6 +422,15 @@ pub(super) fn choose(
     Typed::folded(Expr::Case(Case::new(None, arms.collect(), otherwise.map(Box::new))), data_type)
 }
 
+/// A timestamp or a time, with only so many digits of a second.
+pub(super) fn rounded_time(time: Typed, digits: u64) -> Typed {
+    let returns = time.type_or_text();
+    match digits {
+        0..6 => Typed::call(Kernel::RoundTime(digits as u8), vec![time.expr], returns),
+        _ => time,
+    }
+}
+
 /// Whether an expression computes something that can raise an error.
 pub(super) fn may_fail(expr: &Expr) -> bool {
     let mut may_fail = false;
@@ -460,6 +477,11 @@ fn fallback_name(sql: &Sql) -> &'static str {
         Sql::Nested(inner) => fallback_name(inner),
         Sql::Case { .. } => "case",
         Sql::Cast { data_type: ast::DataType::Interval { .. }, .. } => "interval",
+        Sql::Cast { data_type: ast::DataType::Time(..), .. } => "time",
+        Sql::Cast { data_type: ast::DataType::Timestamp(_, ast::TimezoneInfo::None), .. } => {
+            "timestamp"
+        }
+        Sql::Cast { data_type: ast::DataType::Timestamp(..), .. } => "timestamptz",
         Sql::Cast { data_type, .. } => {
             column_type(data_type).map_or("?column?", |data_type| match data_type {
                 Boolean => "bool",
@@ -476,6 +498,7 @@ fn fallback_name(sql: &Sql) -> &'static str {
                 Timestamp => "timestamp",
                 TimestampTz => "timestamptz",
                 Interval => "interval",
+                Time => "time",
             })
         }
         _ => "?column?",

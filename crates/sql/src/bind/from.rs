@@ -244,14 +244,14 @@ impl Binder<'_> {
             } => {
                 refuse(&[
                     (sample.is_some(), "TABLESAMPLE"),
-                    (*with_ordinality, "WITH ORDINALITY"),
                     (!with_hints.is_empty(), "a table hint"),
                 ])?;
                 let own_name = name_parts(name)?.pop();
                 let rows = match args {
                     None => self.named(name, alias.as_ref())?,
                     Some(args) => {
-                        self.table_function(&function_name(name)?, &args.args, alias.as_ref())?
+                        let call = (&*function_name(name)?, &args.args[..]);
+                        self.table_function(call, *with_ordinality, alias.as_ref())?
                     }
                 };
                 (rows, own_name, alias)

@@ -15,6 +15,7 @@ use tidemark_catalog::ColumnType::{self, AnyNumeric, Interval};
 
 use super::coerce::{null_of, picked};
 use super::draws::FOR_GROUPS;
+use super::expand::gives_rows;
 use super::query::union_all;
 use super::scope::Scope;
 use super::select::{Item, referenced_item};
@@ -177,6 +178,23 @@ impl Binder<'_> {
             );
         }
         Ok(item.value.clone())
+    }
+
+    /// A key that gives rows does so before they are grouped.
+    pub(super) fn expand_keys(
+        &mut self,
+        input: LogicalPlan,
+        grouping: &mut Grouping,
+        exprs: &mut [Expr],
+    ) -> Result<LogicalPlan> {
+        let keys = Vec::from_iter(grouping.keys.iter_mut().filter(|key| gives_rows(&key.expr)));
+        let mut values = Vec::from_iter(keys.iter().map(|key| key.expr.clone()));
+        let (plan, _) = self.expand_list(input, &mut values)?;
+        for (key, value) in keys.into_iter().zip(values) {
+            exprs.iter_mut().filter(|it| **it == key.expr).for_each(|it| *it = value.clone());
+            key.expr = value;
+        }
+        Ok(plan)
     }
 
     /// Computes the groups and the aggregates in `exprs`, and rewrites `exprs` over the result.

@@ -101,13 +101,25 @@ fn is_listed(plan: &LogicalPlan, longest_series: Option<i64>) -> bool {
         LogicalPlan::Sort(sort) if sort.expr.iter().all(|key| is_number(&key.expr)) => {}
         LogicalPlan::Union(all) => return all.inputs.iter().all(|input| is_listed(input, None)),
         LogicalPlan::Limit(_) if has_failing_filter(plan) => {}
+        LogicalPlan::Unnest(node) => return longest_series.is_some() && is_one_row(&node.input),
         _ => return series_length(plan).is_some_and(|length| Some(length) <= longest_series),
     }
     plan.inputs().into_iter().all(|input| is_listed(input, longest_series))
 }
 
+fn is_one_row(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Projection(node) => is_one_row(&node.input),
+        _ => matches!(plan, LogicalPlan::EmptyRelation(_)),
+    }
+}
+
 fn is_mixed(mut plan: &LogicalPlan, mut is_unordered: bool) -> bool {
     while let [input] = plan.inputs()[..] {
+        // Its batches may be shared out among threads.
+        if matches!(plan, LogicalPlan::Unnest(_)) {
+            return true;
+        }
         is_unordered |= plan.expressions().iter().any(has_subquery);
         plan = input;
     }
@@ -160,6 +172,11 @@ impl Numbers {
             LogicalPlan::Limit(_) => {
                 let ordinal = first_column(plan);
                 projection(plan.clone(), vec![ordinal.clone(), ordinal.alias(&self.name)])
+            }
+            LogicalPlan::Unnest(_) => {
+                let mut columns = Vec::from_iter(plan.schema().iter().map(Expr::from));
+                columns.extend(columns.last().cloned().map(|ordinal| ordinal.alias(&self.name)));
+                projection(plan.clone(), columns)
             }
             one_row => projection(one_row.clone(), vec![self.next().alias(&self.name)]),
         }

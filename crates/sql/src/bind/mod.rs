@@ -15,6 +15,7 @@ mod conflict;
 mod declared;
 mod dml;
 mod draws;
+mod expand;
 mod expr;
 mod format_1;
 mod from;
@@ -58,6 +59,7 @@ use tidemark_catalog::{Column, ColumnType, Kind, Relation};
 
 use self::coerce::Typed;
 pub use self::dml::keeps_key;
+pub use self::expand::{expanded, unnested};
 pub use self::expr::column_name;
 pub use self::plain_view::define_plain_view;
 pub use self::returning::{Extras, KeyUse};

@@ -108,7 +108,7 @@ impl Binder<'_> {
     pub(super) fn arithmetic(&mut self, left: Typed, op: Operator, right: Typed) -> Result<Typed> {
         if [&left, &right]
             .iter()
-            .any(|it| it.data_type.is_some_and(|it| is_time(it) || it == Interval))
+            .any(|it| it.data_type.is_some_and(|it| is_time(it) || matches!(it, Interval | Time)))
         {
             return self.time_arithmetic(left, op, right);
         }
@@ -155,6 +155,21 @@ impl Binder<'_> {
         let left = self.adopt(left, guess(&right))?;
         let right = self.adopt(right, guess(&left))?;
         Ok(match (left.type_or_text(), op, right.type_or_text()) {
+            (Time, Plus, Time) => return Err(missing),
+            // A time of day is computed with as the interval since midnight.
+            (a @ Time, _, b) | (a, _, b @ Time) => {
+                let [left, right] = [left, right].map(|value| match value.data_type {
+                    Some(Time) => self.convert(value, Interval).map(|it| Typed::new(it, Interval)),
+                    _ => Ok(value),
+                });
+                let value = self.time_arithmetic(left?, op, right?)?;
+                match (a, op, b) {
+                    (Time, Plus | Minus, Interval) | (Interval, Plus, Time) => {
+                        Typed::new(self.convert(value, Time)?, Time)
+                    }
+                    _ => value,
+                }
+            }
             (Interval, Plus | Minus, Interval) => {
                 self.plain_operator(binary_expr(left.expr, op, right.expr), Interval)
             }

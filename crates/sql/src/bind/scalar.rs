@@ -13,7 +13,7 @@ use tidemark_catalog::ColumnType::{self, *};
 
 use super::call::no_function;
 use super::coerce::{null_of, picked};
-use super::expr::choose;
+use super::expr::{choose, rounded_time};
 use super::{Binder, Typed, refuse};
 use crate::functions::{Former, IntervalPart, Kernel, Unit, check_template};
 use crate::types::{Context, can_cast, is_exact, is_float, is_integer, is_time, numeric};
@@ -117,8 +117,11 @@ impl Binder<'_> {
                 now_as(TimestampTz)?
             }
             ("localtimestamp", []) => now_as(Timestamp)?,
-            ("current_timestamp" | "localtimestamp", [_]) => {
-                return Err(Error::unsupported(format!("{name} with a precision")));
+            ("localtime", []) => now_as(Time)?,
+            ("current_timestamp" | "localtimestamp" | "localtime", [digits])
+                if let Some(&ScalarValue::Int32(Some(digits @ 0..))) = digits.constant() =>
+            {
+                rounded_time(self.scalar(name, Vec::new())?, digits as u64)
             }
             ("current_date", []) => now_as(Date)?,
             ("current_epoch", []) => {
@@ -252,7 +255,9 @@ impl Binder<'_> {
     /// `to_char`.
     fn formatted(&mut self, value: &Typed, template: &Typed) -> Result<Option<Typed>> {
         let value = match value.data_type {
-            Some(Interval) => return Err(Error::unsupported("to_char of an interval")),
+            Some(Interval | Time) => {
+                return Err(Error::unsupported("to_char of an interval or a time"));
+            }
             Some(Date) => Typed::new(self.implied_cast(value.clone(), TimestampTz)?, TimestampTz),
             Some(exact) if is_exact(exact) => self.numeric_of(value.clone(), Context::Implicit)?,
             Some(other) if is_time(other) || is_float(other) => value.clone(),
@@ -299,7 +304,13 @@ impl Binder<'_> {
                 refuse(&[(has(Interval), "date_trunc of an interval")])?;
                 unit.constant_text().map(Unit::parse).transpose()?;
                 let (time, zone) = match (zone, time) {
-                    ([zone], _) => (TimestampTz, self.constant_zone(zone)?),
+                    ([zone], _) if let Some(zone) = self.constant_zone(zone)? => {
+                        (TimestampTz, zone)
+                    }
+                    ([_], _) => {
+                        let (kernel, time) = (Kernel::DateTruncInNamedZone, TimestampTz);
+                        return self.ours(kernel, args, &[Text, time, Text], time);
+                    }
                     (_, Timestamp) => (time, Zone::UTC),
                     _ => (time, self.zone),
                 };
@@ -326,21 +337,28 @@ impl Binder<'_> {
             ("date_part", [unit, value])
                 if let Some(kernel) = self.fractional_part(unit, value) =>
             {
-                Ok(Some(Typed::call(kernel, vec![value.expr.clone()], Double)))
+                let of = if has(Time) { Interval } else { value.type_or_text() };
+                Ok(Some(Typed::call(kernel, vec![self.convert(value.clone(), of)?], Double)))
             }
             ("date_part", [unit, value]) => {
                 let field = self.extract(unit, value)?;
                 field.map(|field| Ok(Typed::new(self.convert(field, Double)?, Double))).transpose()
             }
-            ("timezone", [zone, _]) => {
-                let kernel = Kernel::Cast { zone: self.constant_zone(zone)?, explicit: false };
-                self.ours(
-                    kernel,
-                    &args[1..],
-                    &[time],
-                    if time == Timestamp { TimestampTz } else { Timestamp },
-                )
+            ("timezone", [zone, value]) => {
+                refuse(&[(has(Time), "AT TIME ZONE of a time")])?;
+                let returns = if time == Timestamp { TimestampTz } else { Timestamp };
+                let Some(zone) = self.constant_zone(zone)? else {
+                    let args = [value.clone(), zone.clone()];
+                    return self.ours(Kernel::InNamedZone, &args, &[time, Text], returns);
+                };
+                self.ours(Kernel::Cast { zone, explicit: false }, &args[1..], &[time], returns)
             }
+            ("isfinite", [value])
+                if value.data_type.is_some_and(|it| is_time(it) || it == Interval) =>
+            {
+                Ok(Some(Typed::call(Kernel::IsFinite, vec![value.expr.clone()], Boolean)))
+            }
+            ("make_time", _) => self.ours(Kernel::MakeTime, args, &[Int, Int, Double], Time),
             ("date", [value]) => {
                 Ok(Some(Typed::new(self.cast(value.clone(), Date, Context::Explicit)?, Date)))
             }
@@ -363,6 +381,7 @@ impl Binder<'_> {
     fn fractional_part(&self, unit: &Typed, value: &Typed) -> Option<Kernel> {
         let unit = unit.constant_text().and_then(Unit::named).filter(|_| !self.format_1)?;
         let zone = match (unit, value.data_type?) {
+            (Unit::Second | Unit::Millisecond | Unit::Epoch, Time) => Zone::UTC,
             (Unit::Second | Unit::Millisecond, TimestampTz) => self.zone,
             (Unit::Second | Unit::Millisecond, Timestamp | Interval) => Zone::UTC,
             (Unit::Epoch, Interval) => Zone::UTC,
@@ -379,6 +398,14 @@ impl Binder<'_> {
         let (from, zone) = match value.data_type {
             Some(TimestampTz) => (TimestampTz, self.zone),
             Some(Interval) => (Interval, Zone::UTC),
+            Some(Time) => {
+                let is_of_clock = unit.width_us().is_some_and(|width_us| width_us < MICROS_PER_DAY);
+                refuse(&[(
+                    !is_of_clock && unit != Unit::Epoch,
+                    "a field of the date from a time",
+                )])?;
+                (Interval, Zone::UTC)
+            }
             Some(other) if is_time(other) && unit != Unit::Timezone => (Timestamp, Zone::UTC),
             _ => return Ok(None),
         };
@@ -430,23 +457,9 @@ impl Binder<'_> {
         Ok(Typed::folded(Expr::Cast(Cast::new(Box::new(call.expr), returns.arrow())), returns))
     }
 
-    /// The zone that an argument names. Written as an offset, it counts westwards, as POSIX's do.
-    fn constant_zone(&self, zone: &Typed) -> Result<Zone> {
-        let name = zone
-            .constant_text()
-            .ok_or_else(|| Error::unsupported("a time zone that is not a constant text"))?;
-        if !self.format_1
-            && let Some(zone) = Zone::abbreviated(name)?
-        {
-            return Ok(zone);
-        }
-        let is_number = name.parse::<f64>().is_ok();
-        let is_whole = !is_number || name.parse::<i8>().is_ok() || self.format_1;
-        match Zone::parse_setting(name).filter(|_| is_whole).ok_or_else(|| Zone::unknown(name))? {
-            Zone::Fixed { seconds_east } if is_number => {
-                Ok(Zone::Fixed { seconds_east: -seconds_east })
-            }
-            zone => Ok(zone),
-        }
+    /// The zone that an argument names, if that is a constant.
+    fn constant_zone(&self, zone: &Typed) -> Result<Option<Zone>> {
+        refuse(&[(zone.data_type == Some(Interval), "a time zone that is an interval")])?;
+        zone.constant_text().map(|name| Zone::of_argument(name, self.format_1)).transpose()
     }
 }

@@ -176,6 +176,7 @@ impl Binder<'_> {
         }
         exprs.extend(inherited.iter().map(|key| key.expr.clone()));
         if let Some(mut grouping) = grouping {
+            plan = self.expand_keys(plan, &mut grouping, &mut exprs)?;
             grouping.lifted = std::mem::take(&mut self.lifted);
             let pads_keys = grouping.has_several_sets() && !self.is_lax;
             plan = self.plan_groups(plan, grouping, &mut exprs, &scope)?;
@@ -197,6 +198,14 @@ impl Binder<'_> {
             let keys = inherited.drain(..).zip(exprs.split_off(own_columns));
             let expr = keys.map(|(key, expr)| key.with_expr(expr)).collect();
             plan = LogicalPlan::Sort(Sort { expr, input: Arc::new(plan), fetch: None });
+        }
+        let ordinal;
+        (plan, ordinal) = self.expand_list(plan, &mut exprs)?;
+        // The rows that one row gives stay in their order.
+        let has_ties = !order_by.is_empty() && select.distinct.is_none() && !with_ties;
+        if let Some(ordinal) = ordinal.filter(|_| has_ties && exprs.len() == own_columns) {
+            inherited.push(ordinal.clone().sort(true, false));
+            exprs.push(ordinal);
         }
         plan = self.project_items(plan, &items, exprs)?;
         let keys = sort_keys(&plan, &order, order_by);

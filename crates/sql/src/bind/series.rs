@@ -1,5 +1,6 @@
 //! `generate_series`.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
@@ -8,15 +9,15 @@ use datafusion::sql::sqlparser::ast::{self, SelectItem};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType::*;
 
-use super::call::{function_name, has_clauses, no_function, plain_arguments};
+use super::call::{function_name, has_clauses};
+use super::expand::{each, is_set_function};
 use super::expr::choose;
 use super::from::{Source, aliased};
-use super::scope::Scope;
-use super::{Binder, Output, Rows, Typed, filter, refuse};
+use super::{Binder, Output, Rows, Typed, filter};
+use crate::Zone;
 use crate::functions::{Function, Kernel};
-use crate::types::{is_exact, is_time};
+use crate::types::{is_exact, is_integer, is_time};
 use crate::value::MICROS_PER_DAY;
-use crate::{Zone, identifier};
 
 pub(super) const MAX_VIEW_SERIES: i64 = 20_000;
 
@@ -70,7 +71,15 @@ impl Binder<'_> {
         select: &ast::Select,
     ) -> Result<Option<(Source, Vec<SelectItem>)>> {
         const NAME: &str = "generate_series";
-        let is_plain = select.having.is_none()
+        let mut set_calls = 0;
+        let _ = ast::visit_expressions(&select.projection, |part| {
+            set_calls += usize::from(matches!(part, ast::Expr::Function(call)
+                if function_name(&call.name).is_ok_and(|name| is_set_function(&name))));
+            ControlFlow::<()>::Continue(())
+        });
+        // Several go side by side. A view that exists has the others in subqueries.
+        let is_plain = (set_calls == 1 || self.tables.is_for_earlier_release() || self.format_1)
+            && select.having.is_none()
             && matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty());
         for (index, item) in select.projection.iter().enumerate() {
             if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
@@ -81,8 +90,10 @@ impl Binder<'_> {
                 && is_plain
                 && function_name(&call.name)? == NAME
             {
-                let (rows, mut list) =
-                    (self.table_function(NAME, &arguments.args, None)?, select.projection.clone());
+                let (rows, mut list) = (
+                    self.table_function((NAME, &arguments.args), false, None)?,
+                    select.projection.clone(),
+                );
                 let expr = ast::Expr::Identifier(NAME.into());
                 list[index] = match item {
                     SelectItem::ExprWithAlias { alias, .. } => {
@@ -96,16 +107,25 @@ impl Binder<'_> {
         Ok(None)
     }
 
-    /// `generate_series`, as the first ordinals, each times the step, plus the start.
-    pub(super) fn table_function(
-        &mut self,
-        name: &str,
-        args: &[ast::FunctionArg],
-        alias: Option<&ast::TableAlias>,
-    ) -> Result<Rows> {
-        refuse(&[(name != "generate_series", &format!("the table function {name}"))])?;
-        let args = self.exprs(plain_arguments(args)?, Scope::default().at("functions in FROM"))?;
-        let [start, step, length] = self.series(&args)?.ok_or_else(|| no_function(name, &args))?;
+    /// A series whose length is known before it runs: the first ordinals, each times the step, plus
+    /// the start. In a query it may be of any length.
+    pub(super) fn counted_series(&mut self, args: &[Typed], name: &str) -> Result<Option<Rows>> {
+        let Some([start, end, step]) = self.series(args)? else { return Ok(None) };
+        let is_even = match (step.type_or_text(), step.constant()) {
+            (Interval, Some(ScalarValue::IntervalMonthDayNano(Some(it)))) => {
+                let has_local_days = start.data_type == Some(TimestampTz) && self.zone != Zone::UTC;
+                it.months == 0 && (it.days == 0 || !has_local_days)
+            }
+            (Interval, constant) => constant.is_some(),
+            _ => true,
+        };
+        if !is_even {
+            return Ok(None);
+        }
+        let length = self.length_of([&start, &end, &step])?;
+        if length.expr.contains_outer() || self.for_view && length.constant().is_none() {
+            return Ok(None);
+        }
         let data_type = start.type_or_text();
         let mut plan = self.ordinals(length)?;
         // Its length is constant, except that an outer row's NULL has no series.
@@ -113,18 +133,46 @@ impl Binder<'_> {
             plan = filter(plan, anchored(&start.expr).0.clone().is_not_null())?;
         }
         let ordinal = Typed::new(Expr::Column(plan.schema().columns().remove(0)), BigInt);
+        let value = self.series_at(start, step, ordinal)?;
+        Ok(Some(Rows {
+            plan: self.project(plan, vec![(name, value.expr)])?,
+            outputs: vec![Output { name: name.into(), data_type, untyped: None }],
+        }))
+    }
+
+    /// Each value of a series that is made whole for every row.
+    pub(super) fn series_value(&mut self, args: &[Typed]) -> Result<Option<Typed>> {
+        let Some([start, end, step]) = self.series(args)? else { return Ok(None) };
+        let data_type = start.type_or_text();
+        let of = |zone, returns, args| {
+            each(Function { kernel: Kernel::Series(zone), returns }.call(args), returns)
+        };
+        if is_time(data_type) {
+            let zone = if data_type == TimestampTz { self.zone } else { Zone::UTC };
+            return Ok(Some(of(zone, data_type, vec![start.expr, end.expr, step.expr])));
+        }
+        if is_integer(data_type) {
+            let args = [start, end, step].map(|arg| self.convert(arg, BigInt));
+            let value = of(Zone::UTC, BigInt, args.into_iter().collect::<Result<_>>()?);
+            return Ok(Some(Typed::new(self.convert(value, data_type)?, data_type)));
+        }
+        let length = self.length_of([&start, &end, &step])?;
+        let last = self.arithmetic(length, Operator::Minus, Typed::new(lit(1i64), BigInt))?;
+        let ordinal = of(Zone::UTC, BigInt, vec![lit(0i64), last.expr, lit(1i64)]);
+        self.series_at(start, step, ordinal).map(Some)
+    }
+
+    fn series_at(&mut self, start: Typed, step: Typed, ordinal: Typed) -> Result<Typed> {
+        let data_type = start.type_or_text();
         let distance = self.arithmetic(step, Operator::Multiply, ordinal.clone())?;
         let value = self.arithmetic(start.clone(), Operator::Plus, distance)?;
-        let mut value = self.convert(value, data_type)?;
-        if data_type == AnyNumeric {
+        let value = self.convert(value, data_type)?;
+        Ok(match data_type {
             // The first value is the start itself, with its own scale.
-            value =
-                choose(vec![ordinal.expr.eq(lit(0i64))], vec![start.expr, value], data_type).expr;
-        }
-        let name = alias.map_or(name.into(), |alias| identifier(&alias.name));
-        Ok(Rows {
-            plan: self.project(plan, vec![(&name, value)])?,
-            outputs: vec![Output { name, data_type, untyped: None }],
+            AnyNumeric => {
+                choose(vec![ordinal.expr.eq(lit(0i64))], vec![start.expr, value], data_type)
+            }
+            _ => Typed::new(value, data_type),
         })
     }
 
@@ -140,7 +188,7 @@ impl Binder<'_> {
             }));
         }
         let Some(&ScalarValue::Int64(length)) = length.constant() else {
-            return Err(Error::unsupported("generate_series whose length varies, in a view"));
+            return Err(Error::internal("a view's series has no constant length"));
         };
         let length = length.unwrap_or(0);
         if length > MAX_VIEW_SERIES {
@@ -156,7 +204,7 @@ impl Binder<'_> {
         Ok(self.constant_rows(rows, vec![output])?.plan)
     }
 
-    /// The start, step and length of a series.
+    /// The start, end and step of a series.
     fn series(&mut self, args: &[Typed]) -> Result<Option<[Typed; 3]>> {
         let step = match args {
             [_, _] => Typed::new(lit(1), Int),
@@ -172,12 +220,6 @@ impl Binder<'_> {
                 return Ok(None);
             };
             let step = Typed::new(exprs.remove(2), Interval);
-            let uneven = matches!(step.constant(), Some(ScalarValue::IntervalMonthDayNano(Some(it)))
-                if it.months != 0 || (it.days != 0 && time == TimestampTz && self.zone != Zone::UTC));
-            refuse(&[(
-                uneven || step.constant().is_none(),
-                "generate_series with a step whose length varies",
-            )])?;
             ((exprs, time), step)
         } else {
             let step = self.adopt(step, Int)?;
@@ -190,11 +232,11 @@ impl Binder<'_> {
             ((exprs, data_type), step)
         };
         let [start, end] = [0, 1].map(|index| Typed::new(bounds.0[index].clone(), bounds.1));
-        let length = self.length_of([&start, &end, &step], of_time)?;
-        Ok(Some([start, step, length]))
+        Ok(Some([start, end, step]))
     }
 
-    fn length_of(&mut self, [start, end, step]: [&Typed; 3], of_time: bool) -> Result<Typed> {
+    fn length_of(&mut self, [start, end, step]: [&Typed; 3]) -> Result<Typed> {
+        let of_time = step.data_type == Some(Interval);
         // Bounds that move together, such as `now()` and a day before, are a constant length apart.
         let [(from, back), (to, on)] = [&start.expr, &end.expr].map(anchored);
         let apart = [back, on].map(|us| {

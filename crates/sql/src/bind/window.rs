@@ -160,17 +160,17 @@ impl Binder<'_> {
             ("lag" | "lead", [value, rest @ ..], _) if rest.len() <= 2 => {
                 let (mut args, returns) =
                     self.unify([value].into_iter().chain(rest.get(1)).cloned().collect(), name)?;
-                refuse(&[(
-                    args.get(1).is_some_and(Expr::any_column_refs),
-                    "a default that varies by row",
-                )])?;
+                let is_of_row =
+                    |part: &Expr| matches!(part, Expr::Column(_) | Expr::AggregateFunction(_));
+                let varies = !collect(&args[1..], is_of_row).is_empty();
                 if let Some(offset) = rest.first() {
                     args.insert(1, self.window_count(offset)?);
                 }
                 let function =
                     if name == "lag" { lead_lag::lag_udwf() } else { lead_lag::lead_udwf() };
-                if !self.for_view && is_text(returns) && args.get(2).is_some_and(may_be_wide) {
-                    // DataFusion would repeat the default for each row, and reserve nothing.
+                let is_wide = is_text(returns) && args.get(2).is_some_and(may_be_wide);
+                if varies || is_wide && !self.for_view {
+                    // DataFusion takes only a constant, and reserves nothing to repeat it.
                     let default = args.remove(2);
                     let found = call(function.clone(), vec![lit(true), args[1].clone()], Boolean);
                     let results = vec![default, call(function, args, returns).expr];

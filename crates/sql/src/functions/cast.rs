@@ -14,7 +14,7 @@ use tidemark_catalog::ColumnType::{self, *};
 use super::arithmetic::float_result;
 use super::numeric::{self, Target};
 use super::text;
-use super::{any_numeric, map};
+use super::{any_numeric, clock, map};
 use crate::types::{MAX_DIGITS, is_float, is_integer, is_text, is_time, out_of_range};
 use crate::value::{MICROS_PER_DAY, timestamp_out_of_range};
 use crate::{Zone, error};
@@ -48,6 +48,8 @@ pub(super) fn cast(
         (Text, _) => text::parse_array(array, to, zone),
         (Boolean, _) if is_text(to) => plain(array, to),
         _ if is_text(to) => text::format_array(array, zone),
+        (Time, _) => clock::to_interval(array),
+        (_, Time) => clock::time_of_day(array, from, zone),
         _ if is_time(from) => cast_time(array, from, to, zone),
         (AnyNumeric, Numeric { precision, scale }) => {
             any_numeric::to_fixed(array, (precision, scale), to)
@@ -130,16 +132,18 @@ fn cast_time(array: &ArrayRef, from: ColumnType, to: ColumnType, zone: Zone) -> 
     let leave = |local| if to == TimestampTz { zone.to_instant(local) } else { Ok(local) };
     let enter = |micros| if from == TimestampTz { zone.to_local(micros) } else { Ok(micros) };
     match (from, to) {
-        (Date, _) => map::<Date32Type, Micros>(array, to, |days| {
-            leave(i64::from(days).checked_mul(MICROS_PER_DAY).ok_or_else(timestamp_out_of_range)?)
+        (Date, _) => map::<Date32Type, Micros>(array, to, |days| match days {
+            i32::MIN => Ok(i64::MIN),
+            i32::MAX => Ok(i64::MAX),
+            _ => leave(
+                i64::from(days).checked_mul(MICROS_PER_DAY).ok_or_else(timestamp_out_of_range)?,
+            ),
         }),
-        (_, Date) => {
-            map::<Micros, Date32Type>(
-                array,
-                to,
-                |x| Ok(enter(x)?.div_euclid(MICROS_PER_DAY) as i32),
-            )
-        }
+        (_, Date) => map::<Micros, Date32Type>(array, to, |x| match x {
+            i64::MIN => Ok(i32::MIN),
+            i64::MAX => Ok(i32::MAX),
+            _ => Ok(enter(x)?.div_euclid(MICROS_PER_DAY) as i32),
+        }),
         _ => map::<Micros, Micros>(array, to, |x| leave(enter(x)?)),
     }
 }

@@ -7,6 +7,7 @@ mod any_numeric;
 mod arithmetic;
 mod bits;
 mod cast;
+mod clock;
 mod extremes;
 pub(crate) mod format_1;
 mod histogram;
@@ -22,11 +23,13 @@ mod ranges;
 mod ranking;
 pub mod repeats;
 mod running;
+mod series;
 mod strings;
 mod text;
 mod time;
 mod to_char;
 mod totals;
+mod zoned;
 
 use std::sync::{Arc, LazyLock};
 
@@ -57,7 +60,7 @@ pub use ordered_set::{counted_set, ordered_set};
 pub(crate) use patterns::Search;
 pub use percentile::{interpolate, percentile_cont};
 pub(crate) use ranges::in_zone;
-pub use ranges::{is_measured, mark_if_cut, measured};
+pub use ranges::{infinite_key, is_measured, mark_if_cut, measured, time_key, with_finite_key};
 pub use ranking::ranking;
 pub use running::running_text;
 pub(crate) use strings::Concat;
@@ -190,6 +193,18 @@ pub(crate) enum Kernel {
     NearestAtan2,
     /// A date or a time, from a text and its template.
     FromChar(Zone),
+    /// Stands for each element of a list, until the binder has unnested that.
+    Each,
+    /// These two give a list of what their function `returns`.
+    Series(Zone),
+    Ordinals,
+    /// `timezone` and `date_trunc`, with the zone's name as their last argument.
+    InNamedZone,
+    DateTruncInNamedZone,
+    /// To so many digits of a second.
+    RoundTime(u8),
+    IsFinite,
+    MakeTime,
 }
 
 impl Function {
@@ -210,6 +225,13 @@ impl Function {
 
     pub fn from_udf(udf: &ScalarUDF) -> Option<Self> {
         udf.inner().downcast_ref::<Self>().copied()
+    }
+
+    pub(crate) fn data_type(&self) -> DataType {
+        match self.kernel {
+            Kernel::Series(_) | Kernel::Ordinals => DataType::new_list(self.returns.arrow(), true),
+            _ => self.returns.arrow(),
+        }
     }
 
     fn evaluate(&self, args: &Args) -> Result<ArrayRef> {
@@ -283,6 +305,14 @@ impl Function {
             }
             Kernel::Former(function) => function.evaluate(args),
             Kernel::Age => time::age(args),
+            Kernel::Each => Err(Error::unsupported("a set-returning function in this place")),
+            Kernel::Series(zone) => series::series(args, zone, returns),
+            Kernel::Ordinals => series::ordinals(args),
+            Kernel::InNamedZone => zoned::convert(args, returns),
+            Kernel::DateTruncInNamedZone => zoned::date_trunc(args),
+            Kernel::RoundTime(digits) => clock::round(args, digits, returns),
+            Kernel::IsFinite => Ok(time::are_finite(&args.array(0)?)),
+            Kernel::MakeTime => clock::make(args),
             Kernel::WidthBucket => histogram::width_bucket(args),
             Kernel::AnyScale { .. } => any_numeric::from_exact(&args.array(0)?),
             Kernel::Logarithm | Kernel::WholeQuotient | Kernel::Spread { .. } => {
@@ -315,7 +345,11 @@ impl Function {
 
 impl ScalarUDFImpl for Function {
     fn name(&self) -> &str {
-        self.kernel.name()
+        match (self.kernel, self.returns) {
+            // Planners take a `cast` of times to keep their order.
+            (Kernel::Cast { .. }, ColumnType::Time) => "time_of_day",
+            (kernel, _) => kernel.name(),
+        }
     }
 
     /// DataFusion finds a join's keys by their names, so two casts of one value must differ in them.
@@ -346,7 +380,7 @@ impl ScalarUDFImpl for Function {
     }
 
     fn return_type(&self, _: &[DataType]) -> datafusion::error::Result<DataType> {
-        Ok(self.returns.arrow())
+        Ok(self.data_type())
     }
 
     fn return_field_from_args(&self, args: ReturnFieldArgs) -> datafusion::error::Result<FieldRef> {
@@ -357,12 +391,12 @@ impl ScalarUDFImpl for Function {
                 | Kernel::Spread { .. }
                 | Kernel::FinishBoth(_)
         ) || args.arg_fields.iter().any(|field| field.is_nullable());
-        Ok(Arc::new(Field::new(self.name(), self.returns.arrow(), nullable)))
+        Ok(Arc::new(Field::new(self.name(), self.data_type(), nullable)))
     }
 
     fn is_strict(&self) -> bool {
         // A planner could otherwise check the rows of groups that no outer row asks for.
-        self.kernel != Kernel::OnlyRow
+        !matches!(self.kernel, Kernel::OnlyRow | Kernel::Series(_) | Kernel::Ordinals)
             && !matches!(self.kernel, Kernel::Concat(Concat::Plain | Concat::WithSeparator))
     }
 
@@ -376,7 +410,7 @@ impl ScalarUDFImpl for Function {
         }
         let skips_nulls = matches!(self.kernel, Kernel::Concat(_));
         if !skips_nulls && call.args.iter().any(|arg| arg.data_type().is_null()) {
-            return ScalarValue::try_new_null(&self.returns.arrow()).map(ColumnarValue::Scalar);
+            return ScalarValue::try_new_null(&self.data_type()).map(ColumnarValue::Scalar);
         }
         let constant = call.args.iter().all(|arg| matches!(arg, ColumnarValue::Scalar(_)));
         // Without rows there is nothing to fail on, not even a constant.

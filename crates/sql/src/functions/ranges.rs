@@ -17,16 +17,20 @@ use datafusion::error::Result;
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::function::{PartitionEvaluatorArgs, WindowUDFFieldArgs};
 use datafusion::logical_expr::{
-    AggregateUDF, Expr, ExprSchemable, PartitionEvaluator, Signature, Volatility, WindowFrame,
-    WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, WindowUDF, WindowUDFImpl, lit,
+    AggregateUDF, Case, Expr, ExprSchemable, PartitionEvaluator, Signature, Volatility,
+    WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, WindowUDF,
+    WindowUDFImpl, lit,
 };
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::aggregate::AggregateExprBuilder;
 use datafusion::physical_expr::expressions::{Column, Literal};
+use tidemark_base::Error;
+use tidemark_catalog::ColumnType;
 
 use super::repeats::Run;
 use super::time::shifted;
-use crate::{Zone, external};
+use super::{Function, Kernel};
+use crate::{Zone, external, failing};
 
 /// An offset that is to be measured here, with its days and months in a zone.
 pub(crate) fn in_zone(offset: &ScalarValue, zone: Zone) -> Result<ScalarValue> {
@@ -48,6 +52,28 @@ fn offset_of(bound: &WindowFrameBound) -> Option<&ScalarValue> {
 pub fn is_measured(frame: &WindowFrame) -> bool {
     let offsets = [&frame.start_bound, &frame.end_bound].map(offset_of);
     offsets.iter().any(|offset| matches!(offset, Some(ScalarValue::Struct(_))))
+}
+
+/// The key of a frame that reaches an interval from its row. DataFusion gives an infinite one a
+/// wrong frame, so that is refused with [`infinite_key`].
+pub fn time_key(call: &WindowFunction) -> Option<&Expr> {
+    let frame = &call.params.window_frame;
+    let is_interval =
+        |bound| matches!(offset_of(bound), Some(ScalarValue::IntervalMonthDayNano(_)));
+    let has_interval = is_interval(&frame.start_bound) || is_interval(&frame.end_bound);
+    call.params.order_by.first().filter(|_| has_interval).map(|key| &key.expr)
+}
+
+pub fn infinite_key() -> Error {
+    Error::unsupported("RANGE with an offset over an infinite time")
+}
+
+/// A condition that every row passes, unless such a key makes it fail.
+pub fn with_finite_key(key: Expr) -> Expr {
+    let returns = ColumnType::Boolean;
+    let is_infinite = Function { kernel: Kernel::IsFinite, returns }.call(vec![key]).is_false();
+    let arms = vec![(is_infinite.into(), failing(&infinite_key(), returns).into())];
+    Expr::Case(Case::new(None, arms, Some(lit(true).into())))
 }
 
 /// Whether DataFusion would cut a frame of NULL keys at the end of a batch. It takes one that ends

@@ -4,8 +4,10 @@
 //! so both remember the last bucket and compute a new one only when a row lies outside it.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, PrimitiveArray};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, PrimitiveArray};
+use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Float64Type, Int32Type, IntervalMonthDayNano,
     IntervalMonthDayNanoType, TimestampMicrosecondType as Micros,
@@ -18,7 +20,10 @@ use tidemark_catalog::ColumnType;
 
 use super::{Args, finish, finish_as, interval, map};
 use crate::Zone;
-use crate::value::{DAYS, MICROS, MICROS_PER_DAY, MICROS_PER_SECOND, timestamp_out_of_range};
+use crate::value::{
+    DAYS, MICROS, MICROS_PER_DAY, MICROS_PER_SECOND, is_infinite, is_infinite_date,
+    timestamp_out_of_range,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Unit {
@@ -157,8 +162,10 @@ fn bucket_starts(
     let (mut starts, mut last) = (vec![0; times.len()], (0, 0..0));
     for (row, (start, &time)) in starts.iter_mut().zip(times.values()).enumerate() {
         if !last.1.contains(&time) && times.is_valid(row) {
-            last = bucket(time)?;
-            in_range(last.0)?;
+            last = if is_infinite(time) { (time, 0..0) } else { bucket(time)? };
+            if !is_infinite(time) {
+                in_range(last.0)?;
+            }
         }
         *start = last.0;
     }
@@ -167,6 +174,10 @@ fn bucket_starts(
 
 fn in_range(time_us: i64) -> Result<i64> {
     Some(time_us).filter(|time| MICROS.contains(time)).ok_or_else(timestamp_out_of_range)
+}
+
+fn finite(time_us: i64) -> Result<i64> {
+    if is_infinite(time_us) { Err(timestamp_out_of_range()) } else { Ok(time_us) }
 }
 
 fn with_start(bucket: Range<i64>) -> (i64, Range<i64>) {
@@ -183,15 +194,34 @@ pub(super) fn date_trunc(args: &Args, zone: Zone, returns: ColumnType) -> Result
     if zone == Zone::UTC {
         return bucket_starts(&times, returns, |time| unit.bucket(time).map(with_start));
     }
-    // Below a day the instant keeps its offset, so that a repeated hour makes two buckets.
-    let keeps_offset = unit.width_us().is_some_and(|width_us| width_us < MICROS_PER_DAY);
     // Offsets are whole seconds, and change on one.
     let same_us = unit.width_us().unwrap_or(MICROS_PER_SECOND).min(MICROS_PER_SECOND);
     bucket_starts(&times, returns, |time| {
-        let local = zone.to_local(time)?;
-        let start = unit.bucket(local)?.start;
-        let start = if keeps_offset { time - (local - start) } else { zone.to_instant(start)? };
-        Ok((start, bin(time, same_us, 0)?))
+        Ok((truncated(time, unit, zone)?, bin(time, same_us, 0)?))
+    })
+}
+
+/// The start of the unit in which a zone's clocks are at an instant.
+pub(super) fn truncated(time: i64, unit: Unit, zone: Zone) -> Result<i64> {
+    if is_infinite(time) {
+        return Ok(time);
+    }
+    let local = zone.to_local(time)?;
+    let start = unit.bucket(local)?.start;
+    // Below a day the instant keeps its offset, so that a repeated hour makes two buckets.
+    let keeps_offset = unit.width_us().is_some_and(|width_us| width_us < MICROS_PER_DAY);
+    in_range(if keeps_offset { time - (local - start) } else { zone.to_instant(start)? })
+}
+
+pub(super) fn are_finite(values: &ArrayRef) -> ArrayRef {
+    Arc::new(match values.data_type() {
+        DataType::Date32 => BooleanArray::from_unary(values.as_primitive::<Date32Type>(), |it| {
+            !is_infinite_date(it)
+        }),
+        DataType::Timestamp(..) => {
+            BooleanArray::from_unary(values.as_primitive::<Micros>(), |it| !is_infinite(it))
+        }
+        _ => BooleanArray::new(BooleanBuffer::new_set(values.len()), values.nulls().cloned()),
     })
 }
 
@@ -199,13 +229,15 @@ pub(super) fn date_bin(args: &Args, returns: ColumnType) -> Result<ArrayRef> {
     if let Some(ScalarValue::IntervalMonthDayNano(Some(stride))) = args.constant(0)
         && let Some(&ScalarValue::TimestampMicrosecond(Some(origin), _)) = args.constant(2)
     {
-        let width_us = stride_us(*stride)?;
+        let (width_us, origin) = (stride_us(*stride)?, finite(origin)?);
         return bucket_starts(&args.array(1)?, returns, |time| {
             bin(time, width_us, origin).map(with_start)
         });
     }
-    let starts =
-        args.zip3(|stride, time, origin| in_range(bin(time, stride_us(stride)?, origin)?.start));
+    let starts = args.zip3(|stride, time, origin| match is_infinite(time) {
+        true => Ok(time),
+        false => in_range(bin(time, stride_us(stride)?, finite(origin)?)?.start),
+    });
     Ok(finish_as::<Micros>(starts?, returns))
 }
 
@@ -265,6 +297,9 @@ pub(super) fn fractional_part(array: &ArrayRef, unit: Unit, zone: Zone) -> Resul
 }
 
 fn time_field(instant_us: i64, unit: Unit, zone: Zone) -> Result<i64> {
+    if is_infinite(instant_us) {
+        return Err(Error::unsupported("a field of an infinite time"));
+    }
     let local_us = zone.to_local(instant_us)?;
     let time = calendar(local_us)?;
     // The calendar has no year zero.
@@ -328,6 +363,9 @@ pub(super) fn shifted(
     zone: Zone,
     back: bool,
 ) -> Result<i64> {
+    if is_infinite(time) {
+        return Ok(time);
+    }
     let sign = if back { -1 } else { 1 };
     if by.months != 0 {
         let (local, months) =
@@ -350,10 +388,16 @@ pub(super) fn shifted(
 
 pub(super) fn difference(args: &Args, returns: ColumnType) -> Result<ArrayRef> {
     if returns == ColumnType::Int {
-        let days = args.zip(|a: i32, b: i32| a.checked_sub(b).ok_or_else(date_out_of_range));
+        let days = args.zip(|a: i32, b: i32| match is_infinite_date(a) || is_infinite_date(b) {
+            true => Err(Code::DATETIME_OVERFLOW.error("cannot subtract infinite dates")),
+            false => a.checked_sub(b).ok_or_else(date_out_of_range),
+        });
         return days.map(finish::<Int32Type>);
     }
     let between = args.zip(|a: i64, b: i64| {
+        if is_infinite(a) || is_infinite(b) {
+            return Err(Code::DATETIME_OVERFLOW.error("cannot subtract infinite timestamps"));
+        }
         let micros = a.checked_sub(b).ok_or_else(timestamp_out_of_range)?;
         interval::new(0, micros / MICROS_PER_DAY, micros % MICROS_PER_DAY)
     });
@@ -382,6 +426,9 @@ pub(super) fn age(args: &Args) -> Result<ArrayRef> {
 
 pub(super) fn add_days(args: &Args) -> Result<ArrayRef> {
     let dates = args.zip(|date: i32, days: i32| {
+        if is_infinite_date(date) {
+            return Ok(date);
+        }
         date.checked_add(days).filter(|date| DAYS.contains(date)).ok_or_else(date_out_of_range)
     });
     dates.map(finish::<Date32Type>)

@@ -178,6 +178,7 @@ fn built_in(name: &str, modifiers: &[i64]) -> Option<DataType> {
         ),
         ("timestamp", [] | [_]) => DataType::Timestamp(first, TimezoneInfo::None),
         ("timestamptz", [] | [_]) => DataType::Timestamp(first, TimezoneInfo::Tz),
+        ("time", [] | [_]) => DataType::Time(first, TimezoneInfo::None),
         ("interval", [] | [_]) => DataType::Interval { fields: None, precision: first },
         _ => return None,
     })

@@ -1,7 +1,7 @@
 //! PostgreSQL's text and binary forms of each column type, to and from Arrow arrays.
 //!
 //! Nothing here allocates for each value, and no input makes it panic. Values that Arrow cannot
-//! hold (infinite times, a numeric NaN) are refused by name.
+//! hold (a numeric NaN) are refused by name.
 
 mod abbreviation;
 mod array;
@@ -26,7 +26,8 @@ pub(crate) use numeric::{NEGATIVE as NUMERIC_NEGATIVE, read_numeric};
 pub use read::{ColumnReader, is_as_if_read, read_parameter};
 pub use time::{
     BINARY_ORIGIN_DAYS, BINARY_ORIGIN_MICROS, DAYS, JULIAN_DAY_OF_1970, MICROS, MICROS_PER_DAY,
-    MICROS_PER_SECOND, SECONDS_PER_DAY, micros_of, out_of_range as timestamp_out_of_range,
+    MICROS_PER_SECOND, SECONDS_PER_DAY, is_infinite, is_infinite_date, micros_of,
+    out_of_range as timestamp_out_of_range,
 };
 pub(crate) use time_words::refusal_of_time;
 pub use write::ColumnWriter;

@@ -40,6 +40,7 @@ enum Values {
     AnyNumeric(Vec<i32>, Vec<u8>),
     Date(Vec<i32>),
     Timestamp(Vec<i64>),
+    Time(Vec<i64>),
     Interval(Vec<IntervalMonthDayNano>),
     Uuid(Vec<[u8; 16]>),
 }
@@ -54,7 +55,7 @@ macro_rules! with_rows {
             | Values::Date($rows)
             | Values::Text($rows, _)
             | Values::AnyNumeric($rows, _) => $body,
-            Values::BigInt($rows) | Values::Timestamp($rows) => $body,
+            Values::BigInt($rows) | Values::Timestamp($rows) | Values::Time($rows) => $body,
             Values::Real($rows) => $body,
             Values::Uuid($rows) => $body,
             Values::Double($rows) => $body,
@@ -80,6 +81,7 @@ impl Values {
             ColumnType::Date => Self::Date(vec![]),
             ColumnType::Timestamp | ColumnType::TimestampTz => Self::Timestamp(vec![]),
             ColumnType::Interval => Self::Interval(vec![]),
+            ColumnType::Time => Self::Time(vec![]),
         }
     }
 }
@@ -131,6 +133,7 @@ impl ColumnReader {
                 let zone = (data_type == ColumnType::TimestampTz).then_some(self.zone);
                 rows.push(time::parse_timestamp(text()?, zone)?);
             }
+            Values::Time(rows) => rows.push(time::parse_time(text()?)?),
             Values::Interval(rows) => rows.push(interval::parse(text()?)?),
         }
         Ok(())
@@ -159,6 +162,9 @@ impl ColumnReader {
                 let micros = binary_timestamp(exactly(bytes, data_type)?);
                 rows.push(micros.ok_or_else(time::out_of_range)?);
             }
+            Values::Time(rows) => {
+                rows.push(binary_time(exactly(bytes, data_type)?).ok_or_else(time::out_of_range)?);
+            }
             Values::Interval(rows) => {
                 let all = i128::from_be_bytes(exactly(bytes, data_type)?);
                 rows.push(interval::from_parts(
@@ -178,7 +184,9 @@ impl ColumnReader {
             Values::SmallInt(_) => Some(2),
             Values::Uuid(_) => Some(16),
             Values::Int(_) | Values::Real(_) | Values::Date(_) => Some(4),
-            Values::BigInt(_) | Values::Double(_) | Values::Timestamp(_) => Some(8),
+            Values::BigInt(_) | Values::Double(_) | Values::Timestamp(_) | Values::Time(_) => {
+                Some(8)
+            }
             Values::Numeric(..)
             | Values::AnyNumeric(..)
             | Values::Text(..)
@@ -200,6 +208,7 @@ impl ColumnReader {
             Values::Double(rows) => run.read(rows, |bytes| Some(f64::from_be_bytes(bytes))),
             Values::Date(rows) => run.read(rows, binary_date),
             Values::Timestamp(rows) => run.read(rows, binary_timestamp),
+            Values::Time(rows) => run.read(rows, binary_time),
             Values::Numeric(..)
             | Values::AnyNumeric(..)
             | Values::Text(..)
@@ -251,6 +260,7 @@ impl ColumnReader {
             }
             Values::Date(rows) => primitive::<Date32Type>(rows, nulls, of),
             Values::Timestamp(rows) => primitive::<TimestampMicrosecondType>(rows, nulls, of),
+            Values::Time(rows) => primitive::<Time64MicrosecondType>(rows, nulls, of),
             Values::Interval(rows) => primitive::<IntervalMonthDayNanoType>(rows, nulls, of),
         }
     }
@@ -305,16 +315,25 @@ pub fn is_as_if_read(array: &dyn Array) -> bool {
         && all::<Float64Type>(array, |it| !it.is_nan() | (it.to_bits() == f64::NAN.to_bits()))
         && all::<Date32Type>(array, |days| time::DAYS.contains(&days))
         && all::<TimestampMicrosecondType>(array, |micros| time::MICROS.contains(&micros))
+        && all::<Time64MicrosecondType>(array, |micros| {
+            (0..=time::MICROS_PER_DAY).contains(&micros)
+        })
+}
+
+fn binary_time(bytes: [u8; 8]) -> Option<i64> {
+    Some(i64::from_be_bytes(bytes)).filter(|micros| (0..=time::MICROS_PER_DAY).contains(micros))
 }
 
 fn binary_date(bytes: [u8; 4]) -> Option<i32> {
-    let days = i32::from_be_bytes(bytes).checked_add(time::BINARY_ORIGIN_DAYS);
-    days.filter(|days| time::DAYS.contains(days))
+    let sent = i32::from_be_bytes(bytes);
+    let days = sent.checked_add(time::BINARY_ORIGIN_DAYS).filter(|it| time::DAYS.contains(it));
+    days.or(time::is_infinite_date(sent).then_some(sent))
 }
 
 fn binary_timestamp(bytes: [u8; 8]) -> Option<i64> {
-    let micros = i64::from_be_bytes(bytes).checked_add(time::BINARY_ORIGIN_MICROS);
-    micros.filter(|micros| time::MICROS.contains(micros))
+    let sent = i64::from_be_bytes(bytes);
+    let micros = sent.checked_add(time::BINARY_ORIGIN_MICROS);
+    micros.filter(|it| time::MICROS.contains(it)).or(time::is_infinite(sent).then_some(sent))
 }
 
 /// Reads a statement's parameter. It keeps all its digits and characters, whatever it is used for.

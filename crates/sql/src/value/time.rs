@@ -38,12 +38,64 @@ enum Flaw {
     Range,
 }
 
+/// `-infinity` and `infinity` are the least and the greatest number, as in PostgreSQL.
+pub fn is_infinite(micros: i64) -> bool {
+    matches!(micros, i64::MIN | i64::MAX)
+}
+
+pub fn is_infinite_date(days: i32) -> bool {
+    matches!(days, i32::MIN | i32::MAX)
+}
+
+/// One of two values, if the text is `-infinity` or `infinity`.
+fn infinity<T>(text: &str, [least, greatest]: [T; 2]) -> Option<T> {
+    let (word, value) = text.strip_prefix('-').map_or((text, greatest), |word| (word, least));
+    word.eq_ignore_ascii_case("infinity").then_some(value)
+}
+
+fn put_infinity(out: &mut BytesMut, is_negative: bool) -> Result<()> {
+    out.put_slice(if is_negative { b"-infinity" } else { b"infinity" });
+    Ok(())
+}
+
+/// Reads a time of day. An offset after it means nothing, and neither does a date before it.
+pub fn parse_time(text: &str) -> Result<i64> {
+    let mut rest = text;
+    let is_dated = text.split(':').next().is_some_and(|first| first.contains([' ', '-']));
+    let micros = match take_clock(&mut rest) {
+        _ if is_dated && text.contains(':') && !text.contains(['T', 't']) && text.contains(' ') => {
+            parse_parts(text).map(|written| written.micros_of_day)
+        }
+        Ok(_)
+            if !matches!(rest, "" | "Z" | "z")
+                && Zone::parse_offset(rest.trim_ascii_start()).is_none() =>
+        {
+            Err(Flaw::Syntax)
+        }
+        other => other,
+    };
+    micros.map_err(|flaw| match flaw {
+        Flaw::Range => field_out_of_range(text),
+        Flaw::Syntax => invalid_syntax(Code::INVALID_DATETIME, "time", text),
+    })
+}
+
+fn field_out_of_range(text: &str) -> Error {
+    Code::DATETIME_OVERFLOW.error(format!("date/time field value out of range: {}", excerpt(text)))
+}
+
 pub fn parse_date(text: &str) -> Result<i32> {
+    if let Some(days) = infinity(text, [i32::MIN, i32::MAX]) {
+        return Ok(days);
+    }
     parse(text, ColumnType::Date).map(|written| written.days)
 }
 
 /// Reads a `timestamptz` if given the zone of times that name none, and else a `timestamp`.
 pub fn parse_timestamp(text: &str, default_zone: Option<Zone>) -> Result<i64> {
+    if let Some(micros) = infinity(text, [i64::MIN, i64::MAX]) {
+        return Ok(micros);
+    }
     let data_type = default_zone.map_or(ColumnType::Timestamp, |_| ColumnType::TimestampTz);
     let written = parse(text, data_type)?;
     let local = i64::from(written.days) * MICROS_PER_DAY + written.micros_of_day;
@@ -58,11 +110,7 @@ fn parse(text: &str, data_type: ColumnType) -> Result<Written> {
         other => other,
     };
     written.map_err(|flaw| match flaw {
-        Flaw::Range => Code::DATETIME_OVERFLOW
-            .error(format!("date/time field value out of range: {}", excerpt(text))),
-        Flaw::Syntax if text.trim_start_matches(['+', '-']).eq_ignore_ascii_case("infinity") => {
-            Error::unsupported(format_args!("an infinite {data_type}"))
-        }
+        Flaw::Range => field_out_of_range(text),
         Flaw::Syntax => {
             let mut error = invalid_syntax(Code::INVALID_DATETIME, data_type, text);
             error.message += "; write the year first, as in 2024-01-31 or 2024-01-31 23:59:00+01";
@@ -182,6 +230,9 @@ pub fn out_of_range() -> Error {
 }
 
 pub fn put_date(out: &mut BytesMut, days: i32) -> Result<()> {
+    if is_infinite_date(days) {
+        return put_infinity(out, days < 0);
+    }
     let era = put_day(out, days.into())?;
     out.put_slice(era);
     Ok(())
@@ -189,6 +240,9 @@ pub fn put_date(out: &mut BytesMut, days: i32) -> Result<()> {
 
 /// Writes a `timestamptz` in a zone, or a `timestamp` in none.
 pub fn put_timestamp(out: &mut BytesMut, micros: i64, zone: Option<Zone>) -> Result<()> {
+    if is_infinite(micros) {
+        return put_infinity(out, micros < 0);
+    }
     let offset = zone.map(|zone| zone.offset_at(micros.div_euclid(MICROS_PER_SECOND)));
     let local = micros.saturating_add(i64::from(offset.unwrap_or(0)) * MICROS_PER_SECOND);
     let era = put_day(out, local.div_euclid(MICROS_PER_DAY))?;

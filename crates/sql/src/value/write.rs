@@ -32,6 +32,7 @@ enum Values<'a> {
     Uuid(&'a FixedSizeBinaryArray),
     Date(&'a [i32]),
     Timestamp(&'a [i64], Option<Zone>),
+    Time(&'a [i64]),
     Interval(&'a [IntervalMonthDayNano]),
 }
 
@@ -67,6 +68,9 @@ impl<'a> ColumnWriter<'a> {
             DataType::Timestamp(TimeUnit::Microsecond, zoned) => {
                 let zone = zoned.is_some().then_some(zone);
                 Values::Timestamp(slice::<TimestampMicrosecondType>(array), zone)
+            }
+            DataType::Time64(TimeUnit::Microsecond) => {
+                Values::Time(slice::<Time64MicrosecondType>(array))
             }
             DataType::Interval(IntervalUnit::MonthDayNano) => {
                 Values::Interval(slice::<IntervalMonthDayNanoType>(array))
@@ -123,6 +127,8 @@ impl<'a> ColumnWriter<'a> {
             Values::Text(rows) => out.put_slice(rows.value(row).as_bytes()),
             Values::Date(rows) => return time::put_date(out, rows[row]),
             Values::Timestamp(rows, zone) => return time::put_timestamp(out, rows[row], zone),
+            Values::Time(rows) if rows[row] < 0 => return Err(time::out_of_range()),
+            Values::Time(rows) => time::put_clock(out, rows[row] as u64),
             Values::Interval(rows) => interval::put_text(out, rows[row]),
         }
         Ok(())
@@ -133,13 +139,15 @@ impl<'a> ColumnWriter<'a> {
             Values::Boolean(rows) => out.put_u8(rows.value(row).into()),
             Values::SmallInt(rows) => out.put_i16(rows[row]),
             Values::Int(rows) => out.put_i32(rows[row]),
-            Values::BigInt(rows) => out.put_i64(rows[row]),
+            Values::BigInt(rows) | Values::Time(rows) => out.put_i64(rows[row]),
             Values::Real(rows) => out.put_f32(rows[row]),
             Values::Double(rows) => out.put_f64(rows[row]),
             Values::Numeric(rows, scale) => numeric::put_binary(out, rows[row], scale),
             Values::AnyNumeric(rows) => Digits::decode(rows.value(row))?.put_binary(out),
             Values::Uuid(rows) => out.put_slice(rows.value(row)),
             Values::Text(rows) => out.put_slice(rows.value(row).as_bytes()),
+            Values::Date(rows) if time::is_infinite_date(rows[row]) => out.put_i32(rows[row]),
+            Values::Timestamp(rows, _) if time::is_infinite(rows[row]) => out.put_i64(rows[row]),
             Values::Date(rows) => {
                 let days = rows[row].checked_sub(time::BINARY_ORIGIN_DAYS);
                 out.put_i32(days.ok_or_else(time::out_of_range)?);

@@ -5,7 +5,7 @@ use chrono_tz::{TZ_VARIANTS, Tz};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, Result};
 
-use super::{MICROS_PER_SECOND, excerpt, timestamp_out_of_range};
+use super::{MICROS_PER_SECOND, excerpt, is_infinite, timestamp_out_of_range};
 
 const MAX_OFFSET_SECONDS: i32 = 16 * 3600;
 const MAX_NAME_BYTES: usize = 11;
@@ -85,6 +85,21 @@ impl Zone {
         })
     }
 
+    /// Reads a function's argument. Written as an offset, it counts westwards, as POSIX's do.
+    pub(crate) fn of_argument(name: &str, format_1: bool) -> Result<Self> {
+        if !format_1 && let Some(zone) = Self::abbreviated(name)? {
+            return Ok(zone);
+        }
+        let is_number = name.parse::<f64>().is_ok();
+        let is_whole = !is_number || name.parse::<i8>().is_ok() || format_1;
+        match Self::parse_setting(name).filter(|_| is_whole).ok_or_else(|| Self::unknown(name))? {
+            Self::Fixed { seconds_east } if is_number => {
+                Ok(Self::Fixed { seconds_east: -seconds_east })
+            }
+            zone => Ok(zone),
+        }
+    }
+
     /// Like [`Self::parse_setting`], but it keeps what the text calls a fixed offset.
     pub fn parse_setting_with_name(text: &str) -> Option<Self> {
         let zone = Self::parse_setting(text)?;
@@ -141,12 +156,18 @@ impl Zone {
 
     /// What the zone's clocks show at an instant.
     pub(crate) fn to_local(self, instant_us: i64) -> Result<i64> {
+        if is_infinite(instant_us) {
+            return Ok(instant_us);
+        }
         let seconds_east = i64::from(self.offset_at(instant_us.div_euclid(MICROS_PER_SECOND)));
         instant_us.checked_add(seconds_east * MICROS_PER_SECOND).ok_or_else(timestamp_out_of_range)
     }
 
     /// The instant at which the zone's clocks show a time.
     pub(crate) fn to_instant(self, local_us: i64) -> Result<i64> {
+        if is_infinite(local_us) {
+            return Ok(local_us);
+        }
         let seconds_east = i64::from(self.offset_of_local(local_us.div_euclid(MICROS_PER_SECOND)));
         local_us.checked_sub(seconds_east * MICROS_PER_SECOND).ok_or_else(timestamp_out_of_range)
     }

@@ -14,7 +14,7 @@ use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Date32Type, Decimal32Type, Decimal64Type, Decimal128Type,
     Float32Type, Float64Type, Int16Type, Int32Type, Int64Type, IntervalMonthDayNano,
-    IntervalMonthDayNanoType, TimestampMicrosecondType,
+    IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType,
 };
 use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
@@ -94,6 +94,7 @@ fn to_lanes(array: &dyn Array, data_type: ColumnType) -> (Form, Lanes<'_>) {
         ColumnType::SmallInt => (Form::Narrow, Lanes::Short(filled::<Int16Type>(array))),
         ColumnType::Int => (Form::Narrow, Lanes::Medium(filled::<Int32Type>(array))),
         ColumnType::BigInt => (Form::Narrow, Lanes::Long(filled::<Int64Type>(array))),
+        ColumnType::Time => (Form::Narrow, Lanes::Long(filled::<Time64MicrosecondType>(array))),
         ColumnType::Date => (Form::Narrow, Lanes::Medium(filled::<Date32Type>(array))),
         ColumnType::Timestamp | ColumnType::TimestampTz => {
             (Form::Narrow, Lanes::Long(filled::<TimestampMicrosecondType>(array)))
@@ -243,6 +244,7 @@ pub fn decode(columns: &[Encoded], data_type: ColumnType) -> Result<ArrayRef> {
         ColumnType::SmallInt => all.array::<Int16Type>(|c, out| c.narrow(out, |v| v as i16)),
         ColumnType::Int => all.array::<Int32Type>(|c, out| c.narrow(out, |v| v as i32)),
         ColumnType::BigInt => all.array::<Int64Type>(|c, out| c.narrow(out, |v| v)),
+        ColumnType::Time => all.array::<Time64MicrosecondType>(|c, out| c.narrow(out, |v| v)),
         ColumnType::Date => all.array::<Date32Type>(|c, out| c.narrow(out, |v| v as i32)),
         ColumnType::Timestamp | ColumnType::TimestampTz => {
             all.array::<TimestampMicrosecondType>(|c, out| c.narrow(out, |v| v))

@@ -168,6 +168,7 @@ pub fn column_type(of: &Type, modifier: i32) -> Option<ColumnType> {
         (Type::DATE, _) => ColumnType::Date,
         (Type::TIMESTAMP, _) => ColumnType::Timestamp,
         (Type::TIMESTAMPTZ, _) => ColumnType::TimestampTz,
+        (Type::TIME, _) => ColumnType::Time,
         (Type::INTERVAL, _) => ColumnType::Interval,
         _ => return None,
     })

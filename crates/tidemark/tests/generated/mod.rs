@@ -3,6 +3,7 @@
 //!
 //! `TIDEMARK_SEEDS=100..200` runs those seeds instead of the usual few.
 
+mod calendars;
 #[path = "../../../views/tests/views/generator.rs"]
 mod generator;
 mod grammar;
@@ -11,6 +12,7 @@ mod joins;
 mod orders;
 mod parameters;
 mod rollups;
+mod scripts;
 mod statements;
 mod windows;
 

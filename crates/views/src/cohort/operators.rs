@@ -6,7 +6,7 @@ use datafusion::logical_expr::{Expr, SortExpr, lit};
 use itertools::Itertools;
 use tidemark_base::{Error, Result};
 use tidemark_dataflow::operators::periods::Period;
-use tidemark_dataflow::operators::{ByPeriod, Join, JoinSide, NowFilter, TopN, Window};
+use tidemark_dataflow::operators::{ByPeriod, Expand, Join, JoinSide, NowFilter, TopN, Window};
 use tidemark_dataflow::{Aggregate, Top, VertexId};
 
 use super::aggregate::stored_keys;
@@ -41,6 +41,23 @@ impl Builder<'_> {
         let needed = needed & &tree.columns();
         let flow = self.flow(tree, &(&needed | &columns_of(extra.iter().copied())))?;
         self.project(flow, &needed, extra)
+    }
+
+    pub(super) fn expand(
+        &mut self,
+        input: &Tree,
+        lists: &[(Id, Expr)],
+        ordinal: Id,
+        needed: &Ids,
+    ) -> Result<Flow> {
+        let exprs = || lists.iter().map(|(_, list)| list);
+        let rows = self.rows(input, &(needed | &columns_of(exprs())), Vec::new())?;
+        let expand = Expand { lists: rows.through(rows.vertex).translate_all(exprs()) };
+        let width = self.draft.facts(rows.vertex).types.len();
+        let mut flow = rows.through(self.draft.add(Spec::Expand(expand).over([rows.vertex]))?);
+        let added = lists.iter().map(|(id, _)| *id).chain([ordinal]);
+        flow.columns.extend(added.zip((width..).map(col)));
+        Ok(flow)
     }
 
     pub(super) fn join(

@@ -17,8 +17,8 @@ use tidemark_base::{Code, Error, RelationId, Result, codec};
 use tidemark_catalog::{Catalog, Cohort, Relation};
 use tidemark_dataflow::operators::periods::{Bound, Period};
 use tidemark_dataflow::operators::{
-    ByPeriod, Join, JoinKind, JoinSide, LookupJoin, NowFilter, Threshold, TopN, Unexpired, Wanted,
-    Window,
+    ByPeriod, Expand, Join, JoinKind, JoinSide, LookupJoin, NowFilter, Threshold, TopN, Unexpired,
+    Wanted, Window,
 };
 use tidemark_dataflow::{
     Aggregate, Batch, Call, Function, Output, Rollup, RollupCall, Top, VertexId,
@@ -157,6 +157,7 @@ enum StoredVertex {
         bounds: [(usize, bool, bool); 2],
         hides_end: bool,
     },
+    Expand(Exprs),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -387,6 +388,7 @@ impl Writer {
                 StoredVertex::NowFilter { time, bounds, conditions, floors, placed_by, is_set }
             }
             Spec::Clock => StoredVertex::Clock,
+            Spec::Expand(Expand { lists }) => StoredVertex::Expand(self.exprs(&lists)?),
             Spec::Unexpired(Unexpired(view)) => StoredVertex::Unexpired(view.id),
             Spec::Threshold(Threshold { wanted: Wanted::First { order, limit }, placed_by }) => {
                 StoredVertex::FirstRows { order: write_order(&order), limit, placed_by }
@@ -486,6 +488,7 @@ impl Reader {
                 Spec::NowFilter(NowFilter { time, bounds, conditions, floors, placed_by, is_set })
             }
             StoredVertex::Clock => Spec::Clock,
+            StoredVertex::Expand(lists) => Spec::Expand(Expand { lists: self.exprs(lists)? }),
             StoredVertex::Unexpired(view) => Spec::Unexpired(Unexpired(relation(view)?)),
             StoredVertex::FirstRows { order, limit, placed_by } => {
                 let wanted = Wanted::First { order: read_order(order), limit };

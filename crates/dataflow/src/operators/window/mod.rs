@@ -23,13 +23,14 @@ mod whole;
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::compute::SortOptions;
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::{DataType, SchemaRef, TimestampMicrosecondType};
 use datafusion::error::DataFusionError;
 use datafusion::logical_expr::Expr;
 use tidemark_base::Result;
 use tidemark_sql::repeats::RESULT_COPIES;
+use tidemark_sql::value::is_infinite;
 use tidemark_state::KeyRange;
 
 use self::percentiles::Percentiles;
@@ -66,6 +67,8 @@ struct Windower {
     method: Method,
     /// What the calls' long constants take for each row.
     constant_bytes: usize,
+    /// The column of the order, if a frame needs its times to be finite.
+    time_key: Option<usize>,
 }
 
 #[derive(Debug)]
@@ -96,7 +99,20 @@ impl Describe for Window {
         // There a delimiter is also copied into the result.
         let copies = if matches!(method, Method::Whole) { RESULT_COPIES } else { 1 };
         let constant_bytes = self.calls.iter().map(constant_bytes).sum::<usize>() * copies;
-        Ok(Arc::new(Windower { partition, rows, schema, calls, types, method, constant_bytes }))
+        let time_key = self.calls.iter().find_map(|call| match call {
+            Expr::WindowFunction(call) => tidemark_sql::time_key(call).and_then(position_of),
+            _ => None,
+        });
+        Ok(Arc::new(Windower {
+            partition,
+            rows,
+            schema,
+            calls,
+            types,
+            method,
+            constant_bytes,
+            time_key,
+        }))
     }
 }
 
@@ -109,7 +125,8 @@ impl Operator for Windower {
         })
     }
 
-    fn run(&self, context: &mut Context, inputs: Vec<Batch>) -> Result<Batch> {
+    fn run(&self, context: &mut Context, mut inputs: Vec<Batch>) -> Result<Batch> {
+        self.refuse_infinite_keys(context, &mut inputs[0]);
         let output = match &self.method {
             Method::Piecewise(calls) => sweep::run(self, calls, context, &inputs[0])?,
             _ if inputs[0].is_empty() => Vec::new(),
@@ -135,6 +152,22 @@ impl Operator for Windower {
 }
 
 impl Windower {
+    fn refuse_infinite_keys(&self, context: &mut Context, rows: &mut Batch) {
+        let Some(key) = self.time_key else { return };
+        let times = rows.columns[key].as_primitive::<TimestampMicrosecondType>();
+        if !times.iter().flatten().any(is_infinite) {
+            return;
+        }
+        let is_finite =
+            |&row: &u32| times.is_null(row as usize) || !is_infinite(times.value(row as usize));
+        let (finite, others): (Vec<_>, Vec<_>) = (0..rows.len() as u32).partition(is_finite);
+        // After a pause it is given the same rows again.
+        if context.bookmark.is_none() {
+            context.raise(tidemark_sql::infinite_key(), rows.take(&others).weights.iter().sum());
+        }
+        *rows = rows.take(&finite);
+    }
+
     fn result_types(&self) -> &[DataType] {
         &self.types[self.rows.types().len()..]
     }
