@@ -22,9 +22,9 @@ mod view;
 mod wide;
 
 pub use bind::{
-    Action, Bound, Extras, KeyUse, Table, Tables, Writer, as_subquery, bind, column_name,
-    constant_as_sql, define_plain_view, expanded, keeps_key, outer_references, undefined_table,
-    unnested,
+    Action, Bound, Extras, KeyUse, MergeStep, Table, Tables, WorkTable, Writer, as_subquery, bind,
+    column_name, constant_as_sql, define_plain_view, expanded, keeps_key, outer_references,
+    undefined_table, unnested,
 };
 pub use datafusion::sql::sqlparser;
 pub use error::{error, external, refusal, too_many_rows};

@@ -1,4 +1,4 @@
-//! Writes that rest on which keys a table has: ON CONFLICT, and an UPDATE of the key.
+//! Writes that rest on which keys a table has: ON CONFLICT, MERGE, and an UPDATE of the key.
 //!
 //! Their plans find that out at an epoch. They are guarded, so a key that another write takes
 //! meanwhile has them run again.
@@ -7,10 +7,11 @@ use std::collections::HashSet;
 
 use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
+use arrow::datatypes::Int16Type;
 use tidemark_base::{Code, Epoch, Error, Result};
-use tidemark_catalog::Op;
-use tidemark_sql::KeyUse;
+use tidemark_catalog::{Op, Relation};
 use tidemark_sql::batch::columns_in;
+use tidemark_sql::{KeyUse, MergeStep};
 
 use super::Connection;
 use super::returning::Returned;
@@ -59,6 +60,42 @@ impl Connection {
         Ok(rows.num_rows() as u64)
     }
 
+    /// Adds a MERGE's rows, each as its step says. The transaction has not written their table before.
+    pub(super) async fn push_merged(
+        &mut self,
+        target: Target,
+        read_at: Epoch,
+        rows: RecordBatch,
+    ) -> Result<u64> {
+        let (table, width) = (target.table.clone(), target.table.columns.len());
+        let steps = rows.column(width).as_primitive::<Int16Type>();
+        for step in MergeStep::ALL {
+            let own = filter(&rows, BooleanArray::from_unary(steps, |it| it == step as i16))?;
+            let op = match step {
+                MergeStep::Insert if own.column(width + 1).as_boolean().true_count() > 0 => {
+                    return Err(duplicate_key(&table));
+                }
+                MergeStep::Insert => Op::Upsert { read_at: Some(read_at) },
+                MergeStep::Update => Op::Replace { read_at },
+                MergeStep::Delete => Op::Delete { read_at },
+            };
+            let target = Target { op, is_by_key: true, ..target.clone() };
+            self.push_to(target, columns_in(&own, 0..width)?).await.map_err(
+                |error| match step {
+                    _ if error != changed_twice(&table) => error,
+                    MergeStep::Insert => duplicate_key(&table),
+                    _ => Code::CARDINALITY_VIOLATION
+                        .error("MERGE command cannot affect row a second time"),
+                },
+            )?;
+        }
+        if let Some(unsaved) = self.transaction.unsaved.as_mut().filter(|_| rows.num_rows() > 0) {
+            // It has not chosen its rows by their keys alone.
+            unsaved.note_emptied(&table);
+        }
+        Ok(rows.num_rows() as u64)
+    }
+
     /// Adds all rows of an UPDATE of the key. One may take the key that another leaves.
     pub(super) async fn push_moved(
         &mut self,
@@ -77,10 +114,7 @@ impl Connection {
             let (new, exists) = (columns_in(&rows, 0..width)?, rows.column(2 * width).as_boolean());
             for (key, exists) in keys_of(&table, &new).iter().zip(exists.values()) {
                 if exists && !left.contains(key) || !taken.insert(key.to_vec()) {
-                    let name = &table.name;
-                    let message =
-                        format!("duplicate key value violates unique constraint \"{name}_pkey\"");
-                    return Err(Code(*b"23505").error(message));
+                    return Err(duplicate_key(&table));
                 }
             }
             let op = Op::Upsert { read_at: Some(read_at) };
@@ -88,6 +122,11 @@ impl Connection {
         }
         Ok(count)
     }
+}
+
+fn duplicate_key(table: &Relation) -> Error {
+    let name = &table.name;
+    Code(*b"23505").error(format!("duplicate key value violates unique constraint \"{name}_pkey\""))
 }
 
 fn filter(rows: &RecordBatch, kept: BooleanArray) -> Result<RecordBatch> {

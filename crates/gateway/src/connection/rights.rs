@@ -11,6 +11,7 @@ use tidemark_catalog::access::{AccessChange, Privilege, Rights, User};
 use tidemark_catalog::{Catalog, Relation};
 use tidemark_node::{Node, ViewOptions};
 use tidemark_query::{Action, Prepared as Plan};
+use tidemark_sql::KeyUse;
 use tidemark_sql::sqlparser::ast;
 
 use super::draft::is_provisional;
@@ -130,6 +131,13 @@ impl Connection {
         let written = match &plan.action {
             Action::Read => None,
             Action::Insert(table) => Some((table, Privilege::Insert)),
+            Action::Update(table) if let Some(KeyUse::Merge(steps)) = plan.extras.keys => {
+                let privileges = [Privilege::Insert, Privilege::Update, Privilege::Delete];
+                for (privilege, _) in privileges.into_iter().zip(steps).filter(|it| it.1) {
+                    self.authorize_write(table, privilege).await?;
+                }
+                None
+            }
             Action::Update(table) => Some((table, Privilege::Update)),
             Action::Delete(table) if prepared.is_truncation => Some((table, Privilege::Truncate)),
             Action::Delete(table) => Some((table, Privilege::Delete)),

@@ -296,6 +296,11 @@ impl Connection {
                         .await?;
                     continue;
                 }
+                if let (Some(KeyUse::Merge(_)), Some(read_at)) = (plan.extras.keys, op.read_at()) {
+                    let target = Target { read_clock, ..self.target(table, op) };
+                    count += Box::pin(self.push_merged(target, read_at, batch)).await?;
+                    continue;
+                }
                 let batch = returned.take_from(batch)?;
                 if plan.extras.keys.is_some() {
                     memory.try_grow(
@@ -502,6 +507,7 @@ fn tag_of(write: &Statement) -> &'static str {
     match write.query() {
         Some(ast::Statement::Update(_)) => "UPDATE",
         Some(ast::Statement::Delete(_)) => "DELETE",
+        Some(ast::Statement::Merge(_)) => "MERGE",
         _ => "INSERT 0",
     }
 }

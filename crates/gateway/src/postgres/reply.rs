@@ -95,7 +95,7 @@ impl Client {
         let sent = self.stream(cursor, |index| formats.of(index), limit, DATA_ROW, put_row).await?;
         Ok(match cursor.output.tag {
             _ if sent == limit => Completion::Suspended,
-            Some(tag @ ("FETCH" | "INSERT 0" | "UPDATE" | "DELETE")) => {
+            Some(tag @ ("FETCH" | "INSERT 0" | "UPDATE" | "DELETE" | "MERGE")) => {
                 Completion::Counted(tag, sent)
             }
             Some(tag) => Completion::Tag(tag),

@@ -42,7 +42,7 @@ const VERBS: [&str; 4] = ["insert", "update", "delete", "merge"];
 
 /// The first words of PostgreSQL's other commands, which are refused by name.
 const OTHER_COMMANDS: &str = "alter call checkpoint cluster comment create discard do drop execute \
-    import listen load lock merge move notify prepare reassign reindex security subscribe";
+    import listen load lock move notify prepare reassign reindex security subscribe";
 
 #[derive(Debug)]
 pub enum Statement {
@@ -173,9 +173,11 @@ pub struct Modes {
 
 impl Statement {
     pub fn is_write(&self) -> bool {
-        use ast::Statement::{Delete, Insert, Update};
+        use ast::Statement::{Delete, Insert, Merge, Update};
         match self {
-            Self::Planned(statement, _) => matches!(**statement, Insert(_) | Update(_) | Delete(_)),
+            Self::Planned(statement, _) => {
+                matches!(**statement, Insert(_) | Update(_) | Delete(_) | Merge(_))
+            }
             other => matches!(
                 other,
                 Self::CopyFrom { .. }
@@ -393,7 +395,6 @@ fn unsupported_command(lexer: &mut Lexer) -> Error {
     let command = words.join(" ");
     let advice = match &*command {
         "CREATE DATABASE" => "there is one database; create a schema",
-        "MERGE" => "INSERT replaces the row that has the same primary key",
         "SUBSCRIBE" => "say COPY (SUBSCRIBE view) TO STDOUT",
         _ => return Error::unsupported(command),
     };

@@ -343,7 +343,7 @@ async fn an_ingest_brings_in_no_value_that_a_copy_could_not() {
         let nans = Arc::new(Float64Array::from(vec![f64::NAN, -f64::NAN])) as ArrayRef;
         vec![("kw", nans), ("day", Arc::new(Date32Array::from(vec![0, days])) as ArrayRef)]
     };
-    let error = ingest(&mut client, "p:1", vec![batch(i32::MAX)]).await.unwrap_err();
+    let error = ingest(&mut client, "p:1", vec![batch(i32::MAX - 1)]).await.unwrap_err();
     assert!(error.contains("22008: column day"), "{error}");
     assert_eq!(ingest(&mut client, "p:1", vec![batch(1)]).await, Ok(2));
     let above_zero = "FLUSH; SELECT kw, count(*) FROM t WHERE kw > 0 GROUP BY kw";

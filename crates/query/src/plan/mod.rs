@@ -19,6 +19,7 @@ pub(crate) mod launch;
 mod order;
 pub(crate) mod percentile;
 mod preserving;
+mod recursion;
 pub(crate) mod rules;
 mod seams;
 mod shared;
@@ -98,7 +99,7 @@ async fn hold_bound(context: &Arc<Context>, bound: LogicalPlan) -> Result<Logica
 
 fn plan_parts(context: &Arc<Context>, bound: LogicalPlan) -> BoxFuture<'_, Result<Part>> {
     async move {
-        let plan = subqueries::remove(context, bound).await?;
+        let plan = subqueries::remove(context, recursion::remove(context, bound).await?).await?;
         let plan = draws::pin(plan).and_then(aggregates::compute_lists_below).map_err(error)?;
         let plan = match aggregates::prepare(plan).map_err(error)? {
             Transformed { data, transformed: false, .. } => data,

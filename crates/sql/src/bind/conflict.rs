@@ -13,7 +13,6 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::ast;
 use tidemark_base::{Code, Result};
 use tidemark_catalog::Relation;
-use tidemark_catalog::names::parts_of;
 
 use super::dml::assignments_of;
 use super::ordering::take_order;
@@ -34,7 +33,11 @@ pub(super) struct Outcome {
 }
 
 /// Fails unless the conflict that a clause names is one on the primary key.
-pub(super) fn check_target(on: &ast::OnConflict, table: &Relation, key: &[usize]) -> Result<()> {
+pub(super) fn check_target(
+    on: &ast::OnConflict,
+    (table, own_name): (&Relation, &str),
+    key: &[usize],
+) -> Result<()> {
     match &on.conflict_target {
         None if on.action == ast::OnConflictAction::DoNothing => Ok(()),
         None => Err(Code::SYNTAX_ERROR
@@ -47,9 +50,7 @@ pub(super) fn check_target(on: &ast::OnConflict, table: &Relation, key: &[usize]
             is_key.then_some(()).ok_or_else(|| Code(*b"42P10").error(message))
         }
         Some(ast::ConflictTarget::OnConstraint(name)) => match name_parts(name)?.join(".") {
-            name if !key.is_empty() && name == format!("{}_pkey", parts_of(&table.name).1) => {
-                Ok(())
-            }
+            name if !key.is_empty() && name == format!("{own_name}_pkey") => Ok(()),
             name => Err(Code::UNDEFINED_OBJECT.error(format!(
                 "constraint \"{name}\" for table \"{}\" does not exist",
                 table.name
@@ -169,7 +170,7 @@ impl Binder<'_> {
 }
 
 /// The key of a table's scanned rows.
-fn key_of(rows: &Rows, (table, relation): (&Table, &Relation)) -> Vec<Typed> {
+pub(super) fn key_of(rows: &Rows, (table, relation): (&Table, &Relation)) -> Vec<Typed> {
     let (values, visible) = (rows.values(), relation.visible());
     let places = table.primary_key().iter().filter_map(|at| visible.iter().position(|it| it == at));
     places.map(|place| values[place].clone()).collect()

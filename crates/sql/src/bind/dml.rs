@@ -8,7 +8,6 @@ use datafusion::logical_expr::{Distinct, DistinctOn, Expr, JoinType, LogicalPlan
 use datafusion::sql::sqlparser::ast::{self, Expr as Sql, SetExpr, TableFactor};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType::{self, AnyNumeric, Double, Interval, Real};
-use tidemark_catalog::names::parts_of;
 use tidemark_catalog::{Column, Kind, Relation};
 
 use super::coerce::null_of;
@@ -53,18 +52,7 @@ impl Binder<'_> {
         let table = self.table(name)?;
         let relation = writable(&table, name)?;
         let listed = column_indexes(&relation, &insert.columns, Code::DUPLICATE_COLUMN)?;
-        let targets = |width: usize| {
-            let available = if listed.is_empty() { relation.visible() } else { listed.clone() };
-            match width {
-                _ if width > available.len() => {
-                    Err(Code::SYNTAX_ERROR.error("INSERT has more expressions than target columns"))
-                }
-                _ if width < listed.len() => {
-                    Err(Code::SYNTAX_ERROR.error("INSERT has more target columns than expressions"))
-                }
-                _ => Ok(available),
-            }
-        };
+        let targets = |width| insert_targets(&relation, &listed, width);
         let rows = match insert.source.as_deref().map(|query| (query, plain_values(query))) {
             None => {
                 let row = self.defaults(&relation, &[])?;
@@ -118,7 +106,8 @@ impl Binder<'_> {
                 self.whole_rows(source.plan, &relation, row)?
             }
         };
-        let rows = self.finish_insert(insert, (&table, &relation), rows)?;
+        let own_name = name_parts(name)?.pop().unwrap_or_default();
+        let rows = self.finish_insert(insert, (&table, &relation, own_name), rows)?;
         Ok((Action::Insert(relation), rows))
     }
 
@@ -126,17 +115,17 @@ impl Binder<'_> {
     fn finish_insert(
         &mut self,
         insert: &ast::Insert,
-        (table, relation): (&Table, &Relation),
+        (table, relation, own_name): (&Table, &Relation, String),
         rows: Rows,
     ) -> Result<Rows> {
         let mut action = None;
         if let Some(on @ ast::OnInsert::OnConflict(clause)) = &insert.on {
-            check_target(clause, relation, table.primary_key())?;
+            check_target(clause, (relation, &own_name), table.primary_key())?;
             let reads = !relation.is_stream() && keeps_key(on, relation).is_none();
             action = reads.then_some(&clause.action);
         }
         let alias = insert.table_alias.as_ref().map(|it| identifier(&it.alias));
-        let name = alias.unwrap_or_else(|| parts_of(&relation.name).1.into());
+        let name = alias.unwrap_or(own_name);
         let (plan, mut row) = match action {
             None if insert.returning.is_none() => return Ok(rows),
             None => (rows.plan.clone(), rows.values().into_iter().map(|it| it.expr).collect()),
@@ -159,7 +148,7 @@ impl Binder<'_> {
     }
 
     /// A row of defaults. Those of the `given` positions are not needed, and are NULL.
-    fn defaults(&mut self, table: &Relation, given: &[usize]) -> Result<Vec<Expr>> {
+    pub(super) fn defaults(&mut self, table: &Relation, given: &[usize]) -> Result<Vec<Expr>> {
         let value = |at: usize| match table.default_at(at).is_some() && !given.contains(&at) {
             true => self.default_at(table, at),
             false => Ok(null_of(table.columns[at].data_type)),
@@ -334,7 +323,7 @@ impl Binder<'_> {
         self.named_rows(input, named(relation, row))
     }
 
-    fn named_rows(
+    pub(super) fn named_rows(
         &mut self,
         input: LogicalPlan,
         columns: impl IntoIterator<Item = (Output, Expr)>,
@@ -382,6 +371,24 @@ impl Binder<'_> {
     }
 }
 
+/// The positions that an INSERT's values go to, if it lists these and has so many values.
+pub(super) fn insert_targets(
+    table: &Relation,
+    listed: &[usize],
+    width: usize,
+) -> Result<Vec<usize>> {
+    let available = if listed.is_empty() { table.visible() } else { listed.to_vec() };
+    match width {
+        _ if width > available.len() => {
+            Err(Code::SYNTAX_ERROR.error("INSERT has more expressions than target columns"))
+        }
+        _ if width < listed.len() => {
+            Err(Code::SYNTAX_ERROR.error("INSERT has more target columns than expressions"))
+        }
+        _ => Ok(available),
+    }
+}
+
 /// The positions that a SET names, and the value of each.
 pub(super) fn assignments_of<'s>(
     table: &Relation,
@@ -406,11 +413,11 @@ pub(super) fn assignments_of<'s>(
     Ok((column_indexes(table, &names, Code::SYNTAX_ERROR)?, values))
 }
 
-fn named(table: &Relation, row: Vec<Expr>) -> impl Iterator<Item = (Output, Expr)> {
+pub(super) fn named(table: &Relation, row: Vec<Expr>) -> impl Iterator<Item = (Output, Expr)> {
     outputs(table).into_iter().zip(row)
 }
 
-fn writable(table: &Table, name: &ast::ObjectName) -> Result<Arc<Relation>> {
+pub(super) fn writable(table: &Table, name: &ast::ObjectName) -> Result<Arc<Relation>> {
     match &table.relation {
         Some(view) if view.is_view() => Err(Code::WRONG_OBJECT_TYPE
             .error(format!("cannot change materialized view \"{}\"", view.name))),
@@ -420,7 +427,7 @@ fn writable(table: &Table, name: &ast::ObjectName) -> Result<Arc<Relation>> {
     }
 }
 
-fn column_indexes(
+pub(super) fn column_indexes(
     relation: &Relation,
     names: &[ast::ObjectName],
     if_repeated: Code,

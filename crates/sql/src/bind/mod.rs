@@ -23,6 +23,7 @@ mod grouping;
 mod listed;
 mod lists;
 mod logic;
+mod merge;
 mod numbers;
 mod operator;
 mod ordering;
@@ -30,6 +31,7 @@ mod parameters;
 mod patterns;
 mod plain_view;
 mod query;
+mod recursion;
 mod returning;
 mod rules;
 mod scalar;
@@ -62,7 +64,8 @@ pub use self::dml::keeps_key;
 pub use self::expand::{expanded, unnested};
 pub use self::expr::column_name;
 pub use self::plain_view::define_plain_view;
-pub use self::returning::{Extras, KeyUse};
+pub use self::recursion::WorkTable;
+pub use self::returning::{Extras, KeyUse, MergeStep};
 pub use self::rules::{Writer, constant_as_sql};
 use self::subquery::Enclosing;
 pub use self::subquery::{as_subquery, outer_references};
@@ -160,7 +163,7 @@ pub struct Bound {
     pub uses_epoch: bool,
 }
 
-/// Binds a query, an INSERT, an UPDATE or a DELETE.
+/// Binds a query, an INSERT, an UPDATE, a DELETE or a MERGE.
 pub fn bind(
     statement: &ast::Statement,
     tables: &mut dyn Tables,
@@ -174,6 +177,7 @@ pub fn bind(
         ast::Statement::Insert(insert) => binder.insert(insert)?,
         ast::Statement::Update(update) => binder.update(update)?,
         ast::Statement::Delete(delete) => binder.delete(delete)?,
+        ast::Statement::Merge(merge) => binder.merge(merge)?,
         other => return Err(Error::unsupported(excerpt(other))),
     };
     let has_deduced = binder.parameters != parameter_hints;
@@ -292,6 +296,7 @@ struct Binder<'a> {
 }
 
 /// A query's plan and its columns, by position.
+#[derive(Clone)]
 struct Rows {
     plan: LogicalPlan,
     outputs: Vec<Output>,

@@ -22,6 +22,7 @@ use super::expr::choose;
 use super::from::one_row;
 use super::grouping::{collect, columns_of};
 use super::listed::has_failing_filter;
+use super::recursion::misplaced;
 use super::scope::Scope;
 use super::ties::{break_ties, has_open_ties, keep_all_columns, mentions};
 use super::{Binder, Output, Rows, Typed, excerpt, filter, outer_references, projection, refuse};
@@ -40,26 +41,37 @@ pub(super) struct NamedQuery {
     is_shared: bool,
     /// The plan that all its uses have, if the query must find that they are the same.
     only_plan: OnceCell<LogicalPlan>,
+    reading: Reading,
+}
+
+/// What the name of a WITH query stands for.
+#[derive(Clone)]
+enum Reading {
+    Plain,
+    Recursive,
+    /// Within its own query: the last round's rows, which only its second part may read.
+    Within(Option<Rows>),
 }
 
 impl NamedQuery {
     fn unused(&self) -> Rc<Self> {
         let (name, syntax) = (self.name.clone(), self.syntax.clone());
-        Rc::new(Self { name, syntax, uses: 0.into(), only_plan: OnceCell::new(), ..*self })
+        let reading = self.reading.clone();
+        Rc::new(Self { name, syntax, uses: 0.into(), only_plan: OnceCell::new(), reading, ..*self })
     }
 }
 
 impl Binder<'_> {
     pub(super) fn query(&mut self, query: &ast::Query) -> Result<Rows> {
         refuse(&[
-            (query.with.as_ref().is_some_and(|with| with.recursive), "WITH RECURSIVE"),
             (!query.locks.is_empty() || query.for_clause.is_some(), "a FOR clause"),
             (query.settings.is_some() || query.format_clause.is_some(), "SETTINGS or FORMAT"),
             (!query.pipe_operators.is_empty(), "a pipe operator"),
         ])?;
         let visible = self.named_queries.len();
-        let mentions = query.with.as_ref().map(|_| mentions(query)).unwrap_or_default();
-        for syntax in query.with.iter().flat_map(|with| &with.cte_tables) {
+        let counts = query.with.as_ref().map(|_| mentions(query)).unwrap_or_default();
+        let all = query.with.as_ref().map_or(&[][..], |with| &with.cte_tables);
+        for (index, syntax) in all.iter().enumerate() {
             let name = identifier(&syntax.alias.name);
             if self.named_queries[visible..].iter().any(|other| other.name == name) {
                 return Err(Code(*b"42712")
@@ -67,17 +79,28 @@ impl Binder<'_> {
             }
             refuse(&[(changes_data(&syntax.query.body), "a WITH query that changes data")])?;
             self.count_relations(1)?;
-            if !self.is_deducing {
+            let may_recurse = query.with.as_ref().is_some_and(|with| with.recursive);
+            let named = may_recurse.then(|| mentions(&syntax.query)).unwrap_or_default();
+            let is_named = |it: &ast::Cte| named.contains_key(&identifier(&it.alias.name));
+            refuse(&[(
+                all[index + 1..].iter().any(is_named),
+                "a WITH query that reads a later one",
+            )])?;
+            let reading = if is_named(syntax) { Reading::Recursive } else { Reading::Plain };
+            if !self.is_deducing && !is_named(syntax) {
                 self.deduce_parameters(&syntax.query);
             }
             let (syntax, outer_depth) = (syntax.clone(), self.outer.len());
             self.named_queries.push(Rc::new(NamedQuery {
-                is_shared: mentions.get(&name).is_some_and(|&count| count > 1),
+                is_shared: counts
+                    .get(&name)
+                    .is_some_and(|&count| count > 1 + named.get(&name).unwrap_or(&0)),
                 name,
                 syntax,
                 outer_depth,
                 uses: 0.into(),
                 only_plan: OnceCell::new(),
+                reading,
             }));
         }
         let rows = self.nested(|binder| binder.ordered_and_limited(query));
@@ -114,12 +137,30 @@ impl Binder<'_> {
         let Some(index) = self.named_queries.iter().rposition(|it| it.name == name) else {
             return Ok(None);
         };
+        if let own = &self.named_queries[index]
+            && let Reading::Within(rows) = &own.reading
+        {
+            return match rows {
+                None => Err(misplaced(name, "within its non-recursive term")),
+                Some(_) if own.outer_depth != self.outer.len() => {
+                    Err(misplaced(name, "within a subquery"))
+                }
+                Some(_) if own.uses.replace(1) > 0 => Err(misplaced(name, "more than once")),
+                Some(rows) => {
+                    let mut rows = rows.clone();
+                    rows.rename(&own.syntax.alias).map(|()| Some(rows))
+                }
+            };
+        }
         let later = self.named_queries.split_off(index);
         let named = later[0].clone();
         let inner = self.outer.split_off(named.outer_depth);
         let was_shared = self.is_in_shared_query;
         self.is_in_shared_query |= named.is_shared;
-        let rows = self.query(&named.syntax.query);
+        let rows = match named.reading {
+            Reading::Recursive => self.nested(|binder| binder.recursive_query(&named.syntax)),
+            _ => self.query(&named.syntax.query),
+        };
         self.is_in_shared_query = was_shared;
         self.named_queries.extend(later);
         self.outer.extend(inner);
@@ -133,6 +174,29 @@ impl Binder<'_> {
         }
         rows.rename(&named.syntax.alias)?;
         Ok(Some(rows))
+    }
+
+    /// One part of a recursive query, in which its own name stands for these rows.
+    pub(super) fn with_work_table(
+        &mut self,
+        syntax: &ast::Cte,
+        rows: Option<Rows>,
+        part: &SetExpr,
+    ) -> Result<Rows> {
+        let is_needed = rows.is_some();
+        self.named_queries.push(Rc::new(NamedQuery {
+            name: identifier(&syntax.alias.name),
+            syntax: syntax.clone(),
+            outer_depth: self.outer.len(),
+            uses: 0.into(),
+            is_shared: false,
+            only_plan: OnceCell::new(),
+            reading: Reading::Within(rows),
+        }));
+        let rows = self.body(part);
+        let is_unread = self.named_queries.pop().is_some_and(|own| own.uses.get() == 0);
+        let what = "a recursive query whose name another one hides";
+        rows.and_then(|rows| refuse(&[(is_needed && is_unread, what)]).map(|()| rows))
     }
 
     /// One use of a WITH query, whose windows pick the same of their tied rows as in the others.
@@ -198,7 +262,7 @@ impl Binder<'_> {
         }
     }
 
-    fn set_operation(
+    pub(super) fn set_operation(
         &mut self,
         left: Rows,
         op: SetOperator,

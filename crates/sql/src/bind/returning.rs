@@ -27,6 +27,20 @@ pub enum KeyUse {
     DoUpdate,
     /// An UPDATE of the key also gives the whole old row, and whether the new key has a row.
     Change,
+    /// A MERGE also gives each row's [`MergeStep`], and whether a row that it inserts has the key of
+    /// another. This says which of the steps it has a clause for.
+    Merge([bool; 3]),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum MergeStep {
+    Insert,
+    Update,
+    Delete,
+}
+
+impl MergeStep {
+    pub const ALL: [Self; 3] = [Self::Insert, Self::Update, Self::Delete];
 }
 
 pub(super) fn flag(value: Expr) -> (Output, Expr) {

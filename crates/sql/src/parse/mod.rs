@@ -13,6 +13,7 @@ mod format_1;
 mod from;
 mod keywords;
 pub mod lexer;
+mod merge;
 mod operand;
 mod operator;
 pub mod position;

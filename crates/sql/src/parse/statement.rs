@@ -25,10 +25,11 @@ impl Parser<'_> {
     }
 
     fn statement(&mut self) -> Result<Statement> {
-        let kinds: [(_, Rule<Self, Statement>); 5] = [
+        let kinds: [(_, Rule<Self, Statement>); 6] = [
             ("insert into", Self::insert),
             ("update", Self::update),
             ("delete from", Self::delete),
+            ("merge into", Self::merge),
             ("explain", Self::explain),
             ("create table", Self::create_table),
         ];
@@ -107,7 +108,7 @@ impl Parser<'_> {
         }))
     }
 
-    fn target_column(&mut self) -> Result<ObjectName> {
+    pub(super) fn target_column(&mut self) -> Result<ObjectName> {
         let name = self.name()?;
         match self.is(b'.') || self.is(b'[') {
             true => Err(Error::unsupported("an assignment to a field or an element")),
@@ -135,7 +136,7 @@ impl Parser<'_> {
         Ok(OnConflict { conflict_target, action: OnConflictAction::DoUpdate(update) })
     }
 
-    fn assignments(&mut self) -> Result<Vec<Assignment>> {
+    pub(super) fn assignments(&mut self) -> Result<Vec<Assignment>> {
         self.expect_words("set")?;
         self.list(|parser| {
             let target = match parser.is(b'(') {
@@ -156,7 +157,7 @@ impl Parser<'_> {
         self.clause("returning", |parser| parser.list(Self::select_item))
     }
 
-    fn target_table(&mut self) -> Result<TableWithJoins> {
+    pub(super) fn target_table(&mut self) -> Result<TableWithJoins> {
         let name = self.relation()?;
         let has_alias = self.words("as") || self.is_name() && !self.is_word("set");
         let alias = has_alias.then(|| self.name()).transpose()?;

@@ -104,3 +104,15 @@ async fn series_match_postgres() {
 async fn times_match_postgres() {
     check("times", include_str!("scripts/times.sql")).await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn merge_matches_postgres() {
+    check("merges", include_str!("scripts/merge.sql")).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn recursion_matches_postgres() {
+    check("recursion", include_str!("scripts/recursion.sql")).await;
+}

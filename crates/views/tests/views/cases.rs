@@ -225,7 +225,7 @@ fn what_cannot_be_kept_is_refused_by_name() {
     for (query, name) in [
         ("SELECT random() AS r FROM t", "random"),
         ("SELECT current_epoch() AS e FROM t", "current_epoch"),
-        ("WITH RECURSIVE r AS (SELECT 1 AS n) SELECT n FROM r", "RECURSIVE"),
+        ("WITH RECURSIVE r AS (SELECT 1 AS n UNION TABLE r) SELECT n FROM r", "RECURSIVE"),
         ("SELECT sum(n) OVER (ROWS 1 PRECEDING EXCLUDE TIES) FROM t", "EXCLUDE"),
         ("SELECT rank(3) WITHIN GROUP (ORDER BY n) FROM t", "hypothetical-set aggregate rank"),
         ("SELECT n FROM t GROUP BY DISTINCT ROLLUP (n), ROLLUP (n)", "GROUP BY DISTINCT"),
