@@ -27,7 +27,9 @@ fn main() {
     let pages = docs.filter(|path| path.extension().is_some_and(|it| it == "md"));
     let trial = |page: PathBuf| {
         Trial::test(page.file_name().unwrap().to_string_lossy().into_owned(), move || {
-            check(&blocks(&fs::read_to_string(page)?));
+            let text = fs::read_to_string(&page)?;
+            check_links(&page, &text);
+            check(&blocks(&text));
             Ok(())
         })
     };
@@ -35,6 +37,25 @@ fn main() {
     arguments.test_threads.get_or_insert(PAGES_AT_ONCE);
     libtest_mimic::run(&arguments, pages.chain([root.join("README.md")]).map(trial).collect())
         .exit()
+}
+
+/// Each link within the project leads to a file, and to one of its headings if it names one.
+fn check_links(page: &Path, text: &str) {
+    let anchor = |heading: &str| {
+        let words = heading.trim_start_matches('#').trim().to_lowercase().replace(' ', "-");
+        words.replace(|it: char| !it.is_alphanumeric() && !"-_".contains(it), "")
+    };
+    let links = text.split("](").skip(1).filter_map(|rest| rest.split(')').next());
+    for link in links.filter(|link| !link.contains("://")) {
+        let (file, wanted) = link.split_once('#').unwrap_or((link, ""));
+        let target = if file.is_empty() { page.into() } else { page.with_file_name(file) };
+        assert!(target.exists(), "{link} leads nowhere");
+        if !wanted.is_empty() {
+            let target = fs::read_to_string(target).unwrap();
+            let mut headings = target.lines().filter(|line| line.starts_with('#'));
+            assert!(headings.any(|it| anchor(it) == wanted), "{link} names no heading");
+        }
+    }
 }
 
 fn blocks(page: &str) -> Vec<Block> {
