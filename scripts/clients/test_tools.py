@@ -101,6 +101,9 @@ def test_dbt_builds_and_documents_a_project_twice(
     history = "SELECT district, dbt_valid_to IS NULL FROM analytics.meter_history WHERE meter = 2"
     assert rows(history) == [("north", True), ("west", False)]
 
+    dbt("run", "--select", "daily", "--vars", "counted: true")
+    assert rows("SELECT meter, readings FROM analytics.daily") == [(1, None), (2, 1), (3, None)]
+
     dbt("docs", "generate")
     nodes = json.loads((tmp_path / "catalog.json").read_text())["nodes"]
     view, totals = nodes["model.metering.good_readings"], nodes["model.metering.totals"]

@@ -1,8 +1,8 @@
-"""A transaction can use the table that it has altered.
+"""A transaction can alter the table that it has written.
 
-Trigger: no fault. A block adds a column and fills it, as a migration does, or dbt when an
-incremental model or a snapshot gains a column. The control commits between the two.
-Expected: the column is filled, as in PostgreSQL.
+Trigger: no fault. A block adds a column, fills it and drops the old one, as a migration does, or
+dbt when it widens a column of an incremental model. The control commits each step.
+Expected: the new column is left, as in PostgreSQL.
 Comes: 0A000.
 """
 
@@ -17,10 +17,12 @@ with Cluster(sys.argv[1], nodes=1) as cluster, cluster.connect() as db:
     try:
         if "--control" not in sys.argv:
             db.execute("BEGIN")
-        for sql in ("ALTER TABLE meters ADD n int", "UPDATE meters SET n = id", "COMMIT"):
-            db.execute(sql)
+        db.execute("ALTER TABLE meters ADD n bigint")
+        db.execute("UPDATE meters SET n = id")
+        db.execute("ALTER TABLE meters DROP id")
+        db.execute("COMMIT")
     except psycopg.errors.FeatureNotSupported as error:
         print(f"BUG: {error}")
         sys.exit(1)
-    assert db.execute("TABLE meters").fetchall() == [(1, 1)]
-print("HOLDS: the column is filled")
+    assert db.execute("TABLE meters").fetchall() == [(1,)]
+print("HOLDS: the column is replaced")

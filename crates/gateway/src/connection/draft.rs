@@ -283,7 +283,8 @@ impl Draft {
                 self.found.entry(old.id).or_insert(stored.clone());
             }
             self.relations.insert(old.id, new);
-            let is_readable = step.is_tentative || is_alter || old.is_plain_view();
+            let keeps_rows = is_alter || matches!(step.definition, AddColumn { .. });
+            let is_readable = step.is_tentative || keeps_rows || old.is_plain_view();
             self.sealed.extend((!is_readable).then_some(old.id));
         }
         self.steps.push(step);

@@ -131,6 +131,52 @@ async fn a_cascade_that_meets_a_newer_table_can_be_tried_again() {
     server.stop().await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_block_fills_its_new_column_and_never_anothers() {
+    let (server, client) = Server::with("").await;
+    let other = server.connect("").await.unwrap();
+    let rival = "ALTER TABLE t ADD theirs int; UPDATE t SET theirs = 9 WHERE id = 2";
+    let steps = [
+        ("SELECT count(*) FROM t", "2"),
+        ("ALTER TABLE t ADD ours int", ""),
+        ("SELECT count(ours) FROM t", "0"),
+        ("UPDATE t SET ours = coalesce(ours, 5) WHERE id = 1", ""),
+        ("COMMIT", ""),
+    ];
+    for key in ["", "PRIMARY KEY"] {
+        for level in ["READ COMMITTED", "REPEATABLE READ"] {
+            for rival_at in 0..=steps.len() {
+                let create =
+                    format!("CREATE TABLE t (id int {key}); INSERT INTO t VALUES (1), (2)");
+                assert_eq!(ask(&client, &create).await, "");
+                assert_eq!(ask(&client, &format!("BEGIN ISOLATION LEVEL {level}")).await, "");
+                let (case, mut ours) = (format!("{key} {level} {rival_at}"), "5");
+                for (index, (sql, answer)) in steps.into_iter().enumerate() {
+                    if index == rival_at {
+                        assert_eq!(ask(&other, rival).await, "", "{case}");
+                    }
+                    match ask(&client, sql).await {
+                        found if found == "40001" && (1..=index).contains(&rival_at) => {
+                            ask(&client, "ROLLBACK").await;
+                            assert_eq!(ask(&client, steps[1].0).await, "", "{case}");
+                            ours = "0";
+                            break;
+                        }
+                        found => assert_eq!(found, answer, "{case}: {sql}"),
+                    }
+                }
+                if rival_at == steps.len() {
+                    assert_eq!(ask(&other, rival).await, "", "{case}");
+                }
+                let sums = "SELECT count(*), coalesce(sum(ours), 0), sum(theirs) FROM t";
+                assert_eq!(ask(&other, sums).await, format!("2|{ours}|9"), "{case}");
+                assert_eq!(ask(&other, "DROP TABLE t").await, "");
+            }
+        }
+    }
+    server.stop().await;
+}
+
 const PAIR: &str = "CREATE TABLE t (low int, high int); INSERT INTO t VALUES (10, 99);
     CREATE MATERIALIZED VIEW v AS SELECT low, high FROM t";
 const SWAP: &str = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT high, low FROM t";
