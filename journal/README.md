@@ -123,6 +123,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [history-check](history-check.md) | Checking the promises from what clients saw |
 | [assumptions](assumptions.md) | The code against the libraries and protocols that it rests on |
 | [build-time](build-time.md) | From an edit to a test in seconds, one DataFusion, and CI side by side |
+| [manual](manual.md) | What the manual holds, and why it is still long |
 | [measuring](measuring.md) | A benchmark that cannot flatter the engine |
 | [baseline](baseline.md) | The first valid run, which later versions are measured against |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.2.0 cost in freshness, CPU, disk and TPC-H |

@@ -46,3 +46,9 @@ lets a real node answer. That tests the page and the endpoint, but not what the 
 Looking at the pages changed them. At 600 nodes the list began with 15 healthy ones, so the unwell now
 come first. The list of statements first hid its own query by a marker word, with which any statement
 could have hidden. It now leaves out only its exact text.
+
+## Where a syntax error is
+
+Every client should point at the place, and our errors are only a code and a message. A third field would change a type that nodes store and send.
+So the message ends with `at character N`, as in PostgreSQL's log. The two protocols that have a field for it take it off again, and Flight leaves it in the text.
+The parser makes and drops many errors as it tries alternatives, so they carry a byte offset, and characters are counted once, at the end.
