@@ -103,6 +103,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [payloads](payloads.md) | A design, not yet in the tree: JSON and arrays as values, `MERGE` and recursion |
 | [subqueries](subqueries.md) | One planner for subqueries, and what generated statements found |
 | [as-of-joins](as-of-joins.md) | The row that held at a time, as a window and a search |
+| [calendars](calendars.md) | One operator for functions that give rows; infinite times; `timestamp(p)` as a rule of its table |
 | [expiring-joins](expiring-joins.md) | Freeing a join's rows by its view's retention and its time bounds |
 | [stopping](stopping.md) | Stopping work, and what a connection may hold |
 | [queries](queries.md) | Where to cut a plan, and keeping analysts away from epochs |

@@ -38,6 +38,8 @@ pub enum Alteration {
     DropCheck(String),
     SetRetention(Retention),
     SetColdAfter(Option<Duration>),
+    /// Only for a column that is new.
+    SetDigits(usize, u8),
 }
 
 impl Catalog {
@@ -130,6 +132,7 @@ impl Relation {
         | DropColumn(at)
         | Widen(at, _)
         | SetDefault(at, _)
+        | SetDigits(at, _)
         | SetRequired(at, _) = &step
             && !self.visible().contains(at)
         {
@@ -161,6 +164,9 @@ impl Relation {
                 new.hide(at, "allowing NULL in")?;
                 let column = Column { nullable: true, ..self.declared(at) };
                 new.append(column, Some(Fallback::Position(at)))?;
+            }
+            SetDigits(at, digits) => {
+                _ = new.design_mut().digits.insert(self.design.id_at(at), digits)
             }
             AddCheck(check) => new.add_check(check)?,
             ValidateCheck(name) => new.design_mut().checks[self.find_check(&name)?].is_valid = true,
@@ -240,6 +246,7 @@ impl Relation {
         let (id, design) = (self.design.id_at(at), self.design_mut());
         design.defaults.remove(&id);
         design.required.remove(&id);
+        design.digits.remove(&id);
         design.former_names.retain(|_, named| *named != id);
         design.checks.retain(|check| check.columns.values().all(|used| *used != id));
         Ok(())
@@ -254,6 +261,8 @@ impl Relation {
                 old.name, old.data_type
             )));
         }
+        let id = self.design.id_at(at);
+        self.design_mut().digits.remove(&id);
         if old.data_type.arrow() == data_type.arrow() {
             self.columns[at].data_type = data_type;
             return Ok(());

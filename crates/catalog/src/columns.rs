@@ -32,6 +32,8 @@ pub struct Design {
     pub checks: Vec<Check>,
     /// Renamed columns' ids. A source's records may still have these names.
     pub former_names: BTreeMap<String, usize>,
+    /// By column id, the digits of a second to which a `timestamp(p)` or a `time(p)` is rounded.
+    pub digits: BTreeMap<usize, u8>,
 }
 
 /// A column's value in the rows that were written without its position.
@@ -131,6 +133,11 @@ impl Relation {
         let Design { required, hidden, .. } = &*self.design;
         !self.columns[position].nullable
             || required.contains(&self.design.id_at(position)) && !hidden.contains(&position)
+    }
+
+    /// The digits of a second that a position keeps, if they are fewer than six.
+    pub fn digits_at(&self, position: usize) -> Option<u8> {
+        self.design.digits.get(&self.design.id_at(position)).copied()
     }
 
     pub fn too_altered_to_follow(&self) -> Error {

@@ -56,6 +56,12 @@ impl ColumnType {
         }
     }
 
+    /// Its name, with the digits of a second that a column of it keeps.
+    pub fn with_digits(self, digits: Option<u8>) -> String {
+        let name = self.to_string();
+        digits.map_or(name.clone(), |digits| name.replacen(' ', &format!("({digits}) "), 1))
+    }
+
     pub fn is_text(self) -> bool {
         matches!(self, Self::Text | Self::Varchar { .. })
     }

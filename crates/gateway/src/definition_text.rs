@@ -31,7 +31,11 @@ fn elements(table: &Relation) -> Vec<String> {
         let column = table.declared(at);
         let default = table.default_at(at).map(|sql| format!(" DEFAULT {sql}")).unwrap_or_default();
         let required = if column.nullable { "" } else { " NOT NULL" };
-        format!("{} {}{required}{default}", shown(&column.name), column.data_type)
+        format!(
+            "{} {}{required}{default}",
+            shown(&column.name),
+            column.data_type.with_digits(table.digits_at(at))
+        )
     };
     let mut elements: Vec<_> = table.visible().into_iter().map(column).collect();
     if let Kind::Keyed { primary_key } = &table.kind {

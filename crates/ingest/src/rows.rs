@@ -6,8 +6,8 @@ use arrow::compute::{cast, min};
 use arrow::datatypes::{DataType, Int64Type};
 use tidemark_base::{Code, Error, Result, Timestamp};
 use tidemark_catalog::Relation;
-use tidemark_sql::Writer;
 use tidemark_sql::batch::nulls;
+use tidemark_sql::{Writer, round_times};
 use tidemark_storage::WriteBuilder;
 
 /// The indexes of the named columns, or of all if none is named.
@@ -71,6 +71,19 @@ pub fn widened(rows: RecordBatch, table: &Relation, writer: &Writer) -> Result<R
     let columns =
         complete(table, rows.columns().iter().cloned().enumerate(), rows.num_rows(), writer)?;
     unchecked(columns)
+}
+
+/// The rows with only as many digits of their times as their columns keep.
+pub fn rounded(table: &Relation, rows: RecordBatch) -> Result<RecordBatch> {
+    if table.design.digits.is_empty() {
+        return Ok(rows);
+    }
+    let (schema, mut columns, _) = rows.into_parts();
+    for (&id, &digits) in &table.design.digits {
+        let column = &mut columns[table.position_of_id(id)];
+        *column = round_times(column, digits)?;
+    }
+    RecordBatch::try_new(schema, columns).map_err(Error::internal)
 }
 
 /// A batch that may have a NULL anywhere. [`check`] has the error for one that the table forbids.

@@ -31,8 +31,8 @@ pub use error::{error, external, refusal, too_many_rows};
 pub use functions::{
     Function, Phase, canonical, canonical_numerics, counted_set, exact_aggregates, extreme,
     infinite_key, interpolate, is_measured, is_recomputed, mark_if_cut, measured, numerics_as_text,
-    opaque, ordered_set, percentile_cont, ranking, recomputed, repeats, running_text, time_key,
-    with_finite_key,
+    opaque, ordered_set, percentile_cont, ranking, recomputed, repeats, round_times, running_text,
+    time_key, with_finite_key,
 };
 pub use lower::{
     Arguments, compile, converted, drop_repeated_keys, evaluate_constant, failing, fenced, folded,
@@ -46,7 +46,7 @@ pub use parse::{
 };
 pub use retention::{allowing_for_zone, allowing_for_zones_of_view};
 pub use short_circuit::{can_fail, short_circuit};
-pub use types::column_type;
+pub use types::{column_type, without_digits};
 pub use value::Zone;
 pub use view::{
     PlannedView, RelationSource, marked, plan_view, plan_view_of_format_1,

@@ -49,6 +49,16 @@ pub fn column_type(name: &DataType) -> Result<ColumnType> {
     })
 }
 
+/// A type of times without its digits of a second, and those if they are fewer than six.
+pub fn without_digits(name: &DataType) -> (DataType, Option<u8>) {
+    let mut plain = name.clone();
+    let (DataType::Timestamp(digits, _) | DataType::Time(digits, _)) = &mut plain else {
+        return (plain, None);
+    };
+    let digits = digits.take().filter(|&digits| digits < 6).map(|digits| digits as u8);
+    (plain, digits)
+}
+
 fn missing_type(name: &str) -> Error {
     let advice = match name.split(['(', ' ']).next().unwrap_or(name) {
         "serial" | "smallserial" | "bigserial" => "use int or bigint, and give each row its value",

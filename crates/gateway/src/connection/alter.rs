@@ -83,6 +83,7 @@ fn steps_of(table: &Relation, action: &Action, writer: &Writer) -> Result<Vec<Al
         Action::AddCheck { name, sql, is_valid } => {
             AddCheck(Check { is_valid, ..writer.define_check(table, name.as_deref(), &sql)? })
         }
+        Action::SetDigits(name, digits) => SetDigits(table.position_of(&name)?, digits),
         Action::ValidateCheck(name) => ValidateCheck(name),
         Action::DropCheck { name, .. } => DropCheck(name),
         Action::SetColdAfter(age) => SetColdAfter(age),

@@ -10,7 +10,7 @@ use tidemark_base::{Code, Epoch, Error, Result, env};
 use tidemark_catalog::access::Privilege;
 use tidemark_catalog::{Op, Relation, TransactionId};
 use tidemark_ingest::copy::Decoder;
-use tidemark_ingest::rows::{check_at, find_columns, widened};
+use tidemark_ingest::rows::{check_at, find_columns, rounded, widened};
 use tidemark_node::{Snapshot, check_bindings};
 use tidemark_query::Action;
 use tidemark_sql::batch::{columns_in, size_bytes};
@@ -107,7 +107,7 @@ impl Connection {
     /// Adds rows that have exactly the table's columns to the transaction, and counts them.
     pub async fn insert(&mut self, table: &Arc<Relation>, rows: RecordBatch) -> Result<u64> {
         let op = self.insertion(table, None, None);
-        self.push(table, op, rows).await
+        self.push(table, op, rounded(table, rows)?).await
     }
 
     async fn push(&mut self, table: &Arc<Relation>, op: Op, rows: RecordBatch) -> Result<u64> {

@@ -31,6 +31,7 @@ pub enum Action {
     SetType(String, ColumnType),
     SetDefault(String, Option<String>),
     SetRequired(String, bool),
+    SetDigits(String, u8),
     AddCheck { name: Option<String>, sql: String, is_valid: bool },
     ValidateCheck(String),
     DropCheck { name: String, if_exists: bool },
@@ -143,6 +144,13 @@ fn add(lexer: &mut Lexer) -> Result<Vec<Action>> {
         let default = match rules.extract_if(.., |it| matches!(it, Action::SetDefault(..))).last() {
             Some(Action::SetDefault(_, sql)) => sql,
             _ => None,
+        };
+        // The rows that exist get the default as it is.
+        let default = match (default, rules.iter().find(|it| matches!(it, Action::SetDigits(..)))) {
+            (Some(sql), Some(Action::SetDigits(_, digits))) => {
+                Some(format!("CAST({sql} AS {})", column.data_type.with_digits(Some(*digits))))
+            }
+            (default, _) => default,
         };
         if if_not_exists && !rules.is_empty() {
             return Err(refusal("ADD COLUMN IF NOT EXISTS with a CHECK", "add that by itself"));

@@ -6,7 +6,7 @@
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Column, ColumnType, MAX_COLUMNS};
 use tidemark_sql::sqlparser::ast::{self, ColumnOption, TableConstraint};
-use tidemark_sql::{column_type, identifier, parse_rest_as_expr, refusal};
+use tidemark_sql::{column_type, identifier, parse_rest_as_expr, refusal, without_digits};
 
 use super::alter::Action;
 use super::define::check_name;
@@ -32,7 +32,7 @@ const AFTER_DEFAULT: &[&str] = &[
 pub struct Elements {
     pub columns: Vec<Column>,
     pub primary_key: Option<Vec<String>>,
-    /// What sets the defaults, and adds the checks.
+    /// What sets the defaults and the digits of times, and adds the checks.
     pub rules: Vec<Action>,
 }
 
@@ -59,7 +59,9 @@ pub fn elements(mut lexer: Lexer) -> Result<Elements> {
             None => error,
         }
     };
-    Ok(Elements { rules, ..plain_elements(&rest.join(",")).map_err(locate)? })
+    let mut all = plain_elements(&rest.join(",")).map_err(locate)?;
+    all.rules.extend(rules);
+    Ok(all)
 }
 
 /// The text of one column or constraint without its default and checks, if it is not only a check.
@@ -155,11 +157,12 @@ fn plain_elements(body: &str) -> Result<Elements> {
     else {
         return Err(Error::internal("a table's definition parsed as another statement"));
     };
-    let (mut columns, mut keys) = (Vec::<Column>::new(), Vec::new());
+    let (mut columns, mut keys, mut rules) = (Vec::<Column>::new(), Vec::new(), Vec::new());
     // One more than may be is enough to refuse them.
     for definition in table.columns.iter().take(MAX_COLUMNS + 1) {
-        let data_type = column_type(&definition.data_type)?;
-        let mut column = new_column(identifier(&definition.name), data_type, &columns)?;
+        let (plain, digits) = without_digits(&definition.data_type);
+        let mut column = new_column(identifier(&definition.name), column_type(&plain)?, &columns)?;
+        rules.extend(digits.map(|digits| Action::SetDigits(column.name.clone(), digits)));
         for option in &definition.options {
             match &option.option {
                 ColumnOption::Null => {}
@@ -185,5 +188,5 @@ fn plain_elements(body: &str) -> Result<Elements> {
     if keys.len() > 1 {
         return Err(Code::INVALID_TABLE_DEFINITION.error("multiple primary keys are not allowed"));
     }
-    Ok(Elements { columns, primary_key: keys.pop(), rules: Vec::new() })
+    Ok(Elements { columns, primary_key: keys.pop(), rules })
 }

@@ -188,7 +188,7 @@ impl Decoded {
             let zeros = new_null_array(array.data_type(), array.len()).to_data().into_builder();
             *array = make_array(zeros.nulls(None).build().map_err(Error::internal)?);
         }
-        let rows = rows::unchecked(arrays)?;
+        let rows = rows::rounded(table, rows::unchecked(arrays)?)?;
         match op {
             Op::Remove => WriteBuilder::check(table, &rows)?,
             _ => rows::check(table, &rows, writer)?,

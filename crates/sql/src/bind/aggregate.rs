@@ -156,6 +156,11 @@ impl Binder<'_> {
         let over = call.syntax.over.as_ref().map(|over| self.over(over, at)).transpose()?;
         let (name, within_group) = (call.name.as_str(), &call.syntax.within_group);
         check_clauses(call, over.is_some())?;
+        let parts = over.as_ref().and_then(Over::around_own_row);
+        refuse(&[(
+            parts.is_some() && name.starts_with("array_"),
+            "EXCLUDE in the frame of array_agg",
+        )])?;
         let clause = "the arguments of an aggregate or window function";
         let inside = Place { clause, allows_aggregates: over.is_some(), windows: None, ..at };
         let mut args = match (name, &call.args[..]) {
@@ -225,7 +230,13 @@ impl Binder<'_> {
             let first = clauses.apply(first_value_udaf(), vec![value.expr.clone()]);
             return Ok(Typed::new(first, value.type_or_text()));
         }
-        let value = self.named_aggregate(call, &args, &clauses)?;
+        let value = match parts {
+            Some(parts) if call.star && name == "count" => {
+                self.over_parts((name, &[Typed::new(lit(1i64), BigInt)]), &clauses, &parts)?
+            }
+            Some(parts) => self.over_parts((name, &args), &clauses, &parts)?,
+            None => self.named_aggregate(call, &args, &clauses)?,
+        };
         let value = value.ok_or_else(|| no_function(name, &args))?;
         // Opposite infinities add up to a NaN whose sign would sort it first.
         Ok(match value.data_type {
@@ -294,7 +305,7 @@ impl Binder<'_> {
         self.scalar("concat", parts)
     }
 
-    fn aggregate(
+    pub(super) fn aggregate(
         &mut self,
         name: &str,
         args: &[Typed],

@@ -12,6 +12,7 @@ use tidemark_catalog::{Column, Kind, Relation};
 
 use super::coerce::null_of;
 use super::conflict::{Outcome, check_target};
+use super::expr::rounded_time;
 use super::from::{Source, aliased};
 use super::query::values_width;
 use super::returning::{KeyUse, flag};
@@ -101,7 +102,7 @@ impl Binder<'_> {
                 let targets = targets(source.outputs.len())?;
                 let mut row = self.defaults(&relation, &targets[..source.outputs.len()])?;
                 for (value, index) in source.open_values().into_iter().zip(targets) {
-                    row[index] = self.assign(value, &relation.columns[index])?;
+                    row[index] = self.assign_at(value, &relation, index)?;
                 }
                 self.whole_rows(source.plan, &relation, row)?
             }
@@ -342,7 +343,6 @@ impl Binder<'_> {
         relation: &Relation,
         at: Place,
     ) -> Result<Vec<Expr>> {
-        let columns = indexes.iter().map(|&index| &relation.columns[index]);
         let values = written.into_iter().zip(indexes).map(|(sql, &index)| match sql {
             Sql::Identifier(word)
                 if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default") =>
@@ -352,7 +352,18 @@ impl Binder<'_> {
             sql => self.expr(sql, at),
         });
         let values = values.collect::<Result<Vec<_>>>()?;
-        values.into_iter().zip(columns).map(|(value, column)| self.assign(value, column)).collect()
+        values
+            .into_iter()
+            .zip(indexes)
+            .map(|(value, &at)| self.assign_at(value, relation, at))
+            .collect()
+    }
+
+    /// A value as a table keeps it at a position.
+    pub(super) fn assign_at(&mut self, value: Typed, table: &Relation, at: usize) -> Result<Expr> {
+        let column = &table.columns[at];
+        let value = Typed::new(self.assign(value, column)?, column.data_type);
+        Ok(rounded_time(value, table.digits_at(at)).expr)
     }
 
     pub(super) fn assign(&mut self, value: Typed, column: &Column) -> Result<Expr> {

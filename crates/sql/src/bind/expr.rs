@@ -9,6 +9,7 @@ use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr as Sql, UnaryOp
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType::{self, *};
 
+use super::period::containment;
 use super::scope::Place;
 use super::sets::comparison;
 use super::subquery::{as_subquery, has_subquery};
@@ -17,7 +18,7 @@ use crate::functions::{Kernel, Unit};
 use crate::lower::{no_parameter, parameter_index};
 use crate::types::{Context, is_integer, is_text};
 use crate::value::{ALL_FIELDS, parse_interval};
-use crate::{column_type, identifier};
+use crate::{column_type, identifier, without_digits};
 
 /// A CASE of constants repeats its operand for each arm, unless it passes both of these.
 const MAX_REPEATED_NODES: usize = 8;
@@ -127,6 +128,9 @@ impl Binder<'_> {
             },
             Sql::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => {
                 self.chain(sql, op, at)
+            }
+            Sql::BinaryOp { left, op, right } if let Some(test) = containment(left, op, right) => {
+                self.is_within(test, at)
             }
             Sql::BinaryOp { left, op, right } => {
                 if let (Sql::Tuple(left), Some(op), Sql::Tuple(right)) =
@@ -274,20 +278,13 @@ impl Binder<'_> {
         {
             return self.numeric_of(value, Context::Explicit);
         }
-        use ast::DataType::{Time, Timestamp};
-        if let Timestamp(Some(digits), _) | Time(Some(digits), _) = to {
-            let mut plain = to.clone();
-            if let Timestamp(precision, _) | Time(precision, _) = &mut plain {
-                *precision = None;
-            }
-            return Ok(rounded_time(self.explicit_cast(value, &plain)?, *digits));
-        }
-        let to = column_type(to)?;
+        let (to, digits) = without_digits(to);
+        let to = column_type(&to)?;
         let cast = self.cast(value, to, Context::Explicit)?;
         if matches!(to, ColumnType::Numeric { .. }) {
             self.written.note_sized(&cast);
         }
-        Ok(Typed::new(cast, to))
+        Ok(rounded_time(Typed::new(cast, to), digits))
     }
 
     /// A cast to an interval that may name its fields and the digits of its seconds.
@@ -423,10 +420,10 @@ pub(super) fn choose(
 }
 
 /// A timestamp or a time, with only so many digits of a second.
-pub(super) fn rounded_time(time: Typed, digits: u64) -> Typed {
+pub(super) fn rounded_time(time: Typed, digits: Option<u8>) -> Typed {
     let returns = time.type_or_text();
     match digits {
-        0..6 => Typed::call(Kernel::RoundTime(digits as u8), vec![time.expr], returns),
+        Some(digits @ 0..6) => Typed::call(Kernel::RoundTime(digits), vec![time.expr], returns),
         _ => time,
     }
 }

@@ -12,6 +12,7 @@ use tidemark_base::{Code, Epoch, Error, Result, Timestamp};
 use tidemark_catalog::{Check, Column, ColumnType, Relation};
 
 use super::coerce::null_of;
+use super::expr::rounded_time;
 use super::scope::Scope;
 use super::subquery::has_subquery;
 use super::{Binder, Output, Rows, Table, Tables, Typed, refuse};
@@ -62,9 +63,9 @@ impl Binder<'_> {
     /// What a new row has at a position that its statement leaves out.
     pub(super) fn default_at(&mut self, table: &Relation, position: usize) -> Result<Expr> {
         let column = &table.columns[position];
-        table
-            .default_at(position)
-            .map_or_else(|| Ok(null_of(column.data_type)), |sql| self.default(sql, column))
+        let Some(sql) = table.default_at(position) else { return Ok(null_of(column.data_type)) };
+        let value = Typed::new(self.default(sql, column)?, column.data_type);
+        Ok(rounded_time(value, table.digits_at(position)).expr)
     }
 
     fn default(&mut self, sql: &str, column: &Column) -> Result<Expr> {

@@ -121,7 +121,7 @@ impl Binder<'_> {
             ("current_timestamp" | "localtimestamp" | "localtime", [digits])
                 if let Some(&ScalarValue::Int32(Some(digits @ 0..))) = digits.constant() =>
             {
-                rounded_time(self.scalar(name, Vec::new())?, digits as u64)
+                rounded_time(self.scalar(name, Vec::new())?, digits.try_into().ok())
             }
             ("current_date", []) => now_as(Date)?,
             ("current_epoch", []) => {

@@ -40,9 +40,33 @@ pub(super) struct Over {
     partition_by: Vec<Expr>,
     order_by: Vec<SortExpr>,
     frame: WindowFrame,
+    excludes_own_row: bool,
 }
 
 impl Over {
+    /// If it has a row to exclude, the frames before and after that row, unless they are empty.
+    pub(super) fn around_own_row(&self) -> Option<Vec<Self>> {
+        use WindowFrameBound::{CurrentRow, Following, Preceding};
+        let side = |bound: &WindowFrameBound| match bound {
+            CurrentRow
+            | Preceding(ScalarValue::UInt64(Some(0)))
+            | Following(ScalarValue::UInt64(Some(0))) => 0,
+            Preceding(_) => -1,
+            Following(_) => 1,
+        };
+        let (start, end, one) =
+            (&self.frame.start_bound, &self.frame.end_bound, ScalarValue::from(1u64));
+        let part = |start, end| Self {
+            frame: WindowFrame::new_bounds(WindowFrameUnits::Rows, start, end),
+            excludes_own_row: false,
+            ..self.clone()
+        };
+        let before = (side(start) < 0).then(|| part(start.clone(), Preceding(one.clone())));
+        let after = (side(end) > 0).then(|| part(Following(one), end.clone()));
+        let has_own_row = side(start) <= 0 && side(end) >= 0;
+        (self.excludes_own_row && has_own_row).then(|| before.into_iter().chain(after).collect())
+    }
+
     pub(super) fn moves_start(&self) -> bool {
         !self.frame.is_ever_expanding()
     }
@@ -84,6 +108,10 @@ impl Binder<'_> {
             Code::WRONG_OBJECT_TYPE.error(format!("window function {name} requires an OVER clause"))
         })?;
         let over = self.over(over, at)?;
+        refuse(&[(
+            over.excludes_own_row && name.ends_with("_value"),
+            &format!("EXCLUDE in the frame of {name}"),
+        )])?;
         let args = self.exprs(
             call.args.iter().copied(),
             Place { clause: "a window function's arguments", windows: None, ..at },
@@ -195,10 +223,11 @@ impl Binder<'_> {
         let named = at.windows.ok_or_else(|| {
             WINDOWING_ERROR.error(format!("window functions are not allowed in {}", at.clause))
         })?;
-        let spec = match over {
+        let mut spec = match over {
             ast::WindowType::NamedWindow(name) => named_window(name, named)?,
             ast::WindowType::WindowSpec(spec) => extended(spec, named)?,
         };
+        let excludes_own_row = spec.partition_by.pop_if(|key| is_exclusion(key)).is_some();
         let at = Place { clause: "window definitions", windows: None, ..at };
         let partition_by =
             self.exprs(&spec.partition_by, at)?.into_iter().map(distinct_key).collect();
@@ -218,7 +247,7 @@ impl Binder<'_> {
         let order_by =
             order_by.map(|(key, sql)| sort_key(self.ordered(key), &sql.options)).collect();
         let frame = self.frame(&frame, &key_types)?;
-        Ok(Over { partition_by, order_by, frame })
+        Ok(Over { partition_by, order_by, frame, excludes_own_row })
     }
 
     fn frame(&mut self, frame: &ast::WindowFrame, keys: &[ColumnType]) -> Result<WindowFrame> {
@@ -349,6 +378,11 @@ impl Binder<'_> {
     }
 }
 
+/// How the parser says `EXCLUDE CURRENT ROW`.
+fn is_exclusion(key: &ast::Expr) -> bool {
+    matches!(key, ast::Expr::Wildcard(_))
+}
+
 fn has_offset(frame: &ast::WindowFrame) -> bool {
     use ast::WindowFrameBound::{Following, Preceding};
     let mut bounds = frame.end_bound.iter().chain([&frame.start_bound]);
@@ -359,6 +393,7 @@ fn has_offset(frame: &ast::WindowFrame) -> bool {
 fn measured_as(key: ColumnType) -> ColumnType {
     match key {
         Real => Double,
+        Date => Timestamp,
         _ if is_integer(key) => Numeric { precision: 20, scale: 0 },
         _ => key,
     }
@@ -428,11 +463,12 @@ fn extended(
     let Some(name) = &spec.window_name else { return Ok(spec.clone()) };
     let mut base = named_window(name, named)?;
     let orders_twice = !base.order_by.is_empty() && !spec.order_by.is_empty();
-    if orders_twice || !spec.partition_by.is_empty() || base.window_frame.is_some() {
+    if orders_twice || !spec.partition_by.iter().all(is_exclusion) || base.window_frame.is_some() {
         return Err(
             WINDOWING_ERROR.error(format!("cannot override the clauses of window \"{name}\""))
         );
     }
+    base.partition_by.extend(spec.partition_by.iter().cloned());
     base.order_by.extend(spec.order_by.iter().cloned());
     base.window_frame = spec.window_frame.clone();
     Ok(base)

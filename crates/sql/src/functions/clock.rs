@@ -2,15 +2,14 @@
 
 use arrow::array::{Array, ArrayRef};
 use arrow::datatypes::{
-    Int64Type, IntervalMonthDayNanoType, Time64MicrosecondType as Clock,
-    TimestampMicrosecondType as Micros,
+    IntervalMonthDayNanoType, Time64MicrosecondType as Clock, TimestampMicrosecondType as Micros,
 };
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::ColumnType::{self, Interval, Time, TimestampTz};
+use tidemark_catalog::ColumnType::{self, Interval, Time, Timestamp, TimestampTz};
 
 use super::{Args, finish, interval, map};
+use crate::Zone;
 use crate::value::{BINARY_ORIGIN_MICROS, MICROS_PER_DAY, MICROS_PER_SECOND, is_infinite};
-use crate::{Zone, error};
 
 /// What the clock shows at a timestamp, or so long after a midnight.
 pub(super) fn time_of_day(array: &ArrayRef, from: ColumnType, zone: Zone) -> Result<ArrayRef> {
@@ -31,21 +30,17 @@ pub(super) fn to_interval(times: &ArrayRef) -> Result<ArrayRef> {
 }
 
 /// A half goes away from midnight or, in a timestamp, from the start of 2000.
-pub(super) fn round(args: &Args, digits: u8, returns: ColumnType) -> Result<ArrayRef> {
+pub fn round_times(times: &ArrayRef, digits: u8) -> Result<ArrayRef> {
     let unit = 10i64.pow(6 - u32::from(digits));
-    let origin = if returns == Time { 0 } else { BINARY_ORIGIN_MICROS };
-    let (times, nulls) = args.values::<i64>(0)?;
-    let rounded = args.build::<Int64Type>(&[nulls], |row| {
-        Ok(match times[row] {
-            time if is_infinite(time) => time,
-            time => {
-                origin
-                    + (time - origin).signum() * (((time - origin).abs() + unit / 2) / unit * unit)
-            }
-        })
-    })?;
-    let data = rounded.into_data().into_builder().data_type(returns.arrow()).build();
-    Ok(arrow::array::make_array(data.map_err(|cause| error(cause.into()))?))
+    let round = |time: i64| time.signum() * ((time.abs() + unit / 2) / unit * unit);
+    match ColumnType::holding(times.data_type()) {
+        Some(Time) => map::<Clock, Clock>(times, Time, |time| Ok(round(time))),
+        Some(of @ (Timestamp | TimestampTz)) => map::<Micros, Micros>(times, of, |time| {
+            let origin = BINARY_ORIGIN_MICROS;
+            Ok(if is_infinite(time) { time } else { origin + round(time - origin) })
+        }),
+        _ => Err(Error::internal(format!("{} has no seconds", times.data_type()))),
+    }
 }
 
 pub(super) fn make(args: &Args) -> Result<ArrayRef> {

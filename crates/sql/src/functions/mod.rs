@@ -50,6 +50,7 @@ use tidemark_catalog::ColumnType;
 pub use any_numeric::canonical as canonical_numerics;
 pub(crate) use arithmetic::Arithmetic;
 pub(crate) use cast::cast_scalar;
+pub use clock::round_times;
 pub use extremes::extreme;
 pub(crate) use format_1::Former;
 pub(crate) use interval::IntervalPart;
@@ -310,7 +311,7 @@ impl Function {
             Kernel::Ordinals => series::ordinals(args),
             Kernel::InNamedZone => zoned::convert(args, returns),
             Kernel::DateTruncInNamedZone => zoned::date_trunc(args),
-            Kernel::RoundTime(digits) => clock::round(args, digits, returns),
+            Kernel::RoundTime(digits) => round_times(&args.array(0)?, digits),
             Kernel::IsFinite => Ok(time::are_finite(&args.array(0)?)),
             Kernel::MakeTime => clock::make(args),
             Kernel::WidthBucket => histogram::width_bucket(args),

@@ -1,5 +1,6 @@
 //! Calls of functions, and their windows.
 
+use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
     DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgOperator,
     FunctionArgumentClause, FunctionArgumentList, FunctionArguments, Ident, ObjectName, Value,
@@ -202,7 +203,15 @@ impl Parser<'_> {
                 ("groups", WindowFrameUnits::Groups),
             ]);
             let window_frame = units.map(|units| parser.frame(units)).transpose()?;
-            let partition_by = partition_by.unwrap_or_default();
+            let mut partition_by = partition_by.unwrap_or_default();
+            // The tree has no place for this, so a last `*` among the keys says it.
+            if units == Some(WindowFrameUnits::Rows) && parser.words("exclude current row") {
+                partition_by.push(Expr::Wildcard(AttachedToken::empty()));
+            }
+            if units.is_some() {
+                parser.words("exclude no others");
+                parser.refuse("exclude", "EXCLUDE, other than of the CURRENT ROW among ROWS,")?;
+            }
             Ok(WindowSpec { window_name, partition_by, order_by, window_frame })
         })
     }
@@ -214,8 +223,6 @@ impl Parser<'_> {
             self.expect_words("and")?;
             end_bound = Some(self.frame_bound()?);
         }
-        self.words("exclude no others");
-        self.refuse("exclude", "EXCLUDE in a window's frame")?;
         Ok(WindowFrame { units, start_bound, end_bound })
     }
 

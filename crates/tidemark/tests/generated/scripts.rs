@@ -116,3 +116,9 @@ async fn merge_matches_postgres() {
 async fn recursion_matches_postgres() {
     check("recursion", include_str!("scripts/recursion.sql")).await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn periods_and_frames_match_postgres() {
+    check("periods", include_str!("scripts/periods.sql")).await;
+}

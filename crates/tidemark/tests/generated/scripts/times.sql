@@ -56,3 +56,15 @@ SELECT id, count(*) OVER (ORDER BY valid_to RANGE BETWEEN '1 day' PRECEDING AND 
 SELECT extract(year FROM valid_to) FROM feeds;
 -- refused
 SELECT valid_to::time FROM feeds;
+
+-- Columns that keep fewer digits of a second.
+CREATE TABLE stamps (ts timestamptz(3) PRIMARY KEY, local timestamp(0) without time zone DEFAULT '2024-01-01 00:00:00.5', at time(1), n int);
+CREATE MATERIALIZED VIEW stamped AS SELECT ts, local, at FROM stamps;
+INSERT INTO stamps VALUES ('2024-01-01 00:00:00.12345Z', DEFAULT, '23:59:59.96', 1), ('infinity', '1999-01-01 00:00:00.5', NULL, 2) RETURNING *;
+INSERT INTO stamps (ts) SELECT ts + interval '1.0006 s' FROM stamps WHERE n = 1 RETURNING *;
+INSERT INTO stamps VALUES ('2024-01-01 00:00:00.1226Z') ON CONFLICT (ts) DO UPDATE SET at = '1:02:03.45';
+UPDATE stamps SET local = local + interval '1.4 s';
+ALTER TABLE stamps ADD COLUMN seen timestamp(1) NOT NULL DEFAULT '2024-01-01 00:00:00.26';
+SELECT * FROM stamps;
+ALTER TABLE stamps ALTER COLUMN seen TYPE timestamp;
+UPDATE stamps SET seen = seen + interval '1 ms' RETURNING seen;
