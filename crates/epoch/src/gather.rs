@@ -3,14 +3,19 @@
 //! Every replica of a region gives a valid pin, so a source that fails or lags is replaced by the
 //! next, and one that is merely late is raced against it. An answer is taken whole or not at all,
 //! and only if none of its regions has been taken already: each region is read at most once.
+//!
+//! A source's reply follows the acknowledgement of its parcels. So their End carries it too, which
+//! saves the reader a round trip.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::{join_all, try_join};
+use futures::future::{Either, join_all, select};
 use futures::stream::FuturesUnordered;
-use tidemark_base::{Code, Error, GroupId, NodeId, Parcel, Position, RegionId, Result};
+use tidemark_base::{Code, Error, GroupId, NodeId, Parcel, Position, RegionId, Result, codec};
+use tidemark_exchange::MAX_TRAILER_BYTES;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Job;
@@ -137,11 +142,22 @@ impl Participant {
         let edge = Edge::Source(fetch.task, fetch.round);
         let input = edge.input(&self.exchange, fetch.job.attempt(), &[node]);
         let call = async { self.cluster.net().call(node, fetch).await?.map_err(|why| why.error) };
+        let answer = async {
+            let (reply, received) = match select(pin!(Received::from(input)), pin!(call)).await {
+                Either::Left((received, call)) => {
+                    let received = received?;
+                    match received.trailers.get(&node).filter(|it| !it.is_empty()) {
+                        Some(reply) => (codec::Payload::from_peer(reply)?.decode()?, received),
+                        None => (call.await?, received),
+                    }
+                }
+                Either::Right((reply, received)) => (reply?, received.await?),
+            };
+            Ok((reply, received.into_parcels()))
+        };
         tokio::select! {
             biased;
-            both = try_join(call, Received::from(input)) => {
-                both.map(|(reply, received)| (reply, received.into_parcels()))
-            }
+            answer = answer => answer,
             error = self.until_down(node) => Err(error),
         }
     }
@@ -161,7 +177,9 @@ impl Participant {
         let Fetch { job, task, round, starts } = fetch;
         let (reply, parcels) = self.read_here(&job, starts).await?;
         let edge = (job.attempt(), Edge::Source(task, round));
-        transfer::send_to(&self.exchange, edge, reader, parcels, Default::default()).await?;
+        let trailer = Some(codec::message(&reply)).filter(|it| it.len() <= MAX_TRAILER_BYTES);
+        let trailer = trailer.unwrap_or_default().into();
+        transfer::send_to(&self.exchange, edge, reader, parcels, trailer).await?;
         Ok(reply)
     }
 
