@@ -8,7 +8,7 @@
 //! form squads with one reader each, so that no node hears from more than about the square root of
 //! the nodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_base::{GroupId, NodeId};
@@ -19,6 +19,9 @@ use tokio::time::Instant;
 use crate::laggards::Laggards;
 use crate::protocol::Source;
 use crate::stragglers::Role;
+
+/// A squad with many rows is slow on every node, so it tries only this many.
+const READERS_TRIED: usize = 4;
 
 #[derive(Default)]
 pub struct Suspects(BTreeMap<NodeId, Instant>);
@@ -61,7 +64,7 @@ impl Suspects {
     }
 }
 
-/// A node's squad depends on its id alone, so that connections and plans stay warm.
+/// The squad that a node may read for. It depends on its id alone, so that connections and plans stay warm.
 pub fn squad_of(node: NodeId, squads: u32) -> u32 {
     node.0 % squads
 }
@@ -70,38 +73,121 @@ pub fn squad_of(node: NodeId, squads: u32) -> u32 {
 pub struct Squads<'a> {
     /// None if each source reads for itself.
     pub count: Option<u32>,
+    /// So many nodes have no other part in the epoch that a reader need not be a source.
+    pub is_large: bool,
     pub topology: &'a Topology,
     pub outlook: &'a Outlook,
     pub suspects: &'a Suspects,
     pub laggards: &'a Laggards,
     /// The owners and the coordinator. A reader that fails is replaced cheaply only if it is none.
     pub busy: &'a [NodeId],
+    /// The readers that have failed in this attempt.
+    pub failed: &'a [NodeId],
 }
 
 impl Squads<'_> {
     /// Gives each region to the reader of its best source's squad.
     pub fn share_out(&self, sources: Vec<Source>) -> BTreeMap<NodeId, Vec<Source>> {
-        let count = self.count.unwrap_or(u32::MAX);
-        let mut squads = BTreeMap::<_, Vec<Source>>::new();
-        for source in sources {
-            squads.entry(squad_of(source.nodes[0], count)).or_default().push(source);
-        }
         let mut taken = BTreeMap::<_, u32>::new();
         let host = |node| self.topology.nodes.get(&node).map(|record| record.host());
         self.busy.iter().for_each(|node| _ = taken.insert(host(*node), 1));
-        let lead = |(squad, sources): (u32, Vec<Source>)| {
-            let mut members: Vec<_> = sources.iter().map(|source| source.nodes[0]).collect();
-            members.sort();
-            members.dedup();
-            let reader = members.into_iter().min_by_key(|&node| {
-                let is_unwell = self.outlook.nodes.get(&node) != Some(&NodeState::Up);
-                let load = (self.busy.contains(&node), taken.get(&host(node)).copied());
-                let slowness = self.laggards.slowness(Role::Reader(squad), node);
-                (self.suspects.suspicion(node), is_unwell, slowness, load)
-            })?;
+        let mut by_reader = BTreeMap::<_, Vec<Source>>::new();
+        for (squad, sources) in self.form(sources) {
+            let load = |node: &NodeId| (self.busy.contains(node), taken.get(&host(*node)).copied());
+            let mut members = self.spare_nodes(squad);
+            members.sort_by_cached_key(load);
+            members.truncate(READERS_TRIED);
+            if members.is_empty() {
+                members.extend(BTreeSet::from_iter(sources.iter().map(|source| source.nodes[0])));
+            }
+            let reader = members.into_iter().min_by_key(|node| {
+                let slowness = self.laggards.slowness(Role::Reader(squad), *node);
+                (self.suspects.suspicion(*node), !self.is_up(*node), slowness, load(node))
+            });
+            let reader = reader.expect("a squad has a source");
             *taken.entry(host(reader)).or_default() += 2;
-            Some((reader, sources))
+            by_reader.entry(reader).or_default().extend(sources);
+        }
+        by_reader
+    }
+
+    /// A large cluster's squads have equally many sources. They are cut in the order of the
+    /// regions, so a source that takes over from another mostly takes its place.
+    fn form(&self, mut sources: Vec<Source>) -> BTreeMap<u32, Vec<Source>> {
+        let (count, mut ranks) = (self.count.unwrap_or(u32::MAX), BTreeMap::new());
+        sources.sort_by_key(|source| source.starts[0].0);
+        for source in &sources {
+            let next = ranks.len() as u32;
+            ranks.entry(source.nodes[0]).or_insert(next);
+        }
+        let mut squads = BTreeMap::<_, Vec<_>>::new();
+        for source in sources {
+            let squad = match self.is_large {
+                true => ranks[&source.nodes[0]] * count / ranks.len() as u32,
+                false => squad_of(source.nodes[0], count),
+            };
+            squads.entry(squad).or_default().push(source);
+        }
+        squads
+    }
+
+    fn is_up(&self, node: NodeId) -> bool {
+        self.outlook.nodes.get(&node) == Some(&NodeState::Up)
+    }
+
+    /// The nodes that could read for a squad of a large cluster, and of which nothing bad is known.
+    fn spare_nodes(&self, squad: u32) -> Vec<NodeId> {
+        let Some(count) = self.count.filter(|_| self.is_large) else { return Vec::new() };
+        let is_spare = |node: &NodeId| {
+            squad_of(*node, count) == squad
+                && self.is_up(*node)
+                && self.suspects.suspicion(*node).is_none()
+                && !self.failed.contains(node)
         };
-        squads.into_iter().filter_map(lead).collect()
+        self.outlook.nodes.keys().copied().filter(is_spare).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::RegionId;
+    use tidemark_meta::NodeRecord;
+
+    use super::*;
+
+    /// The sources of each reader among 120 nodes, of which every sixth leads a region.
+    fn squads(down: &[u32], failed: &[NodeId]) -> BTreeMap<u32, Vec<u32>> {
+        let records = (0..120).map(|it| NodeRecord::new(format!("host{}:{it}", it / 4), "zone"));
+        let topology = &Topology::found(records.collect(), 20, 1);
+        let up = topology.nodes.keys().filter(|node| !down.contains(&node.0));
+        let nodes = up.map(|node| (*node, NodeState::Up)).collect();
+        let squads = Squads {
+            count: Some(10),
+            is_large: true,
+            topology,
+            outlook: &Outlook { nodes, ..Outlook::default() },
+            suspects: &Suspects::default(),
+            laggards: &Laggards::default(),
+            busy: &[NodeId(1)],
+            failed,
+        };
+        let source = |region| Source {
+            starts: vec![(RegionId(region), Default::default())],
+            nodes: vec![NodeId(1 + 6 * region)],
+        };
+        let shares = squads.share_out((0..20).map(source).collect()).into_iter();
+        shares.map(|(reader, all)| (reader.0, all.iter().map(|it| it.nodes[0].0).collect())).collect()
+    }
+
+    #[test]
+    fn a_large_clusters_squads_are_even_and_read_by_nodes_on_idle_hosts() {
+        let usual = squads(&[], &[]);
+        assert!(usual.len() == 10 && usual.values().all(|sources| sources.len() == 2));
+        let hosts = BTreeSet::from_iter(usual.keys().map(|reader| (reader - 1) / 4));
+        assert!(hosts.len() == 10 && !hosts.contains(&0));
+        assert_eq!(usual[&10], [1, 7]);
+        assert_eq!(squads(&[10], &[NodeId(20)])[&30], [1, 7]);
+        let all_of_the_first = Vec::from_iter((10..=120).step_by(10));
+        assert_eq!(squads(&all_of_the_first, &[])[&7], [1, 7]);
     }
 }

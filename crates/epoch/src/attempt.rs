@@ -442,7 +442,9 @@ impl<'a> Attempt<'a> {
             }
         }
         let busy = &[self.owner_nodes(), vec![self.cluster.id()]].concat();
-        let squads = Squads { count: self.squads, topology, outlook, suspects, laggards, busy };
+        let (count, is_large) = (self.squads, self.cluster.squads().is_some());
+        let failed = &readings.failed;
+        let squads = Squads { count, is_large, topology, outlook, suspects, laggards, busy, failed };
         Ok(squads.share_out(sources))
     }
 

@@ -20,7 +20,7 @@ const WINDOW_EPOCHS: usize = 16;
 const FACTOR: f64 = 1.4;
 const OWNER_MARGIN: Duration = Duration::from_millis(15);
 /// A reader keeps nothing, so it moves for a smaller gain.
-const READER_MARGIN: Duration = Duration::from_millis(7);
+const READER_MARGIN: Duration = Duration::from_millis(5);
 /// A new node starts cold, so one that has been tried must have done this much better.
 const STAYING_BONUS: f64 = 0.85;
 const REMEMBERED_FOR: Duration = Duration::from_secs(1800);
