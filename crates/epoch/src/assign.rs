@@ -176,7 +176,9 @@ mod tests {
             nodes: vec![NodeId(1 + 6 * region)],
         };
         let shares = squads.share_out((0..20).map(source).collect()).into_iter();
-        shares.map(|(reader, all)| (reader.0, all.iter().map(|it| it.nodes[0].0).collect())).collect()
+        shares
+            .map(|(reader, all)| (reader.0, all.iter().map(|it| it.nodes[0].0).collect()))
+            .collect()
     }
 
     #[test]

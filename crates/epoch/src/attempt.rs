@@ -114,6 +114,13 @@ struct Readings {
     failed: Vec<NodeId>,
     /// Why a replica could not read, which says more than that none is left.
     cause: Option<Error>,
+    late_sources: Vec<NodeId>,
+}
+
+/// What a committed attempt has shown of its nodes.
+pub struct Showing {
+    pub stints: Vec<Stint>,
+    pub late_sources: Vec<NodeId>,
 }
 
 /// What the nodes say of one phase of an attempt.
@@ -265,7 +272,7 @@ impl<'a> Attempt<'a> {
         suspects: &mut Suspects,
         last_commit: Instant,
         trace: &mut Trace<'_>,
-    ) -> Result<(Summary, Cost, Vec<Stint>), Setback> {
+    ) -> Result<(Summary, Cost, Showing), Setback> {
         let (started, me) = (Instant::now(), self.cluster.id());
         // What the nodes do not account for is spent between them.
         trace.begin("calls", None);
@@ -291,7 +298,7 @@ impl<'a> Attempt<'a> {
             }
         };
         let ((readings, read), owned) = try_join(reading, owning).await?;
-        let Readings { all, lagging, timing: reading, failed, .. } = readings;
+        let Readings { all, lagging, timing: reading, failed, late_sources, .. } = readings;
         let (owners, owning) = owned?;
         owning.add_to(trace);
         trace.begin("commit", Some(me));
@@ -341,7 +348,7 @@ impl<'a> Attempt<'a> {
         Ok((
             Summary { has_rows: rows > 0, has_backlog, is_lagging: lagging > 0, is_restful },
             cost,
-            stints,
+            Showing { stints, late_sources },
         ))
     }
 
@@ -444,7 +451,8 @@ impl<'a> Attempt<'a> {
         let busy = &[self.owner_nodes(), vec![self.cluster.id()]].concat();
         let (count, is_large) = (self.squads, self.cluster.squads().is_some());
         let failed = &readings.failed;
-        let squads = Squads { count, is_large, topology, outlook, suspects, laggards, busy, failed };
+        let squads =
+            Squads { count, is_large, topology, outlook, suspects, laggards, busy, failed };
         Ok(squads.share_out(sources))
     }
 
@@ -473,6 +481,7 @@ impl<'a> Attempt<'a> {
         readings.tasks.push(task);
         readings.all.merge(reply.reading);
         readings.lagging += reply.lagging;
+        readings.late_sources.extend(reply.late);
         Ok(())
     }
 

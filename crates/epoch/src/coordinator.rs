@@ -14,12 +14,14 @@ use std::time::Duration;
 
 use futures::future::{join_all, select};
 use tidemark_base::{Code, Error, GroupId, NodeId};
-use tidemark_cluster::{Cluster, LIMPING_RESTS_FOR, Subject, Tuning};
+use tidemark_cluster::{Cluster, LIMPING_RESTS_FOR, NodeState, Subject, Tuning};
+use tidemark_meta::NodeRecord;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::assign::Suspects;
-use crate::attempt::{Attempt, SUSPECT_FOR, Saving, Setback, Summary};
+use crate::attempt::{Attempt, SUSPECT_FOR, Saving, Setback, Showing, Summary};
 use crate::laggards::Laggards;
+use crate::late_sources::{self, LateSources};
 use crate::pacing::Pacer;
 use crate::protocol::Ping;
 use crate::stragglers::{RESTS_FOR, Stint, Stragglers};
@@ -50,6 +52,7 @@ struct Coordinator<'a> {
     suspects: Suspects,
     stragglers: Stragglers,
     laggards: Laggards,
+    late_sources: LateSources,
     pacer: Pacer,
     throttle: Throttle,
     last_commit: Instant,
@@ -69,6 +72,7 @@ impl<'a> Coordinator<'a> {
             suspects,
             stragglers,
             laggards,
+            late_sources: LateSources::default(),
             pacer,
             throttle,
             last_commit,
@@ -165,7 +169,7 @@ impl<'a> Coordinator<'a> {
         self.cluster.leader().conclude(failure.or(full_disks));
         let is_cold = std::mem::take(&mut self.warm_owners) != owners;
         match outcome {
-            Ok((summary, cost, stints)) => {
+            Ok((summary, cost, Showing { stints, late_sources })) => {
                 tracing::debug!(?cost, "an epoch has ended");
                 if is_cold {
                     self.throttle.note_cold_start();
@@ -173,6 +177,7 @@ impl<'a> Coordinator<'a> {
                 self.throttle.note(&cost);
                 self.laggards.note(&stints);
                 self.relieve_stragglers(&stints, is_cold);
+                self.relieve_late_sources(&late_sources);
                 self.warm_owners = owners;
                 let (width, slow_owners) = (self.throttle.width(0), self.laggards.slow_owners());
                 cluster.set_tuning(Tuning { width, slow_owners });
@@ -193,6 +198,24 @@ impl<'a> Coordinator<'a> {
             for node in self.cluster.rest(node, RESTS_FOR) {
                 tracing::warn!(%node, "this node keeps epochs waiting; moving its work away");
                 self.suspects.add(node, RESTS_FOR);
+            }
+        }
+    }
+
+    /// This node's own machine is spared, since a new coordinator would cost more than it saves.
+    fn relieve_late_sources(&mut self, late: &[NodeId]) {
+        let (cluster, topology) = (self.cluster, self.cluster.topology());
+        let host = |node| topology.nodes.get(&node).map(NodeRecord::host);
+        for node in self.late_sources.judge(late) {
+            let states = cluster.outlook().unwrap_or_default().nodes;
+            let is_up = |node: &&NodeId| states.get(node) == Some(&NodeState::Up);
+            let unwell = topology.nodes.len() - topology.nodes.keys().filter(is_up).count();
+            if unwell >= topology.nodes.len() / late_sources::NODES_PER_UNWELL {
+                return;
+            }
+            if is_up(&&node) && host(node) != host(cluster.id()) {
+                let resting = cluster.rest(node, late_sources::RESTS_FOR);
+                tracing::info!(%node, ?resting, "a node keeps answering late; others lead for its machine");
             }
         }
     }

@@ -21,6 +21,7 @@ mod compute;
 mod coordinator;
 mod gather;
 mod laggards;
+mod late_sources;
 mod owner;
 mod pacing;
 mod participant;

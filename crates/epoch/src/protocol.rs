@@ -66,6 +66,9 @@ pub struct ReadReply {
     pub gathering: Duration,
     pub combining: Duration,
     pub sending: Duration,
+    /// The sources that took [far longer](crate::late_sources) than the others.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub late: Vec<NodeId>,
 }
 
 /// Tells an owner to compute and stage its partitions from exactly these tasks' parcels.
