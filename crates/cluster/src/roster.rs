@@ -420,7 +420,9 @@ impl Roster {
         };
         let placed =
             unsettled.clone().flat_map(|(group, nodes)| nodes.iter().map(|it| (*group, *it)));
+        let slow_owners = self.tuning.iter().flat_map(|tuning| &tuning.slow_owners);
         Health {
+            slowness: slow_owners.map(|&(id, node, by)| ((GroupId::State(id), node), by)).collect(),
             starved: placed.filter(is_starved).collect(),
             full,
             drained: topology.nodes.iter().filter(is_drained).map(|(id, _)| *id).collect(),
