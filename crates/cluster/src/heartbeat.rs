@@ -157,6 +157,9 @@ pub struct News {
     /// Only for the meta group's replicas, one of which is the next coordinator.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub tuning: Option<Tuning>,
+    /// They were found slow, and lead nothing for a while. Others are asked first.
+    #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
+    pub resting: BTreeSet<NodeId>,
 }
 
 /// What a coordinator has learned from its epochs, and its successor starts with.
@@ -225,7 +228,8 @@ impl Cluster {
     pub fn replicas_up_first(&self, group: GroupId) -> Vec<NodeId> {
         let known = self.known.borrow();
         let mut nodes = known.topology.replicas(group).to_vec();
-        nodes.sort_by_key(|it| (known.news.down.contains(it), known.news.slow_disks.contains(it)));
+        let News { down, slow_disks, resting, .. } = &*known.news;
+        nodes.sort_by_key(|it| [down, slow_disks, resting].map(|nodes| nodes.contains(it)));
         nodes
     }
 

@@ -237,6 +237,7 @@ impl Cluster {
                 settings: state.settings,
                 down,
                 slow_disks: roster.slow_disks.clone(),
+                resting: roster.resting.clone(),
                 horizon,
                 wall_clock: Timestamp::now(),
                 tuning: roster.tuning.as_ref().filter(|_| may_succeed).cloned(),

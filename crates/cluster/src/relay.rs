@@ -49,7 +49,7 @@ impl Cluster {
         let mut relays: Vec<_> = near
             .filter(|node| rank(node) < rank(&self.id()) && !news.down.contains(node))
             .collect();
-        relays.sort_by_cached_key(rank);
+        relays.sort_by_cached_key(|node| (news.resting.contains(node), rank(node)));
         relays
     }
 

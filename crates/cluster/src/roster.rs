@@ -121,6 +121,7 @@ pub(crate) struct Roster {
     sent_to_rest: BTreeMap<NodeId, Instant>,
     /// The nodes whose last reports said so.
     pub slow_disks: BTreeSet<NodeId>,
+    pub resting: BTreeSet<NodeId>,
     /// The time of day as last agreed, and when that was.
     agreed: Option<(Timestamp, Instant)>,
     /// The nodes that are down and the horizon, as last worked out.
@@ -148,6 +149,7 @@ impl Roster {
             heat,
             sent_to_rest,
             slow_disks: BTreeSet::new(),
+            resting: BTreeSet::new(),
             agreed,
             digest,
             upgraded_since: None,
@@ -171,6 +173,8 @@ impl Roster {
         }
         self.absent.extend(report.lost.iter().filter(|it| !self.reports.contains_key(it)));
         self.absent.remove(&node);
+        self.resting.remove(&node);
+        self.resting.extend(report.resting.then_some(node));
         self.slow_disks.remove(&node);
         self.slow_disks.extend(report.is_disk_slow.then_some(node));
         if let Some((_, last)) = self.reports.remove(&node) {
