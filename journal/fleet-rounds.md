@@ -86,3 +86,38 @@ These came after that run, and **are not measured at full size:**
 What sets the p99, now that there are 25 partitions again? A dashboard lacks a write's time, two epochs and its own read, so the p99 follows the slowest tenth of epochs and not the median.
 On one machine that tail is waits for a core, which says nothing of 150. The run logs each stage on each owner, and each time that a machine keeps a sleeper waiting.
 For part of it the analysts' scan threads get the kernel's idle policy, to see whether they are what delays the epochs.
+
+## The third run
+
+It was of `e93078c7`, for 190 s, and was valid with all views right. Over its 155 healthy seconds freshness had a p50 of 0.43 s, **a p99 of 0.93 s** and a worst of 1.40 s, and the median epoch took 183 ms.
+So the changes after the second run took 70 ms off an epoch, most of it probably by going back to 25 partitions. The coordinator's power cut cost 5.7 s, and another zone's loss 15 s later 4.5 s.
+
+These are medians over the 347 epochs from 10 s to 85 s, in ms:
+
+| step | the median node | the slowest | the slowest, in one epoch of a hundred |
+|---|---|---|---|
+| A reader gathers | 11.5 | 36 | 95 |
+| It combines | 4.5 | 15 | 60 |
+| It sends | 6.5 | 14 | **258** |
+| An owner's own work | 27 | 50 | 185 |
+| Its last entries' sync | 7 | 25 | 129 |
+| Six exchanges, for the owner that waited least | 24 | | |
+| The two records | 13 | | |
+
+- **We had suspected the analysts, and it was the hosts.** The quarter of the seconds with the most scanning had epochs 14 to 22 ms longer than the quarter with the least, under either policy. The idle policy was not kept.
+  Its 70 s did have a p99 of 0.76 s, and we nearly credited it with that.
+- **One machine was worth about 40 ms.** Its host took 43% of its time away. By chance it was sent to rest from 64 s to 124 s, and epochs then took 160 ms. When it led again they took over 200.
+- **Moving a partition's work away from it had not helped,** since the new owner still staged through the leader there, for up to 150 ms.
+- **Ten epochs of 750 waited 170 to 370 ms for one reader's parcels to one owner.** Most were from the two largest squads. The sender's kernel counted needless timeouts, so the packets were late and not lost, probably in the machines' tunnel.
+- One squad's reader was the coordinator itself, as the others of its few members had been slow.
+
+## The fourth question
+
+What does each of these gain? One run switches them on in turn, through a file that an experimental build reads. It then shortens the writes' batch period, to see what that buys and costs.
+
+| change | aimed at |
+|---|---|
+| A source's reply travels with its parcels | One of gathering's two round trips |
+| Squads have equally many sources, and any idle node reads for one | The slowest reader |
+| A machine whose source keeps answering late rests for ten minutes, and dashboards read other replicas | The starved machines |
+| A partition's leadership follows its work | The slowest sync |
