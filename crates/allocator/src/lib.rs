@@ -50,7 +50,8 @@ const MAPPED_FRACTION: u64 = 4096;
 const PURGE_EVERY_MS: &str = "600000";
 const TRIM_SYSTEM_EVERY: Duration = Duration::from_millis(100);
 const TRIM_MIMALLOC_EVERY: Duration = Duration::from_secs(2);
-/// The program's own pages are given back once they take one part in this many of the cap.
+/// The program's own pages are given back once they take one part in this many of the cap, or half
+/// of that in a node that is near its cap.
 const PROGRAM_DIVISOR: u64 = 4;
 /// A node that is far from its cap looks only as often as it could get there at this rate.
 const FASTEST_GROWTH_BYTES_PER_S: f64 = 3e9;
@@ -194,7 +195,9 @@ pub fn keep_trimming(memory_bytes: u64, resident_bytes: fn() -> u64) {
                 huge_pages.follow();
             }
         }
-        if program::resident_bytes() > memory_bytes / PROGRAM_DIVISOR {
+        let is_near_cap = resident_bytes() > memory_bytes / 8 * 7;
+        let divisor = if is_near_cap { 2 * PROGRAM_DIVISOR } else { PROGRAM_DIVISOR };
+        if program::resident_bytes() > memory_bytes / divisor {
             program::release();
         }
         room_bytes = (memory_bytes / 3 * 2).saturating_sub(resident_bytes());

@@ -147,6 +147,8 @@ impl Shared {
 
     /// Makes a task one that a shutdown waits for, and then stops.
     fn track<F: Future>(&self, task: F) -> impl Future<Output = ()> + use<F> {
+        // The wrapper has room for its future twice, and a connection's takes tens of kilobytes.
+        let task = Box::pin(task);
         self.tasks.track_future(self.closed.child_token().run_until_cancelled_owned(task)).map(drop)
     }
 

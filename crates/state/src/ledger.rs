@@ -101,6 +101,8 @@ pub struct Ledger {
     layers: Vec<(Weak<Layer>, u64)>,
     /// Those that are left out of that, since they are history and have no more memory to give up.
     spent: Vec<Weak<Layer>>,
+    /// How many both lists had when the dead were last taken out.
+    last_alive: usize,
     budget: Budget,
     /// Totals since this ledger was made.
     pub logged_bytes: usize,
@@ -129,6 +131,7 @@ impl Ledger {
             chunks_charge,
             layers,
             spent: Vec::new(),
+            last_alive: 0,
             budget,
             logged_bytes: 0,
             attempts: 0,
@@ -177,12 +180,7 @@ impl Ledger {
     /// Takes out the versions that had been replaced by `oldest`, or most of them, and leaves those
     /// behind the newest to the history. Returns what held their layers, for the caller to drop.
     pub fn expire(&mut self, oldest: Attempt, keeps_shortcuts: bool) -> impl Sized + use<> {
-        // Looking at every layer is dear, so the dead go only when they would make the list grow.
-        if self.layers.len() + self.spent.len() > self.layers.capacity() / 4 * 3 {
-            self.spent.retain(|layer| layer.strong_count() > 0);
-            self.layers.retain(|(layer, _)| layer.strong_count() > 0);
-            self.layers.reserve(self.layers.len() + 2 * self.spent.len());
-        }
+        self.forget_dead_layers(if keeps_shortcuts { 2 } else { 16 });
         self.record();
         self.oldest = oldest.min(self.progress.committed);
         let (mut steps, mut versions) = (Steps::new(), Vec::new());
@@ -198,6 +196,18 @@ impl Ledger {
         }
         self.shed(keeps_shortcuts, &mut versions);
         (steps, versions)
+    }
+
+    /// A dead layer's own few hundred bytes stay while it is listed, and no budget counts them. Looking at
+    /// every layer is dear, so that waits until the lists have grown by one part in `divisor`.
+    fn forget_dead_layers(&mut self, divisor: usize) {
+        if self.layers.len() + self.spent.len() > self.last_alive + self.last_alive / divisor {
+            self.spent.retain(|layer| layer.strong_count() > 0);
+            self.layers.retain(|(layer, _)| layer.strong_count() > 0);
+            self.spent.shrink_to(2 * self.spent.len());
+            self.layers.shrink_to(2 * self.layers.len());
+            self.last_alive = self.layers.len() + self.spent.len();
+        }
     }
 
     fn shed(&mut self, keeps_shortcuts: bool, gone: &mut Vec<Arc<Version>>) {

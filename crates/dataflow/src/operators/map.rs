@@ -66,6 +66,10 @@ impl Mapper {
         self.program.types_of(&self.columns)
     }
 
+    pub fn types_of(&self, columns: &[usize]) -> Vec<DataType> {
+        self.program.types_of(&Vec::from_iter(columns.iter().map(|&it| self.columns[it])))
+    }
+
     pub fn all_columns(&self) -> Vec<usize> {
         (0..self.columns.len()).collect()
     }

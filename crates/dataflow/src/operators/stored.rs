@@ -53,9 +53,16 @@ impl Store {
 
 impl Stored {
     pub fn decode(&self, chunk: Chunk, columns: &[usize], errors: &mut Errors) -> Result<Batch> {
-        let flow = match &self.pairs {
-            Some(pairs) => Flow::Rows(pairs.decode(chunk)?),
-            None => self.store.decode(chunk)?,
+        let flow = match (&self.pairs, &self.store) {
+            (Some(pairs), _) => Flow::Rows(pairs.decode(chunk)?),
+            (None, Store::Groups(schema)) => {
+                let mut pieces = Vec::new();
+                Groups::decode_pieces(schema, (&chunk.keys, &chunk.values), |groups| {
+                    self.mapper.map_groups(groups, columns, errors, None).map(|it| pieces.push(it))
+                })?;
+                return Ok(Batch::concat(&self.mapper.types_of(columns), pieces));
+            }
+            (None, store) => store.decode(chunk)?,
         };
         flow.map(&self.mapper, columns, errors, None)
     }

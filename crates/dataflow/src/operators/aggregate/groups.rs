@@ -18,6 +18,9 @@ use crate::{Arrangement, ByteRows, Context, Errors, codec, take_rows};
 
 /// The share of this many first groups that is kept says how much room the others need.
 const SAMPLE_GROUPS: usize = 128;
+/// A read decodes groups of about this size at once, but enough to pay for evaluating its columns.
+const PIECE_BYTES: usize = 128 << 10;
+const MIN_PIECE_GROUPS: usize = 256;
 
 /// The stored rows of an aggregate or a rollup: `keys -> accumulators`. A group's
 /// [bags](super::ordered), if it has any, follow its accumulators.
@@ -120,11 +123,39 @@ impl Groups {
     /// Stored groups, as if they had just been created.
     pub fn decode(schema: &Arc<Schema>, keys: ByteRows, values: &ByteRows) -> Result<Self> {
         let mut groups = Self::empty(schema, keys.len());
-        for (group, mut value) in values.iter().enumerate() {
-            groups.versions.add_encoded(new(group), &mut value)?;
-            groups.exists[new(group)] = groups.is_row(new(group));
-        }
+        groups.create(values.iter())?;
         Ok(Self { keys, ..groups })
+    }
+
+    /// Gives `take` the same, a few at a time in the same memory. A view reads few of a shared
+    /// aggregate's accumulators, and thousands of whole groups would be megabytes of fresh pages.
+    pub fn decode_pieces(
+        schema: &Arc<Schema>,
+        (keys, values): (&ByteRows, &ByteRows),
+        mut take: impl FnMut(&Self) -> Result<()>,
+    ) -> Result<()> {
+        let mut groups = Self::empty(schema, 0);
+        let most = MIN_PIECE_GROUPS.max(PIECE_BYTES / (2 * groups.versions.group_bytes()).max(1));
+        for start in (0..keys.len()).step_by(most) {
+            let piece = start..keys.len().min(start + most);
+            groups.versions.resize(0);
+            groups.versions.resize(2 * piece.len());
+            groups.exists.resize(2 * piece.len(), false);
+            groups.keys = piece.clone().map(|at| keys.get(at)).collect();
+            groups.key_columns = OnceLock::new();
+            groups.create(piece.map(|at| values.get(at)))?;
+            take(&groups)?;
+        }
+        Ok(())
+    }
+
+    /// Sets the new versions of empty groups.
+    fn create<'a>(&mut self, values: impl Iterator<Item = &'a [u8]>) -> Result<()> {
+        for (group, mut value) in values.enumerate() {
+            self.versions.add_encoded(new(group), &mut value)?;
+            self.exists[new(group)] = self.is_row(new(group));
+        }
+        Ok(())
     }
 
     /// An aggregate without keys has its one group from the start.
