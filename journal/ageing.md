@@ -53,6 +53,21 @@ Corrections of those streams still wait.
 A store that is short of memory went through every layer of its history in each round of upkeep, though most had long left memory. That was an eighth of the CPU
 while history was loaded at `--memory 256MiB`. Such layers are now set aside. The gain was not timed.
 
+## An aged cluster with little memory
+
+`bench --profile aged` at 20,000 rows/s and `--memory 256MiB`, half of what its views are advised, peaked at 301 to 371 MiB on a machine with a load of 250.
+We expected the indexes of the old state. A sampling allocator, on a run with 860 MB of state, found 195 MiB alive:
+
+| what | MiB | why | now |
+|---|---|---|---|
+| Connections' tasks | 25 | The wrapper that cancels a task had room for its future twice, so each took 110 KiB. | The future is boxed first. |
+| Layers' own structs | 26 | A weak pointer keeps its allocation, and the lists were swept only before they had to grow. No budget counts a dead layer. | A store that is short of memory sweeps whenever its lists have grown by a sixteenth. |
+
+The program's pages took another 60 MiB, just under the quarter at which they are given back. Above seven eighths of the cap that is now an eighth.
+
+The CPU went to dashboards, and not to epochs: reading views was half of it, and the clients' threads a fifth. With 30 days of history most dashboards get thousands of rows where a new cluster gives a few.
+Page faults in those reads were 18% of all. A read decoded 4,096 groups at once, with every view's accumulators, into memory that a small node maps afresh each time. It now decodes a few hundred at a time in one buffer.
+
 ## Many views
 
 A new view is planned with its whole cohort, and the node then lowers the old cohort once and the new one twice. Most of that was compiling the same expressions, each

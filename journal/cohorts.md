@@ -78,6 +78,21 @@ was of [deferral](deferral.md): some 70 cohorts each stored, sieved and drained 
 Each is one run of an optimized build, on six cores of a machine with a load of 12 to 43. So only a stream's first four cohorts with one or two targets now start a queue.
 That leaves a cluster with a few views as it was. The rule itself was not timed. The cost is still 1.8 times the CPU and 3.5 times the disk of one cohort, against a target of 1.25.
 
+With that rule, and a row expiring every 20 ms, the two were run side by side at 30,000 rows/s and a load of 170, once:
+
+| | one cohort | 134 |
+|---|---|---|
+| CPU-s for a million rows | 34.5 | 66.4 |
+| Bytes between nodes for a row | 494 | 1,407 |
+| State, and the disks' peak, MB | 90, 790 | 249, 2,797 |
+
+The profile has no peak. Merging layers takes 23%, updating stored groups 16%, taking rows in 13% and the rollups' probes 5%. The dearest views are mostly rollups, each with its own facts
+by substation. So the cost is in the number of stored entries, and only sharing those will bring it near the target. We looked again for a small rule that is exact, and found none:
+
+- A stream is already held during a fill, so views that are created minutes apart could all start from the first one's cutoff. But the later ones would count rows that the table had stopped showing.
+- Stopping the stream's clock for a thousandth of its retention after a `CREATE` is exact for the views. But the table would show expired rows, and it gains only what one transaction gains already.
+- Shared accumulators for the rows after the latest cutoff, and each view's own for those before it, would share the entries. That is the heirs' design above, for every operator.
+
 ## At most 256 views
 
 Planning follows the square of a cohort's views. With a cap on what joins and merges gather, 2,000 filtered aggregates make 10 cohorts.
