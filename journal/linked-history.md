@@ -96,7 +96,7 @@ and it also collected `system.slow_epochs`. These are single runs in this order,
 - Between spells, a usual second's worst freshness is 0.23 s, both in the first 20 s and from 160 to 180 s. Nothing later was run.
 - The disk is also read at 50 to 150 MB/s at times, even without readers. The scrub is the likely cause, though three nodes should read only 48 MiB/s. It counts the runs that it checks, and not what it reads ahead.
 
-We infer that the spells are the host writing back its own cache. That cannot be seen from the guest. If so, only fewer bytes will help. None of these has been tried:
+We infer that the spells are the host writing back its own cache. That cannot be seen from the guest. If so, only fewer bytes will help. The first three [have since been built](congestion.md):
 
 | change | gain, by estimate | cost |
 |---|---|---|

@@ -3,7 +3,7 @@
 //! A write through the page cache needs fresh pages, which can cost ten times the write itself. That
 //! is wasted on bytes that nobody reads soon. Callers use an ordinary file where there is no direct I/O.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::fs::{File, OpenOptions};
 use std::io::{self, ErrorKind, Write};
 use std::ops::{Deref, DerefMut};
@@ -69,6 +69,7 @@ pub struct OnDisk {
     bytes: usize,
     /// The last stretch that was read, and its offset.
     ahead: RefCell<(usize, Bytes)>,
+    fetched_bytes: Cell<u64>,
 }
 
 impl OnDisk {
@@ -83,7 +84,13 @@ impl OnDisk {
             file,
             is_direct,
             ahead: RefCell::default(),
+            fetched_bytes: Cell::default(),
         })
+    }
+
+    /// How much the disk has been asked for since the last call.
+    pub fn take_fetched_bytes(&self) -> u64 {
+        self.fetched_bytes.take()
     }
 
     pub fn read_all(&self) -> io::Result<Bytes> {
@@ -103,6 +110,7 @@ impl OnDisk {
                 }
             };
             *start = offset;
+            self.fetched_bytes.update(|bytes| bytes + wanted as u64);
         }
         Ok(stretch.slice(offset - *start..offset - *start + bytes))
     }

@@ -3,6 +3,7 @@
 
 pub mod budget;
 pub mod codec;
+pub mod congestion;
 pub mod direct;
 pub mod env;
 pub mod error;

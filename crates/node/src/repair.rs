@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use tidemark_base::congestion::CONGESTION;
 use tidemark_base::{GroupId, Result, env};
 use tidemark_cluster::Cluster;
 use tidemark_replication::Status;
@@ -57,7 +58,8 @@ async fn keep_scrubbing(cluster: Arc<Cluster>, replicas: Arc<Replicas>) {
 
 fn scrub(replica: &Replica, was_damaged: bool) -> Result<()> {
     let pace = |bytes: u64| {
-        std::thread::sleep(Duration::from_secs_f64(bytes as f64 / SCRUB_BYTES_PER_S));
+        let patience = CONGESTION.patience(std::time::Instant::now());
+        std::thread::sleep(Duration::from_secs_f64(bytes as f64 / SCRUB_BYTES_PER_S * patience));
     };
     let checked = match &replica.machine {
         Machine::Region(_, region) => region.scrub(&|bytes| pace(bytes.max(SCRUB_LEAST_BYTES))),

@@ -18,7 +18,7 @@ use crate::layer::Layer;
 use crate::version::{Stack, Version};
 
 /// The most layers that steps put on one real stack. A read may look at each.
-const MAX_PUSHES: u32 = if cfg!(test) { 7 } else { 192 };
+const MAX_PUSHES: u32 = if cfg!(test) { 7 } else { 384 };
 
 #[derive(Clone)]
 pub enum Edit {

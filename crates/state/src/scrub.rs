@@ -12,8 +12,8 @@ use tidemark_base::fs::read_error;
 use crate::files::{DataFile, Extent, FileName, PIECE_BYTES};
 use crate::run::{Fingerprint, Index, Pages};
 
-/// The pace is kept in steps of about this much.
-const STEP_BYTES: u64 = 1 << 20;
+/// A run of up to this size is read in one piece, since its check begins at its end.
+const SMALL_RUN_BYTES: u64 = if cfg!(test) { 500 } else { 4 << 20 };
 
 /// Runs to check, each once. A slow check must not keep dead files on the disk, so it holds none.
 pub struct Scrub(BTreeMap<(FileName, u64), Unchecked>);
@@ -57,17 +57,20 @@ fn check(
     pace: &dyn Fn(u64),
 ) -> Result<()> {
     let read_from = |disk: &OnDisk, offset: u64, bytes| {
-        disk.read(run.offset + offset, bytes).map_err(|error| read_error(&run.file.path, error))
+        let read = disk.read(run.offset + offset, bytes);
+        pace(disk.take_fetched_bytes());
+        read.map_err(|error| read_error(&run.file.path, error))
+    };
+    let index = match run.bytes <= SMALL_RUN_BYTES {
+        true => read_from(data, 0, run.bytes as usize).map(|_| data)?,
+        false => index,
     };
     let read = |offset, bytes| read_from(index, offset, bytes);
     fingerprint.iter().try_for_each(|it| it.check(run.bytes, read))?;
-    let (pages, mut paced) = (Pages::read(Index::locate(run.bytes, read)?, read)?, 0);
+    let pages = Pages::read(Index::locate(run.bytes, read)?, read)?;
     for page in 0..pages.count() {
         for block in &pages.page(page, read)?.blocks {
             block.shape.check(&read_from(data, block.offset, block.stored_bytes())?)?;
-            if block.offset >= paced + STEP_BYTES {
-                pace(block.offset - std::mem::replace(&mut paced, block.offset));
-            }
         }
     }
     let (offset, bytes) = pages.totals.filters_extent();
@@ -75,7 +78,5 @@ fn check(
     for start in (offset..end).step_by(PIECE_BYTES as usize) {
         seal.update(&read_from(data, start, PIECE_BYTES.min(end - start) as usize)?);
     }
-    seal.check(&read_from(data, end, TRAILER_BYTES)?)?;
-    pace(run.bytes - paced);
-    Ok(())
+    seal.check(&read_from(data, end, TRAILER_BYTES)?).map(drop)
 }

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
+use tidemark_base::congestion::CONGESTION;
 use tidemark_base::direct::OnDisk;
 use tidemark_base::machine::{Checkpoint, KnownFile, Logged, StateMachine};
 use tidemark_base::{ArrangementId, Attempt, Budget, Position, Result, codec, env, fs};
@@ -31,11 +32,13 @@ const MANIFEST: &str = "manifest";
 /// A checkpoint rewrites about two attempts' worth of hot keys, so it waits for this many attempts
 /// and this much log...
 const CHECKPOINT_ATTEMPTS: usize = 24;
-const CHECKPOINT_LOG_BYTES: usize = if cfg!(test) { 1000 } else { 64 << 20 };
+const CHECKPOINT_LOG_BYTES: usize = if cfg!(test) { 1000 } else { 128 << 20 };
 /// ...unless one of these is reached first.
 const MAX_LOG_BYTES: usize = 512 << 20;
 const MAX_LOG_ENTRIES: u64 = 4096;
 const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(60);
+/// History is looked over for what can leave memory after this much log, and after a checkpoint.
+const EVICT_EVERY_BYTES: usize = if cfg!(test) { 700 } else { 32 << 20 };
 /// A link also keeps other groups' dead entries, so history that lasts longer than this is copied out.
 const LINK_LIFE: Duration = Duration::from_secs(150);
 /// Upkeep goes on between the copies of so much out of links.
@@ -72,8 +75,8 @@ struct Upkeep {
     /// The ledger's total at the last call to `maintain`.
     logged_bytes: usize,
     lacks_room_to_free: bool,
-    /// A checkpoint has put layers on disk since memory was last relieved.
-    has_saved: bool,
+    /// At this total, history is next looked over.
+    evict_at_bytes: usize,
 }
 
 impl Upkeep {
@@ -124,7 +127,8 @@ impl Mark {
         let passes = |count: usize, limit: usize| count as f64 >= limit as f64 * self.patience;
         let (bytes, entries) =
             (ledger.logged_bytes - self.logged_bytes, ledger.applied().0 - self.applied.0);
-        (passes(bytes, CHECKPOINT_LOG_BYTES)
+        let wanted_bytes = CHECKPOINT_LOG_BYTES as f64 * CONGESTION.patience(Instant::now());
+        (passes(bytes, wanted_bytes as usize)
             && passes(ledger.attempts - self.attempts, CHECKPOINT_ATTEMPTS))
             || bytes >= MAX_LOG_BYTES
             || entries >= MAX_LOG_ENTRIES
@@ -156,7 +160,7 @@ impl Store {
             last_checkpoint,
             logged_bytes: 0,
             lacks_room_to_free: false,
-            has_saved: false,
+            evict_at_bytes: EVICT_EVERY_BYTES,
         };
         Ok(Self {
             durable_position: ledger.applied().0.into(),
@@ -271,10 +275,14 @@ impl Store {
 
     fn relieve(&self, upkeep: &mut Upkeep) -> Result<()> {
         let mut ledger = self.ledger.lock();
-        let (replaced, has_saved) = (ledger.take_replaced(), std::mem::take(&mut upkeep.has_saved));
+        let (replaced, is_due) =
+            (ledger.take_replaced(), ledger.logged_bytes >= upkeep.evict_at_bytes);
+        if is_due {
+            upkeep.evict_at_bytes = ledger.logged_bytes + EVICT_EVERY_BYTES;
+        }
         let layers = match Spill::has_ample(&self.budget) {
             _ if Spill::is_pressed(&self.budget) => ledger.layers(0),
-            true if has_saved => ledger.layers(LARGE_LAYER_BYTES),
+            true if is_due => ledger.layers(LARGE_LAYER_BYTES),
             true => replaced,
             false => Vec::new(),
         };
@@ -308,7 +316,7 @@ impl Store {
         fits?;
         let saved = draft.save(&mut upkeep.files)?;
         self.commit(upkeep, &saved, mark)?;
-        upkeep.has_saved = true;
+        upkeep.evict_at_bytes = 0;
         Ok((image.progress.applied, saved))
     }
 
@@ -413,7 +421,8 @@ impl StateMachine for Store {
         let (image, saved) = manifest::load(checkpoint.manifest, &mut upkeep.files, &self.budget)?;
         let ledger = Ledger::new(image, &self.budget);
         self.commit(upkeep, &saved, Mark::of(&ledger))?;
-        (upkeep.compaction, upkeep.spill, upkeep.logged_bytes) = Default::default();
+        (upkeep.compaction, upkeep.spill, upkeep.logged_bytes, upkeep.evict_at_bytes) =
+            Default::default();
         let _replaced = std::mem::replace(&mut *self.ledger.lock(), ledger);
         Ok(())
     }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use tidemark_base::congestion::CONGESTION;
 use tidemark_base::{Budget, Position, env};
 
 use crate::segment::{MAX_ROWS, Workspace};
@@ -70,7 +71,7 @@ impl Schedule {
     pub fn is_large(&self, flushable: Size, budget: &Budget) -> bool {
         // As the budget fills the threshold falls, so the fullest regions go first and make room.
         let headroom = (budget.limit_bytes() / 4 * 3).saturating_sub(budget.used_bytes());
-        let scale = self.scale(flushable);
+        let scale = self.scale(flushable) * CONGESTION.patience(Instant::now());
         let max_bytes = (FLUSH_BYTES as f64 * scale).min((headroom / 2) as f64 * self.jitter);
         flushable.memory_bytes as f64 > max_bytes
             || flushable.rows as f64 > FLUSH_ROWS as f64 * scale

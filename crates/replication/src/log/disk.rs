@@ -25,6 +25,7 @@ use raft::eraftpb::Entry;
 use raft_engine::internals::LogQueue;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize, RecoveryMode};
 use serde::{Deserialize, Serialize};
+use tidemark_base::congestion::CONGESTION;
 use tidemark_base::room::{MAX_SLACK_BYTES, Room};
 use tidemark_base::{
     ClusterId, Code, Error, GroupId, PartitionId, RegionId, Result, codec, env, fs,
@@ -264,6 +265,7 @@ fn group_of(engine_id: u64) -> Option<GroupId> {
 
 impl Inner {
     fn write(&self, writes: &[Write]) -> raft_engine::Result<Vec<Placed>> {
+        let started = Instant::now();
         // A batch that fails is spoilt, so it goes back only after a success.
         let (mut appends, mut closing) = std::mem::take(&mut *self.batches.lock());
         if writes.is_empty() {
@@ -300,6 +302,8 @@ impl Inner {
         }
         self.count(writes, &mut closing.items)?;
         placed.extend(self.append(&mut closing, true)?);
+        let bytes = writes.iter().map(Write::bytes).sum();
+        CONGESTION.note_sync(bytes, started.elapsed(), Instant::now());
         let must_mark = writes.iter().any(|write| write.is_only_copy && !write.entries.is_empty());
         closing.items.put(PROBE_ID, SYNCED_KEY.into(), Vec::new())?;
         match self.append(&mut closing, must_mark) {
