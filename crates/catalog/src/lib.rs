@@ -70,7 +70,7 @@ pub use transactions::{
     Admission, Definitions, Transaction, TransactionId, TransactionStep, Transactions, aborted,
     overtaken,
 };
-pub use types::{ColumnType, UTC};
+pub use types::{ColumnType, Element, UTC};
 pub use upgrading::{PlanReport, Standing};
 pub use versions::Versions;
 

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use arrow_schema::{DataType, IntervalUnit, TimeUnit};
+use arrow_schema::{DataType, Field, IntervalUnit, TimeUnit};
 use serde::{Deserialize, Serialize};
 
 /// The zone of every stored `timestamptz` array.
@@ -33,6 +33,75 @@ pub enum ColumnType {
     Uuid,
     /// A time of day, from 00:00 to 24:00.
     Time,
+    Json,
+    Jsonb,
+    Array(Element),
+}
+
+/// What an array holds: a type that is no array, without its limits on digits or length.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Element {
+    Boolean,
+    SmallInt,
+    Int,
+    BigInt,
+    Real,
+    Double,
+    Numeric,
+    Text,
+    Date,
+    Timestamp,
+    TimestampTz,
+    Interval,
+    Uuid,
+    Time,
+    Json,
+    Jsonb,
+}
+
+impl Element {
+    pub fn of(data_type: ColumnType) -> Option<Self> {
+        Some(match data_type {
+            ColumnType::Boolean => Self::Boolean,
+            ColumnType::SmallInt => Self::SmallInt,
+            ColumnType::Int => Self::Int,
+            ColumnType::BigInt => Self::BigInt,
+            ColumnType::Real => Self::Real,
+            ColumnType::Double => Self::Double,
+            ColumnType::Numeric { .. } | ColumnType::AnyNumeric => Self::Numeric,
+            ColumnType::Text | ColumnType::Varchar { .. } => Self::Text,
+            ColumnType::Date => Self::Date,
+            ColumnType::Timestamp => Self::Timestamp,
+            ColumnType::TimestampTz => Self::TimestampTz,
+            ColumnType::Interval => Self::Interval,
+            ColumnType::Uuid => Self::Uuid,
+            ColumnType::Time => Self::Time,
+            ColumnType::Json => Self::Json,
+            ColumnType::Jsonb => Self::Jsonb,
+            ColumnType::Array(_) => return None,
+        })
+    }
+
+    pub fn column_type(self) -> ColumnType {
+        match self {
+            Self::Boolean => ColumnType::Boolean,
+            Self::SmallInt => ColumnType::SmallInt,
+            Self::Int => ColumnType::Int,
+            Self::BigInt => ColumnType::BigInt,
+            Self::Real => ColumnType::Real,
+            Self::Double => ColumnType::Double,
+            Self::Numeric => ColumnType::AnyNumeric,
+            Self::Text => ColumnType::Text,
+            Self::Date => ColumnType::Date,
+            Self::Timestamp => ColumnType::Timestamp,
+            Self::TimestampTz => ColumnType::TimestampTz,
+            Self::Interval => ColumnType::Interval,
+            Self::Uuid => ColumnType::Uuid,
+            Self::Time => ColumnType::Time,
+            Self::Json => ColumnType::Json,
+            Self::Jsonb => ColumnType::Jsonb,
+        }
+    }
 }
 
 impl ColumnType {
@@ -53,6 +122,11 @@ impl ColumnType {
             Self::AnyNumeric => DataType::Binary,
             Self::Uuid => DataType::FixedSizeBinary(16),
             Self::Time => DataType::Time64(TimeUnit::Microsecond),
+            Self::Json | Self::Jsonb => {
+                let name = if self == Self::Json { "json" } else { "jsonb" };
+                DataType::Struct(vec![Field::new(name, DataType::Utf8, true)].into())
+            }
+            Self::Array(element) => DataType::new_list(element.column_type().arrow(), true),
         }
     }
 
@@ -60,6 +134,20 @@ impl ColumnType {
     pub fn with_digits(self, digits: Option<u8>) -> String {
         let name = self.to_string();
         digits.map_or(name.clone(), |digits| name.replacen(' ', &format!("({digits}) "), 1))
+    }
+
+    pub fn is_json(self) -> bool {
+        matches!(self, Self::Json | Self::Jsonb)
+    }
+
+    /// Whether its values have parts. Their bytes then say nothing of their order or equality.
+    pub fn is_nested(self) -> bool {
+        matches!(self, Self::Json | Self::Jsonb | Self::Array(_))
+    }
+
+    /// The type of an array's elements.
+    pub fn element(self) -> Option<Self> {
+        if let Self::Array(element) = self { Some(element.column_type()) } else { None }
     }
 
     pub fn is_text(self) -> bool {
@@ -87,6 +175,15 @@ impl ColumnType {
             Time32(_) | Time64(_) => Self::Time,
             Binary => Self::AnyNumeric,
             FixedSizeBinary(16) => Self::Uuid,
+            Struct(fields) => match &fields[..] {
+                [text] if *text.data_type() != Utf8 => return None,
+                [text] if text.name() == "json" => Self::Json,
+                [text] if text.name() == "jsonb" => Self::Jsonb,
+                _ => return None,
+            },
+            List(item) | LargeList(item) => {
+                Self::Array(Element::of(Self::holding(item.data_type())?)?)
+            }
             Dictionary(_, values) => return Self::holding(values),
             _ => return None,
         })
@@ -114,6 +211,9 @@ impl fmt::Display for ColumnType {
             Self::Interval => "interval",
             Self::Uuid => "uuid",
             Self::Time => "time without time zone",
+            Self::Json => "json",
+            Self::Jsonb => "jsonb",
+            Self::Array(element) => return write!(f, "{}[]", element.column_type()),
         })
     }
 }

@@ -37,12 +37,24 @@ pub fn holding(field: &Field) -> Result<ColumnType> {
             let precision = digits.min(DECIMAL128_MAX_PRECISION);
             Ok(ColumnType::Numeric { precision, scale: scale.max(0) })
         }
-        // Only our own bytes are numerics.
-        None | Some(ColumnType::AnyNumeric) => {
-            Err(Error::unsupported(format!("the type {data_type} of \"{name}\"")))
-        }
+        Some(column @ ColumnType::Array(_)) if is_plain_list(data_type) => Ok(column),
+        // Only our own bytes are numerics, and only our own structs are documents.
+        None
+        | Some(
+            ColumnType::AnyNumeric | ColumnType::Json | ColumnType::Jsonb | ColumnType::Array(_),
+        ) => Err(Error::unsupported(format!("the type {data_type} of \"{name}\""))),
         Some(column) => Ok(column),
     }
+}
+
+/// Whether Arrow's cast to the type of an array would change no element.
+fn is_plain_list(data_type: &DataType) -> bool {
+    let (DataType::List(item) | DataType::LargeList(item)) = data_type else { return false };
+    let sent = item.data_type();
+    sent.is_integer()
+        || sent.is_string()
+        || holding(item)
+            .is_ok_and(|it| it.arrow() == *sent && !matches!(it, ColumnType::Numeric { .. }))
 }
 
 /// Gives each array the Arrow type of the column type that holds it. The null type stays.
@@ -207,7 +219,7 @@ pub fn fits(array: &ArrayRef, column: ColumnType) -> bool {
                     .validate_decimal_precision(precision)
                     .is_ok()
         }
-        Interval | AnyNumeric => false,
+        Interval | AnyNumeric | Json | Jsonb | Array(_) => false,
         _ => ColumnType::holding(sent) == Some(column),
     }
 }
@@ -231,7 +243,7 @@ fn through_text(array: &ArrayRef, to: ColumnType, zone: Zone) -> Result<ArrayRef
             text.clear();
             writer
                 .put(row, &mut text)
-                .and_then(|()| reader.push_text(&text))
+                .and_then(|()| reader.push_text_or_json(&text))
                 .map_err(|error| (row, error))?;
         }
     }

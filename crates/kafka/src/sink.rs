@@ -12,9 +12,9 @@ use std::time::Duration;
 use bytes::BytesMut;
 use serde_json::Value;
 use tidemark_base::{Code, Epoch, Error, Result};
-use tidemark_catalog::{ColumnType, Relation, Sink};
+use tidemark_catalog::{Relation, Sink};
 use tidemark_node::{Changes, Node};
-use tidemark_sql::value::{ColumnWriter, Format, Zone, utf8};
+use tidemark_sql::value::{ColumnWriter, Format, Zone};
 use tokio::time::Instant;
 
 use crate::options::sink_address;
@@ -138,13 +138,9 @@ impl Sending {
                     if index == 0 { '{' } else { ',' },
                     Value::from(&*column.name)
                 )?;
-                if values.is_null(row) {
-                    record.extend(b"null");
-                    continue;
-                }
                 text.clear();
-                values.put(row, &mut text)?;
-                put_json(utf8(&text)?, column.data_type, &mut record)?;
+                values.put_json(row, &mut text)?;
+                record.extend_from_slice(&text);
             }
             record.extend(b"}}");
             writer.send(None, record).await?;
@@ -152,21 +148,5 @@ impl Sending {
             tokio::task::consume_budget().await;
         }
         Ok(())
-    }
-}
-
-/// Writes a value as PostgreSQL's `to_json` does, given its text in UTC.
-fn put_json(text: &str, of: ColumnType, out: &mut Vec<u8>) -> std::io::Result<()> {
-    use ColumnType::*;
-    let is_finite = text.ends_with(|last: char| last.is_ascii_digit());
-    match of {
-        Boolean => write!(out, "{}", text == "t"),
-        SmallInt | Int | BigInt | Real | Double | Numeric { .. } | AnyNumeric if is_finite => {
-            out.write_all(text.as_bytes())
-        }
-        Timestamp | TimestampTz => {
-            write!(out, "\"{}\"", text.replacen(' ', "T", 1).replace("+00", "+00:00"))
-        }
-        _ => Ok(serde_json::to_writer(out, text)?),
     }
 }

@@ -19,7 +19,7 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::repartition::RepartitionExec;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_sql::batch::size_bytes;
+use tidemark_sql::batch::{columns_bytes, size_bytes};
 use tidemark_sql::error;
 
 use crate::leaf::Leaf;
@@ -78,21 +78,28 @@ pub(crate) fn cut(batch: RecordBatch, each: usize) -> Rows {
 }
 
 pub(crate) fn has_text(plan: &Plan) -> bool {
-    plan.schema()
-        .fields()
-        .iter()
-        .any(|it| matches!(it.data_type(), DataType::Utf8 | DataType::LargeUtf8 | DataType::Binary))
+    plan.schema().fields().iter().any(|it| {
+        matches!(it.data_type(), DataType::Utf8 | DataType::LargeUtf8 | DataType::Binary)
+            || it.data_type().is_nested()
+    })
 }
 
 /// At least the text of the widest row.
 pub(crate) fn widest_bytes(batch: &RecordBatch) -> usize {
-    let longest = |column: &ArrayRef| match column.data_type() {
+    batch.columns().iter().filter_map(longest_bytes).sum()
+}
+
+fn longest_bytes(column: &ArrayRef) -> Option<usize> {
+    match column.data_type() {
         DataType::Utf8 => column.as_string::<i32>().offsets().lengths().max(),
         DataType::LargeUtf8 => column.as_string::<i64>().offsets().lengths().max(),
         DataType::Binary => column.as_binary::<i32>().offsets().lengths().max(),
+        DataType::Struct(_) => column.as_struct().columns().iter().map(longest_bytes).sum(),
+        DataType::List(_) => {
+            column.as_list::<i32>().iter().flatten().map(|it| columns_bytes(&[it])).max()
+        }
         _ => None,
-    };
-    batch.columns().iter().filter_map(longest).sum()
+    }
 }
 
 pub(crate) fn leaf_like(plan: &Plan, open: impl Fn(usize) -> Rows + Send + Sync + 'static) -> Plan {

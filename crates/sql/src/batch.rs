@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, new_null_array};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, new_null_array};
 use arrow::datatypes::{DataType, SchemaRef};
 use tidemark_base::{Error, Result};
 
@@ -32,6 +32,12 @@ pub fn columns_bytes(columns: &[ArrayRef]) -> usize {
     let bytes = |array: &ArrayRef| match array.data_type().primitive_width() {
         // Arrow's own way gives the same, but allocates.
         Some(width) => width * array.len() + array.nulls().map_or(0, |it| it.len().div_ceil(8)),
+        // Arrow's would count the elements of a slice's other rows.
+        None if let Some(lists) = array.as_list_opt::<i32>() => {
+            let (first, last) =
+                (lists.offsets()[0] as usize, lists.offsets()[lists.len()] as usize);
+            4 * lists.len() + columns_bytes(&[lists.values().slice(first, last - first)])
+        }
         None => array.to_data().get_slice_memory_size().unwrap_or(0),
     };
     columns.iter().map(bytes).sum()

@@ -29,9 +29,9 @@ pub use bind::{
 pub use datafusion::sql::sqlparser;
 pub use error::{error, external, refusal, too_many_rows};
 pub use functions::{
-    Function, Phase, canonical, canonical_numerics, counted_set, exact_aggregates, extreme,
-    infinite_key, interpolate, is_measured, is_recomputed, mark_if_cut, measured, numerics_as_text,
-    opaque, ordered_set, percentile_cont, ranking, recomputed, repeats, round_times, running_text,
+    Function, Phase, as_texts, canonical, canonical_numerics, counted_set, exact_aggregates,
+    extreme, infinite_key, interpolate, is_measured, is_recomputed, mark_if_cut, measured, opaque,
+    ordered_set, percentile_cont, ranking, recomputed, repeats, round_times, running_text,
     time_key, with_finite_key,
 };
 pub use lower::{

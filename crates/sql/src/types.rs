@@ -1,8 +1,11 @@
 //! PostgreSQL's rules for types: their names, which casts exist, and what two types have in common.
 
-use datafusion::sql::sqlparser::ast::{CharacterLength, DataType, ExactNumberInfo, TimezoneInfo};
+use datafusion::sql::sqlparser::ast::{
+    ArrayElemTypeDef, CharacterLength, DataType, ExactNumberInfo, TimezoneInfo,
+};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType::{self, *};
+use tidemark_catalog::Element;
 
 pub(crate) const MAX_DIGITS: u8 = 38;
 
@@ -28,6 +31,15 @@ pub fn column_type(name: &DataType) -> Result<ColumnType> {
         },
         Sql::Text => Text,
         Sql::Uuid => Uuid,
+        Sql::JSON => Json,
+        Sql::JSONB => Jsonb,
+        Sql::Array(ArrayElemTypeDef::SquareBracket(element, _)) => match column_type(element)? {
+            sized if sized.to_string().contains('(') => {
+                let advice = format!("use {}[]", type_name(sized));
+                return Err(crate::refusal(format!("an array of {sized}"), &advice));
+            }
+            element => array_of(element)?,
+        },
         Sql::Varchar(length) | Sql::CharacterVarying(length) | Sql::CharVarying(length) => {
             match *length {
                 None => Varchar { max_chars: None },
@@ -59,10 +71,14 @@ pub fn without_digits(name: &DataType) -> (DataType, Option<u8>) {
     (plain, digits)
 }
 
+pub(crate) fn array_of(element: ColumnType) -> Result<ColumnType> {
+    Element::of(element).map(Array).ok_or_else(crate::value::array::several_dimensions)
+}
+
 fn missing_type(name: &str) -> Error {
     let advice = match name.split(['(', ' ']).next().unwrap_or(name) {
         "serial" | "smallserial" | "bigserial" => "use int or bigint, and give each row its value",
-        "json" | "jsonb" | "xml" | "inet" | "char" | "character" => "use text",
+        "xml" | "inet" | "char" | "character" => "use text",
         "timestamp" | "timestamptz" | "time" => "leave the precision out, for microseconds",
         "timetz" => "use time, and keep the zone's name beside it",
         "money" => "use numeric(18,2)",
@@ -146,6 +162,9 @@ fn family_and_rank(data_type: ColumnType) -> (u8, u8) {
         Text | Varchar { .. } => (2, 0),
         Boolean => (3, 0),
         Uuid => (10, 0),
+        Json => (11, 0),
+        Jsonb => (12, 0),
+        Array(_) => (13, 0),
         Interval => (4, 0),
         Time => (20, 0),
     }
@@ -153,6 +172,9 @@ fn family_and_rank(data_type: ColumnType) -> (u8, u8) {
 
 /// The type of a CASE, UNION or the like whose branches have these types. Each value keeps its scale.
 pub(crate) fn common_type(a: ColumnType, b: ColumnType) -> Option<ColumnType> {
+    if let Some((a, b)) = a.element().zip(b.element()) {
+        return array_of(common_type(a, b)?).ok();
+    }
     let ((a_family, a_rank), (b_family, b_rank)) = (family_and_rank(a), family_and_rank(b));
     let wider = if a_rank >= b_rank { a } else { b };
     match (wider, digits(a), digits(b)) {
@@ -187,6 +209,9 @@ pub(crate) enum Context {
 }
 
 pub(crate) fn can_cast(from: ColumnType, to: ColumnType, context: Context) -> bool {
+    if let Some((from, to)) = from.element().zip(to.element()) {
+        return can_cast(from, to, context);
+    }
     let ((from_family, from_rank), (to_family, to_rank)) =
         (family_and_rank(from), family_and_rank(to));
     let needed =
@@ -194,10 +219,14 @@ pub(crate) fn can_cast(from: ColumnType, to: ColumnType, context: Context) -> bo
             Context::Implicit
         } else if from_family == to_family
             || is_text(to)
+            || from.is_json() && to.is_json()
             || matches!((from, to), (Timestamp | TimestampTz | Interval, Time))
         {
             Context::Assignment
-        } else if is_text(from) || matches!((from, to), (Int, Boolean) | (Boolean, Int)) {
+        } else if is_text(from)
+            || from == Jsonb && (to == Boolean || is_number(to))
+            || matches!((from, to), (Int, Boolean) | (Boolean, Int))
+        {
             Context::Explicit
         } else {
             return false;

@@ -32,6 +32,7 @@ mod name_file;
 mod name_spill;
 mod name_tables;
 mod names;
+mod nested;
 mod policy;
 mod purge;
 mod region;

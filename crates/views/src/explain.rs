@@ -242,8 +242,7 @@ fn sql(expr: &Expr, names: &[String]) -> String {
 
 fn literal(value: &ScalarValue) -> String {
     let is_numeric = matches!(value, ScalarValue::Binary(_));
-    let shown =
-        |array| if is_numeric { tidemark_sql::numerics_as_text(&array).ok() } else { Some(array) };
+    let shown = |array| if is_numeric { tidemark_sql::as_texts(&array).ok() } else { Some(array) };
     let text = value
         .to_array()
         .ok()

@@ -291,7 +291,8 @@ pub fn tells_zeros_apart(expr: &Expr, types: &Types) -> bool {
     any(expr, |part| {
         let Expr::ScalarFunction(call) = part else { return false };
         call.args.iter().any(|argument| is_float(argument, types))
-            && (call.name() == "atan2" || types.of(part).is_ok_and(|it| it == DataType::Utf8))
+            && (call.name() == "atan2"
+                || types.of(part).is_ok_and(|it| it == DataType::Utf8 || it.is_nested()))
     })
 }
 

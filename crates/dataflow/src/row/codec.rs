@@ -9,6 +9,7 @@
 //! by one and a closing zero. Arrow's own row format may change between releases, and this is
 //! stored.
 
+mod nested;
 mod varint;
 
 use std::sync::Arc;
@@ -64,6 +65,7 @@ impl Class {
             FixedSizeBinary(16) => Self::Uuid,
             // The bytes of a numeric without a scale are text.
             Utf8 | LargeUtf8 | Utf8View | Binary => Self::Text,
+            Struct(_) | List(_) if nested::is_ours(data_type) => Self::Text,
             _ => return None,
         })
     }
@@ -205,6 +207,7 @@ fn encode(columns: &[ArrayRef], order: &[SortOptions], rows: usize, lossless: bo
         DataType::LargeUtf8 | DataType::Utf8View | DataType::Binary => {
             cast(column, &DataType::Utf8).expect("a batch's text is under 2 GiB")
         }
+        DataType::Struct(_) | DataType::List(_) => nested::to_texts(column),
         _ => Arc::clone(column),
     };
     let columns: Vec<ArrayRef> = columns.iter().map(plain).collect();
@@ -378,6 +381,9 @@ fn decode(
         Class::Uuid => {
             let (values, nulls) = decode_fixed(rows, invert, |bytes: [u8; 16]| bytes)?;
             Arc::new(FixedSizeBinaryArray::new(16, values.into_flattened().into(), nulls))
+        }
+        Class::Text if data_type.is_nested() => {
+            nested::of_texts(decode_text(rows, invert)?, data_type)?
         }
         Class::Text => cast(&decode_text(rows, invert)?, data_type).map_err(|_| malformed())?,
     })

@@ -89,7 +89,8 @@ impl Column<'_> {
     fn encode(&self, expr: &Expr) -> Option<Vec<u8>> {
         let value: &ScalarValue = expr.as_literal().filter(|it| !it.is_null())?;
         let (from, to) = (&value.data_type(), self.data_type);
-        let is_text = |data_type| codec::Class::of(data_type) == Some(codec::Class::Text);
+        let is_text =
+            |of: &DataType| codec::Class::of(of) == Some(codec::Class::Text) && !of.is_nested();
         let is_exact =
             from == to || from.is_integer() && to.is_integer() || is_text(from) && is_text(to);
         is_exact.then(|| value.cast_to(to).ok()?.to_array().ok().map(key_of))?

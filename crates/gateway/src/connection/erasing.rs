@@ -41,7 +41,8 @@ fn spelled(
     query: &ast::Statement,
     mut values: Vec<ScalarValue>,
 ) -> Result<String> {
-    let (lists, mut query) = (lists::spread(&mut values)?, query.clone());
+    let (lists, mut query) =
+        (lists::spread(&mut values, &prepared.list_parameters)?, query.clone());
     let types = lists::spread_types(&prepared.parameters, &lists);
     let literals = values.iter().zip(types).map(|(value, of)| literal(value, of));
     let literals = literals.collect::<Result<Vec<_>>>()?;

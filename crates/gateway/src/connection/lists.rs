@@ -1,10 +1,11 @@
 //! Lists as parameters, as in `id = ANY($1)`, which is how drivers send the values of an IN.
 //!
-//! The engine has no arrays, so the statement is bound for each length with the list written out:
+//! So that keys are looked up and scans are pruned, the statement is bound for each length with the list written out:
 //! `ANY(ARRAY[$1, $3, $4])`. A list's first value keeps its place, and the others go last.
 //!
 //! ANY and ALL give the same for a NULL list as for a list of one NULL, so that stands for it.
 
+use std::collections::{BTreeSet, HashMap};
 use std::ops::ControlFlow;
 
 use datafusion::common::ScalarValue;
@@ -41,27 +42,35 @@ pub fn index_of(expr: &Expr) -> Option<usize> {
     usize::from(name.strip_prefix('$')?.parse::<u16>().ok()?).checked_sub(1)
 }
 
-/// The parameter that is the whole set of an ANY or ALL.
+/// The parameter that an expression is, perhaps in parentheses or cast to an array.
 fn parameter_of(expr: &Expr) -> Option<usize> {
-    let (Expr::AnyOp { right, .. } | Expr::AllOp { right, .. }) = expr else { return None };
-    match &**right {
-        Expr::Cast {
-            expr,
-            data_type: DataType::Array(ArrayElemTypeDef::SquareBracket(..)),
-            ..
-        } => index_of(expr),
-        set => index_of(set),
+    match expr {
+        Expr::Nested(expr) | Expr::Cast { expr, data_type: DataType::Array(_), .. } => {
+            parameter_of(expr)
+        }
+        other => index_of(other),
     }
 }
 
-/// The indexes of a statement's parameters that are lists, in order.
+/// The indexes of a statement's parameters that are lists, in order. One with any use but ANY, ALL and
+/// IS NULL is an array like any other.
 pub fn find(statement: &Statement) -> Vec<usize> {
-    let mut indexes = std::collections::BTreeSet::new();
+    let (mut lists, mut other_uses) = (BTreeSet::new(), HashMap::<usize, i64>::new());
     let _ = visit_expressions(statement, |expr| {
-        indexes.extend(parameter_of(expr));
+        let (index, count) = match expr {
+            Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } => {
+                lists.extend(parameter_of(right));
+                (parameter_of(right), -1)
+            }
+            Expr::IsNull(tested) | Expr::IsNotNull(tested) => (parameter_of(tested), -1),
+            other => (index_of(other), 1),
+        };
+        if let Some(index) = index {
+            *other_uses.entry(index).or_default() += count;
+        }
         ControlFlow::<()>::Continue(())
     });
-    indexes.into_iter().collect()
+    lists.into_iter().filter(|index| other_uses[index] == 0).collect()
 }
 
 /// About what it takes to plan and run a statement with these parameters' lists, unless that is little.
@@ -82,10 +91,10 @@ pub fn most_bytes(budget: &Budget) -> usize {
 }
 
 /// Replaces each list by its values, and returns the index and the length of each.
-pub fn spread(parameters: &mut Vec<ScalarValue>) -> Result<Vec<(usize, usize)>> {
+pub fn spread(parameters: &mut Vec<ScalarValue>, indexes: &[usize]) -> Result<Vec<(usize, usize)>> {
     let mut lists = Vec::new();
-    for index in 0..parameters.len() {
-        let ScalarValue::List(list) = &parameters[index] else { continue };
+    for &index in indexes {
+        let Some(ScalarValue::List(list)) = parameters.get(index) else { continue };
         let values = list.value(0);
         if parameters.len() + values.len() > MAX_PARAMETERS {
             let message = format!("a statement's lists hold at most {MAX_PARAMETERS} values");
@@ -108,8 +117,7 @@ pub fn spread_types(types: &[ColumnType], lists: &[(usize, usize)]) -> Vec<Colum
     types.iter().copied().chain(later).collect()
 }
 
-/// Writes out the lists of a statement that has `count` parameters once they are spread. That is done
-/// wherever one stands, so the binder refuses the uses that it has no meaning for.
+/// Writes out the lists of a statement that has `count` parameters once they are spread.
 pub fn write_out(statement: &mut Statement, lists: &[(usize, usize)], count: usize) {
     if lists.is_empty() {
         return;

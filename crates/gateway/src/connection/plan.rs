@@ -384,7 +384,10 @@ impl Connection {
         let given = (self.transaction.draft.tentative() > 0).then(|| parameters.clone());
         let memory = self.reserve_for_lists(&parameters).await?;
         let mut bound = prepared.bound.lock().clone().ok_or_else(|| prepared.why_no_plan())?;
-        let (mut planned, lists) = (bound.plan.parameters.clone(), lists::spread(&mut parameters)?);
+        let (mut planned, lists) = (
+            bound.plan.parameters.clone(),
+            lists::spread(&mut parameters, &prepared.list_parameters)?,
+        );
         // Values that came as Arrow have not been through the readers of text.
         for text in parameters.iter().filter_map(|value| value.try_as_str().flatten()) {
             utf8(text.as_bytes())?;

@@ -261,11 +261,14 @@ fn send(schema: SchemaRef, rows: Rows) -> Response<Data> {
     Response::new(data.map_err(Status::from).boxed())
 }
 
-/// No decimal type of Arrow's holds a numeric without a scale, so it is sent as text.
+/// No type of Arrow's holds a document, or a numeric without a scale. So those are sent as text.
 fn schema_of(columns: &[Column]) -> Schema {
-    let field = |column: &Column| match column.data_type {
-        ColumnType::AnyNumeric => Field::new(&column.name, DataType::Utf8, true),
-        other => Field::new(&column.name, other.arrow(), true),
+    let sent = |of: ColumnType| {
+        if of == ColumnType::AnyNumeric || of.is_json() { DataType::Utf8 } else { of.arrow() }
+    };
+    let field = |Column { name, data_type, .. }: &Column| match data_type.element() {
+        Some(element) => Field::new(name, DataType::new_list(sent(element), true), true),
+        None => Field::new(name, sent(*data_type), true),
     };
     Schema::new(columns.iter().map(field).collect::<Vec<_>>())
 }
@@ -273,7 +276,12 @@ fn schema_of(columns: &[Column]) -> Schema {
 fn as_sent(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
     let columns = batch.columns().iter().zip(schema.fields()).map(|(column, field)| {
         match (column.data_type(), field.data_type()) {
-            (DataType::Binary, DataType::Utf8) => tidemark_sql::numerics_as_text(column),
+            (DataType::Binary | DataType::Struct(_), DataType::Utf8) => {
+                tidemark_sql::as_texts(column)
+            }
+            (own @ DataType::List(_), sent) if own != sent => {
+                crate::value::array::map_elements(column, tidemark_sql::as_texts)
+            }
             _ => Ok(column.clone()),
         }
     });

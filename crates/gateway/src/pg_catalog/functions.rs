@@ -10,7 +10,7 @@ use super::listings::{comments, schema_oid};
 use super::tables::{DATABASE_OID, TYPES, checks, keyed, oid};
 use super::{Expander, Template, bare, call_of, column_of, literal, text_of};
 use crate::connection::Settings;
-use crate::postgres::describe;
+use crate::postgres::{array_of, describe};
 use crate::statement::quote;
 
 /// The OIDs of the catalog's own tables, and of those that descriptions refer to.
@@ -443,7 +443,12 @@ fn format_type() -> String {
         };
         format!(" WHEN $1 = {} THEN concat('{first}', {modifier}, '{zone}')", of.oid())
     };
-    let arms: String = TYPES.iter().map(arm).collect();
+    let of_array = |(of, name, _): &(Type, &str, i16)| {
+        Some(array_of(of.oid()))
+            .filter(|oid| *oid != 0)
+            .map(|oid| format!(" WHEN $1 = {oid} THEN '{name}[]'"))
+    };
+    let arms: String = TYPES.iter().map(arm).chain(TYPES.iter().filter_map(of_array)).collect();
     format!("CASE{arms} WHEN $1 = 0 THEN '-' WHEN $1 IS NOT NULL THEN '???' END")
         .replace("$2", "$2::int")
 }

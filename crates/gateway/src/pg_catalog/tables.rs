@@ -36,6 +36,8 @@ pub const TYPES: &[(Type, &str, i16)] = &[
     (Type::INTERVAL, "interval", 16),
     (Type::UUID, "uuid", 16),
     (Type::TIME, "time without time zone", 8),
+    (Type::JSON, "json", -1),
+    (Type::JSONB, "jsonb", -1),
     (Type::OID, "oid", 4),
     (Type::NAME, "name", 64),
 ];

@@ -1,6 +1,5 @@
-//! The protocol's arrays of one dimension, which are only ever lists of parameters.
+//! The protocol's arrays as the lists of ANY and ALL.
 
-use bytes::Buf;
 use datafusion::common::ScalarValue;
 use pgwire::api::Type;
 use tidemark_base::{Code, Result};
@@ -8,7 +7,7 @@ use tidemark_catalog::ColumnType;
 
 use super::types::read_value;
 use crate::connection::list;
-use crate::value::{Format, Zone, check_array_length, split_array, utf8};
+use crate::value::{Format, Zone, array, utf8};
 
 /// Each type, and the type of its arrays.
 const ARRAYS: &[(Type, Type)] = &[
@@ -22,6 +21,8 @@ const ARRAYS: &[(Type, Type)] = &[
     (Type::NUMERIC, Type::NUMERIC_ARRAY),
     (Type::TEXT, Type::TEXT_ARRAY),
     (Type::UUID, Type::UUID_ARRAY),
+    (Type::JSON, Type::JSON_ARRAY),
+    (Type::JSONB, Type::JSONB_ARRAY),
     (Type::VARCHAR, Type::VARCHAR_ARRAY),
     (Type::DATE, Type::DATE_ARRAY),
     (Type::TIMESTAMP, Type::TIMESTAMP_ARRAY),
@@ -29,8 +30,6 @@ const ARRAYS: &[(Type, Type)] = &[
     (Type::TIME, Type::TIME_ARRAY),
     (Type::INTERVAL, Type::INTERVAL_ARRAY),
 ];
-
-type Elements = Vec<Option<Vec<u8>>>;
 
 pub fn array_of(element: u32) -> u32 {
     ARRAYS.iter().find(|(of, _)| of.oid() == element).map_or(0, |(_, array)| array.oid())
@@ -54,15 +53,13 @@ pub fn read_list(
 ) -> Result<ScalarValue> {
     let mut elements = match (bytes, format) {
         (None, _) => vec![None],
-        (Some(bytes), Format::Text) => split_array(utf8(bytes)?)?,
-        (Some(bytes), Format::Binary) => split_binary(bytes).ok_or_else(|| {
-            Code::INVALID_BINARY.error("a binary array is malformed, or has several dimensions")
-        })?,
+        (Some(bytes), Format::Text) => array::split_text(utf8(bytes)?)?,
+        (Some(bytes), Format::Binary) => array::split_binary(bytes, None)?,
     };
     if bytes.is_some() && elements == [None] {
         elements.push(None);
     }
-    check_array_length(elements.len())?;
+    array::check_length(elements.len())?;
     let oid = element_of(oid)?;
     let read = |of| {
         let values = elements.iter().map(|it| read_value(it.as_deref(), format, (oid, of), zone));
@@ -73,18 +70,4 @@ pub fn read_list(
         ColumnType::Numeric { .. } => read(of).or_else(|_| read(ColumnType::AnyNumeric)),
         _ => read(of),
     }
-}
-
-fn split_binary(mut bytes: &[u8]) -> Option<Elements> {
-    let mut int = || bytes.try_get_i32().ok();
-    let count = match (int()?, int()?, int()?) {
-        (0, _has_nulls, _type) => 0,
-        (1, ..) => int().filter(|_| int().is_some())?,
-        _ => return None,
-    };
-    let element = |_| match bytes.try_get_i32().ok()? {
-        -1 => Some(None),
-        length => Some(Some(bytes.split_off(..usize::try_from(length).ok()?)?.to_vec())),
-    };
-    (0..count.min(i32::from(u16::MAX) + 1)).map(element).collect()
 }

@@ -4,11 +4,11 @@ use datafusion::common::ScalarValue;
 use pgwire::api::Type;
 use pgwire::messages::data::{FieldDescription, RowDescription};
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::{Column, ColumnType};
+use tidemark_catalog::{Column, ColumnType, Element};
 
-use super::arrays::array_of;
+use super::arrays::{array_of, element_of};
 use super::wire::violation;
-use crate::value::{Format, Zone, read_parameter};
+use crate::value::{Format, Zone, array, read_parameter};
 
 /// The formats of a list of values: none for all text, one for all, or one each.
 #[derive(Clone, Default)]
@@ -50,6 +50,9 @@ pub fn describe(data_type: ColumnType) -> (u32, i16, i32) {
         ColumnType::AnyNumeric => (Type::NUMERIC, -1, None),
         ColumnType::Text => (Type::TEXT, -1, None),
         ColumnType::Uuid => (Type::UUID, 16, None),
+        ColumnType::Json => (Type::JSON, -1, None),
+        ColumnType::Jsonb => (Type::JSONB, -1, None),
+        ColumnType::Array(element) => return (array::oids(element).1, -1, -1),
         ColumnType::Varchar { max_chars } => (Type::VARCHAR, -1, max_chars.map(|n| n as i32)),
         ColumnType::Date => (Type::DATE, 4, None),
         ColumnType::Timestamp => (Type::TIMESTAMP, 8, None),
@@ -67,6 +70,14 @@ pub fn declared(oid: u32) -> Result<Option<ColumnType>> {
         Some(Type::UNKNOWN) => return Ok(None),
         Some(Type::BOOL) => ColumnType::Boolean,
         Some(Type::UUID) => ColumnType::Uuid,
+        Some(Type::JSON) => ColumnType::Json,
+        Some(Type::JSONB) => ColumnType::Jsonb,
+        _ if oid != Type::OID_ARRAY.oid()
+            && let Ok(of) = element_of(oid)
+            && let Some(of) = declared(of)?.and_then(Element::of) =>
+        {
+            ColumnType::Array(of)
+        }
         Some(Type::INT2) => ColumnType::SmallInt,
         Some(Type::INT4) => ColumnType::Int,
         Some(Type::INT8 | Type::OID) => ColumnType::BigInt,

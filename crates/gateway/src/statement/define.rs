@@ -211,6 +211,15 @@ fn table_of(
             Kind::Keyed { primary_key }
         }
     };
+    // Storage finds a row by the bytes of its key, and equal arrays or documents can differ in those.
+    let key = if let Kind::Keyed { primary_key } = &table.kind {
+        primary_key
+    } else {
+        shard_by.as_slice()
+    };
+    if let Some(of) = key.iter().map(|&it| table.columns[it].data_type).find(|it| it.is_nested()) {
+        return Err(Error::unsupported(format!("a primary key or shard_by of type {of}")));
+    }
     if let Some(Column { name, data_type, .. }) =
         table.time_column.map(|index| &table.columns[index])
         && !matches!(data_type, ColumnType::Date | ColumnType::Timestamp | ColumnType::TimestampTz)

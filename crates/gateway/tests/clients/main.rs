@@ -8,6 +8,7 @@ mod http;
 mod limits;
 mod messages;
 mod overtaken;
+mod payloads;
 mod rights;
 mod sessions;
 mod subscribe;

@@ -158,6 +158,8 @@ impl<'a> Rows<'a> {
                     reader.push_null();
                     return Ok(());
                 }
+                // Debezium sends a document as a string.
+                (_, Json | Jsonb, _) if !reading.is_debezium => value.into(),
                 (b'"', _, Some(Logical::Decimal(scale))) => {
                     connect::decimal(&unquote(value).map_err(invalid)?, scale.into())?.into()
                 }
@@ -195,7 +197,7 @@ impl<'a> Rows<'a> {
                 (_, SmallInt | Int | BigInt, _) => whole(value).into(),
                 _ => value.into(),
             };
-        reader.push_text(text.as_bytes())
+        reader.push_text_or_json(text.as_bytes())
     }
 }
 

@@ -21,6 +21,7 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::schema::types::ColumnPath;
 use tidemark_base::{ArrangementId, Code, Error, Result};
 use tidemark_catalog::{ColumnType, Relation};
+use tidemark_sql::value::array::map_elements;
 use tidemark_storage::SavedNames;
 
 use super::{File, Stretch};
@@ -137,6 +138,9 @@ fn stored_column(column: &ArrayRef) -> ArrayRef {
                 names.map(|(name, part)| Field::new(name, part.data_type().clone(), false));
             Arc::new(StructArray::new(fields.collect(), parts, column.nulls().cloned()))
         }
+        DataType::List(_) => {
+            map_elements(column, |it| Ok(stored_column(it))).expect("it cannot fail")
+        }
         _ => column.clone(),
     }
 }
@@ -147,6 +151,12 @@ fn restored_column(column: &ArrayRef, wanted: ColumnType) -> Option<ArrayRef> {
         ColumnType::Numeric { .. } => {
             let values = column.as_primitive_opt::<Decimal128Type>()?;
             Arc::new(values.clone().with_data_type(wanted.arrow()))
+        }
+        ColumnType::Array(element) => {
+            let restored = |it: &_| {
+                restored_column(it, element.column_type()).ok_or_else(|| malformed("a wrong type"))
+            };
+            map_elements(column.as_list_opt::<i32>()?, restored).ok()?
         }
         ColumnType::Interval => {
             let [months, days, nanoseconds] = column.as_struct_opt()?.columns() else {

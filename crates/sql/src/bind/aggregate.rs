@@ -18,6 +18,7 @@ use super::call::{Call, no_function};
 use super::coerce::picked;
 use super::draws::{FOR_GROUPS, FOR_WINDOWS};
 use super::expr::{choose, may_fail};
+use super::gathering::is_gathering;
 use super::scope::Place;
 use super::subquery::{has_subquery, subquery_of};
 use super::sums::is_of_sums;
@@ -41,6 +42,7 @@ pub(super) const FIRST_OF_LIST: &str = "array_agg[1]";
 pub(super) fn is_aggregate(name: &str) -> bool {
     matches!(name, "count" | "min" | "max" | "bit_and" | "bit_or" | "grouping")
         || is_of_sums(name)
+        || is_gathering(name)
         || is_ordered_set(name)
         || BORROWED.iter().any(|borrowed| borrowed.0 == name)
 }
@@ -136,6 +138,10 @@ impl Clauses {
     /// An ordered-set aggregate whose result is one of its values.
     fn pick(&self, name: &str, value: &Typed, descending: bool, more: Vec<Expr>) -> Option<Typed> {
         let (function, data_type) = (ordered_set(name)?, value.type_or_text());
+        // Equal arrays or documents that are written differently would be counted apart.
+        if name == "mode" && data_type.is_nested() {
+            return None;
+        }
         let needs_key =
             is_float(data_type) || name == "mode" && data_type != AnyNumeric && more.is_empty();
         let value = if needs_key { distinct_key(value.clone()) } else { value.expr.clone() };
@@ -180,7 +186,8 @@ impl Binder<'_> {
         if let Some(filter) = &mut filter {
             self.name_draw(filter, drawn_for);
         }
-        let is_ordered = matches!(name, "string_agg" | "array_to_string" | FIRST_OF_LIST);
+        let is_ordered = matches!(name, "string_agg" | "array_to_string" | FIRST_OF_LIST)
+            || is_gathering(name) && !call.distinct;
         // DataFusion evaluates arguments also for the rows that FILTER rejects.
         let guard = filter.as_deref().filter(|_| !self.for_view);
         // Under DISTINCT the key must equal the value, and two copies of a join's result would not.
@@ -238,17 +245,21 @@ impl Binder<'_> {
             None => self.named_aggregate(call, &args, &clauses)?,
         };
         let value = value.ok_or_else(|| no_function(name, &args))?;
-        // Opposite infinities add up to a NaN whose sign would sort it first.
-        Ok(match value.data_type {
+        Ok(self.with_one_nan(name, value))
+    }
+
+    /// Opposite infinities add up to a NaN whose sign would sort it first.
+    pub(super) fn with_one_nan(&self, name: &str, value: Typed) -> Typed {
+        match value.data_type {
             Some(Double) if !self.for_view && name == "percentile_cont" => {
                 Typed::new(distinct_key(value), Double)
             }
             _ => value,
-        })
+        }
     }
 
     /// Absent if no aggregate of the call's name takes such arguments.
-    fn named_aggregate(
+    pub(super) fn named_aggregate(
         &mut self,
         call: &Call,
         args: &[Typed],
@@ -258,6 +269,12 @@ impl Binder<'_> {
         let descending = within_group.first().is_some_and(|key| key.options.asc == Some(false));
         Ok(match (name, args) {
             ("count", []) if call.star => Some(clauses.count(lit(1i64))),
+            _ if is_gathering(name) => self.gather(call, args, clauses)?,
+            ("percentile_cont" | "percentile_disc", [fractions, value])
+                if fractions.element_type().is_some() =>
+            {
+                self.percentiles(call, [fractions, value], clauses)?
+            }
             ("percentile_cont", [fraction, value]) => {
                 self.percentile(fraction, value, !descending, clauses)?
             }
@@ -291,6 +308,7 @@ impl Binder<'_> {
                 TimestampTz => {
                     self.scalar("timezone", vec![Typed::untyped(Some("UTC".into())), value])?
                 }
+                nested if nested.is_nested() => Typed::new(distinct_key(value), Text),
                 data_type => Typed::new(distinct_key(value), data_type),
             };
             let text = Typed::new(self.cast(value, Text, Context::Explicit)?, Text);
@@ -314,7 +332,9 @@ impl Binder<'_> {
         Ok(match (name, args, extreme(name)) {
             ("count", [value], _) => Some(clauses.count_values(value)),
             _ if is_of_sums(name) => self.of_sums(name, args, clauses)?,
-            (_, [value], Some(function)) if !matches!(value.data_type, Some(Boolean | Uuid)) => {
+            (_, [value], Some(function))
+                if !matches!(value.data_type, Some(Boolean | Uuid | Json | Jsonb)) =>
+            {
                 let data_type = if value.type_or_text().arrow() == Text.arrow() {
                     Text
                 } else {
@@ -409,7 +429,7 @@ impl Binder<'_> {
         Ok(Some(Typed::call(Kernel::Justify, vec![length.expr], Interval)))
     }
 
-    fn borrowed_aggregate(
+    pub(super) fn borrowed_aggregate(
         &mut self,
         name: &str,
         args: &[Typed],

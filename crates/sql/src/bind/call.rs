@@ -99,6 +99,11 @@ impl Binder<'_> {
         if function_name(&syntax.name)? == "make_interval" {
             return self.make_interval(syntax, at);
         }
+        if let FunctionArguments::Subquery(query) = &syntax.args
+            && function_name(&syntax.name)? == "array"
+        {
+            return self.array_of_query(query, at);
+        }
         let call = Call::new(syntax)?;
         if let Some(value) = self.of_aggregated_list(&call, at)? {
             return Ok(value);
@@ -170,7 +175,7 @@ impl Binder<'_> {
         match sql {
             Sql::CompoundFieldAccess { root, access_chain } => self.element(root, access_chain, at),
             Sql::Tuple(_) => Err(Error::unsupported("a row constructor")),
-            Sql::Array(_) => Err(Error::unsupported("an array")),
+            Sql::Array(array) => self.array(array, None, at),
             _ => Err(Error::unsupported(format!("the expression {}", excerpt(sql)))),
         }
     }

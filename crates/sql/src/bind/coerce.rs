@@ -9,7 +9,7 @@ use tidemark_catalog::ColumnType::{self, *};
 
 use super::{Binder, format_1, sums};
 use crate::Zone;
-use crate::functions::{Former, Function, Kernel, cast_scalar, numeric};
+use crate::functions::{Former, Function, Kernel, Sorting, cast_scalar, no_equality, numeric};
 use crate::lower::{checked, evaluate_constant, is_foldable, parameter_index};
 use crate::types::{
     Context, as_numeric, can_cast, common_type, digits, is_float, is_integer, is_text, is_time,
@@ -82,30 +82,43 @@ impl Typed {
         self.constant()?.try_as_str()?
     }
 
+    pub(super) fn check_comparable(&self) -> Result<()> {
+        let of = self.type_or_text();
+        if of.element().unwrap_or(of) == Json { Err(no_equality()) } else { Ok(()) }
+    }
+
     /// The value in the form in which Arrow orders it as PostgreSQL does.
     pub(super) fn comparable(self) -> Expr {
         match self.data_type {
             Some(Interval) => Self::call(Kernel::Justify, vec![self.expr], Interval).expr,
             Some(AnyNumeric) => Self::call(Kernel::Canonical, vec![self.expr], AnyNumeric).expr,
+            Some(nested) if nested.is_nested() => {
+                Self::call(Kernel::Sorting(Sorting::Key), vec![self.expr], Text).expr
+            }
             _ => self.expr,
         }
     }
 }
 
-/// The one of some values that `pick` takes by Arrow's order. Intervals go by their ranks, so that
-/// the one that is picked keeps its months and days.
+/// The one of some values that `pick` takes by Arrow's order. Intervals, arrays and documents go by
+/// their ranks, so that the one that is picked stays as it was written.
 pub(super) fn picked(
     values: Vec<Expr>,
     data_type: ColumnType,
     pick: impl FnOnce(Vec<Expr>) -> Expr,
 ) -> Typed {
-    const RANK: ColumnType = Numeric { precision: 38, scale: 0 };
-    if data_type != Interval {
-        return Typed::folded(pick(values), data_type);
-    }
-    let rank = |value| Typed::call(Kernel::IntervalRank, vec![value], RANK).expr;
-    let rank = Typed::folded(pick(values.into_iter().map(rank).collect()), RANK);
-    Typed::call(Kernel::IntervalOfRank, vec![rank.expr], Interval)
+    let (there, of_rank, back) = match data_type {
+        Interval => {
+            (Kernel::IntervalRank, Numeric { precision: 38, scale: 0 }, Kernel::IntervalOfRank)
+        }
+        _ if data_type.is_nested() => {
+            (Kernel::Sorting(Sorting::Rank), Text, Kernel::Sorting(Sorting::OfRank))
+        }
+        _ => return Typed::folded(pick(values), data_type),
+    };
+    let rank = |value| Typed::call(there, vec![value], of_rank).expr;
+    let rank = Typed::folded(pick(values.into_iter().map(rank).collect()), of_rank);
+    Typed::call(back, vec![rank.expr], data_type)
 }
 
 pub(super) fn null_of(data_type: ColumnType) -> Expr {
@@ -150,7 +163,8 @@ impl Binder<'_> {
             _ => value.type_or_text(),
         };
         // A plan names a zone only where it matters.
-        let zone = if from == TimestampTz || to == TimestampTz { zone } else { Zone::UTC };
+        let is_zoned = |of: ColumnType| of.element().unwrap_or(of) == TimestampTz;
+        let zone = if is_zoned(from) || is_zoned(to) { zone } else { Zone::UTC };
         let limits_length = matches!(to, Varchar { max_chars: Some(_) }) && from != to;
         let widens = match to {
             Int | BigInt => is_integer(from) && can_cast(from, to, Context::Implicit),

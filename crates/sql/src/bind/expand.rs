@@ -15,7 +15,7 @@ use super::call::{no_function, plain_arguments};
 use super::from::one_row;
 use super::grouping::{collect, substitute};
 use super::scope::{Place, Scope};
-use super::{Binder, Output, Rows, Typed, projection, refuse};
+use super::{Binder, Output, Rows, Typed, arrays, json, projection, refuse};
 use crate::functions::{Function, Kernel};
 use crate::{error, identifier};
 
@@ -33,7 +33,7 @@ pub(super) fn each(list: Expr, returns: ColumnType) -> Typed {
 }
 
 pub(super) fn is_set_function(name: &str) -> bool {
-    matches!(name, "generate_series")
+    matches!(name, "generate_series" | "generate_subscripts" | "unnest") || json::gives_rows(name)
 }
 
 fn is_each(expr: &Expr) -> bool {
@@ -78,7 +78,9 @@ impl Binder<'_> {
         let alone = |value| vec![SetColumn { name: None, value }];
         Ok(match name {
             "generate_series" => self.series_value(args)?.map(alone),
-            _ => None,
+            "generate_subscripts" => self.subscripts(args)?.map(alone),
+            "unnest" => arrays::unnest(args),
+            _ => self.json_rows(name, args)?,
         })
     }
 

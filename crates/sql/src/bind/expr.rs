@@ -98,8 +98,11 @@ impl Binder<'_> {
                 array: false,
                 format: None,
             } => {
-                let value = self.expr(expr, at)?;
-                if value.data_type.is_some_and(is_text)
+                let value = match &**expr {
+                    Sql::Array(array) => self.array(array, Some(column_type(data_type)?), at)?,
+                    other => self.expr(other, at)?,
+                };
+                if value.data_type.is_some_and(|it| is_text(it) || it.is_nested())
                     && !column_type(data_type).is_ok_and(is_text)
                 {
                     self.parsed_texts.insert(value.expr.clone());
@@ -169,7 +172,9 @@ impl Binder<'_> {
     fn operand(&mut self, sql: &Sql, op: &BinaryOperator, at: Place) -> Result<Typed> {
         let first_part = self.written.next_place();
         let value = self.expr(sql, at)?;
-        let is_noted = self.written.next_place() > first_part && value.constant().is_none();
+        let is_noted = self.written.next_place() > first_part
+            && value.constant().is_none()
+            && !value.type_or_text().is_nested();
         if is_noted && *op == BinaryOperator::StringConcat && !is_text(value.type_or_text()) {
             let text = self.convert(value.clone(), Text)?;
             self.written.note(&text, first_part);
@@ -463,6 +468,7 @@ fn own_name(mut sql: &Sql) -> Option<String> {
                 _ => return None,
             },
             Sql::Exists { negated: false, .. } => break "exists",
+            Sql::Array(_) => break "array",
             _ => return None,
         };
     };
@@ -480,7 +486,8 @@ fn fallback_name(sql: &Sql) -> &'static str {
         }
         Sql::Cast { data_type: ast::DataType::Timestamp(..), .. } => "timestamptz",
         Sql::Cast { data_type, .. } => {
-            column_type(data_type).map_or("?column?", |data_type| match data_type {
+            let own = column_type(data_type).map(|it| it.element().unwrap_or(it));
+            own.map_or("?column?", |data_type| match data_type {
                 Boolean => "bool",
                 SmallInt => "int2",
                 Int => "int4",
@@ -490,6 +497,9 @@ fn fallback_name(sql: &Sql) -> &'static str {
                 Numeric { .. } | AnyNumeric => "numeric",
                 Text => "text",
                 Uuid => "uuid",
+                Json => "json",
+                Jsonb => "jsonb",
+                Array(_) => "array",
                 Varchar { .. } => "varchar",
                 Date => "date",
                 Timestamp => "timestamp",

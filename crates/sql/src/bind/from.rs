@@ -262,7 +262,10 @@ impl Binder<'_> {
             }
             other => return Err(Error::unsupported(excerpt(other))),
         };
-        aliased(rows, name, alias.as_ref())
+        let is_scalar =
+            matches!(factor, TableFactor::Table { args: Some(_), .. }) && rows.outputs.len() == 1;
+        let (plan, scope) = aliased(rows, name, alias.as_ref())?;
+        Ok((plan, if is_scalar { scope.with_first_as_whole() } else { scope }))
     }
 
     fn named(&mut self, name: &ast::ObjectName, alias: Option<&ast::TableAlias>) -> Result<Rows> {

@@ -1,7 +1,7 @@
 //! GROUP BY and DISTINCT. Grouping sets are a UNION ALL of one aggregate for each set.
 //!
-//! Equal intervals, and equal numerics without a scale, can be written differently. So they are
-//! grouped by their comparable form, and a group shows one of those that it was given.
+//! Equal intervals, arrays, documents and numerics without a scale can be written differently. So
+//! they are grouped by their comparable form, and a group shows one of those that it was given.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -377,7 +377,7 @@ pub(super) fn spelling(sql: &Sql) -> String {
 }
 
 fn has_several_forms(key: &Typed) -> bool {
-    matches!(key.data_type, Some(Interval | AnyNumeric))
+    matches!(key.data_type, Some(Interval | AnyNumeric)) || key.type_or_text().is_nested()
 }
 
 /// A reference to each column of a plan.
@@ -443,6 +443,7 @@ fn plan_set(
             continue;
         }
         if let Some(key) = grouping.keys.get(index).filter(|key| has_several_forms(key)) {
+            key.check_comparable()?;
             let least = extreme("min").ok_or_else(|| Error::internal("no min"))?;
             let rank = format!("{}#rank", column.flat_name());
             let shown = picked(vec![expr.clone()], key.type_or_text(), |ranks| {

@@ -8,6 +8,7 @@
 
 mod aggregate;
 mod alike;
+mod arrays;
 mod call;
 mod chains;
 mod coerce;
@@ -20,9 +21,10 @@ mod expand;
 mod expr;
 mod format_1;
 mod from;
+mod gathering;
 mod grouping;
+mod json;
 mod listed;
-mod lists;
 mod logic;
 mod merge;
 mod numbers;

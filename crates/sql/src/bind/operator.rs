@@ -54,6 +54,12 @@ impl Binder<'_> {
         right: Typed,
     ) -> Result<Typed> {
         use BinaryOperator as Sql;
+        if let Some(value) = self.json_operator(&left, op, &right)? {
+            return Ok(value);
+        }
+        if let Some(value) = self.array_operator(&left, op, &right)? {
+            return Ok(value);
+        }
         match op {
             Sql::Plus => self.arithmetic(left, Operator::Plus, right),
             Sql::Minus => self.arithmetic(left, Operator::Minus, right),
@@ -228,6 +234,7 @@ impl Binder<'_> {
     }
 
     fn comparand(&mut self, value: Typed, common: ColumnType) -> Result<Expr> {
+        value.check_comparable()?;
         Ok(Typed::new(self.convert(value, common)?, common).comparable())
     }
 

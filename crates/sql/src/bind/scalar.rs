@@ -59,6 +59,8 @@ impl Binder<'_> {
             Self::of_numbers,
             Self::of_patterns,
             Self::of_text,
+            Self::of_arrays,
+            Self::of_json,
             Self::of_time,
         ];
         for family in families {

@@ -11,6 +11,9 @@ use tidemark_base::{Code, Error, Result};
 use super::{Binder, Typed};
 use crate::{error, refusal};
 
+/// The hidden column that a function's alias stands for, if it gives one value a row. No name has a NUL.
+const WHOLE: &str = "\0whole";
+
 /// The tables and columns of a FROM clause.
 #[derive(Clone, Default)]
 pub(super) struct Scope {
@@ -78,6 +81,17 @@ impl Scope {
         }
     }
 
+    /// Lets the name of its one table stand for the first column.
+    pub(super) fn with_first_as_whole(mut self) -> Self {
+        let whole = ScopeColumn {
+            name: WHOLE.into(),
+            visibility: Visibility::Hidden,
+            ..self.columns[0].clone()
+        };
+        Rc::make_mut(&mut self.columns).push(whole);
+        self
+    }
+
     /// The columns of `*` or `table.*`.
     pub(super) fn star(&self, table: Option<&str>) -> Result<Vec<&ScopeColumn>> {
         if let Some(table) = table.filter(|&table| !self.has_table(table)) {
@@ -125,6 +139,10 @@ impl Binder<'_> {
                 }
                 (None, _) => {}
             }
+        }
+        let named = scopes.clone().find(|scope| table.is_none() && scope.has_table(name));
+        if named.is_some_and(|scope| matches!(scope.find(Some(name), WHOLE), Ok(Some(_)))) {
+            return self.column(scope, Some(name), WHOLE);
         }
         if table.is_none() && scopes.clone().any(|scope| !scope.tables.is_empty()) {
             refuse_system_column(name)?;

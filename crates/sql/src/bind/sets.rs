@@ -15,7 +15,7 @@ use super::scope::Place;
 use super::subquery::{as_subquery, exists, first_column};
 use super::{Binder, Rows, Typed, filter};
 use crate::extreme;
-use crate::value::{split_array, utf8};
+use crate::value::{array, utf8};
 
 /// As in PostgreSQL. A comparison of rows is as deep as they are long.
 const MAX_ROW_VALUES: usize = 1664;
@@ -158,7 +158,12 @@ impl Binder<'_> {
             (Operator::Eq, Sql::Subquery(query)) => self.in_subquery(value, query, all, at),
             (any, Sql::Subquery(query)) => Ok(negated_if(all, self.any_of(value, any, query, at)?)),
             (any, set) => {
-                let (value, mut list) = (self.expr(value, at)?, self.exprs(&elements(set)?, at)?);
+                let value = self.expr(value, at)?;
+                let Some(list) = elements(set)? else {
+                    let array = self.expr(set, at)?;
+                    return Ok(negated_if(all, self.any_element(value, any, array)?));
+                };
+                let mut list = self.exprs(&list, at)?;
                 self.give_one_type(&mut list.iter_mut().collect::<Vec<_>>(), None)?;
                 if list.is_empty() {
                     // The value stays, as it may be what makes the query an aggregate.
@@ -200,17 +205,19 @@ impl Binder<'_> {
     }
 }
 
-/// The elements of `ARRAY[1, 2]` or `'{1,2}'`, either of which may be cast.
-pub(super) fn elements(array: &Sql) -> Result<Vec<Sql>> {
+/// The elements of `ARRAY[1, 2]` or `'{1,2}'`, either of which may be cast. Absent for any other array.
+pub(super) fn elements(array: &Sql) -> Result<Option<Vec<Sql>>> {
     use ast::{ArrayElemTypeDef::SquareBracket, CastKind, DataType, Value};
     match array {
-        Sql::Array(array) => Ok(array.elem.clone()),
+        Sql::Array(array) => Ok(Some(array.elem.clone())),
         Sql::Value(ast::ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => {
             let constant = |bytes: Option<Vec<u8>>| match bytes {
                 Some(bytes) => Ok(Sql::value(Value::SingleQuotedString(utf8(&bytes)?.into()))),
                 None => Ok(Sql::value(Value::Null)),
             };
-            split_array(text)?.into_iter().map(constant).collect()
+            let all = array::split_text(text)?;
+            array::check_length(all.len())?;
+            all.into_iter().map(constant).collect::<Result<_>>().map(Some)
         }
         Sql::Cast { expr, data_type: DataType::Array(SquareBracket(of, _)), .. } => {
             let cast = |element| Sql::Cast {
@@ -220,8 +227,8 @@ pub(super) fn elements(array: &Sql) -> Result<Vec<Sql>> {
                 array: false,
                 format: None,
             };
-            Ok(elements(expr)?.into_iter().map(cast).collect())
+            Ok(elements(expr)?.map(|all| all.into_iter().map(cast).collect()))
         }
-        _ => Err(Error::unsupported("ANY or ALL over an array value")),
+        _ => Ok(None),
     }
 }

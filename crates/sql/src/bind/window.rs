@@ -264,8 +264,9 @@ impl Binder<'_> {
         let units = WindowFrameUnits::from(frame.units);
         let has_offset = has_offset(frame);
         // DataFusion has no ranges of such keys, and without an offset they are groups of peers.
-        let by_peers =
-            units == WindowFrameUnits::Range && !has_offset && keys.contains(&AnyNumeric);
+        let by_peers = units == WindowFrameUnits::Range
+            && !has_offset
+            && keys.iter().any(|it| *it == AnyNumeric || it.is_nested());
         let units = if by_peers { WindowFrameUnits::Groups } else { units };
         let (offset_type, unbounded) = match (units, keys) {
             (WindowFrameUnits::Rows, _) | (WindowFrameUnits::Groups, [_, ..]) => {

@@ -50,6 +50,10 @@ pub(super) fn cast(
         _ if is_text(to) => text::format_array(array, zone),
         (Time, _) => clock::to_interval(array),
         (_, Time) => clock::time_of_day(array, from, zone),
+        (Json | Jsonb, _) => super::json::cast(array, to),
+        (Array(_), Array(element)) => crate::value::array::map_elements(array, |it| {
+            cast(it, element.column_type(), zone, explicit)
+        }),
         _ if is_time(from) => cast_time(array, from, to, zone),
         (AnyNumeric, Numeric { precision, scale }) => {
             any_numeric::to_fixed(array, (precision, scale), to)

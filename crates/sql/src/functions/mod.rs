@@ -5,6 +5,7 @@
 
 mod any_numeric;
 mod arithmetic;
+mod arrays;
 mod bits;
 mod cast;
 mod clock;
@@ -12,10 +13,12 @@ mod extremes;
 pub(crate) mod format_1;
 mod histogram;
 mod interval;
+mod json;
 pub(crate) mod math;
 mod moving;
 mod names;
 pub(crate) mod numeric;
+mod operands;
 mod ordered_set;
 mod patterns;
 mod percentile;
@@ -24,6 +27,7 @@ mod ranking;
 pub mod repeats;
 mod running;
 mod series;
+mod sort_key;
 mod strings;
 mod text;
 mod time;
@@ -49,11 +53,13 @@ use tidemark_catalog::ColumnType;
 
 pub use any_numeric::canonical as canonical_numerics;
 pub(crate) use arithmetic::Arithmetic;
+pub(crate) use arrays::OfArrays;
 pub(crate) use cast::cast_scalar;
 pub use clock::round_times;
 pub use extremes::extreme;
 pub(crate) use format_1::Former;
 pub(crate) use interval::IntervalPart;
+pub(crate) use json::OfJson;
 pub(crate) use math::Math;
 pub use moving::{is_recomputed, recomputed};
 pub(crate) use numeric::Rounding;
@@ -64,6 +70,7 @@ pub(crate) use ranges::in_zone;
 pub use ranges::{infinite_key, is_measured, mark_if_cut, measured, time_key, with_finite_key};
 pub use ranking::ranking;
 pub use running::running_text;
+pub(crate) use sort_key::{Sorting, no_equality};
 pub(crate) use strings::Concat;
 pub(crate) use time::Unit;
 pub(crate) use to_char::check_template;
@@ -72,8 +79,8 @@ pub use totals::{Phase, exact_aggregates};
 
 use crate::{Zone, error, external};
 
-/// A scalar function of ours. But for `concat`, it is NULL exactly where an argument is or a pattern
-/// has no match.
+/// A scalar function of ours. But for `concat` and those of arrays and JSON, it is NULL exactly where
+/// an argument is or a pattern has no match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Function {
     pub(crate) kernel: Kernel,
@@ -206,6 +213,20 @@ pub(crate) enum Kernel {
     RoundTime(u8),
     IsFinite,
     MakeTime,
+    Sorting(Sorting),
+    Arrays(OfArrays),
+    Json(OfJson),
+}
+
+impl Kernel {
+    /// False for the functions of arrays and JSON that can make something of a NULL.
+    fn is_strict_of_nested(self) -> bool {
+        match self {
+            Self::Arrays(function) => function.is_strict(),
+            Self::Json(function) => function.is_strict(),
+            _ => true,
+        }
+    }
 }
 
 impl Function {
@@ -337,6 +358,9 @@ impl Function {
                 Err(code.as_bytes().try_into().map_or(Code::INTERNAL, Code).error(message))
             }
             Kernel::Chr => strings::chr(args),
+            Kernel::Sorting(function) => function.evaluate(args, returns),
+            Kernel::Arrays(function) => function.evaluate(args),
+            Kernel::Json(function) => function.evaluate(args, returns),
             Kernel::Replace => strings::replace(args),
             Kernel::ShiftBits { left } => bits::shift(args, left, returns),
             Kernel::FitInterval { last, digits } => interval::fit(&args.array(0)?, last, digits),
@@ -357,7 +381,9 @@ impl ScalarUDFImpl for Function {
     fn schema_name(&self, args: &[Expr]) -> datafusion::error::Result<String> {
         let args = datafusion::logical_expr::expr::schema_name_from_exprs(args)?;
         Ok(match self.kernel {
-            Kernel::Cast { .. } => format!("{}({args} AS {})", self.name(), self.returns),
+            Kernel::Cast { .. } | Kernel::Json(_) => {
+                format!("{}({args} AS {})", self.name(), self.returns)
+            }
             _ => format!("{}({args})", self.name()),
         })
     }
@@ -391,6 +417,8 @@ impl ScalarUDFImpl for Function {
                 | Kernel::Regex(Search::Substring)
                 | Kernel::Spread { .. }
                 | Kernel::FinishBoth(_)
+                | Kernel::Arrays(_)
+                | Kernel::Json(_)
         ) || args.arg_fields.iter().any(|field| field.is_nullable());
         Ok(Arc::new(Field::new(self.name(), self.data_type(), nullable)))
     }
@@ -398,6 +426,7 @@ impl ScalarUDFImpl for Function {
     fn is_strict(&self) -> bool {
         // A planner could otherwise check the rows of groups that no outer row asks for.
         !matches!(self.kernel, Kernel::OnlyRow | Kernel::Series(_) | Kernel::Ordinals)
+            && self.kernel.is_strict_of_nested()
             && !matches!(self.kernel, Kernel::Concat(Concat::Plain | Concat::WithSeparator))
     }
 
@@ -410,6 +439,11 @@ impl ScalarUDFImpl for Function {
             *arg = arg.cast_to(&DataType::Utf8, None)?;
         }
         let skips_nulls = matches!(self.kernel, Kernel::Concat(_));
+        if !self.kernel.is_strict_of_nested()
+            && call.args.iter().any(|arg| arg.data_type().is_null())
+        {
+            return Err(external(Error::internal("the result for a NULL of no type is unknown")));
+        }
         if !skips_nulls && call.args.iter().any(|arg| arg.data_type().is_null()) {
             return ScalarValue::try_new_null(&self.data_type()).map(ColumnarValue::Scalar);
         }
@@ -448,9 +482,9 @@ pub fn canonical(value: Expr, data_type: &DataType) -> Expr {
     }
 }
 
-/// A column of numerics without a scale, as a client reads them.
-pub fn numerics_as_text(numerics: &ArrayRef) -> Result<ArrayRef> {
-    text::format_array(numerics, Zone::UTC)
+/// A column as a client in UTC reads it.
+pub fn as_texts(values: &ArrayRef) -> Result<ArrayRef> {
+    text::format_array(values, Zone::UTC)
 }
 
 /// A value that DataFusion cannot tell is constant.

@@ -64,10 +64,12 @@ impl Digits<'_> {
         (self.digits.len() as i64 - self.point).max(0)
     }
 
+    pub fn check_size(&self) -> Result<()> {
+        if self.point > MAX_PLACES || self.scale > MAX_PLACES { Err(overflow()) } else { Ok(()) }
+    }
+
     pub fn encode(&self, out: &mut Vec<u8>) -> Result<()> {
-        if self.point > MAX_PLACES || self.scale > MAX_PLACES {
-            return Err(overflow());
-        }
+        self.check_size()?;
         self.encode_past_limit(out);
         Ok(())
     }

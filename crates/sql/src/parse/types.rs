@@ -166,6 +166,8 @@ fn built_in(name: &str, modifiers: &[i64]) -> Option<DataType> {
         ("float8", []) => DataType::DoublePrecision,
         ("text", []) => DataType::Text,
         ("uuid", []) => DataType::Uuid,
+        ("json", []) => DataType::JSON,
+        ("jsonb", []) => DataType::JSONB,
         ("date", []) => DataType::Date,
         ("regclass", []) => DataType::Regclass,
         ("float", [] | [_]) => DataType::Float(digits),

@@ -4,10 +4,11 @@
 //! hold (a numeric NaN) are refused by name.
 
 mod abbreviation;
-mod array;
+pub mod array;
 mod float;
 mod interval;
 pub(crate) mod interval_format_1;
+pub mod json;
 mod numeric;
 mod read;
 mod time;
@@ -18,7 +19,6 @@ mod zone;
 
 use tidemark_base::{Code, Error, Result};
 
-pub use array::{check_array_length, split_array};
 pub use float::short_decimal;
 pub(crate) use interval::{ALL_FIELDS, parse_fields as parse_interval};
 pub use interval::{parse_duration, parse_retention, parse_zone_minutes};

@@ -10,12 +10,15 @@ use arrow::array::{
 };
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::datatypes::*;
+use bytes::BytesMut;
 use datafusion::common::ScalarValue;
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType;
 
 use super::numeric::{Decimal, MAX_DIGITS};
-use super::{Format, Zone, excerpt, interval, invalid_syntax, parse_boolean, time, utf8, uuid};
+use super::{
+    Format, Zone, array, excerpt, interval, invalid_syntax, json, parse_boolean, time, utf8, uuid,
+};
 
 /// A column that is being filled from a client's values.
 pub struct ColumnReader {
@@ -43,6 +46,9 @@ enum Values {
     Time(Vec<i64>),
     Interval(Vec<IntervalMonthDayNano>),
     Uuid(Vec<[u8; 16]>),
+    Json(Vec<i32>, BytesMut),
+    /// Where each array ends, and their elements.
+    Array(Vec<i32>, Box<ColumnReader>),
 }
 
 /// Runs `$body` on the vector that has one element for each row.
@@ -58,6 +64,7 @@ macro_rules! with_rows {
             Values::BigInt($rows) | Values::Timestamp($rows) | Values::Time($rows) => $body,
             Values::Real($rows) => $body,
             Values::Uuid($rows) => $body,
+            Values::Json($rows, _) | Values::Array($rows, _) => $body,
             Values::Double($rows) => $body,
             Values::Numeric($rows, ..) => $body,
             Values::Interval($rows) => $body,
@@ -66,7 +73,7 @@ macro_rules! with_rows {
 }
 
 impl Values {
-    fn new(data_type: ColumnType) -> Self {
+    fn new(data_type: ColumnType, zone: Zone) -> Self {
         match data_type {
             ColumnType::Boolean => Self::Boolean(vec![]),
             ColumnType::SmallInt => Self::SmallInt(vec![]),
@@ -74,6 +81,10 @@ impl Values {
             ColumnType::BigInt => Self::BigInt(vec![]),
             ColumnType::Real => Self::Real(vec![]),
             ColumnType::Uuid => Self::Uuid(vec![]),
+            ColumnType::Json | ColumnType::Jsonb => Self::Json(vec![], BytesMut::new()),
+            ColumnType::Array(of) => {
+                Self::Array(vec![], ColumnReader::new(of.column_type(), zone).into())
+            }
             ColumnType::Double => Self::Double(vec![]),
             ColumnType::Numeric { precision, scale } => Self::Numeric(vec![], precision, scale),
             ColumnType::Text | ColumnType::Varchar { .. } => Self::Text(vec![], vec![]),
@@ -89,7 +100,7 @@ impl Values {
 impl ColumnReader {
     /// `zone` is that of a `timestamptz` that names none.
     pub fn new(data_type: ColumnType, zone: Zone) -> Self {
-        Self { data_type, zone, values: Values::new(data_type), null_rows: Vec::new() }
+        Self { data_type, zone, values: Values::new(data_type, zone), null_rows: Vec::new() }
     }
 
     pub fn reserve(&mut self, more_rows: usize) {
@@ -102,6 +113,7 @@ impl ColumnReader {
             Values::Text(ends, bytes) | Values::AnyNumeric(ends, bytes) => {
                 ends.push(bytes.len() as i32)
             }
+            Values::Json(ends, _) | Values::Array(ends, _) => ends.push(last_end(ends)),
             values => with_rows!(values, rows => rows.push(Default::default())),
         }
     }
@@ -119,6 +131,14 @@ impl ColumnReader {
             Values::BigInt(rows) => rows.push(parse_integer(text()?, data_type)?),
             Values::Real(rows) => rows.push(parse_float(text()?, data_type)?),
             Values::Uuid(rows) => rows.push(uuid::parse(utf8(bytes)?)?),
+            Values::Json(ends, all) => {
+                let read = json::read(utf8(bytes)?, data_type, all);
+                read.inspect_err(|_| all.truncate(last_end(ends) as usize))?;
+                ends.push(all.len() as i32);
+            }
+            Values::Array(..) => {
+                self.push_elements(array::split_text(utf8(bytes)?)?, Format::Text)?
+            }
             Values::Double(rows) => rows.push(parse_float(text()?, data_type)?),
             Values::Numeric(rows, precision, scale) => {
                 rows.push(Decimal::read(bytes, Format::Text)?.fit(*precision, *scale)?);
@@ -155,6 +175,7 @@ impl ColumnReader {
             Values::AnyNumeric(ends, all) => push_numeric(bytes, Format::Binary, ends, all)?,
             Values::Text(..) => return self.push_text(bytes),
             Values::Uuid(rows) => rows.push(exactly(bytes, data_type)?),
+            Values::Json(..) | Values::Array(..) => return self.push_nested_binary(bytes),
             Values::Date(rows) => {
                 rows.push(binary_date(exactly(bytes, data_type)?).ok_or_else(time::out_of_range)?);
             }
@@ -177,6 +198,44 @@ impl ColumnReader {
         Ok(())
     }
 
+    #[inline(never)]
+    fn push_nested_binary(&mut self, bytes: &[u8]) -> Result<()> {
+        match self.data_type {
+            ColumnType::Array(of) => {
+                self.push_elements(array::split_binary(bytes, Some(of))?, Format::Binary)
+            }
+            of => self.push_text(json::of_binary(bytes, of)?),
+        }
+    }
+
+    /// As [`Self::push_text`], but an array may also be written as in JSON.
+    pub fn push_text_or_json(&mut self, bytes: &[u8]) -> Result<()> {
+        match self.data_type {
+            ColumnType::Array(of) if bytes.starts_with(b"[") => {
+                self.push_elements(json::elements(bytes, of)?, Format::Text)
+            }
+            _ => self.push_text(bytes),
+        }
+    }
+
+    fn push_elements(&mut self, elements: array::Elements, format: Format) -> Result<()> {
+        let Values::Array(ends, all) = &mut self.values else { unreachable!("it is an array") };
+        let start = last_end(ends);
+        let pushed = elements.iter().try_for_each(|it| all.push(it.as_deref(), format));
+        pushed.inspect_err(|_| all.truncate(start as usize))?;
+        ends.push(start + elements.len() as i32);
+        Ok(())
+    }
+
+    fn push(&mut self, bytes: Option<&[u8]>, format: Format) -> Result<()> {
+        match (bytes, format) {
+            (None, _) => self.push_null(),
+            (Some(bytes), Format::Text) => self.push_text(bytes)?,
+            (Some(bytes), Format::Binary) => self.push_binary(bytes)?,
+        }
+        Ok(())
+    }
+
     /// The length of every binary value, for the types that [`Self::extend_binary`] takes.
     pub fn binary_width(&self) -> Option<usize> {
         match self.values {
@@ -190,6 +249,8 @@ impl ColumnReader {
             Values::Numeric(..)
             | Values::AnyNumeric(..)
             | Values::Text(..)
+            | Values::Json(..)
+            | Values::Array(..)
             | Values::Interval(_) => None,
         }
     }
@@ -212,6 +273,8 @@ impl ColumnReader {
             Values::Numeric(..)
             | Values::AnyNumeric(..)
             | Values::Text(..)
+            | Values::Json(..)
+            | Values::Array(..)
             | Values::Interval(_) => false,
         }
     }
@@ -225,8 +288,13 @@ impl ColumnReader {
     /// Forgets every value after the first `kept`.
     pub fn truncate(&mut self, kept: usize) {
         with_rows!(&mut self.values, rows => rows.truncate(kept));
-        if let Values::Text(ends, bytes) | Values::AnyNumeric(ends, bytes) = &mut self.values {
-            bytes.truncate(ends.last().map_or(0, |&end| end as usize));
+        match &mut self.values {
+            Values::Text(ends, bytes) | Values::AnyNumeric(ends, bytes) => {
+                bytes.truncate(last_end(ends) as usize)
+            }
+            Values::Json(ends, bytes) => bytes.truncate(last_end(ends) as usize),
+            Values::Array(ends, elements) => elements.truncate(last_end(ends) as usize),
+            _ => {}
         }
         self.null_rows.truncate(self.null_rows.partition_point(|&row| row < kept));
     }
@@ -241,7 +309,7 @@ impl ColumnReader {
             NullBuffer::new(present.finish())
         });
         let of = self.data_type;
-        match std::mem::replace(&mut self.values, Values::new(of)) {
+        match std::mem::replace(&mut self.values, Values::new(of, self.zone)) {
             Values::Boolean(rows) => Arc::new(BooleanArray::new(rows.into(), nulls)),
             Values::SmallInt(rows) => primitive::<Int16Type>(rows, nulls, of),
             Values::Int(rows) => primitive::<Int32Type>(rows, nulls, of),
@@ -250,6 +318,19 @@ impl ColumnReader {
             Values::Double(rows) => primitive::<Float64Type>(one_nan(rows, f64::NAN), nulls, of),
             Values::Numeric(rows, ..) => primitive::<Decimal128Type>(rows, nulls, of),
             Values::Uuid(rows) => uuid::column(rows, nulls),
+            Values::Json(mut offsets, bytes) => {
+                offsets.insert(0, 0);
+                let texts = StringArray::new(
+                    OffsetBuffer::new(offsets.into()),
+                    Vec::from(bytes).into(),
+                    nulls,
+                );
+                json::column(Arc::new(texts), &of.arrow())
+            }
+            Values::Array(mut offsets, mut elements) => {
+                offsets.insert(0, 0);
+                array::column(OffsetBuffer::new(offsets.into()), elements.finish(), nulls)
+            }
             Values::Text(mut offsets, bytes) => {
                 offsets.insert(0, 0);
                 Arc::new(StringArray::new(OffsetBuffer::new(offsets.into()), bytes.into(), nulls))
@@ -264,6 +345,10 @@ impl ColumnReader {
             Values::Interval(rows) => primitive::<IntervalMonthDayNanoType>(rows, nulls, of),
         }
     }
+}
+
+fn last_end(ends: &[i32]) -> i32 {
+    ends.last().copied().unwrap_or(0)
 }
 
 #[inline(never)]
@@ -304,14 +389,16 @@ fn one_nan<T: Copy + Into<f64>>(mut rows: Vec<T>, nan: T) -> Vec<T> {
     rows
 }
 
-/// Whether a [`ColumnReader`] could have made these floats or times. Other types always pass.
+/// Whether a [`ColumnReader`] could have made these floats or times. Arrays never pass, and
+/// other types always do.
 pub fn is_as_if_read(array: &dyn Array) -> bool {
     /// Without an early exit, many values are tested at a time.
     fn all<T: ArrowPrimitiveType>(array: &dyn Array, passes: impl Fn(T::Native) -> bool) -> bool {
         let values = array.as_primitive_opt::<T>().map_or(&[][..], |array| array.values());
         values.iter().fold(true, |all, &value| all & passes(value))
     }
-    all::<Float32Type>(array, |it| !it.is_nan() | (it.to_bits() == f32::NAN.to_bits()))
+    !array.data_type().is_nested()
+        && all::<Float32Type>(array, |it| !it.is_nan() | (it.to_bits() == f32::NAN.to_bits()))
         && all::<Float64Type>(array, |it| !it.is_nan() | (it.to_bits() == f64::NAN.to_bits()))
         && all::<Date32Type>(array, |days| time::DAYS.contains(&days))
         && all::<TimestampMicrosecondType>(array, |micros| time::MICROS.contains(&micros))
@@ -359,11 +446,7 @@ pub fn read_parameter(
         _ => data_type,
     };
     let mut column = ColumnReader::new(data_type, zone);
-    match (bytes, format) {
-        (None, _) => column.push_null(),
-        (Some(bytes), Format::Text) => column.push_text(bytes)?,
-        (Some(bytes), Format::Binary) => column.push_binary(bytes)?,
-    }
+    column.push(bytes, format)?;
     ScalarValue::try_from_array(&column.finish(), 0).map_err(Error::internal)
 }
 

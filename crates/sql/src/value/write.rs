@@ -1,14 +1,16 @@
 //! Writing the values of an Arrow column.
 
 use arrow::array::{
-    Array, AsArray, BinaryArray, BooleanArray, FixedSizeBinaryArray, RecordBatch, StringArray,
+    Array, AsArray, BinaryArray, BooleanArray, FixedSizeBinaryArray, ListArray, RecordBatch,
+    StringArray,
 };
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::*;
 use bytes::{BufMut, BytesMut};
 use tidemark_base::{Error, Result};
+use tidemark_catalog::{ColumnType, Element};
 
-use super::{Format, Zone, float, interval, numeric, time, uuid};
+use super::{Format, Zone, array, float, interval, json, numeric, time, utf8, uuid};
 use crate::number::Digits;
 
 /// A column whose type has been looked up once, for all its rows.
@@ -30,6 +32,8 @@ enum Values<'a> {
     AnyNumeric(&'a BinaryArray),
     Text(&'a StringArray),
     Uuid(&'a FixedSizeBinaryArray),
+    Json { texts: &'a StringArray, is_jsonb: bool },
+    Array(&'a ListArray, Box<ColumnWriter<'a>>, Element),
     Date(&'a [i32]),
     Timestamp(&'a [i64], Option<Zone>),
     Time(&'a [i64]),
@@ -75,7 +79,17 @@ impl<'a> ColumnWriter<'a> {
             DataType::Interval(IntervalUnit::MonthDayNano) => {
                 Values::Interval(slice::<IntervalMonthDayNanoType>(array))
             }
-            other => return Err(Error::unsupported(format_args!("a result of type {other}"))),
+            other => match (other, ColumnType::holding(other)) {
+                (DataType::Struct(_), Some(of)) => {
+                    let texts = array.as_struct().column(0).as_string();
+                    Values::Json { texts, is_jsonb: of == ColumnType::Jsonb }
+                }
+                (DataType::List(_), Some(ColumnType::Array(of))) => {
+                    let arrays = array.as_list();
+                    Values::Array(arrays, Self::new(arrays.values(), format, zone)?.into(), of)
+                }
+                _ => return Err(Error::unsupported(format_args!("a result of type {other}"))),
+            },
         };
         Ok(Self { values, nulls: array.nulls(), format, format_1: false })
     }
@@ -92,13 +106,47 @@ impl<'a> ColumnWriter<'a> {
     /// Writes a row as both `DataRow` and binary COPY have it: a count, then each length and value.
     pub fn put_row(columns: &[Self], row: usize, out: &mut BytesMut) -> Result<()> {
         out.put_u16(columns.len() as u16);
-        for column in columns {
-            out.put_i32(-1);
-            if !column.is_null(row) {
-                let start = out.len();
-                column.put(row, out)?;
-                let length = (out.len() - start) as i32;
-                out[start - 4..start].copy_from_slice(&length.to_be_bytes());
+        columns.iter().try_for_each(|column| column.put_with_length(row, out))
+    }
+
+    #[inline]
+    pub(super) fn put_with_length(&self, row: usize, out: &mut BytesMut) -> Result<()> {
+        out.put_i32(-1);
+        if !self.is_null(row) {
+            let start = out.len();
+            self.put(row, out)?;
+            let length = (out.len() - start) as i32;
+            out[start - 4..start].copy_from_slice(&length.to_be_bytes());
+        }
+        Ok(())
+    }
+
+    /// Writes a value as PostgreSQL's `to_json` does, or `null`. The format must be text.
+    pub fn put_json(&self, row: usize, out: &mut BytesMut) -> Result<()> {
+        use Values::*;
+        match self.values {
+            _ if self.is_null(row) => out.put_slice(b"null"),
+            Boolean(rows) => out.put_slice(if rows.value(row) { b"true" } else { b"false" }),
+            Real(rows) if rows[row].is_finite() => self.put_text(row, out)?,
+            Double(rows) if rows[row].is_finite() => self.put_text(row, out)?,
+            SmallInt(_) | Int(_) | BigInt(_) | Numeric(..) | AnyNumeric(_) | Json { .. } => {
+                self.put_text(row, out)?
+            }
+            Array(rows, ref elements, _) => {
+                array::put_listed(b"[]", array::places(rows, row), out, |at, out| {
+                    elements.put_json(at, out)
+                })?;
+            }
+            _ => {
+                let mut text = BytesMut::new();
+                self.put_text(row, &mut text)?;
+                let string = match self.values {
+                    Timestamp(_, zone) => {
+                        json::quoted(&json::iso_time(utf8(&text)?, zone.is_some()))
+                    }
+                    _ => json::quoted(utf8(&text)?),
+                };
+                out.put_slice(string.as_bytes());
             }
         }
         Ok(())
@@ -124,6 +172,11 @@ impl<'a> ColumnWriter<'a> {
             Values::Numeric(rows, scale) => numeric::put_text(out, rows[row], scale),
             Values::AnyNumeric(rows) => Digits::decode(rows.value(row))?.put_text(out),
             Values::Uuid(rows) => uuid::put_text(out, rows.value(row)),
+            Values::Json { texts, .. } => out.put_slice(texts.value(row).as_bytes()),
+            Values::Array(rows, ref elements, _) => {
+                let put = |at, out: &mut BytesMut| array::put_element(elements, at, out);
+                return array::put_listed(b"{}", array::places(rows, row), out, put);
+            }
             Values::Text(rows) => out.put_slice(rows.value(row).as_bytes()),
             Values::Date(rows) => return time::put_date(out, rows[row]),
             Values::Timestamp(rows, zone) => return time::put_timestamp(out, rows[row], zone),
@@ -145,6 +198,13 @@ impl<'a> ColumnWriter<'a> {
             Values::Numeric(rows, scale) => numeric::put_binary(out, rows[row], scale),
             Values::AnyNumeric(rows) => Digits::decode(rows.value(row))?.put_binary(out),
             Values::Uuid(rows) => out.put_slice(rows.value(row)),
+            Values::Json { texts, is_jsonb } => {
+                out.extend(is_jsonb.then_some(json::VERSION));
+                out.put_slice(texts.value(row).as_bytes());
+            }
+            Values::Array(rows, ref elements, of) => {
+                return array::put_binary((elements, of), array::places(rows, row), out);
+            }
             Values::Text(rows) => out.put_slice(rows.value(row).as_bytes()),
             Values::Date(rows) if time::is_infinite_date(rows[row]) => out.put_i32(rows[row]),
             Values::Timestamp(rows, _) if time::is_infinite(rows[row]) => out.put_i64(rows[row]),

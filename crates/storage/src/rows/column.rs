@@ -7,12 +7,12 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryArray, BooleanArray, FixedSizeBinaryArray, NullBufferBuilder,
-    PrimitiveArray, StringArray,
+    Array, ArrayRef, AsArray, BinaryArray, BooleanArray, FixedSizeBinaryArray, ListArray,
+    NullBufferBuilder, PrimitiveArray, StringArray,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Date32Type, Decimal32Type, Decimal64Type, Decimal128Type,
+    ArrowPrimitiveType, DataType, Date32Type, Decimal32Type, Decimal64Type, Decimal128Type, Field,
     Float32Type, Float64Type, Int16Type, Int32Type, Int64Type, IntervalMonthDayNano,
     IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType,
 };
@@ -23,6 +23,7 @@ use tidemark_catalog::ColumnType;
 
 use super::fixed::Fixed;
 use super::{lane, malformed};
+use crate::nested;
 
 /// Shorter text is not worth setting up the compressor for.
 const MIN_COMPRESSED_BYTES: usize = 256;
@@ -48,6 +49,8 @@ enum Form {
     Text,
     /// A lane of lengths, then the bytes as one LZ4 block.
     CompressedText,
+    /// A lane of lengths, then the elements as a column.
+    List,
 }
 
 /// Appends the encoding of an array, which has the Arrow type of `data_type`.
@@ -65,6 +68,14 @@ pub fn encode(array: &dyn Array, data_type: ColumnType, out: &mut Vec<u8>) {
     if let Some(numerics) = array.as_binary_opt::<i32>() {
         let text = StringArray::try_from_binary(numerics.clone()).expect("a numeric is text");
         return encode_text(&text, begin, out);
+    }
+    if let Some(documents) = nested::texts(array) {
+        return encode_text(&documents, begin, out);
+    }
+    if let Some((arrays, element)) = array.as_list_opt::<i32>().zip(data_type.element()) {
+        begin(Form::List, out);
+        lane::encode(&Vec::from_iter(arrays.offsets().lengths().map(|it| it as i64)), out);
+        return encode(&nested::elements(arrays), element, out);
     }
     let (form, lanes) = to_lanes(array, data_type);
     begin(form, out);
@@ -127,8 +138,13 @@ fn to_lanes(array: &dyn Array, data_type: ColumnType) -> (Form, Lanes<'_>) {
             let high = lane(&values, |v| (v.months as i64) << 32 | v.days as u32 as i64);
             (Form::Wide, Lanes::Halves([high, lane(&values, |v| v.nanoseconds)]))
         }
-        ColumnType::Text | ColumnType::Varchar { .. } | ColumnType::AnyNumeric => {
-            unreachable!("text has its own encoder")
+        ColumnType::Text
+        | ColumnType::Varchar { .. }
+        | ColumnType::AnyNumeric
+        | ColumnType::Json
+        | ColumnType::Jsonb
+        | ColumnType::Array(_) => {
+            unreachable!("these have their own encoders")
         }
     }
 }
@@ -275,6 +291,11 @@ pub fn decode(columns: &[Encoded], data_type: ColumnType) -> Result<ArrayRef> {
         }),
         ColumnType::Text | ColumnType::Varchar { .. } => Ok(Arc::new(all.text()?)),
         ColumnType::AnyNumeric => Ok(Arc::new(BinaryArray::from(all.text()?))),
+        ColumnType::Json | ColumnType::Jsonb => {
+            let DataType::Struct(fields) = &all.data_type else { unreachable!("it is a document") };
+            Ok(nested::documents(Arc::new(all.text()?), fields))
+        }
+        ColumnType::Array(element) => all.list(element.column_type()),
     }
 }
 
@@ -333,6 +354,27 @@ impl<'a> Columns<'a> {
             }
         }
         nulls.finish()
+    }
+
+    fn list(&self, element: ColumnType) -> Result<ArrayRef> {
+        let (mut lengths, mut parts) = (Vec::with_capacity(self.rows), Vec::new());
+        for column in self.columns {
+            let first = lengths.len();
+            let rest = lane::decode(column.body, column.rows, &mut lengths, |v| v as u32 as usize)?;
+            parts.push(Encoded::parse(rest, lengths[first..].iter().sum())?);
+        }
+        if i32::try_from(lengths.iter().sum::<usize>()).is_err() {
+            return Err(Code::LIMIT_EXCEEDED.error("a batch has more than 2 billion elements"));
+        }
+        let (item, elements) =
+            (Field::new_list_field(element.arrow(), true), decode(&parts, element)?);
+        let arrays = ListArray::try_new(
+            item.into(),
+            OffsetBuffer::from_lengths(lengths),
+            elements,
+            self.nulls(),
+        );
+        Ok(Arc::new(arrays.map_err(malformed)?))
     }
 
     fn text(&self) -> Result<StringArray> {

@@ -2,6 +2,7 @@
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, new_null_array};
 use arrow::compute::concat;
+use arrow::datatypes::DataType;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -91,15 +92,20 @@ pub fn working_bytes(batch: &RecordBatch) -> usize {
 }
 
 fn plain_bytes(batch: &RecordBatch) -> usize {
-    let bytes = |array: &ArrayRef| {
-        let text = array.as_string_opt::<i32>().map(|text| text.offsets());
-        match text.or_else(|| Some(array.as_binary_opt::<i32>()?.offsets())) {
-            Some(offsets) => (offsets[array.len()] - offsets[0]) as usize + 4 * array.len(),
-            None if let Some(uuids) = array.as_fixed_size_binary_opt() => uuids.value_data().len(),
-            None => array.data_type().primitive_width().unwrap_or(1) * array.len(),
-        }
-    };
-    batch.columns().iter().map(bytes).sum()
+    batch.columns().iter().map(column_bytes).sum()
+}
+
+fn column_bytes(array: &ArrayRef) -> usize {
+    let rows = array.len();
+    let of_text = |offsets: &[i32]| (offsets[rows] - offsets[0]) as usize + 4 * rows;
+    match array.data_type() {
+        DataType::Utf8 => of_text(array.as_string::<i32>().offsets()),
+        DataType::Binary => of_text(array.as_binary::<i32>().offsets()),
+        DataType::Struct(_) => column_bytes(array.as_struct().column(0)),
+        DataType::List(_) => 4 * rows + column_bytes(&crate::nested::elements(array.as_list())),
+        DataType::FixedSizeBinary(width) => *width as usize * rows,
+        other => other.primitive_width().unwrap_or(1) * rows,
+    }
 }
 
 impl Part {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, make_array};
+use arrow::array::{Array, ArrayRef, AsArray, ListArray, make_array};
 use arrow::datatypes::{
     DataType, Decimal32Type, Decimal64Type, Field, Float64Type, Schema, SchemaRef,
 };
@@ -13,6 +13,7 @@ use parquet::schema::types::ColumnPath;
 use tidemark_catalog::{ColumnType, Relation};
 
 use super::ZONE_ROWS;
+use crate::nested;
 use crate::rows::fixed::Fixed;
 
 /// A lookup reads a column's whole dictionary, so it is kept small.
@@ -29,13 +30,18 @@ fn stored_type(data_type: ColumnType, fixed: Option<Fixed>) -> DataType {
         {
             DataType::Decimal128(precision, 0)
         }
+        (ColumnType::Json | ColumnType::Jsonb, _) => DataType::Utf8,
+        (ColumnType::Array(element), _) => {
+            DataType::new_list(stored_type(element.column_type(), None), true)
+        }
         _ => data_type.arrow(),
     }
 }
 
 /// Whether other readers of Parquet get a type's values as they are.
 pub fn is_plain(data_type: ColumnType) -> bool {
-    data_type != ColumnType::AnyNumeric && stored_type(data_type, None) == data_type.arrow()
+    let of = data_type.element().unwrap_or(data_type);
+    of.is_json() || of != ColumnType::AnyNumeric && stored_type(of, None) == of.arrow()
 }
 
 /// The file's columns: the table's, then the one that identifies the rows.
@@ -105,10 +111,20 @@ pub fn from_stored(
     }))
 }
 
-/// The same bytes under another type of the same width.
+/// The same bytes under another type of the same width, or a document as its text and back.
 pub fn relabel(array: ArrayRef, data_type: &DataType) -> Result<ArrayRef, ArrowError> {
     if array.data_type() == data_type {
         return Ok(array);
+    }
+    match data_type {
+        _ if let Some(texts) = nested::texts(&array) => return Ok(Arc::new(texts)),
+        DataType::Struct(fields) => return Ok(nested::documents(array, fields)),
+        DataType::List(item) => {
+            let (_, offsets, elements, nulls) = array.as_list::<i32>().clone().into_parts();
+            let elements = relabel(elements, item.data_type())?;
+            return Ok(Arc::new(ListArray::try_new(item.clone(), offsets, elements, nulls)?));
+        }
+        _ => {}
     }
     let data = array.to_data().into_builder().data_type(data_type.clone()).align_buffers(true);
     Ok(make_array(data.build()?))

@@ -2,17 +2,20 @@
 
 use arrow::array::{
     ArrayRef, BinaryArray, BooleanArray, Date32Array, Decimal128Array, FixedSizeBinaryArray,
-    Float32Array, Float64Array, Int16Array, IntervalMonthDayNanoArray, StringArray,
+    Float32Array, Float64Array, Int16Array, IntervalMonthDayNanoArray, ListArray, StringArray,
+    StructArray, Time64MicrosecondArray,
 };
+use arrow::buffer::OffsetBuffer;
 use arrow::compute::{concat_batches, nullif, sort_to_indices, take_record_batch};
-use arrow::datatypes::IntervalMonthDayNano;
+use arrow::datatypes::{DataType, Field, IntervalMonthDayNano};
 use fastrand::Rng;
 use tidemark_base::{Code, codec};
+use tidemark_catalog::Element;
 use tidemark_storage::{MAX_ROW_BYTES, Part};
 
 use super::*;
 
-const TYPES: [ColumnType; 19] = {
+const TYPES: [ColumnType; 26] = {
     use ColumnType::*;
     const fn numeric(precision: u8, scale: i8) -> ColumnType {
         Numeric { precision, scale }
@@ -37,6 +40,13 @@ const TYPES: [ColumnType; 19] = {
         Varchar { max_chars: Some(99) },
         AnyNumeric,
         Uuid,
+        Time,
+        Jsonb,
+        Array(Element::Double),
+        Array(Element::Text),
+        Array(Element::Interval),
+        Array(Element::Uuid),
+        Array(Element::Json),
     ]
 };
 
@@ -75,6 +85,23 @@ fn array(data_type: ColumnType, rows: usize, is_wild: bool, random: &mut Rng) ->
             let bytes = numbers.map(|n| i128::from(n).wrapping_pow(3).to_be_bytes());
             Arc::new(FixedSizeBinaryArray::try_from_iter(bytes).unwrap())
         }
+        ColumnType::Json | ColumnType::Jsonb => {
+            let DataType::Struct(fields) = data_type.arrow() else { unreachable!() };
+            Arc::new(StructArray::new(
+                fields,
+                vec![Arc::new(StringArray::from_iter_values(numbers.map(text)))],
+                None,
+            ))
+        }
+        ColumnType::Array(element) => {
+            let offsets =
+                OffsetBuffer::<i32>::from_lengths(numbers.map(|n| n.rem_euclid(3) as usize));
+            let all = array(element.column_type(), offsets[rows] as usize + 1, is_wild, random);
+            let nulls: BooleanArray = (0..all.len()).map(|at| Some(at % 5 == 1)).collect();
+            let item = Field::new_list_field(all.data_type().clone(), true);
+            Arc::new(ListArray::new(item.into(), offsets, nullif(&all, &nulls).unwrap(), None))
+        }
+        ColumnType::Time => Arc::new(Time64MicrosecondArray::from_iter_values(numbers)),
         ColumnType::AnyNumeric => {
             Arc::new(BinaryArray::from_iter_values(numbers.map(|n| format!(">5001{}1.", n as u32))))
         }
@@ -124,7 +151,7 @@ fn replica_with(table: Relation) -> (Replica, Arc<Relation>) {
 
 #[test]
 fn every_type_keeps_its_bits_whatever_the_rows_are_sorted_by() {
-    for seed in 0..=TYPES.len() {
+    for seed in 0..=TYPES.iter().take_while(|it| !it.is_nested()).count() {
         let mut random = Rng::with_seed(seed as u64);
         let (mut replica, table) = replica_with(every_type((seed > 0).then_some(seed)));
         let (mut written, mut rows) = (Vec::new(), 0);

@@ -122,3 +122,15 @@ async fn recursion_matches_postgres() {
 async fn periods_and_frames_match_postgres() {
     check("periods", include_str!("scripts/periods.sql")).await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn arrays_match_postgres() {
+    check("arrays", include_str!("scripts/arrays.sql")).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn documents_match_postgres() {
+    check("documents", include_str!("scripts/json.sql")).await;
+}

@@ -144,3 +144,26 @@ async fn an_altered_table_is_sent_as_queries_show_it() {
     run(&cluster, &["UPDATE v SET n = 6, x = NULL"]).await;
     mirror.await_row(json!({"k": 1, "n": 6, "x": null})).await;
 }
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn documents_and_arrays_pass_from_a_source_to_a_sink_as_json() {
+    let _broker = BROKER.read().await;
+    let (cluster, topic) = (one_node().await, Topic::new(1).await);
+    let id = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11";
+    let row = json!({"id": id, "body": {"fw": [2.5, null]}, "note": "12", "volts": [1, null], "tags": ["a,\"b"]});
+    let wrong =
+        [json!({"volts": [7, "x"]}), json!({"body": ["\0"]}), json!({"volts": [8], "id": 1})];
+    topic.send(wrong.iter().chain([&row]).map(|it| topic.record(it.to_string()))).await;
+    let table = "CREATE TABLE t (id uuid, body jsonb, note jsonb, volts int[], tags text[])";
+    let (view, source) = ("CREATE MATERIALIZED VIEW v AS TABLE t", topic.source("format = 'json'"));
+    run(&cluster, &[table, view, &source]).await;
+    catch_up(&cluster).await;
+    let saved = format!(r#"{id} {{"fw": [2.5, null]}} "12" {{1,NULL}} {{"a,\"b"}}"#);
+    assert_eq!(answer(&cluster, "TABLE t").await, [saved]);
+    assert_eq!(
+        answer(&cluster, "SELECT code FROM s_rejects ORDER BY kafka_offset").await,
+        ["22P02", "22P05", "22P02"]
+    );
+    Mirror::start(&cluster).await.await_row(row).await;
+}

@@ -21,6 +21,7 @@ mod large;
 mod large_catalog;
 mod late;
 mod lives;
+mod payloads;
 mod retention;
 mod sampler;
 mod totals;

@@ -125,7 +125,7 @@ async fn parameters_mean_what_constants_do() {
     let delete = "DELETE FROM t WHERE id = ANY($1) OR $1 IS NULL";
     assert_eq!(client.execute(delete, &[&Vec::<i32>::new()]).await.unwrap(), 0);
     let shown = client.prepare("SELECT $1::text FROM t WHERE id = ANY($1)").await;
-    assert_eq!(shown.unwrap_err().code(), Some(&SqlState::FEATURE_NOT_SUPPORTED));
+    assert_eq!(shown.unwrap_err().code(), Some(&SqlState::WRONG_OBJECT_TYPE));
 
     let lag = "SELECT (lag(id, $1) OVER (ORDER BY id))::text FROM t ORDER BY id";
     assert_eq!(texts(&client, lag, &[&None::<i32>]).await, "NULL NULL NULL");
