@@ -11,8 +11,10 @@ use datafusion::error::Result;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
+use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -27,6 +29,8 @@ use crate::leaf::Leaf;
 const COPIES: usize = 2;
 /// A window that gives text takes so many rows at a time, as each may get a long one.
 const TEXT_BATCH_ROWS: usize = 1024;
+/// The series of so many rows are made at a time.
+const SERIES_BATCH_ROWS: usize = 64;
 /// It may repeat this much without a reservation, as any batch may be that large.
 const ORDINARY_BYTES: usize = 4 << 20;
 /// Memory for repeats is reserved in steps of this size.
@@ -55,6 +59,10 @@ pub(crate) fn meter_repeats(plan: LogicalPlan) -> Result<LogicalPlan> {
 /// Also [bounds](batching) the other operators' batches. It is one pass, as each hides its inputs.
 pub(crate) fn meter_operators(plan: Plan, task: &Arc<TaskContext>) -> Result<Plan> {
     let metered = plan.transform_up(|node| {
+        if makes_series(&node)? {
+            let input = batching::in_pieces(node.children()[0], task, SERIES_BATCH_ROWS);
+            return replace_children_if_necessary(node, vec![input]).map(Transformed::yes);
+        }
         if !node.is::<WindowAggExec>() && !node.is::<BoundedWindowAggExec>() {
             return batching::bound(node, task);
         }
@@ -75,6 +83,14 @@ pub(crate) fn meter_operators(plan: Plan, task: &Arc<TaskContext>) -> Result<Pla
         Ok(Transformed::yes(watched(window, task, meters, Meter::leave)))
     });
     Ok(metered?.data)
+}
+
+fn makes_series(node: &Plan) -> Result<bool> {
+    let is_series = |part: &Arc<dyn PhysicalExpr>| {
+        Ok(part.downcast_ref::<ScalarFunctionExpr>().is_some_and(|call| call.name() == "series"))
+    };
+    let mut columns = node.downcast_ref::<ProjectionExec>().into_iter().flat_map(|it| it.expr());
+    columns.try_fold(false, |found, column| Ok(found || column.expr.exists(is_series)?))
 }
 
 /// The same operator, with each partition's batches shown to its meter.

@@ -132,6 +132,9 @@ impl<'a> Explainer<'a> {
                 Spec::Dimension { columns, .. } => {
                     columns.iter().map(|&at| seen[at].clone()).collect()
                 }
+                Spec::Expand(expand) => {
+                    [seen.clone(), all(&expand.lists), vec!["ordinality".into()]].concat()
+                }
                 Spec::Window(window) => [seen.clone(), all(&window.calls)].concat(),
                 Spec::Join(Join { kind: JoinKind::Mark(mark), .. }) => {
                     seen[..*mark].iter().cloned().chain([format!("matched#{}", vertex.0)]).collect()
@@ -177,7 +180,7 @@ impl<'a> Explainer<'a> {
     fn describe_operator(&self, spec: &Spec, inputs: &[VertexId], seen: Vec<String>) -> String {
         match spec {
             Spec::Clock => "Clock".into(),
-            Spec::Expand(_) => "A row for each element of a series or array; keeps nothing".into(),
+            Spec::Expand(expand) => format!("Expand {}; keeps nothing", list(&expand.lists, &seen)),
             Spec::Unexpired(view) => format!("Changes to the unexpired rows of {}", view.0.name),
             Spec::Dimension { columns, .. } => format!("Map {}", named(columns, &seen)),
             Spec::TopN(top) => {

@@ -162,7 +162,9 @@ fn join_clock(tree: Tree, mut exprs: Vec<&mut Expr>, types: &mut Types) -> Resul
     let mut readings = Vec::new();
     for expr in exprs {
         *expr = replace(std::mem::take(expr), |part| {
-            let id = is_bound(part).then(|| types.add_for(part).ok()).flatten()?;
+            // A series is made after the join, from the readings of its bounds.
+            let data_type = is_bound(part).then(|| types.of(part).ok()).flatten()?;
+            let id = (!matches!(data_type, DataType::List(_))).then(|| types.add(data_type))?;
             readings.push((id, replace(part.clone(), |call| is_now(call).then(|| col(now)))));
             Some(col(id))
         });

@@ -39,6 +39,26 @@ async fn parameters_and_results_travel_in_binary() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn times_of_day_and_infinities_travel_in_binary_and_a_copy_is_rounded() {
+    use tokio_postgres::types::{Date, Timestamp};
+    let (server, client) =
+        Server::with("CREATE TABLE t (at time(1), d date, ts timestamptz(0))").await;
+    let at = chrono::NaiveTime::from_hms_milli_opt(7, 0, 1, 500).unwrap();
+    let (day, instant) = (Date::<NaiveDate>::NegInfinity, Timestamp::<DateTime<Utc>>::PosInfinity);
+    client.execute("INSERT INTO t VALUES ($1, $2, $3)", &[&at, &day, &instant]).await.unwrap();
+    let text = "1:02:03.45\tinfinity\t2024-01-01 00:00:00.5Z\n";
+    copy_in(&client, "COPY t FROM STDIN", text.into()).await.unwrap();
+    assert_eq!(
+        ask(&client, "SELECT * FROM t ORDER BY at").await,
+        "01:02:03.5|infinity|2024-01-01 00:00:01+00;07:00:01.5|-infinity|infinity"
+    );
+    let row = client.query_one("SELECT * FROM t WHERE at = $1", &[&at]).await.unwrap();
+    assert_eq!((row.get(0), row.get(1), row.get(2)), (at, day, instant));
+    assert!(ask(&client, "SHOW CREATE TABLE t").await.contains("ts timestamp(0) with time zone"));
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_prepared_statement_follows_its_table_or_says_that_it_cannot() {
     let (server, client) = Server::with("CREATE TABLE t (a int)").await;
     let insert = client.prepare("INSERT INTO t VALUES ($1)").await.unwrap();

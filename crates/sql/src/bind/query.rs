@@ -50,7 +50,7 @@ enum Reading {
     Plain,
     Recursive,
     /// Within its own query: the last round's rows, which only its second part may read.
-    Within(Option<Rows>),
+    Within(Option<Box<Rows>>),
 }
 
 impl NamedQuery {
@@ -80,7 +80,7 @@ impl Binder<'_> {
             refuse(&[(changes_data(&syntax.query.body), "a WITH query that changes data")])?;
             self.count_relations(1)?;
             let may_recurse = query.with.as_ref().is_some_and(|with| with.recursive);
-            let named = may_recurse.then(|| mentions(&syntax.query)).unwrap_or_default();
+            let named = if may_recurse { mentions(&syntax.query) } else { Default::default() };
             let is_named = |it: &ast::Cte| named.contains_key(&identifier(&it.alias.name));
             refuse(&[(
                 all[index + 1..].iter().any(is_named),
@@ -147,7 +147,7 @@ impl Binder<'_> {
                 }
                 Some(_) if own.uses.replace(1) > 0 => Err(misplaced(name, "more than once")),
                 Some(rows) => {
-                    let mut rows = rows.clone();
+                    let mut rows = Rows::clone(rows);
                     rows.rename(&own.syntax.alias).map(|()| Some(rows))
                 }
             };
@@ -191,7 +191,7 @@ impl Binder<'_> {
             uses: 0.into(),
             is_shared: false,
             only_plan: OnceCell::new(),
-            reading: Reading::Within(rows),
+            reading: Reading::Within(rows.map(Box::new)),
         }));
         let rows = self.body(part);
         let is_unread = self.named_queries.pop().is_some_and(|own| own.uses.get() == 0);

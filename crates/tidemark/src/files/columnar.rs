@@ -9,7 +9,9 @@ use anyhow::{Context, bail};
 use arrow::array::timezone::Tz;
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, Field, Float32Type, Float64Type, Int64Type, Schema, TimeUnit};
+use arrow::datatypes::{
+    DataType, Field, Float32Type, Float64Type, Int64Type, Schema, Time64MicrosecondType, TimeUnit,
+};
 use arrow::ipc::convert::try_schema_from_ipc_buffer;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -22,7 +24,9 @@ use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 use tidemark_catalog::ColumnType;
 use tidemark_ingest::json::whole;
 use tidemark_sql::Zone;
-use tidemark_sql::value::{JULIAN_DAY_OF_1970, MICROS_PER_SECOND, SECONDS_PER_DAY, short_decimal};
+use tidemark_sql::value::{
+    JULIAN_DAY_OF_1970, MICROS_PER_DAY, MICROS_PER_SECOND, SECONDS_PER_DAY, short_decimal,
+};
 
 use super::source::Source;
 use super::table::Kind;
@@ -321,7 +325,19 @@ impl Form {
     ) -> anyhow::Result<()> {
         let number = || array.as_primitive::<Int64Type>().value(row);
         let bytes = || array.as_fixed_size_binary().value(row);
+        let clock = array.as_primitive_opt::<Time64MicrosecondType>().map(|it| it.value(row));
         match self {
+            Self::Plain if clock == Some(MICROS_PER_DAY) => out.push_str("24:00:00"),
+            Self::Date { units_per_day: 1 }
+                if let Some(word) = infinity(number(), i32::MAX.into()) =>
+            {
+                out.push_str(word)
+            }
+            Self::Timestamp { units_per_second: MICROS_PER_SECOND, .. }
+                if let Some(word) = infinity(number(), i64::MAX) =>
+            {
+                out.push_str(word)
+            }
             Self::Plain | Self::Whole | Self::Bytes => formatter.value(row).write(out)?,
             Self::Short => match array.as_primitive::<Float32Type>().value(row) {
                 whole if whole.abs() > 2f32.powi(24) => write!(out, "{whole:.0}")?,
@@ -357,6 +373,14 @@ impl Form {
             }
         }
         Ok(())
+    }
+}
+
+/// The infinities are the ends of a type's integers. DuckDB's least is the opposite of its greatest.
+fn infinity(number: i64, greatest: i64) -> Option<&'static str> {
+    match number {
+        _ if number == greatest => Some("infinity"),
+        _ => (number <= -greatest).then_some("-infinity"),
     }
 }
 

@@ -147,7 +147,10 @@ async fn each_other_type_of_parquet_loads_exactly_or_is_refused_by_name() {
         (Arc::new(decimal), "numeric(9,3)", Ok("-0.005")),
         (Arc::new(DictionaryArray::new(Int32Array::from(vec![0]), bytes)), "text", Ok("ab")),
         (Arc::new(BinaryArray::from_vec(vec![b"\xff"])), "text", Err("column x: it holds bytes")),
-        (Arc::new(TimestampMicrosecondArray::from(vec![i64::MAX])), "timestamp", Err("infinity")),
+        (Arc::new(TimestampMicrosecondArray::from(vec![i64::MAX])), "timestamp", Ok("infinity")),
+        (Arc::new(TimestampMicrosecondArray::from(vec![i64::MIN])), "timestamp", Ok("-infinity")),
+        (Arc::new(TimestampMicrosecondArray::from(vec![i64::MAX - 1])), "timestamp", Err("range")),
+        (Arc::new(Time64MicrosecondArray::from(vec![86_400_000_000])), "time", Ok("24:00:00")),
         (Arc::new(list), "text", Err("column x: its type, List")),
     ];
     let desk = Desk::start("").await;

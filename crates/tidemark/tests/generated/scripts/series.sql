@@ -14,6 +14,8 @@ CREATE MATERIALIZED VIEW twice AS SELECT id, a, b FROM raw, generate_series(1, n
 CREATE MATERIALIZED VIEW months AS
 SELECT m::date, sum(kwh) FROM generate_series(timestamp '2026-08-31', '2026-12-01', interval '1 month') m
   LEFT JOIN reads ON date_trunc('month', ts) = date_trunc('month', m) GROUP BY 1;
+CREATE MATERIALIZED VIEW quarter AS
+SELECT count(*) FROM generate_series(date_trunc('month', now()) - interval '2 months', date_trunc('month', now()), '1 month');
 CREATE MATERIALIZED VIEW used AS SELECT meter, ts, kwh - lag(kwh, 1, kwh) OVER (PARTITION BY meter ORDER BY ts) AS used FROM reads;
 INSERT INTO reads VALUES (1, '2026-10-24 23:00Z', 0.7), (2, '2026-10-25 08:00Z', 40);
 DELETE FROM reads WHERE meter = 1 AND ts = '2026-10-25 00:00Z';
