@@ -1,7 +1,6 @@
 //! A view's normal form: the rewrites that depend on nothing but the view itself, in order.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -28,13 +27,18 @@ pub struct Normal {
     /// Whether it shares no operator with the views that it reads.
     pub stands_apart: bool,
     /// The [`origins`] that it was made from.
-    pub origins: Vec<Arc<Relation>>,
+    pub origins: Vec<Relation>,
 }
 
-/// All of a catalog that a view's normal form depends on: its sources, and the view.
-pub fn origins(catalog: &Catalog, view: &Relation) -> Vec<Arc<Relation>> {
-    let sources = view.sources().into_iter().map(|id| Arc::clone(&catalog.relations[&id]));
-    sources.chain([Arc::new(view.clone())]).collect()
+/// All of a catalog that a view's normal form depends on: its sources, and the view. A stream's hold
+/// is left out, since every fill changes it. A view's clock is not: operators are compared by it.
+pub fn origins(catalog: &Catalog, view: &Relation) -> Vec<Relation> {
+    let origin = |it: &Relation| match it.is_stream() {
+        true => Relation { hold: None, held_until: Default::default(), ..it.clone() },
+        false => it.clone(),
+    };
+    let sources = view.sources().into_iter().map(|id| &*catalog.relations[&id]);
+    sources.chain([view]).map(origin).collect()
 }
 
 /// The query of a view that exists, over its sources as they were when it was defined.
