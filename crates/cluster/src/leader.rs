@@ -28,6 +28,8 @@ const DIGEST_TIME_PER_NODE: Duration = Duration::from_micros(100);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
     None,
+    /// A fill's holds have ended. The next definition, if one follows, can share that epoch.
+    Tidying,
     /// A reader, a writer or a `FLUSH` waits.
     Client,
     /// The catalog has changed, or a fill or a restore is under way.
@@ -64,12 +66,16 @@ impl Drop for Ticket<'_> {
 impl Leader {
     pub fn urgency(&self, state: &MetaState) -> Urgency {
         let current = state.epochs.current();
-        if current.catalog != state.catalog().version
-            || state.has_fill_work()
-            || state.has_split_work()
-        {
+        let is_awaited = self.waiters.lock().needs.values().any(|need| !need.is_met_by(current));
+        if state.has_fill_work() || state.has_split_work() {
             Urgency::Catalog
-        } else if self.waiters.lock().needs.values().any(|need| !need.is_met_by(current)) {
+        } else if current.catalog != state.catalog().version {
+            if state.has_only_ended_holds() && !is_awaited {
+                Urgency::Tidying
+            } else {
+                Urgency::Catalog
+            }
+        } else if is_awaited {
             // During a restore there are no other clients to leave time for.
             if state.catalog().is_restoring() { Urgency::Catalog } else { Urgency::Client }
         } else {

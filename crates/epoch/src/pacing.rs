@@ -17,6 +17,8 @@ use crate::attempt::Summary;
 const CHEAP: Duration = Duration::from_millis(25);
 /// A dearer one is followed early only after this many times its own length.
 const EARLY_PERIODS: u32 = 5;
+/// A script's next definition comes within this time, or within an epoch's.
+const NEXT_DEFINITION_WITHIN: Duration = Duration::from_millis(200);
 /// Under `auto`, epochs with rows take this share of the time, and come no more often than this.
 const BUSY_PERCENT: u32 = 90;
 const SHORTEST_PERIOD: Duration = Duration::from_millis(100);
@@ -54,6 +56,7 @@ impl Pacer {
         let early = match urgency {
             _ if self.last.has_backlog => Duration::ZERO,
             Urgency::None => longest,
+            Urgency::Tidying => took + took.max(NEXT_DEFINITION_WITHIN),
             Urgency::Catalog => Duration::ZERO,
             // The client may be waiting for the very region that lags.
             Urgency::Client if self.last.is_lagging => took.max(CHEAP) * EARLY_PERIODS,

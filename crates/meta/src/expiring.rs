@@ -187,7 +187,14 @@ impl MetaState {
             let ends = commit.pins.iter().map(|pin| pin.start).collect();
             let expired = Omission { expired_at: record.pinned_at, ends };
             self.amend(|catalog, _| catalog.revise_holds(&missing, &needless, expired));
+            self.released_in = missing.is_empty().then_some(self.catalog().version);
         }
+    }
+
+    /// Whether all that the current epoch lacks of the catalog is the end of some holds.
+    pub fn has_only_ended_holds(&self) -> bool {
+        let next = self.epochs.current().catalog.next();
+        self.catalog().version == next && self.released_in == Some(next)
     }
 
     /// Lets the retentions that a trial's catalog changes take effect with its attempt.

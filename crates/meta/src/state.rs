@@ -124,6 +124,9 @@ pub struct MetaState {
     /// The format that the entry at hand was written in.
     #[serde(skip)]
     pub(crate) entry_format: Option<u8>,
+    /// The last catalog that did nothing but end holds of the one before. It only paces epochs.
+    #[serde(skip)]
+    pub(crate) released_in: Option<CatalogVersion>,
 }
 
 impl Default for MetaState {
@@ -145,6 +148,7 @@ impl Default for MetaState {
             clock_holds: BTreeMap::new(),
             fill_pauses: FillPauses::default(),
             entry_format: None,
+            released_in: None,
         }
     }
 }
