@@ -8,6 +8,7 @@ use futures::channel::oneshot;
 use futures::future::{BoxFuture, try_join, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
+use parking_lot::Mutex;
 use tidemark_base::{
     Code, Error, GroupId, NodeId, PartitionId, PartitionSplit, Pin, RegionId, SplitPhase,
 };
@@ -98,6 +99,8 @@ pub struct Attempt<'a> {
     /// What is admitted once it has pinned the regions.
     late_quotas: LateQuotas,
     job: Job,
+    /// A node for each call that has not been answered.
+    awaited: Mutex<Vec<NodeId>>,
 }
 
 /// The tasks that count, and those of them that the owners have not been told to collect.
@@ -259,11 +262,19 @@ impl<'a> Attempt<'a> {
             is_empty: saving != Saving::Nothing,
             late_quotas,
             job,
+            awaited: Mutex::default(),
         })
     }
 
     pub fn owner_nodes(&self) -> Vec<NodeId> {
         self.job.owner_nodes()
+    }
+
+    /// Whether a node can hold it up. A source cannot, since its reader turns to another.
+    pub fn waits_for(&self, node: NodeId) -> bool {
+        node == self.cluster.id()
+            || self.job.owners.contains(&node)
+            || self.awaited.lock().contains(&node)
     }
 
     /// Reads, computes, stages and commits. `last_commit` is when this coordinator last did.
@@ -564,11 +575,14 @@ impl<'a> Attempt<'a> {
 
     /// Calls a node, for as long as it answers and reports.
     async fn call<R: Request>(&self, node: NodeId, request: R) -> Result<R::Reply, Setback> {
-        tokio::select! {
+        self.awaited.lock().push(node);
+        let outcome = tokio::select! {
             biased;
             reply = self.cluster.net().call(node, request) => reply.map_err(|e| silent(node, &e.message)),
             setback = self.until_down(vec![node]) => Err(setback),
-        }
+        };
+        self.awaited.lock().extract_if(.., |it| *it == node).next();
+        outcome
     }
 
     /// A node whose disk hangs still answers, but stops reporting.

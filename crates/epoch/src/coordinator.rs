@@ -150,7 +150,7 @@ impl<'a> Coordinator<'a> {
                 let outcome = tokio::select! {
                     biased;
                     outcome = attempt.run(&mut self.suspects, self.last_commit, &mut trace) => outcome,
-                    setback = until_held_up(cluster, late_at, &mut limping) => Err(setback),
+                    setback = until_held_up(cluster, &attempt, late_at, &mut limping) => Err(setback),
                 };
                 limping.iter().for_each(|node| self.suspects.add(*node, LIMPING_RESTS_FOR));
                 (outcome, attempt.owner_nodes())
@@ -266,16 +266,23 @@ impl<'a> Coordinator<'a> {
     }
 }
 
-/// Sends the nodes that limp to rest once an epoch is late, and adds them to `limping`.
+/// Sends the nodes that limp to rest once an epoch is late, and adds them to `limping`. Resolves if
+/// the attempt then goes on waiting for one of them.
 async fn until_held_up(
     cluster: &Arc<Cluster>,
+    attempt: &Attempt<'_>,
     late_at: Instant,
     limping: &mut Vec<NodeId>,
 ) -> Setback {
-    *limping = cluster.rest_the_limping(late_at).await;
-    let nodes = limping.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
-    let why = format!("a machine or link is slow; moving work away from node {nodes}");
-    tracing::warn!("{why}");
-    sleep(LIMPING_GRACE).await;
-    Code::RETRY.error(why).into()
+    loop {
+        let resting = cluster.rest_the_limping(late_at).await;
+        let nodes = resting.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
+        let why = format!("a machine or link is slow; moving work away from node {nodes}");
+        tracing::warn!("{why}");
+        limping.extend(resting);
+        sleep(LIMPING_GRACE).await;
+        if limping.iter().any(|node| attempt.waits_for(*node)) {
+            return Code::RETRY.error(why).into();
+        }
+    }
 }
