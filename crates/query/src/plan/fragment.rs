@@ -25,6 +25,9 @@ use crate::task::{Input, Job, Method, Over, Share, Sink, Stripe, blocks, codec};
 const MAX_SPREAD_NODES: usize = 64;
 /// Another node is given shares for each this many bytes, and another thread for a quarter of it.
 const WORKER_BYTES: u64 = 4 << 20;
+/// Each worker connects to every holder. So there are more than this many only if each gets that much.
+const FEW_WORKERS: u64 = 32;
+const FURTHER_WORKER_BYTES: u64 = 1 << 30;
 const MAX_SHARE_BYTES: u64 = 32 << 20;
 /// A hash table or a sort takes several times its rows, and other queries run too.
 const WORKING_PER_ROW_BYTE: usize = 12;
@@ -269,8 +272,8 @@ impl Fragment {
         let bytes = weights.iter().fold(0, |all: u64, weight| all.saturating_add(*weight));
         // Every worker fetches from every holder, so with many holders each must be worth more.
         let worker_bytes = WORKER_BYTES * holders.div_ceil(MAX_DIRECT_TASKS).max(1) as u64;
-        let workers =
-            pick_workers(context, bytes.div_ceil(worker_bytes).min(BUCKETS as u64) as usize);
+        let most = (bytes / FURTHER_WORKER_BYTES).clamp(FEW_WORKERS, BUCKETS as u64);
+        let workers = pick_workers(context, bytes.div_ceil(worker_bytes).min(most) as usize);
         let threads = context.partitions();
         let room = (context.memory_bytes() / threads / WORKING_PER_ROW_BYTE) as u64;
         let for_memory =
@@ -284,11 +287,12 @@ impl Fragment {
 }
 
 /// This node, which has some of the rows if any node has, and others from a random place onwards.
+/// That is the same for all stages of a query, so that they share their connections.
 fn pick_workers(context: &Context, count: usize) -> Vec<NodeId> {
     let (own, suspects) = (context.engine.node.id(), context.engine.suspects.list());
     let mut others = context.engine.node.live_nodes();
     others.retain(|node| *node != own && !suspects.contains(node));
-    let start = env::random() as usize % others.len().max(1);
+    let start = context.id as usize % others.len().max(1);
     others.rotate_left(start);
     [own].into_iter().chain(others).take(count.max(1)).collect()
 }

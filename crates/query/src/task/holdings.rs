@@ -186,7 +186,8 @@ struct IsRunning {
 
 impl Request for Fetch {
     const SERVICE: Service = Service(604);
-    const LANE: Lane = Lane::Data;
+    /// The exchange's pulls go this way too, so the call needs no connection of its own.
+    const LANE: Lane = Lane::Control;
     type Reply = ();
 }
 
