@@ -126,6 +126,9 @@ async fn a_slow_epoch_is_listed_with_the_node_that_it_waited_for() {
     .await;
 }
 
+/// What it takes to be found slow: 400 ms in each of three epochs.
+const STARVATION: std::time::Duration = std::time::Duration::from_millis(1200);
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_new_coordinator_raises_no_false_alarm_and_stays() {
     let mut cluster = Cluster::start(&[]).await;
@@ -147,17 +150,19 @@ async fn a_new_coordinator_raises_no_false_alarm_and_stays() {
     let leads = format!(
         "SELECT count(*) * 3 >= (SELECT count(*) FROM system.regions) FROM system.regions WHERE leader_id = {id}"
     );
-    // A node that a busy machine starves must give up its roles for minutes, and a log says so first.
-    let is_starved = || {
+    // A node that a busy machine starves must give up its roles for minutes. The kernel has to
+    // confirm that, or a false alarm would excuse itself.
+    let is_starved = |id: &str| {
+        let node = cluster.nodes.iter().find(|node| node.id.to_string() == id).unwrap();
         let mut logs = cluster.nodes.iter().map(|it| std::fs::read_to_string(&it.log).unwrap());
-        logs.any(|log| log.contains("moving its work away"))
+        logs.any(|log| log.contains("moving its work away")) && node.waited_for_cores() > STARVATION
     };
     eventually("the old coordinator leads its regions again", async || {
-        (rows(&client, &leads).await.ok()? == ["t"] || is_starved()).then_some(())
+        (rows(&client, &leads).await.ok()? == ["t"] || is_starved(&id.to_string())).then_some(())
     })
     .await;
     let now = rows(&client, coordinator).await.unwrap();
-    assert!(now == new || is_starved(), "the role went from {new:?} to {now:?}");
+    assert!(now == new || is_starved(&new[0]), "the role went from {new:?} to {now:?}");
 }
 
 const AGREE: &str = "SELECT (SELECT count(*) FROM t), n FROM v";

@@ -158,6 +158,16 @@ impl Node {
         }
     }
 
+    /// How long its threads have been ready to run and had no core, by the kernel's count.
+    pub fn waited_for_cores(&self) -> Duration {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten();
+        let waited = |thread: fs::DirEntry| -> Option<u64> {
+            let counts = fs::read_to_string(thread.path().join("schedstat")).ok()?;
+            counts.split(' ').nth(1)?.parse().ok()
+        };
+        Duration::from_nanos(threads.flatten().filter_map(waited).sum())
+    }
+
     fn has_unstopped_thread(&self) -> bool {
         let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten();
         let status = |thread: fs::DirEntry| fs::read_to_string(thread.path().join("status")).ok();
