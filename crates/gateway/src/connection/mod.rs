@@ -224,6 +224,8 @@ impl Connection {
         }
     }
 
+    /// A future is as large as its largest branch, and is copied whole. So all but those of a small
+    /// `COPY` are boxed.
     async fn run(
         &mut self,
         prepared: &Prepared,
@@ -246,7 +248,7 @@ impl Connection {
         match statement {
             Statement::Empty => Ok(Reply::Empty),
             Statement::Planned(..) if statement.is_write() => {
-                let reply = self.write(prepared, parameters, is_last).await?;
+                let reply = Box::pin(self.write(prepared, parameters, is_last)).await?;
                 if let Some((stream, delete)) =
                     prepared.deletes_from_expiring().zip(statement.query())
                 {
@@ -257,7 +259,9 @@ impl Connection {
             Statement::Erase { view, query } => {
                 Box::pin(self.erase((view, query), (prepared, parameters), is_last)).await
             }
-            Statement::Planned(..) => self.read(prepared, parameters).await.map(Reply::Rows),
+            Statement::Planned(..) => {
+                Box::pin(self.read(prepared, parameters)).await.map(Reply::Rows)
+            }
             Statement::CopyFrom { table, columns, options } => {
                 let table = self.table_to_write(table, columns).await?;
                 let decoder = Decoder::new(table, columns, options.clone(), self.writer())?;
@@ -265,16 +269,17 @@ impl Connection {
             }
             Statement::CopyTo { options, subscription: Some((view, after)), .. } => {
                 let view = self.resolve(view).await?;
-                let (first, later) = self.subscribe(prepared, &view, *after).await?;
+                let (first, later) = Box::pin(self.subscribe(prepared, &view, *after)).await?;
                 Ok(Reply::CopyOut(first, options.clone(), Some(later)))
             }
             Statement::CopyTo { options, .. } => {
-                Ok(Reply::CopyOut(self.read(prepared, parameters).await?, options.clone(), None))
+                let output = Box::pin(self.read(prepared, parameters)).await?;
+                Ok(Reply::CopyOut(output, options.clone(), None))
             }
             Statement::Begin(modes) => self.begin(*modes).map(done("BEGIN")),
             Statement::SetTransaction(modes) => self.transaction.set_modes(*modes).map(done("SET")),
-            Statement::Commit => self.end_block(true).await.map(Reply::Done),
-            Statement::Rollback => self.end_block(false).await.map(Reply::Done),
+            Statement::Commit => Box::pin(self.end_block(true)).await.map(Reply::Done),
+            Statement::Rollback => Box::pin(self.end_block(false)).await.map(Reply::Done),
             Statement::Savepoint(name) => self.savepoint(name).map(done("SAVEPOINT")),
             Statement::Release(name) => self.release(name).map(done("RELEASE")),
             Statement::RollbackTo(name) => self.roll_back_to(name).map(done("ROLLBACK")),
@@ -288,7 +293,7 @@ impl Connection {
                 })
                 .map(done("SET")),
             Statement::Reset(name) => self.reset(name.as_deref()).map(done("RESET")),
-            Statement::Show(name) => self.show(name).await.map(Reply::Rows),
+            Statement::Show(name) => Box::pin(self.show(name)).await.map(Reply::Rows),
             Statement::Deallocate(None) => Ok(Reply::Forget(None, "DEALLOCATE ALL")),
             Statement::Deallocate(name) => Ok(Reply::Forget(name.clone(), "DEALLOCATE")),
             Statement::DiscardAll if self.block() != Block::None => {
@@ -299,36 +304,36 @@ impl Connection {
                 (self.last_write, self.last_read_epoch, self.temporary) = (None, None, None);
                 self.reset(None).map(|()| Reply::Forget(None, "DISCARD ALL"))
             }
-            Statement::Flush => self.flush(None).await.map(done("FLUSH")),
+            Statement::Flush => Box::pin(self.flush(None)).await.map(done("FLUSH")),
             Statement::Refresh(view) => {
                 let view = self.resolve(view).await?;
-                self.flush(Some(&view)).await.map(done("REFRESH MATERIALIZED VIEW"))
+                Box::pin(self.flush(Some(&view))).await.map(done("REFRESH MATERIALIZED VIEW"))
             }
             Statement::Truncate { names, forgets_expired } => {
                 let catalog = self.catalog().await?;
                 let names: Vec<_> = names.iter().map(|name| catalog.resolve(name)).collect();
-                self.truncate(&names, *forgets_expired, is_last).await
+                Box::pin(self.truncate(&names, *forgets_expired, is_last)).await
             }
             Statement::ExplainView(name) => {
-                self.explain_view(&self.resolve(name).await?).await.map(Reply::Rows)
+                Box::pin(self.explain_view(&self.resolve(name).await?)).await.map(Reply::Rows)
             }
-            Statement::ShowCreate(name) => self.show_create(name).await.map(Reply::Rows),
-            Statement::CreateTableAs(table) => self.create_table_as(table).await,
+            Statement::ShowCreate(name) => Box::pin(self.show_create(name)).await.map(Reply::Rows),
+            Statement::CreateTableAs(table) => Box::pin(self.create_table_as(table)).await,
             Statement::DropSchemas { names, if_exists, cascade } => {
                 Box::pin(self.drop_schemas(names, *if_exists, *cascade))
                     .await
                     .map(done("DROP SCHEMA"))
             }
-            Statement::Needless(it) => self.skip_needless(it).await.map(done(it.tag)),
+            Statement::Needless(it) => Box::pin(self.skip_needless(it)).await.map(done(it.tag)),
             Statement::Declare { name, .. } => {
-                self.declare(name, prepared, parameters).await.map(done("DECLARE CURSOR"))
+                Box::pin(self.declare(name, prepared, parameters)).await.map(done("DECLARE CURSOR"))
             }
             Statement::Fetch { cursor, count } => self.fetch(cursor, *count).map(Reply::Rows),
             Statement::Close(name) => self.close(name.as_deref()).map(done("CLOSE CURSOR")),
             Statement::Define(definition) => {
                 self.naming.release();
                 let definition = Box::pin(self.with_full_names(definition)).await?;
-                self.define(&definition, is_last).await.map(done(definition.tag()))
+                Box::pin(self.define(&definition, is_last)).await.map(done(definition.tag()))
             }
         }
     }

@@ -53,7 +53,7 @@ impl Client {
             Reply::Wrote(tag, rows) => Completion::Counted(tag, rows),
             Reply::CopyIn(decoder) => Completion::Counted("COPY", self.copy_in(decoder).await?),
             Reply::CopyOut(output, options, later) => {
-                Completion::Counted("COPY", self.copy_out(output, options, later).await?)
+                Completion::Counted("COPY", Box::pin(self.copy_out(output, options, later)).await?)
             }
             Reply::Forget(Some(name), tag) => {
                 self.statements.remove(&name).ok_or_else(|| no_such_statement(&name))?;
