@@ -18,19 +18,20 @@ const KEPT_BYTES: usize = 16 << 10;
 const MIN_KEPT_BLOCKS: usize = 2;
 const MAX_KEPT_BLOCKS: usize = 64;
 
-/// Free blocks, each of which begins with the address of the next.
+/// Free blocks. They are listed apart, since following a link in one would wait for its memory.
+#[repr(C)]
 struct Stack {
-    top: Cell<*mut u8>,
-    /// How many more it takes. It is zero unless the thread has a [`Keeper`].
-    room: Cell<usize>,
+    count: Cell<u32>,
+    /// It is zero unless the thread has a [`Keeper`].
+    capacity: Cell<u32>,
+    blocks: [Cell<*mut u8>; MAX_KEPT_BLOCKS],
 }
 
 /// Gives a thread's blocks back when it ends.
 struct Keeper;
 
 thread_local! {
-    static STACKS: [Stack; CLASSES] =
-        const { [const { Stack { top: Cell::new(null_mut()), room: Cell::new(0) } }; CLASSES] };
+    static STACKS: [Stack; CLASSES] = const { [const { Stack::new() }; CLASSES] };
     static HAS_BEGUN: Cell<bool> = const { Cell::new(false) };
     static KEEPER: Keeper = const { Keeper };
 }
@@ -61,22 +62,27 @@ fn widen(bytes: usize, align: usize) -> (Option<usize>, Layout) {
 }
 
 impl Stack {
+    const fn new() -> Self {
+        let blocks = [const { Cell::new(null_mut()) }; MAX_KEPT_BLOCKS];
+        Self { count: Cell::new(0), capacity: Cell::new(0), blocks }
+    }
+
     #[inline(always)]
     fn pop(&self) -> Option<*mut u8> {
-        let block = Some(self.top.get()).filter(|block| !block.is_null())?;
-        // SAFETY: `push` wrote the link, and nobody else has had the block since.
-        self.top.set(unsafe { block.cast::<*mut u8>().read() });
-        self.room.set(self.room.get() + 1);
+        let count = self.count.get().wrapping_sub(1);
+        let block = self.blocks.get(count as usize)?.get();
+        self.count.set(count);
         Some(block)
     }
 
     /// Returns whether it has taken the block, which must be a free one of its class.
     #[inline(always)]
-    unsafe fn push(&self, block: *mut u8) -> bool {
-        let Some(room) = self.room.get().checked_sub(1) else { return false };
-        self.room.set(room);
-        // SAFETY: every class has the size and the alignment for an address.
-        unsafe { block.cast::<*mut u8>().write(self.top.replace(block)) };
+    fn push(&self, block: *mut u8) -> bool {
+        let count = self.count.get();
+        let place = self.blocks.get(count as usize).filter(|_| count < self.capacity.get());
+        let Some(place) = place else { return false };
+        place.set(block);
+        self.count.set(count + 1);
         true
     }
 }
@@ -89,7 +95,7 @@ impl Keeper {
             STACKS.with(|stacks| {
                 for (stack, block) in stacks.iter().zip(class_layouts()) {
                     let blocks = KEPT_BYTES / block.size();
-                    stack.room.set(blocks.clamp(MIN_KEPT_BLOCKS, MAX_KEPT_BLOCKS));
+                    stack.capacity.set(blocks.clamp(MIN_KEPT_BLOCKS, MAX_KEPT_BLOCKS) as u32);
                 }
             });
         }
@@ -104,7 +110,7 @@ impl Drop for Keeper {
                     // SAFETY: it is free, and was made for this layout.
                     unsafe { BySize.dealloc(block, layout) };
                 }
-                stack.room.set(0);
+                stack.capacity.set(0);
             }
         });
     }
