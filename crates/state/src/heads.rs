@@ -8,7 +8,7 @@ use tidemark_base::Result;
 use crate::KeyRange;
 use crate::layer::Layer;
 use crate::order::{compare, same};
-use crate::run::Cursor;
+use crate::run::{Cursor, is_exact};
 
 pub struct Heads {
     /// Newest first.
@@ -95,19 +95,23 @@ impl Heads {
         for &cursor in &self.least {
             self.cursors[cursor].advance()?;
         }
-        if self.trade_places() {
-            return Ok(());
-        }
-        let key_of = |cursor: &usize| self.cursors[*cursor].key();
-        let is_rank_unchanged = self.key().is_some_and(|key| {
-            let next = self.waiting.last().and_then(|next| key_of(&next.1));
-            self.least[1..].iter().all(|other| key_of(other).is_some_and(|at| same(at, key)))
-                && next.is_none_or(|next| compare(key, next).is_lt())
-        });
-        if !is_rank_unchanged {
+        if !self.trade_places() && !self.is_rank_unchanged() {
             self.rank();
         }
         Ok(())
+    }
+
+    /// Whether the cursors in `least` are again at one key, which is before all others.
+    #[inline(always)]
+    fn is_rank_unchanged(&self) -> bool {
+        let Some(key) = self.key() else { return false };
+        let head = self.head();
+        let is_before_next = self.waiting.last().is_none_or(|&(next, cursor)| {
+            let is_less = |next| compare(key, next).is_lt();
+            head < next || head == next && self.cursors[cursor].key().is_some_and(is_less)
+        });
+        let is_at_key = |&other: &usize| self.cursors[other].key().is_some_and(|it| same(it, key));
+        is_before_next && self.least[1..].iter().all(is_at_key)
     }
 
     /// Ranks a lone cursor that has moved, if heads are enough for that.
@@ -159,7 +163,12 @@ impl Heads {
             let own = (cursors[index].head(), index);
             let is_earlier = |(head, other): (u128, usize)| {
                 let is_less = |at| compare(at, key).then(other.cmp(&index)).is_lt();
-                head < own.0 || head == own.0 && cursors[other].key().is_some_and(is_less)
+                match is_exact(own.0) {
+                    true => (head < own.0) | (head == own.0) & (other < index),
+                    false => {
+                        head < own.0 || head == own.0 && cursors[other].key().is_some_and(is_less)
+                    }
+                }
             };
             // The largest layer moves most often, and seldom goes far back.
             let mut place = waiting.len();
@@ -173,9 +182,11 @@ impl Heads {
         let Some((head, first)) = waiting.pop() else { return };
         let key = cursors[first].key().expect("no cursor waits at its end");
         least.push(first);
-        while let Some((_, tied)) =
-            waiting.pop_if(|it| it.0 == head && cursors[it.1].key().is_some_and(|at| same(at, key)))
+        while let Some(&(next, tied)) = waiting.last()
+            && next == head
+            && (is_exact(head) || cursors[tied].key().is_some_and(|at| same(at, key)))
         {
+            waiting.pop();
             least.push(tied);
         }
     }

@@ -1,15 +1,20 @@
 //! Looking up whole keys. Each is hashed once, and only the layers whose filters it passes are read.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tidemark_base::Result;
 
 use crate::layer::Layer;
 use crate::order::same;
-use crate::run::{Contents, Cursor, Index, filter, is_whole};
+use crate::prefetch::{AHEAD, LINE_BYTES, prefetch};
+use crate::run::{BLOCK_BYTES, Contents, Cursor, Index, filter, is_whole};
 
 /// Stepping over this many entries costs less than a search.
 const NEAR_ENTRIES: usize = 8;
+/// A value that waits keeps its whole block alive, so those of larger blocks do not.
+const MAX_WAITING_BLOCK_BYTES: usize = 2 * BLOCK_BYTES;
 
 /// A key that no layer has had so far.
 #[derive(Clone, Copy)]
@@ -32,6 +37,7 @@ pub fn get_many(
         |(key, index): (&&[u8], u32)| Sought { index, is_found: false, hash: filter::hash(key) };
     let mut missing = Vec::from_iter(keys.iter().zip(0..).map(sought));
     let mut places = vec![0; keys.len()];
+    let mut waiting = VecDeque::<(usize, Bytes)>::new();
     for layer in layers.iter().rev() {
         if missing.is_empty() {
             break;
@@ -64,16 +70,29 @@ pub fn get_many(
                 }
             }
             has_any |= sought.is_found;
-            if sought.is_found
-                && let (_, Some(value)) = cursor.entry()?
-            {
-                found(sought.index as usize, value);
+            if !sought.is_found {
+                continue;
+            }
+            let index = sought.index as usize;
+            let is_large =
+                cursor.block().is_some_and(|it| it.raw_bytes() > MAX_WAITING_BLOCK_BYTES);
+            match cursor.entry()?.1 {
+                None => {}
+                Some(value) if is_dense || is_large => found(index, value),
+                Some(value) => {
+                    prefetch(value);
+                    if waiting.len() == AHEAD {
+                        waiting.pop_front().inspect(|(index, value)| found(*index, value));
+                    }
+                    waiting.extend(cursor.shared_value()?.map(|value| (index, value)));
+                }
             }
         }
         if has_any {
             missing.retain(|it| !it.is_found);
         }
     }
+    waiting.iter().for_each(|(index, value)| found(*index, value));
     Ok(())
 }
 
@@ -85,6 +104,9 @@ fn pass(
     missing: &[Sought],
     places: &mut [u32],
 ) -> usize {
+    if filters.len() <= 2 * LINE_BYTES * missing.len() {
+        prefetch(filters);
+    }
     let (mut number, mut count) = (0, 0);
     for (sought, place) in missing.iter().zip(0..) {
         let key = keys[sought.index as usize];

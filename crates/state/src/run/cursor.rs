@@ -15,6 +15,10 @@ use super::pages::Pages;
 use super::section::Section;
 use super::{filter, malformed};
 use crate::order::compare;
+use crate::prefetch;
+
+/// For a block that is read from its start. Beyond this the processor has seen the pattern.
+const PREFETCHED_VALUE_BYTES: usize = 1 << 10;
 
 /// A run's index, in memory or on disk.
 #[derive(Clone)]
@@ -95,6 +99,14 @@ impl<S: Source> Cursor<S> {
         }
         let value = self.values.as_ref().and_then(|values| values.get(range));
         Ok((self.key.get(), Some(value.ok_or_else(bad_block)?)))
+    }
+
+    /// The current value, which may be kept while the cursor moves on.
+    #[inline]
+    pub fn shared_value(&mut self) -> Result<Option<Bytes>> {
+        let Some(range) = self.value_range()? else { return Ok(None) };
+        self.entry()?;
+        Ok(self.values.as_ref().map(|values| values.slice(range)))
     }
 
     /// Whether the current entry is a delete. It reads no value.
@@ -312,7 +324,11 @@ impl<S: Source> Cursor<S> {
     fn read_values(&mut self) -> Result<()> {
         let block = &self.index.blocks[self.block];
         let stored = self.source.read(block.offset, block.shape.values)?;
-        self.values = Some(block.shape.values.unpack(stored)?);
+        let values = block.shape.values.unpack(stored)?;
+        if self.keys.as_ref().is_some_and(KeyReader::is_at_first) {
+            prefetch(&values[..values.len().min(PREFETCHED_VALUE_BYTES)]);
+        }
+        self.values = Some(values);
         Ok(())
     }
 }

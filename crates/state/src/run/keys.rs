@@ -13,12 +13,21 @@
 use bytes::Bytes;
 
 use crate::order::{append, compare, copy, shared_back, shared_front};
+use crate::prefetch;
 
 const RESTART_ENTRIES: usize = if cfg!(test) { 3 } else { 16 };
 const RESTART_BYTES: usize = 8;
 /// A short patch is applied as one word, which may reach this far past the key.
 const WORD_BYTES: usize = 8;
 const HEAD_BYTES: usize = size_of::<u128>();
+/// A search touches about ten lines, each after the last. So many more can be had at once in that time.
+const PREFETCHED_BYTES: usize = 4 << 10;
+
+/// Whether only one key has this [head](Key::head).
+#[inline(always)]
+pub fn is_exact(head: u128) -> bool {
+    usize::from(head as u8) < HEAD_BYTES
+}
 
 /// One key, with room to patch it a word at a time.
 #[derive(Default)]
@@ -33,11 +42,13 @@ impl Key {
         &self.padded[..self.len]
     }
 
-    /// Its first bytes, and then zeros. Of two keys, one with a lesser head is the lesser.
+    /// Its first 15 bytes or zeros, and then its length up to 16. Of two keys, one with a lesser head
+    /// is the lesser.
     #[inline(always)]
     pub fn head(&self) -> u128 {
         let head = self.padded.first_chunk().map_or(0, |head| u128::from_be_bytes(*head));
-        if self.len >= HEAD_BYTES { head } else { head & !(u128::MAX >> (8 * self.len)) }
+        let kept = !(u128::MAX >> (8 * self.len.min(HEAD_BYTES - 1)));
+        head & kept | self.len.min(HEAD_BYTES) as u128
     }
 
     #[inline]
@@ -142,6 +153,7 @@ impl KeyReader {
     pub fn new(bytes: Bytes, entries: usize, key: &mut Key) -> Option<Self> {
         let restarts_start =
             bytes.len().checked_sub(entries.div_ceil(RESTART_ENTRIES) * RESTART_BYTES)?;
+        prefetch(&bytes[if bytes.len() <= PREFETCHED_BYTES { 0 } else { restarts_start }..]);
         let (read, next_start, value_start, value_tag) = Default::default();
         let mut reader =
             Self { bytes, restarts_start, entries, read, next_start, value_start, value_tag };

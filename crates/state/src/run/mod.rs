@@ -26,6 +26,7 @@ pub(crate) use builder::BLOCK_BYTES;
 pub use builder::RunBuilder;
 pub(crate) use cursor::{Contents, Cursor, Source};
 pub(crate) use index::{Index, Totals, is_whole};
+pub(crate) use keys::is_exact;
 pub(crate) use pages::{MIN_PAGE_BYTES, Pages};
 pub(crate) use section::Section;
 
