@@ -119,6 +119,7 @@ impl Ranking {
         let mut values = ByteRows::with_capacity(entries.len(), bytes);
         let (mut changed, mut new) = (Vec::with_capacity(entries.len()), Vec::new());
         for (row, number) in numbers.into_iter().map(|it| it as usize).enumerate() {
+            stored.get(row + tidemark_state::AHEAD).inspect(|it| tidemark_state::prefetch(it));
             if chains.of(number).next() != Some(row) {
                 continue;
             }

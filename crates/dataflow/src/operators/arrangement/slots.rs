@@ -153,7 +153,8 @@ impl Mirror {
     #[inline]
     fn seek(&self, mut from: usize, key: &[u8]) -> (usize, Option<u32>) {
         let is_before = |slot: &u32| compare(self.keys.get(*slot as usize), key).is_lt();
-        let mut stride = 1;
+        // Without an earlier key to start from, halving takes half as many steps.
+        let mut stride = if from == 0 { self.sorted.len() + 1 } else { 1 };
         while self.sorted.get(from + stride - 1).is_some_and(is_before) {
             (from, stride) = (from + stride, stride * 2);
         }
