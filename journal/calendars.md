@@ -1,7 +1,8 @@
 # Calendars, and functions that give rows
 
 A metering team listed 38 statements that PostgreSQL runs. Each was run by itself on both systems, and its output and its tables were compared.
-At `e93078c7`, 17 were equal. Nine of the others were about times or series, and two were `MERGE` and `WITH RECURSIVE`.
+At `e93078c7`, 17 were equal. This work made that 29, and [arrays and JSON](payloads.md) 33.
+Four are still refused: two `UPDATE`s of one table in a transaction, `pg_notify`, an identity column, and a `DELETE` within `WITH`. The fifth asks for a table's size, which runs and is Tidemark's own.
 
 ## A function makes a list, and one operator unnests it
 
@@ -10,6 +11,8 @@ At `e93078c7`, 17 were equal. Nine of the others were about times or series, and
 | Number a table of ordinals, as constant series do | Its length is a `LIMIT`, which no row can choose. A month after 31 January is 28 February, and a month after that 28 March, so a value does not follow from its number. |
 | Repeat each row by a count, then compute the element from its number | A long series would stream. But `unnest` would copy its array once for each element. |
 | **Make a list for each row, and unnest it** | Series, arrays and JSON share one operator, and queries use DataFusion's. The price is that a list is made whole, so it has a limit of a million values. |
+
+Lists for a whole batch were too much: 40,000 rows with 1,489 half hours each ran out of a 1 GiB node's 64 MiB for expressions. So a query makes them for 64 rows at a time, and a view for 16.
 
 Constant series with an even step keep the table of ordinals. They can be endless, and stored views rest on their plans.
 
@@ -36,7 +39,9 @@ so that `ON CONFLICT` and `RETURNING` see it, and `ingest` rounds what `COPY`, F
 - `lag(x, 1, y)` is `y` where `lag(true, 1)` is NULL.
 - `EXCLUDE CURRENT ROW` combines the frame before the row with the frame after it. That works for five aggregates.
 - `tstzrange(a, b) @> t` is two comparisons.
-- `MERGE` is a join and a `CASE`, and `WITH RECURSIVE` a query for each round, as [payloads](payloads.md) planned.
+- `MERGE` is a join and a `CASE`. It gives whole rows, each with its step, so it shares an `UPDATE`'s conflicts and retries.
+- `WITH RECURSIVE` runs a distributed query for each round, and keeps the rows on the gateway. That suits a hierarchy, and not counting to a million: 300 rounds took 0.5 s in a debug build on a busy machine.
+  Views refuse it, since retractions in a cycle need iteration within an epoch.
 
 ## What judges it
 

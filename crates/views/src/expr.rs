@@ -232,7 +232,7 @@ fn own_risk(expr: &Expr, types: &Types) -> Risk {
             ("date_trunc" | "date_trunc_in_zone", [Expr::Literal(..), _])
             | ("date_bin", [Expr::Literal(..), _, _])
             | ("now" | "extract" | "date_part" | "lower" | "upper" | "greatest" | "least", _)
-            | ("to_char" | "canonical" | "justify" | "interval_part", _)
+            | ("isfinite" | "to_char" | "canonical" | "justify" | "interval_part", _)
             | ("interval_rank" | "interval_of_rank" | "any_scale" | "scale", _)
             | (FAILURE_OF, _) => Risk::None,
             ("add" | "subtract" | "multiply" | "negate" | "abs" | "difference", _)

@@ -45,7 +45,7 @@ impl Bucket {
                     time,
                     Expr::Literal(ScalarValue::TimestampMicrosecond(Some(origin), _), _),
                 ],
-            ) if width.months == 0 && width.nanoseconds % 1000 == 0 => {
+            ) if width.months == 0 && width.nanoseconds % 1000 == 0 && !is_infinite(*origin) => {
                 let days = i64::from(width.days).checked_mul(MICROS_PER_DAY)?;
                 (days.checked_add(width.nanoseconds / 1000)?, *origin, time)
             }
