@@ -283,7 +283,8 @@ fn column_row(relation: &Relation, index: usize) -> Row {
         ColumnType::Double => [None, Some(53), None],
         _ => [None; 3],
     };
-    let type_name = column.data_type.to_string();
+    let type_name =
+        column.data_type.element().map_or(column.data_type.to_string(), |_| "ARRAY".into());
     let mut row = texts(&[&column.name]);
     row.extend([(id as i32 + 1).into(), relation.default_at(index).into()]);
     row.extend(texts(&[

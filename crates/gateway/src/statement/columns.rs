@@ -115,15 +115,20 @@ pub fn expression(lexer: &mut Lexer, stops: &[&str]) -> Result<String> {
 }
 
 /// Takes at least one token, and then all before the next comma, unmatched parenthesis or one of these
-/// phrases. Those count only outside parentheses and CASE.
+/// phrases. Those count only outside parentheses, brackets and CASE.
 pub fn text_until<'a>(lexer: &mut Lexer<'a>, stops: &[&str]) -> Result<&'a str> {
     let (start, mut length, mut cases) = (lexer.rest(), 0, 0_usize);
-    while !ends(*lexer) && lexer.peek() != Token::Symbol(b')') {
-        if length > 0 && cases == 0 && stops.iter().any(|it| lexer.clone().words(it)) {
+    let mut brackets = 0_usize;
+    while (!ends(*lexer) || brackets > 0)
+        && !matches!(lexer.peek(), Token::End | Token::Symbol(b')'))
+    {
+        if length > 0 && cases + brackets == 0 && stops.iter().any(|it| lexer.clone().words(it)) {
             break;
         }
         match lexer.next() {
             Token::Symbol(b'(') => _ = lexer.enclosed()?,
+            Token::Symbol(b'[') => brackets += 1,
+            Token::Symbol(b']') => brackets = brackets.saturating_sub(1),
             Token::Word(word) if word.eq_ignore_ascii_case("case") => cases += 1,
             Token::Word(word) if word.eq_ignore_ascii_case("end") => {
                 cases = cases.saturating_sub(1)

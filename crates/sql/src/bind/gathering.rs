@@ -34,6 +34,9 @@ pub(super) fn unnested(sql: &Sql) -> &Sql {
 /// The call, if the expression is `array_agg` of one value.
 fn aggregated_list(sql: &Sql) -> Result<Option<Call<'_>>> {
     let Sql::Function(function) = unnested(sql) else { return Ok(None) };
+    if matches!(function.args, ast::FunctionArguments::Subquery(_)) {
+        return Ok(None);
+    }
     let call = Call::new(function)?;
     Ok(Some(call).filter(|call| call.name == "array_agg" && call.args.len() == 1))
 }
