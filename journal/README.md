@@ -101,7 +101,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [dialect](dialect.md) | Our own parser, and PostgreSQL's regular expressions |
 | [rare-sql](rare-sql.md) | PostgreSQL's answer or a refusal, and the sizes of relations |
 | [numerics](numerics.md) | A scale for each value, and one sum of floats |
-| [payloads](payloads.md) | A design, not yet in the tree: JSON and arrays as values, `MERGE` and recursion |
+| [payloads](payloads.md) | JSON, arrays and uuids as values |
 | [subqueries](subqueries.md) | One planner for subqueries, and what generated statements found |
 | [as-of-joins](as-of-joins.md) | The row that held at a time, as a window and a search |
 | [calendars](calendars.md) | One operator for functions that give rows; infinite times; `timestamp(p)` as a rule of its table |

@@ -24,7 +24,6 @@ const MAX_CURSORS: usize = 100;
 
 pub struct Cursor {
     pub columns: Vec<Column>,
-    pub array_columns: Vec<usize>,
     rest: Arc<Mutex<Rest>>,
     /// How many savepoints its transaction had made before it.
     savepoints_made: u64,
@@ -99,7 +98,6 @@ impl Connection {
         let rest = Rest { computed: None, later: rows.fuse(), position: 0, claimed: 0 };
         let cursor = Cursor {
             columns,
-            array_columns: query.array_columns.clone(),
             rest: Arc::new(Mutex::new(rest)),
             savepoints_made: self.savepoints_made(),
             unfinished: Arc::default(),

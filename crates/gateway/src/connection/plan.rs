@@ -36,8 +36,6 @@ pub struct Prepared {
     pub columns: Option<Vec<Column>>,
     /// It is the DELETE that stands for a TRUNCATE.
     pub(super) is_truncation: bool,
-    /// Which of the columns hold the texts of arrays.
-    pub array_columns: Vec<usize>,
     /// Which of the parameters are lists of values of their types.
     pub list_parameters: Vec<usize>,
     /// What `pg_stat_activity` shows while it runs.
@@ -173,15 +171,8 @@ impl Connection {
                 .map(|index| hints.get(index).copied().flatten().unwrap_or(ColumnType::Text))
                 .collect(),
         };
-        let description = bound.as_ref().and_then(|bound| bound.description.as_ref());
-        let mut array_columns =
-            description.map(|it| it.1.array_columns.clone()).unwrap_or_default();
         let columns = match (&*statement, &bound) {
-            (Statement::Fetch { cursor, .. }, _) => {
-                let cursor = self.cursor(cursor)?;
-                array_columns.clone_from(&cursor.array_columns);
-                Some(cursor.columns.clone())
-            }
+            (Statement::Fetch { cursor, .. }, _) => Some(self.cursor(cursor)?.columns.clone()),
             (Statement::Planned(..), Some(bound)) => {
                 Some(bound.plan.result_columns().to_vec()).filter(|it| !it.is_empty())
             }
@@ -196,7 +187,6 @@ impl Connection {
             statement,
             parameters,
             columns,
-            array_columns,
             list_parameters,
             is_truncation: false,
             shown: self.session().sql(),

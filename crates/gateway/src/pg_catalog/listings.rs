@@ -75,7 +75,7 @@ pub fn rows_of(table: &str, catalog: &Catalog) -> Option<String> {
     };
     Some(match table {
         "pg_namespace" => values(
-            "oid nspname:text nspacl:text nspowner",
+            "oid nspname:text nspacl:text[] nspowner",
             schemas(catalog).map(|(oid, name, owner, list)| {
                 format!("{oid}, {}, {list}, {owner}", literal(name))
             }),

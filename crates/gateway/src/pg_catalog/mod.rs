@@ -10,14 +10,14 @@
 //! | `functions` | its functions and casts |
 //! | `names` | where a `regclass` or `regtype` shows its name |
 //! | `roles` | roles, owners and grants |
-//! | `arrays` | its arrays, which the engine does not have |
+//! | `vectors` | its lists of numbers that count from zero, and its functions that give arrays |
 
-mod arrays;
 mod functions;
 mod listings;
 mod names;
 mod roles;
 mod tables;
+mod vectors;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -36,8 +36,6 @@ const MAX_COPIED_BYTES: usize = 4 << 20;
 /// What is known of a query that holds the catalog or the settings as constants.
 #[derive(Clone, Default)]
 pub struct Description {
-    /// The columns of its result that are the texts of arrays.
-    pub array_columns: Vec<usize>,
     /// Whether it reads a table of the catalog, and does not only call its functions.
     pub reads_table: bool,
 }
@@ -77,7 +75,8 @@ pub fn expand(
     let Statement::Query(query) = statement else { return Ok(None) };
     let mut named = NamedQueries::default();
     let _ = Visit::visit(query, &mut named);
-    let mut expander = Expander { catalog, settings, named, has_arrays: true, copied_bytes: 0 };
+    let mut expander =
+        Expander { catalog, settings, named, reads_only_catalog: true, copied_bytes: 0 };
     let calls_catalog = visit_expressions(query, |expr| match functions::needs_catalog(expr) {
         true => ControlFlow::Break(()),
         false => ControlFlow::Continue(()),
@@ -87,7 +86,7 @@ pub fn expand(
     let _ = visit_relations(query, |name| {
         match expander.catalog_table(name) {
             Some(_) => reads_table = true,
-            None => expander.has_arrays &= relation_named(name, catalog).is_none(),
+            None => expander.reads_only_catalog &= relation_named(name, catalog).is_none(),
         }
         ControlFlow::<()>::Continue(())
     });
@@ -97,10 +96,9 @@ pub fn expand(
     expander.skip_if_empty(query)?;
     // Before any template is filled, as those that make a text of an OID want its digits.
     expander.show_names(query)?;
-    let array_columns = expander.show_arrays(query)?;
     match VisitMut::visit(query, &mut expander) {
         ControlFlow::Break(error) => Err(error),
-        ControlFlow::Continue(()) => Ok(Some(Description { array_columns, reads_table })),
+        ControlFlow::Continue(()) => Ok(Some(Description { reads_table })),
     }
 }
 
@@ -122,8 +120,8 @@ struct Expander<'a> {
     catalog: &'a Catalog,
     settings: &'a Settings,
     named: NamedQueries,
-    /// Arrays stand in well enough for the catalog's values, but not for those of users' tables.
-    has_arrays: bool,
+    /// If not, a column may have the name of one of the catalog's and be a user's.
+    reads_only_catalog: bool,
     copied_bytes: usize,
 }
 
@@ -145,11 +143,11 @@ impl VisitorMut for Expander<'_> {
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
         select.projection.iter_mut().for_each(keep_name);
-        flow(self.join_elements(select))
+        flow(self.split_records(select))
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
-        flow(self.select_array(factor))
+        flow(self.of_function_in_from(factor))
     }
 
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
@@ -178,7 +176,7 @@ impl Expander<'_> {
         }
         let mut template = self.of_roles(expr);
         if template.is_none() {
-            template = self.of_arrays(expr)?;
+            template = self.of_vectors(expr)?;
         }
         if template.is_none() {
             template = self.of_functions(expr)?;
@@ -287,7 +285,7 @@ fn parse<T>(sql: &str, read: fn(&str) -> Result<T>) -> Result<T> {
 fn keep_name(item: &mut SelectItem) {
     let SelectItem::UnnamedExpr(expr) = item else { return };
     let mut inner = &*expr;
-    while let Expr::Cast { expr, .. } = inner {
+    while let Expr::Cast { expr, .. } | Expr::CompoundFieldAccess { root: expr, .. } = inner {
         inner = expr;
     }
     if let Some(name) = call_of(inner).map(|(name, _)| name).or_else(|| column_of(inner))

@@ -8,11 +8,11 @@ use tidemark_sql::sqlparser::ast::Expr;
 
 use super::functions::texts;
 use super::tables::values;
-use super::{Expander, Template, call_of, column_of, literal};
+use super::{Expander, Template, call_of, literal};
 use crate::statement::quote;
 
 pub const OWNER_OID: u64 = RoleId::TIDEMARK.oid();
-const NO_LIST: &str = "NULL::text";
+const NO_LIST: &str = "NULL::text[]";
 
 /// The entries of an access list, such as `ann=ar/tidemark`.
 type List = Vec<String>;
@@ -31,7 +31,7 @@ pub fn roles(access: &Access) -> String {
         format!("{oid}, {name}, {is_superuser}, {is_superuser}, {can_login}, {limit}, {settings}")
     };
     let columns = "oid rolname:text rolsuper:bool rolcreaterole:bool rolcanlogin:bool \
-        rolconnlimit:int rolconfig:text \
+        rolconnlimit:int rolconfig:text[] \
         rolinherit=true rolcreatedb=false rolreplication=false rolbypassrls=false \
         rolpassword='********' rolvaliduntil=NULL::timestamptz";
     values(columns, listed(access).map(row))
@@ -100,38 +100,20 @@ fn entry(access: &Access, role: RoleId, letters: &str, grantor: RoleId) -> Strin
     format!("{}={letters}/{}", name(role), name(grantor))
 }
 
-/// SQL for a list as clients read it: the text of an array.
+/// SQL for a list as an array.
 fn column(list: &List) -> String {
-    let element = |entry: &String| match entry.contains(['"', ',', ' ']) {
-        true => format!("\"{}\"", entry.replace('\\', "\\\\").replace('"', "\\\"")),
-        false => entry.clone(),
-    };
-    match list.iter().map(element).collect::<Vec<_>>().join(",") {
+    match list.iter().map(|entry| literal(entry)).collect::<Vec<_>>().join(", ") {
         elements if elements.is_empty() => NO_LIST.into(),
-        elements => literal(&format!("{{{elements}}}")),
+        elements => format!("ARRAY[{elements}]"),
     }
 }
 
 impl Expander<'_> {
     pub(super) fn of_roles(&self, expr: &Expr) -> Option<Template> {
-        let (access, (name, arguments)) = (&*self.catalog.access, call_of(expr)?);
-        let sql = match (&*name, &arguments[..]) {
-            ("pg_get_userbyid", [_]) => {
-                let names = texts("$1", listed(access).map(|(oid, it)| (oid, it.name.clone())));
-                format!("coalesce({names}, 'unknown (OID=' || $1 || ')')")
-            }
-            // A role's name can hold any separator, so a list is looked up rather than split.
-            ("array_to_string", [list, _]) if matches!(&*column_of(list)?, "relacl" | "nspacl") => {
-                let lists = access.grants.values().map(|grants| of_relation(access, grants));
-                let schemas =
-                    access.schemas.values().map(|it| of_schema(access, it.owner, &it.creators));
-                let public = of_schema(access, RoleId::TIDEMARK, &access.creators);
-                let lists = lists.chain(schemas).chain([public]).filter(|list| !list.is_empty());
-                let lines: BTreeMap<_, _> = lists.map(|it| (column(&it), it.join("\n"))).collect();
-                format!("replace({}, chr(10), $2)", texts("$1", lines))
-            }
-            _ => return None,
-        };
+        let (_, arguments) =
+            call_of(expr).filter(|it| it.0 == "pg_get_userbyid" && it.1.len() == 1)?;
+        let names = listed(&self.catalog.access).map(|(oid, it)| (oid, it.name.clone()));
+        let sql = format!("coalesce({}, 'unknown (OID=' || $1 || ')')", texts("$1", names));
         Some(Template::new(sql, arguments))
     }
 }

@@ -106,7 +106,7 @@ impl Expander<'_> {
             "pg_database" => values(
                 &format!(
                     "oid datname=current_database() datdba={OWNER_OID} encoding=6 datcollate='C' \
-                     datctype='C' datlocprovider='c' daticulocale=NULL::text datacl=NULL::text \
+                     datctype='C' datlocprovider='c' daticulocale=NULL::text datacl=NULL::text[] \
                      daticurules=NULL::text datistemplate=false datallowconn=true \
                      dattablespace={TABLESPACE_OID}"
                 ),
@@ -199,11 +199,11 @@ fn classes(catalog: &Catalog) -> String {
         )
     });
     let columns = "oid relname:text relnamespace \
-         relkind:text relhasindex:bool relam relowner relacl:text relfilenode \
+         relkind:text relhasindex:bool relam relowner relacl:text[] relfilenode \
          relchecks reltablespace=0 reloftype=0 reltoastrelid=0 \
          reltuples=-1 relpages=0 relpersistence='p' relreplident='d' relhasrules=false \
          relhastriggers=false relhassubclass=false relrowsecurity=false \
-         relforcerowsecurity=false relispartition=false reloptions=NULL::text";
+         relforcerowsecurity=false relispartition=false reloptions=NULL::text[]";
     values(columns, relations.chain(keys))
 }
 
@@ -222,7 +222,7 @@ fn attributes(catalog: &Catalog) -> String {
          {modifier} AS atttypmod, attnotnull, false AS attisdropped, \
          default_sql IS NOT NULL AS atthasdef, \
          '' AS attidentity, '' AS attgenerated, 'p' AS attstorage, '' AS attcompression, \
-         0 AS attndims, -1 AS attstattarget, 0 AS attcollation, NULL::text AS attacl \
+         0 AS attndims, -1 AS attstattarget, 0 AS attcollation, NULL::text[] AS attacl \
          FROM pg_catalog.pg_tidemark_columns"
     )
 }
@@ -247,16 +247,16 @@ fn constraints(catalog: &Catalog) -> String {
     let rows = keyed(catalog).map(|(table, key)| {
         let name = format!("{}, {}", key_name(catalog, table), namespace(catalog, table));
         let key = numbers(key, ",");
-        format!("{0}, {0}, {1}, {name}, '{{{key}}}', 'p', true", oid(table) + 1, oid(table))
+        format!("{0}, {0}, {1}, {name}, '{{{key}}}'::int2[], 'p', true", oid(table) + 1, oid(table))
     });
     let rows = rows.chain(checks(catalog).map(|((table, check), own)| {
         let name = format!("{}, {}", literal(&check.name), namespace(catalog, table));
         let used = numbers(&Vec::from_iter(check.columns.values().copied()), ",");
-        format!("{own}, 0, {}, {name}, '{{{used}}}', 'c', {}", oid(table), check.is_valid)
+        format!("{own}, 0, {}, {name}, '{{{used}}}'::int2[], 'c', {}", oid(table), check.is_valid)
     }));
-    let columns = "oid conindid conrelid conname:text connamespace conkey:text contype:text \
+    let columns = "oid conindid conrelid conname:text connamespace conkey:int2[] contype:text \
          condeferrable=false condeferred=false convalidated:bool contypid=0 conparentid=0 \
-         confrelid=0 confupdtype='' confdeltype='' confkey=NULL::text";
+         confrelid=0 confupdtype='' confdeltype='' confkey=NULL::int2[]";
     values(columns, rows)
 }
 

@@ -18,7 +18,7 @@ use super::wire::{Body, violation};
 use super::{Client, asyncpg, padding, wait};
 use crate::connection::{Block, MAX_PREPARED, Prepared, Reply, list_parameters};
 use crate::statement::Statement;
-use crate::value::{Format, excerpt};
+use crate::value::excerpt;
 
 /// The most open portals on one connection.
 const MAX_PORTALS: usize = 100;
@@ -148,9 +148,6 @@ impl Client {
             (_, None) => Formats::default(),
         };
         body.end()?;
-        if prepared.array_columns.iter().any(|&index| formats.of(index) == Format::Binary) {
-            return Err(Error::unsupported("an array in a binary result"));
-        }
         let (parameters, savepoints_made) = (Some(parameters), self.connection.savepoints_made());
         Ok(Portal { statement, formats, parameters, cursor: None, savepoints_made, _memory })
     }
@@ -187,8 +184,7 @@ impl Client {
                 (statement, Formats::default())
             }
             (b'P', name) if let Ok(cursor) = self.connection.cursor(&name) => {
-                let (columns, arrays) = (&cursor.columns, &cursor.array_columns);
-                self.wire.send(types::row_description(columns, arrays, &Formats::default()));
+                self.wire.send(types::row_description(&cursor.columns, &Formats::default()));
                 return Ok(());
             }
             (b'P', name) => {
@@ -198,11 +194,7 @@ impl Client {
             _ => return Err(violation("invalid DESCRIBE message subtype")),
         };
         match &statement.columns {
-            Some(columns) => self.wire.send(types::row_description(
-                columns,
-                &statement.prepared.array_columns,
-                &formats,
-            )),
+            Some(columns) => self.wire.send(types::row_description(columns, &formats)),
             None => self.wire.send(NoData::new()),
         }
         Ok(())

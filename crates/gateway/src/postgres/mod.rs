@@ -302,11 +302,7 @@ impl Client {
         let completion = match wait(&mut self.wire, &self.interrupt, execute).await? {
             Reply::Rows(output) => {
                 let formats = Formats::default();
-                self.wire.send(types::row_description(
-                    &output.columns,
-                    &prepared.array_columns,
-                    &formats,
-                ));
+                self.wire.send(types::row_description(&output.columns, &formats));
                 self.send_rows(&mut Cursor::new(output), &formats, u64::MAX).await?
             }
             reply => self.follow(reply).await?,

@@ -6,7 +6,7 @@ use pgwire::messages::data::{FieldDescription, RowDescription};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Column, ColumnType, Element};
 
-use super::arrays::{array_of, element_of};
+use super::arrays::element_of;
 use super::wire::violation;
 use crate::value::{Format, Zone, array, read_parameter};
 
@@ -128,11 +128,10 @@ pub fn read_value(
     Ok(ScalarValue::Int64(number.map(i64::from)))
 }
 
-/// `arrays` are the columns whose texts are arrays.
-pub fn row_description(columns: &[Column], arrays: &[usize], formats: &Formats) -> RowDescription {
+pub fn row_description(columns: &[Column], formats: &Formats) -> RowDescription {
     let field = |(index, column): (usize, &Column)| {
         let ((oid, size, modifier), format) = (describe(column.data_type), formats.of(index));
-        let oid = if arrays.contains(&index) { array_of(oid) } else { oid };
+
         FieldDescription::new(column.name.clone(), 0, 0, oid, size, modifier, format as i16)
     };
     RowDescription::new(columns.iter().enumerate().map(field).collect())

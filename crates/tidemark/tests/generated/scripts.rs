@@ -134,3 +134,9 @@ async fn arrays_match_postgres() {
 async fn documents_match_postgres() {
     check("documents", include_str!("scripts/json.sql")).await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn payloads_among_other_features_match_postgres() {
+    check("payloads", include_str!("scripts/payloads.sql")).await;
+}
