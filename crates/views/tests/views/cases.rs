@@ -231,7 +231,7 @@ fn what_cannot_be_kept_is_refused_by_name() {
         ("SELECT n FROM t GROUP BY DISTINCT ROLLUP (n), ROLLUP (n)", "GROUP BY DISTINCT"),
         ("SELECT n BETWEEN SYMMETRIC 2 AND 1 FROM t", "SYMMETRIC"),
         ("SELECT n FROM t ORDER BY n USING ~<~ LIMIT 1", "USING"),
-        ("SELECT array_agg(n) FROM t", "array_agg"),
+        ("SELECT array_agg(ARRAY[n]) FROM t", "dimensions"),
         ("SELECT to_char(n, '999PR') FROM t", "PR"),
         ("SELECT now() - ts AS age FROM s", "now()"),
         ("SELECT id FROM t WHERE now() + n * interval '1s' > to_timestamp(f)", "now()"),
