@@ -68,6 +68,20 @@ The program's pages took another 60 MiB, just under the quarter at which they ar
 The CPU went to dashboards, and not to epochs: reading views was half of it, and the clients' threads a fifth. With 30 days of history most dashboards get thousands of rows where a new cluster gives a few.
 Page faults in those reads were 18% of all. A read decoded 4,096 groups at once, with every view's accumulators, into memory that a small node maps afresh each time. It now decodes a few hundred at a time in one buffer.
 
+With all four changes, and 860 MB of state again, 153 MiB were alive. Connections' tasks had 8 and layers' structs 4. Reading views fell from 50% of the samples to 26%.
+The changes were not measured apart. Each row below is one run of 40 s, and the machine gave each node under two cores:
+
+| build | state, MB | `--memory` | load | peak, MiB | CPU-s for a million rows | freshness p99 | valid |
+|---|---|---|---|---|---|---|---|
+| Before | 860 | 256 | 250 | 325 | 280 | 28.8 s | no |
+| Now | 850 | 256 | 210 | 300 | 253 | 8.1 s | no |
+| Now | 1,090 | 256 | 180 | 292 | 267 | 15.9 s | no |
+| Now | 1,080 | 512 | 200 | 404 | 242 | 15.8 s | no |
+| Now, a new cluster | 100 | 256 | 115 | 245 | 169 | 1.7 s | yes |
+
+The first two had the sampling allocator in one node, whose peak is left out. No answer was wrong. **The cap of 256 MiB is still passed,** and a new cluster leaves only 11 MiB of it.
+About 60 MiB lie free inside the allocator's two arenas. Whether the run is valid on a quiet machine is not known: the one try there ran out of time while it built.
+
 ## Many views
 
 A new view is planned with its whole cohort, and the node then lowers the old cohort once and the new one twice. Most of that was compiling the same expressions, each
