@@ -53,6 +53,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [exchange](exchange.md) | Moving blocks in bounded memory, and never twice |
 | [epoch-commit](epoch-commit.md) | Making every view's changes visible with one record |
 | [pacing](pacing.md) | How often epochs come, and how soon they resume |
+| [succession](succession.md) | What a new coordinator and its owners need not learn again |
 | [failover](failover.md) | Where a fault's seconds go: a lost zone, a restart, a slow node, and the clients' share |
 | [rounds](rounds.md) | What an epoch costs whatever its rows: packets, a forwarder, and queues that are never merged |
 | [replay](replay.md) | Replicating view state every epoch, against replaying it; both were built |

@@ -108,3 +108,18 @@ These are single runs of optimized builds on a very busy machine.
 Three fifths of a `CREATE` then went to lowering the cohorts that had not changed, and to freeing their last plan. A graph now keeps its compiled aggregates for as long as
 the same views are live. Ten `CREATE`s in a row took 0.25 s and 0.52 CPU-s each at 2,000 views, against 0.39 and 0.86 before. At 200 views they took 0.07 and 0.15, against 0.10 and 0.20.
 Each catalog is still copied, sent and turned into tasks whole.
+
+## Three epochs for a `CREATE`
+
+Creating the 150 views took 85 to 120 s on 600 nodes. Sixty local nodes showed 450 epochs, and a profile had a third of all CPU in binding views that had not changed.
+We first blamed the clocks of views with a retention, but the benchmark's have none. Both came from the stream's hold, which each fill starts and ends.
+
+| change | its own gain |
+|---|---|
+| The epoch that only ends holds waits 0.2 s, so that the next definition shares it | 449 epochs became 300 |
+| A view's normal form outlasts a change of its stream's hold | It was 32% of the CPU on three nodes. Not timed alone. |
+| Both, on 60 nodes at a load average of 215, one run each | 48.6 s and 294 CPU-s became 30.2 s and 155 |
+
+**The aim of 10 s is missed:** it leaves 66 ms for a view, which is less than one epoch of the fleet. One statement that creates all views is the way there.
+A view's clock must stay in the cache's key. Operators are shared by comparing it, so a node with a warm cache would plan another graph than a cold one.
+We did not skip the history of a stream whose row count is zero, since that count is not exact after `recover`. The 2,000th `CREATE` was not timed again.

@@ -110,3 +110,16 @@ checked decimal arithmetic, which aligned scales in 256 bits. It now tries 64 fi
 - Rerunning only the lost part of a held stage. The whole query starts again.
 - `INSERT ... SELECT` on the nodes. A write is atomic because it is one entry of one region's log, and
   several regions' writes would need a commit of their own.
+
+## Sockets of a shuffle
+
+Every worker fetches from every holder, over three connections, and each stage drew other workers. A join on 528 nodes left 322,000 sockets. Now a query keeps to the same
+workers, 32 unless each would get over 1 GiB, and a fetch's call shares the connection of its pulls. The three changes were not measured apart.
+
+| 150 nodes with 8 MB each, two runs | sockets | seconds | CPU-s |
+|---|---|---|---|
+| Before | 81,000; 79,500 | 4.3; 3.6 | 75; 71 |
+| Now | 27,500; 27,700 | 4.2; 4.1 | 67; 65 |
+
+One run on 100 nodes had half the sockets, but took 3.8 s against 1.8, for the same CPU. On separate machines a join of 3 to 250 GB now has fewer workers, which we did not time.
+Other queries still draw other workers, so that none is always busy, and their connections last for two minutes. A large broadcast still has every task fetch from every holder.
