@@ -187,12 +187,13 @@ impl Dataflow {
                 Threads { most, bytes_each: STAGE_THREAD_BYTES, rows_each: STAGE_THREAD_ROWS },
             );
             let stages = step.stages();
-            let start = Some(Start { step, state, committed: job.previous.attempt, is_empty });
+            let start = Some(Start { step, state, is_empty });
             let (replicas, attempt) = (self.replicas.clone(), job.attempt());
             let planned = (partition == PartitionId(0)).then(|| (self.plans.clone(), catalog));
             Ok(Box::new(Partition {
                 id: partition,
                 attempt,
+                committed: job.previous.attempt,
                 staging: Staging::new(attempt, base.version),
                 stages,
                 owner,
@@ -250,6 +251,7 @@ impl Compute for Dataflow {
 struct Partition {
     id: PartitionId,
     attempt: Attempt,
+    committed: Attempt,
     staging: Staging,
     stages: usize,
     owner: Owner,
@@ -264,7 +266,6 @@ struct Partition {
 struct Start {
     step: Arc<Step>,
     state: Arc<dyn StateRead>,
-    committed: Attempt,
     is_empty: bool,
 }
 
@@ -274,8 +275,8 @@ impl Fragment for Partition {
     }
 
     fn run_stage(&mut self, stage: usize, inputs: Vec<Bytes>) -> Result<Vec<Parcel>> {
-        if let Some(Start { step, state, committed, is_empty }) = self.start.take() {
-            self.owner.begin(step, state, self.residents.take(self.id, committed));
+        if let Some(Start { step, state, is_empty }) = self.start.take() {
+            self.owner.begin(step, state, self.residents.take(self.id, self.committed));
             if is_empty {
                 self.owner.put_off_drains();
             }
@@ -292,7 +293,7 @@ impl Fragment for Partition {
         let outcome = self.replicas.watch_for_damage(GroupId::State(self.id), self.owner.finish());
         let Outcome { changes, rejected, effects, views, errors, queues, resident, split, .. } =
             outcome?;
-        self.residents.put(self.id, self.attempt, resident);
+        self.residents.put(self.id, [self.committed, self.attempt], resident);
         let entries = match changes.is_empty() && !self.staging.has_begun() {
             true => Vec::new(),
             false => self.staging.finish(&changes),

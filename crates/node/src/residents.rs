@@ -11,22 +11,23 @@ use crate::Node;
 #[derive(Default)]
 pub(crate) struct Residents(Mutex<BTreeMap<PartitionId, Left>>);
 
-/// What an attempt left, which holds only if that very attempt is committed.
+/// What an attempt left. It is of use if that very attempt is committed, or if none has been since its `base`.
 struct Left {
     by: Attempt,
+    base: Attempt,
     resident: Resident,
     deferred_rows: u64,
 }
 
 impl Residents {
-    pub fn put(&self, partition: PartitionId, by: Attempt, resident: Resident) {
+    pub fn put(&self, partition: PartitionId, [base, by]: [Attempt; 2], resident: Resident) {
         let deferred_rows = resident.deferred_rows();
-        self.0.lock().insert(partition, Left { by, resident, deferred_rows });
+        self.0.lock().insert(partition, Left { by, base, resident, deferred_rows });
     }
 
-    /// Forgets what any other attempt than the last committed one left.
+    /// Forgets what is of no use after this last committed attempt.
     pub fn keep_only(&self, committed: Attempt) {
-        self.0.lock().retain(|_, left| left.by == committed);
+        self.0.lock().retain(|_, left| [left.by, left.base].contains(&committed));
     }
 
     /// A node that has no part in the epochs any more still has what earlier attempts left.
@@ -35,9 +36,13 @@ impl Residents {
     }
 
     pub fn take(&self, partition: PartitionId, committed: Attempt) -> Resident {
-        let mut all = self.0.lock();
-        let left = all.get_mut(&partition).filter(|left| left.by == committed);
-        left.map(|left| std::mem::take(&mut left.resident)).unwrap_or_default()
+        let take = |left: &mut Left| (left.by, left.base, std::mem::take(&mut left.resident));
+        let left = self.0.lock().get_mut(&partition).map(take);
+        match left {
+            Some((by, _, resident)) if by == committed => resident,
+            Some((_, base, resident)) if base == committed => resident.rolled_back(),
+            _ => Resident::default(),
+        }
     }
 }
 
@@ -54,7 +59,12 @@ mod tests {
 
     #[test]
     fn a_partition_counts_only_until_an_epoch_is_committed_by_another_owner() {
-        let left = Left { by: Attempt(5), resident: Resident::default(), deferred_rows: 9 };
+        let left = Left {
+            by: Attempt(5),
+            base: Attempt(4),
+            resident: Resident::default(),
+            deferred_rows: 9,
+        };
         let residents = Residents(Mutex::new([(PartitionId(0), left)].into()));
         assert_eq!([4, 5, 6].map(|it| residents.deferred_rows(Attempt(it))), [9, 9, 0]);
     }

@@ -19,7 +19,7 @@ use tidemark_state::{
 
 pub(crate) use self::chunk::{CHUNK_BYTES, Chunk, Values, get_chunks, scan_chunks};
 use self::mirror::Lagging;
-pub(crate) use self::slots::{Changed, Found, Mirror};
+pub(crate) use self::slots::{Changed, Found, Mirror, Update};
 use crate::row::byte_rows::ByteRows;
 use crate::row::order::Order;
 use crate::row::{codec, unmetered};

@@ -80,12 +80,13 @@ impl Owner {
     }
 
     /// Starts an epoch over the partition's last committed state. `resident` is empty, or what the
-    /// very attempt that committed it left.
-    pub fn begin(&mut self, step: Arc<Step>, state: Arc<dyn StateRead>, resident: Resident) {
+    /// very attempt that committed it left, or a later one's that is [rolled back](Resident::rolled_back).
+    pub fn begin(&mut self, step: Arc<Step>, state: Arc<dyn StateRead>, mut resident: Resident) {
         (self.run, self.copier) = (None, Copier::new(&step, self.partition, &state));
         if self.partition.0 >= step.partitions {
             return;
         }
+        resident.commit();
         let resident = match step.duties.split {
             Some(split) if split.phase == SplitPhase::Ready => Resident::default(),
             _ if step.keeps_plan() => resident,
@@ -200,7 +201,8 @@ impl Owner {
         let mut resident = std::mem::take(&mut run.workspace.resident);
         let transplants =
             crate::runtime::transplant::receive(&mut run.inbox, run.workspace.committed())?;
-        resident.mirrors = run.workspace.settle_mirrors();
+        (resident.mirrors, resident.updates) = run.workspace.settle_mirrors();
+        resident.can_roll_back = run.step.keeps_plan() && run.step.duties.split.is_none();
         resident.mirrors.retain(|_, _| transplants.is_empty());
         let mut changes = split::concluding(&run.step, run.workspace.committed());
         let mut runs = run.workspace.overlay.finish();

@@ -90,6 +90,9 @@ pub struct Engine {
     pub history: Option<Vec<(RelationId, RecordBatch)>>,
 }
 
+/// In an unruly engine, one epoch in this many takes two attempts.
+const LOST_ONE_IN: u64 = 3;
+
 type MoreParcels = dyn FnOnce(&Arc<Step>) -> Vec<Parcel>;
 
 /// What the last epoch took.
@@ -385,6 +388,9 @@ impl Engine {
         }
         parcels.extend(self.corrections.take().into_iter().flat_map(|read| read(&step)));
         self.rejected.clear();
+        if self.is_unruly && self.epoch.0.is_multiple_of(LOST_ONE_IN) {
+            self.lose_attempt(&step, parcels.clone());
+        }
         self.begin(&step);
         for stage in 0..step.stages() {
             parcels = self.run_stage(stage, parcels);
@@ -407,6 +413,20 @@ impl Engine {
         SPLITS
             .set(SPLITS.get().map(|it| it + usize::from(self.split.is_some() && phase.is_none())));
         self.split = self.split.zip(phase).map(|(split, phase)| PartitionSplit { phase, ..split });
+    }
+
+    /// Runs an attempt to its end, which is then not committed.
+    fn lose_attempt(&mut self, step: &Arc<Step>, mut parcels: Vec<Parcel>) {
+        let (costs, seed) = (std::mem::take(&mut self.costs), self.random.get_seed());
+        self.begin(step);
+        for stage in 0..step.stages() {
+            parcels = self.run_stage(stage, parcels);
+        }
+        for (partition, (owner, _)) in self.partitions.iter_mut().enumerate() {
+            self.residents.insert(partition, owner.finish().unwrap().resident.rolled_back());
+        }
+        self.costs = costs;
+        self.random.seed(seed);
     }
 
     /// Starts, closes or gives up a split, as the coordinator does.

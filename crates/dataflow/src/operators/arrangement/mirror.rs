@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tidemark_base::{ArrangementId, Result};
 use tidemark_state::{KeyRange, Search, StateRead, Visit};
 
-use super::slots::{Changed, Mirror};
+use super::slots::{Changed, Mirror, Update};
 use super::{Arrangement, Edits, Overlay, Written};
 use crate::ByteRows;
 
@@ -118,21 +118,29 @@ impl Overlay {
         Ok(())
     }
 
-    /// Leaves only the edits that are to be staged, and returns the mirrors. No task may
-    /// run after this.
-    pub(crate) fn settle_mirrors(&mut self) -> BTreeMap<ArrangementId, Arc<Mirror>> {
-        let Some(Lagging { state, written }) = self.lagging.take() else { return BTreeMap::new() };
+    /// Leaves only the edits that are to be staged. Returns the mirrors, which are still of the
+    /// committed epoch, and what this one has done to them. No task may run after this.
+    pub(crate) fn settle_mirrors(
+        &mut self,
+    ) -> (BTreeMap<ArrangementId, Arc<Mirror>>, BTreeMap<ArrangementId, Update>) {
+        let Some(Lagging { state, written }) = self.lagging.take() else {
+            return Default::default();
+        };
         self.state = Arc::clone(&state.stored);
-        let mut mirrors = Arc::into_inner(state).expect("no task is running").mirrors;
-        let all = self.written.get_mut();
-        for (id, mirror) in &mut mirrors {
+        let mirrors = Arc::into_inner(state).expect("no task is running").mirrors;
+        let (all, mut updates) = (self.written.get_mut(), BTreeMap::new());
+        for id in mirrors.keys() {
             let Some(written) = all.remove(id) else { continue };
-            match Arc::into_inner(written).expect("no task is running") {
-                Written { slots: Some(changed), .. } => changed.apply(mirror),
-                written => Arc::get_mut(mirror).expect("it is not shared").apply(written.edits()),
-            }
+            let update = match Arc::into_inner(written).expect("no task is running") {
+                Written { slots: Some(changed), .. } => changed.into(),
+                mut written => {
+                    written.edits();
+                    Update::Ascending(written.edits.take().expect("they were just made"))
+                }
+            };
+            updates.insert(*id, update);
         }
         all.extend(written.into_inner());
-        mirrors
+        (mirrors, updates)
     }
 }

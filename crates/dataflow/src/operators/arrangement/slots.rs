@@ -174,13 +174,37 @@ impl Changed {
         }
         edits.sorted()
     }
+}
 
-    /// `mirror` is the only other reference to its own.
-    pub(super) fn apply(self, mirror: &mut Arc<Mirror>) {
-        drop(self.mirror);
-        let mirror = Arc::get_mut(mirror).expect("it is not shared");
-        let (mut new, mut new_keys) = (Edits::default(), self.new_keys.iter());
-        for (slot, value) in self.slots.into_iter().zip(self.values.iter()) {
+/// An epoch's changes to a mirror. They are made once it is known to have committed.
+pub(crate) enum Update {
+    Slots { slots: Vec<u32>, values: ByteRows, new_keys: ByteRows },
+    Ascending(Edits),
+}
+
+impl From<Changed> for Update {
+    fn from(Changed { slots, values, new_keys, .. }: Changed) -> Self {
+        Self::Slots { slots, values, new_keys }
+    }
+}
+
+impl Update {
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Self::Slots { slots, values, new_keys } => {
+                size_of_val(&slots[..]) + values.size_bytes() + new_keys.size_bytes()
+            }
+            Self::Ascending(edits) => edits.size_bytes(),
+        }
+    }
+
+    pub fn apply(self, mirror: &mut Mirror) {
+        let (slots, values, new_keys) = match self {
+            Self::Slots { slots, values, new_keys } => (slots, values, new_keys),
+            Self::Ascending(edits) => return mirror.apply(&edits),
+        };
+        let (mut new, mut new_keys) = (Edits::default(), new_keys.iter());
+        for (slot, value) in slots.into_iter().zip(values.iter()) {
             match slot {
                 NONE => new.put(new_keys.next().expect("each has its key"), value),
                 _ => mirror.set(slot, value),

@@ -49,7 +49,7 @@ use parking_lot::Mutex;
 use tidemark_base::{ArrangementId, Budget, PartitionId, Reservation, Timestamp};
 
 use crate::operators::aggregate::KnownPartners;
-use crate::operators::arrangement::Mirror;
+use crate::operators::arrangement::{Mirror, Update};
 use crate::row::limits::STRIPES;
 use crate::{Batch, codec};
 
@@ -65,14 +65,18 @@ fn stripes_of(keys: &Batch, partitions: u32) -> impl Iterator<Item = (PartitionI
     places.into_iter().map(|it| (PartitionId(it.0 / STRIPES as u32), it.index() % STRIPES))
 }
 
-/// What a partition's owner remembers from one epoch to the very next. It is of use only if that
-/// epoch was committed.
+/// What a partition's owner remembers from one epoch to the very next. If that epoch was not
+/// committed, it must be [rolled back](Self::rolled_back).
 #[derive(Default)]
 pub struct Resident {
     /// By queue.
     queues: BTreeMap<ArrangementId, Remembered>,
     pub(crate) partners: KnownPartners,
     pub(crate) mirrors: BTreeMap<ArrangementId, Arc<Mirror>>,
+    /// What the epoch has done to them, which they get as the next begins.
+    pub(crate) updates: BTreeMap<ArrangementId, Update>,
+    /// The epoch had the last one's plan and partitions.
+    pub(crate) can_roll_back: bool,
     /// No mirror is made before this, since memory was short.
     mirrorless_until: Timestamp,
     reserved: Option<Reservation>,
@@ -99,6 +103,29 @@ impl Resident {
         self.queues.values().map(|queue| queue.rows).sum()
     }
 
+    /// What still holds if the attempt that left it has failed, and the next has the same state.
+    pub fn rolled_back(mut self) -> Self {
+        if !self.can_roll_back {
+            return Self::default();
+        }
+        self.prefilters().for_each(prefilter::Prefilter::roll_back);
+        Self { updates: BTreeMap::new(), partners: Mutex::default(), ..self }
+    }
+
+    /// Takes in what the last epoch has done.
+    pub(crate) fn commit(&mut self) {
+        self.prefilters().for_each(prefilter::Prefilter::commit);
+        for (id, update) in std::mem::take(&mut self.updates) {
+            if let Some(mirror) = self.mirrors.get_mut(&id) {
+                update.apply(Arc::get_mut(mirror).expect("it is not shared"));
+            }
+        }
+    }
+
+    fn prefilters(&mut self) -> impl Iterator<Item = &mut prefilter::Prefilter> {
+        self.queues.values_mut().filter_map(|it| it.prefilter.as_mut())
+    }
+
     /// What still holds if the next epoch has other tasks.
     pub(crate) fn for_another_plan(self) -> Self {
         Self { queues: BTreeMap::new(), partners: Mutex::default(), ..self }
@@ -112,6 +139,7 @@ impl Resident {
             .map(prefilter::Prefilter::size_bytes)
             .chain(partners)
             .chain(self.mirrors.values().map(|it| it.size_bytes()))
+            .chain(self.updates.values().map(Update::size_bytes))
             .sum();
         self.reserved = None;
         // The rest of the budget is for what the epoch's tasks make.
@@ -121,6 +149,7 @@ impl Resident {
             if !std::mem::take(&mut self.mirrors).is_empty() {
                 self.mirrorless_until = now + mirrors::PAUSE;
             }
+            self.updates.clear();
             self.partners.get_mut().clear();
             self.queues.values_mut().for_each(|it| it.prefilter = None);
         }

@@ -50,6 +50,8 @@ struct Best {
     is_max: Option<bool>,
     /// For each group, the least word that is news.
     bars: Vec<u64>,
+    /// Each raise since the last committed epoch: the group, and its bar before.
+    raised: Vec<(u32, u64)>,
 }
 
 /// The rows that are a group's first, and those that beat its best.
@@ -87,7 +89,7 @@ impl Prefilter {
                     _ if followed.signs.contains(slot) && !implied.contains(slot) => None,
                     _ => continue,
                 };
-                bests.push(Best { filter, argument, is_max, bars: Vec::new() });
+                bests.push(Best { filter, argument, is_max, bars: Vec::new(), raised: Vec::new() });
             }
             if !bests.is_empty() {
                 watched.push(Watched { key: number(&keys), rows: Vec::new(), bests });
@@ -108,7 +110,21 @@ impl Prefilter {
 
     pub fn size_bytes(&self) -> usize {
         let cells = self.watched.iter().map(|it| it.rows.len() * (1 + 8 * it.bests.len()));
-        self.memory.numbering.size_bytes() + cells.sum::<usize>()
+        let bests = self.watched.iter().flat_map(|it| &it.bests);
+        let raised = bests.map(|it| size_of_val(&it.raised[..]));
+        self.memory.numbering.size_bytes() + cells.chain(raised).sum::<usize>()
+    }
+
+    /// The rows that it has let through are committed.
+    pub fn commit(&mut self) {
+        self.watched.iter_mut().flat_map(|it| &mut it.bests).for_each(|it| it.raised = Vec::new());
+    }
+
+    /// Forgets the rows that it has let through since the last commit.
+    pub fn roll_back(&mut self) {
+        for Best { bars, raised, .. } in self.watched.iter_mut().flat_map(|it| &mut it.bests) {
+            raised.drain(..).rev().for_each(|(group, bar)| bars[group as usize] = bar);
+        }
     }
 
     pub fn start_epoch(&mut self, deferral: &Deferral) {
@@ -202,8 +218,8 @@ impl Watched {
             let words: Option<Rc<Vec<u64>>> =
                 best.is_max.zip(feed.values).map(|(is_max, values)| feeds.words(&values, is_max));
             match words {
-                Some(words) => raise(&mut best.bars, groups, &feed.rows, |row| words[row], news),
-                None => raise(&mut best.bars, groups, &feed.rows, |_| 0, news),
+                Some(words) => raise(best, groups, &feed.rows, |row| words[row], news),
+                None => raise(best, groups, &feed.rows, |_| 0, news),
             }
         }
     }
@@ -212,17 +228,18 @@ impl Watched {
 /// Lists the chosen rows whose words reach their group's bar, and raises it above them.
 #[inline(never)]
 fn raise(
-    bars: &mut [u64],
+    best: &mut Best,
     groups: &[u32],
     chosen: &Selection,
     word: impl Fn(usize) -> u64,
     news: &mut News,
 ) {
+    let (bars, raised) = (&mut best.bars[..], &mut best.raised);
     let mut offer = |row: usize, group: u32| {
         let (bar, word) = (&mut bars[group as usize], word(row));
         if word >= *bar && chosen.mask().value(row) {
             if *bar == 0 { &mut news.firsts } else { &mut news.records }.push(row as u32);
-            *bar = word.saturating_add(1);
+            raised.push((group, std::mem::replace(bar, word.saturating_add(1))));
         }
     };
     match chosen.is_dense() {
