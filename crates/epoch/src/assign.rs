@@ -20,9 +20,6 @@ use crate::laggards::Laggards;
 use crate::protocol::Source;
 use crate::stragglers::Role;
 
-/// A squad with many rows is slow on every node, so it tries only this many.
-const READERS_TRIED: usize = 4;
-
 #[derive(Default)]
 pub struct Suspects(BTreeMap<NodeId, Instant>);
 
@@ -88,21 +85,29 @@ pub struct Squads<'a> {
 impl Squads<'_> {
     /// Gives each region to the reader of its best source's squad.
     pub fn share_out(&self, sources: Vec<Source>) -> BTreeMap<NodeId, Vec<Source>> {
-        let mut taken = BTreeMap::<_, u32>::new();
+        let (mut taken, mut slow_hosts) = (BTreeMap::<_, u32>::new(), BTreeMap::<_, u32>::new());
         let host = |node| self.topology.nodes.get(&node).map(|record| record.host());
         self.busy.iter().for_each(|node| _ = taken.insert(host(*node), 1));
+        for (node, percent) in self.laggards.slow_readers() {
+            slow_hosts.entry(host(node)).and_modify(|it| *it = percent.max(*it)).or_insert(percent);
+        }
+        let mut squads = Vec::from_iter(self.form(sources));
+        // A new reader starts cold, so those that stay have their hosts first.
+        squads.sort_by_cached_key(|(squad, _)| self.staying_reader(*squad).is_none());
         let mut by_reader = BTreeMap::<_, Vec<Source>>::new();
-        for (squad, sources) in self.form(sources) {
-            let load = |node: &NodeId| (self.busy.contains(node), taken.get(&host(*node)).copied());
-            let mut members = self.spare_nodes(squad);
-            members.sort_by_cached_key(load);
-            members.truncate(READERS_TRIED);
+        for (squad, sources) in squads {
+            let mut members = Vec::from_iter(self.staying_reader(squad));
+            if members.is_empty() {
+                members.extend(self.outlook.nodes.keys().filter(|it| self.is_spare(**it, squad)));
+            }
             if members.is_empty() {
                 members.extend(BTreeSet::from_iter(sources.iter().map(|source| source.nodes[0])));
             }
-            let reader = members.into_iter().min_by_key(|node| {
-                let slowness = self.laggards.slowness(Role::Reader(squad), *node);
-                (self.suspects.suspicion(*node), !self.is_up(*node), slowness, load(node))
+            let reader = members.into_iter().min_by_key(|&node| {
+                let own = self.laggards.slowness(Role::Reader(squad), node);
+                let slowness = (slow_hosts.get(&host(node)), own);
+                let load = (self.busy.contains(&node), taken.get(&host(node)));
+                (self.suspects.suspicion(node), !self.is_up(node), slowness, load)
             });
             let reader = reader.expect("a squad has a source");
             *taken.entry(host(reader)).or_default() += 2;
@@ -135,16 +140,22 @@ impl Squads<'_> {
         self.outlook.nodes.get(&node) == Some(&NodeState::Up)
     }
 
-    /// The nodes that could read for a squad of a large cluster, and of which nothing bad is known.
-    fn spare_nodes(&self, squad: u32) -> Vec<NodeId> {
-        let Some(count) = self.count.filter(|_| self.is_large) else { return Vec::new() };
-        let is_spare = |node: &NodeId| {
-            squad_of(*node, count) == squad
-                && self.is_up(*node)
-                && self.suspects.suspicion(*node).is_none()
-                && !self.failed.contains(node)
-        };
-        self.outlook.nodes.keys().copied().filter(is_spare).collect()
+    /// Whether a node could read for a squad of a large cluster, and has let no attempt down.
+    fn is_spare(&self, node: NodeId, squad: u32) -> bool {
+        self.is_large
+            && self.count.is_some_and(|count| squad_of(node, count) == squad)
+            && self.is_up(node)
+            && self.suspects.suspicion(node).is_none()
+            && !self.failed.contains(&node)
+    }
+
+    /// The squad's last reader, unless there is a reason to choose again.
+    fn staying_reader(&self, squad: u32) -> Option<NodeId> {
+        self.laggards.last_reader(squad).filter(|node| {
+            self.is_spare(*node, squad)
+                && !self.busy.contains(node)
+                && self.laggards.slowness(Role::Reader(squad), *node) == 0
+        })
     }
 }
 
@@ -154,9 +165,10 @@ mod tests {
     use tidemark_meta::NodeRecord;
 
     use super::*;
+    use crate::stragglers::Stint;
 
     /// The sources of each reader among 120 nodes, of which every sixth leads a region.
-    fn squads(down: &[u32], failed: &[NodeId]) -> BTreeMap<u32, Vec<u32>> {
+    fn squads(laggards: &Laggards, down: &[u32], failed: &[NodeId]) -> BTreeMap<u32, Vec<u32>> {
         let records = (0..120).map(|it| NodeRecord::new(format!("host{}:{it}", it / 4), "zone"));
         let topology = &Topology::found(records.collect(), 20, 1);
         let up = topology.nodes.keys().filter(|node| !down.contains(&node.0));
@@ -167,7 +179,7 @@ mod tests {
             topology,
             outlook: &Outlook { nodes, ..Outlook::default() },
             suspects: &Suspects::default(),
-            laggards: &Laggards::default(),
+            laggards,
             busy: &[NodeId(1)],
             failed,
         };
@@ -183,13 +195,33 @@ mod tests {
 
     #[test]
     fn a_large_clusters_squads_are_even_and_read_by_nodes_on_idle_hosts() {
-        let usual = squads(&[], &[]);
+        let fresh = &Laggards::default();
+        let usual = squads(fresh, &[], &[]);
         assert!(usual.len() == 10 && usual.values().all(|sources| sources.len() == 2));
         let hosts = BTreeSet::from_iter(usual.keys().map(|reader| (reader - 1) / 4));
         assert!(hosts.len() == 10 && !hosts.contains(&0));
         assert_eq!(usual[&10], [1, 7]);
-        assert_eq!(squads(&[10], &[NodeId(20)])[&30], [1, 7]);
+        assert_eq!(squads(fresh, &[10], &[NodeId(20)])[&30], [1, 7]);
         let all_of_the_first = Vec::from_iter((10..=120).step_by(10));
-        assert_eq!(squads(&all_of_the_first, &[])[&7], [1, 7]);
+        assert_eq!(squads(fresh, &all_of_the_first, &[])[&7], [1, 7]);
+    }
+
+    #[test]
+    fn only_a_slow_reader_is_replaced_and_by_none_on_its_host() {
+        let mut laggards = Laggards::default();
+        let usual = squads(&laggards, &[], &[]);
+        // Two further squads make enough readers to compare.
+        let roles = usual.keys().map(|node| (node % 10, *node)).chain([(10, 119), (11, 120)]);
+        let stint = |(squad, node)| Stint {
+            role: Role::Reader(squad),
+            node: NodeId(node),
+            took: Duration::from_millis(if node == 10 { 50 } else { 5 }),
+        };
+        let stints = Vec::from_iter(roles.map(stint));
+        (0..16).for_each(|_| laggards.note(&stints));
+        let later = squads(&laggards, &[], &[]);
+        assert!(usual.keys().all(|node| later.contains_key(node) == (*node != 10)));
+        let without_21 = squads(&laggards, &[21], &[]);
+        assert!(usual.contains_key(&21) && !without_21.contains_key(&11));
     }
 }

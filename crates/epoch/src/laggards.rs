@@ -32,6 +32,8 @@ pub struct Laggards {
     /// Each slow node's time in hundredths of the median one's, and when it was last seen.
     slow: BTreeMap<(Role, NodeId), (u32, Instant)>,
     quick_owner: Option<NodeId>,
+    /// By squad.
+    last_readers: BTreeMap<u32, NodeId>,
 }
 
 impl Laggards {
@@ -55,6 +57,16 @@ impl Laggards {
         }
     }
 
+    /// The nodes that were slow as readers, with their slowness.
+    pub fn slow_readers(&self) -> impl Iterator<Item = (NodeId, u32)> {
+        let slow = self.slow.iter().filter(|((role, _), _)| matches!(role, Role::Reader(_)));
+        slow.map(|((_, node), (percent, _))| (*node, *percent))
+    }
+
+    pub fn last_reader(&self, squad: u32) -> Option<NodeId> {
+        self.last_readers.get(&squad).copied()
+    }
+
     /// An owner that has time to spare. It stays the same while it is among the quicker half.
     pub fn quick_owner(&self) -> Option<NodeId> {
         self.quick_owner
@@ -64,6 +76,9 @@ impl Laggards {
     pub fn note(&mut self, stints: &[Stint]) {
         for &Stint { role, node, took } in stints {
             self.window.entry((role, node)).or_default().push(took);
+            if let Role::Reader(squad) = role {
+                self.last_readers.insert(squad, node);
+            }
         }
         self.epochs += 1;
         if self.epochs.is_multiple_of(WINDOW_EPOCHS) {
