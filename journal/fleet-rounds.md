@@ -121,3 +121,29 @@ What does each of these gain? One run switches them on in turn, through a file t
 | Squads have equally many sources, and any idle node reads for one | The slowest reader |
 | A machine whose source keeps answering late rests for ten minutes, and dashboards read other replicas | The starved machines |
 | A partition's leadership follows its work | The slowest sync |
+
+## The fourth run
+
+It was of `d9ace476` with those changes, for 285 s, and was valid with all views right. **It drew far worse machines:** their hosts took 14% of their time away on average and up to 52%,
+where the third run's lost 5% on average. So its figures compare only with each other, and those loosely, since the limping machines changed from phase to phase.
+
+| switched on, in turn | from, s | median epoch, ms | gathering: median reader; slowest | largest squad's bytes over the median's | slowest last sync, ms | freshness p50; p99, s |
+|---|---|---|---|---|---|---|
+| Nothing | 15 | 469 | 21; 69 | 2.1 | 79 | 1.16; 4.6 |
+| The reply with the parcels | 46 | 372 | 19; 60 | 2.3 | 93 | 0.97; 3.0 |
+| Even squads | 88 | 372 | 15; 57 | **1.3** | 61 | 1.44; 8.9, from 78 s |
+| Resting late sources, and leaderships that follow | 110 | 283 | 12.5; 54 | 1.4 | **23** | 1.06; 15.4 |
+| The same, a minute later | 228 | 227 | 11; 38 | 1.3 | 23 | 0.65; 2.3 |
+
+- **The clear gain is the leadership's.** Fourteen of the 25 partitions were being computed away from their leaders. Only five machines were rested for late sources, as those that limped had used up the twentieth.
+- The reply's gain is at most 3 ms for the median reader. The rest of that row is probably the run's warming up.
+- **The 15 s were one load machine's.** Its writes got no answer for 15 s, while the other eleven saw at most 1.3 s and epochs went on as usual. It was the one load machine that often kept a sleeper waiting. We did not find the cause.
+- At 196 s four machines limped one after another, and each cost an attempt. An attempt is now given up only if it waits for such a node.
+- **Our choice of readers had a flaw.** When a squad left a slow machine, the next squad took another node of that machine, and each move displaced further readers. A reader now stays until it is slow, and slowness counts for its whole machine.
+
+**A shorter batch period was not taken.** With 64, 48 and 32 ms the median write took 66, 57 and 48 ms, and the p99 stayed at 190 to 230. The changes of CPU and of freshness were lost in the noise.
+A dashboard waits for the slowest write, so that is no evident gain, and [an earlier run](small-writes.md#long-periods) puts the price of 32 ms at about 25 cores.
+
+## The fifth question
+
+Does the release keep its promises at full size? The run is of its ordinary build, with default settings and logging, through three healthy minutes, a rolling restart, and the faults of machines and zones.
