@@ -1,6 +1,7 @@
 //! The extended protocol: prepared statements, and the portals that run them.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -103,8 +104,8 @@ impl Client {
             }
             _ => BTreeSet::new(),
         };
-        let prepare = self.connection.prepare(statement, &hints);
-        let prepared = wait(&mut self.wire, &self.interrupt, prepare).await?;
+        let Self { wire, interrupt, connection, .. } = self;
+        let prepared = wait(wire, interrupt, pin!(connection.prepare(statement, &hints))).await?;
         let oid = |(index, &data_type)| match hints.get(index) {
             Some(&Some(_)) => oids[index] as u32,
             _ if lists.contains(&index) => array_of(types::describe(data_type).0),
@@ -112,7 +113,7 @@ impl Client {
         };
         let parameter_oids = prepared.parameters.iter().enumerate().map(oid).collect();
         let columns = async { Ok(self.connection.columns_for_any_values(&prepared).await) };
-        let columns = wait(&mut self.wire, &self.interrupt, Box::pin(columns)).await?;
+        let columns = wait(&mut self.wire, &self.interrupt, Box::pin(columns).as_mut()).await?;
         // The next statement takes the place of one without a name.
         let keep = || self.connection.keep_statement(Some(&prepared), name.len() + sql_bytes);
         let _memory = (!name.is_empty()).then(keep).transpose()?;
@@ -219,8 +220,11 @@ impl Client {
             let prepared = &portal.statement.prepared;
             self.check_not_split(&prepared.statement, limit)?;
             let is_last = self.is_last(&prepared.statement).await?;
-            let execute = self.connection.execute(prepared, parameters, is_last);
-            let output = match wait(&mut self.wire, &self.interrupt, execute).await? {
+            let Self { wire, interrupt, connection, .. } = self;
+            let reply =
+                wait(wire, interrupt, pin!(connection.execute(prepared, parameters, is_last)))
+                    .await?;
+            let output = match reply {
                 Reply::Rows(output) => output,
                 Reply::Done("SELECT") => return Err(self.connection.lacks_result()),
                 reply => return self.follow(reply).await,

@@ -17,7 +17,7 @@ mod wire;
 pub use wire::{COPY_DATA, put_message};
 
 use std::collections::HashMap;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -293,13 +293,14 @@ impl Client {
         if is_last {
             self.check_last_of_text(&statement)?;
         }
-        let prepare = self.connection.prepare(statement, &[]);
-        let prepared = wait(&mut self.wire, &self.interrupt, prepare).await?;
+        let Self { wire, interrupt, connection, .. } = self;
+        let prepared = wait(wire, interrupt, pin!(connection.prepare(statement, &[]))).await?;
         if !prepared.parameters.is_empty() {
             return Err(Code(*b"42P02").error("there is no parameter $1"));
         }
-        let execute = self.connection.execute(&prepared, Vec::new(), is_last);
-        let completion = match wait(&mut self.wire, &self.interrupt, execute).await? {
+        let reply =
+            wait(wire, interrupt, pin!(connection.execute(&prepared, Vec::new(), is_last))).await?;
+        let completion = match reply {
             Reply::Rows(output) => {
                 let formats = Formats::default();
                 self.wire.send(types::row_description(&output.columns, &formats));
@@ -326,7 +327,7 @@ impl Client {
         }
         let before = self.connection.last_write();
         self.connection.has_waited = self.wire.batching.is_batched();
-        let synced = wait(&mut self.wire, &self.interrupt, self.connection.sync()).await;
+        let synced = wait(&mut self.wire, &self.interrupt, pin!(self.connection.sync())).await;
         self.connection.has_waited = false;
         if let Some(saved) = self.connection.last_write().filter(|it| Some(*it) != before) {
             self.wire.batching.note_write(saved.pace.awaits_period());
@@ -390,12 +391,12 @@ fn fits_in_batch(statement: &Statement) -> bool {
 }
 
 /// Runs part of a statement. If that takes time, the client meanwhile gets the answers it is owed.
+/// The caller pins `work` where it is made, since each move would copy kilobytes.
 async fn wait<T>(
     wire: &mut Wire,
     interrupt: &Interrupt,
-    work: impl Future<Output = Result<T>>,
+    mut work: Pin<&mut impl Future<Output = Result<T>>>,
 ) -> Result<T> {
-    let mut work = pin!(work);
     if let Some(outcome) = poll_immediate(&mut work).await {
         return outcome;
     }

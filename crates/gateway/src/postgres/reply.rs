@@ -1,5 +1,6 @@
 //! What follows a statement: its rows, COPY's data in either direction, and its tag.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -247,8 +248,9 @@ impl Client {
             let is_short = self.wire.hold(decoder.held_bytes());
             if is_last || is_short || decoder.is_full() {
                 self.interrupt.check()?;
-                let ingest = self.connection.ingest(decoder, is_last);
-                let (emptied, rows) = wait(&mut self.wire, &self.interrupt, ingest).await?;
+                let Self { wire, interrupt, connection, .. } = self;
+                let (emptied, rows) =
+                    wait(wire, interrupt, pin!(connection.ingest(decoder, is_last))).await?;
                 (decoder, total) = (emptied, total + rows);
                 if is_short {
                     decoder.shrink();
