@@ -299,7 +299,7 @@ fn check_joined(
             value.contains(|c: char| c.is_ascii_digit()) && !value.contains(char::is_alphabetic);
         let is_read =
             |of| ColumnReader::new(of, Zone::UTC).push_text(value.trim().as_bytes()).is_ok();
-        (column.kind != Kind::Text && !is_no_value(&value))
+        (column.kind != Kind::Text && !is_no_value(column, &value))
             .then(|| is_figure || column.data_type.is_some_and(is_read))
     };
     for (index, cells) in joined_lines::find(record, delimiter) {
@@ -346,7 +346,7 @@ fn read_row(
             );
             let is_value = match column.kind {
                 Kind::Text => column.is_required || is_quoted || !value.is_empty(),
-                _ => !is_no_value(value),
+                _ => !is_no_value(column, value),
             };
             if !is_value {
                 return Ok(());

@@ -48,7 +48,7 @@ fn read_object(
             "null" => {}
             quoted if quoted.starts_with('"') => {
                 let text = unquote(quoted).with_context(at)?;
-                if column.kind == Kind::Text || !is_no_value(&text) {
+                if column.kind == Kind::Text || !is_no_value(column, &text) {
                     source.set(place, &spelling.plain(column, &text, number).with_context(at)?);
                     source.note_text(place, &text);
                 }

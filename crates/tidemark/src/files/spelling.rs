@@ -36,7 +36,11 @@ const TWO_WAYS: &str = "can be read in two ways; say --decimal point or --decima
 const SPACERS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '’'];
 
 /// Whether a text means NULL in a column that does not hold text.
-pub fn is_no_value(text: &str) -> bool {
+pub fn is_no_value(column: &Column, text: &str) -> bool {
+    // In a document, `null` is a value.
+    if matches!(&*column.sql_type, "json" | "jsonb") {
+        return text.trim().is_empty();
+    }
     ["", "null", r"\N", "na", "n/a", "#n/a"].iter().any(|it| it.eq_ignore_ascii_case(text.trim()))
 }
 

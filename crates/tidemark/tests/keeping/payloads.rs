@@ -16,6 +16,21 @@ const ROWS: &str = "SELECT n, md5(n::text)::uuid AS id,
     FROM generate_series(1, 20000) n";
 
 #[tokio::test]
+async fn a_null_document_is_exported_and_loaded_as_one() {
+    let (cluster, place) = (Cluster::start(&["--nodes", "1"]).await, TempDir::new().unwrap());
+    let client = cluster.connect(0).await;
+    let query = "SELECT * FROM (VALUES (1, 'null'::jsonb, '{NULL}'::int[]), (2, NULL, NULL)) v (n, body, volts)";
+    for format in ["csv", "jsonl"] {
+        let (table, file) = (format!("from_{format}"), place.path().join(format!("rows.{format}")));
+        run(&client, [format!("CREATE TABLE {table} (n int, body jsonb, volts int[])")]).await;
+        succeeds(cluster.command(&["export", query, text(&file)]));
+        succeeds(cluster.command(&["load", &table, text(&file)]));
+        let loaded = rows(&client, &format!("FLUSH; SELECT * FROM {table} ORDER BY n")).await;
+        assert_eq!(loaded.unwrap(), ["1 null {NULL}", "2 NULL NULL"], "{format}");
+    }
+}
+
+#[tokio::test]
 async fn payloads_outlast_a_flush_and_a_restore() {
     let (size, place) = (["--nodes", "1", "--regions", "1"], TempDir::new().unwrap());
     let source = Cluster::start(&size).await;
