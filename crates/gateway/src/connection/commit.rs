@@ -209,6 +209,13 @@ impl Connection {
         if self.settings.write_id.is_some() && draft.removals().next().is_some() {
             return Err(Error::unsupported("a write_id for a transaction with DROP or TRUNCATE"));
         }
+        // An epoch rejects a correction of a stream that has changed since it was read, on every try.
+        if draft.altered().any(|id| !unsaved.deletions.rows_of(id).is_empty()) {
+            return Err(refusal(
+                "a transaction that alters a stream, and has an UPDATE or DELETE of it",
+                "COMMIT the ALTER TABLE first",
+            ));
+        }
         // A correction waits for the views that are being filled, and those would wait for it.
         let truncations =
             draft.steps().iter().filter(|it| matches!(it.definition, Definition::Truncate { .. }));

@@ -142,6 +142,13 @@ impl Draft {
         !self.found.is_empty()
     }
 
+    /// The relations that the steps change, unless that is by one plain `ADD COLUMN` at a time.
+    pub fn altered(&self) -> impl Iterator<Item = RelationId> {
+        let parts = |it: &Relation| (it.schema_version, it.retention, it.cold_after);
+        let is_changed = move |old: &&Arc<Relation>| parts(old) != parts(&self.relations[&old.id]);
+        self.found.values().filter(is_changed).map(|it| it.id)
+    }
+
     /// Fails if another connection has altered a relation that the steps alter too.
     pub fn check_not_overtaken(&self, catalog: &Catalog) -> Result<()> {
         for own in self.defined() {

@@ -177,6 +177,18 @@ async fn a_block_fills_its_new_column_and_never_anothers() {
     server.stop().await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_block_that_alters_and_corrects_a_stream_is_not_told_to_try_again() {
+    let (server, client) = Server::with("").await;
+    assert_eq!(ask(&client, "CREATE TABLE t (n int); INSERT INTO t VALUES (1)").await, "");
+    for alter in ["ADD m int DEFAULT 5", "RENAME n TO m"] {
+        let block = format!("BEGIN; ALTER TABLE t {alter}; UPDATE t SET m = 2; COMMIT");
+        assert_eq!(ask(&client, &block).await, "0A000", "{alter}");
+        assert_eq!(ask(&client, "SELECT * FROM t").await, "1");
+    }
+    server.stop().await;
+}
+
 const PAIR: &str = "CREATE TABLE t (low int, high int); INSERT INTO t VALUES (10, 99);
     CREATE MATERIALIZED VIEW v AS SELECT low, high FROM t";
 const SWAP: &str = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT high, low FROM t";
