@@ -123,3 +123,6 @@ compare again. None has an attempt of several chunks, or a recovery that has tak
 A small archive of format 2, `keeping/format-2-heirs.tar.zst`, has two changed views with history: one that is filled again, and one that stays fenced.
 `keeping/format-2-totals.tar.zst` has totals under outer joins, and an epoch that can still be read.
 `keeping/format-2-swept.tar.zst` and `format-1-zero.tar.zst` are backups with views that those releases had left wrong.
+`keeping/format-4.tar.zst` is of a new cluster that has split its regions and partitions. It has altered columns, an erased key, schemas, a plain view, a role's limits, a keyed table with a retention,
+an `ASOF JOIN`, cold objects, each new type, an open temporary table, and a second backup that shares files with the first. It has no source or sink, since opening it would call a broker, and no spool under way.
+`keeping/format-4-upgraded.tar.zst` is the archive of format 3 as an upgrade leaves it.

@@ -15,7 +15,7 @@ use crate::format_2::{self, ROUNDS, contents, kill_under_load, settle};
 use crate::harness::{connect, eventually, rows};
 use crate::sampler::{self, Contents, answer, run};
 
-const ARCHIVE: &str = "format-3.tar.zst";
+pub const ARCHIVE: &str = "format-3.tar.zst";
 const WITHOUT_HISTORY: [&str; 4] = ["nearest", "unrounded", "near_limit", "batch_total"];
 const NAMED_WRITE: [&str; 2] =
     ["SET write_id = 'bob:1'", "INSERT INTO waves VALUES (5, 3, 0.5, 5)"];
@@ -68,7 +68,7 @@ async fn check_against_queries(client: &Client) {
     }
 }
 
-async fn check_life(client: &Client, bob: &str, recorded: Contents) {
+pub async fn check_life(client: &Client, bob: &str, recorded: Contents) {
     settle(client).await;
     run(&connect(bob).await.unwrap(), NAMED_WRITE).await;
     sampler::assert_same(&contents(client).await, &recorded);

@@ -11,6 +11,7 @@ mod format;
 mod format_2;
 mod format_3;
 mod format_3_backlogs;
+mod format_4;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod heirs;

@@ -156,7 +156,6 @@ pub async fn check_life(client: &Client, rounds: i64) {
     assert_eq!(answer(client, counts).await, ["t t"]);
 }
 
-/// Checks that a role has its password and its rights, given the URL for a user and a password.
 /// Splits the partitions after [`check_life`], and checks that the views go on correctly.
 pub async fn check_split(client: &Client, rounds: i64) {
     let before = contents(client).await;
@@ -166,6 +165,7 @@ pub async fn check_split(client: &Client, rounds: i64) {
     check_views(client).await;
 }
 
+/// Checks that a role has its password and its rights, given the URL for a user and a password.
 pub async fn check_roles(url_for: impl Fn(&str, &str) -> String) {
     assert!(connect(&url_for("ann", "not hers")).await.is_err());
     let ann = connect(&url_for("ann", "hers")).await.unwrap();
