@@ -356,7 +356,7 @@ fn read_row(
             if source.options.null.as_deref().is_some_and(is_null_word) {
                 let is_padded = source.options.null.as_deref() != Some(value);
                 source.set_null_word(place, &spelling.peek(column, value), is_padded);
-            } else if column.kind == Kind::Text {
+            } else if column.kind == Kind::Text || column.sql_type == "json" {
                 source.set(place, value);
             } else {
                 source.set(place, &spelling.plain(column, value.trim(), record.line)?);

@@ -31,6 +31,17 @@ async fn a_null_document_is_exported_and_loaded_as_one() {
 }
 
 #[tokio::test]
+async fn json_keeps_its_blanks_through_csv() {
+    let (cluster, place) = (Cluster::start(&["--nodes", "1"]).await, TempDir::new().unwrap());
+    let (client, file) = (cluster.connect(0).await, place.path().join("rows.csv"));
+    run(&client, ["CREATE TABLE events (n int, body json)"]).await;
+    succeeds(cluster.command(&["export", "SELECT 1 AS n, ' [1] '::json AS body", text(&file)]));
+    succeeds(cluster.command(&["load", "events", text(&file)]));
+    let loaded = rows(&client, "FLUSH; SELECT '<' || body::text || '>' FROM events").await;
+    assert_eq!(loaded.unwrap(), ["< [1] >"]);
+}
+
+#[tokio::test]
 async fn payloads_outlast_a_flush_and_a_restore() {
     let (size, place) = (["--nodes", "1", "--regions", "1"], TempDir::new().unwrap());
     let source = Cluster::start(&size).await;
