@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use datafusion::common::tree_node::TreeNode;
-use datafusion::logical_expr::{JoinType, LogicalPlan, RecursiveQuery, TableSource};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, RecursiveQuery, TableSource};
 use datafusion::sql::sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType::{self, AnyNumeric, Numeric};
 
+use super::ties::{break_ties, has_open_ties};
 use super::{Binder, Output, Rows, outer_references, refuse};
 use crate::types::{common_type, type_name};
 use crate::{error, identifier};
@@ -61,8 +62,12 @@ impl Binder<'_> {
         let outputs = Vec::from_iter(first.outputs.iter().map(output));
         let (mut first, id) = (self.conformed(first, &outputs, &name)?, self.fresh_name(&name));
         let last_round = self.work_table(&id, false, &outputs)?;
-        let next = self.with_work_table(cte, Some(last_round), right)?;
+        let was_shared = std::mem::replace(&mut self.is_in_shared_query, true);
+        let next = self.with_work_table(cte, Some(last_round), right);
+        self.is_in_shared_query = was_shared;
+        let mut next = next?;
         check_reference(&next.plan, (&id, &name))?;
+        next.plan = repeatable(next.plan, &id)?;
         let mut next = self.conformed(next, &outputs, &name)?;
         if *set_quantifier != SetQuantifier::All {
             first.plan = self.distinct(first.plan)?;
@@ -105,15 +110,32 @@ impl Binder<'_> {
     }
 }
 
-/// Refuses what would need all rounds' rows at once.
-fn check_reference(mut plan: &LogicalPlan, (id, name): (&str, &str)) -> Result<()> {
+fn reads_work_table(plan: &LogicalPlan, id: &str) -> bool {
     let is_work_table = |node: &LogicalPlan| {
         Ok(matches!(node, LogicalPlan::TableScan(scan)
             if scan.source.downcast_ref::<WorkTable>().is_some_and(|it| it.query == id)))
     };
-    while let Some(side) =
-        plan.inputs().iter().position(|it| it.exists(is_work_table).unwrap_or(false))
-    {
+    plan.exists(is_work_table).unwrap_or(false)
+}
+
+/// Each round computes the second part's WITH queries and subqueries again, and must find the same rows.
+fn repeatable(plan: LogicalPlan, id: &str) -> Result<LogicalPlan> {
+    let (plan, mut draws_apart) = (break_ties(plan)?, false);
+    let _never_fails = plan.apply_with_subqueries(|node| {
+        draws_apart |=
+            node.expressions().iter().any(Expr::is_volatile) && !reads_work_table(node, id);
+        Ok(TreeNodeRecursion::Continue)
+    });
+    refuse(&[
+        (draws_apart, "a random value in a subquery or WITH query that WITH RECURSIVE repeats"),
+        (has_open_ties(&plan), "a window over tied rows that WITH RECURSIVE repeats"),
+    ])?;
+    Ok(plan)
+}
+
+/// Refuses what would need all rounds' rows at once.
+fn check_reference(mut plan: &LogicalPlan, (id, name): (&str, &str)) -> Result<()> {
+    while let Some(side) = plan.inputs().iter().position(|it| reads_work_table(it, id)) {
         match plan {
             LogicalPlan::Aggregate(it) if it.group_expr.is_empty() || !it.aggr_expr.is_empty() => {
                 return Err(misplaced(name, "under an aggregate"));

@@ -13,6 +13,7 @@ use tidemark_catalog::ColumnType;
 
 use super::declared::Modifier;
 use super::draws::draw_alike;
+use super::expand::gives_rows;
 use super::expr::column_name;
 use super::grouping::{Grouping, collect, columns_of, has_computed_key};
 use super::ordering::{inherit_order, only_keyless_windows, place_in_window, take_order};
@@ -131,6 +132,16 @@ impl Binder<'_> {
             _ => None,
         };
         let mut exprs = computed.0;
+        // PostgreSQL would call it only for the rows that DISTINCT ON keeps.
+        let expands_last = distinct_on.as_ref().is_some_and(|on| {
+            !order.is_empty()
+                && exprs.iter().any(gives_rows)
+                && !order.iter().chain(on).any(|&at| gives_rows(&exprs[at]))
+        });
+        refuse(&[(
+            expands_last,
+            "a set-returning function that is no key of an ordered DISTINCT ON",
+        )])?;
         if let Some(condition) = &select.having {
             exprs.push(early_having.map_or_else(|| self.predicate(condition, in_having), Ok)?);
         }

@@ -31,3 +31,17 @@ WITH RECURSIVE t (n) AS (SELECT 1 UNION SELECT n + 0.5 FROM t WHERE n < 3) SELEC
 WITH RECURSIVE t AS (SELECT * FROM links), links AS (SELECT 1) SELECT * FROM t;
 -- refused
 CREATE MATERIALIZED VIEW kept AS SELECT * FROM tree;
+
+-- Every round finds the same rows in a WITH query or a subquery.
+CREATE TABLE many (id int PRIMARY KEY);
+INSERT INTO many SELECT generate_series(1, 60000);
+WITH RECURSIVE one AS (SELECT id, to_json(id) FROM many LIMIT 1), t (n, id) AS (SELECT 0, NULL::int UNION ALL SELECT n + 1, one.id FROM t, one WHERE n < 20) SELECT count(DISTINCT id) FROM t;
+WITH RECURSIVE ids AS (SELECT array_agg(id) a FROM many WHERE id <= 20), t (n, id) AS (SELECT 0, 0 UNION ALL SELECT n + 1, a[n + 1] FROM t, ids WHERE n < 20) SELECT count(DISTINCT id) FROM t;
+WITH RECURSIVE t (n, id) AS (SELECT 0, 0 UNION ALL SELECT n + 1, (SELECT array_agg(id) FROM many WHERE id <= 20)[n + 1] FROM t WHERE n < 20) SELECT count(DISTINCT id) FROM t;
+WITH RECURSIVE t (n, u) AS (SELECT 0, gen_random_uuid() UNION ALL SELECT n + 1, gen_random_uuid() FROM t WHERE n < 3) SELECT count(DISTINCT u) FROM t;
+-- refused
+WITH RECURSIVE one AS (SELECT gen_random_uuid() u), t (n, u) AS (SELECT 0, NULL::uuid UNION ALL SELECT n + 1, one.u FROM t, one WHERE n < 3) SELECT * FROM t;
+-- refused
+WITH RECURSIVE t (n, x) AS (SELECT 0, 0::float8 UNION ALL SELECT n + 1, (SELECT random()) FROM t WHERE n < 3) SELECT * FROM t;
+-- refused
+WITH RECURSIVE ends AS (SELECT last_value(id) OVER (ORDER BY id % 2) id FROM many), t (n) AS (SELECT 0 UNION SELECT id FROM t, ends) SELECT * FROM t;

@@ -60,3 +60,7 @@ SELECT d, extract(epoch FROM d + interval '1 day' - d) / 1800 AS slots FROM gene
 -- ordered
 SELECT generate_series(timestamptz '2026-03-27 02:30', '2026-04-01', interval '1 day');
 RESET TIME ZONE;
+
+SELECT DISTINCT ON (a) a, generate_series(1, 2) g FROM (VALUES (1), (1), (2)) v (a) ORDER BY a, g DESC;
+-- refused
+SELECT DISTINCT ON (a) a, generate_series(1, 2) FROM (VALUES (1), (1), (2)) v (a) ORDER BY a;
