@@ -46,6 +46,8 @@ pub struct Shared {
     pub deferred_at_us: AtomicU64,
     /// Whether the clients that start early epochs are to wait, so that rows are deferred.
     pub is_lull: AtomicBool,
+    /// Whether the clients that suspend views are to wait, since partitions split only while none is.
+    pub is_split_overdue: AtomicBool,
     pub is_stopping: AtomicBool,
     last_id: AtomicU64,
 }
@@ -63,6 +65,7 @@ impl Shared {
             kafka,
             deferred_at_us: AtomicU64::new(0),
             is_lull: AtomicBool::new(false),
+            is_split_overdue: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
             last_id: AtomicU64::new(0),
         })

@@ -114,10 +114,26 @@ impl Client {
                 connection.statement(&format!("TRUNCATE {ASIDES}")).await.map(|()| Kept::Mixed)?
             }
             9 => return self.replace_beneath(&connection, id).await,
-            _ => return self.hold_beneath(&connection, id).await,
+            _ => {
+                let outcome = self.hold_beneath(&connection, id).await;
+                return self.leave_nothing_suspended(id, outcome).await;
+            }
         };
         self.move_on().await;
         self.connect().await?.read(When::Latest, vec![kept.source()]).await.map(drop)
+    }
+
+    /// Drops what a fault has cut short. A view that stays suspended would stop every later split.
+    pub(crate) async fn leave_nothing_suspended(
+        &mut self,
+        id: u64,
+        outcome: Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        if outcome.is_err() {
+            let table = format!("history_source_{}_{id}", self.shared.run_name);
+            self.insist(&format!("DROP TABLE IF EXISTS {table} CASCADE")).await?;
+        }
+        outcome
     }
 
     /// Stays away for long enough that some rows arrive and expire meanwhile.

@@ -8,7 +8,13 @@ use crate::workload::Client;
 
 impl Client {
     pub(crate) async fn outstay_holds(&mut self) -> Result<(), Failure> {
-        let (connection, id) = (self.connect().await?, self.shared.next_id());
+        let id = self.shared.next_id();
+        let outcome = self.outstay(id).await;
+        self.leave_nothing_suspended(id, outcome).await
+    }
+
+    async fn outstay(&mut self, id: u64) -> Result<(), Failure> {
+        let connection = self.connect().await?;
         let [role, table, base, running, of_stream, of_view] =
             ["analyst", "source", "base", "running", "copy", "resting"]
                 .map(|it| format!("history_{it}_{}_{id}", self.shared.run_name));

@@ -144,14 +144,7 @@ impl Client {
             self.keep_following(Mirror::new(source)).await?;
         }
         // While it stays, the view beneath it is not deferred.
-        let drop = format!("DROP MATERIALIZED VIEW IF EXISTS {name}");
-        loop {
-            self.move_on().await;
-            let result = async { self.connect().await?.statement(&drop).await }.await;
-            if result.is_ok() || !self.shared.is_running() {
-                return result;
-            }
-        }
+        self.insist(&format!("DROP MATERIALIZED VIEW IF EXISTS {name}")).await
     }
 
     /// Records how many rows wait, as far as the nodes answer.

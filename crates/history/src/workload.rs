@@ -146,6 +146,11 @@ impl Client {
                 role if role.hurries_epochs() && self.shared.is_lull.load(Ordering::Relaxed) => {
                     (Ok(()), 20)
                 }
+                Role::Keeper | Role::Absentee | Role::Curator
+                    if self.shared.is_split_overdue.load(Ordering::Relaxed) =>
+                {
+                    (Ok(()), 20)
+                }
                 Role::Appender => (self.append().await, 30),
                 Role::Updater { index, of } => (self.update(index, of).await, 60),
                 Role::Corrector => (self.correct().await, 100),
@@ -190,6 +195,17 @@ impl Client {
             self.node = self.any_node();
         }
         sleep(RETRY_PAUSE).await;
+    }
+
+    /// Sends a statement to one node after another, until it succeeds or the load ends.
+    pub async fn insist(&mut self, sql: &str) -> Result<(), Failure> {
+        loop {
+            self.move_on().await;
+            let result = async { self.connect().await?.statement(sql).await }.await;
+            if result.is_ok() || !self.shared.is_running() {
+                return result;
+            }
+        }
     }
 
     pub async fn connect(&mut self) -> Result<Arc<Connection>, Failure> {
