@@ -78,7 +78,10 @@ impl Bucket {
     pub fn try_starts(&self, times: &dyn Array) -> Result<ArrayRef> {
         let starts = self.starts(times);
         let least = || min(starts.as_primitive::<TimestampMicrosecondType>());
-        match self.can_fail() && least().is_some_and(|least| least < *MICROS.start()) {
+        let is_early = |start: i64| start < *MICROS.start();
+        let fails = |time: i64| !is_infinite(time) && is_early(self.start(time));
+        let each = || times.as_primitive::<TimestampMicrosecondType>().iter().flatten();
+        match self.can_fail() && least().is_some_and(is_early) && each().any(fails) {
             true => Err(timestamp_out_of_range()),
             false => Ok(starts),
         }

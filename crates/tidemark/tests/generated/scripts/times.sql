@@ -71,3 +71,9 @@ ALTER TABLE stamps ADD COLUMN seen timestamp(1) NOT NULL DEFAULT '2024-01-01 00:
 SELECT * FROM stamps;
 ALTER TABLE stamps ALTER COLUMN seen TYPE timestamp;
 UPDATE stamps SET seen = seen + interval '1 ms' RETURNING seen;
+
+-- The first of these buckets begins before the first timestamp, and -infinity is not in it.
+CREATE TABLE early (ts timestamp, n int);
+CREATE MATERIALIZED VIEW early_bins AS SELECT date_bin('15 min', ts, '2000-01-01 00:07'), sum(n) FROM early GROUP BY 1;
+INSERT INTO early VALUES ('-infinity', 1), ('2020-01-01', 2), (NULL, 4), ('infinity', 8);
+DELETE FROM early WHERE n = 1;
