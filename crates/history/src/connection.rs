@@ -46,7 +46,7 @@ pub struct Shared {
     pub deferred_at_us: AtomicU64,
     /// Whether the clients that start early epochs are to wait, so that rows are deferred.
     pub is_lull: AtomicBool,
-    /// Whether the clients that suspend views are to wait, since partitions split only while none is.
+    /// Whether clients are to leave all views running, since partitions split only then.
     pub is_split_overdue: AtomicBool,
     pub is_stopping: AtomicBool,
     last_id: AtomicU64,
