@@ -1,0 +1,30 @@
+"""A query that spills gets 53100 from one full disk, though the other nodes have room.
+
+Trigger: the disk of the client's node fills up, and the client sorts more than fits in memory.
+Expected: the answer.
+Control: the disk is not filled.
+"""
+
+import sys
+
+import psycopg
+
+from lab import Cluster
+
+ROWS = 400_000
+SORT = """SELECT count(*) FILTER (WHERE place > 0 AND text > '') FROM (
+    SELECT text, row_number() OVER (ORDER BY text) AS place
+    FROM (SELECT repeat(md5(n::text), 8) AS text FROM t) wide) ranked"""
+
+with Cluster(sys.argv[1], memory="256MiB", disk="2G") as cluster, cluster.connect(1) as db:
+    db.execute(f"CREATE TABLE t AS SELECT generate_series(1, {ROWS}) AS n")
+    db.execute("FLUSH")
+    with cluster.full_disks(*[] if "--control" in sys.argv else [1]):
+        try:
+            found = db.execute(SORT).fetchone()[0]
+        except psycopg.Error as error:
+            found = error.sqlstate
+if found != ROWS:
+    print(f"BUG: expected {ROWS}, got {found}")
+    sys.exit(1)
+print("HOLDS: the query was answered")
