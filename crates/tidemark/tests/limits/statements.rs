@@ -111,7 +111,8 @@ async fn a_grant_counts_each_name_once_and_has_a_limit() {
     let client = cluster.connect(0).await;
     run(&client, &["CREATE TABLE t (a int)", "CREATE USER bob PASSWORD 'pw'"]).await;
     let [tables, roles] = ["t", "bob"].map(|name| vec![name; 100_000].join(","));
-    let is_granted = "SELECT relacl LIKE '%bob=r/%' IS TRUE FROM pg_class WHERE relname = 't'";
+    let is_granted =
+        "SELECT relacl::text LIKE '%bob=r/%' IS TRUE FROM pg_class WHERE relname = 't'";
     run(&client, &[&format!("GRANT SELECT ON {tables} TO {roles}")]).await;
     assert_eq!(rows(&client, is_granted).await.unwrap(), ["t"]);
     run(&client, &[&format!("REVOKE SELECT ON {tables} FROM {roles}")]).await;
