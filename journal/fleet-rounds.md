@@ -74,7 +74,7 @@ These came after that run, and **are not measured at full size:**
 - A squad's reader takes a thread for each 12,000 rows. The hottest squad has three times the median's.
 - A reader decodes the writes of many regions as one batch. It had made a batch for each region, which here is one write of 62 rows.
 
-## What is left
+## What was left after it
 
 - **A failed attempt costs every owner its mirrors.** The next epoch then spent 0.8 s among the owners. That is in every fault's figure. A planned restart could at least hand over between two epochs.
 - **Reading the next epoch while the owners compute this one** would take a third off the period. It needs an attempt that rests on one which may yet fail.
@@ -135,9 +135,9 @@ where the third run's lost 5% on average. So its figures compare only with each 
 | Resting late sources, and leaderships that follow | 110 | 283 | 12.5; 54 | 1.4 | **23** | 1.06; 15.4 |
 | The same, a minute later | 228 | 227 | 11; 38 | 1.3 | 23 | 0.65; 2.3 |
 
-- **The clear gain is the leadership's.** Fourteen of the 25 partitions were being computed away from their leaders. Only five machines were rested for late sources, as those that limped had used up the twentieth.
+- **The clear gain is the leadership's.** Fourteen of the 25 partitions changed their leader when it was switched on. Only five machines were rested for late sources, as those that limped had used up the twentieth.
 - The reply's gain is at most 3 ms for the median reader. The rest of that row is probably the run's warming up.
-- **The 15 s were one load machine's.** Its writes got no answer for 15 s, while the other eleven saw at most 1.3 s and epochs went on as usual. It was the one load machine that often kept a sleeper waiting. We did not find the cause.
+- **The 15 s were one load machine's.** Its writes got no answer for 15 s, while the other eleven saw at most 1.3 s and epochs went on as usual. It was the one load machine that often kept a sleeper waiting, so we take it that its host starved it.
 - At 196 s four machines limped one after another, and each cost an attempt. An attempt is now given up only if it waits for such a node.
 - **Our choice of readers had a flaw.** When a squad left a slow machine, the next squad took another node of that machine, and each move displaced further readers. A reader now stays until it is slow, and slowness counts for its whole machine.
 
@@ -147,3 +147,32 @@ A dashboard waits for the slowest write, so that is no evident gain, and [an ear
 ## The fifth question
 
 Does the release keep its promises at full size? The run is of its ordinary build, with default settings and logging, through three healthy minutes, a rolling restart, and the faults of machines and zones.
+A second run on the same machines asks for 10,000,000 rows/s.
+
+## The release's run
+
+[The manual](../docs/fleet.md#what-has-been-measured) has its figures. **The bar was every case under 10 s and a healthy p99 under 0.8 s. It met the first, and missed the second by a factor of two.** We did not run it again in the hope of better machines.
+
+| single runs, each on other machines | third | fourth, its last minute | the release |
+|---|---|---|---|
+| Time that the hosts took away: mean; worst machine | 5%; 43% | 14%; 52% over the whole run | 5%; 48% |
+| Healthy freshness p50; p99, s | 0.43; 0.93 | 0.65; 2.3 | 0.46; 1.6 |
+| Epoch p50; p99, ms | 183; 439 | 226; 616 | 191; 467 |
+| The coordinator's power cut; another zone 15 s later, s | 5.7; 4.5 | | 3.6; 4.5 |
+| Cores | 86, with its faults | 104 | 88 |
+
+- **The changes that gained within the fourth run show no gain between runs.** We had expected epochs of about 145 ms. The release's machines included older processors, and its run logged no steps, so we cannot say whether the changes or the machines are why.
+- **Most of the worse p99 is outside the epochs.** At 20 s, 70 s and 100 s freshness reached 1.6 to 2.3 s while no epoch took over 0.33 s. At 70 s it was one load machine, which kept a sleeper waiting just then.
+  The other two showed on several load machines and not on all, so perhaps one gateway stalled. We did not trace them. At 161 s an epoch took 0.79 s. So the bar would be missed without that load machine too.
+- Eight machines were rested for late sources, five of them before the load began, and three for limping. No attempt failed while the cluster was healthy.
+- **The coordinator's two planned restarts cost no attempt,** and at most 1.4 s, where the second run's cost 3.3. The restarts' worst of 3.5 s was that load machine's again: until the last node was back, the others' p99 stayed under 1.2 s.
+- The zone that was cut off alone cost more than the two faults together, 6.3 s against 4.5. We did not look into why.
+- **At 10,000,000 rows/s the run was not valid.** That load machine lost 52% of its time, 2.2% of the rows were saved late, and freshness reached 59 s. The views were right, epochs had a p50 of 330 ms, and the nodes used 108 cores.
+  The other load machines saw up to 5.7 s between 10 s and 25 s, which we did not trace either.
+
+## What is left
+
+- **Freshness is the age of the oldest missing write among 48,000 a second,** so its tail is that of the worst of 162 machines. Resting takes a machine's leaderships away, but it still takes clients. A resting gateway could send them elsewhere.
+- The benchmark cannot tell a stalled load machine from a slow cluster. It should report how late each share sent its writes, and a run should begin by replacing starved load machines.
+- Reading the next epoch while the owners compute this one would take about 70 ms off the period. A reader's plan depends on the last epoch's record, so it was not built.
+- A write still takes up to 0.1 s of every dashboard's freshness.
