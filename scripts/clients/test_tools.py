@@ -1,10 +1,11 @@
-"""The tools that a team keeps its models and its migrations in, and DuckDB."""
+"""The tools that a team keeps its models and its migrations in, DuckDB and Superset."""
 
 import json
 import os
 import subprocess
 import sys
 from collections.abc import Iterator
+from datetime import UTC, datetime
 from pathlib import Path
 
 import psycopg
@@ -46,12 +47,16 @@ def downgrade():
 """
 
 
+def install(name: str) -> Path:
+    venv = binary.ROOT / f"target/client-{name}"
+    subprocess.run([sys.executable, "-m", "venv", venv], check=True)
+    subprocess.run([venv / "bin/pip", "install", "--quiet", "-r", HERE / f"{name}.txt"], check=True)
+    return venv / "bin"
+
+
 @pytest.fixture(scope="session")
 def tools() -> Path:
-    venv = binary.ROOT / "target/client-tools"
-    subprocess.run([sys.executable, "-m", "venv", venv], check=True)
-    subprocess.run([venv / "bin/pip", "install", "--quiet", "-r", HERE / "tools.txt"], check=True)
-    return venv / "bin"
+    return install("tools")
 
 
 @pytest.fixture
@@ -117,6 +122,21 @@ def test_duckdb_attaches(url: str, landing: Connection, tools: Path) -> None:
         WHERE quality = 'A' AND ts > '2026-01-01' GROUP BY 1"""
     shown = subprocess.check_output([tools / "python", "-c", ATTACH, url, query], text=True)
     assert shown == "[('south', 3)]\n"
+
+
+def test_superset_charts_a_time_range(url: str, landing: Connection, tmp_path: Path) -> None:
+    config = tmp_path / "config.py"
+    config.write_text(f"WTF_CSRF_ENABLED = False\nSECRET_KEY = {'test' * 16!r}\n")
+    paths = {"SUPERSET_HOME": str(tmp_path), "SUPERSET_CONFIG_PATH": str(config)}
+    chart: list[str | Path] = [
+        install("superset") / "python",
+        "-I",
+        HERE / "superset_chart.py",
+        url,
+    ]
+    shown = subprocess.check_output(chart, env={**os.environ, **paths}, text=True)
+    day_ms = datetime(2026, 10, 2, tzinfo=UTC).timestamp() * 1000
+    assert json.loads(shown.splitlines()[-1]) == [{"day": day_ms, "kwh": 93}]
 
 
 def test_alembic_migrates_up_and_down(url: str, tmp_path: Path) -> None:
