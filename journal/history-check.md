@@ -342,3 +342,57 @@ Each of these has shipped in a system like this one.
 | A view cannot be dropped while epochs fail | `a_view_can_be_dropped_while_it_fails_every_attempt` (meta), `a_bug_in_an_operator_can_be_laid_on_its_views_alone` (dataflow) |
 | A gap after only the coordinator restarts | the simulator's crashes; `killing_each_node_in_turn_loses_and_doubles_nothing`, `a_fill_and_a_replacement_survive_the_death_of_every_node` (crashes) |
 | Compaction breaks the chain of changes | `scans_that_race_flushes_and_merges_see_each_row_once`, `a_scan_sees_exactly_the_writes_up_to_its_end` (storage) |
+
+## Release 0.3.0
+
+### Tests that failed on a busy machine
+
+The history, healing, crashes and Kafka tests ran over and over for an hour, on 32 cores at a load of 60 to 260. Four of 246 runs failed.
+The first row below is from before that hour, and the two on splits are from other runs.
+
+| what failed | cause | outcome |
+|---|---|---|
+| `DROP SCHEMA ... CASCADE` got `2BP01`. | The record shows a `CREATE TABLE` in doubt as the coordinator died. | [Fixed](bugs/cascade_asks_for_cascade.md). |
+| A new coordinator did not stay. | It was starved, and gave way as it must. | The test allows that if the kernel's counts confirm it. Its first version believed the node's log, which a false alarm would have written too. |
+| Partitions did not split within 90 s, in `scripts/all-faults`. | A split waits for suspended views. Faults had cut four clients' scripts short between `SUSPEND` and `RESUME`. | Such a client drops its views. |
+| The same wait took 42 s, with nothing left suspended. | The view that divides by zero does so until a transfer happens to touch its account. | After 20 s of a split, clients suspend nothing, and mend that view. |
+| Three waits of 90 s ran out: for a scenario, for corrections and moves, and for a source. | Probably the shared disk, whose syncs took 1 to 3 s each time. | Left as they are. |
+
+### What the history check lacks
+
+| script | what it does |
+|---|---|
+| `scripts/lab-large` | Spools inserts and keyed updates, and corrects a stream while its views are backfilled, under kills, pauses, partitions and power cuts. Every total is known, since each write is named and sent until it succeeds. |
+| `scripts/lab-fan-in` | Freezes the receiver of a real query for 30 s, be it the gateway or a window's worker. Or it drops all that the receiver sends, and then resets its connections, since TCP would otherwise send the lost acknowledgements again. |
+
+The new types and statements were also compared with PostgreSQL 15 in over 450 views and their queries: fresh, expired, cold, backfilled, corrected, truncated, after kills and restored.
+No view or query gave a wrong answer. `export` and `load` turned JSON's `null` into NULL, and `load` refused infinite times and `24:00` in Parquet. Both are fixed.
+
+### The last check
+
+A release build of `6c5dd71c`, on 32 cores at a load of about 100. The clusters' folders and disk images were in memory. Each run was made once.
+**No run lost or doubled a row, gave a wrong answer or lost its service. But `scripts/all-faults` failed at each size,** on one error in each of four runs.
+
+| nodes | faults | acknowledged writes | reads | longest time with no new epoch | outcome |
+|---|---|---|---|---|---|
+| 3 | 18 by signals | 13,854 | 16,818 | 7.3 s | Every promise held. |
+| 3 | 16 in the lab | 12,370 | 16,227 | 2.8 s | One `53100` |
+| 5 | 18 by signals | 12,162 | 13,544 | 9.6 s | Every promise held. |
+| 5 | 16 in the lab | 13,218 | 16,227 | 8.7 s | One `53100` |
+| 24 | 18 by signals | 18,350 | 19,352 | 3.0 s | One `53200` |
+| 24 | 16 in the lab | 11,259 | 12,641 | 8.7 s | One `55000` |
+
+| error | what happened | state |
+|---|---|---|
+| `53100` | A large query failed while one node's disk was full. A sort that spills does so every time. | A [known issue](../docs/known-issues.md#disks) |
+| `53200` | A query with a join of two streams found its node's memory for queries taken. The check allows that only to the three largest queries. | Open. The manual allows it. |
+| `55000` | While all clocks were wrong, an insert was refused whose rows would have expired at once. | The [manual](../docs/operations.md#clocks) says so, and the check does not yet allow it. |
+
+| other check | outcome |
+|---|---|
+| `scripts/lab-fan-in`, on 24 nodes | All four answers were right at the first try. Of 1,018 blocks, 38 were sent again and 4 came twice. |
+| `scripts/lab-large` | 143 spooled inserts, 39 rewrites of a keyed table, 408 corrections and 102 backfills were right through 19 faults. |
+| The examples of 0.2.0's 39 pages | They work, but for one that shows `RETURNING` being refused. |
+| 162 scripts of earlier bugs | 157 hold. Four expect what has since changed on purpose: a fence after `recover`, a view's clock that stands still, `22026` for a Flight ingest, and a backup's claim. The first and last hold once they allow for that. **One shows a bug:** a spooled write of one column of 1,600 took a node of `512MiB` to 687 MiB. |
+
+Five more scripts need a build of 0.1.0, and were not run.
