@@ -47,3 +47,23 @@ But the machine had a load average of over 200, each cluster got about one core,
 | And patience | 115 | 31 | 27 | 9 |
 
 So the store wrote a seventh less, in single runs. Their times say nothing about patience.
+
+## On a quiet machine
+
+[Performance](../docs/performance.md#streaming-into-views) has three runs of 180 s at 679a00b6, in turn with 122c9026. They have every other change of that release too.
+The build just before this change was not run. The nearest figures are [those of ac1c9c5e](linked-history.md#on-a-quiet-machine), for 90 s on another such machine.
+
+| | ac1c9c5e, 90 s | 679a00b6, 180 s | 122c9026, 180 s |
+|---|---|---|---|
+| Freshness p99, s | 0.91, 1.31, 1.11 | 0.55, 0.96, 0.69 | 6.27, 4.70, 3.63 |
+| Write acknowledged, p99, s | 0.18, 0.22, 0.21 | 0.09, 0.17, 0.11 | 1.74, 1.03, 1.03 |
+| Bytes written for a row | 138, 139, 138 | 138, 137, 139 | 203, 205, 208 |
+| Bytes read for a row | | 6, 6, 6 | 41, 38, 39 |
+| Largest node, GiB | 4.4, 4.5, 4.5 | 5.9, 6.1, 5.8 | 4.6, 4.6, 4.8 |
+
+- **The spells are still there.** In them a 5 s window has a p99 of 0.3 to 1.5 s, and between them of about 0.22. Builds without this change have had runs of 0.52 to 3.3 s, so its own gain is not proved.
+- **We expected 9 bytes a row less, and see none.** A longer run merges more, which may hide it.
+- **A node's peak is about 1.3 GiB above 0.2.0's.** This change is the first suspect: flushes that wait keep their rows, and rarer checkpoints leave more merged layers only in memory. It was not traced.
+- Reads have fallen to 18 MB/s.
+
+The next step is to run this change against its parent, and to count bytes by kind of file there. The log alone wants about four fifths of a slow spell's speed, so a p99 of 0.25 s on one such disk needs a smaller log.
