@@ -248,7 +248,7 @@ At `e3f4d97`, which has these fixes, 20 more runs kept every promise. Their figu
 
 ## Deferred rows
 
-[Deferral](../docs/deferral.md) begins only under a steady load of many rows with repeating keys. The bulk stream has 32 keys,
+[Deferral](../docs/views.md#deferred-rows) begins only under a steady load of many rows with repeating keys. The bulk stream has 32 keys,
 so no run reached it. A stream of 2,000 keys now does, with eight views and an exact model of its own.
 
 | problem | choice |

@@ -1,7 +1,7 @@
 # JSON, arrays and uuids as values
 
 A metering team lands events as JSON, and four of its 38 statements needed these types. Arrays were faked by rewriting SQL, and there was no JSON.
-[The manual](../docs/payloads.md) says what there is now.
+[The manual](../docs/types.md#json-and-arrays) says what there is now.
 
 ## What holds them
 

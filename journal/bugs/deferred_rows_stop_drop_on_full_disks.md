@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the core, run by a model.
 
-**How it showed.** Free space fell below a quarter of the limit while rows were [deferred](../../docs/deferral.md). No epoch committed any more,
+**How it showed.** Free space fell below a quarter of the limit while rows were [deferred](../../docs/views.md#deferred-rows). No epoch committed any more,
 so the `DROP` of another table got `40003`, and nothing expired, until somebody freed space by hand. No data was lost.
 
 **Cause.** An attempt that finds the disks full is followed by one that pins no rows. Its owners still drained the stripes that were due, which
