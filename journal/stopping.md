@@ -1,7 +1,7 @@
 # Stopping work, and what a connection may hold
 
 In 0.1.0 a cancelled join could run on for minutes, a few slow patterns kept a node from answering any read, an idle
-transaction had other writers refused, and nobody could see or stop another's statement. [Connections](../docs/connections.md)
+transaction had other writers refused, and nobody could see or stop another's statement. [Connections](../docs/security.md#stopping-a-statement-or-connection)
 has today's behaviour. Of the options below we built only those that we chose.
 
 ## Why a cancel did not arrive
