@@ -10,6 +10,7 @@ mod interval;
 pub(crate) mod interval_format_1;
 pub mod json;
 mod numeric;
+mod plain;
 mod read;
 mod time;
 mod time_words;
@@ -23,6 +24,7 @@ pub use float::short_decimal;
 pub(crate) use interval::{ALL_FIELDS, parse_fields as parse_interval};
 pub use interval::{parse_duration, parse_retention, parse_zone_minutes};
 pub(crate) use numeric::{NEGATIVE as NUMERIC_NEGATIVE, read_numeric};
+pub use plain::{PlainNumber, PlainTime};
 pub use read::{ColumnReader, is_as_if_read, read_parameter};
 pub use time::{
     BINARY_ORIGIN_DAYS, BINARY_ORIGIN_MICROS, DAYS, JULIAN_DAY_OF_1970, MICROS, MICROS_PER_DAY,

@@ -17,7 +17,8 @@ use tidemark_catalog::ColumnType;
 
 use super::numeric::{Decimal, MAX_DIGITS};
 use super::{
-    Format, Zone, array, excerpt, interval, invalid_syntax, json, parse_boolean, time, utf8, uuid,
+    Format, PlainNumber, Zone, array, excerpt, interval, invalid_syntax, json, parse_boolean, time,
+    utf8, uuid,
 };
 
 /// A column that is being filled from a client's values.
@@ -119,6 +120,26 @@ impl ColumnReader {
     }
 
     pub fn push_text(&mut self, bytes: &[u8]) -> Result<()> {
+        self.push_plain_number(bytes).map_or_else(|| self.push_any_text(bytes), Ok)
+    }
+
+    fn push_plain_number(&mut self, bytes: &[u8]) -> Option<()> {
+        let number = || PlainNumber::read(bytes);
+        match &mut self.values {
+            Values::SmallInt(rows) => rows.push(number()?.integer()?),
+            Values::Int(rows) => rows.push(number()?.integer()?),
+            Values::BigInt(rows) => rows.push(number()?.integer()?),
+            Values::Double(rows) => rows.push(number()?.double()?),
+            Values::Numeric(rows, precision, scale) => {
+                rows.push(number()?.scaled(*precision, *scale)?)
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    #[inline(never)]
+    fn push_any_text(&mut self, bytes: &[u8]) -> Result<()> {
         let (data_type, text) = (self.data_type, || utf8(bytes).map(str::trim_ascii));
         match &mut self.values {
             Values::Boolean(rows) => {

@@ -158,3 +158,44 @@ fn every_nan_is_read_as_the_same_one() {
         assert_eq!(&reader.finish(), &expected);
     }
 }
+
+/// A text, its beginnings, and all that it becomes if one letter is dropped, added or replaced.
+pub(super) fn edits_of(text: &str, letters: &str) -> Vec<String> {
+    let mut all = Vec::new();
+    for at in (0..=text.len()).filter(|at| text.is_char_boundary(*at)) {
+        let (front, back) = text.split_at(at);
+        let shorter = String::from_iter(back.chars().skip(1));
+        all.extend([front.into(), format!("{front}{shorter}")]);
+        for letter in letters.chars() {
+            all.extend([back, &shorter].map(|back| format!("{front}{letter}{back}")));
+        }
+    }
+    all
+}
+
+/// No shortcut takes a number behind a space, or a time behind a small `t`.
+#[test]
+fn shortcuts_agree_with_the_general_parsers() {
+    let numerics = [(38, 20), (18, 0), (3, 3), (5, -1)];
+    let numerics = numerics.map(|(precision, scale)| Numeric { precision, scale });
+    let numbers =
+        ["-0.001", "-32768", "2147483647", "9999.99", "9007199254.740993", "-999999999999999999"];
+    for text in numbers.iter().flat_map(|it| edits_of(it, "0589.-+e")) {
+        for of in [SmallInt, Int, BigInt, Double, MONEY].into_iter().chain(numerics) {
+            let general = echo(of, Zone::UTC, &format!(" {text}"));
+            assert_eq!(echo(of, Zone::UTC, &text), general, "{of} {text}");
+        }
+    }
+    let oslo = Zone::named("Europe/Oslo").unwrap();
+    let dates = ["2024-02-29", "0001-10-30"].map(|it| edits_of(it, "01239-/")).concat();
+    let clocks =
+        ["23:59:50.123456Z", "20:00:00-05:30"].map(|it| edits_of(it, "0469:.+ Zé")).concat();
+    let dated = dates.iter().map(|date| (&date[..], "02:30:00"));
+    for (date, clock) in dated.chain(clocks.iter().map(|clock| ("2027-03-28", &clock[..]))) {
+        for of in [Date, Timestamp, TimestampTz] {
+            let [quick, general] =
+                ['T', 't'].map(|it| echo(of, oslo, &format!("{date}{it}{clock}")));
+            assert_eq!(quick, general, "{of} {date} {clock}");
+        }
+    }
+}

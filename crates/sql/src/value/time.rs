@@ -10,7 +10,7 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType;
 
 use super::time_words::reordered;
-use super::{Zone, excerpt, invalid_syntax, put_padded};
+use super::{PlainTime, Zone, excerpt, invalid_syntax, put_padded};
 
 pub const MICROS_PER_SECOND: i64 = 1_000_000;
 pub const SECONDS_PER_DAY: i64 = 86_400;
@@ -105,6 +105,9 @@ pub fn parse_timestamp(text: &str, default_zone: Option<Zone>) -> Result<i64> {
 }
 
 fn parse(text: &str, data_type: ColumnType) -> Result<Written> {
+    if let Some(written) = parse_plain(text) {
+        return Ok(written);
+    }
     let written = match parse_parts(text) {
         Err(Flaw::Syntax) => reordered(text)?.map_or(Err(Flaw::Syntax), |text| parse_parts(&text)),
         other => other,
@@ -119,6 +122,21 @@ fn parse(text: &str, data_type: ColumnType) -> Result<Written> {
     })
 }
 
+fn parse_plain(text: &str) -> Option<Written> {
+    let PlainTime { days, micros_of_day, length } = PlainTime::read(text.as_bytes())?;
+    let zone = match &text[length..] {
+        "" => None,
+        "Z" => Some(Zone::UTC),
+        offset => Some(Zone::Fixed { seconds_east: Zone::parse_offset(offset)? }),
+    };
+    Some(Written { days, micros_of_day, zone })
+}
+
+#[inline]
+pub(super) fn days_of(date: NaiveDate) -> i32 {
+    date.num_days_from_ce() - COMMON_ERA_DAYS_BEFORE_1970
+}
+
 fn parse_parts(text: &str) -> Result<Written, Flaw> {
     let before_common_era = text.strip_suffix(" BC");
     let mut rest = before_common_era.unwrap_or(text);
@@ -128,7 +146,7 @@ fn parse_parts(text: &str) -> Result<Written, Flaw> {
     }
     let year = if before_common_era.is_some() { 1 - year } else { year };
     let date = NaiveDate::from_ymd_opt(year, month, day).ok_or(Flaw::Range)?;
-    let days = date.num_days_from_ce() - COMMON_ERA_DAYS_BEFORE_1970;
+    let days = days_of(date);
     if !DAYS.contains(&days) {
         return Err(Flaw::Range);
     }
