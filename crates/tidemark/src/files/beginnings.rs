@@ -44,7 +44,8 @@ impl Beginnings {
         let (mut at, mut lines, mut is_in_line, mut head) = (0, 0, false, Vec::new());
         loop {
             let piece = text.fill_buf()?;
-            let run = piece.iter().position(is_left_out).unwrap_or(piece.len());
+            // In UTF-16 a line's end has a zero too.
+            let run = memchr::memchr3(b'\n', b'\r', 0, piece).unwrap_or(piece.len());
             if let Some(of_bytes) = of_bytes.as_ref().filter(|_| run == 0 || !is_in_line) {
                 note(of_bytes, true);
             }
@@ -99,11 +100,6 @@ impl Beginnings {
         let mut found = hashes_of(earlier).filter_map(|hash| self.found.get(&hash));
         found.any(|ends_line| *ends_line || earlier.rows_in_file > 1)
     }
-}
-
-/// In UTF-16 a line's end has a zero too.
-fn is_left_out(byte: &u8) -> bool {
-    matches!(byte, b'\n' | b'\r' | 0)
 }
 
 fn text_of(record: &Record) -> Option<(u64, u128)> {

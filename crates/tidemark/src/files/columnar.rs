@@ -10,33 +10,31 @@ use arrow::array::timezone::Tz;
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{
-    DataType, Field, Float32Type, Float64Type, Int64Type, Schema, Time64MicrosecondType, TimeUnit,
+    DataType, Field, Float32Type, Int64Type, Schema, Time64MicrosecondType, TimeUnit,
 };
 use arrow::ipc::convert::try_schema_from_ipc_buffer;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use chrono::{DateTime, Datelike, NaiveDate, NaiveDateTime, Offset, TimeZone};
+use chrono::{DateTime, Datelike, NaiveDate, NaiveDateTime, Offset, TimeZone, Timelike};
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder};
 use parquet::arrow::{ARROW_SCHEMA_META_KEY, ProjectionMask};
 use parquet::basic::{ConvertedType, LogicalType, Type as Physical};
 use parquet::file::metadata::{FileMetaData, ParquetMetaData};
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 use tidemark_catalog::ColumnType;
-use tidemark_ingest::json::whole;
 use tidemark_sql::Zone;
-use tidemark_sql::value::{
-    JULIAN_DAY_OF_1970, MICROS_PER_DAY, MICROS_PER_SECOND, SECONDS_PER_DAY, short_decimal,
-};
+use tidemark_sql::value::{JULIAN_DAY_OF_1970, MICROS_PER_DAY, MICROS_PER_SECOND, SECONDS_PER_DAY};
 
-use super::source::Source;
+use super::shown::Shown;
+use super::source::{Source, Written};
 use super::table::Kind;
 
-const NANOS_PER_SECOND: i64 = 1000 * MICROS_PER_SECOND;
+pub const NANOS_PER_SECOND: i64 = 1000 * MICROS_PER_SECOND;
 const STRICT: CastOptions = CastOptions { safe: false, format_options: FormatOptions::new() };
 
 /// How a column's values become text.
 #[derive(Clone, Copy)]
-enum Form {
+pub enum Form {
     /// As Arrow shows them.
     Plain,
     /// A float for a column of integers. A short float's own text would lack its last digits.
@@ -110,67 +108,21 @@ pub fn read(file: File, source: &mut Source) -> anyhow::Result<()> {
             let at = || format!("column {}", table.columns[*place].name);
             arrays.push(form.prepare(array).with_context(at)?);
         }
-        let mut shown = Vec::new();
+        let mut shown = Vec::from_iter(table.columns.iter().map(|_| None));
         for (array, &(place, form)) in arrays.iter().zip(&columns) {
-            let formatter = ArrayFormatter::try_new(array, &FormatOptions::new())?;
-            shown.push((place, form, array, array.logical_nulls(), formatter, Latest::of(array)));
+            shown[place] = Some(Shown::new(array, form, table.columns[place].kind)?);
         }
         for row in 0..batch.num_rows() {
             number += 1;
-            for (place, form, array, nulls, formatter, latest) in &mut shown {
-                if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
-                    continue;
-                }
-                let column = &table.columns[*place];
-                let written = latest.text_of(row, |text| form.write(array, formatter, row, text));
-                let text =
-                    written.with_context(|| format!("row {number}: column {}", column.name))?;
-                source.set(*place, if column.kind == Kind::Integer { whole(text) } else { text });
-            }
-            source.end_row(number)?;
+            source.add_row(number, |place, out| {
+                let Some(values) = &mut shown[place] else { return Ok(Written::Nothing) };
+                let at = || format!("row {number}: column {}", table.columns[place].name);
+                values.write(row, out).map_err(|error| error.context(at()))
+            })?;
         }
         source.progress.show(number, rows);
     }
     Ok(())
-}
-
-/// The text of a column's last value. Neighbouring rows often have the same time.
-struct Latest<'a> {
-    numbers: Option<&'a [i64]>,
-    doubles: Option<&'a [f64]>,
-    number: Option<i64>,
-    text: String,
-}
-
-impl<'a> Latest<'a> {
-    fn of(array: &'a ArrayRef) -> Self {
-        let numbers = array.as_primitive_opt::<Int64Type>().map(|it| &it.values()[..]);
-        let doubles = array.as_primitive_opt::<Float64Type>().map(|it| &it.values()[..]);
-        Self { numbers, doubles, number: None, text: String::new() }
-    }
-
-    /// What `write` gives for a row, unless there is a quicker way to the same.
-    fn text_of(
-        &mut self,
-        row: usize,
-        write: impl FnOnce(&mut String) -> anyhow::Result<()>,
-    ) -> anyhow::Result<&str> {
-        let (number, buffer) = (self.numbers.map(|it| it[row]), &mut [0; _]);
-        if number.is_none() || number != self.number {
-            self.text.clear();
-            match self.doubles.and_then(|it| short_decimal(it[row], buffer)) {
-                Some(digits) => {
-                    self.text.extend(digits.iter().map(|byte| char::from(byte & 0x7f)));
-                    if !digits.contains(&b'.') {
-                        self.text.push_str(".0");
-                    }
-                }
-                None => write(&mut self.text)?,
-            }
-            self.number = number;
-        }
-        Ok(&self.text)
-    }
 }
 
 /// What [`read`] would make of these values, had `export` written them. NULLs give any text.
@@ -312,11 +264,12 @@ impl Form {
             Self::Date { .. } | Self::Timestamp { .. } | Self::Duration { .. } => {
                 cast(&array, &DataType::Int64)?
             }
+            Self::Plain if array.data_type().is_signed_integer() => cast(&array, &DataType::Int64)?,
             Self::Plain | Self::Short | Self::Uuid | Self::Int96 { .. } | Self::Interval => array,
         })
     }
 
-    fn write(
+    pub fn write(
         self,
         array: &ArrayRef,
         formatter: &ArrayFormatter,
@@ -325,9 +278,9 @@ impl Form {
     ) -> anyhow::Result<()> {
         let number = || array.as_primitive::<Int64Type>().value(row);
         let bytes = || array.as_fixed_size_binary().value(row);
-        let clock = array.as_primitive_opt::<Time64MicrosecondType>().map(|it| it.value(row));
+        let clock = || array.as_primitive_opt::<Time64MicrosecondType>().map(|it| it.value(row));
         match self {
-            Self::Plain if clock == Some(MICROS_PER_DAY) => out.push_str("24:00:00"),
+            Self::Plain if clock() == Some(MICROS_PER_DAY) => out.push_str("24:00:00"),
             Self::Date { units_per_day: 1 }
                 if let Some(word) = infinity(number(), i32::MAX.into()) =>
             {
@@ -349,7 +302,7 @@ impl Form {
             }
             Self::Date { units_per_day } => {
                 let seconds = number().div_euclid(units_per_day) * SECONDS_PER_DAY;
-                let era = write_day(time_at(seconds, 0)?.date(), out)?;
+                let era = write_day(time_at(seconds, 0)?.date(), out);
                 out.push_str(era);
             }
             Self::Timestamp { units_per_second, zone } => {
@@ -389,11 +342,40 @@ fn time_at(seconds: i64, nanos: i64) -> anyhow::Result<NaiveDateTime> {
     Ok(time.context("the date is out of range, or stands for infinity")?.naive_utc())
 }
 
+/// Fills a text with a number's last digits. `write!` takes several times as long.
+#[inline]
+fn fill_digits(text: &mut [u8], mut number: u32) {
+    for digit in text.iter_mut().rev() {
+        (*digit, number) = (b'0' + (number % 10) as u8, number / 10);
+    }
+}
+
 /// Returns the suffix for its era.
-fn write_day(date: NaiveDate, out: &mut String) -> anyhow::Result<&'static str> {
-    let (is_common_era, year) = date.year_ce();
-    write!(out, "{year:04}-{:02}-{:02}", date.month(), date.day())?;
-    Ok(if is_common_era { "" } else { " BC" })
+pub fn write_day(date: NaiveDate, out: &mut String) -> &'static str {
+    let ((is_common_era, year), mut text) = (date.year_ce(), *b"000000-00-00");
+    fill_digits(&mut text[..6], year);
+    fill_digits(&mut text[7..9], date.month());
+    fill_digits(&mut text[10..], date.day());
+    let start = usize::from(year < 100_000) + usize::from(year < 10_000);
+    out.extend(text[start..].iter().copied().map(char::from));
+    if is_common_era { "" } else { " BC" }
+}
+
+/// The time so far into a day, as it follows a date, with 0, 3, 6 or 9 places.
+#[inline]
+pub fn clock_text(nanos: u64, text: &mut [u8; 19]) -> &[u8] {
+    let per_second = NANOS_PER_SECOND as u64;
+    let (seconds, mut rest) = ((nanos / per_second) as u32, (nanos % per_second) as u32);
+    *text = *b"T00:00:00.000000000";
+    fill_digits(&mut text[1..3], seconds / 3600);
+    fill_digits(&mut text[4..6], seconds / 60 % 60);
+    fill_digits(&mut text[7..9], seconds % 60);
+    let mut end = if rest == 0 { 9 } else { 10 };
+    while rest > 0 {
+        fill_digits(&mut text[end..end + 3], rest / 1_000_000);
+        (rest, end) = (rest % 1_000_000 * 1000, end + 3);
+    }
+    &text[..end]
 }
 
 /// With a zone the time is an instant, and is shown as that zone's clocks show it.
@@ -401,8 +383,10 @@ fn write_time(time: NaiveDateTime, zone: Option<Tz>, out: &mut String) -> anyhow
     let offset = zone.map(|zone| zone.offset_from_utc_datetime(&time).fix());
     let local = offset.map_or(Some(time), |offset| time.checked_add_offset(offset));
     let local = local.context("the date is out of range")?;
-    let era = write_day(local.date(), out)?;
-    write!(out, "T{:?}", local.time())?;
+    let era = write_day(local.date(), out);
+    let nanos = u64::from(local.num_seconds_from_midnight()) * NANOS_PER_SECOND as u64
+        + u64::from(local.nanosecond());
+    out.extend(clock_text(nanos, &mut [0; _]).iter().copied().map(char::from));
     match offset {
         Some(offset) if offset.local_minus_utc() == 0 => out.push('Z'),
         Some(offset) => write!(out, "{offset}")?,

@@ -339,7 +339,10 @@ fn read_row(
         let column = &source.table.columns[place];
         let mut read = || {
             let value = utf8(bytes)?;
-            let opens_quote = value.trim_start().starts_with('"') && !is_quoted;
+            let is_bare =
+                [bytes.first(), bytes.last()].into_iter().flatten().all(u8::is_ascii_graphic);
+            let trimmed = if is_bare { value } else { value.trim() };
+            let opens_quote = trimmed.starts_with('"') && !is_quoted;
             ensure!(
                 !opens_quote || value.matches('"').count() % 2 == 0,
                 "{value:?} has a space before its quote, and was cut at a delimiter"
@@ -351,17 +354,16 @@ fn read_row(
             if !is_value {
                 return Ok(());
             }
-            let is_null_word =
-                |word| word == value || column.kind != Kind::Text && word == value.trim();
+            let is_null_word = |word| word == value || column.kind != Kind::Text && word == trimmed;
             if source.options.null.as_deref().is_some_and(is_null_word) {
                 let is_padded = source.options.null.as_deref() != Some(value);
                 source.set_null_word(place, &spelling.peek(column, value), is_padded);
             } else if column.kind == Kind::Text || column.sql_type == "json" {
                 source.set(place, value);
             } else {
-                source.set(place, &spelling.plain(column, value.trim(), record.line)?);
+                source.set(place, &spelling.plain(column, trimmed, record.line)?);
             }
-            source.note_text(place, value.trim());
+            source.note_text(place, trimmed);
             anyhow::Ok(())
         };
         read().with_context(|| format!("column {}", column.name))?;

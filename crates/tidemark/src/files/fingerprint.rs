@@ -62,13 +62,13 @@ pub struct Fingerprint {
     /// Whether the first rows all differ. Rows that repeat may be alike by chance.
     opens_distinctly: bool,
     /// Where each row in the earlier loads' samples first is among these, counted from 1.
-    sampled: HashMap<u64, Option<i64>>,
+    sampled: foldhash::HashMap<u64, Option<i64>>,
     /// The hashes of its first and last rows.
     ends: Option<[u64; 2]>,
     /// The digests of the loads that the rows are compared with.
     compared: HashSet<String>,
     /// For the length of each load whose last line had no end, the row that stands there now.
-    pub in_place_of_unended: HashMap<i64, Vec<u8>>,
+    pub in_place_of_unended: foldhash::HashMap<i64, Vec<u8>>,
     /// What the large samples of earlier loads have shown, by their digests.
     overlaps: HashMap<String, Overlap>,
     /// The hash of the file itself, as a word of a sample that is no row's.

@@ -6,33 +6,35 @@ use tidemark_sql::value::{ColumnReader, ColumnWriter, Format};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::table::{Column, Kind, Table};
-use super::values::shorten;
+use super::values::{put_plain, shorten};
 
 pub struct Keys<'a> {
     table: &'a Table,
     zone: Zone,
     hashes: Vec<u128>,
-    key: BytesMut,
+    key: Vec<u8>,
 }
 
 impl<'a> Keys<'a> {
     pub fn new(table: &'a Table, zone: Zone) -> Self {
-        Self { table, zone, hashes: Vec::new(), key: BytesMut::new() }
+        Self { table, zone, hashes: Vec::new(), key: Vec::new() }
     }
 
     /// Takes the text of each of a row's columns.
     pub fn add<'b>(&mut self, row: impl Iterator<Item = &'b str>) {
         self.key.clear();
         for (column, text) in self.table.columns.iter().zip(row).filter(|(it, _)| it.is_key) {
-            let start = self.key.len();
-            // Text is its own spelling, and the server refuses what cannot be read.
-            if put_as_stored(column, text, self.zone, &mut self.key).is_none() {
+            if column.kind == Kind::Text {
                 self.key.extend_from_slice(text.as_bytes());
+            } else if !put_plain(column, text.as_bytes(), self.zone, &mut self.key) {
+                // The server refuses what cannot be read.
+                let mut value = as_stored(column, text, self.zone).unwrap_or_else(|| text.into());
+                if column.kind == Kind::Fraction {
+                    shorten(&mut value, 0);
+                }
+                self.key.extend_from_slice(&value);
             }
-            if column.kind == Kind::Fraction {
-                shorten(&mut self.key, start);
-            }
-            self.key.extend_from_slice(b"\0");
+            self.key.push(0);
         }
         self.hashes.push(xxh3_128(&self.key));
     }
@@ -43,8 +45,10 @@ impl<'a> Keys<'a> {
     }
 }
 
-fn put_as_stored(column: &Column, text: &str, zone: Zone, out: &mut BytesMut) -> Option<()> {
+fn as_stored(column: &Column, text: &str, zone: Zone) -> Option<BytesMut> {
     let mut reader = ColumnReader::new(column.data_type?, zone);
     reader.push_text(text.as_bytes()).ok()?;
-    ColumnWriter::new(&reader.finish(), Format::Text, Zone::UTC).ok()?.put(0, out).ok()
+    let mut out = BytesMut::new();
+    ColumnWriter::new(&reader.finish(), Format::Text, Zone::UTC).ok()?.put(0, &mut out).ok()?;
+    Some(out)
 }

@@ -5,9 +5,8 @@
 //! A reading is compared only with the same reading of a load. So the files of `01/02` and of `02/01`
 //! stay apart, even if the rest of their rows is alike.
 
-use std::collections::{HashMap, HashSet};
-
-use itertools::Itertools;
+use foldhash::{HashMap, HashSet};
+use itertools::izip;
 use tidemark_sql::Zone;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -79,7 +78,7 @@ impl Literal {
 
     /// Takes a chunk in the readings that change it. The others get its rows from [`Self::add`].
     pub fn begin_chunk(&mut self, chunk: &Chunk, table: &Table, zone: Zone) -> anyhow::Result<()> {
-        let texts = READINGS.map(|(_, reading)| chunk.read_as(reading));
+        let mut texts = READINGS.map(|(_, reading)| chunk.read_as(reading));
         for (own, text) in self.readings.iter_mut().zip(&texts) {
             if text.is_some() && !own.has_differed {
                 own.clone_from(&self.loaded);
@@ -87,11 +86,16 @@ impl Literal {
             own.differs = text.is_some();
             own.has_differed |= own.differs;
         }
-        for data in texts.iter().flatten().unique() {
-            let alike = self.readings.iter_mut().zip(&texts);
-            let mut alike = alike.filter(|(_, text)| text.as_ref() == Some(data)).collect_vec();
-            values::for_each_row(&Chunk::of(data.clone()), table, zone, None, |_, values| {
-                for (own, _) in &mut alike {
+        while let Some(first) = texts.iter().flatten().next() {
+            let is_alike = texts.each_ref().map(|text| text.as_ref() == Some(first));
+            let (mut data, mut alike) = (Vec::new(), Vec::new());
+            for (own, text, _) in izip!(&mut self.readings, &mut texts, is_alike).filter(|it| it.2)
+            {
+                data = text.take().unwrap_or_default();
+                alike.push(own);
+            }
+            values::for_each_row(&Chunk::of(data), table, zone, None, |_, values| {
+                for own in &mut alike {
                     own.add(values, &self.lengths);
                 }
             })?;

@@ -357,20 +357,21 @@ impl Load<'_> {
     ) -> anyhow::Result<(i64, i64)> {
         let (mut start, mut loaded, mut expired) = (0, 0, 0);
         self.read_checked(Pass::Loading, checked, async |chunk| {
-            let lengths: Vec<_> = chunk.rows().map(<[u8]>::len).collect();
-            let (data, end) = (Bytes::from(chunk.into_copied()), start + lengths.len() as i64);
+            let data = Bytes::from(chunk.into_copied());
+            let row_ends = || memchr::memchr_iter(b'\n', &data);
+            let end = start + row_ends().count() as i64;
             if self.table.is_keyed {
                 // COPY is prepared first, and a pooler must leave it on one connection.
                 self.session.client.batch_execute("BEGIN").await.map_err(explain)?;
-                self.copy(data).await.map_err(explain)?;
+                self.copy(data.clone()).await.map_err(explain)?;
                 self.session.client.batch_execute("COMMIT").await.map_err(explain)?;
                 let is_unchanged = self.table.is_unchanged(&self.session.client).await;
                 ensure!(is_unchanged.map_err(explain)?, self.table.overtaken());
                 loaded += end - start;
             } else if saved < end {
                 let copy = async |from: i64| {
-                    let skipped: usize = lengths[..(from - start) as usize].iter().sum();
-                    self.copy(data.slice(skipped..)).await
+                    let last_skipped = row_ends().take((from - start) as usize).last();
+                    self.copy(data.slice(last_skipped.map_or(0, |at| at + 1)..)).await
                 };
                 saved = self.ledger.save(digest, (start, end), copy).await?;
                 if saved < end {

@@ -5,6 +5,7 @@
 //! | `location` | files, pipes and object stores |
 //! | `source` | the rows of a file, in the table's order of columns, whatever its format |
 //! | `delimited`, `json`, `columnar` | CSV, JSON Lines and Parquet |
+//! | `shown` | quick ways to the text of Parquet's values |
 //! | `decoding` | text of any encoding, as UTF-8 |
 //! | `records` | the fields of CSV |
 //! | `joined_lines` | fields of CSV that may be several rows |
@@ -39,6 +40,7 @@ mod overlap;
 mod progress;
 mod records;
 mod session;
+mod shown;
 mod source;
 mod spelling;
 mod table;

@@ -76,6 +76,8 @@ pub struct Records<R> {
     next_line: u64,
     /// The last record ended with a CR, to which an LF may belong.
     is_after_cr: bool,
+    /// The parser drops a byte-order mark from the first text that it sees.
+    has_parsed: bool,
 }
 
 impl<R: Read> Records<R> {
@@ -89,6 +91,7 @@ impl<R: Read> Records<R> {
             is_spaced: false,
             next_line: 1,
             is_after_cr: false,
+            has_parsed: false,
         }
     }
 
@@ -115,6 +118,10 @@ impl<R: Read> Records<R> {
         if self.is_after_cr && self.input.fill_buf()?.starts_with(b"\n") {
             self.input.consume(1);
         }
+        if self.has_parsed && !self.is_spaced && self.split_line().is_some() {
+            self.next_line += 1;
+            return Ok(true);
+        }
         match self.input.fill_buf()?.first() {
             None => return Ok(false),
             Some(&end @ (b'\r' | b'\n')) => {
@@ -128,8 +135,22 @@ impl<R: Read> Records<R> {
         Ok(true)
     }
 
+    /// Takes a line that is whole in the buffer and has no quotes, which needs no parser.
+    fn split_line(&mut self) -> Option<()> {
+        let text = self.input.buffer();
+        let end = memchr::memchr3(b'\n', b'\r', b'"', text).filter(|at| text[*at] != b'"')?;
+        for field in text[..end].split(|byte| *byte == self.delimiter) {
+            self.record.bytes.extend_from_slice(field);
+            self.record.ends.push((self.record.bytes.len(), Quotes::None));
+        }
+        self.is_after_cr = text[end] == b'\r';
+        self.input.consume(end + 1);
+        Some(())
+    }
+
     /// Returns whether the field is its record's last.
     fn read_field(&mut self) -> anyhow::Result<bool> {
+        self.has_parsed = true;
         let (start, is_spaced) = (self.record.bytes.len(), self.is_spaced && self.record.len() > 0);
         let had_space = is_spaced && self.input.fill_buf()?.starts_with(b" ");
         self.input.consume(had_space.into());

@@ -158,6 +158,15 @@ impl Chunk {
         Self { data, ..Self::default() }
     }
 
+    /// An empty one that need not grow to hold about as much. Growing copies, and touches new pages.
+    fn with_same_room(&self) -> Self {
+        fn room<T>(like: &[T]) -> Vec<T> {
+            Vec::with_capacity(like.len() + like.len() / 16)
+        }
+        let (open_cells, spellings) = (room(&self.open_cells), room(&self.spellings));
+        Self { lines: room(&self.lines), open_cells, spellings, ..Self::of(room(&self.data)) }
+    }
+
     /// The data as it is sent.
     pub fn into_copied(mut self) -> Vec<u8> {
         for start in self.defaults {
@@ -197,29 +206,34 @@ impl Chunk {
         }
         let cells = self.open_cells.iter().take_while(|(at, _)| at.end < self.data.len());
         let spellings = self.spellings.split(|&byte| byte == b'\t').tuples();
-        let (mut data, mut from) = (Vec::new(), 0);
+        let (mut data, mut from) = (None, 0);
         for ((at, kind), (literal, first, second)) in cells.zip(spellings) {
-            if !is_chosen(at.start) {
-                continue;
-            }
-            data.extend(&self.data[from..at.start]);
-            data.extend(match reading {
+            let spelling = match reading {
                 None => literal,
                 Some(reading) if takes_second_way(*kind, reading) => second,
                 Some(_) => first,
-            });
-            from = at.end;
+            };
+            if is_chosen(at.start) && *spelling != self.data[at.clone()] {
+                let data = data.get_or_insert_with(|| Vec::with_capacity(self.data.capacity()));
+                data.extend(&self.data[from..at.start]);
+                data.extend(spelling);
+                from = at.end;
+            }
         }
-        data.extend(&self.data[from..]);
-        (data != self.data).then_some(data)
+        data.as_mut()?.extend(&self.data[from..]);
+        data
     }
 }
 
-fn escape(value: &str, data: &mut Vec<u8>) {
-    if !value.bytes().fold(false, |found, byte| found | (byte == b'\\') | (byte <= b'\r')) {
-        return data.extend_from_slice(value.as_bytes());
+fn may_need_escapes(value: &[u8]) -> bool {
+    value.iter().fold(false, |found, &byte| found | (byte == b'\\') | (byte <= b'\r'))
+}
+
+fn escape(value: &[u8], data: &mut Vec<u8>) {
+    if !may_need_escapes(value) {
+        return data.extend_from_slice(value);
     }
-    for byte in value.bytes() {
+    for &byte in value {
         match byte {
             b'\\' => data.extend(br"\\"),
             b'\t' => data.extend(br"\t"),
@@ -249,6 +263,14 @@ enum Content {
         is_padded: bool,
     },
     Value,
+}
+
+/// What a format's reader has written for a cell.
+pub enum Written {
+    Nothing,
+    /// It has nothing to escape.
+    Number,
+    Text,
 }
 
 /// What a format's reader is given, and where it puts its rows.
@@ -440,7 +462,7 @@ impl Source<'_> {
         {
             let (start, content, ways) = (data.len(), std::mem::take(content), ways.take());
             match content {
-                Content::Value => escape(cell, data),
+                Content::Value => escape(cell.as_bytes(), data),
                 Content::Null | Content::NullWord { .. } => data.extend(NULL),
             }
             self.chunk.defaults.extend(is_defaulted.then_some(start));
@@ -450,13 +472,50 @@ impl Source<'_> {
             if matches!(content, Content::NullWord { .. }) || ways.is_some() {
                 let [first, second] = ways.as_ref().map_or([&*cell; 2], <[_; 2]>::each_ref);
                 for spelling in [&*cell, first, second] {
-                    escape(spelling, &mut self.chunk.spellings);
+                    escape(spelling.as_bytes(), &mut self.chunk.spellings);
                     self.chunk.spellings.push(b'\t');
                 }
                 self.chunk.open_cells.push((start..data.len(), column.kind));
             }
             data.push(b'\t');
         }
+        self.end_line(line)
+    }
+
+    /// Takes a row from `write`, which appends the text of a column's value. That goes straight into
+    /// the chunk, unless times or keys are followed from row to row.
+    pub fn add_row(
+        &mut self,
+        line: u64,
+        mut write: impl FnMut(usize, &mut Vec<u8>) -> anyhow::Result<Written>,
+    ) -> anyhow::Result<()> {
+        let is_followed = self.keys.is_some() || !self.local_times.is_empty();
+        for column in 0..self.cells.len() {
+            let data = &mut self.chunk.data;
+            let start = data.len();
+            match write(column, data)? {
+                Written::Nothing if is_followed => {}
+                _ if is_followed => {
+                    self.cells[column].0 = Content::Value;
+                    str::from_utf8(&data[start..])?.clone_into(&mut self.cells[column].1);
+                }
+                Written::Nothing => {
+                    data.extend(NULL);
+                    self.chunk.defaults.extend(self.defaulted[column].then_some(start));
+                }
+                Written::Text if may_need_escapes(&data[start..]) => {
+                    escape(&data.drain(start..).collect_vec(), data)
+                }
+                Written::Text | Written::Number => {}
+            }
+            if is_followed { data.truncate(start) } else { data.push(b'\t') }
+        }
+        if is_followed { self.end_row(line) } else { self.end_line(line) }
+    }
+
+    /// The chunk has the row's cells, each with a tab behind it.
+    fn end_line(&mut self, line: u64) -> anyhow::Result<()> {
+        let data = &mut self.chunk.data;
         data.pop();
         data.push(b'\n');
         self.chunk.lines.push(line);
@@ -464,7 +523,8 @@ impl Source<'_> {
     }
 
     fn hand_over(&mut self) -> anyhow::Result<()> {
-        let chunk = std::mem::take(&mut self.chunk);
+        let next = self.chunk.with_same_room();
+        let chunk = std::mem::replace(&mut self.chunk, next);
         if chunk.lines.is_empty() { Ok(()) } else { (self.take)(chunk) }
     }
 }

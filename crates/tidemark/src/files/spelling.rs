@@ -12,6 +12,7 @@ use std::borrow::Cow;
 
 use anyhow::{anyhow, bail, ensure};
 use tidemark_ingest::json::whole;
+use tidemark_sql::value::PlainNumber;
 
 use super::source::Options;
 use super::table::{Column, Kind};
@@ -37,6 +38,9 @@ const SPACERS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '’'];
 
 /// Whether a text means NULL in a column that does not hold text.
 pub fn is_no_value(column: &Column, text: &str) -> bool {
+    if text.as_bytes().first().is_some_and(u8::is_ascii_digit) {
+        return false;
+    }
     // In a document, `null` is a value.
     if matches!(&*column.sql_type, "json" | "jsonb") {
         return text.trim().is_empty();
@@ -47,6 +51,20 @@ pub fn is_no_value(column: &Column, text: &str) -> bool {
 /// Both spellings of a value that only a flag or the rest of its file settles: a date with the day
 /// and with the month first, or a number with a decimal point and with a decimal comma.
 pub fn two_ways(kind: Kind, value: &str) -> Option<[String; 2]> {
+    let is_numeric = matches!(kind, Kind::Integer | Kind::Fraction);
+    match is_numeric.then(|| PlainNumber::read(value.as_bytes())).flatten() {
+        Some(number) if number.places != 3 => None,
+        Some(_) if kind == Kind::Fraction => {
+            let unsigned = value.trim_start_matches('-');
+            let (thousands, rest) = (&value[..value.len() - 4], &value[value.len() - 3..]);
+            (unsigned.len() <= "999.999".len() && !unsigned.starts_with('0'))
+                .then(|| [value.into(), [thousands, rest].concat()])
+        }
+        _ => two_ways_of_any(kind, value),
+    }
+}
+
+fn two_ways_of_any(kind: Kind, value: &str) -> Option<[String; 2]> {
     let has_thousands = |part: &str| part.bytes().take_while(u8::is_ascii_digit).count() == 3;
     let is_month = |part: &str| part.parse::<u8>().is_ok_and(|number| number <= 12);
     let is_number = |mark| read_number(value, mark).is_some();
@@ -101,6 +119,9 @@ impl Spelling {
         value: &'a str,
         line: u64,
     ) -> anyhow::Result<Cow<'a, str>> {
+        if self.is_plain(column.kind, value.as_bytes()) {
+            return Ok(value.into());
+        }
         let was_open = self.decimal.is_none();
         let plain = self.rewrite(column.kind, value)?;
         if self.doubts_points && (was_open || self.doubt.is_some()) && column.kind == Kind::Fraction
@@ -114,6 +135,20 @@ impl Spelling {
             }
         }
         Ok(plain)
+    }
+
+    /// A quick test, which most values pass, that one stays as it is and teaches nothing.
+    fn is_plain(&self, kind: Kind, value: &[u8]) -> bool {
+        let takes_points = kind == Kind::Fraction
+            && self.decimal == Some(DecimalMark::Point)
+            && self.doubt.is_none();
+        match kind {
+            Kind::Integer | Kind::Fraction => {
+                PlainNumber::read(value).is_some_and(|it| it.places == 0 || takes_points)
+            }
+            Kind::Date => value.get(4) == Some(&b'-') && value[..4].iter().all(u8::is_ascii_digit),
+            _ => false,
+        }
     }
 
     /// Spells a text that stands for NULL. It teaches nothing, and stays as it is if it has no reading.
@@ -292,4 +327,20 @@ fn read_number(value: &str, mark: DecimalMark) -> Option<String> {
     let number =
         format!("{sign}{}{}{exponent}", groups.concat(), fraction.replacen(decimal, ".", 1));
     ((groups.len() == 1 || is_grouped) && number.parse::<f64>().is_ok()).then_some(number)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::files::values::tests::numbers;
+
+    #[test]
+    fn plain_numbers_have_the_ways_of_any_other() {
+        assert!(numbers().any(|it| two_ways(Kind::Fraction, &it).is_some()));
+        for number in numbers() {
+            for kind in [Kind::Integer, Kind::Fraction] {
+                assert_eq!(two_ways(kind, &number), two_ways_of_any(kind, &number), "{number}");
+            }
+        }
+    }
 }
