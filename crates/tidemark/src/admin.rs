@@ -55,7 +55,7 @@ pub struct InitArgs {
     /// How many regions the cluster starts with [default: four a node, and at least 12]
     #[arg(long, value_name = "N", value_parser = parse_regions())]
     regions: Option<u32>,
-    /// How many shares the state of views is kept in, for good [default: four a node, from 12 to 24]
+    /// How many shares the state of views is kept in at first [default: four a node, from 12 to 24]
     #[arg(long, value_name = "N")]
     partitions: Option<u32>,
     /// Waits until this many nodes have found each other

@@ -42,7 +42,7 @@ pub struct Args {
     /// How many regions the cluster starts with [default: four a node, and at least 12]
     #[arg(long, value_name = "N", value_parser = admin::parse_regions())]
     regions: Option<u32>,
-    /// How many shares the state of views is kept in, for good [default: four a node, from 12 to 24]
+    /// How many shares the state of views is kept in at first [default: four a node, from 12 to 24]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_PARTITIONS)))]
     partitions: Option<u32>,
     /// The first node's SQL port, or 0 for any free one [default: as before, or 5433]
