@@ -1,7 +1,7 @@
 # Stages and tasks
 
 Figures are from release builds on one busy 32-core machine unless they say otherwise, so decisions rest
-on CPU time. [The manual](../docs/queries.md) has the current ones. [Even work](query-balance.md) goes on
+on CPU time. [The manual](../docs/performance.md) has the current ones. [Even work](query-balance.md) goes on
 from here.
 
 ## The problem
