@@ -72,6 +72,7 @@ pub use scan::{Batches, Piece};
 pub use ship::Flush;
 pub use slice::{Amount, at_hand_after, slice_start};
 pub use spool::SpoolPiece;
+pub use survey::list_bytes_for;
 pub use tail::{
     Advance, Heritage, OffsetStep, Range, Rewind, Salvage, SavedName, SavedWrite, SourceOffsets,
 };

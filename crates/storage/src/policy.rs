@@ -86,7 +86,7 @@ impl Schedule {
 /// The most that goes into one segment. A node with little memory makes smaller ones.
 #[derive(Clone, Copy)]
 pub struct Capacity {
-    working_bytes: usize,
+    pub working_bytes: usize,
 }
 
 impl Capacity {

@@ -8,11 +8,13 @@ use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
-use tidemark_base::RelationId;
+use tidemark_base::{Budget, RelationId};
+use tidemark_catalog::Relation;
 
 use crate::checkpoint::Segments;
 use crate::filter::{Bounds, Condition, Filter, Value};
 use crate::guests::host_of;
+use crate::policy::Capacity;
 use crate::region::Region;
 use crate::segment::{ColumnInfo, Segment};
 
@@ -82,21 +84,27 @@ impl Shelf {
     }
 }
 
+/// What a segment of so many columns takes in a list.
+fn entry_bytes(width: usize) -> usize {
+    let column_bytes = size_of::<ColumnInfo>() + COLUMN_HEAP_BYTES;
+    (size_of::<Segment>() + SEGMENT_HEAP_BYTES + width * column_bytes) * COPIES
+}
+
+/// About what a stream's rows of so many decoded bytes add to the lists, if all their segments are full.
+pub fn list_bytes_for(stream: &Relation, rows_bytes: usize, tails: &Budget) -> usize {
+    rows_bytes / Capacity::new(tails).working_bytes * entry_bytes(stream.columns.len())
+}
+
 impl Segments {
     pub(crate) fn survey(&self) -> &Survey {
         self.survey.0.get_or_init(|| {
             let shelves =
                 |own: &[Arc<Segment>]| own.chunks(SHELF_SEGMENTS).map(Shelf::of).collect();
-            let bytes = |segment: &Arc<Segment>| {
-                let column_bytes = size_of::<ColumnInfo>() + COLUMN_HEAP_BYTES;
-                size_of::<Segment>()
-                    + SEGMENT_HEAP_BYTES
-                    + segment.info.columns.len() * column_bytes
-            };
+            let bytes = |segment: &Arc<Segment>| entry_bytes(segment.info.columns.len());
             let mut list_bytes = BTreeMap::new();
             for (&id, own) in &self.tables {
                 *list_bytes.entry(host_of(id).unwrap_or(id)).or_default() +=
-                    own.iter().map(bytes).sum::<usize>() * COPIES;
+                    own.iter().map(bytes).sum::<usize>();
             }
             Survey {
                 shelves: self.tables.iter().map(|(id, own)| (*id, shelves(own))).collect(),

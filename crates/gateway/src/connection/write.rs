@@ -107,7 +107,16 @@ impl Connection {
     /// Adds rows that have exactly the table's columns to the transaction, and counts them.
     pub async fn insert(&mut self, table: &Arc<Relation>, rows: RecordBatch) -> Result<u64> {
         let op = self.insertion(table, None, None);
-        self.push(table, op, rounded(table, rows)?).await
+        // The columns that a client leaves out share their NULLs, so a batch may stand for gigabytes.
+        // A spool encodes all that it is given before it sends any.
+        let slices = size_bytes(&rows) / self.shared.node.write_budget().limit_bytes();
+        let total = rows.num_rows();
+        let each = total.div_ceil(slices.max(1)).max(1);
+        for start in (0..total).step_by(each) {
+            let slice = rows.slice(start, each.min(total - start));
+            self.push(table, op, rounded(table, slice)?).await?;
+        }
+        Ok(total as u64)
     }
 
     async fn push(&mut self, table: &Arc<Relation>, op: Op, rows: RecordBatch) -> Result<u64> {

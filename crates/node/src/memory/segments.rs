@@ -51,6 +51,17 @@ impl SegmentLists {
         }
     }
 
+    /// Fails if one transaction would fill the lists by itself.
+    pub fn check_growth(&self, bytes: usize) -> Result<()> {
+        (bytes <= self.limit_bytes).then_some(()).ok_or_else(|| {
+            Code::OUT_OF_MEMORY.error(format!(
+                "out of memory for the list of this node's segments, to which this transaction \
+                 would add over {} bytes; add nodes, or give them more --memory",
+                self.limit_bytes
+            ))
+        })
+    }
+
     pub fn check_room_for(&self, stream: RelationId) -> Result<()> {
         let refused = *self.refused.lock();
         (refused != Refused::All && refused != Refused::Only(stream)).then_some(()).ok_or_else(

@@ -1,15 +1,27 @@
-//! What an epoch would check of a spool's keyed rows, if they were in one write.
+//! What would be checked of a spool's rows, if they were in ordinary writes.
 //!
-//! No piece may be rejected once the spool has committed. So the gateway checks before, while the
-//! tables are locked and their clocks stand still.
+//! No piece may be rejected once the spool has committed. So the gateway checks before, and does
+//! that for keyed rows while their tables are locked and their clocks stand still.
 
-use tidemark_base::{Code, Result};
+use tidemark_base::{Code, GroupId, Result};
 use tidemark_catalog::Relation;
+use tidemark_storage::list_bytes_for;
 
 use super::{SpoolWriter, Spooled};
 use crate::{Node, Snapshot};
 
 impl SpoolWriter {
+    /// Fails with `53200` if this node could not list its share of the segments that the rows become.
+    /// One that has none of their regions stands for a node that has one.
+    pub(super) fn check_room_for_segments(&self, node: &Node) -> Result<()> {
+        let streams = self.contents.tables.values().filter(|it| it.table.is_stream());
+        let bytes: usize =
+            streams.map(|it| list_bytes_for(&it.table, it.bytes, &node.budgets.tails)).sum();
+        let here =
+            self.regions.iter().filter_map(|(id, _)| node.replicas.get(GroupId::Region(*id)));
+        node.budgets.segments.check_growth(bytes * here.count().max(1) / self.regions.len())
+    }
+
     /// Fails with `40001` if a table has changed since rows were made from it. `locked` has all
     /// the writes to it that come before the commit.
     pub async fn check_conflicts(&self, node: &Node, locked: &Snapshot) -> Result<()> {

@@ -76,6 +76,8 @@ struct Spooled {
     /// The least value of its time column, if it is keyed and they can expire.
     oldest: Option<i64>,
     deletes: bool,
+    /// What its rows take decoded.
+    bytes: usize,
 }
 
 #[derive(Default)]
@@ -173,9 +175,16 @@ impl SpoolWriter {
         let known = tables.iter().find(|(_, it)| it.table.id == table.id);
         let label = known.map_or(self.next_label, |(label, _)| *label);
         self.next_label = self.next_label.max(label + 1);
-        let new = || Spooled { table: table.clone(), read_at: None, oldest: None, deletes: false };
+        let new = || Spooled {
+            table: table.clone(),
+            read_at: None,
+            oldest: None,
+            deletes: false,
+            bytes: 0,
+        };
         let own = tables.entry(label).or_insert_with(new);
         own.read_at = own.read_at.into_iter().chain(op.read_at()).min();
+        own.bytes += working_bytes(rows);
         own.deletes |= matches!(op, Op::Delete { .. });
         if let Some(column) = table.time_column.filter(|_| table.has_clock()) {
             let times = cast(rows.column(column), &DataType::Int64).map_err(Error::internal)?;
@@ -221,6 +230,7 @@ impl SpoolWriter {
 
     async fn send_until(&mut self, node: &Arc<Node>, left_in_flight: usize) -> Result<()> {
         self.failure.clone().map_or(Ok(()), Err)?;
+        self.check_room_for_segments(node)?;
         self.failure = Some(Code::RETRY.error("the transaction's rows could not all be saved"));
         while let Some((region, piece, memory)) = self.unsent.pop_front() {
             while self.in_flight.len() >= MAX_IN_FLIGHT

@@ -207,6 +207,29 @@ async fn a_write_of_one_column_of_a_wide_table_stays_within_the_cap() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+async fn a_copy_whose_segments_could_not_be_listed_is_refused_within_the_cap() {
+    let (cluster, client) = small_node().await;
+    let table = format!("CREATE TABLE wide ({})", list(1600, ", ", |n| format!("c{n} bigint")));
+    let copy = async |count| {
+        let mut sink = std::pin::pin!(client.copy_in("COPY wide (c7) FROM STDIN").await?);
+        sink.send(Bytes::from("1\n".repeat(count))).await?;
+        sink.finish().await
+    };
+    run(&client, &[&table, "BEGIN"]).await;
+    // These are spooled too, in slices of which the last is shorter.
+    assert_eq!(copy(2003).await.unwrap(), 2003);
+    run(&client, &["SAVEPOINT s"]).await;
+    let error = copy(500_000).await.unwrap_err();
+    assert_eq!(code(&error), "53200");
+    assert!(error.as_db_error().unwrap().message().contains("list of this node's"), "{error:?}");
+    assert_within_cap(&cluster, "after the refusal");
+    run(&client, &["ROLLBACK TO s", "COMMIT"]).await;
+    let totals = rows(&client, "FLUSH; SELECT count(*), count(c0), sum(c7) FROM wide").await;
+    assert_eq!(totals.unwrap(), ["2003 0 2003"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
 async fn clients_describe_one_of_many_tables_within_the_cap() {
     let (cluster, client) = small_node().await;
     let columns = list(400, ", ", |n| format!("c{n} int"));
