@@ -19,7 +19,7 @@ use crate::changes::{Chunk, Header, Received};
 use crate::history::{Effect, History, Step, Steps, replay};
 use crate::layer::{Layer, Origin};
 use crate::merge::Merge;
-use crate::spill::LARGE_LAYER_BYTES;
+use crate::spill::{LARGE_LAYER_BYTES, is_worth_evicting};
 use crate::version::{Version, too_old};
 
 /// A version keeps its internal arrangements while it is among this many newest, so that work that
@@ -97,8 +97,8 @@ pub struct Ledger {
     replaced: VecDeque<(usize, Weak<Layer>)>,
     chunks: Vec<Chunk>,
     chunks_charge: Reservation,
-    /// Every layer and its size, oldest first, including those that only a reader still holds.
-    layers: Vec<(Weak<Layer>, u64)>,
+    /// Every layer, oldest first, including those that only a reader still holds.
+    layers: Vec<Listing>,
     /// Those that are left out of that, since they are history and have no more memory to give up.
     spent: Vec<Weak<Layer>>,
     /// How many both lists had when the dead were last taken out.
@@ -116,7 +116,8 @@ impl Ledger {
         let Image { progress, history, versions, chunks } = image;
         let (mut seen, older) = (Set::default(), history.values().flat_map(|step| step.layers()));
         let layers = older.chain(versions.values().flat_map(|version| version.layers()));
-        let layers = layers.filter(|it| seen.insert(Arc::as_ptr(it))).map(listing).collect();
+        let layers = layers.filter(|it| seen.insert(Arc::as_ptr(it)));
+        let layers = layers.map(|it| Listing::new(it, 0)).collect();
         let chunks_charge = budget.charge(chunks.iter().map(Bytes::len).sum());
         let budget = budget.clone();
         Self {
@@ -203,7 +204,7 @@ impl Ledger {
     fn forget_dead_layers(&mut self, divisor: usize) {
         if self.layers.len() + self.spent.len() > self.last_alive + self.last_alive / divisor {
             self.spent.retain(|layer| layer.strong_count() > 0);
-            self.layers.retain(|(layer, _)| layer.strong_count() > 0);
+            self.layers.retain(|it| it.layer.strong_count() > 0);
             self.spent.shrink_to(2 * self.spent.len());
             self.layers.shrink_to(2 * self.layers.len());
             self.last_alive = self.layers.len() + self.spent.len();
@@ -328,7 +329,7 @@ impl Ledger {
                 at.file.wanted_bytes.fetch_add(run.encoded_bytes() as u64, Relaxed);
             }
             let layer = Layer::in_memory(run, origin, at, &self.budget);
-            self.layers.push(listing(&layer));
+            self.layers.push(Listing::new(&layer, self.attempts));
             layers.insert(*arrangement, layer.clone());
             version.push(*arrangement, layer);
         }
@@ -340,7 +341,7 @@ impl Ledger {
 
     /// Puts a merge's result in place of its inputs, in the versions that have its shadows.
     pub fn install(&mut self, merge: &Merge, output: Option<Arc<Layer>>) {
-        self.layers.extend(output.as_ref().map(listing));
+        self.layers.extend(output.as_ref().map(|it| Listing::new(it, self.attempts)));
         let large = merge.inputs.iter().filter(|layer| layer.bytes >= LARGE_LAYER_BYTES);
         self.replaced.extend(large.map(|layer| (self.attempts, Arc::downgrade(layer))));
         for (_, version) in self.versions.range_mut(merge.since..) {
@@ -357,23 +358,43 @@ impl Ledger {
 
     /// Every layer that is alive.
     pub fn all_layers(&self) -> Vec<Arc<Layer>> {
-        self.spent.iter().filter_map(Weak::upgrade).chain(self.layers(0)).collect()
+        self.spent.iter().filter_map(Weak::upgrade).chain(self.layers()).collect()
     }
 
     /// Sets aside layers that no spill need look at again.
     pub fn note_spent(&mut self, spent: &[&Arc<Layer>]) {
         let spent: Set<_> = spent.iter().map(|layer| Arc::as_ptr(layer)).collect();
-        let listed = self.layers.extract_if(.., |(layer, _)| spent.contains(&layer.as_ptr()));
-        self.spent.extend(listed.map(|(layer, _)| layer));
+        let listed = self.layers.extract_if(.., |it| spent.contains(&it.layer.as_ptr()));
+        self.spent.extend(listed.map(|it| it.layer));
     }
 
-    /// Every layer of at least this size that is alive and not spent, oldest first.
-    pub fn layers(&self, min_bytes: u64) -> Vec<Arc<Layer>> {
-        let large = self.layers.iter().filter(|(_, bytes)| *bytes >= min_bytes);
-        large.filter_map(|(layer, _)| layer.upgrade()).collect()
+    /// Every layer that is alive and not spent, oldest first.
+    pub fn layers(&self) -> Vec<Arc<Layer>> {
+        self.layers.iter().filter_map(|it| it.layer.upgrade()).collect()
+    }
+
+    /// Those of them that are worth evicting, and that no epoch or fresh read can still be using.
+    pub fn cold_layers(&self) -> Vec<Arc<Layer>> {
+        let recent = self.versions.values().rev().take(WHOLE_VERSIONS);
+        let in_use: Set<_> = recent.flat_map(|it| it.layers()).map(Arc::as_ptr).collect();
+        let is_cold = |it: &&Listing| {
+            is_worth_evicting(it.bytes, self.attempts - it.attempts)
+                && !in_use.contains(&it.layer.as_ptr())
+        };
+        self.layers.iter().filter(is_cold).filter_map(|it| it.layer.upgrade()).collect()
     }
 }
 
-fn listing(layer: &Arc<Layer>) -> (Weak<Layer>, u64) {
-    (Arc::downgrade(layer), layer.bytes)
+/// What is known of a layer without touching it.
+struct Listing {
+    layer: Weak<Layer>,
+    bytes: u64,
+    /// How many the ledger had seen when the layer was made.
+    attempts: usize,
+}
+
+impl Listing {
+    fn new(layer: &Arc<Layer>, attempts: usize) -> Self {
+        Self { layer: Arc::downgrade(layer), bytes: layer.bytes, attempts }
+    }
 }

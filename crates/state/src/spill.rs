@@ -21,10 +21,19 @@ const HISTORY_EIGHTHS: usize = 6;
 const NEWEST_EIGHTHS: usize = 7;
 const FILTER_EIGHTHS: usize = 8;
 
-/// History is seldom read, so above this its large layers leave memory if they are on disk anyway.
+/// History is seldom read, so above this its layers leave memory if they are on disk anyway.
 /// Writing the others too would stall the log's syncs; `journal/rounds.md` has the figures.
 const AMPLE_BYTES: usize = if cfg!(test) { 100_000 } else { 512 << 20 };
 pub const LARGE_LAYER_BYTES: u64 = if cfg!(test) { 300 } else { 32 << 10 };
+/// A smaller layer stays for this many attempts, since a read that is a little late needs many of them.
+const YOUNG_ATTEMPTS: usize = if cfg!(test) { 12 } else { 48 };
+/// A layer under this size takes nearly as much once it has left, so it stays.
+const TINY_LAYER_BYTES: u64 = if cfg!(test) { 100 } else { 1 << 10 };
+
+/// Whether a layer of history should leave memory, in a node that [has ample](Spill::has_ample) of them.
+pub fn is_worth_evicting(bytes: u64, age_attempts: usize) -> bool {
+    bytes >= if age_attempts < YOUNG_ATTEMPTS { LARGE_LAYER_BYTES } else { TINY_LAYER_BYTES }
+}
 
 fn room_below(budget: &Budget, eighths: usize) -> Option<usize> {
     (budget.limit_bytes() / 8 * eighths).checked_sub(budget.used_bytes())
@@ -51,7 +60,7 @@ impl Spill {
         room_below(budget, HISTORY_EIGHTHS).is_none()
     }
 
-    /// Whether the large layers of history should.
+    /// Whether the layers of history should that are on disk anyway.
     pub fn has_ample(budget: &Budget) -> bool {
         budget.used_bytes() > AMPLE_BYTES
     }

@@ -23,7 +23,7 @@ use crate::ledger::{Image, Ledger, Tip};
 use crate::manifest::{self, Saved};
 use crate::run::{Fingerprint, malformed};
 use crate::scrub::Scrub;
-use crate::spill::{LARGE_LAYER_BYTES, Spill};
+use crate::spill::Spill;
 use crate::version::{Version, distinct_layers};
 use crate::{Changes, Staged, StateRead, changes};
 
@@ -281,8 +281,8 @@ impl Store {
             upkeep.evict_at_bytes = ledger.logged_bytes + EVICT_EVERY_BYTES;
         }
         let layers = match Spill::has_ample(&self.budget) {
-            _ if Spill::is_pressed(&self.budget) => ledger.layers(0),
-            true if is_due => ledger.layers(LARGE_LAYER_BYTES),
+            _ if Spill::is_pressed(&self.budget) => ledger.layers(),
+            true if is_due => ledger.cold_layers(),
             true => replaced,
             false => Vec::new(),
         };

@@ -86,6 +86,26 @@ fn history_is_not_written_again_unless_the_log_is_mostly_of_other_groups() {
 }
 
 #[test]
+fn small_layers_of_older_history_leave_memory_once_a_node_holds_much() {
+    for other_bytes in [0, 1 << 20] {
+        let mut harness = Harness::new(1 << 30);
+        let _others = harness.budget.charge(other_bytes);
+        for value in 0..60 {
+            let changes = one_run(0..12, Some(&[value]));
+            assert!((changes.encoded_bytes() as u64) < crate::spill::LARGE_LAYER_BYTES);
+            harness.begin(changes, true);
+            harness.run(Op::Continue);
+            harness.run(Op::Maintain { versions_kept: usize::MAX });
+        }
+        let is_in_memory = |it: &_| harness.store.at(*it).unwrap().is_in_memory(ArrangementId(0));
+        let youngest_first = Vec::from_iter(harness.models.keys().rev().map(is_in_memory));
+        assert_eq!(youngest_first[..4], [true; 4]);
+        assert_eq!(youngest_first[25..55], [other_bytes == 0; 30]);
+        assert_eq!(harness.count_damaged(), 0);
+    }
+}
+
+#[test]
 fn a_quiet_store_lets_the_logs_files_go_with_its_history() {
     let mut harness = with_saved_history(30);
     harness.run(Op::Reopen);
