@@ -82,6 +82,10 @@ The changes were not measured apart. Each row below is one run of 40 s, and the 
 The first two had the sampling allocator in one node, whose peak is left out. No answer was wrong. **The cap of 256 MiB is still passed,** and a new cluster leaves only 11 MiB of it.
 About 60 MiB lie free inside the allocator's two arenas. Whether the run is valid on a quiet machine is not known: the one try there ran out of time while it built.
 
+A later release build, on eight cores at a load of about 100, was valid with a p99 of 1.6 s, and peaked at 267 MiB. View state took 52 MiB of a budget of 36.
+Earlier in that run, 27 MiB were the structs and indexes of 66,000 layers of history that had already left memory. Nothing can free those, and they follow the rate of epochs.
+A step that keeps only its layers' places in the log would end that. It is not built.
+
 ## Many views
 
 A new view is planned with its whole cohort, and the node then lowers the old cohort once and the new one twice. Most of that was compiling the same expressions, each

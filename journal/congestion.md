@@ -63,7 +63,7 @@ The build just before this change was not run. The nearest figures are [those of
 
 - **The spells are still there.** In them a 5 s window has a p99 of 0.3 to 1.5 s, and between them of about 0.22. Builds without this change have had runs of 0.52 to 3.3 s, so its own gain is not proved.
 - **We expected 9 bytes a row less, and see none.** A longer run merges more, which may hide it.
-- **A node's peak is about 1.3 GiB above 0.2.0's.** This change is the first suspect: flushes that wait keep their rows, and rarer checkpoints leave more merged layers only in memory. It was not traced.
+- **A node's peak is about 1.3 GiB above 0.2.0's.** This change was the first suspect, but [the largest use was history](peak-memory.md).
 - Reads have fallen to 18 MB/s.
 
 The next step is to run this change against its parent, and to count bytes by kind of file there. The log alone wants about four fifths of a slow spell's speed, so a p99 of 0.25 s on one such disk needs a smaller log.
