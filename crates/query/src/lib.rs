@@ -90,6 +90,8 @@ pub struct Prepared {
     pub columns: Vec<Column>,
     /// Which of them have a scale or a length that nobody declared.
     pub inferred_modifiers: Vec<usize>,
+    /// Which are a `timestamp(p)` or a `time(p)`, each with its `p`.
+    pub declared_digits: Vec<(usize, u8)>,
     /// The tables and views that the statement reads.
     pub reads: Vec<Arc<Relation>>,
     /// Those that its user must be allowed to read. A plain view stands for all that is behind it.
@@ -249,6 +251,7 @@ impl Engine {
             parameters: bound.parameters,
             columns: bound.columns,
             inferred_modifiers: bound.inferred_modifiers,
+            declared_digits: bound.declared_digits,
             selects: names.selected(&reads),
             reads,
             catalog_version: catalog.version,

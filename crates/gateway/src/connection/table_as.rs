@@ -7,7 +7,7 @@ use super::draft::{Draft, is_provisional};
 use super::tentative::created_first;
 use super::transaction::Transaction;
 use super::{Connection, Prepared, Reply};
-use crate::statement::{self, Definition, TableAs, qualified};
+use crate::statement::{self, Action, Definition, TableAs, qualified};
 
 /// Of one that has made no table.
 const TAG: &str = "CREATE TABLE AS";
@@ -42,16 +42,16 @@ impl Connection {
             };
         }
         let table = command.table(&columns)?;
+        let rule =
+            |&(at, digits): &(usize, u8)| Action::SetDigits(table.columns[at].name.clone(), digits);
+        let rules = query.plan()?.declared_digits.iter().map(rule).collect();
         let (name, if_not_exists) = (table.name.clone(), command.if_not_exists);
         let own = |draft: &Draft| {
             draft.tables().find(|it| it.name == name && is_provisional(it.id)).map(|it| it.id)
         };
         let was_own = own(&self.transaction.draft).is_some();
-        self.define(
-            &Definition::CreateTable { table: table.into(), rules: Vec::new(), if_not_exists },
-            false,
-        )
-        .await?;
+        self.define(&Definition::CreateTable { table: table.into(), rules, if_not_exists }, false)
+            .await?;
         if was_own || own(&self.transaction.draft).is_none() {
             return Ok(Reply::Done(TAG));
         }

@@ -1,4 +1,4 @@
-//! Which columns of a result have a scale or a length that someone declared.
+//! Which columns of a result have a scale, a length or digits of a second that someone declared.
 //!
 //! `1.5` and `sum(price)` are held with one scale, but their type in SQL is plain `numeric`. A table
 //! that is made from them must not round the values that it is given later. Likewise `lag(code)` has
@@ -6,15 +6,15 @@
 
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
 use datafusion::sql::sqlparser::ast::Expr as Sql;
-use tidemark_catalog::ColumnType::{self, AnyNumeric, Numeric, Varchar};
+use tidemark_catalog::ColumnType::{self, *};
+use tidemark_catalog::Relation;
 
 use super::call::function_name;
 use super::{Binder, Rows, Typed};
-use crate::column_type;
 use crate::types::{is_integer, is_text};
+use crate::{column_type, without_digits};
 
-/// Where the scale of a `numeric(p,s)` or the length of a `varchar(n)` comes from. A column that is
-/// made of several has the least of theirs.
+/// Where the scale of a `numeric(p,s)` or the length of a `varchar(n)` comes from.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Modifier {
     Inferred,
@@ -22,9 +22,27 @@ pub(super) enum Modifier {
     #[default]
     Unknown,
     Declared,
+    /// The value is a `timestamp(p)` or a `time(p)`.
+    Digits(u8),
 }
 
 impl Modifier {
+    /// That of a column that is made of two.
+    pub(super) fn common(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Digits(a), Self::Digits(b)) if a != b => Self::Inferred,
+            _ => self.min(other),
+        }
+    }
+
+    pub(super) fn of_column(relation: &Relation, position: usize) -> Self {
+        match relation.is_view() {
+            // A view's columns do not say where their scales come from.
+            true => Self::Unknown,
+            false => relation.digits_at(position).map_or(Self::Declared, Self::Digits),
+        }
+    }
+
     /// That of an expression of this type. A column's name leaves it to the column.
     pub(super) fn of(mut sql: &Sql, of_type: ColumnType) -> Option<Self> {
         while let Sql::Nested(inner) = sql {
@@ -36,6 +54,9 @@ impl Modifier {
         };
         Some(match sql {
             Sql::Identifier(_) | Sql::CompoundIdentifier(_) => return None,
+            Sql::Cast { data_type, .. } if let Some(digits) = without_digits(data_type).1 => {
+                Self::Digits(digits)
+            }
             Sql::Cast { data_type, .. } if column_type(data_type).is_ok_and(has_modifier) => {
                 Self::Declared
             }
@@ -52,6 +73,10 @@ fn has_modifier(data_type: ColumnType) -> bool {
     matches!(data_type, Numeric { .. } | Varchar { max_chars: Some(_) })
 }
 
+fn has_seconds(data_type: ColumnType) -> bool {
+    matches!(data_type, Time | Timestamp | TimestampTz)
+}
+
 impl Binder<'_> {
     /// The `numeric(p,s)` columns that are neither a table's nor a cast to that type, and the
     /// `varchar(n)` columns that are known to have no limit in SQL.
@@ -62,6 +87,16 @@ impl Binder<'_> {
             _ => false,
         };
         (0..rows.outputs.len()).filter(is_inferred).collect()
+    }
+
+    /// The `timestamp(p)` and `time(p)` columns, each with its `p`.
+    pub(super) fn declared_digits(&self, rows: &Rows) -> Vec<(usize, u8)> {
+        let times = (0..rows.outputs.len()).filter(|&at| has_seconds(rows.outputs[at].data_type));
+        let digits = |index| match self.modifier(&rows.plan, index) {
+            Modifier::Digits(digits) => Some((index, digits)),
+            _ => None,
+        };
+        times.filter_map(digits).collect()
     }
 
     /// Whether a column of a plan is an integer, or a numeric with a declared scale.
@@ -102,7 +137,7 @@ impl Binder<'_> {
     /// Notes that of a column of a projection, of a scan or of VALUES.
     pub(super) fn note_modifier(&mut self, plan: &LogicalPlan, index: usize, modifier: Modifier) {
         let held = ColumnType::holding(plan.schema().field(index).data_type());
-        if held.is_some_and(|it| has_modifier(it) || is_text(it)) {
+        if held.is_some_and(|it| has_modifier(it) || is_text(it) || has_seconds(it)) {
             self.declared.insert(definition(plan, index), modifier);
         }
     }
@@ -118,7 +153,8 @@ impl Binder<'_> {
                 return noted;
             }
             LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_) => {
-                return inputs.map(|input| self.modifier(input, index)).min().unwrap_or_default();
+                let all = inputs.map(|input| self.modifier(input, index));
+                return all.reduce(Modifier::common).unwrap_or_default();
             }
             LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.get(index).cloned(),
             LogicalPlan::Distinct(Distinct::On(first)) => first.select_expr.get(index).cloned(),

@@ -307,10 +307,14 @@ impl Binder<'_> {
             }
         }
         let plan = self.scan_source(table.source.clone(), hint, table.primary_key())?;
-        // A view's columns do not say where their scales come from.
-        if table.relation.as_ref().is_some_and(|relation| relation.is_view()) {
-            (0..table.columns.len())
-                .for_each(|index| self.note_modifier(&plan, index, Modifier::Unknown));
+        if let Some(relation) = &table.relation {
+            for at in 0..table.columns.len() {
+                // A scan's columns count as declared without a note.
+                match Modifier::of_column(relation, at) {
+                    Modifier::Declared => {}
+                    other => self.note_modifier(&plan, at, other),
+                }
+            }
         }
         Ok(Rows { plan, outputs: table.columns.iter().map(Output::of).collect() })
     }

@@ -54,7 +54,11 @@ impl Binder<'_> {
         let value = match (name, args) {
             ("array_agg", [value]) => return self.gathered(value.clone(), call, clauses).map(Some),
             ("json_agg" | "jsonb_agg", [value]) if value.type_or_text().element().is_some() => {
-                refuse(&[(of == Json, "json_agg of arrays")])?;
+                // DISTINCT would sort them as documents, whose order is another.
+                refuse(&[
+                    (of == Json, "json_agg of arrays"),
+                    (call.distinct, "DISTINCT in jsonb_agg of arrays"),
+                ])?;
                 self.document_of(value.clone(), Jsonb)?
             }
             ("json_agg" | "jsonb_agg", [value]) => value.clone(),

@@ -162,6 +162,8 @@ pub struct Bound {
     pub columns: Vec<Column>,
     /// Which of the columns have a scale or a length that nobody declared.
     pub inferred_modifiers: Vec<usize>,
+    /// Which are a `timestamp(p)` or a `time(p)`, each with its `p`.
+    pub declared_digits: Vec<(usize, u8)>,
     pub parameters: Vec<ColumnType>,
     /// Whether it calls `now()` or `current_epoch()`.
     pub uses_epoch: bool,
@@ -194,6 +196,7 @@ pub fn bind(
     let parameters = binder.parameters.iter().map(|known| known.unwrap_or(ColumnType::Text));
     Ok(Bound {
         action,
+        declared_digits: binder.declared_digits(&rows),
         extras: binder.extras,
         plan: rows.plan,
         columns,

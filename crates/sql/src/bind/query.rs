@@ -87,8 +87,8 @@ impl Binder<'_> {
                 "a WITH query that reads a later one",
             )])?;
             let reading = if is_named(syntax) { Reading::Recursive } else { Reading::Plain };
-            if !self.is_deducing && !is_named(syntax) {
-                self.deduce_parameters(&syntax.query);
+            if !self.is_deducing {
+                self.deduce_parameters(syntax, &reading);
             }
             let (syntax, outer_depth) = (syntax.clone(), self.outer.len());
             self.named_queries.push(Rc::new(NamedQuery {
@@ -108,14 +108,14 @@ impl Binder<'_> {
             // A trial has bound the others. To try those as well would double the work at each level.
             let unused =
                 self.named_queries.pop().filter(|it| self.is_deducing && it.uses.get() == 0);
-            unused.inspect(|it| self.deduce_parameters(&it.syntax.query));
+            unused.inspect(|it| self.deduce_parameters(&it.syntax, &it.reading));
         }
         rows
     }
 
     /// A WITH query types its parameters where it is written. An error is left to its uses.
-    fn deduce_parameters(&mut self, query: &ast::Query) {
-        if !self.has_open_parameter(query) {
+    fn deduce_parameters(&mut self, syntax: &ast::Cte, reading: &Reading) {
+        if !self.has_open_parameter(&syntax.query) {
             return;
         }
         let mut trial = Binder {
@@ -127,8 +127,15 @@ impl Binder<'_> {
             depth: self.depth,
             ..Binder::new(&mut *self.tables, self.for_view, self.zone_with_name)
         };
-        if trial.query(query).is_ok() {
+        if trial.body_of_named(syntax, reading).is_ok() {
             self.parameters = trial.parameters;
+        }
+    }
+
+    fn body_of_named(&mut self, syntax: &ast::Cte, reading: &Reading) -> Result<Rows> {
+        match reading {
+            Reading::Recursive => self.nested(|binder| binder.recursive_query(syntax)),
+            _ => self.query(&syntax.query),
         }
     }
 
@@ -157,10 +164,7 @@ impl Binder<'_> {
         let inner = self.outer.split_off(named.outer_depth);
         let was_shared = self.is_in_shared_query;
         self.is_in_shared_query |= named.is_shared;
-        let rows = match named.reading {
-            Reading::Recursive => self.nested(|binder| binder.recursive_query(&named.syntax)),
-            _ => self.query(&named.syntax.query),
-        };
+        let rows = self.body_of_named(&named.syntax, &named.reading);
         self.is_in_shared_query = was_shared;
         self.named_queries.extend(later);
         self.outer.extend(inner);
@@ -356,8 +360,8 @@ impl Binder<'_> {
         let rows = self.constant_rows(rows, outputs)?;
         for (index, output) in rows.outputs.iter().enumerate() {
             let cells = values.rows.iter().map(|row| Modifier::of(&row[index], output.data_type));
-            let least = cells.map(Option::unwrap_or_default).min();
-            self.note_modifier(&rows.plan, index, least.unwrap_or_default());
+            let common = cells.map(Option::unwrap_or_default).reduce(Modifier::common);
+            self.note_modifier(&rows.plan, index, common.unwrap_or_default());
         }
         Ok(rows)
     }

@@ -45,7 +45,8 @@ impl Binder<'_> {
         further: Vec<Expr>,
     ) -> Result<Rows> {
         let (mut exprs, mut outputs) = (Vec::new(), Vec::new());
-        for position in relation.visible().into_iter().filter(|position| *position < width) {
+        let positions = relation.visible().into_iter().filter(|position| *position < width);
+        for position in positions.clone() {
             let column = &relation.columns[position];
             outputs.push(Output::of(column));
             exprs.push(match self.value_at(relation, position, &values)? {
@@ -60,8 +61,9 @@ impl Binder<'_> {
         }
         exprs.extend(values[relation.columns.len()..].iter().cloned().chain(further));
         let plan = projection(plan, exprs)?;
-        let modifier = if relation.is_view() { Modifier::Unknown } else { Modifier::Declared };
-        (0..outputs.len()).for_each(|index| self.note_modifier(&plan, index, modifier));
+        for (index, position) in positions.enumerate() {
+            self.note_modifier(&plan, index, Modifier::of_column(relation, position));
+        }
         Ok(Rows { plan, outputs })
     }
 

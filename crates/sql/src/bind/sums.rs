@@ -114,6 +114,10 @@ impl Binder<'_> {
                 return Ok(total.map(|total| Typed::new(total, float)));
             }
             Some(BigInt | Numeric { .. } | AnyNumeric) => self.numeric_sum(value, clauses)?,
+            Some(Time) => {
+                let length = Typed::new(self.convert(value.clone(), Interval)?, Interval);
+                return self.sum(&length, clauses);
+            }
             Some(Interval) => {
                 refuse(&[(clauses.distinct, "DISTINCT in a sum of intervals")])?;
                 let [months, days, micros] = interval_parts(&value.expr);

@@ -100,26 +100,40 @@ pub fn split_text(text: &str) -> Result<Elements> {
 /// Splits `{1,"a \"b\"",NULL}`.
 fn split_braces(text: &str) -> Option<Elements> {
     let inner = text.trim_matches(is_space).strip_prefix('{')?.strip_suffix('}')?;
-    let (mut rest, mut elements) = (inner.trim_matches(is_space), Vec::new());
+    let (mut rest, mut elements) = (inner.trim_start_matches(is_space), Vec::new());
     while !rest.is_empty() {
         let (element, after) = match rest.strip_prefix('"') {
             Some(quoted) => unquote(quoted).map(|(element, after)| (Some(element), after))?,
-            None => {
-                let (word, after) = rest.split_at(rest.find(',').unwrap_or(rest.len()));
-                let word = Some(word.trim_matches(is_space))
-                    .filter(|word| !word.is_empty() && !word.contains(['{', '}', '"', '\\']))?;
-                ((!word.eq_ignore_ascii_case("null")).then(|| word.into()), after)
-            }
+            None => unquoted(rest)?,
         };
         elements.push(element);
-        rest = match after.trim_matches(is_space) {
+        rest = match after.trim_start_matches(is_space) {
             "" => "",
-            more => {
-                Some(more.strip_prefix(',')?.trim_matches(is_space)).filter(|it| !it.is_empty())?
-            }
+            more => Some(more.strip_prefix(',')?.trim_start_matches(is_space))
+                .filter(|it| !it.is_empty())?,
         };
     }
     Some(elements)
+}
+
+/// An element without quotes, and what follows it. Spaces at its end count only after a backslash.
+fn unquoted(text: &str) -> Option<(Option<Vec<u8>>, &str)> {
+    let (mut element, mut length, mut bytes) = (Vec::new(), 0, text.bytes().enumerate());
+    let (word, after) = loop {
+        match bytes.next() {
+            None => break (text, ""),
+            Some((at, b',')) => break text.split_at(at),
+            Some((_, b'{' | b'}' | b'"')) => return None,
+            Some((_, byte)) if is_space(byte.into()) => element.push(byte),
+            Some((_, byte)) => {
+                element.push(if byte == b'\\' { bytes.next()?.1 } else { byte });
+                length = element.len();
+            }
+        }
+    };
+    element.truncate(length);
+    let is_null = word.trim_end_matches(is_space).eq_ignore_ascii_case("null");
+    (length > 0).then(|| ((!is_null).then_some(element), after))
 }
 
 /// The text up to the closing quote, and what follows that.

@@ -166,6 +166,7 @@ async fn an_open_parameter_has_the_type_of_its_first_use() {
         ("SELECT 1 FROM t WHERE $1 BETWEEN ts AND day", Type::TIMESTAMPTZ),
         ("SELECT 1 FROM t WHERE $1 BETWEEN d AND id", Type::FLOAT8),
         ("SELECT (WITH unused AS (SELECT t.r < $1) SELECT 1) FROM t", Type::FLOAT4),
+        ("WITH RECURSIVE u (n) AS (SELECT 1 UNION SELECT n + $1 FROM u) SELECT 1", Type::INT4),
         ("WITH w AS (WITH w AS (SELECT $1::date) SELECT 1) SELECT 1", Type::DATE),
         ("INSERT INTO t (id) SELECT $1 WHERE NOT EXISTS (SELECT FROM t WHERE id = $1)", Type::INT4),
     ] {

@@ -90,3 +90,6 @@ CREATE TABLE wrong (a varchar(3)[]);
 CREATE TABLE wrong (a int[] PRIMARY KEY);
 -- refused
 CREATE TABLE wrong (a int[]) WITH (shard_by = 'a');
+SELECT '{a\b, c\,d , \NULL, null , \ e\  , \"\{\\,é\é}'::text[], '{a\ }'::text[], '{ 1 , 2 } '::int[];
+SELECT '{a\}'::text[];
+SELECT '{a, }'::text[];

@@ -77,3 +77,17 @@ CREATE TABLE early (ts timestamp, n int);
 CREATE MATERIALIZED VIEW early_bins AS SELECT date_bin('15 min', ts, '2000-01-01 00:07'), sum(n) FROM early GROUP BY 1;
 INSERT INTO early VALUES ('-infinity', 1), ('2020-01-01', 2), (NULL, 4), ('infinity', 8);
 DELETE FROM early WHERE n = 1;
+SELECT avg(t), sum(t) FROM (VALUES (time '23:00'), ('02:00:01'), (NULL)) v (t);
+
+CREATE TABLE stamps (a timestamptz(0), b timestamptz(2));
+INSERT INTO stamps VALUES ('2024-01-01 00:00:01.555Z', '2024-01-01 00:00:01.555Z');
+CREATE TABLE copied_stamps AS SELECT a, s.b, s.a::timestamp AS c, lag(s.a, 1, s.b) OVER () AS d, v.*
+  FROM stamps s FULL JOIN (SELECT b AS a FROM stamps GROUP BY b) t USING (a),
+  (VALUES ('2024-01-01 00:00:01.55'::timestamp(0), '2024-01-01'::timestamp(1)), ('2024-01-01 00:00:01.55'::timestamp(1), NULL::timestamp(1))) v (e, f);
+INSERT INTO copied_stamps SELECT t, t, t, t, t, t FROM (VALUES (timestamptz '2024-01-01 00:00:07.777Z')) v (t);
+SELECT * FROM copied_stamps;
+CREATE TABLE joined_stamps AS WITH RECURSIVE r (r, n) AS (SELECT a::timestamptz, 0 FROM stamps UNION SELECT r + '0.1 s', 1 FROM r WHERE n = 0)
+  SELECT a, r, g, x FROM stamps s RIGHT JOIN (SELECT b AS a FROM stamps) t USING (a), r,
+  generate_series(a, a + '1 ms', '1 ms') g, (SELECT b FROM stamps EXCEPT SELECT a FROM stamps) e (x);
+INSERT INTO joined_stamps SELECT t, t, t, t FROM (VALUES (timestamptz '2024-01-01 00:00:07.777Z')) v (t);
+SELECT * FROM joined_stamps;
