@@ -31,10 +31,14 @@ class Cluster:
 
     def cpu_s(self) -> float:
         """Of all nodes so far."""
-        stats = (Path(f"/proc/{node['pid']}/stat").read_text() for node in self.nodes)
-        # User and system time are the 12th and 13th fields after the name.
-        ticks = sum(int(field) for stat in stats for field in stat.rsplit(")")[-1].split()[11:13])
-        return ticks / os.sysconf("SC_CLK_TCK")
+        return cpu_s([node["pid"] for node in self.nodes])
+
+
+def cpu_s(pids: list[int]) -> float:
+    stats = (Path(f"/proc/{pid}/stat").read_text() for pid in pids)
+    # User and system time are the 12th and 13th fields after the name.
+    ticks = sum(int(field) for stat in stats for field in stat.rsplit(")")[-1].split()[11:13])
+    return ticks / os.sysconf("SC_CLK_TCK")
 
 
 @contextmanager

@@ -1,4 +1,6 @@
 //! The functions and operators of `json` and `jsonb`. They take texts apart a level at a time.
+//!
+//! Those that edit a `jsonb` put its normal parts together in the normal way, so their results are not read again.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -13,9 +15,8 @@ use tidemark_catalog::ColumnType::{self, *};
 use super::operands::Operand;
 use super::{Args, cast, text};
 use crate::Zone;
-use crate::number::Number;
 use crate::value::json::{self, Member, Node, as_text, quoted};
-use crate::value::{ColumnWriter, Format, read_numeric, utf8};
+use crate::value::{ColumnWriter, Format, utf8};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum OfJson {
@@ -98,15 +99,23 @@ impl OfJson {
             });
             Ok(json::column(texts?, &returns.arrow()))
         };
+        let edited = |edit: &dyn Fn(usize) -> Result<String>| {
+            let texts = args.build_texts(|row, out| {
+                let text = is_known(row).then(|| edit(row)).transpose()?;
+                text.map(|text| json::check_limits(&text).and_then(|()| out.push(&text)))
+                    .transpose()
+            });
+            Ok(json::column(texts?, &returns.arrow()))
+        };
         match self {
             Self::Get | Self::Kind => {
+                let is_normal = *all[0].data_type() == Jsonb.arrow();
                 let texts = args.build_texts(|row, out| {
                     let found = match self {
                         _ if !is_known(row) => None,
-                        Self::Kind => Some(Node::of(document(0, row))?.kind().into()),
-                        _ => {
-                            get(&all[0], &all[1], row)?.map_or(Ok(None), |it| shown(it, returns))?
-                        }
+                        Self::Kind => Some(json::kind(document(0, row)).into()),
+                        _ => get(&all[0], &all[1], row, is_normal)?
+                            .map_or(Ok(None), |it| shown(it, returns))?,
                     };
                     found.map(|text| out.push(&text)).transpose()
                 });
@@ -114,18 +123,22 @@ impl OfJson {
             }
             Self::Contains => tests(&|row| contains_at_top(document(0, row), document(1, row))),
             Self::Has { all: needs_all } => tests(&|row| {
-                let (own, wanted) = (names_in(document(0, row))?, names(&all[1], row));
-                let mut found = wanted.iter().map(|name| own.iter().any(|it| it == name));
-                Ok(if needs_all { found.all(|it| it) } else { found.any(|it| it) })
+                for name in names(&all[1], row) {
+                    stop::check()?;
+                    if has_name(document(0, row), name) != needs_all {
+                        return Ok(!needs_all);
+                    }
+                }
+                Ok(needs_all)
             }),
-            Self::Concat => documents(&|row| concat(document(0, row), document(1, row))),
-            Self::Delete => documents(&|row| delete(document(0, row), &all[1], row)),
-            Self::DeletePath | Self::Set => documents(&|row| {
+            Self::Concat => edited(&|row| concat(document(0, row), document(1, row))),
+            Self::Delete => edited(&|row| delete(document(0, row), &all[1], row)),
+            Self::DeletePath | Self::Set => edited(&|row| {
                 let creates = all.get(3).is_some_and(|it| it.boolean(row));
                 let change = Change { value: all.get(2).and_then(|it| it.text(row)), creates };
                 change.apply(document(0, row), &all[1].texts(row).unwrap_or_default())
             }),
-            Self::StripNulls => documents(&|row| strip_nulls(document(0, row))),
+            Self::StripNulls => edited(&|row| strip_nulls(document(0, row))),
             Self::Length => {
                 let length =
                     |row| items(document(0, row), "get the length of").map(|it| it.len() as i32);
@@ -183,13 +196,13 @@ impl OfJson {
             (_, Node::Object(members)) => {
                 members.into_iter().map(|it| shown(it.1, element)).collect()
             }
-            (_, other) => Err(cannot("extract members from", &other)),
+            _ => Err(cannot("extract members from", document)),
         }
     }
 }
 
-fn cannot(action: &str, node: &Node) -> Error {
-    Code::INVALID_PARAMETER.error(format!("cannot {action} a JSON {}", node.kind()))
+fn cannot(action: &str, document: &str) -> Error {
+    Code::INVALID_PARAMETER.error(format!("cannot {action} a JSON {}", json::kind(document)))
 }
 
 fn shown(part: &str, of: ColumnType) -> Result<Option<Cow<'_, str>>> {
@@ -199,7 +212,7 @@ fn shown(part: &str, of: ColumnType) -> Result<Option<Cow<'_, str>>> {
 fn items<'a>(document: &'a str, action: &str) -> Result<Vec<&'a str>> {
     match Node::of(document)? {
         Node::Array(items) => Ok(items),
-        other => Err(cannot(action, &other)),
+        _ => Err(cannot(action, document)),
     }
 }
 
@@ -208,9 +221,16 @@ fn array_of<T: AsRef<str>>(items: impl IntoIterator<Item = T>) -> String {
     format!("[{}]", Vec::from_iter(items.iter().map(AsRef::as_ref)).join(", "))
 }
 
+/// It is normal if its values are.
 fn object_of<'a, T: AsRef<str>>(members: impl IntoIterator<Item = (Cow<'a, str>, T)>) -> String {
-    let members = members.into_iter().map(|(key, it)| format!("{}: {}", quoted(&key), it.as_ref()));
-    format!("{{{}}}", Vec::from_iter(members).join(", "))
+    let members = json::in_normal_order(Vec::from_iter(members));
+    let bytes = members.iter().map(|(key, value)| key.len() + value.as_ref().len() + 6).sum();
+    let mut object = String::with_capacity(bytes) + "{";
+    for (index, (key, value)) in members.iter().enumerate() {
+        let start = if index > 0 { ", \"" } else { "\"" };
+        object.extend([start, &json::escaped(key), "\": ", value.as_ref()]);
+    }
+    object + "}"
 }
 
 /// A scalar as the key of an object.
@@ -233,13 +253,21 @@ fn index_of(step: &str) -> Option<i64> {
     step.trim_ascii_start().parse::<i32>().ok().map(i64::from)
 }
 
-fn get<'a>(documents: &'a Operand, step: &Operand, row: usize) -> Result<Option<&'a str>> {
+fn get<'a>(
+    documents: &'a Operand,
+    step: &Operand,
+    row: usize,
+    is_normal: bool,
+) -> Result<Option<&'a str>> {
     let document = documents.text(row).unwrap_or("null");
     if step.data_type().is_nested() {
-        let path: Option<Vec<_>> = step.texts(row).into_iter().flatten().collect();
-        return path.map_or(Ok(None), |path| follow(document, &path));
+        let path: Option<Vec<_>> = step.texts(row).unwrap_or_default().into_iter().collect();
+        return path.map_or(Ok(None), |path| follow(document, &path, is_normal));
     }
     let is_index = *step.data_type() == DataType::Int32;
+    if !is_index && is_normal {
+        return Ok(step.text(row).and_then(|key| member(document, key)));
+    }
     let item = |items: &[&'a str]| Some(items[place(step.integer(row)?, items.len())?]);
     Ok(match Node::of(document)? {
         Node::Object(_) if is_index => None,
@@ -248,15 +276,25 @@ fn get<'a>(documents: &'a Operand, step: &Operand, row: usize) -> Result<Option<
         }
         Node::Array(items) if is_index => item(&items),
         // PostgreSQL holds a lone scalar as an array of one item.
-        _ if is_index && *documents.data_type() == Jsonb.arrow() => item(&[document]),
+        _ if is_index && is_normal => item(&[document]),
         _ => None,
     })
 }
 
+/// A normal text has each key once, and has one way to write it.
+fn member<'a>(normal: &'a str, key: &str) -> Option<&'a str> {
+    let (mut pairs, key) =
+        (normal.starts_with('{').then(|| json::pairs(normal))?, json::escaped(key));
+    pairs.find(|(own, _)| own[1..own.len() - 1] == *key).map(|it| it.1)
+}
+
 /// A `json` may repeat a key. The last that leads anywhere counts.
 #[recursive::recursive]
-fn follow<'a>(document: &'a str, path: &[&str]) -> Result<Option<&'a str>> {
+fn follow<'a>(document: &'a str, path: &[&str], is_normal: bool) -> Result<Option<&'a str>> {
     let [step, rest @ ..] = path else { return Ok(Some(document)) };
+    if is_normal && document.starts_with('{') {
+        return member(document, step).map_or(Ok(None), |part| follow(part, rest, true));
+    }
     let parts = match Node::of(document)? {
         Node::Object(members) => {
             members.into_iter().filter(|it| it.0 == *step).map(|it| it.1).collect()
@@ -266,7 +304,7 @@ fn follow<'a>(document: &'a str, path: &[&str]) -> Result<Option<&'a str>> {
         }
         _ => Vec::new(),
     };
-    parts.into_iter().rev().find_map(|part| follow(part, rest).transpose()).transpose()
+    parts.into_iter().rev().find_map(|part| follow(part, rest, is_normal).transpose()).transpose()
 }
 
 fn is_scalar(document: &str) -> bool {
@@ -284,29 +322,32 @@ fn contains_at_top(whole: &str, part: &str) -> Result<bool> {
 #[recursive::recursive]
 fn contains(whole: &str, part: &str) -> Result<bool> {
     stop::check()?;
-    let mut found: Box<dyn Iterator<Item = Result<bool>>> =
-        match (Node::of(whole)?, Node::of(part)?) {
-            (Node::Object(own), Node::Object(wanted)) => {
-                Box::new(wanted.into_iter().map(move |(key, part)| {
-                    own.iter().find(|it| it.0 == key).map_or(Ok(false), |it| contains(it.1, part))
-                }))
-            }
-            (Node::Array(own), Node::Array(wanted)) => {
-                Box::new(wanted.into_iter().map(move |part| {
-                    own.iter()
-                        .map(|it| contains(it, part))
-                        .find(|it| !matches!(it, Ok(false)))
-                        .unwrap_or(Ok(false))
-                }))
-            }
-            (Node::Number(a), Node::Number(b)) => return Ok(number(a)? == number(b)?),
-            _ => return Ok(whole == part),
-        };
-    found.find(|it| !matches!(it, Ok(true))).unwrap_or(Ok(true))
+    let is_decisive = |found: &Result<bool>, usual| found.as_ref().ok() != Some(&usual);
+    let lacking = match (json::kind(whole), json::kind(part)) {
+        ("object", "object") => {
+            let has = |(key, part)| {
+                let own = json::pairs(whole).find(|it| it.0 == key);
+                own.map_or(Ok(false), |it| contains(it.1, part))
+            };
+            json::pairs(part).map(has).find(|it| is_decisive(it, true))
+        }
+        ("array", "array") => {
+            let own = Vec::from_iter(json::parts(whole));
+            let has = |part| {
+                let mut found = own.iter().map(|it| contains(it, part));
+                found.find(|it| is_decisive(it, false)).unwrap_or(Ok(false))
+            };
+            json::parts(part).map(has).find(|it| is_decisive(it, true))
+        }
+        ("number", "number") => return Ok(without_last_zeros(whole) == without_last_zeros(part)),
+        _ => return Ok(whole == part),
+    };
+    lacking.unwrap_or(Ok(true))
 }
 
-fn number(text: &str) -> Result<Number> {
-    read_numeric(text).map(|digits| digits.number())
+/// Equal normal numbers differ only in those.
+fn without_last_zeros(number: &str) -> &str {
+    if number.contains('.') { number.trim_end_matches('0').trim_end_matches('.') } else { number }
 }
 
 /// The text of a row, or those of its array that are not NULL.
@@ -317,18 +358,16 @@ fn names(operand: &Operand, row: usize) -> Vec<&str> {
     }
 }
 
-/// An object's keys, or the strings that a document is or lists.
-fn names_in(document: &str) -> Result<Vec<Cow<'_, str>>> {
-    let items = match Node::of(document)? {
-        Node::Object(members) => return Ok(members.into_iter().map(|it| it.0).collect()),
-        Node::Array(items) => items,
-        _ => vec![document],
-    };
-    items
-        .into_iter()
-        .filter(|it| it.starts_with('"'))
-        .filter_map(|it| as_text(it).transpose())
-        .collect()
+/// Whether it is a key of an object, or a string that a document is or lists.
+fn has_name(document: &str, name: &str) -> bool {
+    match json::kind(document) {
+        "object" => member(document, name).is_some(),
+        "array" => {
+            let name = quoted(name);
+            json::parts(document).any(|item| item == name)
+        }
+        _ => document == quoted(name),
+    }
 }
 
 fn concat(left: &str, right: &str) -> Result<String> {
@@ -357,7 +396,7 @@ fn delete(document: &str, what: &Operand, row: usize) -> Result<String> {
             let keys = names(what, row);
             object_of(members.into_iter().filter(|it| !keys.contains(&&*it.0)))
         }
-        other => return Err(cannot("delete that from", &other)),
+        _ => return Err(cannot("delete that from", document)),
     })
 }
 
@@ -371,7 +410,7 @@ struct Change<'a> {
 impl Change<'_> {
     fn apply(self, document: &str, path: &[Option<&str>]) -> Result<String> {
         match document {
-            _ if is_scalar(document) => Err(cannot("follow a path in", &Node::of(document)?)),
+            _ if is_scalar(document) => Err(cannot("follow a path in", document)),
             "[]" | "{}" if !self.creates => Ok(document.into()),
             _ => self.within(document, path),
         }
@@ -439,7 +478,7 @@ pub(super) fn cast(documents: &ArrayRef, to: ColumnType) -> Result<ArrayRef> {
     let (wanted, through) =
         if to == Boolean { ("boolean", Boolean) } else { ("number", AnyNumeric) };
     for document in texts.iter().flatten().filter(|_| !to.is_json()) {
-        let kind = Node::of(document)?.kind();
+        let kind = json::kind(document);
         if kind != wanted {
             return Err(
                 Code::INVALID_PARAMETER.error(format!("cannot cast jsonb {kind} to type {to}"))

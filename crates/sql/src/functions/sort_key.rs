@@ -16,7 +16,7 @@ use super::{Args, text};
 use crate::Zone;
 use crate::memory::TextColumn;
 use crate::number::without_padding;
-use crate::value::json::{self, Node};
+use crate::value::json;
 use crate::value::{MICROS_PER_DAY, array, read_numeric, utf8};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -78,7 +78,10 @@ pub(super) fn keys(values: &ArrayRef, is_for_view: bool) -> Result<StringArray> 
         Ok(keys?.as_string().clone())
     };
     let number = |digits: usize, word: &dyn Fn(usize) -> u128| {
-        each(&|row, key| write!(key, "{:0digits$x}", word(row)).map_err(Error::internal))
+        each(&|row, key| {
+            put_hex(word(row), digits, key);
+            Ok(())
+        })
     };
     let cast = |to: ColumnType| arrow::compute::cast(values, &to.arrow()).map_err(Error::internal);
     match of {
@@ -144,6 +147,11 @@ fn float_order(value: f64) -> u64 {
     }
 }
 
+fn put_hex(word: u128, digits: usize, key: &mut String) {
+    let digit = |place| char::from(b"0123456789abcdef"[(word >> (4 * place)) as usize & 15]);
+    key.extend((0..digits).rev().map(digit));
+}
+
 fn put_numeric(bytes: &[u8], key: &mut String) -> Result<()> {
     key.push_str(utf8(without_padding(bytes))?);
     Ok(())
@@ -151,34 +159,41 @@ fn put_numeric(bytes: &[u8], key: &mut String) -> Result<()> {
 
 /// The least character ends a text, and the next escapes both.
 fn put_text(text: &str, key: &mut String) -> Result<()> {
-    for letter in text.chars() {
-        key.extend((letter <= '\x02').then_some('\x02').into_iter().chain([letter]));
+    let mut start = 0;
+    for (at, _) in text.bytes().enumerate().filter(|(_, byte)| *byte <= 2) {
+        key.extend([&text[start..at], "\x02"]);
+        start = at;
     }
+    key.push_str(&text[start..]);
     key.push('\x01');
     Ok(())
 }
 
 #[recursive::recursive]
 fn put_document(document: &str, key: &mut String) -> Result<()> {
-    match Node::of(document)? {
-        Node::Null => key.push('1'),
-        Node::String(text) => {
+    match json::kind(document) {
+        "null" => key.push('1'),
+        "string" => {
             key.push('2');
-            put_text(&text, key)?;
+            put_text(&json::string(document)?, key)?;
         }
-        Node::Number(text) => {
+        "number" => {
             key.push('3');
-            put_numeric(&read_numeric(text)?.to_bytes()?, key)?;
+            put_numeric(&read_numeric(document)?.to_bytes()?, key)?;
         }
-        Node::Boolean(value) => key.push(if value { '5' } else { '4' }),
-        Node::Array(items) => {
-            key.push_str(&format!("6{:08x}", items.len()));
+        "boolean" => key.push(if document == "true" { '5' } else { '4' }),
+        "array" => {
+            let items = Vec::from_iter(json::parts(document));
+            key.push('6');
+            put_hex(items.len() as u128, 8, key);
             items.into_iter().try_for_each(|item| put_document(item, key))?;
         }
-        Node::Object(members) => {
-            key.push_str(&format!("7{:08x}", members.len()));
+        _ => {
+            let members = Vec::from_iter(json::pairs(document));
+            key.push('7');
+            put_hex(members.len() as u128, 8, key);
             for (name, value) in members {
-                put_text(&name, key)?;
+                put_text(&json::string(name)?, key)?;
                 put_document(value, key)?;
             }
         }

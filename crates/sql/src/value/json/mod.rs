@@ -4,6 +4,7 @@
 //! of a normal text is normal too.
 
 mod members;
+mod parts;
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{ColumnType, Element};
 
 pub use self::members::{Members, unquote};
+pub(crate) use self::parts::{pairs, parts};
 use super::array::Elements;
 use super::{read_numeric, utf8};
 
@@ -24,6 +26,8 @@ use super::{read_numeric, utf8};
 const MAX_DEPTH: usize = 256;
 /// A number with an exponent is far longer once it is normal.
 const MAX_BYTES: usize = 64 << 20;
+/// A number of fewer digits is within the limits of `numeric`.
+const PLAIN_DIGITS: usize = 100;
 /// The first byte of a binary `jsonb`.
 pub(super) const VERSION: u8 = 1;
 
@@ -32,7 +36,7 @@ pub(crate) type Member<'a> = (Cow<'a, str>, &'a str);
 /// The outermost level of a document. What is within stays text.
 pub(crate) enum Node<'a> {
     Null,
-    Boolean(bool),
+    Boolean,
     Number(&'a str),
     String(Cow<'a, str>),
     Array(Vec<&'a str>),
@@ -45,35 +49,26 @@ impl<'a> Node<'a> {
         let text = document.trim_ascii();
         Ok(match text.as_bytes().first() {
             Some(b'{') => {
-                let mut members = Members::default();
-                members.read(text).map_err(invalid)?;
-                members.0.iter().try_for_each(|(key, _)| check_no_zero(key))?;
-                Self::Object(members.0)
+                let members = pairs(text).map(|(key, value)| Ok((string(key)?, value)));
+                Self::Object(members.collect::<Result<_>>()?)
             }
-            Some(b'[') => {
-                let items: Vec<&RawValue> = serde_json::from_str(text).map_err(invalid)?;
-                Self::Array(items.into_iter().map(RawValue::get).collect())
-            }
-            Some(b'"') => {
-                let text = unquote(text).map_err(invalid)?;
-                check_no_zero(&text)?;
-                Self::String(text)
-            }
+            Some(b'[') => Self::Array(parts(text).collect()),
+            Some(b'"') => Self::String(string(text)?),
             Some(b'n') => Self::Null,
-            Some(b't' | b'f') => Self::Boolean(text == "true"),
+            Some(b't' | b'f') => Self::Boolean,
             _ => Self::Number(text),
         })
     }
+}
 
-    pub(crate) fn kind(&self) -> &'static str {
-        match self {
-            Self::Null => "null",
-            Self::Boolean(_) => "boolean",
-            Self::Number(_) => "number",
-            Self::String(_) => "string",
-            Self::Array(_) => "array",
-            Self::Object(_) => "object",
-        }
+pub(crate) fn kind(document: &str) -> &'static str {
+    match document.trim_ascii_start().as_bytes().first() {
+        Some(b'{') => "object",
+        Some(b'[') => "array",
+        Some(b'"') => "string",
+        Some(b'n') => "null",
+        Some(b't' | b'f') => "boolean",
+        _ => "number",
     }
 }
 
@@ -81,13 +76,18 @@ fn invalid(error: serde_json::Error) -> Error {
     Code::INVALID_TEXT.error(format!("invalid input syntax for type json: {error}"))
 }
 
-fn check_no_zero(text: &str) -> Result<()> {
+/// The text of a valid string.
+pub(crate) fn string(quoted: &str) -> Result<Cow<'_, str>> {
+    if quoted.bytes().all(|byte| byte != b'\\') {
+        return Ok(quoted[1..quoted.len() - 1].into());
+    }
+    let text = unquote(quoted).map_err(invalid)?;
     match text.contains('\0') {
         true => {
             Err(Code(*b"22P05")
                 .error(r"unsupported Unicode escape sequence: text cannot hold \u0000"))
         }
-        false => Ok(()),
+        false => Ok(text),
     }
 }
 
@@ -105,6 +105,23 @@ pub(crate) fn quoted(text: &str) -> String {
     serde_json::Value::from(text).to_string()
 }
 
+/// A text as it stands between the quotes of a string.
+pub(crate) fn escaped(text: &str) -> Cow<'_, str> {
+    if !text.bytes().any(|byte| matches!(byte, 0..b' ' | b'"' | b'\\')) {
+        return text.into();
+    }
+    let quoted = quoted(text);
+    quoted[1..quoted.len() - 1].to_owned().into()
+}
+
+/// Shorter keys come first, and the last of equal ones counts.
+pub(crate) fn in_normal_order<T>(mut members: Vec<(Cow<'_, str>, T)>) -> Vec<(Cow<'_, str>, T)> {
+    members.reverse();
+    members.sort_by(|(a, _), (b, _)| (a.len(), a).cmp(&(b.len(), b)));
+    members.dedup_by(|(a, _), (b, _)| a == b);
+    members
+}
+
 /// Checks a text, and appends it as a value of the type.
 pub(crate) fn read(text: &str, of: ColumnType, out: &mut BytesMut) -> Result<()> {
     serde_json::from_str::<&RawValue>(text).map_err(invalid)?;
@@ -116,7 +133,16 @@ pub(crate) fn read(text: &str, of: ColumnType, out: &mut BytesMut) -> Result<()>
     put_normal(text, out.len() + MAX_BYTES, out)
 }
 
+/// For a `jsonb` that is put together from normal parts.
+pub(crate) fn check_limits(document: &str) -> Result<()> {
+    check_depth(document)?;
+    if document.len() > MAX_BYTES { Err(too_long()) } else { Ok(()) }
+}
+
 fn check_depth(document: &str) -> Result<()> {
+    if document.len() <= 2 * MAX_DEPTH {
+        return Ok(());
+    }
     let (mut bytes, mut depth, mut is_quoted) = (document.bytes(), 0, false);
     while let Some(byte) = bytes.next() {
         match byte {
@@ -138,7 +164,8 @@ fn check_depth(document: &str) -> Result<()> {
 #[recursive::recursive]
 fn put_normal(document: &str, most_bytes: usize, out: &mut BytesMut) -> Result<()> {
     match Node::of(document)? {
-        Node::Null | Node::Boolean(_) => out.put_slice(document.trim_ascii().as_bytes()),
+        _ if is_normal_scalar(document) => out.put_slice(document.as_bytes()),
+        Node::Null | Node::Boolean => out.put_slice(document.trim_ascii().as_bytes()),
         Node::Number(text) => {
             let number = read_numeric(text)?;
             number.check_size()?;
@@ -153,26 +180,32 @@ fn put_normal(document: &str, most_bytes: usize, out: &mut BytesMut) -> Result<(
             }
             out.put_u8(b']');
         }
-        Node::Object(mut members) => {
-            // Shorter keys come first, and the last of equal ones counts.
-            members.reverse();
-            members.sort_by(|(a, _), (b, _)| (a.len(), a).cmp(&(b.len(), b)));
-            members.dedup_by(|(a, _), (b, _)| a == b);
+        Node::Object(members) => {
             out.put_u8(b'{');
-            for (index, (key, value)) in members.into_iter().enumerate() {
-                out.put_slice(if index > 0 { b", " } else { b"" });
-                out.put_slice(quoted(&key).as_bytes());
-                out.put_slice(b": ");
+            for (index, (key, value)) in in_normal_order(members).into_iter().enumerate() {
+                out.put_slice(if index > 0 { b", \"" } else { b"\"" });
+                out.put_slice(escaped(&key).as_bytes());
+                out.put_slice(b"\": ");
                 put_normal(value, most_bytes, out)?;
             }
             out.put_u8(b'}');
         }
     }
-    match out.len() > most_bytes {
-        true => {
-            Err(Code::LIMIT_EXCEEDED.error(format!("a jsonb can have at most {MAX_BYTES} bytes")))
+    if out.len() > most_bytes { Err(too_long()) } else { Ok(()) }
+}
+
+fn too_long() -> Error {
+    Code::LIMIT_EXCEEDED.error(format!("a jsonb can have at most {MAX_BYTES} bytes"))
+}
+
+/// Whether a valid scalar is plainly written as `jsonb` would write it.
+fn is_normal_scalar(text: &str) -> bool {
+    match text.as_bytes() {
+        [b'"', within @ .., b'"'] => !within.contains(&b'\\'),
+        [b'0'..=b'9', rest @ ..] | [b'-', b'1'..=b'9', rest @ ..] => {
+            rest.len() < PLAIN_DIGITS && rest.iter().all(|it| matches!(it, b'0'..=b'9' | b'.'))
         }
-        false => Ok(()),
+        _ => false,
     }
 }
 
