@@ -1,4 +1,4 @@
-//! Random queries, UPDATEs and DELETEs over the generator's tables.
+//! Random queries and writes over the generator's tables.
 //!
 //! Any expression may be a subquery, and may use any column or aggregate of the queries around it.
 //! All relations name their columns `c0`, `c1` and so on, and neighbours share their aliases. Each
@@ -8,7 +8,9 @@ use fastrand::Rng;
 use itertools::Itertools;
 
 use super::generator::Table;
+use super::generator::payloads::values;
 use super::parameters::mark;
+use super::payloads;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Type {
@@ -20,8 +22,63 @@ pub enum Type {
     Bool,
     Time,
     Interval,
+    Uuid,
+    Jsonb,
+    /// A `jsonb` whose equal numbers may have different scales.
+    Figures,
+    Ints,
+    Texts,
+    Numerics,
+    /// A time of day.
+    Clock,
+    /// These two are a date and an instant that may be infinite.
+    Day,
+    Bound,
+    /// A time zone's name.
+    Zone,
 }
 use Type::*;
+
+/// Each type, its letter in a template, and its name in SQL.
+const SPELLINGS: [(Type, char, &str); 18] = [
+    (Int, 'i', "bigint"),
+    (Numeric, 'n', "numeric"),
+    (Float, 'f', "float8"),
+    (Real, 'r', "real"),
+    (Text, 's', "text"),
+    (Bool, 'b', "boolean"),
+    (Time, 't', "timestamptz"),
+    (Interval, 'v', "interval"),
+    (Uuid, 'u', "uuid"),
+    (Jsonb, 'j', "jsonb"),
+    (Figures, 'J', "jsonb"),
+    (Ints, 'I', "int[]"),
+    (Texts, 'S', "text[]"),
+    (Numerics, 'N', "numeric[]"),
+    (Clock, 'c', "time"),
+    (Day, 'd', "date"),
+    (Bound, 'e', "timestamptz"),
+    (Zone, 'z', "text"),
+];
+
+impl Type {
+    fn name(self) -> &'static str {
+        SPELLINGS.iter().find(|it| it.0 == self).unwrap().2
+    }
+
+    pub fn element(self) -> Option<Self> {
+        match self {
+            Ints => Some(Int),
+            Texts => Some(Text),
+            Numerics => Some(Numeric),
+            _ => None,
+        }
+    }
+
+    fn is_plain(self) -> bool {
+        TYPES.contains(&self)
+    }
+}
 
 const TYPES: [Type; 15] =
     [Int, Int, Int, Int, Int, Int, Int, Numeric, Float, Real, Text, Text, Bool, Time, Interval];
@@ -42,6 +99,8 @@ pub struct Grammar {
     tables: Vec<Table>,
     /// Whether values may be so large that the order of additions matters.
     is_extreme: bool,
+    /// Whether it also draws from [`payloads`], and makes MERGE and WITH RECURSIVE.
+    pub has_payloads: bool,
     levels: Levels,
     /// The WITH queries in sight, and their columns.
     named: Vec<(String, Vec<Type>)>,
@@ -57,7 +116,14 @@ fn type_of(column: &str) -> Option<Type> {
         "text" => Text,
         "boolean" => Bool,
         "timestamptz" => Time,
-        "date" => return None,
+        "uuid" => Uuid,
+        "jsonb" => Jsonb,
+        "int[]" => Ints,
+        "text[]" => Texts,
+        "numeric[]" => Numerics,
+        "time(2)" => Clock,
+        "timestamp(1) with time zone" => Bound,
+        "date" | "json" | "timestamp(0)" => return None,
         _ => Numeric,
     })
 }
@@ -70,7 +136,21 @@ fn columns(alias: &str, types: impl IntoIterator<Item = Option<Type>>) -> Vec<Va
 }
 
 fn table_columns(alias: &str, table: &Table) -> Vec<Value> {
-    columns(alias, table.columns.iter().map(|column| type_of(column.0)))
+    let mut values = columns(alias, table.columns.iter().map(|column| type_of(column.0)));
+    for (at, column) in table.columns.iter().enumerate() {
+        let readings: &[_] = match column.0 {
+            "json" => &[("CAST(@ AS jsonb)", Jsonb), ("(@ ->> 'a')", Text)],
+            "timestamp(0)" => &[("CAST(@ AS timestamptz)", Time), ("CAST(@ AS date)", Day)],
+            "numeric[]" => &[("CAST(to_json(@) AS jsonb)", Figures)],
+            _ => &[],
+        };
+        values.extend(readings.iter().map(|&(sql, data_type)| Value {
+            sql: sql.replace('@', &format!("{alias}.c{at}")),
+            data_type,
+            is_local: false,
+        }));
+    }
+    values
 }
 
 pub fn names(count: usize) -> String {
@@ -78,8 +158,9 @@ pub fn names(count: usize) -> String {
 }
 
 impl Grammar {
-    pub fn new(random: Rng, tables: Vec<Table>, is_extreme: bool) -> Self {
-        Self { random, tables, is_extreme, levels: Vec::new(), named: Vec::new(), budget: 0 }
+    pub fn new(random: Rng, tables: Vec<Table>, is_extreme: bool, has_payloads: bool) -> Self {
+        let (levels, named) = Default::default();
+        Self { random, tables, is_extreme, has_payloads, levels, named, budget: 0 }
     }
 
     /// A query, its number of columns, and whether its rows have one right order.
@@ -92,9 +173,84 @@ impl Grammar {
         (query, types.len(), is_ordered)
     }
 
-    /// An UPDATE or a DELETE of a table.
+    /// A query over WITH RECURSIVE, whose first column counts the rounds, and its number of columns.
+    pub fn recursion(&mut self) -> (String, usize) {
+        self.budget = self.random.u8(..3);
+        let (own, types) = ([vec![Int], self.types(3)].concat(), self.types(3));
+        let first = (1..own.len()).map(|at| format!("c{at}::{}", own[at].name())).join(", ");
+        let first =
+            format!("SELECT 0, {first} FROM ({}) z ({})", self.rows(&own), names(own.len()));
+        let table = self.random.choice(&self.tables).unwrap().clone();
+        let earlier = columns("r", own.iter().copied().map(Some));
+        self.levels = vec![[earlier, table_columns("t", &table)].concat()];
+        let next = own[1..].iter().map(|&it| format!("({})::{}", self.expr(it, 2), it.name()));
+        let next = next.collect_vec().join(", ");
+        let next = format!(
+            "SELECT r.c0 + 1, {next} FROM n0 r {} {} t ON t.c0 = r.c0 AND {} WHERE r.c0 < 3",
+            self.pick(&["JOIN", "LEFT JOIN"]),
+            table.name,
+            self.expr(Bool, 1)
+        );
+        self.levels.clear();
+        let union = self.pick(&["UNION", "UNION ALL"]);
+        let with = format!("WITH RECURSIVE n0 ({}) AS ({first} {union} {next})", names(own.len()));
+        if self.one_in(2) {
+            return (format!("{with} SELECT * FROM n0"), own.len());
+        }
+        self.named.push(("n0".into(), own));
+        let body = self.select(&types, None);
+        self.named.pop();
+        (format!("{with} {body}"), types.len())
+    }
+
+    /// Its source has each key once.
+    fn merge(&mut self, table: &Table) -> String {
+        let (rows, theirs) = self.derived("v");
+        let order = (1..=theirs.len()).join(", ");
+        let mut statement = format!(
+            "MERGE INTO {} w USING (SELECT DISTINCT ON (1) * FROM {rows} WHERE c0 BETWEEN 0 AND 15 \
+             ORDER BY {order}) v ON w.c0 = v.c0",
+            table.name
+        );
+        let mut actions = ["DELETE", "UPDATE", "UPDATE", "DO NOTHING", "INSERT", "INSERT"];
+        self.random.shuffle(&mut actions);
+        for &action in &actions[..self.random.usize(1..5)] {
+            let own = if action == "INSERT" { Vec::new() } else { table_columns("w", table) };
+            self.levels = vec![[own, theirs.clone()].concat()];
+            let (not, rest) = match action {
+                "INSERT" => {
+                    let mut values = (1..table.columns.len()).map(|at| self.new_value(table, at));
+                    ("NOT", format!("VALUES (v.c0, {})", values.join(", ")))
+                }
+                "UPDATE" => {
+                    let at = self.random.usize(table.keys..table.columns.len());
+                    ("", format!("SET c{at} = {}", self.new_value(table, at)))
+                }
+                _ => ("", String::new()),
+            };
+            let condition = self.fill(&["true", "{b}", "{b} IS NOT FALSE"], Bool, 1);
+            statement += &format!(" WHEN {not} MATCHED AND {condition} THEN {action} {rest}");
+        }
+        self.levels.clear();
+        statement
+    }
+
+    fn new_value(&mut self, table: &Table, at: usize) -> String {
+        let (name, is_nullable) = table.columns[at];
+        match type_of(name).filter(|_| is_nullable) {
+            Some(data_type) => self.expr(data_type, 1),
+            None => {
+                table.value(at, &mut self.random, 0).map_or("NULL".into(), |it| format!("'{it}'"))
+            }
+        }
+    }
+
+    /// An UPDATE, a DELETE or a MERGE of a table.
     pub fn change(&mut self, table: &Table) -> String {
         self.budget = self.random.u8(1..4);
+        if self.has_payloads && table.keys > 0 && !self.one_in(3) {
+            return self.merge(table);
+        }
         let (name, own) = (&table.name, table_columns("w", table));
         self.levels = vec![Vec::new()];
         let (others, joined) = if self.one_in(4) { self.relation("v") } else { Default::default() };
@@ -133,7 +289,11 @@ impl Grammar {
     }
 
     fn types(&mut self, most: usize) -> Vec<Type> {
-        (0..self.random.usize(1..=most)).map(|_| self.pick(&TYPES)).collect()
+        (0..self.random.usize(1..=most)).map(|_| self.any_type()).collect()
+    }
+
+    pub fn any_type(&mut self) -> Type {
+        self.pick(if self.has_payloads { &payloads::TYPES } else { &TYPES })
     }
 
     pub fn order(&mut self, keys: impl IntoIterator<Item = impl std::fmt::Display>) -> String {
@@ -144,13 +304,14 @@ impl Grammar {
         format!("ORDER BY {}", keys.join(", "))
     }
 
-    /// Fills a template. `{i}`, `{n}`, `{f}`, `{r}`, `{s}`, `{b}`, `{t}` and `{v}` are expressions of
-    /// each type, and `{x}` is one of `own`. `?` is a constant of `own` that states no type, and `&` an
-    /// array of those. `#` is a small number and `~` a comparison.
+    /// Fills a template. A [letter](SPELLINGS) in braces is an expression of that type, and `{x}` is one
+    /// of `own`. `?` is a constant of `own` that states no type, and `&` an array of those. `#` is a
+    /// small number and `~` a comparison. After a backslash, each stands for itself.
     pub fn fill(&mut self, templates: &[&str], own: Type, depth: u8) -> String {
         let (mut filled, mut letters) = (String::new(), self.pick(templates).chars());
         while let Some(letter) = letters.next() {
             filled += &match letter {
+                '\\' => letters.next().unwrap().into(),
                 '#' => self.random.u8(1..4).to_string(),
                 '~' => self.pick(&["=", "=", "<>", "<", "<=", ">", ">="]).into(),
                 '?' => {
@@ -167,10 +328,9 @@ impl Grammar {
                     )
                 }
                 '{' => {
-                    let at = letters.next().and_then(|it| "infrsbtv".find(it));
-                    letters.next();
-                    let types = [Int, Numeric, Float, Real, Text, Bool, Time, Interval];
-                    self.expr(at.map_or(own, |at| types[at]), depth)
+                    let (letter, _) = letters.next_tuple().unwrap();
+                    let spelling = SPELLINGS.iter().find(|it| it.1 == letter);
+                    self.expr(spelling.map_or(own, |it| it.0), depth)
                 }
                 letter => letter.into(),
             };
@@ -204,6 +364,11 @@ impl Grammar {
             Bool => &["t", "f"],
             Time => &["2024-03-31 01:00Z", "2024-03-31 03:30", "2024-10-27 02:30", "2024-03-10"],
             Interval => &["1 hour", "1 day", "0"],
+            Uuid | Jsonb | Ints | Texts | Numerics => values(data_type.name()),
+            Figures => &["1.5", "1.50", "[1.500]", "[0.00, 2.66]", r#"{"a": 1.330}"#],
+            Clock => values("time(2)"),
+            Day | Bound => &["infinity", "-infinity", "2024-03-31", "2024-10-27"],
+            Zone => &["UTC", "Europe/Berlin", "america/new_york", "Asia/Kathmandu"],
         };
         self.pick(texts)
     }
@@ -218,11 +383,16 @@ impl Grammar {
             Bool => &["true", "true", "false", "NULL::boolean", "?::boolean"],
             Time => &["timestamptz '2024-03-31 01:00Z'", "NULL::timestamptz", "?::timestamptz"],
             Interval => &["interval '# hours'", "interval '0'", "NULL::interval", "?::interval"],
+            Zone => &["(CASE {i} % 3 WHEN 0 THEN ?::text WHEN 1 THEN ? ELSE ? END)"],
+            _ => &[&format!("?::{}", data_type.name())],
         };
         self.fill(constants, data_type, 0)
     }
 
     fn expr(&mut self, data_type: Type, depth: u8) -> String {
+        if data_type == Zone {
+            return self.constant(Zone);
+        }
         if depth > 0 && self.spends(5) {
             return if data_type == Bool { self.test() } else { self.scalar(data_type) };
         }
@@ -239,6 +409,7 @@ impl Grammar {
                 "nullif({x}, {x})",
                 "greatest({x}, {x})",
             ],
+            _ if self.has_payloads && self.one_in(2) => return self.payload(data_type, depth - 1),
             Int => &[
                 "{i} + {i}",
                 "{i} - {i}",
@@ -275,7 +446,7 @@ impl Grammar {
             ],
             Interval => &["{t} - {t}", "{i} % 4 * interval '1 hour'"],
             Bool => {
-                let compared = self.pick(&TYPES);
+                let compared = self.any_type();
                 let tests = [
                     "{x} ~ {x}",
                     "{x} ~ {x}",
@@ -303,8 +474,11 @@ impl Grammar {
                     "NOT {b}",
                     "{b} IS NOT TRUE",
                 ];
+                let fits = |test: &&str| compared.is_plain() || !test.contains('&');
+                let tests = tests.into_iter().filter(fits).collect_vec();
                 return format!("({})", self.fill(&tests, compared, depth - 1));
             }
+            _ => return self.payload(data_type, depth - 1),
         };
         format!("({})", self.fill(templates, data_type, depth - 1).replace("--", "- -"))
     }
@@ -315,6 +489,9 @@ impl Grammar {
 
     fn scalar(&mut self, data_type: Type) -> String {
         match self.random.u8(..10) {
+            ..3 if let Some(element) = data_type.element() => {
+                format!("ARRAY(SELECT * FROM ({}) z {})", self.rows(&[element]), self.order([1]))
+            }
             0 => format!("({})", self.rows(&[data_type])),
             1..5 => {
                 let (rows, order) = (self.rows(&[data_type]), self.order([1]));
@@ -326,7 +503,7 @@ impl Grammar {
     }
 
     fn test(&mut self) -> String {
-        let (data_type, not) = (self.pick(&TYPES), self.pick(&["", "NOT "]));
+        let (data_type, not) = (self.any_type(), self.pick(&["", "NOT "]));
         let (value, rows) = (self.expr(data_type, 1), |it: &mut Self| it.rows(&[data_type]));
         match self.random.u8(..8) {
             0..3 => format!("({not}EXISTS ({}))", rows(self)),
@@ -363,6 +540,11 @@ impl Grammar {
         }
         if self.spends(6) {
             return self.window(types);
+        }
+        if self.has_payloads && types[0].element().is_none() && self.spends(12) {
+            let (rows, names) = (self.rows(types), names(types.len()));
+            let first = format!("unnest(ARRAY[c0, {}])", self.constant(types[0]));
+            return format!("SELECT {} FROM ({rows}) z ({names})", names.replacen("c0", &first, 1));
         }
         let keys = self.one_in(4).then(|| self.random.usize(..3));
         let select = self.select(types, keys);
@@ -441,9 +623,16 @@ impl Grammar {
     }
 
     fn join(&mut self, alias: &str) -> String {
-        let (level, is_lateral) = (self.levels.len() - 1, self.one_in(3));
-        let (relation, values) =
-            if is_lateral { self.derived(alias) } else { self.relation(alias) };
+        let is_function = self.has_payloads && self.one_in(2);
+        let (level, is_lateral) = (self.levels.len() - 1, is_function || self.one_in(3));
+        let (relation, values) = if is_function {
+            let (call, types) = self.expansion(alias);
+            (call, columns(alias, types.into_iter().map(Some)))
+        } else if is_lateral {
+            self.derived(alias)
+        } else {
+            self.relation(alias)
+        };
         let key = self.column_at(level, Int).map(|ours| {
             format!(
                 "{ours} {} {alias}.c0",
@@ -467,6 +656,7 @@ impl Grammar {
     fn link(&mut self) -> Option<String> {
         let (level, data_type) =
             (self.levels.len() - 1, self.pick(&[Int, Int, Int, Int, Text, Float, Real, Numeric]));
+        let data_type = if self.has_payloads { self.any_type() } else { data_type };
         let outer = if self.one_in(4) { self.random.usize(..level) } else { level - 1 };
         let (ours, theirs) = (self.column_at(level, data_type)?, self.column_at(outer, data_type)?);
         let op = self.pick(&["=", "=", "=", "=", "=", "<", ">=", "<>", "IS NOT DISTINCT FROM"]);
@@ -520,7 +710,7 @@ impl Grammar {
     }
 
     fn key(&mut self) -> Option<Value> {
-        let data_type = self.pick(&TYPES);
+        let data_type = self.any_type();
         let sql = self.own(data_type)?;
         Some(Value { is_local: sql.contains(' '), sql, data_type })
     }
@@ -532,6 +722,9 @@ impl Grammar {
             Numeric => &["sum({})[]", "min({})[]", "round(avg({})[], 2)"],
             Float | Real if !self.is_extreme => &["sum({})[]", "min({})[]", "max({})[]"],
             Bool => &["bool_and({})[]", "bool_or({})[]"],
+            Uuid => &["(min({}::text)[])::uuid"],
+            Jsonb => &["(max({}::text)[])::jsonb"],
+            Figures => &["to_jsonb(count({})[])"],
             _ => &["min({})[]", "max({})[]"],
         }
     }
@@ -540,8 +733,10 @@ impl Grammar {
         if data_type == Int && self.one_in(4) {
             return Some(Value { sql: "count(*)".into(), data_type, is_local: true });
         }
-        let argument = self.own(data_type)?;
+        let gathering = (self.has_payloads && self.one_in(2)).then(|| self.gathering(data_type));
+        let argument = self.own(gathering.map_or(data_type, |it| it.1))?;
         let call = match data_type {
+            _ if let Some((call, _)) = gathering => call.into(),
             Text if self.one_in(3) => "string_agg({}, ',' ORDER BY {})[]".into(),
             Int | Text if self.one_in(8) => "mode() WITHIN GROUP (ORDER BY {})[]".into(),
             _ if self.one_in(6) => {
@@ -555,7 +750,7 @@ impl Grammar {
             String::new()
         };
         Some(Value {
-            sql: call.replace("[]", &filter).replace("{}", &argument),
+            sql: call.split("[]").map(|part| part.replace("{}", &argument)).join(&filter),
             data_type,
             is_local: false,
         })

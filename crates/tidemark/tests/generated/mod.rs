@@ -11,6 +11,7 @@ mod groups;
 mod joins;
 mod orders;
 mod parameters;
+mod payloads;
 mod rollups;
 mod scripts;
 mod statements;
@@ -74,6 +75,11 @@ fn cell(text: Option<&str>, data_type: &Type) -> String {
         (Some(text), &Type::NUMERIC) if text.contains('.') => {
             text.trim_end_matches('0').trim_end_matches('.').into()
         }
+        (Some(text), &Type::JSONB | &Type::NUMERIC_ARRAY) => {
+            let parts = text.chars().chunk_by(|it| it.is_ascii_digit() || *it == '.');
+            let parts = parts.into_iter().map(|(_, part)| String::from_iter(part));
+            parts.map(|part| cell(Some(&part), &Type::NUMERIC)).collect()
+        }
         (Some(text), &Type::TEXT) => format!("{text:?}"),
         _ => text.unwrap_or("NULL").into(),
     }
@@ -97,13 +103,13 @@ async fn contents(client: &Client, view: &str, types: &[Type]) -> Result<Vec<Str
 }
 
 impl Pair {
-    async fn new(cluster: &Cluster, seed: u64) -> Self {
+    async fn new(cluster: &Cluster, seed: u64, has_payloads: bool) -> Self {
         let (postgres, mut nodes) = (judge().await, Vec::new());
         for node in 0..cluster.nodes.len() {
             nodes.push(cluster.connect(node).await);
         }
         let mut random = Rng::with_seed(seed);
-        let generator = Generator::new(random.fork(), true);
+        let generator = Generator::new(random.fork(), true).with_payloads(has_payloads);
         run(&postgres, "CREATE TEMP TABLE clock AS SELECT now() AS t").await;
         for table in &generator.tables {
             create_table(&nodes[0], &postgres, table).await;
@@ -163,7 +169,8 @@ impl Pair {
         let (name, width) = (&table.name, table.columns.len());
         let (tested, set) = (self.random.usize(..width), self.random.usize(table.keys..width));
         let op = ["=", "=", "=", "<", ">="][self.random.usize(..5)];
-        let condition = format!("c{tested} {op} {}", self.literal(table, tested));
+        let cast = if table.columns[tested].0 == "json" { "::jsonb" } else { "" };
+        let condition = format!("c{tested}{cast} {op} {}", self.literal(table, tested));
         match self.random.bool() {
             true => format!("DELETE FROM {name} WHERE {condition}"),
             false => {
@@ -213,12 +220,12 @@ impl Pair {
     }
 }
 
-async fn check(nodes: &str, usual_seeds: std::ops::Range<u64>) {
+async fn check(nodes: &str, usual_seeds: std::ops::Range<u64>, has_payloads: bool) {
     let seeds = generator::seeds().unwrap_or(usual_seeds);
     let cluster = Cluster::start(&["--nodes", nodes]).await;
     let mut rows_compared = Vec::new();
     for seed in seeds {
-        let mut pair = Pair::new(&cluster, seed).await;
+        let mut pair = Pair::new(&cluster, seed, has_payloads).await;
         pair.change(24).await;
         for round in 0..ROUNDS {
             for number in (0..VIEWS).filter(|number| number * 3 / VIEWS == round) {
@@ -238,11 +245,17 @@ async fn check(nodes: &str, usual_seeds: std::ops::Range<u64>) {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn generated_views_match_postgres_on_one_node() {
-    check("1", 0..3).await;
+    check("1", 0..3, false).await;
 }
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn generated_views_match_postgres_on_three_nodes() {
-    check("3", 3..6).await;
+    check("3", 3..6, false).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn generated_views_of_payloads_match_postgres() {
+    check("3", 6..8, true).await;
 }

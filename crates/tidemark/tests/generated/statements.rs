@@ -1,4 +1,4 @@
-//! Generated queries, UPDATEs and DELETEs, each judged by PostgreSQL. Some queries also become views.
+//! Generated queries and writes, each judged by PostgreSQL. Some queries also become views.
 //!
 //! Rows and types must be equal. So must a number's scale and the sign of its zero, unless the
 //! statement picks one of several equal values.
@@ -24,10 +24,13 @@ use crate::harness::Cluster;
 const STATEMENTS_PER_SEED: usize = 100;
 /// These follow the others, and rely on the order of a subquery.
 const ORDERED_PER_SEED: usize = 12;
+/// So many of the latest views of payloads stay, and are compared again after each write.
+const KEPT_VIEWS: usize = 4;
 const SEEDS_AT_ONCE: usize = 8;
 const ZONES: [&str; 4] = ["UTC", "Europe/Berlin", "America/New_York", "Asia/Kathmandu"];
 /// With one of these, either of two equal values may stand for both.
-const PICKING: [&str; 14] = [
+const PICKING: [&str; 15] = [
+    "ARRAY(",
     "GROUP BY",
     "DISTINCT",
     "UNION ",
@@ -109,6 +112,9 @@ struct Pair {
     is_extreme: bool,
     /// What made the tables as they are, to repeat a fault with.
     writes: Vec<String>,
+    /// The views that stay, oldest first, each with its query.
+    views: Vec<(String, Statement)>,
+    most_views: usize,
     findings: Findings,
 }
 
@@ -252,24 +258,48 @@ impl Pair {
             return;
         }
         let ours = answer(&self.ours, &statement).await;
-        let can_keep = !is_ordered && statement.parameters.is_empty();
+        let can_keep =
+            !is_ordered && statement.parameters.is_empty() && !marked.contains("RECURSIVE");
         if !self.judge(&statement.describe(), ours, &theirs)
             || !can_keep
             || self.random.u8(..views_one_in) > 0
         {
             return;
         }
-        let (view, names, sql) = (format!("v{}", self.seed), names(width), &statement.sql);
+        let view = format!("v{}_{}", self.seed, self.findings.outcomes["equal"]);
+        let (names, sql) = (names(width), &statement.sql);
         let create =
             format!("CREATE MATERIALIZED VIEW {view} AS SELECT * FROM ({sql}) z ({names})");
         let kept = match self.ours.batch_execute(&create).await {
-            Ok(()) => {
-                answer(&self.ours, &Statement { sql: format!("TABLE {view}"), ..statement }).await
-            }
+            Ok(()) => self.read(&view, &statement).await,
             Err(error) => Err(error),
         };
-        self.judge(&create, kept, &theirs);
-        run(&self.ours, &format!("DROP MATERIALIZED VIEW IF EXISTS {view}")).await;
+        let dropped = if self.judge(&create, kept, &theirs) {
+            self.views.push((view, statement));
+            (self.views.len() > self.most_views).then(|| self.views.remove(0).0)
+        } else {
+            Some(view)
+        };
+        if let Some(view) = dropped {
+            run(&self.ours, &format!("DROP MATERIALIZED VIEW IF EXISTS {view}")).await;
+        }
+    }
+
+    async fn read(&self, view: &str, query: &Statement) -> Answer {
+        let all = Statement::new(&format!("TABLE {view}"));
+        answer(&self.ours, &Statement { is_exact: query.is_exact, ..all }).await
+    }
+
+    async fn compare_views(&mut self) {
+        if !self.views.is_empty() {
+            run(&self.ours, "FLUSH").await;
+        }
+        for (view, query) in std::mem::take(&mut self.views) {
+            let (ours, theirs) =
+                (self.read(&view, &query).await, answer(&self.postgres, &query).await);
+            self.judge(&format!("the kept view of {}", query.sql), ours, &theirs);
+            self.views.push((view, query));
+        }
     }
 
     async fn change(&mut self, table: &Table, marked: &str) {
@@ -306,15 +336,15 @@ impl Pair {
     }
 }
 
-async fn run_seed(cluster: &Cluster, seed: u64) -> Findings {
+async fn run_seed(cluster: &Cluster, seed: u64, has_payloads: bool) -> Findings {
     let (ours, postgres) =
         (cluster.connect(seed as usize % cluster.nodes.len()).await, judge().await);
     run(&postgres, "SET statement_timeout = '1s'").await;
     let (mut random, is_extreme) = (Rng::with_seed(seed), seed.is_multiple_of(3));
-    let mut generator = Generator::new(random.fork(), true);
+    let mut generator = Generator::new(random.fork(), true).with_payloads(has_payloads);
     generator.tables.iter_mut().for_each(|table| table.name += &format!("_{seed}"));
     let tables = generator.tables.clone();
-    let mut grammar = Grammar::new(random.fork(), tables.clone(), is_extreme);
+    let mut grammar = Grammar::new(random.fork(), tables.clone(), is_extreme, has_payloads);
     let mut pair = Pair {
         ours,
         postgres,
@@ -322,6 +352,8 @@ async fn run_seed(cluster: &Cluster, seed: u64) -> Findings {
         random,
         is_extreme,
         writes: Vec::new(),
+        views: Vec::new(),
+        most_views: if has_payloads { KEPT_VIEWS } else { 0 },
         findings: Findings::default(),
     };
     // Extreme times lie before 1970, where the two systems' zones differ.
@@ -338,6 +370,11 @@ async fn run_seed(cluster: &Cluster, seed: u64) -> Findings {
             0..3 => {
                 let table = pair.random.choice(&tables).unwrap();
                 pair.change(table, &grammar.change(table)).await;
+                pair.compare_views().await;
+            }
+            4 if has_payloads => {
+                let (query, width) = grammar.recursion();
+                pair.query(&query, width, false, 1).await;
             }
             // The queries of generated views, whose sums are exact only for ordinary values.
             3 if !is_extreme => {
@@ -347,7 +384,7 @@ async fn run_seed(cluster: &Cluster, seed: u64) -> Findings {
             }
             _ => {
                 let (query, width, is_ordered) = grammar.query();
-                pair.query(&query, width, is_ordered, 8).await;
+                pair.query(&query, width, is_ordered, if has_payloads { 3 } else { 8 }).await;
             }
         }
     }
@@ -355,7 +392,8 @@ async fn run_seed(cluster: &Cluster, seed: u64) -> Findings {
         let (query, is_ordered) = grammar.relying_on_order(&tables);
         pair.query(&query, 3, is_ordered, 1).await;
     }
-    run(&pair.ours, &format!("DROP TABLE {}", tables.iter().map(|it| &it.name).join(", "))).await;
+    let tables = tables.iter().map(|it| &it.name).join(", ");
+    run(&pair.ours, &format!("DROP TABLE {tables} CASCADE")).await;
     pair.findings
 }
 
@@ -422,21 +460,28 @@ async fn generated_sines_and_logarithms_are_the_nearest_doubles() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn generated_statements_match_postgres_on_three_nodes() {
-    check("3", 0..8).await;
+    check("3", 0..8, false).await;
 }
 
 /// No node has every region, so even small tables are read in stages.
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn generated_statements_match_postgres_on_five_nodes() {
-    check("5", 8..16).await;
+    check("5", 8..16, false).await;
 }
 
-async fn check(nodes: &str, usual_seeds: std::ops::Range<u64>) {
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn generated_statements_of_payloads_match_postgres() {
+    check("5", 16..20, true).await;
+}
+
+async fn check(nodes: &str, usual_seeds: std::ops::Range<u64>, has_payloads: bool) {
     let cluster = Cluster::start(&["--nodes", nodes]).await;
     run(&cluster.connect(0).await, "ALTER SYSTEM SET epoch_interval = '100ms'").await;
     let seeds = stream::iter(generator::seeds().unwrap_or(usual_seeds));
-    let mut runs = seeds.map(|seed| run_seed(&cluster, seed)).buffer_unordered(SEEDS_AT_ONCE);
+    let mut runs =
+        seeds.map(|seed| run_seed(&cluster, seed, has_payloads)).buffer_unordered(SEEDS_AT_ONCE);
     let mut all = Findings::default();
     while let Some(mut findings) = runs.next().await {
         findings.faults.iter().for_each(|fault| println!("{fault}"));

@@ -9,10 +9,12 @@ impl Grammar {
     /// A query whose first column is a window function, and at times its last one too.
     pub fn window(&mut self, types: &[Type]) -> String {
         let key = self.pick(&[Int, Int, Int, Time, Time, Float, Real, Numeric]);
-        let (own, last) = ([types, &[key]].concat(), types.len());
+        let key = if self.has_payloads { self.any_type() } else { key };
+        let default = if self.has_payloads { &types[..1] } else { &[] };
+        let (own, last) = ([types, default, &[key]].concat(), types.len());
         let mut rows = format!("({}) z ({})", self.rows(&own), names(own.len()));
         let mut items = (0..last).map(|at| format!("c{at}")).collect_vec();
-        let order = self.order((0..=last).map(|at| format!("z.c{at}")));
+        let order = self.order((0..own.len()).map(|at| format!("z.c{at}")));
         items[0] = self.call(&own, 0, &order);
         if self.one_in(2) {
             return format!("SELECT {} FROM {rows}", items.join(", "));
@@ -34,6 +36,14 @@ impl Grammar {
         let (calls, order, frames): (&[&str], _, &[&str]) = match self.pick(&[0, 1, 2, 3]) {
             0 if data_type == Int => (&["rank()[]", "dense_rank()[]"], &*by_key, &[""]),
             1 if data_type == Int => (&["row_number()[]", "ntile(#)[]"], total, &[""]),
+            1 | 3 if self.has_payloads && self.one_in(2) => {
+                let calls: &[&str] = match data_type {
+                    Jsonb | Figures if self.one_in(2) => &["jsonb_agg({})[]"],
+                    Ints | Texts | Numerics => &["lag({}, #, $)[]"],
+                    _ => &["lag({}, #, $)[]", "lead({}, 1, {x})[]", "(array_agg({})[])[#]"],
+                };
+                (calls, total, &["ROWS # PRECEDING"])
+            }
             0 | 1 => {
                 let frames = &[
                     "",
@@ -69,9 +79,13 @@ impl Grammar {
             Int => &["#"],
             _ => &["#", "0.5", "#.1"],
         };
-        let frame = self.pick(frames).replace('@', self.pick(offsets));
+        let has_distance = matches!(columns[last], Int | Time | Float | Real | Numeric);
+        let frames = frames.iter().filter(|it| has_distance || !it.contains('@')).collect_vec();
+        let frame = self.pick(&frames).replace('@', self.pick(offsets));
         let over = format!(" OVER ({partition} {order} {})", self.fill(&[&frame], Int, 0));
         let call = self.pick(calls).replace("{}", &format!("c{column}"));
-        self.fill(&[&call], Int, 0).replace("[]", &over)
+        let default = columns.iter().rposition(|&it| it == data_type).unwrap();
+        let call = call.replace('$', &format!("c{default}"));
+        self.fill(&[&call], data_type, 0).replace("[]", &over)
     }
 }

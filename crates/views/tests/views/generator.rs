@@ -4,6 +4,9 @@
 //! `d numeric` and `f float8`, so any operator fits on any other. No query can fail, every order is
 //! total, and floats stay multiples of a quarter, so that their sums are exact in any engine.
 
+#[path = "payloads.rs"]
+pub mod payloads;
+
 use fastrand::Rng;
 
 const COLUMNS: &str = "p, q, r, s, d, f";
@@ -73,6 +76,7 @@ impl Table {
                 };
                 chrono::DateTime::from_timestamp_micros(micros)?.to_rfc3339()
             }
+            _ if let Some(value) = random.choice(payloads::values(data_type)) => value.to_string(),
             _ => random.i32(0..if self.keys == 1 && column == 0 { 14 } else { 5 }).to_string(),
         })
     }
@@ -86,6 +90,7 @@ pub struct Generator {
     pub views: Vec<String>,
     /// DataFusion cannot run most correlated subqueries, and gets some constant columns wrong.
     has_postgres: bool,
+    has_payloads: bool,
 }
 
 impl Generator {
@@ -93,7 +98,7 @@ impl Generator {
     pub fn new(mut random: Rng, has_postgres: bool) -> Self {
         let tables =
             (0..random.usize(2..5)).map(|number| Table::new(&mut random, number)).collect();
-        Self { random, aliases: 0, tables, views: Vec::new(), has_postgres }
+        Self { random, aliases: 0, tables, views: Vec::new(), has_postgres, has_payloads: false }
     }
 
     /// The query of the next view.
@@ -385,20 +390,21 @@ impl Generator {
         }
         let table = self.random.choice(&self.tables).unwrap().clone();
         // A column of one of these types, in its form, or else a form of the first column.
-        let mut column = |forms: &[(&str, &str)], otherwise: &str| {
+        let mut column = |name, forms: &[(&str, &str)], otherwise: &str| {
             let columns = table.columns.iter().enumerate().filter_map(|(at, (data_type, _))| {
-                let form = forms.iter().find(|form| data_type.starts_with(form.0))?.1;
+                let fits = |name| *data_type == name || data_type.split('(').next() == Some(name);
+                let form = forms.iter().chain(payloads::readings(name)).find(|it| fits(it.0))?.1;
                 Some(form.replace("{}", &format!("c{at}")))
             });
             self.random.choice(columns.collect::<Vec<_>>()).unwrap_or(otherwise.into())
         };
         let integers =
             [("int", "{}"), ("smallint", "{}"), ("bigint", "{}"), ("boolean", "{}::int")];
-        let (p, q) = (column(&integers[..3], ""), column(&integers, ""));
-        let r = column(&[("timestamptz", "{}"), ("date", "{}::timestamptz")], "");
-        let s = column(&[("text", "{}")], "c0::text");
-        let d = column(&[("numeric", "{}")], "c0 * 0.75");
-        let f = column(&[("float8", "{}"), ("real", "{}::float8")], "c0::float8 / 2");
+        let (p, q) = (column('p', &integers[..3], ""), column('q', &integers, ""));
+        let r = column('r', &[("timestamptz", "{}"), ("date", "{}::timestamptz")], "");
+        let s = column('s', &[("text", "{}")], "c0::text");
+        let d = column('d', &[("numeric", "{}")], "c0 * 0.75");
+        let f = column('f', &[("float8", "{}"), ("real", "{}::float8")], "c0::float8 / 2");
         let filter = self.fill(&["WHERE c0 < 3", "WHERE c0 > 1"], &[]);
         let filter = if table.keys == 0 { &filter } else { "" };
         format!(
@@ -444,6 +450,9 @@ impl Generator {
         let (from, names) = self.from(depth);
         let names: Vec<&str> = names.iter().map(String::as_str).collect();
         let rows = format!("{} {from}", self.columns(&names));
+        if self.has_payloads && self.random.bool() {
+            return self.through_payloads(&rows);
+        }
         let (order, count) = (self.order(), self.random.u8(1..4));
         match self.random.u8(..16) {
             0 => format!("SELECT DISTINCT {rows}"),

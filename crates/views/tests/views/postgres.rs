@@ -10,7 +10,7 @@ use tidemark_sql::Zone;
 use tidemark_sql::value::{ColumnWriter, Format};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
-use crate::world::Row;
+use crate::world::{Row, has_own_text};
 
 pub struct Postgres(Client);
 
@@ -18,8 +18,7 @@ fn literal(cells: &dyn Array, data_type: ColumnType, row: usize) -> String {
     if cells.is_null(row) {
         return "NULL".into();
     }
-    // Arrow would show the bytes that such a number is kept in.
-    if data_type == ColumnType::AnyNumeric {
+    if has_own_text(data_type) {
         let mut text = Default::default();
         ColumnWriter::new(cells, Format::Text, Zone::UTC).unwrap().put(row, &mut text).unwrap();
         return format!("'{}'", str::from_utf8(&text).unwrap());

@@ -80,10 +80,20 @@ fn generated_views_of_empty_tables_and_views_match_their_queries() {
 
 #[test]
 pub fn generated_views_match_their_queries() {
+    check(crate::seeds(2), false);
+}
+
+#[test]
+fn generated_views_of_payloads_match_their_queries() {
+    check(crate::seeds(1), true);
+}
+
+fn check(seeds: Vec<u64>, has_payloads: bool) {
     let (mut created, mut empty) = (0, 0);
-    for seed in crate::seeds(2) {
+    for seed in seeds {
         let mut world = World::new(seed);
-        let mut generator = Generator::new(world.random.fork(), world.has_postgres());
+        let mut generator =
+            Generator::new(world.random.fork(), world.has_postgres()).with_payloads(has_payloads);
         generator.tables.iter().for_each(|table| world.create_table(relation(table)));
         for view in 0..VIEWS {
             if !create_view(&mut world, &mut generator, seed, view) {

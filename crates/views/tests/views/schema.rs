@@ -2,6 +2,7 @@
 
 use tidemark_catalog::{Column, Kind, Relation};
 use tidemark_sql::sqlparser::ast::{ColumnOption, Statement};
+use tidemark_sql::without_digits;
 
 pub const HALVARD_TABLES: &str = include_str!("../../../bench/halvard/schema.sql");
 pub const HALVARD_VIEWS: &str = include_str!("../../../bench/halvard/views.sql");
@@ -16,7 +17,8 @@ pub fn tables(script: &str) -> Vec<Relation> {
             if options.any(|option| matches!(option, ColumnOption::PrimaryKey(_))) {
                 primary_key.push(columns.len());
             }
-            let data_type = tidemark_sql::column_type(&column.data_type).unwrap();
+            let data_type =
+                tidemark_sql::column_type(&without_digits(&column.data_type).0).unwrap();
             columns.push(Column::new(&column.name.value, data_type, column.options.is_empty()));
         }
         let options = table.table_options.to_string();

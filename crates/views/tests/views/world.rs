@@ -262,16 +262,22 @@ impl World {
     }
 }
 
+/// Whether Arrow would read or write such a value in another way than PostgreSQL.
+pub fn has_own_text(of: ColumnType) -> bool {
+    use ColumnType::*;
+    matches!(of, AnyNumeric | Uuid | Time | Timestamp | TimestampTz) || of.is_nested()
+}
+
 pub fn batch_of(relation: &Relation, rows: &[Row]) -> RecordBatch {
     let column = |(at, column): (usize, &tidemark_catalog::Column)| {
         let data_type = column.data_type.arrow();
         let cells = rows.iter().map(|row| match (&row[at], column.data_type) {
-            // Arrow would take the text's own bytes for the number's.
-            (ScalarValue::Utf8(Some(text)), ColumnType::AnyNumeric) => {
+            (ScalarValue::Utf8(Some(text)), of) if has_own_text(of) => {
                 let mut reader = ColumnReader::new(column.data_type, Zone::UTC);
                 reader.push_text(text.as_bytes()).unwrap();
                 ScalarValue::try_from_array(&reader.finish(), 0).unwrap()
             }
+            (ScalarValue::Utf8(None), _) => ScalarValue::try_new_null(&data_type).unwrap(),
             (cell, _) => cell.cast_to(&data_type).unwrap(),
         });
         if rows.is_empty() {
@@ -302,9 +308,10 @@ pub fn rows_of(batches: &[RecordBatch]) -> Vec<Row> {
 pub fn sorted(mut rows: Vec<Row>) -> Vec<Row> {
     let rough = |cell: &ScalarValue| match cell {
         ScalarValue::Float64(Some(value)) => {
-            (true, format!("{:.5e}", value * 1.000_000_123 + 0.001))
+            (true, format!("{:.5e}", value * 1.000_000_123 + 0.001), false)
         }
-        other => (false, other.to_string()),
+        // A text may be `NULL` too.
+        other => (false, other.to_string(), other.is_null()),
     };
     rows.sort_by_cached_key(|row| row.iter().map(rough).sorted_by_key(|cell| cell.0).collect_vec());
     rows
