@@ -2,7 +2,7 @@
 
 Trigger: no fault, only the statements below. Each control is a near statement without the bug.
 Expected: what PostgreSQL 15 gives.
-Comes: 42883 and 42803.
+Comes: 42883, 42803 and 0A000.
 """
 
 from cases import Case, judge
@@ -19,6 +19,12 @@ CASES = [
         "SELECT unnest(a), unnest(a) + 1 FROM (VALUES (ARRAY[1])) v (a) GROUP BY 1",
         ("BY 1", "BY a"),
         "1|2",
+    ),
+    Case(
+        "distinct arrays in a document",
+        "SELECT jsonb_agg(DISTINCT ARRAY[1])",
+        ("DISTINCT ", ""),
+        "[[1]]",
     ),
 ]
 judge([], CASES)
