@@ -20,6 +20,7 @@ use super::call::{Call, function_name, no_function};
 use super::expr::choose;
 use super::grouping::{collect, substitute};
 use super::scope::{Place, Scope};
+use super::subquery::subquery_of;
 use super::{Binder, Typed, refuse};
 use crate::functions::in_zone;
 use crate::types::is_text;
@@ -188,8 +189,14 @@ impl Binder<'_> {
             ("lag" | "lead", [value, rest @ ..], _) if rest.len() <= 2 => {
                 let (mut args, returns) =
                     self.unify([value].into_iter().chain(rest.get(1)).cloned().collect(), name)?;
-                let is_of_row =
-                    |part: &Expr| matches!(part, Expr::Column(_) | Expr::AggregateFunction(_));
+                let is_of_row = |part: &Expr| {
+                    matches!(
+                        part,
+                        Expr::Column(_)
+                            | Expr::OuterReferenceColumn(..)
+                            | Expr::AggregateFunction(_)
+                    ) || subquery_of(part).is_some()
+                };
                 let varies = !collect(&args[1..], is_of_row).is_empty();
                 if let Some(offset) = rest.first() {
                     args.insert(1, self.window_count(offset)?);

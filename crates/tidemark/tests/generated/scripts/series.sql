@@ -42,6 +42,8 @@ SELECT id, g FROM raw, LATERAL (SELECT generate_series(1, n) * 2 AS g) s;
 SELECT id, g FROM raw JOIN generate_series(1, n) g ON g > 1 AND g < id + 2;
 SELECT generate_series(1, n) AS g, count(*) FROM raw GROUP BY 1;
 SELECT id, generate_series(1, count(*)) FROM raw GROUP BY id;
+SELECT id, (SELECT sum(l) FROM (SELECT lag(id, 1, o.id) OVER (ORDER BY id) AS l FROM raw) z) FROM raw o;
+CREATE MATERIALIZED VIEW around AS SELECT lag(id, 1, (SELECT max(id) FROM raw x WHERE x.id >= raw.id)) OVER (ORDER BY id) FROM raw;
 SELECT DISTINCT generate_series(1, n) FROM raw;
 SELECT id FROM raw WHERE EXISTS (SELECT FROM generate_series(1, n) g WHERE g = 3);
 SELECT id FROM raw WHERE 2 IN (SELECT generate_series(1, n));
