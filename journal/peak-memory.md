@@ -55,3 +55,6 @@ Every 10 s a client also read six views at an epoch of 30 to 40 s ago, and got t
 | Reading `substation_sags_by_hour` there | 930, 1,330 | 1,100, 1,710 |
 
 So reads of old epochs pay for it. The gain should grow with the rate of epochs, to about 1.5 GiB at ten a second. These runs did not measure that.
+
+Three nodes at 250,000 rows/s, with one killed and restarted, peaked at 3,072 MiB before and 2,452 after. Those ran in turn, once each, and were valid. They took 11.3 and 12.4 CPU-seconds
+for a million rows, in 364 and 384 epochs. An earlier such run of the new build was not valid: the shared disk filled up, and writers got `53100`. Its answers were right.
