@@ -8,7 +8,8 @@ use tidemark_base::Result;
 
 use crate::layer::Layer;
 use crate::order::same;
-use crate::prefetch::{AHEAD, LINE_BYTES, prefetch};
+use crate::prefetch::{AHEAD, prefetch};
+use crate::run::filter::Probe;
 use crate::run::{BLOCK_BYTES, Contents, Cursor, Index, filter, is_whole};
 
 /// Stepping over this many entries costs less than a search.
@@ -64,7 +65,7 @@ pub fn get_many(
             if order.is_lt() {
                 cursor.skip_blocks_before(key)?;
                 let Some(block) = cursor.block() else { break };
-                if unasked.as_ref().is_none_or(|filters| block.may_have(filters, sought.hash)) {
+                if unasked.as_ref().is_none_or(|it| block.probe(it, sought.hash).passes()) {
                     cursor.leap(key)?;
                     sought.is_found = cursor.key().is_some_and(|at| same(at, key));
                 }
@@ -97,26 +98,29 @@ pub fn get_many(
 }
 
 /// Lists the places in `missing` of the keys that pass a layer's filters, and returns their number.
-/// No branch waits for a filter's word, so the loads from memory overlap.
 fn pass(
     (index, filters): (&Index, &[u8]),
     keys: &[&[u8]],
     missing: &[Sought],
     places: &mut [u32],
 ) -> usize {
-    if filters.len() <= 2 * LINE_BYTES * missing.len() {
-        prefetch(filters);
-    }
-    let (mut number, mut count) = (0, 0);
-    for (sought, place) in missing.iter().zip(0..) {
-        let key = keys[sought.index as usize];
-        if number + 1 < index.blocks.len() {
-            number = index.find(key, number);
+    let (mut number, mut count, mut probes) = (0, 0, [Probe::PASSING; Probe::AT_ONCE]);
+    for (some, first) in missing.chunks(Probe::AT_ONCE).zip((0..).step_by(Probe::AT_ONCE)) {
+        let mut started = 0;
+        for (sought, probe) in some.iter().zip(&mut probes) {
+            let key = keys[sought.index as usize];
+            if number + 1 < index.blocks.len() {
+                number = index.find(key, number);
+            }
+            let Some(block) = index.blocks.get(number) else { break };
+            // The index cannot tell which block has a long key.
+            *probe = if is_whole(key) { block.probe(filters, sought.hash) } else { Probe::PASSING };
+            started += 1;
         }
-        let Some(block) = index.blocks.get(number) else { break };
-        places[count] = place;
-        // The index cannot tell which block has a long key.
-        count += usize::from(block.may_have(filters, sought.hash) | !is_whole(key));
+        for (probe, place) in probes[..started].iter().zip(first..) {
+            places[count] = place;
+            count += usize::from(probe.passes());
+        }
     }
     count
 }

@@ -13,6 +13,7 @@ use tidemark_base::Result;
 use crate::heads::Heads;
 use crate::layer::Layer;
 use crate::order::compare;
+use crate::run::filter::Probe;
 use crate::run::{Cursor, filter};
 use crate::{KeyRange, Next, Visit};
 
@@ -71,11 +72,21 @@ impl Stem {
         // For each range, the layers that may have it. The newest is the lowest bit.
         let (mut masks, mut unfiltered) = (vec![0u64; ranges.len()], 0);
         for (bit, layer) in layers.iter().rev().enumerate() {
-            match layer.stems(self).as_ref().and_then(|it| it.whole.get()) {
-                Some(words) => masks.iter_mut().zip(hashes).for_each(|(mask, &hash)| {
-                    *mask |= u64::from(filter::may_contain(words, hash)) << bit
-                }),
-                None => unfiltered |= 1 << bit,
+            let stems = layer.stems(self);
+            let Some(words) = stems.as_ref().and_then(|it| it.whole.get()) else {
+                unfiltered |= 1 << bit;
+                continue;
+            };
+            let mut probes = [Probe::PASSING; Probe::AT_ONCE];
+            for (masks, hashes) in masks.chunks_mut(probes.len()).zip(hashes.chunks(probes.len())) {
+                probes
+                    .iter_mut()
+                    .zip(hashes)
+                    .for_each(|(it, &hash)| *it = Probe::start(words, hash));
+                masks
+                    .iter_mut()
+                    .zip(&probes)
+                    .for_each(|(mask, it)| *mask |= u64::from(it.passes()) << bit);
             }
         }
         let (mut heads, mut misses) = (Heads::new(layers)?, vec![0; layers.len()]);

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::prefetch::prefetch_line;
+
 const BITS_PER_KEY: usize = 12;
 const WORD_BYTES: usize = 8;
 
@@ -53,11 +55,30 @@ pub fn insert(filter: &mut [u8], hashes: &[u64]) {
     }
 }
 
-#[inline]
-pub fn may_contain(filter: &[u8], hash: u64) -> bool {
-    let (words, _) = filter.as_chunks::<WORD_BYTES>();
-    let (word, bits) = locate(hash, words.len());
-    u64::from_le_bytes(words[word]) & bits == bits
+/// A question to a filter, whose word is on its way from memory.
+#[derive(Clone, Copy)]
+pub struct Probe<'a> {
+    word: &'a [u8; WORD_BYTES],
+    bits: u64,
+}
+
+impl<'a> Probe<'a> {
+    /// So many are started before the first is answered.
+    pub const AT_ONCE: usize = 64;
+    pub const PASSING: Self = Self { word: &[0; WORD_BYTES], bits: 0 };
+
+    #[inline]
+    pub fn start(filter: &'a [u8], hash: u64) -> Self {
+        let (words, _) = filter.as_chunks::<WORD_BYTES>();
+        let (word, bits) = locate(hash, words.len());
+        prefetch_line(filter, word * WORD_BYTES);
+        Self { word: &words[word], bits }
+    }
+
+    #[inline]
+    pub fn passes(self) -> bool {
+        u64::from_le_bytes(*self.word) & self.bits == self.bits
+    }
 }
 
 #[inline]
@@ -76,7 +97,7 @@ mod tests {
         let keys = keys.filter(|key| tidemark_base::stable_hash(key) >> 58 == 0).take(2000);
         let (hashes, mut filter) = (Vec::from_iter(keys.map(|key| hash(&key))), Vec::new());
         append(&mut filter, &hashes[..1000]);
-        let passing = hashes.iter().filter(|hash| may_contain(&filter, **hash)).count();
+        let passing = hashes.iter().filter(|hash| Probe::start(&filter, **hash).passes()).count();
         assert!((1000..1030).contains(&passing), "{passing}");
     }
 }

@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Result, codec};
 
-use super::filter::FilterKind;
+use super::filter::{FilterKind, Probe};
 use super::section::Section;
 use super::{filter, malformed};
 use crate::order::compare;
@@ -54,15 +54,15 @@ impl Block {
         self.shape.keys.raw_bytes as usize + self.shape.values.raw_bytes as usize
     }
 
-    /// Whether a key with this hash passes its filter, among the run's `filters`.
+    /// Asks whether a key with this hash passes its filter, among the run's `filters`.
     #[inline]
-    pub fn may_have(&self, filters: &[u8], hash: u64) -> bool {
+    pub fn probe<'a>(&self, filters: &'a [u8], hash: u64) -> Probe<'a> {
         let hash = match self.shape.filter {
-            FilterKind::Absent => return true,
+            FilterKind::Absent => return Probe::PASSING,
             FilterKind::Unmixed => filter::unmixed(hash),
             FilterKind::Mixed => hash,
         };
-        filter::may_contain(&filters[self.filter()], hash)
+        Probe::start(&filters[self.filter()], hash)
     }
 
     /// Its place among the run's filters.

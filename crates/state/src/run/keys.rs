@@ -13,7 +13,7 @@
 use bytes::Bytes;
 
 use crate::order::{append, compare, copy, shared_back, shared_front};
-use crate::prefetch;
+use crate::prefetch::{prefetch, prefetch_line};
 
 const RESTART_ENTRIES: usize = if cfg!(test) { 3 } else { 16 };
 const RESTART_BYTES: usize = 8;
@@ -22,6 +22,8 @@ const WORD_BYTES: usize = 8;
 const HEAD_BYTES: usize = size_of::<u128>();
 /// A search touches about ten lines, each after the last. So many more can be had at once in that time.
 const PREFETCHED_BYTES: usize = 4 << 10;
+/// Long entries are asked for this far ahead. A merge reads too many blocks in turn for the processor to see that.
+const AHEAD_BYTES: usize = 384;
 
 /// Whether only one key has this [head](Key::head).
 #[inline(always)]
@@ -146,6 +148,8 @@ pub struct KeyReader {
     value_start: usize,
     /// The value's length plus one, or zero for a delete.
     value_tag: usize,
+    /// Whether the keys of the restarts that lie ahead have been prefetched.
+    is_warm: bool,
 }
 
 impl KeyReader {
@@ -153,10 +157,22 @@ impl KeyReader {
     pub fn new(bytes: Bytes, entries: usize, key: &mut Key) -> Option<Self> {
         let restarts_start =
             bytes.len().checked_sub(entries.div_ceil(RESTART_ENTRIES) * RESTART_BYTES)?;
-        prefetch(&bytes[if bytes.len() <= PREFETCHED_BYTES { 0 } else { restarts_start }..]);
+        let is_warm = bytes.len() <= PREFETCHED_BYTES;
+        prefetch(
+            &bytes[..restarts_start.min(if is_warm { PREFETCHED_BYTES } else { AHEAD_BYTES })],
+        );
+        prefetch(&bytes[restarts_start..]);
         let (read, next_start, value_start, value_tag) = Default::default();
-        let mut reader =
-            Self { bytes, restarts_start, entries, read, next_start, value_start, value_tag };
+        let mut reader = Self {
+            bytes,
+            restarts_start,
+            entries,
+            read,
+            next_start,
+            value_start,
+            value_tag,
+            is_warm,
+        };
         reader.step(key)?;
         Some(reader)
     }
@@ -216,6 +232,7 @@ impl KeyReader {
 
     fn step_long(&mut self, key: &mut Key) -> Option<()> {
         let mut at = self.next_start;
+        prefetch_line(&self.bytes, at + AHEAD_BYTES);
         let (start, patch, len, tag) = self.long_entry(&mut at)?;
         let end = start + patch.len();
         if start > key.len || (len != end && len != key.len) {
@@ -259,6 +276,11 @@ impl KeyReader {
         // Gallops to the last restart that is not after the target.
         let current = (self.read - 1) / RESTART_ENTRIES;
         let (mut low, mut high, mut stride) = (current, self.entries.div_ceil(RESTART_ENTRIES), 1);
+        if !std::mem::replace(&mut self.is_warm, true) {
+            for restart in low + 1..high {
+                prefetch_line(&self.bytes, self.restart(restart)?[0]);
+            }
+        }
         while low + 1 < high {
             let probe = (low + stride).min(low.midpoint(high));
             let (_, whole, ..) = self.long_entry(&mut self.restart(probe)?[0])?;
@@ -270,6 +292,10 @@ impl KeyReader {
         if low > current {
             [self.next_start, self.value_start] = self.restart(low)?;
             (self.read, self.value_tag) = (low * RESTART_ENTRIES, 0);
+            if self.bytes.len() > PREFETCHED_BYTES {
+                let rest = self.bytes.get(self.next_start..)?;
+                prefetch(&rest[..rest.len().min(AHEAD_BYTES)]);
+            }
             self.step(key)?;
         }
         while !self.is_at_last() && compare(key.get(), target).is_lt() {
