@@ -73,6 +73,26 @@ pub(super) fn span_of(keys: &ByteRows, range: &KeyRange) -> Range<usize> {
     start..first_where(start..keys.len(), |at| !range.reaches(keys.get(at)))
 }
 
+/// The same for each of some ascending ranges that do not overlap.
+pub(super) fn spans_of(keys: &ByteRows) -> impl FnMut(&KeyRange) -> Range<usize> {
+    let mut end = 0;
+    move |range| {
+        let start =
+            first_near(end..keys.len(), |at| codec::compare(keys.get(at), &range.start).is_ge());
+        end = first_near(start..keys.len(), |at| !range.reaches(keys.get(at)));
+        start..end
+    }
+}
+
+/// As [`first_where`], for a number that is probably one of the first.
+fn first_near(mut among: Range<usize>, passes: impl Fn(usize) -> bool) -> usize {
+    let mut stride = 1;
+    while stride <= among.len() && !passes(among.start + stride - 1) {
+        (among.start, stride) = (among.start + stride, 2 * stride);
+    }
+    first_where(among.start..among.end.min(among.start + stride - 1), passes)
+}
+
 /// The first number that passes a test which all later ones pass too, or else the end.
 pub(super) fn first_where(mut among: Range<usize>, passes: impl Fn(usize) -> bool) -> usize {
     while !among.is_empty() {
@@ -221,7 +241,7 @@ impl Sorted {
             weights.into_iter().collect::<Option<Vec<_>>>().ok_or_else(codec::malformed)?;
 
         let (mut revision, mut copies_bytes) = (Revision::default(), 0usize);
-        let changed = ranges.iter().flat_map(|range| span_of(&changes.keys, range));
+        let changed = ranges.iter().flat_map(spans_of(&changes.keys));
         let changed = changed.map(|at| (changes.keys.get(at), changes.added[at]));
         for row in
             stored.iter().zip(weights).merge_join_by(changed, |a, b| codec::compare(a.0, b.0))

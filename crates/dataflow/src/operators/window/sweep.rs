@@ -22,7 +22,7 @@ use super::piecewise::{Piecewise, Setting, States};
 use super::results::{Copies, Results};
 use super::stretch::{Side, Stretch};
 use super::{ROWS, Windower, bytes_of};
-use crate::operators::sorted::{Changes, Revision, span_of};
+use crate::operators::sorted::{Changes, Revision, span_of, spans_of};
 use crate::{Batch, Context, Edits, codec};
 
 const BLOCKS: u8 = 1;
@@ -106,7 +106,8 @@ impl Sweep<'_, '_> {
     fn apply(&mut self, input: &Batch) -> Result<()> {
         let (meter, changes) = (self.context.meter, self.window.rows.changes(input));
         let mut partitions = self.window.rows.groups_of(input);
-        partitions.retain(|partition| !span_of(&changes.keys, partition).is_empty());
+        let mut changes_of = spans_of(&changes.keys);
+        partitions.retain(|partition| !changes_of(partition).is_empty());
         let lasts: Vec<_> = partitions.iter().map(|it| key_of(&it.start, None)).collect();
         let mut is_listed = vec![false; lasts.len()];
         let lasts: Vec<_> = lasts.iter().map(Vec::as_slice).collect();
