@@ -5,6 +5,7 @@ use arrow::compute::min;
 use arrow::datatypes::{DataType, TimeUnit, TimestampMicrosecondType};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
+use multiversion::multiversion;
 use tidemark_base::Result;
 use tidemark_catalog::UTC;
 use tidemark_sql::value::{
@@ -16,6 +17,8 @@ use crate::row::codec::{natives, primitive};
 
 /// 1970 began on a Thursday, and weeks begin on Mondays.
 const FIRST_MONMICROS_PER_DAY: i64 = 4 * MICROS_PER_DAY;
+/// So many rows at a time are checked for being in the last bucket.
+const STRETCH_ROWS: usize = 32;
 
 /// `date_trunc` or `date_bin` of a column, in UTC.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,16 +102,29 @@ impl Bucket {
 
     /// Neighbouring rows mostly share a bucket, which saves the division.
     pub fn starts(&self, times: &dyn Array) -> ArrayRef {
-        let (mut start, mut end) = (0, 0);
-        let bucket = |&micros: &i64| {
-            if micros < start || micros >= end {
-                start = self.start(micros);
-                end =
-                    if start == i64::MIN { start } else { start.saturating_add(self.width_micros) };
-            }
-            start
-        };
-        let starts = natives::<i64>(times).iter().map(bucket).collect();
-        primitive(times.data_type(), starts, times.nulls().cloned())
+        primitive(times.data_type(), starts_of(self, &natives(times)), times.nulls().cloned())
     }
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn starts_of(bucket: &Bucket, times: &[i64]) -> Vec<i64> {
+    let (mut starts, mut start, mut end) = (Vec::with_capacity(times.len()), 0, 0);
+    for stretch in times.chunks(STRETCH_ROWS) {
+        if stretch.iter().fold(true, |are_in, &it| are_in & (it >= start) & (it < end)) {
+            starts.extend(stretch.iter().map(|_| start));
+            continue;
+        }
+        for &micros in stretch {
+            if micros < start || micros >= end {
+                start = bucket.start(micros);
+                end = if start == i64::MIN {
+                    start
+                } else {
+                    start.saturating_add(bucket.width_micros)
+                };
+            }
+            starts.push(start);
+        }
+    }
+    starts
 }

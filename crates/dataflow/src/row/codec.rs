@@ -15,10 +15,10 @@ mod varint;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayData, ArrayRef, AsArray, BooleanArray, FixedSizeBinaryArray, NullArray,
-    NullBufferBuilder, StringBuilder, make_array,
+    Array, ArrayRef, AsArray, BooleanArray, FixedSizeBinaryArray, NullArray, NullBufferBuilder,
+    PrimitiveArray, StringArray, downcast_primitive, downcast_primitive_array,
 };
-use arrow::buffer::{Buffer, NullBuffer, ScalarBuffer};
+use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::compute::{SortOptions, cast};
 use arrow::datatypes::{ArrowNativeType, DataType, IntervalMonthDayNano, IntervalUnit};
 use tidemark_base::{Code, Error, PartitionId, Result, stable_hash};
@@ -185,8 +185,11 @@ pub(crate) fn unflip_float(word: u64, width: usize) -> u64 {
 
 /// The values of a primitive array, whatever its logical type.
 pub(crate) fn natives<T: ArrowNativeType>(array: &dyn Array) -> ScalarBuffer<T> {
-    let data = array.to_data();
-    ScalarBuffer::new(data.buffers()[0].clone(), data.offset(), data.len())
+    let values = downcast_primitive_array!(
+        array => array.values().inner(),
+        other => unreachable!("{other} is not primitive")
+    );
+    ScalarBuffer::new(values.clone(), 0, array.len())
 }
 
 /// A primitive array of any logical type that has these values.
@@ -195,8 +198,22 @@ pub(crate) fn primitive<T: ArrowNativeType>(
     values: Vec<T>,
     nulls: Option<NullBuffer>,
 ) -> ArrayRef {
-    let data = ArrayData::builder(data_type.clone()).len(values.len()).nulls(nulls);
-    make_array(data.add_buffer(Buffer::from_vec(values)).build().expect("the widths agree"))
+    fn of_bytes(data_type: &DataType, values: Buffer, nulls: Option<NullBuffer>) -> ArrayRef {
+        macro_rules! array {
+            ($type:ty) => {
+                Arc::new(
+                    PrimitiveArray::<$type>::new(values.into(), nulls)
+                        .with_data_type(data_type.clone()),
+                )
+            };
+        }
+        downcast_primitive! {
+            data_type => (array),
+            other => unreachable!("{other} is not primitive")
+        }
+    }
+    assert_eq!(data_type.primitive_width(), Some(size_of::<T>()));
+    of_bytes(data_type, Buffer::from_vec(values), nulls)
 }
 
 fn encode(columns: &[ArrayRef], order: &[SortOptions], rows: usize, lossless: bool) -> ByteRows {
@@ -424,17 +441,20 @@ fn decode_fixed<const WIDTH: usize, T: Clone + Default>(
 }
 
 fn decode_text(rows: &mut [&[u8]], invert: u8) -> Result<ArrayRef> {
-    let (mut texts, mut text) = (StringBuilder::with_capacity(rows.len(), 0), Vec::new());
+    let (mut text, mut nulls) = (Vec::new(), NullBufferBuilder::new(rows.len()));
+    let mut lengths = Vec::with_capacity(rows.len());
     for row in rows {
         let (&marker, rest) = row.split_first().ok_or_else(malformed)?;
         let length = rest.iter().position(|&byte| byte == invert).ok_or_else(malformed)?;
         *row = &rest[length + 1..];
-        text.clear();
-        text.extend(rest[..length].iter().map(|byte| (byte ^ invert) - 1));
-        let text = str::from_utf8(&text).map_err(|_| malformed())?;
-        texts.append_option((marker == PRESENT).then_some(text));
+        let own = if marker == PRESENT { &rest[..length] } else { &[] };
+        text.extend(own.iter().map(|byte| (byte ^ invert) - 1));
+        lengths.push(own.len());
+        nulls.append(marker == PRESENT);
     }
-    Ok(Arc::new(texts.finish()))
+    let texts =
+        StringArray::try_new(OffsetBuffer::from_lengths(lengths), text.into(), nulls.finish());
+    Ok(Arc::new(texts.map_err(|_| malformed())?))
 }
 
 #[cfg(test)]

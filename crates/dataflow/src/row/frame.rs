@@ -270,10 +270,10 @@ impl<'a> Frame<'a> {
         let Evaluated { values, mut errors } =
             self.program.evaluate(id, (&columns, rows.len()), self.meter);
         errors.iter_mut().for_each(|(row, _)| *row = rows[*row as usize]);
-        let mut places = vec![None; self.rows];
-        rows.iter().zip(0..).for_each(|(&row, place)| places[row as usize] = Some(place));
-        let values =
-            take(&values, &UInt32Array::from(places), None).expect("the rows are in range");
+        let mut places = vec![0u32; self.rows];
+        rows.iter().zip(0..).for_each(|(&row, place)| places[row as usize] = place);
+        let places = UInt32Array::new(places.into(), Some(wanted.mask().clone().into()));
+        let values = take(&values, &places, None).expect("the rows are in range");
         Evaluated { values, errors }
     }
 

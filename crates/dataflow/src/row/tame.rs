@@ -10,6 +10,7 @@ use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator};
+use multiversion::multiversion;
 
 use crate::row::scalar::only_compares;
 
@@ -23,6 +24,7 @@ const MAX_REAL: f32 = 1e26;
 const MAX_DIGITS: u128 = 10u128.pow(33);
 
 /// Whether an aggregate's arguments are far from the ends of their type's range.
+#[multiversion(targets("x86_64+avx2"))]
 pub(crate) fn are_moderate(values: &dyn Array) -> bool {
     match values.data_type() {
         DataType::Float64 => {

@@ -217,7 +217,7 @@ impl Watched {
             best.bars.resize(grouped.count, 0);
             let words: Option<Rc<Vec<u64>>> =
                 best.is_max.zip(feed.values).map(|(is_max, values)| feeds.words(&values, is_max));
-            match words {
+            match words.as_deref().map(Vec::as_slice) {
                 Some(words) => raise(best, groups, &feed.rows, |row| words[row], news),
                 None => raise(best, groups, &feed.rows, |_| 0, news),
             }
@@ -235,15 +235,23 @@ fn raise(
     news: &mut News,
 ) {
     let (bars, raised) = (&mut best.bars[..], &mut best.raised);
-    let mut offer = |row: usize, group: u32| {
-        let (bar, word) = (&mut bars[group as usize], word(row));
-        if word >= *bar && chosen.mask().value(row) {
-            if *bar == 0 { &mut news.firsts } else { &mut news.records }.push(row as u32);
-            raised.push((group, std::mem::replace(bar, word.saturating_add(1))));
-        }
+    let mut note = |row: usize, bar: &mut u64| {
+        if *bar == 0 { &mut news.firsts } else { &mut news.records }.push(row as u32);
+        raised.push((groups[row], std::mem::replace(bar, word(row).saturating_add(1))));
     };
-    match chosen.is_dense() {
-        true => groups.iter().enumerate().for_each(|(row, &group)| offer(row, group)),
-        false => chosen.rows().iter().for_each(|&row| offer(row as usize, groups[row as usize])),
+    if chosen.is_dense() {
+        for (row, &group) in groups.iter().enumerate() {
+            let bar = &mut bars[group as usize];
+            if word(row) >= *bar && chosen.mask().value(row) {
+                note(row, bar);
+            }
+        }
+    } else {
+        for row in chosen.rows().iter().map(|&row| row as usize) {
+            let bar = &mut bars[groups[row] as usize];
+            if word(row) >= *bar {
+                note(row, bar);
+            }
+        }
     }
 }
