@@ -21,9 +21,19 @@ const RESTART_BYTES: usize = 8;
 const WORD_BYTES: usize = 8;
 const HEAD_BYTES: usize = size_of::<u128>();
 /// A search touches about ten lines, each after the last. So many more can be had at once in that time.
-const PREFETCHED_BYTES: usize = 4 << 10;
+const PREFETCHED_BYTES: usize = if cfg!(test) { 64 } else { 4 << 10 };
 /// Long entries are asked for this far ahead. A merge reads too many blocks in turn for the processor to see that.
 const AHEAD_BYTES: usize = 384;
+
+/// By a key's length, the bits of its [head](Key::head) that its bytes take.
+static HEAD_MASKS: [u128; HEAD_BYTES + 1] = {
+    let (mut masks, mut len) = ([!0xff; HEAD_BYTES + 1], 0);
+    while len < HEAD_BYTES {
+        masks[len] = !(u128::MAX >> (8 * len));
+        len += 1;
+    }
+    masks
+};
 
 /// Whether only one key has this [head](Key::head).
 #[inline(always)]
@@ -49,8 +59,8 @@ impl Key {
     #[inline(always)]
     pub fn head(&self) -> u128 {
         let head = self.padded.first_chunk().map_or(0, |head| u128::from_be_bytes(*head));
-        let kept = !(u128::MAX >> (8 * self.len.min(HEAD_BYTES - 1)));
-        head & kept | self.len.min(HEAD_BYTES) as u128
+        let len = self.len.min(HEAD_BYTES);
+        head & HEAD_MASKS[len] | len as u128
     }
 
     #[inline]
