@@ -308,3 +308,15 @@ impl Sorted {
         Ok(columns.into_iter().flatten().collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn galloping_finds_the_first_number_that_passes_or_else_the_end() {
+        for (end, first) in (3..40).cartesian_product(0..45) {
+            assert_eq!(first_near(3..end, |at| at >= first), first.clamp(3, end));
+        }
+    }
+}

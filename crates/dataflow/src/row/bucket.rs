@@ -128,3 +128,25 @@ fn starts_of(bucket: &Bucket, times: &[i64]) -> Vec<i64> {
     }
     starts
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn stretches_get_the_buckets_that_their_rows_would_alone(
+            runs in prop::collection::vec(
+                (prop_oneof![8 => -25..25i64, 1 => Just(i64::MIN), 1 => Just(i64::MAX)], 1..3 * STRETCH_ROWS),
+                0..12,
+            ),
+        ) {
+            let bucket = Bucket { column: 0, width_micros: 10, offset_micros: 3 };
+            let times = Vec::from_iter(runs.into_iter().flat_map(|(time, rows)| vec![time; rows]));
+            let alone = Vec::from_iter(times.iter().map(|&time| bucket.start(time)));
+            prop_assert_eq!(starts_of(&bucket, &times), alone);
+        }
+    }
+}
