@@ -1,7 +1,6 @@
 //! Gives each distinct value of one column a dense number.
 
 use std::hash::BuildHasher;
-use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray};
@@ -17,7 +16,7 @@ use crate::{Batch, ByteRows, take_rows};
 
 /// Stands where there is no number.
 pub(crate) const NONE: u32 = u32::MAX;
-/// A cache has this many slots for each value, within these bounds.
+/// The cache of words has this many slots for each value, within these bounds.
 const SLOTS_PER_VALUE: usize = 8;
 const SLOTS: std::ops::RangeInclusive<usize> = 256..=1 << 15;
 /// Words are close together if their range has at most this many for each row, and in all.
@@ -26,8 +25,8 @@ const MAX_NEAR: usize = 1 << 17;
 const SAMPLE_ROWS: usize = 256;
 /// With more values outside that range, all go through the cache.
 const MAX_STRAYS: usize = 16;
-/// So many rows at a time are checked for having one value, and then [looked up](look_up).
-pub(crate) const STRETCH_ROWS: usize = 128;
+/// So many rows at a time are checked for having one value.
+const STRETCH_ROWS: usize = 128;
 
 /// Numbers values from zero, in the order in which they are first seen. Equal keys are one value.
 pub(crate) struct Dictionary {
@@ -53,17 +52,28 @@ impl Values {
         self.count - 1
     }
 
-    fn of_null(&mut self, row: usize) -> u32 {
-        if self.null == NONE {
-            self.null = self.admit(row);
-        }
-        self.null
-    }
-
-    /// How many slots a cache should have before a batch of so many rows.
-    fn cache_slots(&self, rows: usize) -> usize {
-        let expected = if self.count == 0 { rows / 16 } else { self.count as usize };
-        (expected * SLOTS_PER_VALUE).clamp(*SLOTS.start(), *SLOTS.end()).next_power_of_two()
+    /// Numbers NULLs itself, and the other rows with `number`.
+    #[inline]
+    fn number<T>(
+        &mut self,
+        values: impl Iterator<Item = T>,
+        nulls: Option<&NullBuffer>,
+        mut number: impl FnMut(&mut Self, usize, T) -> u32,
+    ) -> Vec<u32> {
+        let values = values.enumerate();
+        let Some(nulls) = nulls.filter(|nulls| nulls.null_count() > 0) else {
+            return values.map(|(row, value)| number(self, row, value)).collect();
+        };
+        let nullable = |((row, value), is_valid)| {
+            if is_valid {
+                return number(self, row, value);
+            }
+            if self.null == NONE {
+                self.null = self.admit(row);
+            }
+            self.null
+        };
+        values.zip(nulls).map(nullable).collect()
     }
 }
 
@@ -116,14 +126,18 @@ impl Dictionary {
             _ if self.data_type == DataType::Utf8 => {
                 let texts = column.as_string::<i32>();
                 let (bytes, offsets) = (texts.value_data(), texts.value_offsets());
-                let range = |row: usize| offsets[row] as usize..offsets[row + 1] as usize;
-                strings.assign(values, nulls, bytes, (texts.len(), range))
+                let texts = offsets.windows(2).map(|ends| ends[0] as usize..ends[1] as usize);
+                strings.assign(values, nulls, bytes, texts)
             }
             _ => {
                 let keys = codec::encode_keys(std::slice::from_ref(column), column.len());
-                let range =
-                    |row: usize| keys.ends[..row].last().map_or(0, |it| *it)..keys.ends[row];
-                strings.assign(values, None, &keys.bytes, (keys.len(), range))
+                let starts = [0].iter().chain(&keys.ends);
+                strings.assign(
+                    values,
+                    None,
+                    &keys.bytes,
+                    starts.zip(&keys.ends).map(|it| *it.0..*it.1),
+                )
             }
         };
         if !values.new_rows.is_empty() {
@@ -167,42 +181,29 @@ impl Words {
         }
         if !self.near.is_empty() && self.all.len() <= MAX_STRAYS {
             let (near, least, all) = (&mut self.near[..], self.least, &mut self.all);
-            let known = |near: &[u32], value| {
-                near.get(word_of(value).wrapping_sub(least) as usize).map_or(NONE, |it| *it)
-            };
-            return number_words(
-                values,
-                nulls,
-                column,
-                (near, known),
-                |near, values, row, value| {
-                    let word = word_of(value);
-                    match near.get_mut(word.wrapping_sub(least) as usize) {
-                        Some(number @ &mut NONE) => (*number = values.admit(row), *number).1,
-                        Some(number) => *number,
-                        None => Self::find((&mut [], 0), all, values, row, word),
-                    }
-                },
-            );
+            return number_words(values, nulls, column, |values, row, value| {
+                let word = word_of(value);
+                match near.get_mut(word.wrapping_sub(least) as usize) {
+                    Some(number @ &mut NONE) => (*number = values.admit(row), *number).1,
+                    Some(number) => *number,
+                    None => Self::find((&mut [], 0), all, values, row, word),
+                }
+            });
         }
-        let slots = values.cache_slots(column.len());
+        let expected = if values.count == 0 { column.len() / 16 } else { values.count as usize };
+        let slots = (expected * SLOTS_PER_VALUE).clamp(*SLOTS.start(), *SLOTS.end());
         if slots > self.cache.len() {
             // An empty slot has a word that belongs in another.
-            self.cache = vec![(0, NONE); slots];
+            self.cache = vec![(0, NONE); slots.next_power_of_two()];
             self.cache[0].0 = 1;
         }
         let (cache, all) = (&mut self.cache[..], &mut self.all);
         let shift = 64 - cache.len().ilog2();
         let (near, least) = (&mut self.near[..], self.least);
-        // Multiples of the golden ratio spread neighbouring words evenly.
-        let place = move |word: u64| (word.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> shift) as usize;
-        let known = |cache: &[(u64, u32)], value| {
-            let (word, number) = cache[place(word_of(value))];
-            select_unpredictable(word == word_of(value), number, NONE)
-        };
-        number_words(values, nulls, column, (cache, known), |cache, values, row, value| {
+        number_words(values, nulls, column, |values, row, value| {
             let word = word_of(value);
-            let slot = &mut cache[place(word)];
+            // Multiples of the golden ratio spread neighbouring words evenly.
+            let slot = &mut cache[(word.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> shift) as usize];
             if slot.0 != word {
                 *slot = (word, Self::find((near, least), all, values, row, word));
             }
@@ -246,58 +247,31 @@ impl Words {
     }
 }
 
-/// `known` gives the number that `table` has for a value, or `NONE`. `number` always gives one.
 #[inline(always)]
-fn number_words<T: Copy + PartialEq, S>(
+fn number_words<T: Copy + PartialEq>(
     values: &mut Values,
     nulls: Option<&NullBuffer>,
     column: &[T],
-    (table, known): (&mut [S], impl Fn(&[S], T) -> u32),
-    mut number: impl FnMut(&mut [S], &mut Values, usize, T) -> u32,
+    mut number: impl FnMut(&mut Values, usize, T) -> u32,
 ) -> Vec<u32> {
-    if let Some(nulls) = nulls.filter(|nulls| nulls.null_count() > 0) {
-        let each = |(row, (&value, is_valid))| match is_valid {
-            true => number(table, values, row, value),
-            false => values.of_null(row),
-        };
-        return column.iter().zip(nulls).enumerate().map(each).collect();
+    if nulls.is_some_and(|nulls| nulls.null_count() > 0) {
+        return values.number(column.iter().copied(), nulls, number);
     }
-    let (mut numbers, mut misses) = (vec![0; column.len()], [0; STRETCH_ROWS]);
+    let mut numbers = vec![0; column.len()];
     let stretches = column.chunks(STRETCH_ROWS).zip(numbers.chunks_mut(STRETCH_ROWS));
     for ((stretch, numbers), start) in stretches.zip((0..).step_by(STRETCH_ROWS)) {
         let first = stretch[0];
         // A time bucket is the same for long stretches.
         let is_same = || stretch.iter().fold(true, |is_same, &it| is_same & (it == first));
         if first == stretch[stretch.len() - 1] && is_same() {
-            numbers.fill(number(table, values, start, first));
+            numbers.fill(number(values, start, first));
             continue;
         }
-        for row in look_up(numbers, stretch.iter().map(|&it| known(table, it)), &mut misses) {
-            let row = usize::from(*row);
-            numbers[row] = number(table, values, start + row, stretch[row]);
+        for (row, (out, &value)) in numbers.iter_mut().zip(stretch).enumerate() {
+            *out = number(values, start + row, value);
         }
     }
     numbers
-}
-
-/// Sets a stretch's numbers to the `known` ones, and lists the rows for which that is `NONE`.
-///
-/// Which rows are new cannot be predicted. Without a branch on that, the loads from memory overlap.
-#[inline(always)]
-pub(crate) fn look_up<'a>(
-    numbers: &mut [u32],
-    known: impl Iterator<Item = u32>,
-    misses: &'a mut [u8; STRETCH_ROWS],
-) -> &'a [u8] {
-    numbers.iter_mut().zip(known).for_each(|(number, known)| *number = known);
-    let mut count = 0;
-    if numbers.iter().fold(false, |any, &it| any | (it == NONE)) {
-        for (row, &number) in numbers.iter().enumerate() {
-            misses[count % STRETCH_ROWS] = row as u8;
-            count += usize::from(number == NONE);
-        }
-    }
-    &misses[..count]
 }
 
 /// Values as bytes.
@@ -306,8 +280,6 @@ struct Strings {
     /// Each short value's place in `shorts`, and its number.
     short_table: HashTable<(u32, u32)>,
     shorts: Vec<Short>,
-    /// The last of those entries that each hash led to.
-    recent: Vec<(u32, u32)>,
     /// The same for the others, in `longs`.
     long_table: HashTable<(u32, u32)>,
     longs: ByteRows,
@@ -316,9 +288,6 @@ struct Strings {
 
 /// A value, zeros, and last its length. These are hashed and compared with no branch on the length.
 type Short = [u128; 2];
-
-/// Stands for a long value or NULL, and is equal to no short one.
-const NOT_SHORT: Short = [u128::MAX; 2];
 
 /// By length, the bits of a [`Short`] that the value takes.
 static SHORT_MASKS: [Short; size_of::<Short>()] = {
@@ -344,76 +313,39 @@ fn short(bytes: &[u8], length: usize) -> Option<Short> {
 }
 
 impl Strings {
-    /// Each row's value is a `range` of `bytes`.
+    /// Each of `strings` is a range of `bytes`.
     fn assign(
         &mut self,
         values: &mut Values,
         nulls: Option<&NullBuffer>,
         bytes: &[u8],
-        (rows, range): (usize, impl Fn(usize) -> Range<usize>),
+        strings: impl Iterator<Item = Range<usize>>,
     ) -> Vec<u32> {
-        if values.cache_slots(rows) > self.recent.len() {
-            self.recent = vec![(0, NONE); values.cache_slots(rows)];
-        }
-        let shift = 64 - self.recent.len().ilog2();
-        let is_null = |row| nulls.is_some_and(|nulls| nulls.is_null(row));
-        let (mut numbers, mut misses) = (vec![0; rows], [0; STRETCH_ROWS]);
-        let mut hashed = vec![(NOT_SHORT, 0); STRETCH_ROWS.min(rows)];
-        for (numbers, first) in numbers.chunks_mut(STRETCH_ROWS).zip((0..).step_by(STRETCH_ROWS)) {
-            for (out, row) in hashed.iter_mut().zip(first..rows) {
-                let own = short(&bytes[range(row).start..], range(row).len()).unwrap_or(NOT_SHORT);
-                let own = own.map(|half| half | u128::from(is_null(row)).wrapping_neg());
-                *out = (own, hash_of(&self.hasher, &own));
+        let Self { short_table, shorts, long_table, longs, hasher } = self;
+        let hash_of = |short: &Short| hasher.hash_one((short[0], short[1]));
+        values.number(strings, nulls, |values, row, range| {
+            if let Some(short) = short(&bytes[range.start..], range.len()) {
+                let hash = hash_of(&short);
+                if let Some(known) = short_table.find(hash, |it| shorts[it.0 as usize] == short) {
+                    return known.1;
+                }
+                let entry = (shorts.len() as u32, values.admit(row));
+                shorts.push(short);
+                insert(short_table, hash, entry, |place| hash_of(&shorts[place]));
+                return entry.1;
             }
-            let known = hashed.iter().map(|(own, hash)| {
-                let (place, number) = self.recent[(hash >> shift) as usize];
-                let other = self.shorts.get(place as usize).unwrap_or(&NOT_SHORT);
-                select_unpredictable((own[0] ^ other[0]) | (own[1] ^ other[1]) == 0, number, NONE)
-            });
-            for at in look_up(numbers, known, &mut misses).iter().map(|&it| usize::from(it)) {
-                let row = first + at;
-                numbers[at] = match &hashed[at] {
-                    _ if is_null(row) => values.of_null(row),
-                    (NOT_SHORT, _) => self.of_long(&bytes[range(row)], || values.admit(row)),
-                    (short, hash) => {
-                        let entry = self.of_short(short, *hash, || values.admit(row));
-                        self.recent[(hash >> shift) as usize] = entry;
-                        entry.1
-                    }
-                };
+            let string = &bytes[range];
+            let hash = hasher.hash_one(string);
+            if let Some(known) = long_table.find(hash, |it| same(longs.get(it.0 as usize), string))
+            {
+                return known.1;
             }
-        }
-        numbers
+            let entry = (longs.len() as u32, values.admit(row));
+            longs.push(string);
+            insert(long_table, hash, entry, |place| hasher.hash_one(longs.get(place)));
+            entry.1
+        })
     }
-
-    #[inline]
-    fn of_short(&mut self, short: &Short, hash: u64, admit: impl FnOnce() -> u32) -> (u32, u32) {
-        let Self { short_table, shorts, hasher, .. } = self;
-        if let Some(known) = short_table.find(hash, |it| shorts[it.0 as usize] == *short) {
-            return *known;
-        }
-        let entry = (shorts.len() as u32, admit());
-        shorts.push(*short);
-        insert(short_table, hash, entry, |place| hash_of(hasher, &shorts[place]));
-        entry
-    }
-
-    fn of_long(&mut self, string: &[u8], admit: impl FnOnce() -> u32) -> u32 {
-        let Self { long_table, longs, hasher, .. } = self;
-        let hash = hasher.hash_one(string);
-        if let Some(known) = long_table.find(hash, |it| same(longs.get(it.0 as usize), string)) {
-            return known.1;
-        }
-        let entry = (longs.len() as u32, admit());
-        longs.push(string);
-        insert(long_table, hash, entry, |place| hasher.hash_one(longs.get(place)));
-        entry.1
-    }
-}
-
-#[inline(always)]
-fn hash_of(hasher: &RandomState, short: &Short) -> u64 {
-    hasher.hash_one((short[0], short[1]))
 }
 
 /// Growing hashes every value again, so it is done in few, large steps.

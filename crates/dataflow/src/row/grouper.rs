@@ -4,14 +4,13 @@
 //! the key without its last column, and that of the last column. So keys share the work on their
 //! columns and prefixes, and where one side of a pair has few values, nothing is hashed.
 
-use std::hint::select_unpredictable;
 use std::rc::Rc;
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use tidemark_base::Map;
 
-use crate::row::dictionary::{Dictionary, NONE, STRETCH_ROWS, look_up, spare_for};
+use crate::row::dictionary::{Dictionary, NONE, spare_for};
 use crate::take_rows;
 
 /// The most slots that pairs have for each number on their larger side.
@@ -158,45 +157,32 @@ impl Pairs {
         };
         let (mut slots, stride) = (std::mem::take(&mut self.slots), self.stride);
         slots.resize(count * stride, (NONE, NONE));
-        let (mut numbers, mut misses) = (vec![0; minors.len()], [0; STRETCH_ROWS]);
-        let all = &mut slots[..];
-        let place =
-            |major: u32, minor: u32| major as usize * stride + (minor as usize & (stride - 1));
-        let stretches = majors.chunks(STRETCH_ROWS).zip(minors.chunks(STRETCH_ROWS));
-        for (numbers, (majors, minors)) in numbers.chunks_mut(STRETCH_ROWS).zip(stretches) {
-            let known = majors.iter().zip(minors).map(|(&major, &minor)| {
-                let (last, number) = all[place(major, minor)];
-                select_unpredictable(last == minor, number & !IS_MAPPED, NONE)
-            });
-            for row in look_up(numbers, known, &mut misses).iter().map(|&it| usize::from(it)) {
-                let (major, minor) = (majors[row], minors[row]);
-                numbers[row] = match &mut all[place(major, minor)] {
-                    slot @ (NONE, _) => self.admit(slot, major, minor),
-                    slot if slot.0 == minor => slot.1 & !IS_MAPPED,
-                    slot => self.displace(slot, major, minor),
-                };
-            }
+        let (mut numbers, all) = (minors.to_vec(), &mut slots[..]);
+        for (number, &major) in numbers.iter_mut().zip(majors) {
+            let minor = *number;
+            let slot = &mut all[major as usize * stride + (minor as usize & (stride - 1))];
+            *number =
+                if slot.0 == minor { slot.1 & !IS_MAPPED } else { self.find(slot, major, minor) };
         }
         self.slots = slots;
         numbers
     }
 
     #[cold]
-    fn displace(&mut self, slot: &mut (u32, u32), major: u32, minor: u32) -> u32 {
-        let known = self.displaced.get(&(major, minor)).copied();
-        if slot.1 & IS_MAPPED == 0 {
-            if self.displaced.len() == self.displaced.capacity() {
-                self.displaced.reserve(spare_for(self.displaced.len()));
+    fn find(&mut self, slot: &mut (u32, u32), major: u32, minor: u32) -> u32 {
+        if slot.0 != NONE {
+            let known = self.displaced.get(&(major, minor)).copied();
+            if slot.1 & IS_MAPPED == 0 {
+                if self.displaced.len() == self.displaced.capacity() {
+                    self.displaced.reserve(spare_for(self.displaced.len()));
+                }
+                self.displaced.insert((major, slot.0), slot.1);
             }
-            self.displaced.insert((major, slot.0), slot.1);
+            if let Some(number) = known {
+                *slot = (minor, number | IS_MAPPED);
+                return number;
+            }
         }
-        let Some(number) = known else { return self.admit(slot, major, minor) };
-        *slot = (minor, number | IS_MAPPED);
-        number
-    }
-
-    #[inline(always)]
-    fn admit(&mut self, slot: &mut (u32, u32), major: u32, minor: u32) -> u32 {
         *slot = (minor, self.firsts.len() as u32);
         let (first, second) = if self.is_first_major { (major, minor) } else { (minor, major) };
         self.firsts.push(first);
@@ -272,7 +258,7 @@ mod tests {
     proptest! {
         #[test]
         fn rows_share_a_number_exactly_when_their_keys_are_equal(
-            batches in prop::collection::vec(prop::collection::vec(row(), 0..300), 1..5),
+            batches in prop::collection::vec(prop::collection::vec(row(), 0..120), 1..5),
             names in prop::collection::vec(0usize..5, 0..4),
         ) {
             let pick = |rows: &[Row]| {

@@ -13,12 +13,10 @@
 //! A letter's value is a [packed](crate::row::packed) chunk of the columns that the plan reads. Its key
 //! says by which columns the rows were placed, how many there are and what they take when decoded.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, new_null_array};
+use arrow::array::new_null_array;
 use tidemark_catalog::Relation;
 
 use arrow::datatypes::DataType;
@@ -28,13 +26,12 @@ use tidemark_sql::batch::columns_bytes;
 
 use crate::operators::aggregate::Combine;
 use crate::plan::task::{Sender, Work};
-use crate::row::batch::{joined, scattered};
 use crate::row::grouper::Grouper;
 use crate::row::limits::BATCH_ROWS;
 use crate::row::mail::{Address, Letters, Outbox, TaskId};
-use crate::row::order::place_by_number;
+use crate::row::order::sort_by_number;
 use crate::row::packed::{Packed, pack};
-use crate::{Batch, Plan, Step, codec};
+use crate::{Batch, Plan, Step, codec, take_rows};
 
 /// The choice is made from this many rows.
 const SAMPLE_ROWS: usize = 32 << 10;
@@ -106,7 +103,7 @@ impl<'a> Needs<'a> {
     }
 
     /// The columns by which to forward rows like these, if any are worth it.
-    fn choose_key(&self, (step, route): (&Step, &[TaskId]), chunk: &[Batch]) -> Option<Vec<usize>> {
+    fn choose_key(&self, (step, route): (&Step, &[TaskId]), sample: &Batch) -> Option<Vec<usize>> {
         let deferrals =
             step.plan.deferrals.all.iter().filter(|it| route.binary_search(&it.task).is_ok());
 
@@ -116,7 +113,6 @@ impl<'a> Needs<'a> {
         if is_active && deferrable.len() == 1 {
             return deferrable.first().map(|key| key.to_vec());
         }
-        let sample = &Batch::concat(self.types, chunk.to_vec());
         let keys: BTreeSet<_> =
             self.combines.iter().flat_map(|it| it.partition_columns()).collect();
         let saved_bytes = |key: Vec<usize>| {
@@ -201,52 +197,42 @@ impl Forwarder {
             return chunk;
         }
         let needs = Needs::of(&step.plan, route);
-        let read_bytes = |it: &Batch| columns_bytes(&it.select(&needs.reads));
+        let rows = Batch::concat(needs.types, chunk);
         if is_unmade {
             self.choice =
-                needs.choose_key((step, route), &chunk).map_or(Choice::Keep, Choice::Forward);
+                needs.choose_key((step, route), &rows).map_or(Choice::Keep, Choice::Forward);
             if matches!(self.choice, Choice::Keep) {
-                step.plan.kept_streams.lock().insert(route[0], (step.now, rows));
+                step.plan.kept_streams.lock().insert(route[0], (step.now, rows.len()));
             }
         }
         match &self.choice {
             // A few very wide rows could make a letter that no block of the exchange holds.
             Choice::Forward(key)
-                if chunk.iter().map(read_bytes).sum::<usize>() <= 2 * CHUNK_BYTES =>
+                if columns_bytes(&rows.select(&needs.reads)) <= 2 * CHUNK_BYTES =>
             {
-                post(&chunk, key, &needs, Address::new(route[0], 0), outbox)
+                post(&rows, key, &needs, Address::new(route[0], 0), outbox)
             }
-            _ => chunk,
+            _ => vec![rows],
         }
     }
 }
 
 /// Forwards rows, but for those of overloaded partitions, which it gives back.
 fn post(
-    chunk: &[Batch],
+    rows: &Batch,
     key: &[usize],
     needs: &Needs,
     from: Address,
     outbox: &mut Outbox,
 ) -> Vec<Batch> {
     let partitions = outbox.partitions() as usize;
-    let rows = chunk.iter().map(Batch::len).sum();
-    let parts = |&column: &usize| -> Vec<ArrayRef> {
-        chunk.iter().map(|it| Arc::clone(&it.columns[column])).collect()
-    };
-    let keys = Vec::from_iter(key.iter().map(|it| joined(&parts(it))));
-    let (owners, mut places) =
-        (codec::partitions_of(&keys, rows, partitions as u32), vec![0; rows]);
-    let numbers = owners.iter().map(|it| it.index());
-    let starts = place_by_number(numbers, partitions, |row, place| places[row] = place as u32);
-    let sorted = Vec::from_iter(needs.reads.iter().map(|it| scattered(&parts(it), &places)));
-    let (all, mut kept) =
-        (LazyCell::new(|| Batch::concat(needs.types, chunk.to_vec())), Vec::new());
+    let owners = codec::partitions_of(&rows.select(key), rows.len(), partitions as u32);
+    let (order, starts) = sort_by_number(owners.iter().map(|it| it.index()), partitions);
+    let (sorted, mut kept) = (take_rows(&rows.select(&needs.reads), &order), Vec::new());
     for (ends, partition) in starts.windows(2).zip(0..).filter(|(ends, _)| ends[0] < ends[1]) {
         let count = ends[1] - ends[0];
-        if count * partitions > rows.max(MIN_ROWS) * MAX_SKEW {
-            let own = (0..).zip(&owners).filter(|it| it.1.0 == partition).map(|it| it.0);
-            kept.push(all.take(&Vec::from_iter(own)));
+        if count * partitions > rows.len().max(MIN_ROWS) * MAX_SKEW {
+            kept.push(rows.take(&order[ends[0]..ends[1]]));
             continue;
         }
         let columns: Vec<_> = sorted.iter().map(|column| column.slice(ends[0], count)).collect();
