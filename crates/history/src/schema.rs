@@ -114,6 +114,46 @@ impl Write {
 
     /// None for readings, which go by COPY.
     pub fn change_sql(&self) -> Option<String> {
+        self.merge_sql().filter(|_| mix(self.id).is_multiple_of(3)).or_else(|| self.plain_sql())
+    }
+
+    /// A MERGE with the same effect and count, for some changes of keyed tables.
+    fn merge_sql(&self) -> Option<String> {
+        let upsert = |column| {
+            format!("UPDATE SET {column} = s.b WHEN NOT MATCHED THEN INSERT VALUES (s.a, s.b)")
+        };
+        let (table, key, rows, action) = match self.change? {
+            Change::Transfer { from, to, amount } if from != to => {
+                let action = "UPDATE SET hits = hits + 1, balance = balance + s.b".into();
+                ("history_accounts", "id", format!("({from}, -{amount}), ({to}, {amount})"), action)
+            }
+            Change::Assign { key, group } => {
+                ("history_groups", "k", format!("({key}, {group})"), upsert("grp"))
+            }
+            Change::Unassign { key } => {
+                ("history_groups", "k", format!("({key}, 0)"), "DELETE".into())
+            }
+            Change::Increment { counter } if counter % 2 == 0 => (
+                "history_counters_0",
+                "id",
+                format!("({counter}, 1)"),
+                "UPDATE SET n = n + s.b".into(),
+            ),
+            Change::Store { register } => {
+                ("history_registers", "id", format!("({register}.0, {})", self.id), upsert("w"))
+            }
+            Change::Claim { ticket } if ticket % 2 == 0 => {
+                ("history_tickets_0", "id", format!("({ticket}, 0)"), "DELETE".into())
+            }
+            _ => return None,
+        };
+        Some(format!(
+            "MERGE INTO {table} USING (VALUES {rows}) s (a, b) ON {key} = s.a \
+             WHEN MATCHED THEN {action}"
+        ))
+    }
+
+    fn plain_sql(&self) -> Option<String> {
         Some(match self.change? {
             Change::Transfer { from, to, amount } => format!(
                 "UPDATE history_accounts SET hits = hits + 1, balance = balance + \
