@@ -19,10 +19,13 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+import psycopg
+
 from lab import Cluster
 
 BUILD = Path(__file__).resolve().parents[2] / "target/debug"
 HOUR_S = 3600
+PATIENCE_S = 90
 
 
 class Check:
@@ -156,7 +159,23 @@ class Faults:
     def clock_all(self) -> None:
         """All clocks do, each in its own way."""
         self._check.cue(Strained="WrongClocks")
-        self._jump(self._nodes())
+        nodes = self._nodes()
+        self._jump(nodes)
+        self._await_right_time(nodes[0])
+        for n in nodes:
+            self._check.cue(Serves=n - 1)
+        self._check.cue(Relieved="WrongClocks")
+
+    def _await_right_time(self, n: int) -> None:
+        """Waits for an epoch whose time neither stands still nor is ahead."""
+        began = time.time()
+        while time.time() < began + PATIENCE_S:
+            with contextlib.suppress(psycopg.OperationalError), self._cluster.connect(n) as db:
+                (now,) = db.execute("SELECT now()").fetchone()
+                if began < now.timestamp() < began + PATIENCE_S:
+                    return
+            time.sleep(0.2)
+        raise TimeoutError(f"now() is still wrong after {PATIENCE_S} s")
 
     def hung_disk(self) -> None:
         """One disk takes no write."""

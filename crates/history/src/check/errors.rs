@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::definitions::span_us;
 use super::{Promise, Verdict, keeping, reads, rights};
-use crate::record::{Action, Event, Failure, Shape, Strain, Way};
+use crate::record::{Action, Change, Event, Failure, Shape, Strain, Way};
 use crate::shapes::CHANGING;
 
 /// The SQLSTATEs that any fault or load may cause. `72000` is judged with the reads.
@@ -16,6 +16,9 @@ pub fn check(events: &[Event], verdict: &mut Verdict) {
         strains.iter().any(|&(strain, start_us, end_us)| {
             strain.code() == Some(code) && overlaps((start_us, end_us), event)
         })
+    };
+    let are_clocks_wrong = |event: &Event| {
+        strains.iter().any(|it| it.0 == Strain::WrongClocks && overlaps((it.1, it.2), event))
     };
     for event in events {
         let at = format!("at {} us on node index {}", event.start_us, event.node);
@@ -32,6 +35,7 @@ pub fn check(events: &[Event], verdict: &mut Verdict) {
                     || is_strained(event, code)
                     || code == "53200" && holds_the_bulk(action)
                     || code == "55000" && definitions.met_a_rival(event)
+                    || code == "55000" && would_expire(action, message) && are_clocks_wrong(event)
                     // An upsert must set every column, and the table now has one more.
                     || code == "0A000" && matches!(action, Action::Overtaken(Way::Upsert, ..))
                     || matches!(action, Action::Step(_, step, _) if step.allows(failure))
@@ -52,6 +56,17 @@ pub fn check(events: &[Event], verdict: &mut Verdict) {
 fn holds_the_bulk(action: &Action) -> bool {
     let Action::Read(_, sources, _) = action else { return false };
     sources.iter().any(|it| [Shape::Shuffled, Shape::Ranked, Shape::Distincts].contains(&it.shape))
+}
+
+/// Whether an insert was refused because its rows have expired only by a `now()` that stands still.
+fn would_expire(action: &Action, message: &str) -> bool {
+    let inserts = match action {
+        Action::Write(write, _) => matches!(write.change, Some(Change::Stamp { .. })),
+        // A scenario's table.
+        Action::Statement(sql, _) => sql.starts_with("INSERT INTO t "),
+        _ => false,
+    };
+    inserts && message.contains("would expire at once")
 }
 
 fn overlaps((start_us, end_us): (u64, u64), event: &Event) -> bool {

@@ -62,3 +62,21 @@ fn a_correction_of_a_few_expiring_rows_is_not_refused() {
     let write = Write { id: 20, change: Some(Change::Unstamp { write: 1 }), ..Write::default() };
     assert!(!is_allowed([Action::Write(write, error("55000"))]));
 }
+
+#[test]
+fn rows_are_refused_as_expired_only_while_most_clocks_are_wrong() {
+    let refusal = || Failure::Error("55000".into(), "rows would expire at once".into());
+    let write = |change, result| {
+        Action::Write(Write { id: 20, change: Some(change), ..Write::default() }, result)
+    };
+    let stamp = |result| write(Change::Stamp { at_us: 0, value: 0 }, result);
+    let statement = |sql: &str| Action::Statement(sql.into(), Err(refusal()));
+    let wrong = || Action::Strained(WrongClocks);
+    assert!(is_allowed([wrong(), stamp(Err(refusal())), statement("INSERT INTO t VALUES (1)")]));
+    assert!(!is_allowed([stamp(Err(refusal())), wrong()]));
+    assert!(!is_allowed([Action::Strained(FullDisks), stamp(Err(refusal()))]));
+    assert!(!is_allowed([wrong(), Action::Relieved(WrongClocks), stamp(Err(refusal()))]));
+    assert!(!is_allowed([wrong(), stamp(error("55000"))]));
+    assert!(!is_allowed([wrong(), write(Change::Unstamp { write: 1 }, Err(refusal()))]));
+    assert!(!is_allowed([wrong(), statement("UPDATE t SET a = a + 1")]));
+}
