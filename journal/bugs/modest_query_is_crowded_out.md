@@ -1,0 +1,17 @@
+# A modest query fails because others hold the memory
+
+**Found by.** The history check, once, on 24 nodes.
+
+**How it shows.** A join that needs a small part of a node's memory for queries gets `53200` beside large ones.
+
+**Cause.** It was tried again only within 0.3 s, while the others still ran. Nothing told it from a query that can never fit.
+
+**Fix.** Each node counts what a query's operators hold. A refusal says if that is under a quarter of the share, and the gateway then runs the query again for up to 10 s, with growing pauses.
+
+| other way | why not |
+|---|---|
+| Wait inside the operator | DataFusion's reservations cannot wait, and two queries that each hold a part would wait for each other. |
+| Try every `53200` again | A query that can never fit would take all the memory again and again, and fail the others. |
+| A new SQLSTATE between nodes | An older gateway would show it to its client. |
+
+**Test.** `a_modest_query_waits_for_the_memory_that_others_hold` (limits). The check's own case was not reproduced.

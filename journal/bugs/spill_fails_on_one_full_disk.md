@@ -1,0 +1,14 @@
+# A query that spills fails on one full disk
+
+**Found by.** The history check, on 3 and 5 nodes.
+
+**How it shows.** A large sort or join gets `53100` while one node's disk is full, though the others have room.
+
+**Cause.** A task's `53100` ended the query. The gateway was also always a worker for buckets, and read small tables by itself.
+
+**Fix.** Such a task goes to another node, as a lost one does. A gateway with no room picks other workers, and keeps the rows of its tasks' replies in memory.
+A query that still meets a full disk is run once more, through tasks only. Without that last step a window over 400,000 rows passed, and one over 200,000 failed.
+
+**Not fixed.** A final sort of up to 200,000 rows runs on the gateway, and fails if it must spill there. A query that has sent rows cannot be run again.
+
+**Test.** `a_query_spills_on_the_nodes_that_have_room` (limits). [The script](../../scripts/bugs/open/spill_fails_on_one_full_disk.py) shows the final sort.
