@@ -23,7 +23,7 @@ last few blocks of each size up to 80 KiB, and hands those out first.
 
 The total CPU of that pair did not show it (3.40 against 3.66 s for a million rows): faults were 42% of both, and the second ran 15 epochs to
 the first's 12. [An earlier try](ingest-cost.md#what-did-not-help), on writes alone, took a quarter off the allocator and was dropped for the same reason.
-A node of under 8 GiB keeps no such blocks.
+A node of under 8 GiB keeps [only small ones](small-loads.md#kept-blocks-for-nodes-of-moderate-size), and one of under 2 GiB none.
 
 ## Each thread's pages
 
@@ -88,5 +88,5 @@ Checkpoints write nearly all of that queue again. They could leave it out only b
 
 With 8 GiB of `--memory` or more, a node uses mimalloc, and the system's allocator for blocks of 10 to
 512 KiB. Each thread keeps up to 2 MiB of the blocks that it freed last. The node keeps freed memory until it passes two thirds of its cap. With less, it uses only the system's,
-which is slower but tighter, and turns off huge pages. `TIDEMARK_ALLOCATOR=system`, `mimalloc` or `both` overrides that.
+which is slower but tighter, and turns off huge pages. `TIDEMARK_ALLOCATOR=system`, `cached`, `mimalloc` or `both` overrides that.
 [Operations](../docs/memory.md) says how memory is shared out.

@@ -28,7 +28,11 @@ use recent::Recent;
 
 /// Below this, what mimalloc holds in reserve would be much of a node's resident memory.
 const AMPLE_MEMORY_BYTES: u64 = 8 << 30;
-/// `system`, `mimalloc` or `both`. A node sets it for itself, unless it is set.
+/// From this on, a node has room for the small blocks that its threads [keep](recent).
+const MODERATE_MEMORY_BYTES: u64 = 2 << 30;
+/// With `cached`, threads keep the system's blocks up to this size, which comes to 0.4 MiB each at most.
+const MAX_CACHED_BYTES: usize = 8 << 10;
+/// `system`, `cached`, `mimalloc` or `both`. A node sets it for itself, unless it is set.
 const CHOICE: &CStr = c"TIDEMARK_ALLOCATOR";
 /// mimalloc gives each thread from 512 KiB to 4 MiB for each class of these sizes, which many of an
 /// epoch's buffers have. With `both` they go to the system's allocator, which packs them together.
@@ -60,15 +64,25 @@ unsafe extern "C" {
     safe fn mi_collect(force: bool);
 }
 
-/// The sizes that go to the system. Decided at the first allocation, so this must not allocate.
-static SYSTEM_SIZES: LazyLock<Range<usize>> = LazyLock::new(|| {
+/// Which way blocks go, by their size.
+struct Routes {
+    /// These come from the system's allocator, and all others from mimalloc.
+    system_sizes: Range<usize>,
+    /// Larger ones go straight to the system's, past [`Recent`].
+    max_recent_bytes: usize,
+}
+
+/// Decided at the first allocation, so this must not allocate.
+static ROUTES: LazyLock<Routes> = LazyLock::new(|| {
     // SAFETY: the name ends in a NUL, as does a value, and nothing changes the environment.
     let choice = unsafe { libc::getenv(CHOICE.as_ptr()).as_ref().map(|it| CStr::from_ptr(it)) };
-    match choice.map(CStr::to_bytes) {
-        Some(b"system") => 0..usize::MAX,
-        Some(b"both") => MIDDLING_SIZES,
-        _ => 0..0,
-    }
+    let (system_sizes, max_recent_bytes) = match choice.map(CStr::to_bytes) {
+        Some(b"system") => (0..usize::MAX, 0),
+        Some(b"cached") => (0..usize::MAX, MAX_CACHED_BYTES),
+        Some(b"both") => (MIDDLING_SIZES, usize::MAX),
+        _ => (0..0, usize::MAX),
+    };
+    Routes { system_sizes, max_recent_bytes }
 });
 
 struct Chosen;
@@ -81,7 +95,7 @@ struct BySize;
 
 #[inline]
 fn is_system(bytes: usize) -> bool {
-    SYSTEM_SIZES.contains(&bytes)
+    ROUTES.system_sizes.contains(&bytes)
 }
 
 /// Implements the allocator's calls with `$if_so` where `$test` holds for the size, and else with `$if_not`.
@@ -127,9 +141,9 @@ unsafe impl GlobalAlloc for BySize {
     either!(is_system, System, MiMalloc);
 }
 
-// SAFETY: the choice never changes. A node with little memory has none to spare for each thread.
+// SAFETY: as above, a block's size alone says which way it came.
 unsafe impl GlobalAlloc for Chosen {
-    either!(|_| is_system(1), System, Recent);
+    either!(|bytes| bytes <= ROUTES.max_recent_bytes, Recent, System);
 }
 
 /// As [`GlobalAlloc::realloc`], always to another block.
@@ -154,6 +168,7 @@ unsafe fn move_block(
 /// Suits the allocator to a node's cap. If the program cannot start again, it runs on as it is.
 pub fn tune(memory_bytes: u64) -> std::io::Result<()> {
     let is_ample = memory_bytes >= AMPLE_MEMORY_BYTES;
+    let is_moderate = memory_bytes >= MODERATE_MEMORY_BYTES;
     huge::allow(is_ample);
     let choice = CHOICE.to_str().expect("it is ASCII");
     let options = match is_ample {
@@ -163,7 +178,7 @@ pub fn tune(memory_bytes: u64) -> std::io::Result<()> {
             ("GLIBC_TUNABLES", MIDDLING_TUNABLES.join(":")),
         ],
         false => vec![
-            (choice, "system".into()),
+            (choice, if is_moderate { "cached" } else { "system" }.into()),
             ("MALLOC_ARENA_MAX", (memory_bytes / BYTES_PER_ARENA).to_string()),
             ("MALLOC_MMAP_THRESHOLD_", (memory_bytes / MAPPED_FRACTION).to_string()),
         ],
