@@ -159,6 +159,32 @@ CPU is that of all three nodes, without the broker. Trust it more than the rates
 Two more runs of JSON with 150 views, on a broker that had just started, fell behind, with a median freshness of 4.5 and 7.3 s.
 So 3M and 1.5M records a second, fresh within a second, are not shown. Whether the machine or the reader is the limit needs an idle machine to tell.
 
+## Shortcuts for JSON
+
+Splitting a record and parsing its ten values were 28% of the nodes' profile. Now an object without nesting or escapes is split directly, and plain
+numbers and ISO times are read from their bytes. A shortcut gives the general parser's value or nothing, so errors and rare spellings stay with that.
+Tests compare the two on one-letter edits of samples. Text `COPY` and `load` share them.
+
+| ns a record, from one profile each | before | after |
+|---|---|---|
+| Splitting the object | 690 | 340 |
+| Reading its values | 670 | 320 |
+
+The runs below are of `bench --writer kafka --kafka-format FORMAT --rate RATE --seconds 15 --no-readers --no-changes --views work_by_state`, with release builds.
+Three nodes, the broker and the benchmark shared five cores, on a machine with a load of 40 to 220. Figures are the nodes' CPU, in µs a record.
+
+| format | records a second | `d01a8974` | with the shortcuts |
+|---|---|---|---|
+| JSON | 300,000 | 3.53, 3.37, 3.52 | 3.13, 2.89, 2.92 |
+| JSON | 600,000 | | 2.07 |
+| Avro | 300,000 | 2.81, 2.76, 2.60, 2.61, 2.69, 2.48 | 2.90, 3.00, 2.75, 2.57, 2.68, 2.46 |
+| Avro | 700,000 | | 1.48 |
+
+All those were valid. One more run of Avro failed with each build, while the load was over 100 and the disk was filling. Their messages were not kept, so the cause is unknown.
+
+Avro was left alone. `arrow-avro` is 4% of its profile, `krafka` another 4%, and the kernel 41%, led by switching threads. At these rates
+most of the cost does not depend on the number of records, which is why a record gets cheaper as the rate rises.
+
 ## Still unknown
 
 - One broker cannot show a change of leader. Our tests freeze nodes and kill the broker, but cut no network, and the history checker has no sources.
