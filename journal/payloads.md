@@ -46,7 +46,8 @@ The random generators have these types and [the calendars](calendars.md) too, in
 - **Views** keep their six columns. A step packs some into a document or an array, groups, joins or sorts by that, and unpacks it. So DataFusion can still judge them.
 
 The first 13,800 comparisons found [one wrong answer](bugs/jsonb_agg_sorts_distinct_arrays_as_documents.md) and [lost parameters](bugs/unused_recursive_query_loses_parameters.md).
-Wider defaults for `lag` then found [a refusal](bugs/lag_refuses_default_from_outer_row.md). The generated views found nothing.
+Wider defaults for `lag` then found [a refusal](bugs/lag_refuses_default_from_outer_row.md). A last 14,100 found [one needless error](bugs/json_beside_grouped_primary_key_fails.md).
+Over 2,500 generated views found nothing.
 Two alarms were the judges' own: their sort took the text `NULL` for a NULL, and DataFusion's analyzer, as the test runs it, has no `RANGE` frame over a uuid.
 
 ## What they cost

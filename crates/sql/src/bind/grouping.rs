@@ -24,14 +24,17 @@ use super::subquery::{
 };
 use super::unwritten::two_spellings;
 use super::{Binder, Typed, projection};
+use crate::functions::Kernel;
 use crate::parse::too_deep;
-use crate::{error, external, extreme, identifier};
+use crate::{Zone, error, external, extreme, identifier};
 
 const MAX_GROUPING_SETS: usize = 64;
 
 /// The keys of a query, and the sets of them, by index, that it groups by.
 pub(super) struct Grouping {
     keys: Vec<Typed>,
+    /// How many of the last keys were added because a primary key determines them.
+    dependent: usize,
     sets: Vec<Vec<usize>>,
     /// Its aggregates that are written in subqueries, and their names there.
     pub(super) lifted: Vec<(Expr, Column)>,
@@ -40,7 +43,7 @@ pub(super) struct Grouping {
 impl Grouping {
     /// One group of all rows.
     pub(super) fn global() -> Self {
-        Self { keys: Vec::new(), sets: vec![Vec::new()], lifted: Vec::new() }
+        Self { keys: Vec::new(), sets: vec![Vec::new()], dependent: 0, lifted: Vec::new() }
     }
 
     pub(super) fn has_several_sets(&self) -> bool {
@@ -306,7 +309,12 @@ impl Binder<'_> {
             return Ok(LogicalPlan::Distinct(Distinct::All(Arc::new(input))));
         }
         let mut exprs: Vec<_> = keys.iter().map(|key| key.expr.clone()).collect();
-        let grouping = Grouping { sets: vec![(0..keys.len()).collect()], keys, lifted: Vec::new() };
+        let grouping = Grouping {
+            sets: vec![(0..keys.len()).collect()],
+            keys,
+            dependent: 0,
+            lifted: Vec::new(),
+        };
         self.plan_groups(input, grouping, &mut exprs, &Scope::default())
     }
 
@@ -342,6 +350,7 @@ impl Binder<'_> {
         for column in dependent {
             grouping.index_of(column.value.clone());
         }
+        grouping.dependent = grouping.keys.len() - own_keys;
         for set in &mut grouping.sets {
             set.extend(own_keys..grouping.keys.len());
         }
@@ -443,14 +452,24 @@ fn plan_set(
             continue;
         }
         if let Some(key) = grouping.keys.get(index).filter(|key| has_several_forms(key)) {
-            key.check_comparable()?;
             let least = extreme("min").ok_or_else(|| Error::internal("no min"))?;
             let rank = format!("{}#rank", column.flat_name());
-            let shown = picked(vec![expr.clone()], key.type_or_text(), |ranks| {
+            let mut pick = |ranks| {
                 calls.push(least.call(ranks).alias(&rank));
                 Expr::Column(Column::from_name(&rank))
-            });
-            keys.push(key.clone().comparable().alias(format!("{}#length", column.flat_name())));
+            };
+            let is_dependent = index + grouping.dependent >= grouping.keys.len();
+            // A `json` has no equality, but here all of a group's rows have the same text.
+            let shown = if is_dependent && key.check_comparable().is_err() {
+                let cast = |value, to| {
+                    Typed::call(Kernel::Cast { zone: Zone::UTC, explicit: true }, vec![value], to)
+                };
+                cast(pick(vec![cast(expr.clone(), ColumnType::Text).expr]), key.type_or_text())
+            } else {
+                key.check_comparable()?;
+                keys.push(key.clone().comparable().alias(format!("{}#length", column.flat_name())));
+                picked(vec![expr.clone()], key.type_or_text(), pick)
+            };
             outputs.push(shown.expr.alias_qualified(column.relation.clone(), &column.name));
             needs_projection = true;
             continue;

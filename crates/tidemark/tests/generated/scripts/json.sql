@@ -59,3 +59,11 @@ SELECT max(b) FROM t;
 SELECT id -> 'a' FROM t;
 -- refused
 CREATE TABLE wrong (a jsonb PRIMARY KEY);
+
+-- A primary key determines a json, which is no key by itself.
+CREATE TABLE notes (id int PRIMARY KEY, note json, more json[]);
+CREATE MATERIALIZED VIEW noted AS SELECT notes.*, count(*) FROM notes RIGHT JOIN t ON t.id % 4 = notes.id GROUP BY notes.id;
+INSERT INTO notes VALUES (1, ' {"b":1, "b":2}', ARRAY['"a"', NULL, 'null']::json[]), (2, NULL, '{}');
+UPDATE notes SET note = '[1 ]' WHERE id = 2;
+SELECT *, note ->> 'b' FROM notes GROUP BY id;
+SELECT id FROM notes GROUP BY id, note;
