@@ -7,7 +7,10 @@
 //! - A *tier* merge takes the top merged layers once they outweigh the one below several times, so
 //!   a cold entry is rewritten about once each time its arrangement quadruples. These can be long,
 //!   so they share a quota of work for each call, the smallest first.
+//! - Before a checkpoint, the merged layers that are not yet on disk become one. It then writes each
+//!   key once, and leaves no small layer on disk for the next tier merge to rewrite.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -17,6 +20,7 @@ use crate::files::Files;
 use crate::layer::{Layer, Origin};
 use crate::ledger::Ledger;
 use crate::merge::Merge;
+use crate::version::Version;
 
 /// A stack is sieved when it has this many layers from the log.
 pub const SIEVE_LAYERS: usize = if cfg!(test) { 3 } else { 8 };
@@ -99,11 +103,7 @@ impl Compaction {
         let (since, version) = site.ledger.lock().committed();
         self.running.retain(|merge| version.locate(merge.arrangement, &merge.inputs).is_some());
         for (&arrangement, stack) in &version.stacks {
-            let running = self.running.iter().filter(|merge| merge.arrangement == arrangement);
-            let ends = running.filter_map(|merge| {
-                Some(version.locate(arrangement, &merge.inputs)? + merge.inputs.len())
-            });
-            let free = ends.max().unwrap_or(0)..count_merged(stack);
+            let free = self.free_layers(&version, arrangement);
             if let Some(start) =
                 free.clone().find(|&start| is_due(&stack[start..free.end], start == 0))
             {
@@ -119,6 +119,30 @@ impl Compaction {
             }
         }
         Ok(())
+    }
+
+    /// Makes one layer of each stack's top merged layers that are only in memory.
+    pub fn merge_unsaved(&self, site: &mut Site) -> Result<()> {
+        site.sieve(2)?;
+        let (since, version) = site.ledger.lock().committed();
+        for (&arrangement, stack) in &version.stacks {
+            let free = self.free_layers(&version, arrangement);
+            let unsaved = stack[free.clone()].iter().rev().take_while(|it| it.extent().is_none());
+            if let count @ 2.. = unsaved.count() {
+                let mut merge = Merge::new(arrangement, since, stack, free.end - count..free.end)?;
+                site.advance(&mut merge, &mut { usize::MAX })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The merged layers of a stack that lie above the inputs of all running merges.
+    fn free_layers(&self, version: &Version, arrangement: ArrangementId) -> Range<usize> {
+        let running = self.running.iter().filter(|merge| merge.arrangement == arrangement);
+        let ends = running.filter_map(|merge| {
+            Some(version.locate(arrangement, &merge.inputs)? + merge.inputs.len())
+        });
+        ends.max().unwrap_or(0)..count_merged(version.stack(arrangement))
     }
 }
 

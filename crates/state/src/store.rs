@@ -224,6 +224,11 @@ impl Store {
         let relieved_early = if self.budget.is_exceeded() { self.relieve(upkeep) } else { Ok(()) };
         let merged = self.merge(upkeep);
         let is_due = upkeep.is_checkpoint_due(&self.ledger.lock());
+        // The newest versions keep a merge's inputs for a while, so it takes memory at first.
+        let merged = merged.and(match is_due && !Spill::is_pressed(&self.budget) {
+            true => upkeep.compaction.merge_unsaved(&mut self.site(&mut upkeep.files)),
+            false => Ok(()),
+        });
         let saved = if is_due { self.save(upkeep, LINK_LIFE).map(drop) } else { Ok(()) };
         let relieved = self.relieve(upkeep);
         let collected = upkeep.files.collect();

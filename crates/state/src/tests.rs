@@ -597,6 +597,22 @@ fn under_a_large_budget_history_is_not_written_but_leaves_memory_once_it_is_save
 }
 
 #[test]
+fn a_checkpoint_writes_one_merged_layer_however_many_tiers_there_were() {
+    for keys in 10..16 {
+        let dir = TempDir::new().unwrap();
+        let (store, mut log) = (roomy_store(dir.path()).unwrap(), Vec::new());
+        for attempt in (1..).take_while(|_| store.durable_position() == Position(0)) {
+            let number = attempt as u16 % keys;
+            let changes = one_run(number..number + 1, Some(&[attempt as u8; 20]));
+            apply_all(&store, &mut log, &changes.entries(Attempt(attempt), Attempt(attempt - 1)));
+            store.maintain(Attempt(attempt)).unwrap();
+        }
+        // The other two are the committed and the pending attempt's own runs.
+        assert_eq!(store.stats().layers, 3, "{keys} keys");
+    }
+}
+
+#[test]
 fn a_damaged_file_is_an_error_and_never_another_answer() {
     let dir = TempDir::new().unwrap();
     let (store, mut log) = (roomy_store(dir.path()).unwrap(), Vec::new());
