@@ -285,6 +285,46 @@ fn mirrors_get_the_rows_of_a_hot_key_that_a_reader_keeps() {
 }
 
 #[test]
+fn the_rows_of_hot_keys_pass_those_that_wait() {
+    for seed in crate::seeds(1) {
+        // The last two views have a group for nearly every row of these keys.
+        let views: String = VIEWS.split_inclusive(';').take(15).collect();
+        let mut world = world(seed, &views, false);
+        world.engine.is_unruly = false;
+        move_keys(&mut world, 1);
+        for epoch in 0..6 {
+            let (before, is_hot) = (world.engine.deferred_rows(), matches!(epoch, 2 | 4 | 5));
+            write(&mut world, 3 * KEYS, 1000);
+            write(&mut world, 2, if is_hot { 2000 } else { 0 });
+            move_keys(&mut world, 8);
+            world.commit_and_check(SECOND);
+            world.engine.limits.deferral.is_selective = true;
+            let waiting = world.engine.deferred_rows();
+            assert!(!is_hot || (1..before + 1200).contains(&waiting), "{before}, then {waiting}");
+        }
+        drain(&mut world);
+    }
+}
+
+#[test]
+fn a_busy_key_waits_if_its_rows_have_many_groups() {
+    let mut world = world(2, "", false);
+    world.engine.is_unruly = false;
+    world.create_view("v", "SELECT k, x, sum(f) FROM s GROUP BY 1, 2");
+    let mut all_waited = Vec::new();
+    for _ in 0..4 {
+        let before = world.engine.deferred_rows();
+        write(&mut world, 3 * KEYS, 1000);
+        write(&mut world, 2, 2000);
+        world.commit_and_check(SECOND / 100);
+        world.engine.limits.deferral.is_selective = true;
+        all_waited.push(world.engine.deferred_rows() > before + 2500);
+    }
+    // It takes one epoch as a hot key to find that out.
+    assert_eq!(all_waited, [true, false, true, true]);
+}
+
+#[test]
 fn keys_that_take_a_while_to_repeat_are_deferred_too() {
     let views: String = VIEWS.split_inclusive(';').filter(|it| it.contains(" low ")).collect();
     let mut world = world(4, &views, true);

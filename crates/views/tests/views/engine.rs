@@ -656,6 +656,10 @@ impl Engine {
         !self.queues.is_subset(&self.plan.queues())
     }
 
+    pub fn deferred_rows(&self) -> u64 {
+        self.residents.values().map(Resident::deferred_rows).sum()
+    }
+
     /// Whether some of those rows may be owed to the very state that this view is read from.
     #[allow(dead_code, reason = "the profile does not use it")]
     pub fn defers(&self, view: &str) -> bool {

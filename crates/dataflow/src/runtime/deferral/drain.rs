@@ -48,21 +48,23 @@ impl Drain {
             feed.push(&columns, rows);
             Ok(())
         })?;
-        let groups = feed.combiner.mean_groups();
-        feed.finish();
-        Ok(Drained { keys: chunks.keys, groups })
+        Ok(Drained { keys: chunks.keys, groups: feed.finish() })
     }
 }
 
 impl Split {
-    /// Sends the prompt rows to all the owed targets, and the records to their extremes.
-    pub(super) fn send_news(&self, deferral: &Deferral, outbox: &mut Outbox) {
-        let (terms, first) = (&self.terms, self.starts[STRIPES]);
-        let prompt = self.columns.iter().map(|it| it.slice(first, it.len() - first)).collect_vec();
+    /// Sends the rows that do not wait to all the owed targets, and the records to their extremes.
+    /// Returns how many groups the hot keys had, as the mean of the targets.
+    pub(super) fn send_news(&self, deferral: &Deferral, outbox: &mut Outbox) -> usize {
+        let Self { terms, starts, .. } = self;
+        let [prompt, hot] = [STRIPES, STRIPES + 1].map(|class| {
+            let rows = starts[class + 1] - starts[class];
+            self.columns.iter().map(|it| it.slice(starts[class], rows)).collect_vec()
+        });
         let mut send = |columns: &[ArrayRef], scope: fn(&Deferral, &Terms) -> Scope| {
             let (rows, reads) = (columns[0].len(), terms.reads());
             if rows == 0 {
-                return;
+                return 0;
             }
             let mut feed = Feed::new(deferral, scope(deferral, terms), outbox);
             for start in (0..rows).step_by(BATCH_ROWS) {
@@ -72,10 +74,11 @@ impl Split {
                     count,
                 );
             }
-            feed.finish();
+            feed.finish()
         };
         send(&prompt, Deferral::owed_scope);
         send(&self.records, Deferral::record_scope);
+        send(&hot, Deferral::owed_scope)
     }
 }
 
@@ -100,7 +103,10 @@ impl<'a> Feed<'a> {
         self.combiner.push(&frame, &vec![1; rows], self.outbox);
     }
 
-    fn finish(mut self) {
+    /// Returns how many groups the rows had, as the mean of the targets.
+    fn finish(mut self) -> usize {
+        let groups = self.combiner.mean_groups();
         self.combiner.flush(self.outbox);
+        groups
     }
 }

@@ -10,6 +10,7 @@
 //! |---|---|
 //! | Choosing what is deferred, and splitting an epoch's rows | [`split`] |
 //! | Telling the rows that a later task could notice | [`prefilter`] |
+//! | Telling the keys with too many rows to queue | [`hot`] |
 //! | Which accumulators get a row when | [`scopes`] |
 //! | An owner's turn: corrections, what is due, and appending | [`turn`] |
 //! | Combining the rows that are due | [`drain`] |
@@ -34,6 +35,7 @@
 //! What an owner remembers between epochs ([`Resident`]) only saves work. Without it more rows are prompt, and mirrors are made again.
 
 mod drain;
+mod hot;
 mod mirrors;
 mod prefilter;
 mod queue;

@@ -8,6 +8,7 @@ use std::rc::Rc;
 
 use itertools::Itertools;
 
+use super::hot::HotKeys;
 use super::queue::Terms;
 use super::stripes_of;
 use crate::operators::aggregate::{Feeds, Kind as PartKind, Memory, Slot};
@@ -25,12 +26,9 @@ pub(super) struct Prefilter {
     pub terms: Terms,
     memory: Memory,
     key: KeyId,
-    /// For each value of the key: its stripe, and the last epoch that had it.
-    keys: Vec<(u8, u8)>,
-    epoch: u8,
-    /// How many values of the key this epoch has had.
-    pub epoch_keys: usize,
-
+    /// The stripe of each value of the key.
+    keys: Vec<u8>,
+    pub hot: HotKeys,
     watched: Vec<Watched>,
     max_groups: usize,
 }
@@ -100,9 +98,7 @@ impl Prefilter {
             memory,
             key,
             keys: Vec::new(),
-            epoch: 0,
-            epoch_keys: 0,
-
+            hot: HotKeys::default(),
             watched,
             max_groups: SPARE_GROUPS,
         }
@@ -112,7 +108,9 @@ impl Prefilter {
         let cells = self.watched.iter().map(|it| it.rows.len() * (1 + 8 * it.bests.len()));
         let bests = self.watched.iter().flat_map(|it| &it.bests);
         let raised = bests.map(|it| size_of_val(&it.raised[..]));
-        self.memory.numbering.size_bytes() + cells.chain(raised).sum::<usize>()
+        self.memory.numbering.size_bytes()
+            + self.hot.size_bytes()
+            + cells.chain(raised).sum::<usize>()
     }
 
     /// The rows that it has let through are committed.
@@ -131,7 +129,7 @@ impl Prefilter {
         if self.groups() > self.max_groups {
             self.forget_rare_groups(deferral);
         }
-        (self.epoch, self.epoch_keys) = (self.epoch % u8::MAX + 1, 0);
+        self.hot.start_epoch();
     }
 
     fn groups(&self) -> usize {
@@ -174,14 +172,8 @@ impl Prefilter {
         self.watched.iter_mut().for_each(|watched| watched.screen(&mut feeds, &mut news));
         drop(feeds);
         self.place_new_keys(partitions);
-        let (known, epoch, mut new_keys) = (&mut self.keys[..], self.epoch, 0);
-        let stripe = |&key: &u32| {
-            let (stripe, last) = &mut known[key as usize];
-            new_keys += usize::from(std::mem::replace(last, epoch) != epoch);
-            *stripe
-        };
-        let mut stripes: Vec<u8> = keys.iter().map(stripe).collect();
-        self.epoch_keys += new_keys;
+        self.hot.push(&keys, self.keys.len());
+        let mut stripes: Vec<u8> = keys.iter().map(|&key| self.keys[key as usize]).collect();
         news.firsts.into_iter().for_each(|row| stripes[row as usize] = PROMPT);
         (stripes, news.records)
     }
@@ -192,7 +184,7 @@ impl Prefilter {
             let columns =
                 numbering.columns(self.key).iter().map(|it| it.slice(known, new)).collect();
             let keys = Batch::new(columns, vec![1; new]);
-            self.keys.extend(stripes_of(&keys, partitions).map(|(_, stripe)| (stripe as u8, 0)));
+            self.keys.extend(stripes_of(&keys, partitions).map(|(_, stripe)| stripe as u8));
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Splits one epoch's forwarded rows between the targets that get them now and the queue.
 
 use std::collections::BTreeSet;
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +35,8 @@ const EXPIRING: Duration = Duration::from_secs(120);
 /// Wider rows do not wait, so that a number of rows bounds what a drain or a read decodes.
 const MAX_ROW_BYTES: usize = 256;
 const TIME_SAMPLE_ROWS: usize = 31;
+/// Stands in place of the stripe of a row whose key is [hot](super::hot).
+const HOT: u8 = PROMPT + 1;
 
 /// One thread's part of the work.
 pub(crate) struct Splitter {
@@ -121,9 +124,9 @@ pub(super) struct Split {
     pub terms: Terms,
     /// How many values of the key they have.
     pub keys: usize,
-    /// The terms' columns, sorted by stripe. The prompt rows come last.
+    /// The terms' columns, sorted by stripe. Then come the prompt rows, and last those of hot keys.
     pub columns: Vec<ArrayRef>,
-    /// Where each stripe starts, then the prompt rows, and then the end.
+    /// Where each stripe starts, then the prompt rows, the hot ones, and the end.
     pub starts: Vec<usize>,
     /// The same columns of the waiting rows that beat a followed extreme.
     pub records: Vec<ArrayRef>,
@@ -202,8 +205,7 @@ impl Sorter {
         }
 
         started.batches.push(columns);
-        let waiting = records.into_iter().filter(|&row| stripes[row as usize] != PROMPT);
-        started.records.extend(waiting.map(|row| first + row));
+        started.records.extend(records.into_iter().map(|row| first + row));
         started.stripes.extend(stripes);
     }
 
@@ -284,13 +286,22 @@ impl Sorter {
 
     /// Gives back its prefilter, and the rows if it took any.
     pub fn finish(&mut self) -> (Option<Prefilter>, Option<Split>) {
-        let (started, prefilter) = match (self.started.take(), self.prefilter.take()) {
+        let (mut started, mut prefilter) = match (self.started.take(), self.prefilter.take()) {
             (Some(started), Some(prefilter)) if !started.batches.is_empty() => (started, prefilter),
             (_, prefilter) => return (prefilter, None),
         };
+        let are_hot = prefilter.hot.find(prefilter.terms.owed.len());
+        for (stripe, is_hot) in started.stripes.iter_mut().zip(are_hot) {
+            *stripe = select_unpredictable(
+                is_hot & self.is_selective & (*stripe != PROMPT),
+                HOT,
+                *stripe,
+            );
+        }
+        started.records.retain(|&row| started.stripes[row as usize] < PROMPT);
         let stripes = started.stripes.iter().map(|&stripe| usize::from(stripe));
         let mut places = vec![0; stripes.len()];
-        let starts = place_by_number(stripes, STRIPES + 1, |row, place| places[row] = place as u32);
+        let starts = place_by_number(stripes, STRIPES + 2, |row, place| places[row] = place as u32);
         let sorted = |column| {
             scattered(
                 &started.batches.iter().map(|it| Arc::clone(&it[column])).collect_vec(),
@@ -301,7 +312,7 @@ impl Sorter {
         let records = started.records.iter().map(|&row| places[row as usize]).collect_vec();
         let split = Split {
             terms: prefilter.terms.clone(),
-            keys: prefilter.epoch_keys,
+            keys: prefilter.hot.epoch_keys(),
             records: take_rows(&columns, &records),
             columns,
             starts,

@@ -43,7 +43,7 @@ const MAX_SMALL_QUEUES: usize = 4;
 /// Deferring is given up for this long after so many epochs in which it did not pay.
 const PAUSE: Duration = Duration::from_secs(60);
 const MAX_STRIKES: u32 = 8;
-/// Half of the rows must wait, but only one in this many during the first cycle.
+/// Half of the rows must wait or be hot, but only one in this many during the first cycle.
 const WAITING_ONE_IN_AT_FIRST: usize = 8;
 /// Rewriting a group costs about as much as deferring this many rows.
 const ROWS_PER_GROUP: usize = 16;
@@ -357,13 +357,14 @@ impl Queue {
 
     /// Counts an epoch in which deferring cost more than it saved.
     fn judge(&mut self, step: &Step, split: &Split) {
-        let (waiting, rows) = (split.starts[STRIPES], split.starts[STRIPES + 1]);
+        let (prompt, rows) =
+            (split.starts[STRIPES + 1] - split.starts[STRIPES], split.starts[STRIPES + 2]);
         let groups = split.keys * split.terms.owed.len();
         // A prefilter lets each group's first row through, so it takes a while to meet them all.
         let age = step.now.since(*self.remembered.deferring_since.get_or_insert(step.now));
         let one_in =
             if age < step.duties.limits.deferral.cycle { WAITING_ONE_IN_AT_FIRST } else { 2 };
-        let pays = waiting * one_in >= rows
+        let pays = (rows - prompt) * one_in >= rows
             && rows <= groups * ROWS_PER_GROUP
             && split.spent <= MAX_EXPRESSIONS_PER_ROW * rows.max(BATCH_ROWS) as u32;
         self.remembered.strikes = if pays { 0 } else { self.remembered.strikes + 1 };
@@ -431,7 +432,8 @@ impl Queue {
         }
         if let Some(split) = &split {
             self.judge(step, split);
-            split.send_news(&deferral, outbox);
+            let hot_groups = split.send_news(&deferral, outbox);
+            self.remembered.prefilter.iter_mut().for_each(|it| it.hot.note_groups(hot_groups));
         }
         if let Some(terms) = split.as_ref().map(|it| &it.terms).or(self.header.terms.as_ref()) {
             for target in deferral.targets.iter().filter(|it| terms.owes(it.state)) {
