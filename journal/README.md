@@ -14,6 +14,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [large-statements](large-statements.md) | Spooling a transaction that is too large for one write |
 | [linked-history](linked-history.md) | Keeping the history of view state in the log's files, and pacing what is still written |
 | [congestion](congestion.md) | Putting off flushes and checkpoints while the log is slow to sync, and why the log is not compressed |
+| [bytes-written](bytes-written.md) | Every byte that a row costs on disk, merging before a checkpoint, and hot keys that skip the queue |
 | [peak-memory](peak-memory.md) | What a busy node's memory is made of, and letting the small layers of history go |
 | [log-files](log-files.md) | Direct I/O into recycled files, built and taken out; what the stalls were |
 | [segments](segments.md) | Parquet with our own pages and indexes; when to merge and delete |

@@ -66,4 +66,4 @@ The build just before this change was not run. The nearest figures are [those of
 - **A node's peak is about 1.3 GiB above 0.2.0's.** This change was the first suspect, but [the largest use was history](peak-memory.md).
 - Reads have fallen to 18 MB/s.
 
-The next step is to run this change against its parent, and to count bytes by kind of file there. The log alone wants about four fifths of a slow spell's speed, so a p99 of 0.25 s on one such disk needs a smaller log.
+The next step is to run this change against its parent, and to count bytes by kind of file there. [A slowed run has that count](bytes-written.md). The log alone wants about four fifths of a slow spell's speed, so a p99 of 0.25 s on one such disk needs a smaller log.
