@@ -166,7 +166,13 @@ impl Binder<'_> {
         let within = |input: &LogicalPlan| {
             Some(self.modifier(input, input.schema().maybe_index_of_column(&column)?))
         };
-        inputs.filter_map(within).max().unwrap_or_default()
+        match (plan, inputs.filter_map(within).max().unwrap_or_default()) {
+            // Its columns have the names of its first part's, but later rounds may give more digits.
+            (LogicalPlan::RecursiveQuery(query), first @ Modifier::Digits(_)) => {
+                first.common(self.modifier(&query.recursive_term, index))
+            }
+            (_, found) => found,
+        }
     }
 }
 
