@@ -368,7 +368,7 @@ The first row below is from before that hour, and the two on splits are from oth
 The new types and statements were also compared with PostgreSQL 15 in over 450 views and their queries: fresh, expired, cold, backfilled, corrected, truncated, after kills and restored.
 No view or query gave a wrong answer. `export` and `load` turned JSON's `null` into NULL, and `load` refused infinite times and `24:00` in Parquet. Both are fixed.
 
-### The last check
+### The check of the first candidate
 
 A release build of `6c5dd71c`, on 32 cores at a load of about 100. The clusters' folders and disk images were in memory. Each run was made once.
 **No run lost or doubled a row, gave a wrong answer or lost its service. But `scripts/all-faults` failed at each size,** on one error in each of four runs.
@@ -382,7 +382,7 @@ A release build of `6c5dd71c`, on 32 cores at a load of about 100. The clusters'
 | 24 | 18 by signals | 18,350 | 19,352 | 3.0 s | One `53200` |
 | 24 | 16 in the lab | 11,259 | 12,641 | 8.7 s | One `55000` |
 
-| error | what happened | state |
+| error | what happened | state then |
 |---|---|---|
 | `53100` | A large query failed while one node's disk was full. A sort that spills does so every time. | A [known issue](../docs/known-issues.md#disks) |
 | `53200` | A query with a join of two streams found its node's memory for queries taken. The check allows that only to the three largest queries. | Open. The manual allows it. |
@@ -396,3 +396,43 @@ A release build of `6c5dd71c`, on 32 cores at a load of about 100. The clusters'
 | 162 scripts of earlier bugs | 157 hold. Four expect what has since changed on purpose: a fence after `recover`, a view's clock that stands still, `22026` for a Flight ingest, and a backup's claim. The first and last hold once they allow for that. **One shows a bug:** a spooled write of one column of 1,600 took a node of `512MiB` to 687 MiB. |
 
 Five more scripts need a build of 0.1.0, and were not run.
+
+### What changed after it
+
+| finding | change |
+|---|---|
+| `53100` | [A task that meets a full disk goes to another node](bugs/spill_fails_on_one_full_disk.md). A final sort on the gateway still fails. |
+| `53200` | [A query that holds little is tried again for 10 s](bugs/modest_query_is_crowded_out.md). |
+| `55000` | The check was wrong. It now allows that message for an insert, from when all clocks jump until `now()` is right and every node serves. The next fault waits for that. |
+| `MERGE` had met no fault. | A third of six kinds of keyed change go by `MERGE`, and the same model judges them. A run of 156 s saved 79. No bug was planted to show that it would be caught. |
+
+While those were tested, `kills_and_pauses` failed once, because a node vanished with no line in its log. `up` reported SIGHUP. The node was frozen just as the shell
+that had started the test ended, and the kernel sends that signal to an orphaned process group with a stopped member. Under a shell that stayed, the test passed twice.
+
+### The last check
+
+A release build of `345d2f6a`, on 32 cores at a load of up to 290, with folders and disk images in memory. Each run was made once.
+**No run lost or doubled a row, gave a wrong answer or lost its service. `scripts/all-faults` passed on 5 and 24 nodes, and failed on 3,** on a wrong SQLSTATE.
+
+| nodes | faults | acknowledged writes | reads | longest time with no new epoch | outcome |
+|---|---|---|---|---|---|
+| 3 | 18 by signals | 11,987 | 10,986 | 7.4 s | Every promise held. |
+| 3 | 16 in the lab | 10,798 | 12,292 | 6.6 s | One insert got `22003` three times. |
+| 5 | 18 by signals | 12,840 | 15,238 | 3.7 s | Every promise held. |
+| 5 | 16 in the lab | 13,748 | 18,161 | 6.6 s | Every promise held. |
+| 24 | 18 by signals | 14,959 | 13,672 | 5.2 s | Every promise held. |
+| 24 | 16 in the lab | 12,151 | 12,107 | 8.1 s | Every promise held. |
+
+That insert went to a node that was cut off, and [had missed the widening of its column](bugs/cut_off_node_refuses_by_an_old_definition.md). It is a known issue.
+
+The three largest queries still got `53200` five times, which the check allows. One of them had been tried again for 10 s, while other statements held its node's memory.
+
+| other check | outcome |
+|---|---|
+| `scripts/lab-fan-in`, on 24 nodes | All four answers were right at the first try. Of 1,227 blocks, 41 were sent again and 15 came twice. |
+| `scripts/lab-large` | Every total was right through 19 faults, with 200 corrections and 60 backfills. |
+| The demo | All 150 views matched the 1.5 million rows of input. |
+| The examples of 0.2.0's 39 pages | They work, but for one that shows `RETURNING` being refused. |
+| 162 scripts of earlier bugs | 158 hold, with the spooled write of one column of 1,600. The same four as before expect what has changed on purpose. |
+
+The five scripts that need a build of 0.1.0 were again not run.
