@@ -225,6 +225,10 @@ async fn a_damaged_or_missing_object_is_an_error_until_it_is_put_back() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_emptied_node_copies_no_cold_row_and_can_recover_the_cluster_alone() {
     let mut it = Tiered::start("3").await;
+    // A follower may flush only after its leader has uploaded, and then has a segment for a moment.
+    let unflushed = async || it.cluster.metric("tidemark_unflushed_bytes").await;
+    eventually("all replicas flush", async || (unflushed().await == 0.0).then_some(())).await;
+    it.await_only(3000).await;
     it.cluster.kill(&[0]).await;
     fs::remove_dir_all(&it.cluster.nodes[0].dir).unwrap();
     it.cluster.restart(0);
