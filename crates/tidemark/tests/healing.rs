@@ -91,6 +91,9 @@ async fn a_node_that_is_cut_off_turns_writes_away_and_lists_whom_they_waited_for
         (code == "57P03").then_some(())
     })
     .await;
+    // It cannot know whether the column has been widened.
+    let refusal = client.batch_execute("INSERT INTO t VALUES (1099511627776)").await.unwrap_err();
+    assert_eq!(refusal.code().unwrap().code(), "57P03");
     cluster.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGCONT));
     let explained = "SELECT bool_and(abs(steps - total_ms) < 50) FROM (
         SELECT total_ms, sum(step_ms) AS steps FROM system.slow_writes

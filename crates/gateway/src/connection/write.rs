@@ -400,12 +400,14 @@ impl Connection {
     }
 
     /// A write may fail only because this node has missed a change to its table. The error is then
-    /// one that has it sent again.
+    /// one that has it sent again, as it is if this node is cut off and cannot tell.
     pub async fn unless_outdated(&self, error: Error) -> Error {
         let Some(unsaved) = &self.transaction.unsaved else { return error };
-        let current = timeout(CATALOG_PATIENCE, self.shared.node.catalog()).await;
-        let current = current.ok().and_then(Result::ok);
-        current.and_then(|it| check_bindings(&unsaved.bindings, &it).err()).unwrap_or(error)
+        match timeout(CATALOG_PATIENCE, self.shared.node.catalog()).await {
+            Ok(Ok(current)) => check_bindings(&unsaved.bindings, &current).err().unwrap_or(error),
+            Ok(Err(refusal)) if refusal.code == Code::NOT_READY => refusal,
+            _ => error,
+        }
     }
 
     /// Deletes a stream's rows, given their columns and identities. Any further columns are the
