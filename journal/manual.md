@@ -21,7 +21,8 @@ cat README.md ARCHITECTURE.md docs/*.md | tr -s '[:space:]' '\n' | grep -c '[A-Z
 | For users | 43, 35 | 36,200, **24,600** | 39,700, **27,200** | 25,000 |
 | Internals: architecture, format, testing, and the four pages of figures | 7, 7 | 7,600, 7,600 | 8,500, 8,500 | 10,000 |
 
-So the aim for users is just met in words, and missed by 9% by `wc -w`. The earlier steps did not record their method.
+A second reader then found a dozen sentences that had come to promise too much, and more dropped limits. Mending them put 400 words back.
+So the users' pages are at the aim in words, and about 10% over by `wc -w`. The earlier steps did not record their method.
 
 ## What made it shorter
 
