@@ -409,7 +409,7 @@ Five more scripts need a build of 0.1.0, and were not run.
 While those were tested, `kills_and_pauses` failed once, because a node vanished with no line in its log. `up` reported SIGHUP. The node was frozen just as the shell
 that had started the test ended, and the kernel sends that signal to an orphaned process group with a stopped member. Under a shell that stayed, the test passed twice.
 
-### The last check
+### The check of the release candidate
 
 A release build of `345d2f6a`, on 32 cores at a load of up to 290, with folders and disk images in memory. Each run was made once.
 **No run lost or doubled a row, gave a wrong answer or lost its service. `scripts/all-faults` passed on 5 and 24 nodes, and failed on 3,** on a wrong SQLSTATE.
@@ -423,7 +423,7 @@ A release build of `345d2f6a`, on 32 cores at a load of up to 290, with folders 
 | 24 | 18 by signals | 14,959 | 13,672 | 5.2 s | Every promise held. |
 | 24 | 16 in the lab | 12,151 | 12,107 | 8.1 s | Every promise held. |
 
-That insert went to a node that was cut off, and [had missed the widening of its column](bugs/cut_off_node_refuses_by_an_old_definition.md). It is a known issue.
+That insert went to a node that was cut off, and [had missed the widening of its column](bugs/cut_off_node_refuses_by_an_old_definition.md). That `22003` has since been fixed.
 
 The three largest queries still got `53200` five times, which the check allows. One of them had been tried again for 10 s, while other statements held its node's memory.
 
@@ -436,3 +436,20 @@ The three largest queries still got `53200` five times, which the check allows. 
 | 162 scripts of earlier bugs | 158 hold, with the spooled write of one column of 1,600. The same four as before expect what has changed on purpose. |
 
 The five scripts that need a build of 0.1.0 were again not run.
+
+### The last check
+
+A release build of `aec89a32`, which has that fix, on 16 cores of a machine at a load of up to 296, with folders in memory. Each run was made once.
+**`scripts/all-faults` passed on 3, 5 and 24 nodes: every promise held.** The demo's 150 views matched their input. The other checks above were not repeated.
+
+| nodes | faults | acknowledged writes | reads | longest time with no new epoch |
+|---|---|---|---|---|
+| 3 | 18 by signals | 14,273 | 13,918 | 7.2 s |
+| 3 | 16 in the lab | 10,303 | 11,524 | 5.7 s |
+| 5 | 18 by signals | 13,412 | 17,928 | 3.7 s |
+| 5 | 16 in the lab | 15,585 | 21,753 | 8.5 s |
+| 24 | 18 by signals | 16,706 | 15,550 | 2.4 s |
+| 24 | 16 in the lab | 11,355 | 11,432 | 10.3 s |
+
+The check meets the `22003` only by chance, so we also cut off each of three nodes in turn, and sent it the wide value just after the `ALTER` and 4 s later.
+All six inserts got `22003` before the fix, and `57P03` after it.
