@@ -50,7 +50,7 @@ So the store wrote a seventh less, in single runs. Their times say nothing about
 
 ## On a quiet machine
 
-[Performance](../docs/performance.md#streaming-into-views) has three runs of 180 s at 679a00b6, in turn with 122c9026. They have every other change of that release too.
+[The earlier figures](earlier-figures.md#shortly-before-030) have three runs of 180 s at 679a00b6, in turn with 122c9026. They have every other change of that release too.
 The build just before this change was not run. The nearest figures are [those of ac1c9c5e](linked-history.md#on-a-quiet-machine), for 90 s on another such machine.
 
 | | ac1c9c5e, 90 s | 679a00b6, 180 s | 122c9026, 180 s |

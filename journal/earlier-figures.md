@@ -6,6 +6,23 @@ These are release builds at default settings. Each section names its commit. Thr
 AMD EPYC virtual machine, which ran nothing else. Every write is synced to three replicas. **CPU** is CPU-seconds for a million rows, over all
 nodes, background work and reads included. [The benchmark](../docs/benchmark.md) defines the rest. Every run was valid unless it says so, and none is left out.
 
+## Shortly before 0.3.0
+
+`tidemark bench --profile dense --seconds 180` sends 3,000,000 rows/s by binary `COPY`, under 150 views, 150 dashboards and 40 analysts.
+The two builds ran in turn, three times each, and every run was valid.
+
+| | `679a00b6` | 0.2.0 (`122c9026`) | target |
+|---|---|---|---|
+| Freshness p50, s | 0.18, 0.19, 0.18 | 0.33, 0.35, 0.25 | |
+| Freshness p99, s | 0.55, 0.96, 0.69 | 6.27, 4.70, 3.63 | 0.25, **missed** |
+| Freshness, worst, s | 0.93, 1.57, 1.23 | 7.06, 5.52, 4.71 | 1, **missed** |
+| Write acknowledged, p99, s | 0.09, 0.17, 0.11 | 1.74, 1.03, 1.03 | |
+| CPU-seconds for a million rows, over all nodes | 3.48, 3.43, 3.57 | 3.67, 3.44, 3.62 | half of 0.2.0's, **missed** |
+| Bytes written to disk for a row, over all nodes | 138, 137, 139 | 203, 205, 208 | 110, **missed** |
+| Largest node's peak memory, GiB | 5.9, 6.1, 5.8 | 4.6, 4.6, 4.8 | 4, **missed** |
+
+The p99 is about 0.22 s between [spells](congestion.md#on-a-quiet-machine) in which the shared disk is slow. The targets are for runs of 300 s, which were not made.
+
 ## Release 0.2.0
 
 `tidemark bench --profile dense --seconds 300`: 3,000,000 rows/s by binary `COPY`, 150 views, 150 dashboards and 40 analysts.
