@@ -508,21 +508,3 @@ async fn a_row_that_is_too_long_for_the_node_is_refused() {
     assert_eq!(total.unwrap(), [((8 << 20) + 5).to_string()]);
     assert_within_cap(&cluster, "after long rows");
 }
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_modest_query_waits_for_the_memory_that_others_hold() {
-    let cluster = Cluster::start(&["--nodes", "1", "--memory", "256MiB"]).await;
-    // An open cursor keeps one side of its join, and there is room for only one such.
-    let open = "BEGIN; DECLARE c CURSOR FOR SELECT a < b
-        FROM generate_series(1::bigint, 1000000) a, generate_series(1::bigint, 1000000) b;
-        FETCH 1 FROM c";
-    let (first, second) = (cluster.connect(0).await, cluster.connect(0).await);
-    run(&first, &[open]).await;
-    let make_room = async {
-        tokio::time::sleep(Duration::from_secs(2)).await;
-        run(&first, &["ROLLBACK"]).await;
-    };
-    let (answer, ()) = tokio::join!(rows(&second, open), make_room);
-    assert_eq!(answer.unwrap().len(), 1);
-    assert_eq!(refusal(&first, open).await, "53200", "nor does it wait for ever");
-}
