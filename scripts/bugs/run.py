@@ -1,10 +1,14 @@
 """Runs the scripts that show the open bugs, as expected failures.
 
 A script ends with a line that begins with BUG, or with HOLDS if its bug did not show. Several are
-races, so either is accepted. The run fails if docs/known-issues.md does not list a script,
+races, so either is accepted. The run fails if the README does not list a script,
 if no bug shows, or if over a tenth of the scripts give no verdict: then the lab is broken.
 
-Needs root, iproute2, nftables, e2fsprogs, openssl and faketime.
+The scripts in mended/ test fixes that need the lab's faults. Each of those must hold.
+
+Needs root, iproute2, nftables, e2fsprogs, openssl, faketime, strace, PgBouncer, PostgreSQL's JDBC
+driver, a JDK, Maven, and SeaweedFS or micromamba. A script that upgrades from 0.1.0 or 0.2.0 is
+skipped unless BINARY_0_1 or BINARY_0_2 names a build of that.
 """
 
 import argparse
@@ -17,22 +21,28 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from clients.installing import install
+from measure import s3
+
 HERE = Path(__file__).resolve().parent
 LIMIT_S = 300
-CORES_PER_SCRIPT = 3
+CORES_PER_SCRIPT = 2
 SHOWN, HIDDEN, UNCLEAR = "failed as expected", "did not show", "gave no verdict"
+SKIPPED = "skipped"
 
 
 def output_of(script: Path, arguments: list[str]) -> list[str]:
     with tempfile.TemporaryDirectory() as scratch, tempfile.TemporaryFile("w+") as output:
+        os.chmod(scratch, 0o711)  # PgBouncer runs as another user.
         process = subprocess.Popen(
             [sys.executable, script, *arguments],
             stdout=output,
             stderr=output,
-            env=os.environ | {"PYTHONPATH": str(HERE), "TMPDIR": scratch},
+            env=os.environ | {"PYTHONPATH": f"{HERE}:{HERE}/open", "TMPDIR": scratch},
             start_new_session=True,
         )
         with contextlib.suppress(subprocess.TimeoutExpired):
@@ -46,6 +56,9 @@ def output_of(script: Path, arguments: list[str]) -> list[str]:
 
 
 def judge(script: Path, arguments: list[str]) -> str:
+    if unset := set(re.findall(r"BINARY_\w+", script.read_text())) - set(os.environ):
+        print(f"{script.stem} {SKIPPED}: it needs {' and '.join(sorted(unset))}", flush=True)
+        return SKIPPED
     began = time.monotonic()
     lines = output_of(script, arguments)
     verdicts = [line for line in lines if line.startswith(("BUG", "HOLDS"))]
@@ -56,32 +69,50 @@ def judge(script: Path, arguments: list[str]) -> str:
 
 
 def check_known_issues(scripts: list[Path]) -> None:
-    page = (HERE.parents[1] / "docs/known-issues.md").read_text()
+    page = (HERE.parents[1] / "README.md").read_text()
     listed = set(re.findall(r"scripts/bugs/open/(\w+)\.py", page))
     if unmatched := listed ^ {script.stem for script in scripts}:
-        sys.exit(f"docs/known-issues.md and the scripts differ in {sorted(unmatched)}")
+        sys.exit(f"the README's known issues and the scripts differ in {sorted(unmatched)}")
+
+
+def install_tools() -> None:
+    jars = [str(HERE.parent / "with-kafka"), "--jars"]
+    installers: dict[str, Callable[[], str]] = {
+        "KAFKA_JARS": lambda: subprocess.check_output(jars, text=True).strip(),
+        "WEED": s3.program,
+        "DBT": lambda: str(install("tools") / "dbt"),
+    }
+    for name in installers.keys() - os.environ.keys():
+        os.environ[name] = installers[name]()
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(
         "open-bugs", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("scripts", nargs="*", type=Path, help="default: all of bugs/open")
+    parser.add_argument("scripts", nargs="*", type=Path, help="default: all of open/ and mended/")
     parser.add_argument("--binary", type=Path, default=HERE.parents[1] / "target/debug/tidemark")
     parser.add_argument("--control", action="store_true", help="leave out the triggers")
     cores = len(os.sched_getaffinity(0))
     parser.add_argument("--jobs", type=int, default=max(1, cores // CORES_PER_SCRIPT))
     args = parser.parse_args()
-    scripts = args.scripts or sorted((HERE / "open").glob("*.py"))
+    scripts = args.scripts or sorted((HERE / "open").glob("[!_]*.py"))
     if not args.scripts:
         check_known_issues(scripts)
+        scripts += sorted((HERE / "mended").glob("*.py"))
+    install_tools()
     arguments = [str(args.binary.resolve()), *(["--control"] if args.control else [])]
     with ThreadPoolExecutor(args.jobs) as pool:
-        outcomes = Counter(pool.map(lambda script: judge(script, arguments), scripts))
-    print(", ".join(f"{outcomes[outcome]} {outcome}" for outcome in (SHOWN, HIDDEN, UNCLEAR)))
-    if args.control:
-        sys.exit(outcomes[HIDDEN] != len(scripts))
-    sys.exit(outcomes[UNCLEAR] > len(scripts) / 10 or (bool(scripts) and not outcomes[SHOWN]))
+        verdicts = list(pool.map(lambda script: (script, judge(script, arguments)), scripts))
+    outcomes = Counter(outcome for _, outcome in verdicts)
+    print(", ".join(f"{outcomes[it]} {it}" for it in (SHOWN, HIDDEN, UNCLEAR, SKIPPED)))
+    for script, outcome in verdicts:
+        if (args.control or script.parent.name == "mended") and outcome in (SHOWN, UNCLEAR):
+            sys.exit(f"{script.stem} must hold")
+    sys.exit(
+        outcomes[UNCLEAR] > len(scripts) / 10
+        or not (outcomes[SHOWN] or args.control or args.scripts)
+    )
 
 
 if __name__ == "__main__":

@@ -3,7 +3,6 @@
 import json
 import os
 import subprocess
-import sys
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from pathlib import Path
@@ -17,9 +16,8 @@ from alembic.config import Config
 from alembic.migration import MigrationContext
 from psycopg.conninfo import conninfo_to_dict
 
-from measure import binary
-
 from .conftest import Connection
+from .installing import install
 
 HERE = Path(__file__).parent
 
@@ -45,13 +43,6 @@ def upgrade():
 def downgrade():
     {3}
 """
-
-
-def install(name: str) -> Path:
-    venv = binary.ROOT / f"target/client-{name}"
-    subprocess.run([sys.executable, "-m", "venv", venv], check=True)
-    subprocess.run([venv / "bin/pip", "install", "--quiet", "-r", HERE / f"{name}.txt"], check=True)
-    return venv / "bin"
 
 
 @pytest.fixture(scope="session")
