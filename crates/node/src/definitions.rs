@@ -15,7 +15,7 @@ use tidemark_cluster::Need;
 use tidemark_epoch::compute_off_thread;
 use tidemark_meta::{Command, Reply, Setting, expired, waiting_history};
 use tidemark_sql::{PlannedView, Zone, allowing_for_zones_of_view, plan_view};
-use tidemark_views::{Planner, used_columns};
+use tidemark_views::{Planner, mean_the_same, used_columns};
 
 use crate::Node;
 use crate::inheriting::offer_history;
@@ -129,7 +129,7 @@ fn twin_of(catalog: &Catalog, new: &Relation) -> Option<RelationId> {
     let source_versions = old.source_versions.clone();
     let as_before = Relation { source_widths, seen_columns, source_versions, ..new.clone() };
     let is_same = (old.sources(), &old.columns) == (new.sources(), &new.columns)
-        && plan(old)? == plan(&as_before)?
+        && mean_the_same(&plan(old)?, &plan(&as_before)?)
         && columns_used_by(catalog, &as_before)? == columns_used_by(catalog, new)?;
     is_same.then_some(old.id)
 }
