@@ -20,6 +20,7 @@ mod inheriting;
 mod kafka;
 mod late_writes;
 mod memory;
+mod migrations;
 mod old_folder;
 mod paces;
 mod plans;

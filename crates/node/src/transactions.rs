@@ -228,6 +228,7 @@ impl OpenTransaction {
         if self.changes.iter().any(needs_rows) {
             node.snapshot(&node.cluster()?.read_indexes().await?).await?;
         }
+        node.check_migration(&self.changes).await?;
         let prepare = Change::Transaction(TransactionStep::Prepare(id, definitions));
         let catalog = match self.has_lock {
             true => self.prepare_with_lock(prepare).await?,

@@ -34,6 +34,9 @@ fn collect(tree: &Tree, mut needed: Ids, source: RelationId, used: &mut BTreeSet
         Op::Union { columns, branches } => columns_of(
             places(columns).into_iter().flat_map(|at| branches.iter().map(move |it| &it[at])),
         ),
+        Op::Map(added) => {
+            columns_of(added.iter().filter(|(id, _)| needed.contains(id)).map(|(_, expr)| expr))
+        }
         op => columns_of(op.exprs()),
     };
     needed.extend(more);

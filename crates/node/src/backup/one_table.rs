@@ -20,13 +20,14 @@ fn fence_for(backup: BackupId, table: &Relation) -> String {
     format!("it is being restored from {} in backup {backup}{own}", table.name)
 }
 
-/// A table's views, also through other views, each after its sources.
+/// A table's views, also through other views.
 pub fn views_over(catalog: &Catalog, table: RelationId) -> Vec<Arc<Relation>> {
-    let mut reached = BTreeSet::from([table]);
-    let mut reads = |view: &Relation| {
-        view.sources().iter().any(|source| reached.contains(source)) && reached.insert(view.id)
-    };
-    catalog.live().filter(|view| view.is_materialized() && reads(view)).cloned().collect()
+    let fed = catalog.with_dependents([table].into());
+    catalog
+        .live()
+        .filter(|view| view.is_materialized() && fed.contains(&view.id))
+        .cloned()
+        .collect()
 }
 
 impl Node {

@@ -21,6 +21,7 @@ mod lapsing;
 mod large;
 mod large_catalog;
 mod late;
+mod lineage;
 mod lives;
 mod payloads;
 mod retention;
