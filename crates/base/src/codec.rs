@@ -6,6 +6,7 @@
 //! and is read in the same way. What is neither has no version, and cannot gain fields.
 
 use std::cell::Cell;
+use std::thread::LocalKey;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -15,7 +16,7 @@ use crate::{Code, Result, release};
 
 /// The newest version of the stored format and of the protocol. Every earlier format is read too.
 /// What is written has the version that is [in force](release::in_force).
-pub const FORMAT_VERSION: u8 = 4;
+pub const FORMAT_VERSION: u8 = 5;
 /// What sealing adds to a payload.
 pub const TRAILER_BYTES: usize = 5;
 
@@ -105,13 +106,22 @@ pub(crate) fn version_at_hand() -> u8 {
 }
 
 fn in_version<T>(version: u8, work: impl FnOnce() -> T) -> T {
-    struct Restore(u8);
-    impl Drop for Restore {
+    with_set(&AT_HAND, version, work)
+}
+
+/// Gives a thread's variable a value for as long as some work takes.
+pub(crate) fn with_set<V: Copy, T>(
+    variable: &'static LocalKey<Cell<V>>,
+    value: V,
+    work: impl FnOnce() -> T,
+) -> T {
+    struct Restore<V: Copy + 'static>(&'static LocalKey<Cell<V>>, V);
+    impl<V: Copy> Drop for Restore<V> {
         fn drop(&mut self) {
-            AT_HAND.set(self.0);
+            self.0.set(self.1);
         }
     }
-    let _outer = Restore(AT_HAND.replace(version));
+    let _outer = Restore(variable, variable.replace(value));
     work()
 }
 

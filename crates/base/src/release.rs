@@ -8,7 +8,9 @@
 //! - The version in force only rises, and first does so by an entry of the meta group's log.
 //! - Whoever hears a peer write a later version takes that up before it acts on the message. So
 //!   nothing that needs the later version is ever written in the earlier one.
+//! - What an entry of a log does depends on [its own version](replays_before), never on the one in force.
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -22,6 +24,11 @@ const FIRST_ROLLING: u8 = 4;
 pub const OLDEST_WRITTEN: u8 = FORMAT_VERSION - (FORMAT_VERSION > FIRST_ROLLING) as u8;
 
 static IN_FORCE: AtomicU8 = AtomicU8::new(FORMAT_VERSION);
+
+thread_local! {
+    /// The version of the entry that this thread is applying.
+    static APPLIED: Cell<Option<u8>> = const { Cell::new(None) };
+}
 
 /// The version that this process writes.
 pub fn in_force() -> u8 {
@@ -38,6 +45,23 @@ pub fn adopt(version: u8) {
     if version > in_force() && version <= FORMAT_VERSION {
         IN_FORCE.fetch_max(version, SeqCst);
     }
+}
+
+/// Does the work of an entry that was written in this version.
+pub fn applying<T>(version: u8, work: impl FnOnce() -> T) -> T {
+    codec::with_set(&APPLIED, Some(version), work)
+}
+
+/// The version of the entry that is being applied. Elsewhere, as where a gateway tries a change on its
+/// own copy of the catalog, it is that of an entry that this process would write now.
+pub fn of_entry() -> u8 {
+    APPLIED.get().unwrap_or_else(in_force)
+}
+
+/// Whether [the entry](of_entry) must do just what it does in the releases before a version, which
+/// other replicas may run.
+pub fn replays_before(version: u8) -> bool {
+    of_entry() < version
 }
 
 /// Proof that a version is in force. A variant or a request that came with it has this as a field,

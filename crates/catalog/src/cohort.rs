@@ -46,6 +46,9 @@ pub struct Cohort {
     /// One of its views was an [heir](crate::inheriting), and so has totals of rows that it omits.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub has_inherited: bool,
+    /// The format by whose rules its graph is planned, or 0 if that is before 5.
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub planned_in: u8,
 }
 
 /// The rows that had been saved, and had expired, at some moment.
@@ -57,8 +60,8 @@ pub struct Omission {
 }
 
 impl Cohort {
-    /// The version of the rules by which a cohort is planned and its state is stored. Layout 1 began
-    /// without stored graphs. Layout 2 stores what 3 does, but an earlier planner made its graphs.
+    /// Layout 1 began without stored graphs. Layout 2 stores what 3 does, but has the faults of format 2.
+    /// It rises no further: later rules go by `planned_in`.
     pub const LAYOUT: u32 = 3;
 
     /// What it reads where its graph names this relation.

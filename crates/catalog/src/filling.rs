@@ -219,8 +219,9 @@ impl Catalog {
     }
 
     pub(crate) fn add_cohort(&mut self, views: BTreeSet<RelationId>, filling: Filling) -> CohortId {
+        let (layout, planned_in) = (Cohort::LAYOUT, self.format_to_plan_in(&views));
         let (views, filling) = (views.into_iter().collect(), Some(filling));
-        let cohort = Cohort { views, layout: Cohort::LAYOUT, filling, ..Cohort::default() };
+        let cohort = Cohort { views, layout, planned_in, filling, ..Cohort::default() };
         self.last_cohort = self.last_cohort.next();
         self.cohorts.insert(self.last_cohort, cohort);
         self.last_cohort
@@ -237,6 +238,7 @@ impl Catalog {
     pub fn finish_fill(&mut self, cohort: CohortId, now: Timestamp) {
         self.rewire(cohort);
         self.lift_fences_of(cohort);
+        self.reopen_recall(cohort);
         self.settle_inheritance(cohort);
         let mut stopped = Vec::new();
         for view in self.members(cohort).collect::<Vec<_>>() {

@@ -1,9 +1,12 @@
 //! What becomes of views that an earlier release defined.
 //!
-//! Such a view goes on under its stored graph. It is reviewed once for each format, and is
+//! Such a view goes on under its stored graph. One of formats 1 to 3 is reviewed once, and is
 //! [fenced](crate::fencing) unless that proves it sound. If this release might compute it otherwise, it
 //! is replaced by its own query as soon as that loses no history, or an [heir](crate::inheriting) can
 //! take that over. Until then `system.views` names it.
+//!
+//! Format 5 brings no second review, only a *recall*: a view whose stored graph has a known fault is
+//! fenced and doubted, and every other keeps its standing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,6 +20,9 @@ use crate::{Catalog, Cohort, ColumnType, Expired, Relation};
 
 /// A view is left as it is once this many fills of it have failed.
 const MAX_FAILED_RENEWALS: u32 = 3;
+
+/// The last format that had every view judged, and the last whose graphs are recalled.
+const LAST_REVIEW: u8 = 4;
 
 /// How a view's definition stands with this release.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -87,7 +93,19 @@ impl Standing {
     }
 }
 
+impl Cohort {
+    /// Whether its graph may have the faults that format 5 has mended.
+    pub fn is_before_format_5(&self) -> bool {
+        self.planned_in <= LAST_REVIEW || self.layout < Self::LAYOUT
+    }
+}
+
 impl Relation {
+    /// Whether it has a standing that holds, and so awaits at most a recall.
+    pub fn is_judged(&self) -> bool {
+        !self.awaits_review(LAST_REVIEW)
+    }
+
     fn awaits_review(&self, format: u8) -> bool {
         self.standing == Standing::Unreviewed || self.reviewed_in < format
     }
@@ -118,11 +136,30 @@ impl Catalog {
         for (id, standing) in &report.standings {
             let view = self.relations.get_mut(id).filter(|it| it.awaits_review(report.reviewed_in));
             if let Some(view) = view.map(Arc::make_mut) {
+                if !view.is_judged() {
+                    view.expires_with = report.expires_with.get(id).cloned().unwrap_or_default();
+                    view.was_swept_by_key = report.swept_by_key.contains(id);
+                    view.adds_up = report.adding_up.contains(id);
+                }
                 (view.standing, view.reviewed_in) = (standing.clone(), report.reviewed_in);
-                view.expires_with = report.expires_with.get(id).cloned().unwrap_or_default();
-                view.was_swept_by_key = report.swept_by_key.contains(id);
-                view.adds_up = report.adding_up.contains(id);
                 view.fence = view.fence.take().or_else(|| report.fences.get(id).cloned());
+            }
+        }
+    }
+
+    /// The [`Cohort::planned_in`] of a new cohort. An entry of the earlier format may still arrive
+    /// after a view that needs the later one, and then no replica has the earlier release.
+    pub(crate) fn format_to_plan_in(&self, views: &BTreeSet<RelationId>) -> u8 {
+        let needed = views.iter().map(|id| self.relations[id].reviewed_in);
+        Some(needed.fold(release::of_entry(), u8::max)).filter(|it| *it > LAST_REVIEW).unwrap_or(0)
+    }
+
+    /// A fill that began before the upgrade was finished brings a graph that no recall has seen.
+    pub(crate) fn reopen_recall(&mut self, filled: CohortId) {
+        if self.cohorts.get(&filled).is_some_and(Cohort::is_before_format_5) {
+            for id in Vec::from_iter(self.members(filled)) {
+                let view = self.relations.get_mut(&id).filter(|it| it.reviewed_in > LAST_REVIEW);
+                view.into_iter().for_each(|it| Arc::make_mut(it).reviewed_in = LAST_REVIEW);
             }
         }
     }
@@ -132,7 +169,10 @@ impl Catalog {
     }
 
     fn is_doubted(&self, view: &Relation) -> bool {
-        view.standing == Standing::Doubted && self.has_old_state(view.id)
+        let is_recalled =
+            |home| view.reviewed_in > LAST_REVIEW && self.cohorts[&home].is_before_format_5();
+        view.standing == Standing::Doubted
+            && (self.has_old_state(view.id) || self.home(view.id).is_some_and(is_recalled))
     }
 
     /// Fails unless a view's rows are known to be those that its readers were given. A reader would

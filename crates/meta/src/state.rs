@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    CatalogVersion, Code, Epoch, Error, GroupId, NodeId, RelationId, Result, Timestamp,
+    CatalogVersion, Code, Epoch, Error, GroupId, NodeId, RelationId, Result, Timestamp, release,
 };
 use tidemark_catalog::{Alteration, Catalog, Change, TransactionStep, Versions};
 
@@ -185,11 +185,16 @@ impl MetaState {
     }
 
     pub fn apply(&mut self, command: Command) -> Result<Reply> {
+        let version = self.entry_format.unwrap_or_else(release::of_entry);
+        release::applying(version, || self.obey(command))
+    }
+
+    fn obey(&mut self, command: Command) -> Result<Reply> {
         // A command's pieces are adjacent, so any other entry means that the rest will not come.
         let earlier = std::mem::take(&mut self.pieces);
         match command {
             Command::Piece(piece) => match earlier.join(piece)? {
-                Joined::Whole(command) => return self.apply(*command),
+                Joined::Whole(command) => return self.obey(*command),
                 Joined::Partial(pieces) => self.pieces = pieces,
             },
             Command::Found { topology, at } if !self.is_founded() => {

@@ -19,7 +19,8 @@ const SETTLED_AFTER: Duration = Duration::from_secs(3);
 pub(crate) struct Plans {
     pub planner: Planner,
     cached: Mutex<BTreeMap<CatalogVersion, Arc<Plan>>>,
-    last_fenced: Mutex<Option<Arc<Catalog>>>,
+    /// With the format that was in force.
+    last_fenced: Mutex<Option<(u8, Arc<Catalog>)>>,
 }
 
 impl Plans {
@@ -57,13 +58,15 @@ impl Plans {
 
     /// A catalog from before an upgrade, with the fences that a review of it sets.
     pub fn fenced(&self, catalog: &Catalog) -> Result<Arc<Catalog>> {
-        let mut last = self.last_fenced.lock();
-        if let Some(known) = last.clone().filter(|it| it.version == catalog.version) {
+        let (mut last, format) = (self.last_fenced.lock(), tidemark_base::release::in_force());
+        if let Some((_, known)) =
+            last.clone().filter(|it| (it.0, it.1.version) == (format, catalog.version))
+        {
             return Ok(known);
         }
         let (report, mut fenced) = (self.planner.report(catalog)?, catalog.clone());
         report.into_iter().flat_map(|it| it.fences).for_each(|(id, why)| fenced.fence(id, why));
-        Ok(last.insert(Arc::new(fenced)).clone())
+        Ok(last.insert((format, Arc::new(fenced))).1.clone())
     }
 
     /// What an epoch under this catalog commits with its state, if anything.

@@ -49,7 +49,7 @@ pub use short_circuit::{can_fail, short_circuit};
 pub use types::{column_type, without_digits};
 pub use value::Zone;
 pub use view::{
-    PlannedView, RelationSource, marked, plan_view, plan_view_of_format_1,
+    PlannedView, RelationSource, marked, plan_view, plan_view_of_format_1, plan_view_of_format_4,
     plan_view_with_common_scales,
 };
 

@@ -91,6 +91,16 @@ pub fn plan_view(
     plan(catalog, query, sources, zone, Reading::Current)
 }
 
+/// The plan that release 0.3.0 makes.
+pub fn plan_view_of_format_4(
+    catalog: &Catalog,
+    query: &str,
+    sources: Option<&BTreeMap<String, RelationId>>,
+    zone: Zone,
+) -> Result<PlannedView> {
+    plan(catalog, query, sources, zone, Reading::Format4)
+}
+
 /// The plan that a view of format 1 has its state from.
 pub fn plan_view_of_format_1(
     catalog: &Catalog,
@@ -101,7 +111,7 @@ pub fn plan_view_of_format_1(
     plan(catalog, query, sources, zone, Reading::Format1)
 }
 
-/// A plan with today's values, in which numerics that meet take one scale if that rounds none of them.
+/// A plan with format 4's values, in which numerics that meet take one scale if that rounds none of them.
 pub fn plan_view_with_common_scales(
     catalog: &Catalog,
     query: &str,

@@ -221,11 +221,12 @@ fn chunk_sizes(pieces: &[&[u8]]) -> Vec<usize> {
     sizes
 }
 
-/// Checks an entry, and splits it into its header and chunk.
-pub(crate) fn open_entry(entry: &Bytes, at: Option<Logged>) -> Result<(Header, Chunk)> {
-    let (header, chunk) = codec::Payload::of(entry)?.split()?;
+/// Checks an entry, and splits it into its header, chunk and version.
+pub(crate) fn open_entry(entry: &Bytes, at: Option<Logged>) -> Result<(Header, Chunk, u8)> {
+    let payload = codec::Payload::of(entry)?;
+    let (header, chunk) = payload.split()?;
     let logged = at.map(|at| at.plus(chunk.as_ptr().addr() - entry.as_ptr().addr()));
-    Ok((header, Chunk { bytes: entry.slice_ref(chunk), logged }))
+    Ok((header, Chunk { bytes: entry.slice_ref(chunk), logged }, payload.version))
 }
 
 /// Slices that are read as one.

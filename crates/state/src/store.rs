@@ -13,7 +13,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidemark_base::congestion::CONGESTION;
 use tidemark_base::direct::OnDisk;
 use tidemark_base::machine::{Checkpoint, KnownFile, Logged, StateMachine};
-use tidemark_base::{ArrangementId, Attempt, Budget, Position, Result, codec, env, fs};
+use tidemark_base::{ArrangementId, Attempt, Budget, Position, Result, codec, env, fs, release};
 
 use crate::checkpoint::Draft;
 use crate::compaction::{Compaction, SIEVE_LAYERS, Site};
@@ -345,13 +345,15 @@ impl Store {
         let opened = (!entry.is_empty()).then(|| changes::open_entry(&entry, at));
         // Copying an attempt's runs takes long enough to hold up every read, so it has no lock.
         let last = opened.as_ref().and_then(|opened| opened.as_ref().ok());
-        let chunks = last.and_then(|(header, chunk)| self.ledger.lock().ended_by(header, chunk));
+        let chunks = last.and_then(|(header, chunk, _)| self.ledger.lock().ended_by(header, chunk));
         let changes = chunks.as_ref().and_then(|chunks| Changes::from_chunks(chunks).ok());
         let mut ledger = self.ledger.lock();
         ledger.set_applied(position);
         match opened {
             None => Bytes::new(),
-            Some(Ok((header, chunk))) => codec::encode(&ledger.stage(header, chunk, changes)),
+            Some(Ok((header, chunk, version))) => {
+                codec::encode(&release::applying(version, || ledger.stage(header, chunk, changes)))
+            }
             Some(Err(error)) => {
                 tracing::error!(%position, %error, "an entry of view state is unreadable");
                 codec::encode(&Staged::Incomplete)

@@ -20,7 +20,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
     BackupId, CatalogVersion, Code, Cut, Decision, Epoch, Error, Position, RelationId, Result,
-    codec,
+    codec, release,
 };
 use tidemark_catalog::{Op, TransactionId};
 
@@ -189,6 +189,7 @@ impl Tail {
     /// Applies an entry whose seal has been checked. Raft's own entries have no payload. It fails,
     /// and changes nothing, if a file of names cannot be read: a guess could part the replicas.
     pub fn apply(&mut self, position: Position, entry: Option<codec::Payload>) -> Result<Bytes> {
+        let version = entry.map_or(0, |entry| entry.version);
         let entry = entry.map(|entry| entry.split());
         let name = match &entry {
             Some(Ok((Entry::Write { header, .. }, _))) => header.name.as_ref(),
@@ -198,7 +199,8 @@ impl Tail {
         let filed = name.map_or(Ok(Vec::new()), |name| self.dedup.read_name(name))?;
         self.applied = position;
         let (run, doubts) = (self.run.take(), self.intents.doubts.len());
-        let reply = entry.map_or_else(Bytes::new, |entry| self.take(entry, run, filed));
+        let take = |entry| release::applying(version, || self.take(entry, run, filed));
+        let reply = entry.map_or_else(Bytes::new, take);
         self.note_cold_doubts(doubts);
         Ok(reply)
     }

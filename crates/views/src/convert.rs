@@ -14,6 +14,7 @@ use tidemark_dataflow::Scalar;
 use tidemark_dataflow::operators::Expand;
 use tidemark_sql::RelationSource;
 
+use crate::Rules;
 use crate::correlation::{append_keys, draws_at_random};
 use crate::expr::{self, Bindings, col, conjuncts, same};
 use crate::guards::is_random;
@@ -53,6 +54,9 @@ pub struct Converter {
     pub is_query: bool,
     /// Whether they must become the graph that a view of format 1 has its state from.
     pub is_format_1: bool,
+    /// Whether they must become the graph that release 0.3.0 or an earlier one made, faults included.
+    #[allow(dead_code)]
+    pub before_5: bool,
     /// The number of the last column that was named for such a plan.
     pub last_name: usize,
     operators: usize,
@@ -75,6 +79,10 @@ impl Scope {
 }
 
 impl Converter {
+    pub(crate) fn by(rules: Rules) -> Self {
+        Self { is_format_1: rules == Rules::Format1, before_5: rules.before_5(), ..Self::default() }
+    }
+
     pub fn for_queries() -> Self {
         Self { is_query: true, ..Self::default() }
     }

@@ -319,7 +319,7 @@ fn split_with(
     }
     // A sum that is rounded below a join would overflow for a group that the join drops.
     let rounds_above = is_unrounded
-        && rules == Rules::Current
+        && rules >= Rules::Format4
         && above.iter().any(|op| matches!(op, Op::Join { .. }));
     *place = lower.finish(std::mem::replace(place, Tree::unit()));
     if rounds_above || !has_lone_rows(&input, &keys, &upper) {
@@ -338,7 +338,7 @@ fn may_not_fit(call: &Call, types: &Types, rules: Rules) -> bool {
     let adds_up = matches!(call.function, Function::Sum | Function::Avg);
     let may_overflow =
         adds_up && call.output == DataType::Binary || adds_wide_decimals(call, types);
-    adds_up && call.output == DataType::Float64 || may_overflow && rules == Rules::Current
+    adds_up && call.output == DataType::Float64 || may_overflow && rules >= Rules::Format4
 }
 
 pub fn adds_wide_decimals(call: &Call, types: &Types) -> bool {

@@ -17,8 +17,9 @@ pub fn used_columns(
     view: &Relation,
     source: RelationId,
 ) -> Result<BTreeSet<usize>> {
-    let plan = mark_constants(bind(catalog, view, Rules::Current)?.plan)?;
-    let (Query { tree, outputs }, mut used) = (Converter::default().query(&plan)?, BTreeSet::new());
+    let rules = Rules::of_view(catalog, view);
+    let plan = mark_constants(bind(catalog, view, rules)?.plan)?;
+    let (Query { tree, outputs }, mut used) = (Converter::by(rules).query(&plan)?, BTreeSet::new());
     collect(&tree, columns_of(&outputs), source, &mut used);
     Ok(used)
 }
@@ -49,7 +50,7 @@ pub fn types_after(before: &Catalog, after: &Catalog, view: RelationId) -> Optio
     let [old, new] = [before, after].map(|catalog| {
         let untyped =
             Relation { columns: Vec::new(), ..Relation::clone(&catalog.relations[&view]) };
-        bind(catalog, &untyped, Rules::Current).ok()
+        bind(catalog, &untyped, Rules::of_view(before, &untyped)).ok()
     });
     let (old, new) = old.zip(new)?;
     let columns = before.relations[&view].columns.iter().zip(old.columns.iter().zip(&new.columns));

@@ -293,14 +293,15 @@ fn erased_keys(
     heir: &Base,
     old: &Relation,
     erasure: &Erasure,
+    rules: Rules,
 ) -> Result<Vec<Expr>> {
     let not_by_key =
         || unfit("the condition is not only on the keys by which it groups its stream");
     let names = [&erasure.name, parts_of(&erasure.name).1];
     let (sources, zone) =
         (names.map(|name| (name.into(), old.id)).into(), Zone::parse(&erasure.zone)?);
-    let plan = tidemark_sql::plan_view(catalog, &erasure.query, Some(&sources), zone)?.plan;
-    let tree = normalize(plan, Rules::Current)?.query.tree;
+    let plan = rules.binder()(catalog, &erasure.query, Some(&sources), zone)?.plan;
+    let tree = normalize(plan, rules)?.query.tree;
     let (terms, scan) = match &tree.op {
         Op::Filter(terms) => (&terms[..], &tree.inputs[0].op),
         other => (&[][..], other),
@@ -321,10 +322,11 @@ pub fn with_copy(
     mut draft: Draft,
     [new, old]: [RelationId; 2],
     erasure: Option<&Erasure>,
+    rules: Rules,
 ) -> Result<(Draft, Bequest)> {
     let (home, served) = served(catalog, old)?;
     let (heir, from) = (Base::of(&draft, new)?, Base::of(&served, old)?);
-    let erased = erasure.map(|it| erased_keys(catalog, &heir, &catalog.relations[&old], it));
+    let erased = erasure.map(|it| erased_keys(catalog, &heir, &catalog.relations[&old], it, rules));
     let (mut calls, erased) = (heir.suppliers(&from)?, erased.transpose()?);
     calls.retain(|call, _| heir.needed.contains(call));
     let heir = heir.vertex;

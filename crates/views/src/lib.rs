@@ -4,7 +4,7 @@
 //! predicates sink, and streams are aggregated before they meet a join. The normal forms of a cohort
 //! are then added, in order of creation, to one graph in which equal work exists once (`cohort`).
 //!
-//! A new cohort's graph depends on nothing but its members' definitions, so all nodes plan the same.
+//! A new cohort's graph depends on nothing but its members' definitions and its `rules`, so all nodes plan the same.
 //! It is then kept in the catalog (`stored`), and the planner is free to change. Only the cohorts of
 //! format 1 have state and no graph, and [`Rules::Format1`] must give each the graph that it had.
 
@@ -27,7 +27,9 @@ mod normal;
 mod now;
 mod only_row;
 mod pushdown;
+mod recall;
 mod review;
+mod rules;
 mod stored;
 mod subquery;
 mod tree;
@@ -38,7 +40,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tidemark_base::{Code, CohortId, Error, RelationId, Result, env};
@@ -52,39 +53,11 @@ use crate::explain::Explainer;
 pub use crate::following::{types_after, used_columns};
 pub use crate::lineage::mean_the_same;
 use crate::normal::{Normal, normal_form, normalize, origins};
-use crate::tree::Types;
+use crate::rules::Rules;
 pub use crate::unnest::unnest;
 
 /// How many catalogs' plans are kept: an epoch needs two, and readers of older epochs a few more.
 const CACHED_PLANS: usize = 8;
-
-/// The rules by which SQL becomes a graph.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Rules {
-    /// Those of release 0.1.0, faults included.
-    Format1,
-    /// Today's, but a total may overflow below a join that drops it. Only reviews plan by these.
-    Format2,
-    Current,
-}
-
-impl Rules {
-    fn of(cohort: &Cohort) -> Result<Self> {
-        match cohort.layout {
-            1 => Ok(Self::Format1),
-            2..=Cohort::LAYOUT => Ok(Self::Current),
-            layout => Err(Code::NOT_SUPPORTED.error(format!(
-                "its state has layout {layout}, and this release reads layouts 1 to {}",
-                Cohort::LAYOUT
-            ))),
-        }
-    }
-
-    /// Whether the expression's failure must be kept from rows that the query would discard first.
-    fn defers(self, expr: &Expr, types: &Types) -> bool {
-        self != Self::Format1 && expr::may_fail(expr, types)
-    }
-}
 
 /// Plans the catalogs of one cluster, and remembers what they have in common.
 #[derive(Default)]
@@ -125,6 +98,7 @@ impl Planner {
         if !catalog.is_restoring() && catalog.unreviewed().next().is_some() {
             let graphs = self.cache.lock().planned(catalog)?.cohorts.clone();
             report = PlanReport { graphs: report.graphs, ..review::review(catalog, &graphs) };
+            recall::recall(catalog, &graphs, &mut report);
         }
         Ok((report != PlanReport::default()).then_some(report))
     }
@@ -137,7 +111,8 @@ impl Planner {
         query: &str,
         zone: Zone,
     ) -> Result<Relation> {
-        let planned = tidemark_sql::plan_view(catalog, query, None, zone)?;
+        let rules = Rules::in_force();
+        let planned = rules.binder()(catalog, query, None, zone)?;
         let kind = Kind::View { query: query.into(), sources: planned.sources };
         // As in PostgreSQL, a view promises nothing about NULL.
         let columns = planned.columns.into_iter().map(|column| Column { nullable: true, ..column });
@@ -149,10 +124,9 @@ impl Planner {
         let tables = tables.filter(|source| !source.is_view());
         view.source_widths = tables.map(|table| (table.id, table.columns.len())).collect();
         // All of it is tried, so that what cannot be kept is refused and never suspended.
-        let normal = normalize(planned.plan, Rules::Current)?;
+        let normal = normalize(planned.plan, rules)?;
         let draft = cohort::plan(&[(&view, &normal)], Copies::Spared)?;
-        let draft =
-            stored::decode(&stored::encode(&draft)?, catalog, &Cohort::default(), Rules::Current)?;
+        let draft = stored::decode(&stored::encode(&draft)?, catalog, &Cohort::default(), rules)?;
         draft.finish(CohortId::default())?;
         Ok(view)
     }
@@ -185,7 +159,7 @@ impl Planner {
 }
 
 fn plan_alone(catalog: &Catalog, view: &Relation) -> Result<Draft> {
-    cohort::plan(&[(view, &normal_form(catalog, view, Rules::Current)?)], Copies::Spared)
+    cohort::plan(&[(view, &normal_form(catalog, view, Rules::in_force())?)], Copies::Spared)
 }
 
 /// The columns of a replacement that would go without the old view's history, or why none can keep it.
@@ -200,7 +174,9 @@ pub fn columns_without_history(
 pub fn check_erasure(catalog: &Catalog, view: &Relation, erasure: &Erasure) -> Result<()> {
     let (mut draft, heir) = (plan_alone(catalog, view)?, [view.id; 2]);
     let planned = inheritance::mark_calls(catalog, &mut draft, heir)
-        .and_then(|_| inheritance::with_copy(catalog, draft, heir, Some(erasure)))
+        .and_then(|_| {
+            inheritance::with_copy(catalog, draft, heir, Some(erasure), Rules::in_force())
+        })
         .and_then(|(draft, bequest)| draft.finish(CohortId::default())?.with_bequest(bequest));
     planned.map(drop).map_err(|why| {
         Code::NOT_SUPPORTED
@@ -289,7 +265,13 @@ impl Cache {
         let graph = match catalog.heir_in(id) {
             Some(heir) => {
                 let (draft, bequest) = match &catalog.relations[&heir[0]].inherits {
-                    Some(asked) => inheritance::with_copy(catalog, draft, heir, asked.erasure())?,
+                    Some(asked) => inheritance::with_copy(
+                        catalog,
+                        draft,
+                        heir,
+                        asked.erasure(),
+                        Rules::of(cohort)?,
+                    )?,
                     None => heirs::with_copy(catalog, draft, heir)?,
                 };
                 draft.finish(id)?.with_bequest(bequest)?
@@ -309,7 +291,7 @@ impl Cache {
                 let normals = views.clone().map(|view| self.normal(catalog, view, rules));
                 let normals: Vec<_> = normals.collect::<Result<_>>()?;
                 let views: Vec<_> = views.zip(normals.iter().map(|normal| &**normal)).collect();
-                let copies = if rules == Rules::Current { Copies::Spared } else { Copies::Kept };
+                let copies = if rules == Rules::Format1 { Copies::Kept } else { Copies::Spared };
                 let mut draft = cohort::plan(&views, copies)?;
                 let heir = cohort.filling.as_ref().and_then(|filling| filling.heir);
                 if let Some(heir) =

@@ -1,11 +1,9 @@
 //! A view's normal form: the rewrites that depend on nothing but the view itself, in order.
 
-use std::collections::BTreeMap;
-
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
-use tidemark_base::{Error, RelationId, Result};
+use tidemark_base::{Error, Result};
 use tidemark_catalog::{Catalog, Kind, Relation};
 use tidemark_sql::{PlannedView, Zone, marked};
 
@@ -15,6 +13,7 @@ use crate::eager::{aggregate_below_joins, aggregate_below_now};
 use crate::expr::{as_column, comparison};
 use crate::now::{isolate_time, read_clock};
 use crate::pushdown::push_filters;
+use crate::rules::Binder;
 use crate::tree::{Id, Op, Tree, Types};
 use crate::verdicts::{compute_below_joins, split_by_verdict};
 
@@ -43,17 +42,10 @@ pub fn origins(catalog: &Catalog, view: &Relation) -> Vec<Relation> {
 
 /// The query of a view that exists, over its sources as they were when it was defined.
 pub fn bind(catalog: &Catalog, view: &Relation, rules: Rules) -> Result<PlannedView> {
-    match rules {
-        Rules::Format1 => bind_by(catalog, view, tidemark_sql::plan_view_of_format_1),
-        Rules::Format2 | Rules::Current => bind_by(catalog, view, tidemark_sql::plan_view),
-    }
+    bind_by(catalog, view, rules.binder())
 }
 
-pub fn bind_by(
-    catalog: &Catalog,
-    view: &Relation,
-    plan: impl Fn(&Catalog, &str, Option<&BTreeMap<String, RelationId>>, Zone) -> Result<PlannedView>,
-) -> Result<PlannedView> {
+pub fn bind_by(catalog: &Catalog, view: &Relation, plan: Binder) -> Result<PlannedView> {
     let Kind::View { query, sources } = &view.kind else {
         return Err(Error::internal(format!("{} is in a cohort but is no view", view.name)));
     };
@@ -91,8 +83,7 @@ pub fn normalize(plan: LogicalPlan, rules: Rules) -> Result<Normal> {
 /// Reads a plan and its subqueries by one set of rules, and rewrites it by another.
 pub fn normalize_by(plan: LogicalPlan, reading: Rules, rules: Rules) -> Result<Normal> {
     let plan = &if reading != Rules::Format1 { mark_constants(plan)? } else { plan };
-    let mut converter = Converter::default();
-    converter.is_format_1 = reading == Rules::Format1;
+    let mut converter = Converter::by(reading);
     let Query { mut tree, outputs } = converter.query(plan)?;
     let outputs = outputs.into_iter().map(isolate_time).collect();
     let mut types = converter.types;

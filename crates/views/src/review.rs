@@ -1,4 +1,4 @@
-//! Judges the views of an earlier release. One whose state is not proved sound is fenced.
+//! Judges the views of formats 1 to 3 by the rules of format 4. One whose state is not proved sound is fenced.
 //!
 //! A cohort of format 2 is planned again, and compared with its stored graph. One of
 //! [format 1](format_1) needs more.
@@ -26,6 +26,9 @@ pub fn review(catalog: &Catalog, graphs: &Graphs) -> PlanReport {
     // An earlier release's fill may be under way, so a view's home is not all that counts.
     let (mut inherited, mut unproved) = (BTreeMap::new(), BTreeSet::new());
     for (&id, cohort) in catalog.cohorts.iter().filter(|it| it.1.layout < Cohort::LAYOUT) {
+        if catalog.members(id).all(|view| catalog.relations[&view].is_judged()) {
+            continue;
+        }
         let prove = |graph| env::contain(|| views_with_current_values(catalog, cohort, graph)).ok();
         let proved = graphs.get(&id).and_then(|it| prove(&it.1)).unwrap_or_default();
         unproved.extend(catalog.members(id).filter(|view| !proved.contains(view)));
@@ -33,7 +36,7 @@ pub fn review(catalog: &Catalog, graphs: &Graphs) -> PlanReport {
     }
     // A view is younger than its sources, so it finds their new types here.
     let mut renewed = catalog.clone();
-    for view in catalog.unreviewed() {
+    for view in catalog.unreviewed().filter(|view| !view.is_judged()) {
         let (cohort, is_proved) = (inherited.get(&view.id).copied(), !unproved.contains(&view.id));
         let standing = env::contain(|| standing(catalog, &renewed, view, cohort, is_proved));
         let standing = standing.unwrap_or_else(Standing::Refused);
@@ -65,7 +68,7 @@ fn expires_with(
     standings: &BTreeMap<RelationId, Standing>,
 ) -> BTreeMap<RelationId, BTreeSet<RelationId>> {
     let streams = |view: &Arc<Relation>| {
-        let normal = normal_form(catalog, view, Rules::Current)?;
+        let normal = normal_form(catalog, view, Rules::Format4)?;
         let graph = cohort::plan(&[(view, &normal)], Copies::Kept)?.finish(CohortId::default())?;
         Ok(graph.expires_with(view))
     };
@@ -80,9 +83,9 @@ fn adding_up(
     standings: &BTreeMap<RelationId, Standing>,
 ) -> BTreeSet<RelationId> {
     let adds_up = |view: &Relation| {
-        let normal = normal_form(catalog, view, Rules::Current)?;
+        let normal = normal_form(catalog, view, Rules::Format4)?;
         let graph = stored::encode(&cohort::plan(&[(view, &normal)], Copies::Spared)?)?;
-        let draft = stored::decode(&graph, catalog, &Cohort::default(), Rules::Current)?;
+        let draft = stored::decode(&graph, catalog, &Cohort::default(), Rules::Format4)?;
         Ok(heirs::can_inherit(catalog, &draft, view.id))
     };
     let views = changed(catalog, standings).filter(|it| it.retention.is_none());
@@ -105,11 +108,11 @@ fn standing(
     is_proved: bool,
 ) -> Result<Standing> {
     let types_in = |catalog| -> Result<Vec<ColumnType>> {
-        let bound = bind(catalog, view, Rules::Current)?;
+        let bound = bind(catalog, view, Rules::Format4)?;
         bound.refusal.map_or_else(|| Ok(bound.columns.iter().map(|it| it.data_type).collect()), Err)
     };
     let has_types = |types: &[_]| view.columns.iter().map(|column| &column.data_type).eq(types);
-    let (types, normal) = (types_in(renewed)?, normal_form(catalog, view, Rules::Current)?);
+    let (types, normal) = (types_in(renewed)?, normal_form(catalog, view, Rules::Format4)?);
     let today = cohort::plan(&[(view, &normal)], Copies::Kept)?;
     Ok(if !is_proved || !has_types(&types_in(catalog)?) {
         Standing::Changed(types)
@@ -130,7 +133,7 @@ fn views_with_current_values(
 ) -> Result<BTreeSet<RelationId>> {
     if cohort.layout > 1 {
         let mut views = BTreeSet::new();
-        for rules in [Rules::Format2, Rules::Current] {
+        for rules in [Rules::Format2, Rules::Format4] {
             views.extend(views_planned_alike(catalog, cohort, graph, rules, Ok)?);
             views.extend(views_planned_alike(catalog, cohort, graph, rules, without_guards)?);
         }
@@ -151,7 +154,7 @@ fn views_planned_alike(
     adapt: fn(LogicalPlan) -> Result<LogicalPlan>,
 ) -> Result<BTreeSet<RelationId>> {
     let adapted = |view| {
-        let bound = bind(catalog, view, Rules::Current)?;
+        let bound = bind(catalog, view, Rules::Format4)?;
         normal_form_of(PlannedView { plan: adapt(bound.plan)?, ..bound }, catalog, view, rules)
     };
     let normal = |id: &RelationId| {
@@ -161,7 +164,7 @@ fn views_planned_alike(
     let normals: Vec<_> = cohort.views.iter().filter_map(normal).collect();
     let views: Vec<_> = normals.iter().map(|(view, normal)| (*view, normal)).collect();
     let today = stored::encode(&cohort::plan(&views, Copies::Spared)?)?;
-    let decode = |graph| stored::decode(graph, catalog, cohort, Rules::Current);
+    let decode = |graph| stored::decode(graph, catalog, cohort, Rules::Format4);
     let drafts = [&decode(graph)?, &decode(&today)?];
     let ids = views.iter().map(|(view, _)| view.id);
     Ok(ids.filter(|id| stored::are_alike(drafts, *id) == Ok(true)).collect())

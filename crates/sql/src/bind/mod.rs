@@ -216,8 +216,8 @@ pub(crate) fn bind_view(
 ) -> Result<(LogicalPlan, Vec<Column>, Option<Error>)> {
     let (format_1, shares_scales) = (reading == Reading::Format1, reading == Reading::CommonScales);
     let mut attempt = |is_lax| {
-        Binder { format_1, shares_scales, is_stored, is_lax, ..Binder::new(tables, true, zone) }
-            .query(query)
+        let (before_5, plain) = (reading != Reading::Current, Binder::new(tables, true, zone));
+        Binder { format_1, before_5, shares_scales, is_stored, is_lax, ..plain }.query(query)
     };
     let (rows, refusal) = match attempt(format_1) {
         Err(refusal) if is_stored && !format_1 => (attempt(true)?, Some(refusal)),
@@ -234,8 +234,9 @@ pub(crate) fn bind_view(
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Reading {
     Current,
+    Format4,
     Format1,
-    /// Today's, for a comparison with format 1, in which each column had one scale.
+    /// Those of format 4, for a comparison with format 1, in which each column had one scale.
     CommonScales,
 }
 
@@ -245,6 +246,8 @@ struct Binder<'a> {
     for_view: bool,
     /// It makes the plan that a view of format 1 has its state from.
     format_1: bool,
+    /// It makes a view's plan as release 0.3.0 or an earlier one did, faults included.
+    before_5: bool,
     /// Numerics that meet take one scale if that rounds none of them.
     shares_scales: bool,
     /// The view exists, so the limits that are newer than some views do not apply.
@@ -350,6 +353,7 @@ impl<'a> Binder<'a> {
             tables,
             for_view,
             format_1: false,
+            before_5: false,
             shares_scales: false,
             is_stored: false,
             is_lax: false,

@@ -120,6 +120,7 @@ impl Binder<'_> {
         }
         let mut trial = Binder {
             is_deducing: true,
+            before_5: self.before_5,
             parameters: self.parameters.clone(),
             named_queries: self.named_queries.iter().map(|named| named.unused()).collect(),
             outer: self.outer.clone(),

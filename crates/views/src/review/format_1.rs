@@ -75,7 +75,7 @@ pub fn has_current_values(catalog: &Catalog, view: &Relation) -> Result<bool> {
     }
     let mut view = view.clone();
     let mut normals =
-        [normalize(old, Rules::Format1)?, normalize_by(new, Rules::Current, Rules::Format1)?];
+        [normalize(old, Rules::Format1)?, normalize_by(new, Rules::Format4, Rules::Format1)?];
     for (at, column) in view.columns.iter_mut().enumerate() {
         let is_numeric = matches!(column.data_type, ColumnType::Numeric { .. });
         if is_numeric && rounds_last(&normals[0].query.outputs[at]) {

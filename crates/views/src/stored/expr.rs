@@ -332,7 +332,7 @@ impl Reader {
             StoredExpr::Column(position) => col(position),
             StoredExpr::Literal(value) => match self.rules {
                 Rules::Format1 => lit(self.constant(value)?),
-                Rules::Format2 | Rules::Current => marked(self.constant(value)?),
+                _ => marked(self.constant(value)?),
             },
             StoredExpr::Unary(kind, operand) => listed(&UNARY, kind)?(self.operand(*operand)?),
             StoredExpr::Binary(operator, left, right) => {

@@ -1,0 +1,43 @@
+//! Finds the views whose stored graphs have a fault that format 5 has mended, as the upgrade finishes.
+//!
+//! Such a view is fenced, and is filled again if that loses no history. The others stay as they are.
+
+use tidemark_base::env;
+use tidemark_catalog::{Catalog, Cohort, PlanReport, Relation, Standing};
+
+use crate::draft::Draft;
+use crate::{Graphs, Rules, stored};
+
+/// Given a view, its cohort and that one's whole graph, says what an earlier release may have done to
+/// the view, as in "have left out rows whose period has no ends".
+type Recall = fn(&Catalog, &Relation, &Cohort, &Draft) -> Option<&'static str>;
+
+const RECALLS: &[Recall] = &[];
+
+/// Adds to a review's report, which has the views that were not judged yet.
+pub fn recall(catalog: &Catalog, graphs: &Graphs, report: &mut PlanReport) {
+    if report.reviewed_in < 5 {
+        return;
+    }
+    for view in catalog.unreviewed() {
+        let standing = report.standings.entry(view.id).or_insert_with(|| view.standing.clone());
+        let Some(home) = catalog.home(view.id) else { continue };
+        let cohort = &catalog.cohorts[&home];
+        // An earlier doubt has ended with the state that it was about.
+        if *standing == Standing::Doubted && cohort.layout == Cohort::LAYOUT {
+            *standing = Standing::Current;
+        }
+        let graph = graphs.get(&home).map(|it| &it.1).or(cohort.graph.as_ref());
+        let Some(graph) = graph.filter(|_| cohort.is_before_format_5()) else { continue };
+        let fault = env::contain(|| {
+            let draft = stored::decode(graph, catalog, cohort, Rules::of(cohort)?)?;
+            Ok(RECALLS.iter().find_map(|recall| recall(catalog, view, cohort, &draft)))
+        });
+        if let Some(what) = fault.unwrap_or(Some("have given it a graph that cannot be checked")) {
+            report.fences.entry(view.id).or_insert(format!("an earlier release may {what}"));
+            if *standing == Standing::Current {
+                *standing = Standing::Doubted;
+            }
+        }
+    }
+}
