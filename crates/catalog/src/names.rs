@@ -6,9 +6,9 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use tidemark_base::{Code, Error, NodeId, Result};
+use tidemark_base::{Code, Error, NodeId, RelationId, Result};
 
-use crate::{Catalog, Relation};
+use crate::{Catalog, Kind, Relation};
 
 pub const PUBLIC: &str = "public";
 /// The schemas that only the system has tables in.
@@ -21,7 +21,7 @@ const AFTER_SCHEMA: char = '\0';
 /// Where a connection looks for a name that has no schema.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct SearchPath {
-    /// It comes first, and no other connection can use it.
+    /// No other connection can use it. It comes first, unless `schemas` has [`TEMPORARY`].
     pub temporary: Option<Arc<str>>,
     /// `None` is `public` alone.
     pub schemas: Option<Arc<[String]>>,
@@ -34,9 +34,24 @@ impl SearchPath {
         *self == Self::default()
     }
 
-    fn lasting(&self) -> impl Iterator<Item = &str> {
+    /// The full names that come before a relation's own in the search for a written name. Whatever
+    /// takes one of them hides it.
+    pub fn names_before(&self, written: &str, found: &Relation) -> Vec<String> {
+        let (None, own) = parts_of(written) else { return Vec::new() };
+        let full = |schema| if schema == PUBLIC { own.into() } else { format!("{schema}.{own}") };
+        self.searched().map(full).take_while(|it| *it != found.name).collect()
+    }
+
+    fn listed(&self) -> impl Iterator<Item = &str> {
         let own = self.schemas.iter().flat_map(|it| it.iter().map(String::as_str));
         own.chain(self.schemas.is_none().then_some(PUBLIC))
+    }
+
+    /// The schemas in which a name is sought, whether they exist or not.
+    fn searched(&self) -> impl Iterator<Item = &str> {
+        let implied = self.listed().all(|it| it != TEMPORARY).then_some(TEMPORARY);
+        let all = implied.into_iter().chain(self.listed());
+        all.filter_map(|it| if it == TEMPORARY { self.temporary.as_deref() } else { Some(it) })
     }
 }
 
@@ -70,6 +85,12 @@ pub fn undefined_schema(schema: &str) -> Error {
 }
 
 impl Relation {
+    /// Whether a constraint's name may mean its primary key. PostgreSQL names that after the table as
+    /// it was first called.
+    pub fn may_name_key(&self, constraint: &str) -> bool {
+        matches!(self.kind, Kind::Keyed { .. }) && constraint.ends_with("_pkey")
+    }
+
     pub fn temporary_schema(&self) -> Option<&str> {
         Some(self.name.split_once('.')?.0).filter(|it| node_of_temporary(it).is_some())
     }
@@ -93,7 +114,7 @@ impl Catalog {
     /// The schemas of the path that exist, but for the temporary one.
     pub fn current_schemas(&self) -> impl Iterator<Item = &str> {
         self.search_path
-            .lasting()
+            .listed()
             .filter(|it| *it == PUBLIC || self.access.schemas.contains_key(*it))
     }
 
@@ -103,11 +124,17 @@ impl Catalog {
         self.live().filter(move |it| it.temporary_schema().is_none_or(|schema| Some(schema) == own))
     }
 
+    /// The schema of a relation that is created under a written name.
+    pub fn schema_for_new<'a>(&'a self, written: &'a str) -> Option<&'a str> {
+        let exists =
+            |it: &&str| [PUBLIC, TEMPORARY].contains(it) || self.access.schemas.contains_key(*it);
+        parts_of(written).0.or_else(|| self.search_path.listed().find(exists))
+    }
+
     /// The full name for a relation that is created under a written name.
     pub fn name_for_new(&self, written: &str) -> Result<String> {
         let none = || Code(*b"3F000").error("no schema has been selected to create in");
-        let (schema, own) = parts_of(written);
-        self.name_in(schema.or_else(|| self.current_schemas().next()).ok_or_else(none)?, own)
+        self.name_in(self.schema_for_new(written).ok_or_else(none)?, parts_of(written).1)
     }
 
     fn name_in(&self, schema: &str, own: &str) -> Result<String> {
@@ -131,19 +158,30 @@ impl Catalog {
             Some(schema) => within(schema),
             None if self.search_path.is_default() => within(PUBLIC),
             None => {
-                let path = self
+                let mut all = self
                     .search_path
-                    .temporary
-                    .as_deref()
-                    .into_iter()
-                    .chain(self.search_path.lasting());
-                let mut all = path
+                    .searched()
                     .filter_map(within)
                     .filter(|it| Some(it) != self.search_path.skipped.as_ref());
-                all.find(|full| self.defined().any(|it| it.name == *full))
+                all.find(|full| self.is_taken(full))
             }
         };
         found.unwrap_or_else(|| written(schema.or(Some("")), own))
+    }
+
+    /// The tables that a relation of this full name hides in some search path.
+    pub fn tables_hidden_by<'a>(&'a self, name: &'a str) -> impl Iterator<Item = RelationId> + 'a {
+        let (schema, own) = self.split(name);
+        let is_shared = node_of_temporary(schema).is_none();
+        let is_hidden = move |it: &&Arc<Relation>| {
+            is_shared && !it.is_view() && it.name != name && self.split(&it.name).1 == own
+        };
+        self.live().filter(is_hidden).map(|it| it.id)
+    }
+
+    /// Whether a relation has this full name, or is being created under it.
+    pub fn is_taken(&self, name: &str) -> bool {
+        self.defined().any(|it| it.name == name)
     }
 
     /// The live relation that a query's name means, or `42P01`.

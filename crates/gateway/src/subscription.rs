@@ -13,7 +13,7 @@ use arrow::datatypes::{Field, Schema};
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 use tidemark_base::{Code, Epoch, Error, Reservation, Result};
-use tidemark_catalog::access::{Privilege, Rights, User};
+use tidemark_catalog::access::{Reads, Rights, User};
 use tidemark_catalog::{Column, ColumnType, Relation};
 use tidemark_ingest::copy::{Encoder, Options};
 use tidemark_node::{Changes, Node, Snapshot};
@@ -49,6 +49,7 @@ type Slot = Arc<OnceCell<Arc<Delta>>>;
 struct Delta {
     /// The view before and after it.
     views: [Arc<Relation>; 2],
+    reads: [Arc<Reads>; 2],
     /// The losses, the gains, and the row that closes the epoch.
     rows: Vec<RecordBatch>,
     /// The rows as messages, in each form that a subscriber has asked for.
@@ -64,6 +65,7 @@ pub struct Subscription {
     user: User,
     feed: Arc<Feed>,
     view: Arc<Relation>,
+    reads: Arc<Reads>,
     last: Epoch,
     /// As [`Changes::least_time`], at that epoch.
     least_time: i64,
@@ -78,7 +80,8 @@ impl Subscription {
         name: &str,
     ) -> Result<Self> {
         let view = snapshot.catalog.find(name)?;
-        shared.authorize(&user, |rights| rights.check(view, Privilege::Select)).await?;
+        let reads = Arc::new(snapshot.catalog.reads(vec![view.clone()])?);
+        shared.authorize(&user, |rights| rights.check_reads(&reads)).await?;
         shared.authorize(&user, |rights| rights.check_all_rows(view)).await?;
         let view = snapshot.followable(name)?;
         if !view.design.hidden.is_empty() {
@@ -89,7 +92,7 @@ impl Subscription {
         let feed = feeds.get(name).and_then(Weak::upgrade).unwrap_or_default();
         feeds.insert(name.into(), Arc::downgrade(&feed));
         drop(feeds);
-        Ok(Self { shared, user, feed, view, last: snapshot.epoch, least_time: i64::MIN })
+        Ok(Self { shared, user, feed, view, reads, last: snapshot.epoch, least_time: i64::MIN })
     }
 
     pub fn columns(&self) -> Vec<Column> {
@@ -151,15 +154,15 @@ impl Subscription {
             .await;
         // An error can quote values too, so it is not told before the right to read is checked.
         let check = |rights: &Rights| {
-            let mut views = delta.iter().flat_map(|delta| &delta.views).chain([&self.view]);
+            let mut reads = delta.iter().flat_map(|delta| &delta.reads).chain([&self.reads]);
             rights.check_all_rows(&self.view)?;
-            views.try_for_each(|view| rights.check(view, Privilege::Select))
+            reads.try_for_each(|reads| rights.check_reads(reads))
         };
         self.shared.authorize(&self.user, check).await?;
         let delta = delta?;
         delta.views.iter().try_for_each(|view| check_columns(&self.view, &view.columns))?;
         (self.last, self.least_time) = (epoch, delta.least_time);
-        self.view = delta.views[1].clone();
+        (self.view, self.reads) = (delta.views[1].clone(), delta.reads[1].clone());
         Ok(delta.clone())
     }
 }
@@ -202,6 +205,8 @@ async fn gather(node: &Node, name: &str, epoch: Epoch, least_time: i64) -> Resul
     rows.push(closing(epoch, &new.columns)?);
     memory.resize(rows.iter().map(RecordBatch::get_array_memory_size).sum());
     Ok(Arc::new(Delta {
+        reads: [before.catalog.reads(vec![old.clone()])?, after.catalog.reads(vec![new.clone()])?]
+            .map(Arc::new),
         views: [old, new],
         rows,
         messages: Default::default(),

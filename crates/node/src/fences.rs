@@ -3,6 +3,7 @@
 //! A gateway checks a write against the catalog that it already knows, so that writes need no
 //! message to the meta group. Whoever changes a table tells every region instead, before it returns.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use tidemark_meta::Command;
 use tidemark_storage::{drop_tables_entry, outdate_entry};
 
 use crate::Node;
+use crate::writes::in_doubt;
 
 const REGIONS_AT_ONCE: usize = 256;
 /// So few make an entry that a region takes even when its disks are full.
@@ -45,6 +47,20 @@ impl Node {
             true => Ok(()),
             false => self.tell_regions(outdate_entry(tables, self.known_catalog().version)).await,
         }
+    }
+
+    /// Does so for the tables that relations of these new names may hide.
+    pub async fn outdate_hidden(&self, names: &[&str]) -> Result<()> {
+        let catalog = self.known_catalog();
+        let hidden = BTreeSet::from_iter(names.iter().flat_map(|it| catalog.tables_hidden_by(it)));
+        self.outdate(&Vec::from_iter(hidden)).await.map_err(in_doubt)
+    }
+
+    /// Does so for all tables, after a change of rights.
+    pub async fn outdate_all(&self) -> Result<()> {
+        let catalog = self.known_catalog();
+        let tables = Vec::from_iter(catalog.live().filter(|it| !it.is_view()).map(|it| it.id));
+        self.outdate(&tables).await.map_err(in_doubt)
     }
 
     pub(crate) async fn tell_regions(&self, entry: Bytes) -> Result<()> {

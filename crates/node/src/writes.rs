@@ -115,7 +115,8 @@ fn table_dropped() -> Error {
     Code::RETRY.error("the table was dropped during the write")
 }
 
-/// Fails with `40001` if a write would mean something else by this catalog.
+/// Fails with `40001` if a write would mean something else by this catalog, and with `42501` if that
+/// forbids it.
 pub fn check_bindings(bindings: &Bindings, catalog: &Catalog) -> Result<()> {
     bindings.iter().try_for_each(|(&id, bound)| match catalog.relations.get(&id) {
         _ if catalog.was_dropped(id) => Err(table_dropped()),
@@ -125,7 +126,15 @@ pub fn check_bindings(bindings: &Bindings, catalog: &Catalog) -> Result<()> {
         Some(table) if bound.width.is_some_and(|width| width < table.columns.len()) => {
             Err(Code::RETRY.error(format!("\"{}\" gained a column during the write", table.name)))
         }
-        _ => Ok(()),
+        _ if let Some(name) = bound.names_before.iter().find(|it| catalog.is_taken(it)) => {
+            Err(Code::RETRY
+                .error(format!("\"{name}\" was created during the write, and hides its table")))
+        }
+        Some(table) => bound
+            .needs
+            .iter()
+            .try_for_each(|&(role, used)| catalog.rights(role)?.check(table, used)),
+        None => Ok(()),
     })
 }
 

@@ -47,7 +47,7 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use futures::stream::BoxStream;
 use tidemark_base::{Budget, CatalogVersion, Code, NodeId, Result, env};
-use tidemark_catalog::access::User;
+use tidemark_catalog::access::{Reads, User};
 use tidemark_catalog::{Catalog, Column, ColumnType, Relation};
 use tidemark_net::Request;
 use tidemark_node::{Node, Snapshot};
@@ -94,9 +94,9 @@ pub struct Prepared {
     pub declared_digits: Vec<(usize, u8)>,
     /// The tables and views that the statement reads.
     pub reads: Vec<Arc<Relation>>,
-    /// Those that its user must be allowed to read. A plain view stands for all that is behind it.
-    pub selects: Vec<Arc<Relation>>,
-    /// Whether it depends on an epoch: it reads a relation, `now()` or `current_epoch()`.
+    /// What its user must be allowed to read.
+    pub selects: Reads,
+    /// Whether it depends on an epoch: it reads a table, any view, `now()` or `current_epoch()`.
     pub needs_snapshot: bool,
     /// Whether it reads its epoch's list of tables, views or columns.
     pub lists_catalog: bool,
@@ -243,7 +243,10 @@ impl Engine {
             is_trivial: explain.is_none() && run::is_trivial(&bound.plan),
             small: SmallRead::of(&bound.plan).filter(|_| is_plain_read).map(Arc::new),
             uses_ledger: inserts_progress || reads.iter().any(|read| read.is_load_ledger()),
-            needs_snapshot: bound.uses_epoch || lists_catalog || !reads.is_empty(),
+            needs_snapshot: bound.uses_epoch
+                || lists_catalog
+                || !reads.is_empty()
+                || names.has_view(),
             lists_catalog,
             reads_system_table: !system.is_empty(),
             action: bound.action,
@@ -252,7 +255,7 @@ impl Engine {
             columns: bound.columns,
             inferred_modifiers: bound.inferred_modifiers,
             declared_digits: bound.declared_digits,
-            selects: names.selected(&reads),
+            selects: names.selected(&reads)?,
             reads,
             catalog_version: catalog.version,
             plan: bound.plan,

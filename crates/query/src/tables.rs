@@ -10,7 +10,7 @@ use datafusion::logical_expr::{
     Expr, LogicalPlan, TableProviderFilterPushDown, TableScan, TableSource,
 };
 use tidemark_base::{Code, Error, RelationId, Result};
-use tidemark_catalog::access::User;
+use tidemark_catalog::access::{Reads, User};
 use tidemark_catalog::names::shown;
 use tidemark_catalog::{Catalog, Column, ColumnType, Kind, Relation};
 use tidemark_sql::{Table, Tables, undefined_table};
@@ -142,18 +142,28 @@ impl<'a> Names<'a> {
     }
 
     /// What the user must be allowed to read, if the statement reads these relations.
-    pub(crate) fn selected(&self, reads: &[Arc<Relation>]) -> Vec<Arc<Relation>> {
+    pub(crate) fn selected(&self, reads: &[Arc<Relation>]) -> Result<Reads> {
+        if self.user.is_tidemark() {
+            return Ok(Reads::default());
+        }
         let is_own =
             |id| !self.by_owners.contains(&id) || self.by_user.iter().any(|it| it.id == id);
         let views = self.by_user.iter().filter(|it| it.is_plain_view());
-        reads.iter().filter(|it| is_own(it.id)).chain(views).cloned().collect()
+        self.catalog.reads(reads.iter().filter(|it| is_own(it.id)).chain(views).cloned().collect())
+    }
+
+    /// Whether the statement names a view. One that reads no table leaves no trace in the plan.
+    pub(crate) fn has_view(&self) -> bool {
+        self.by_user.iter().any(|it| it.is_view())
     }
 }
 
 impl Tables for Names<'_> {
     fn table_in(&mut self, view: &Relation, _: &str, id: RelationId) -> Result<Table> {
         let (relation, stored) = (self.catalog.get(id)?, self.catalog.transactions.stored.as_ref());
-        match view.is_plain_view() && stored.is_none_or(|it| it.get(view.id).is_ok()) {
+        // A query that has yet to be committed runs with its author's rights.
+        let has_it = |it: &Arc<Catalog>| it.get(view.id).is_ok_and(|it| it.kind == view.kind);
+        match view.is_plain_view() && stored.is_none_or(has_it) {
             true => self.by_owners.push(id),
             false => self.by_user.push(relation.clone()),
         }

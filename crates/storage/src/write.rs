@@ -1,11 +1,12 @@
 //! The gateway's side of a write: rows are checked and encoded as they arrive, once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::{Decimal128Type, DecimalType};
 use bytes::Bytes;
 use tidemark_base::{Code, Error, RelationId, Result};
+use tidemark_catalog::access::{Privilege, RoleId};
 use tidemark_catalog::{Column, ColumnType, Op, Relation, TransactionId};
 
 use crate::Appended;
@@ -26,16 +27,20 @@ const CHUNK_BYTES: usize = 1 << 20;
 pub type Bindings = BTreeMap<RelationId, Binding>;
 
 /// A table as a write's first statement saw it.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Binding {
     pub schema_version: u32,
     /// Its number of columns, if another one would change what a statement means.
     pub width: Option<usize>,
+    /// The full names that must stay free, as a statement would have meant those.
+    pub names_before: BTreeSet<String>,
+    /// Who must still have which privilege on it.
+    pub needs: Vec<(RoleId, Privilege)>,
 }
 
 impl Binding {
     pub fn to(table: &Relation) -> Self {
-        Self { schema_version: table.schema_version, width: None }
+        Self { schema_version: table.schema_version, ..Self::default() }
     }
 }
 

@@ -5,6 +5,7 @@
 mod change;
 mod comments;
 mod loads;
+mod reads;
 mod rights;
 mod schemas;
 
@@ -18,6 +19,7 @@ use tidemark_base::{Code, RelationId, Result};
 pub use change::{AccessChange, Grantable, RoleName, RoleOptions};
 pub use comments::Commented;
 pub use loads::{load_id, loaded_oid};
+pub use reads::Reads;
 pub use rights::Rights;
 pub use schemas::{DefaultsChange, Schema};
 

@@ -12,12 +12,11 @@ use crate::{Catalog, Relation};
 /// What one role may do under one catalog.
 pub struct Rights<'a> {
     pub(super) catalog: &'a Catalog,
+    pub(super) role: RoleId,
     /// The role and its groups.
     roles: BTreeSet<RoleId>,
     is_administrator: bool,
 }
-
-type Check = fn(&Rights, &Relation) -> Result<()>;
 
 impl Catalog {
     /// The rights of a role that has logged in, unless it could no longer do so.
@@ -38,7 +37,7 @@ impl Catalog {
         let (schema, _) = self.split(&new.name);
         rights.check_may_create(schema)?;
         for source in new.needs() {
-            rights.check_with(self.get(source)?, Privilege::Select, |_, _| Ok(()))?;
+            rights.check_source(self.get(source)?)?;
         }
         if self.defined().all(|other| other.name != new.name) {
             let since = self.last_relation.next();
@@ -79,7 +78,7 @@ impl Catalog {
         grants.and_then(|it| Rights::of(self, it.owner).check_owner(other)).is_ok()
     }
 
-    fn grants_on(&self, name: &str, id: RelationId) -> Result<&Grants> {
+    pub(super) fn grants_on(&self, name: &str, id: RelationId) -> Result<&Grants> {
         let name = self.relations.get(&id).filter(|it| !it.dropped).map_or(name, |it| &it.name);
         let grants =
             self.access.grants.get(name).filter(|it| it.since <= id || it.renamed == Some(id));
@@ -89,10 +88,10 @@ impl Catalog {
 }
 
 impl<'a> Rights<'a> {
-    fn of(catalog: &'a Catalog, role: RoleId) -> Self {
+    pub(super) fn of(catalog: &'a Catalog, role: RoleId) -> Self {
         let roles = catalog.access.with_groups(role);
         let is_superuser = |id| catalog.access.roles.get(id).is_some_and(|it| it.is_superuser);
-        Self { catalog, is_administrator: roles.iter().any(is_superuser), roles }
+        Self { catalog, role, is_administrator: roles.iter().any(is_superuser), roles }
     }
 
     pub fn is_administrator(&self) -> bool {
@@ -128,24 +127,23 @@ impl<'a> Rights<'a> {
         Err(Code::INSUFFICIENT_PRIVILEGE.error(format!("must be owner of {}", title(relation))))
     }
 
-    /// The relation may be that of an older catalog.
+    /// A table may be that of another catalog. Such a view takes [`Self::check_reads`].
     pub fn check(&self, relation: &Relation, privilege: Privilege) -> Result<()> {
-        self.check_with(relation, privilege, |owner, source| owner.check_all_rows(source))
-    }
-
-    /// `also` is asked of each view's owner and source. The catalog's own changes ask nothing more,
-    /// as they must have the same outcome whenever they are replayed.
-    fn check_with(&self, relation: &Relation, privilege: Privilege, also: Check) -> Result<()> {
         if self.is_administrator {
             return Ok(());
         }
-        if !self.holds(self.catalog.grants_on(&relation.name, relation.id)?, privilege) {
-            return Err(denied(&format!(" for {}", title(relation))));
-        }
-        self.check_owners_with(relation, also)
+        self.check_grant(relation, privilege)?;
+        self.check_view_owners(relation)
     }
 
-    fn holds(&self, grants: &Grants, privilege: Privilege) -> bool {
+    pub(super) fn check_grant(&self, relation: &Relation, privilege: Privilege) -> Result<()> {
+        match self.holds(self.catalog.grants_on(&relation.name, relation.id)?, privilege) {
+            true => Ok(()),
+            false => Err(denied(&format!(" for {}", title(relation)))),
+        }
+    }
+
+    pub(super) fn holds(&self, grants: &Grants, privilege: Privilege) -> bool {
         let is_granted = |role: &RoleId| match (*role, privilege) {
             (RoleId::READ_ALL, Privilege::Select) => true,
             (RoleId::WRITE_ALL, Privilege::Insert | Privilege::Update | Privilege::Delete) => true,
@@ -154,13 +152,13 @@ impl<'a> Rights<'a> {
         self.includes(grants.owner) || self.roles.iter().any(is_granted)
     }
 
-    /// A view goes on following its sources, so it is readable only while its owner can read them.
-    /// Otherwise whoever once made a view of a table would be beyond the reach of `REVOKE`.
-    pub fn check_view_owners(&self, relation: &Relation) -> Result<()> {
-        self.check_owners_with(relation, |owner, source| owner.check_all_rows(source))
-    }
-
-    fn check_owners_with(&self, relation: &Relation, also: Check) -> Result<()> {
+    /// What a new view's creator needs. It must have the same outcome whenever its entry is replayed,
+    /// and so asks less than [each read](Self::check_reads) of that view will.
+    fn check_source(&self, relation: &Relation) -> Result<()> {
+        if self.is_administrator {
+            return Ok(());
+        }
+        self.check_grant(relation, Privilege::Select)?;
         let (catalog, mut seen) = (self.catalog, BTreeSet::new());
         let (mut unchecked, mut next) = (Vec::new(), Some(relation));
         while let Some(view) = next {
@@ -177,7 +175,6 @@ impl<'a> Rights<'a> {
                         let (source, view) = (title(source), title(view));
                         return Err(denied(&format!(" for {source}, to the owner of {view}")));
                     }
-                    also(&owner, source)?;
                     unchecked.extend(seen.insert(id).then_some(&**source));
                 }
             }
@@ -187,10 +184,10 @@ impl<'a> Rights<'a> {
     }
 }
 
-fn title(relation: &Relation) -> String {
+pub(super) fn title(relation: &Relation) -> String {
     format!("{} {}", relation.sort().name(), relation.name)
 }
 
-fn denied(ending: &str) -> Error {
+pub(super) fn denied(ending: &str) -> Error {
     Code::INSUFFICIENT_PRIVILEGE.error(format!("permission denied{ending}"))
 }

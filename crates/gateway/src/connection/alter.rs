@@ -55,7 +55,7 @@ fn steps_of(table: &Relation, action: &Action, writer: &Writer) -> Result<Vec<Al
     use Alteration::*;
     Ok(vec![match action.clone() {
         Action::DropCheck { name, .. }
-            if !table.is_stream() && name == format!("{}_pkey", table.name) =>
+            if table.may_name_key(&name) && table.find_check(&name).is_err() =>
         {
             return Err(Error::unsupported("dropping a primary key"));
         }

@@ -154,6 +154,10 @@ impl Draft {
         for own in self.defined() {
             let Ok(now) = catalog.get(own.id) else { continue };
             let found = self.found.get(&own.id);
+            // A plain view's replacement takes nothing from the old one.
+            if own.is_plain_view() && found.is_none() {
+                continue;
+            }
             if found.unwrap_or(own).schema_version != now.schema_version
                 || found.is_some_and(|it| it.columns.len() != now.columns.len())
             {
@@ -288,6 +292,12 @@ impl Draft {
                     return Err(altered_first(stored));
                 }
                 self.found.entry(old.id).or_insert(stored.clone());
+            }
+            for (_, view) in self.relations.range_mut(RelationId(FIRST_PROVISIONAL_ID)..) {
+                // So that a read does not take the block's own change for another connection's.
+                if view.source_versions.get(&old.id) == Some(&old.schema_version) {
+                    Arc::make_mut(view).source_versions.insert(old.id, new.schema_version);
+                }
             }
             self.relations.insert(old.id, new);
             let keeps_rows = is_alter || matches!(step.definition, AddColumn { .. });

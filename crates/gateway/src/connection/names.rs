@@ -5,11 +5,14 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use tidemark_base::{Error, Result};
-use tidemark_catalog::Catalog;
 use tidemark_catalog::access::{AccessChange, Commented, Grantable};
-use tidemark_catalog::names::{PUBLIC, SearchPath, TEMPORARY, parts_of, undefined_schema, written};
+use tidemark_catalog::names::{
+    PUBLIC, SearchPath, TEMPORARY, node_of_temporary, undefined_schema, written,
+};
+use tidemark_catalog::{Catalog, Relation};
 use tidemark_kafka::Action::{CreateSink, CreateSource};
 use tidemark_kafka::Command;
+use tidemark_storage::Binding;
 
 use super::Connection;
 use crate::statement::{AccessCommand, Action, Definition};
@@ -37,10 +40,46 @@ impl Connection {
     }
 
     pub(super) async fn name_for_new(&mut self, name: &str) -> Result<String> {
-        if parts_of(name).0 == Some(TEMPORARY) {
+        let catalog = self.catalog().await?;
+        if catalog.schema_for_new(name) == Some(TEMPORARY) {
             self.temporary.get_or_insert_with(|| TemporarySchema::new(self.shared.clone()));
         }
-        self.catalog().await?.name_for_new(name)
+        self.searching(catalog).name_for_new(name)
+    }
+
+    async fn name_for_view(&mut self, name: &str) -> Result<String> {
+        let name = self.name_for_new(name).await?;
+        match name.split_once('.').and_then(|(schema, _)| node_of_temporary(schema)) {
+            Some(_) => Err(Error::unsupported("a temporary view")),
+            None => Ok(name),
+        }
+    }
+
+    /// The names that must stay free for a written one to mean this table. Those that `stored` has are
+    /// freed by the transaction's own definitions.
+    pub(super) fn names_before(
+        &self,
+        name: &str,
+        table: &Relation,
+        stored: &Catalog,
+    ) -> Vec<String> {
+        let mut names = self.search_path().names_before(name, table);
+        names.retain(|it| !stored.is_taken(it));
+        names
+    }
+
+    /// Has the transaction's write fail if one of these names is taken before it is saved.
+    pub(super) fn keep_free(&mut self, table: &Relation, names: Vec<String>) {
+        if !names.is_empty() {
+            let mut unsaved = self.take_unsaved();
+            unsaved
+                .bindings
+                .entry(table.id)
+                .or_insert(Binding::to(table))
+                .names_before
+                .extend(names);
+            self.transaction.unsaved = Some(unsaved);
+        }
     }
 
     pub(super) async fn with_full_names(&mut self, definition: &Definition) -> Result<Definition> {
@@ -49,11 +88,12 @@ impl Connection {
         match &mut definition {
             CreateTable { table, .. } => table.name = self.name_for_new(&table.name).await?,
             CreateView { name, options, .. } => {
-                (*name, options.search_path) = (self.name_for_new(name).await?, self.search_path());
+                (*name, options.search_path) =
+                    (self.name_for_view(name).await?, self.search_path());
             }
             CreatePlainView(view) => {
                 (view.name, view.search_path) =
-                    (self.name_for_new(&view.name).await?, self.search_path());
+                    (self.name_for_view(&view.name).await?, self.search_path());
             }
             Alter(command) => {
                 let catalog = self.catalog().await?;

@@ -28,6 +28,9 @@ use crate::pg_catalog::{self, Description};
 use crate::statement::{self, Statement};
 use crate::value::{Zone, utf8};
 
+/// How often a statement that is starting may find its tables replaced.
+const MAX_BINDINGS: u32 = 8;
+
 /// A statement that can be run many times.
 pub struct Prepared {
     pub statement: Arc<Statement>,
@@ -86,13 +89,13 @@ impl Prepared {
         table.is_some_and(|table| !catalog.chains_of_history(&[table].into()).is_empty())
     }
 
-    /// Whether it is an INSERT into a table that has been dropped or altered since it was bound.
+    /// Whether it is an INSERT into a table that has been dropped, altered or hidden since it was bound.
     pub(super) fn is_outdated(&self, catalog: &Catalog) -> bool {
-        self.plan().is_ok_and(|plan| match &plan.action {
-            Action::Insert(old) if plan.catalog_version < catalog.version => {
+        self.bound.lock().as_ref().is_some_and(|bound| match &bound.plan.action {
+            Action::Insert(old) if bound.plan.catalog_version < catalog.version => {
                 !catalog.get(old.id).is_ok_and(|it| {
                     (it.schema_version, &it.columns) == (old.schema_version, &old.columns)
-                })
+                }) || bound.names_before.iter().any(|it| catalog.is_taken(it))
             }
             _ => false,
         })
@@ -105,6 +108,8 @@ struct Bound {
     plan: Arc<Plan>,
     zone: Zone,
     search_path: SearchPath,
+    /// The names that would hide the table that it writes.
+    names_before: Vec<String>,
     draft: u64,
     lists: Vec<(usize, usize)>,
     /// The settings that it holds as constants, if it describes the server.
@@ -118,6 +123,10 @@ impl Bound {
             && self.search_path == connection.search_path()
             && self.draft == connection.transaction.draft.version()
             && self.description.as_ref().is_none_or(|(own, _)| own.shows_same_as(settings))
+    }
+
+    fn needs_epoch(&self, connection: &Connection) -> bool {
+        self.plan.needs_snapshot || is_guarded(&self.plan) || self.lists_fixed_catalog(connection)
     }
 
     /// Whether it must show the `pg_catalog` of an epoch that is, or is to be, fixed.
@@ -149,7 +158,32 @@ impl Connection {
         statement: Statement,
         hints: &[Option<ColumnType>],
     ) -> Result<Prepared> {
-        let statement = Arc::new(statement);
+        self.prepare_shared(statement.into(), hints).await
+    }
+
+    /// The same for a client that is told the columns before the statement runs. They are those of the
+    /// current catalog.
+    pub async fn prepare_to_describe(
+        &mut self,
+        statement: Statement,
+        hints: &[Option<ColumnType>],
+    ) -> Result<Prepared> {
+        let prepared = self.prepare(statement, hints).await?;
+        let is_fixed = self.transaction.held.is_some() || self.settings.read_epoch.is_some();
+        if let (Ok(plan), Some(_), false) = (prepared.plan(), &prepared.columns, is_fixed)
+            && (plan.needs_snapshot && !prepared.statement.is_write())
+            && plan.catalog_version < self.shared.node.catalog().await?.version
+        {
+            return Box::pin(self.prepare_shared(prepared.statement, hints)).await;
+        }
+        Ok(prepared)
+    }
+
+    async fn prepare_shared(
+        &mut self,
+        statement: Arc<Statement>,
+        hints: &[Option<ColumnType>],
+    ) -> Result<Prepared> {
         let list_parameters = statement.query().map(lists::find).unwrap_or_default();
         let lists = list_parameters.iter().map(|&index| (index, 1)).collect();
         let shape = Shape { hints: hints.to_vec(), lists };
@@ -248,8 +282,8 @@ impl Connection {
         bound.map(Some)
     }
 
-    /// Binds against the catalog of the epoch that is read. Under `read_epoch`, an INSERT may need its
-    /// table as that is now.
+    /// Binds against the catalog of the epoch that is read. Under `read_epoch`, an INSERT needs its
+    /// table as that is now, if the epoch lacks it or has another under its name.
     async fn bind_at(
         &self,
         statement: &Arc<Statement>,
@@ -258,20 +292,25 @@ impl Connection {
     ) -> Result<Bound> {
         let bound = self.bind(statement, shape, catalog).await;
         let name = inserted_table(statement).filter(|_| self.settings.read_epoch.is_some());
-        let (Err(error), Some(name)) = (&bound, name) else { return bound };
+        let Some(name) = name else { return bound };
         let current = self.searching(self.shared.node.catalog().await?);
         let name = current.resolve(&name);
-        let Ok(table) = current.find(&name).cloned() else {
-            return bound;
+        let Ok(table) = current.find(&name).cloned() else { return bound };
+        let error = match bound {
+            Ok(bound) if !bound.names_before.contains(&name) => return Ok(bound),
+            Ok(_) => Code::UNDEFINED_TABLE
+                .error(format!("relation \"{name}\" does not exist at read_epoch")),
+            Err(error) => error,
         };
         let mut mixed = Catalog::clone(catalog);
+        Arc::make_mut(&mut mixed.access).schemas.extend(current.access.schemas.clone());
         if let Some(old) = catalog.find(&name).ok().and_then(|it| mixed.relations.get_mut(&it.id)) {
             Arc::make_mut(old).dropped = true;
         }
         mixed.relations.insert(table.id, table.clone());
         let bound = Box::pin(self.bind(statement, shape, &mixed.into())).await?;
         let reads_it = bound.plan.reads.iter().any(|read| read.id == table.id);
-        if reads_it { Err(error.clone()) } else { Ok(bound) }
+        if reads_it { Err(error) } else { Ok(bound) }
     }
 
     /// Binds against a catalog that may be old, and so confirms it before reporting an error.
@@ -296,6 +335,7 @@ impl Connection {
         shape: &Shape,
         catalog: &Arc<Catalog>,
     ) -> Result<Bound> {
+        let (target, stored) = (written_table(statement), catalog);
         let (engine, settings) = (self.shared.engine.clone(), self.settings.clone());
         let (statement, Shape { hints, lists }) = (statement.clone(), shape.clone());
         let (draft, session) = (&self.transaction.draft, self.session().clone());
@@ -318,12 +358,17 @@ impl Connection {
                 plan,
                 zone,
                 search_path: catalog.search_path.clone(),
+                names_before: Vec::new(),
                 draft,
                 lists,
                 description,
             })
         };
-        if is_quick { env::contain(bind) } else { offload(bind).await }
+        let mut bound = if is_quick { env::contain(bind) } else { offload(bind).await }?;
+        if let Some((name, table)) = target.zip(table_of(&bound.plan)) {
+            bound.names_before = self.names_before(&name, table, stored);
+        }
+        Ok(bound)
     }
 
     pub(super) async fn read(
@@ -373,7 +418,7 @@ impl Connection {
     ) -> Result<Running> {
         let given = (self.transaction.draft.tentative() > 0).then(|| parameters.clone());
         let memory = self.reserve_for_lists(&parameters).await?;
-        let mut bound = prepared.bound.lock().clone().ok_or_else(|| prepared.why_no_plan())?;
+        let bound = prepared.bound.lock().clone().ok_or_else(|| prepared.why_no_plan())?;
         let (mut planned, lists) = (
             bound.plan.parameters.clone(),
             lists::spread(&mut parameters, &prepared.list_parameters)?,
@@ -385,49 +430,9 @@ impl Connection {
         if lists != bound.lists {
             planned = lists::spread_types(&prepared.parameters, &lists);
         }
-        let needs_epoch =
-            bound.plan.needs_snapshot || is_guarded(&bound.plan) || bound.lists_fixed_catalog(self);
-        let mut snapshot = match needs_epoch {
-            true => Some(self.snapshot_for(&bound.plan, prepared.is_truncation).await?),
-            false => None,
-        };
-        let mut catalog = match (&snapshot, self.shared.node.known_catalog()) {
-            (Some(snapshot), _) => snapshot.catalog.clone(),
-            // Another connection's definition may not have reached this node yet.
-            _ if bound.description.is_some() => self.shared.node.catalog().await?,
-            (None, known) if known.version >= bound.plan.catalog_version => known,
-            (None, _) => self.shared.node.catalog().await?,
-        };
-        if bound.plan.catalog_version < catalog.version {
-            self.check_parameters(prepared, &catalog).await?;
-        }
-        if snapshot.is_some() {
-            prepared.confirm();
-        }
-        let types = parameter_types(&planned, &mut parameters);
-        let own = (bound.plan.catalog_version, &bound.lists, &bound.plan.parameters);
-        if own != (catalog.version, &lists, &types) || !bound.suits(self) {
-            let shape = Shape { hints: types.into_iter().map(Some).collect(), lists };
-            let (was_flushed, version) = (needs_flush(&bound.plan), bound.plan.catalog_version);
-            bound = match snapshot {
-                Some(_) => self.bind_at(&prepared.statement, &shape, &catalog).await?,
-                None => self.bind_or_refresh(&prepared.statement, &shape, &catalog).await?,
-            };
-            // The plan of long lists goes with its reservation, unless the old one is outdated.
-            if memory.is_none() || bound.plan.catalog_version != version {
-                *prepared.bound.lock() = Some(bound.clone());
-            }
-            if needs_flush(&bound.plan) && !was_flushed {
-                return Err(Code::RETRY.error("a table of the statement has been replaced"));
-            }
-            // An ON CONFLICT that set every column must read its rows once the table has gained one.
-            if snapshot.is_none() && is_guarded(&bound.plan) {
-                let taken = Box::pin(self.snapshot_for(&bound.plan, false)).await?;
-                catalog = snapshot.insert(taken).catalog.clone();
-                bound = Box::pin(self.bind_at(&prepared.statement, &shape, &catalog)).await?;
-            }
-        }
-        let Bound { plan, lists, .. } = bound;
+        let hints = parameter_types(&planned, &mut parameters).into_iter().map(Some).collect();
+        let (Bound { plan, lists, names_before, .. }, snapshot, catalog) =
+            self.bind_for_run(prepared, bound, &Shape { hints, lists }, memory.is_some()).await?;
         if let Some(given) = given
             && self.redraft_for(&plan, &catalog).await?
         {
@@ -452,6 +457,9 @@ impl Connection {
             Box::pin(self.unless_repeat(error)).await?;
         }
         self.transaction.has_begun = true;
+        if let Some(table) = table_of(&plan) {
+            self.keep_free(table, names_before);
+        }
         let mut whole = self.with_own_rows(&plan)?;
         if let Some(at) = at.filter(|it| !it.record().backlogs.is_empty()) {
             whole = Box::pin(self.recomputing(prepared, (whole, lists), at)).await?;
@@ -464,6 +472,64 @@ impl Connection {
             let _kept = &memory;
         });
         Ok(Running { plan, snapshot, rows: rows.boxed() })
+    }
+
+    /// A plan, an epoch if it needs one, and the catalog that both agree with. The epoch is chosen for
+    /// the plan at hand, so it is chosen again if its catalog gives one that needs more.
+    async fn bind_for_run(
+        &mut self,
+        prepared: &Prepared,
+        mut bound: Bound,
+        shape: &Shape,
+        has_long_lists: bool,
+    ) -> Result<(Bound, Option<Arc<Snapshot>>, Arc<Catalog>)> {
+        let held = self.transaction.held.clone();
+        for _ in 0..MAX_BINDINGS {
+            let old = bound.plan.clone();
+            let snapshot = match bound.needs_epoch(self) {
+                true => Some(self.snapshot_for(&old, prepared.is_truncation).await?),
+                false => None,
+            };
+            let catalog = match (&snapshot, self.shared.node.known_catalog()) {
+                (Some(snapshot), _) => snapshot.catalog.clone(),
+                // Another connection's definition may not have reached this node yet.
+                _ if bound.description.is_some() => self.shared.node.catalog().await?,
+                (None, known) if known.version >= old.catalog_version => known,
+                (None, _) => self.shared.node.catalog().await?,
+            };
+            if old.catalog_version < catalog.version {
+                self.check_parameters(prepared, &catalog).await?;
+            }
+            if snapshot.is_some() {
+                prepared.confirm();
+            }
+            // Its table is today's, of which the version of its catalog says nothing.
+            let copies_old_epoch = snapshot.is_some()
+                && self.settings.read_epoch.is_some()
+                && table_of(&old).is_some();
+            if (old.catalog_version, &bound.lists) == (catalog.version, &shape.lists)
+                && old.parameters.iter().eq(shape.hints.iter().flatten())
+                && bound.suits(self)
+                && !copies_old_epoch
+            {
+                return Ok((bound, snapshot, catalog));
+            }
+            bound = match snapshot {
+                Some(_) => self.bind_at(&prepared.statement, shape, &catalog).await?,
+                None => self.bind_or_refresh(&prepared.statement, shape, &catalog).await?,
+            };
+            // The plan of long lists goes with its reservation, unless the old one is outdated.
+            if !has_long_lists || bound.plan.catalog_version != old.catalog_version {
+                *prepared.bound.lock() = Some(bound.clone());
+            }
+            match &snapshot {
+                Some(at) if needs_more(&bound.plan, &old, at) => {}
+                None if bound.needs_epoch(self) => {}
+                _ => return Ok((bound, snapshot, catalog)),
+            }
+            self.transaction.held.clone_from(&held);
+        }
+        Err(Code::RETRY.error("the tables of the statement keep being replaced"))
     }
 
     /// A transaction's own definitions may change what a view's query means.
@@ -592,9 +658,44 @@ impl Connection {
 }
 
 fn inserted_table(statement: &Statement) -> Option<String> {
-    let ast::Statement::Insert(insert) = statement.query()? else { return None };
-    let ast::TableObject::TableName(name) = &insert.table else { return None };
-    written_name(name)
+    written_table(statement)
+        .filter(|_| matches!(statement.query(), Some(ast::Statement::Insert(_))))
+}
+
+/// The name by which a statement calls the table that it writes.
+fn written_table(statement: &Statement) -> Option<String> {
+    use ast::FromTable::{WithFromKeyword, WithoutKeyword};
+    let table = match statement.query()? {
+        ast::Statement::Insert(ast::Insert {
+            table: ast::TableObject::TableName(name), ..
+        }) => {
+            return written_name(name);
+        }
+        ast::Statement::Update(update) => &update.table.relation,
+        ast::Statement::Delete(ast::Delete {
+            from: WithFromKeyword(from) | WithoutKeyword(from),
+            ..
+        }) => &from.first()?.relation,
+        ast::Statement::Merge(merge) => &merge.table,
+        _ => return None,
+    };
+    if let ast::TableFactor::Table { name, .. } = table { written_name(name) } else { None }
+}
+
+/// The table that a plan writes.
+fn table_of(plan: &Plan) -> Option<&Arc<Relation>> {
+    match &plan.action {
+        Action::Read => None,
+        Action::Insert(table) | Action::Update(table) | Action::Delete(table) => Some(table),
+    }
+}
+
+/// Whether a plan may not do with an epoch that was chosen for an older one.
+fn needs_more(plan: &Plan, old: &Plan, at: &Snapshot) -> bool {
+    let mut unawaited = plan.reads.iter().filter(|new| old.reads.iter().all(|it| it.id != new.id));
+    needs_flush(plan) && !needs_flush(old)
+        || is_guarded(plan) && !is_guarded(old)
+        || unawaited.any(|it| at.view_error(it.id).is_some())
 }
 
 pub(super) fn written_name(name: &ast::ObjectName) -> Option<String> {

@@ -15,6 +15,7 @@ use tidemark_sql::KeyUse;
 use tidemark_sql::sqlparser::ast;
 
 use super::draft::is_provisional;
+use super::transaction::Transaction;
 use super::{Connection, Prepared, Settings, offload};
 use crate::login::{random_key, scram};
 use crate::statement::AccessCommand;
@@ -101,10 +102,20 @@ impl Connection {
         Ok(())
     }
 
-    pub(super) async fn authorize_commit(&self) -> Result<()> {
-        let used = || self.transaction.needed_privileges();
-        self.authorize(|rights| used().try_for_each(|(table, used)| rights.check(table, *used)))
-            .await
+    /// The write takes its privileges along, in case a region finds this node's catalog too old. One
+    /// with definitions has been checked by the current catalog, and may bring its own grants.
+    pub(super) async fn authorize_commit(&mut self) -> Result<()> {
+        let used = Vec::from_iter(self.transaction.needed_privileges().cloned());
+        self.authorize(|rights| {
+            used.iter().try_for_each(|(table, used)| rights.check(table, *used))
+        })
+        .await?;
+        let Transaction { draft, unsaved, .. } = &mut self.transaction;
+        let Some(unsaved) = unsaved.as_mut().filter(|_| draft.is_empty()) else { return Ok(()) };
+        for (table, used) in used {
+            unsaved.bindings.entry(table.id).and_modify(|it| it.needs.push((self.user.role, used)));
+        }
+        Ok(())
     }
 
     /// The catalog checks the grants on a new view's sources, but not that they cover all the rows.
@@ -148,10 +159,7 @@ impl Connection {
         if prepared.statement.query().is_some_and(is_blind) {
             return Ok(());
         }
-        // A new table has no rows, and a new view's sources are among these.
-        let reads = || plan.selects.iter().filter(|read| !is_provisional(read.id));
-        self.authorize(|rights| reads().try_for_each(|read| rights.check(read, Privilege::Select)))
-            .await
+        self.authorize(|rights| rights.check_reads(&plan.selects)).await
     }
 
     /// Each role has names of its own, so that none can suppress another's write by using its name.

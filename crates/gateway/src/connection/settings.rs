@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{Code, Epoch, Error, Result};
-use tidemark_catalog::names::PUBLIC;
+use tidemark_catalog::names::{PUBLIC, TEMPORARY};
 use tidemark_ingest::copy::is_utf8;
 use tidemark_node::Setting;
 use tidemark_storage::MAX_NAME_BYTES;
@@ -144,6 +144,16 @@ impl Settings {
         Ok(())
     }
 
+    /// Takes a value that no SQL parser has read, so that a path's names have yet to be folded.
+    pub fn set_at_login(&mut self, name: &str, value: &str) -> Result<()> {
+        if find(name)?.0 != "search_path" {
+            return self.set(name, value);
+        }
+        let mut parts: Vec<_> = value.split('"').map(String::from).collect();
+        parts.iter_mut().step_by(2).for_each(|unquoted| unquoted.make_ascii_lowercase());
+        self.set(name, &parts.join("\""))
+    }
+
     pub(super) fn describe_user(&mut self, name: &str, is_administrator: bool) {
         let texts = Arc::make_mut(&mut self.texts);
         texts.insert("session_authorization", name.into());
@@ -181,8 +191,11 @@ impl Settings {
     fn set_search_path(&mut self, value: &str) -> String {
         let names =
             value.split(',').map(|it| it.trim().trim_matches('"')).filter(|it| !it.is_empty());
-        let own: Arc<[String]> =
-            names.clone().filter(|it| !it.starts_with("pg_")).map(Into::into).collect();
+        let own: Arc<[String]> = names
+            .clone()
+            .filter(|it| *it == TEMPORARY || !it.starts_with("pg_"))
+            .map(Into::into)
+            .collect();
         self.search_path = Some(own).filter(|own| own[..] != [PUBLIC]);
         names.map(quote_if_needed).collect::<Vec<_>>().join(", ")
     }

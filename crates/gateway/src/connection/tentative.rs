@@ -144,9 +144,10 @@ impl Connection {
         let (transaction, mut successors) = (&mut self.transaction, BTreeMap::new());
         let Some(unsaved) = &mut transaction.unsaved else { return Ok(()) };
         for table in old.tables().filter(|it| unsaved.bindings.contains_key(&it.id)) {
-            // Rows that were read from one table say nothing of another.
+            // Only a new table has a successor. Another's rows may be encoded, or made from what it held.
             let was_read = transaction.may_conflict && !is_provisional(table.id);
-            let new = catalog.find(&table.name).ok().filter(|new| new.id == table.id || !was_read);
+            let new = catalog.find(&table.name).ok();
+            let new = new.filter(|new| new.id == table.id || is_provisional(table.id));
             let new = new.filter(|new| {
                 (&new.columns, &new.kind, &new.design)
                     == (&table.columns, &table.kind, &table.design)

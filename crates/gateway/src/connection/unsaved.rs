@@ -360,7 +360,7 @@ impl Unsaved {
         self.memory.resize(self.memory.bytes().saturating_sub(bytes + rehearsal.memory_bytes()));
         drop(rehearsal);
         let moved = |id: RelationId| successors.get(&id).map_or(id, |table| table.id);
-        self.bindings = self.bindings.iter().map(|(id, it)| (moved(*id), *it)).collect();
+        self.bindings = self.bindings.iter().map(|(id, it)| (moved(*id), it.clone())).collect();
         for table in successors.values().filter(|table| !is_drafted(table.id)) {
             self.bindings.entry(table.id).and_modify(|it| it.schema_version = table.schema_version);
         }
@@ -383,7 +383,7 @@ impl Unsaved {
         self.end_run()?;
         self.rehearsal = WriteBuilder::new();
         self.bindings =
-            self.bindings.iter().map(|(id, it)| (real_id(*id, first_id), *it)).collect();
+            self.bindings.iter().map(|(id, it)| (real_id(*id, first_id), it.clone())).collect();
         for (Target { table: drafted, op, .. }, rows) in std::mem::take(&mut self.drafted) {
             let table = placed_table(&drafted, catalog, first_id)?;
             self.builder.push(table, op, &rows)?;

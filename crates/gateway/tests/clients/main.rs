@@ -7,6 +7,7 @@ mod held_epochs;
 mod http;
 mod limits;
 mod messages;
+mod names;
 mod overtaken;
 mod payloads;
 mod rights;
@@ -94,6 +95,13 @@ async fn ask(client: &Client, sql: &str) -> String {
     match tokio::time::timeout(Duration::from_secs(60), client.simple_query(sql)).await.unwrap() {
         Ok(messages) => messages.iter().filter_map(row).collect::<Vec<_>>().join(";"),
         Err(error) => code(error),
+    }
+}
+
+/// Sends statements one by one, which must all succeed.
+async fn run_each(client: &Client, statements: &[&str]) {
+    for sql in statements {
+        assert_eq!(ask(client, sql).await, "", "{sql}");
     }
 }
 

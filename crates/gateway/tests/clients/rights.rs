@@ -61,3 +61,112 @@ async fn a_grant_that_changes_nothing_is_not_kept() {
     assert_eq!(version().await, before.next());
     server.stop().await;
 }
+
+const KINDS: [&str; 2] = ["VIEW", "MATERIALIZED VIEW"];
+
+/// A server, an administrator, and `ann` and `olga`, who may create. Only `olga` may read everything.
+async fn with_analysts() -> (Server, [Client; 3]) {
+    let (server, admin) = Server::with(
+        "CREATE USER ann PASSWORD 'own'; CREATE USER olga PASSWORD 'own' IN ROLE pg_read_all_data;
+         CREATE ROLE readers; GRANT CREATE ON SCHEMA public TO ann, olga;
+         CREATE TABLE pay (n int PRIMARY KEY); INSERT INTO pay VALUES (1);
+         GRANT SELECT ON pay TO readers",
+    )
+    .await;
+    let ann = server.connect_as("ann", "password=own").await.unwrap();
+    let olga = server.connect_as("olga", "password=own").await.unwrap();
+    (server, [admin, ann, olga])
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_chain_of_views_outlasts_a_revoke_at_any_epoch() {
+    let (server, [admin, ann, olga]) = with_analysts().await;
+    let owners = [("tidemark", &admin), ("ann", &ann), ("olga", &olga)];
+    for (inner, outer, (name, owner)) in itertools::iproduct!(KINDS, KINDS, owners) {
+        // Such a view has a copy of the inner one's query, and reads with its own owner's rights.
+        if [inner, outer] == KINDS {
+            continue;
+        }
+        let case = format!("{name}'s {outer} of ann's {inner}");
+        run_each(&admin, &["GRANT readers TO ann"]).await;
+        run_each(&ann, &[&format!("CREATE {inner} a AS SELECT max(n) AS n FROM pay")]).await;
+        run_each(
+            owner,
+            &[&format!("CREATE {outer} b AS SELECT n FROM a"), "GRANT SELECT ON b TO ann"],
+        )
+        .await;
+        assert_eq!(ask(&ann, "SELECT n FROM b").await, "1", "{case}");
+        run_each(&admin, &["REVOKE readers FROM ann"]).await;
+        assert_eq!(ask(&ann, "SELECT n FROM b").await, "42501", "{case}");
+
+        let epoch = ask(&admin, "SELECT current_epoch()").await;
+        let harmless = format!("CREATE OR REPLACE {inner} a AS SELECT max(n) AS n FROM own");
+        run_each(&ann, &["CREATE TABLE own AS SELECT 0 AS n"]).await;
+        run_each(&admin, &[&harmless]).await;
+        assert_eq!(ask(&ann, "SELECT n FROM b").await, "0", "{case}");
+        let old = format!("SET LOCAL read_epoch = {epoch}; SELECT n FROM b");
+        assert_eq!(ask(&ann, &old).await, "42501", "{case}");
+        run_each(&admin, &["GRANT readers TO ann"]).await;
+        assert_eq!(ask(&ann, &old).await, "1", "{case}");
+        run_each(&admin, &["DROP TABLE own CASCADE"]).await;
+    }
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_that_a_block_replaces_reads_with_that_blocks_rights() {
+    let (server, [admin, ann, _]) = with_analysts().await;
+    run_each(&ann, &["CREATE VIEW a AS SELECT 0 AS n", "CREATE VIEW b AS SELECT n FROM a"]).await;
+    for owner in ["ann", "readers"] {
+        let handover = format!("ALTER VIEW a OWNER TO {owner}");
+        run_each(&admin, &["GRANT readers TO ann", &handover, "GRANT SELECT ON a TO ann"]).await;
+        run_each(&ann, &["BEGIN", "CREATE OR REPLACE VIEW a AS SELECT max(n) AS n FROM pay"]).await;
+        assert_eq!(ask(&ann, "SELECT n FROM b").await, "1");
+        run_each(&admin, &["REVOKE readers FROM ann"]).await;
+        assert_eq!(ask(&ann, "SELECT n FROM b").await, "42501", "{owner}");
+        run_each(&ann, &["ROLLBACK"]).await;
+    }
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_that_is_left_with_a_group_gives_its_author_nothing() {
+    let (server, [admin, ann, olga]) = with_analysts().await;
+    run_each(&admin, &["CREATE SCHEMA ann AUTHORIZATION ann"]).await;
+    run_each(&ann, &["GRANT CREATE ON SCHEMA ann TO readers"]).await;
+    for kind in KINDS {
+        run_each(&admin, &["GRANT readers TO ann"]).await;
+        let create = format!("CREATE {kind} ann.v AS SELECT n FROM pay");
+        let handover = format!("ALTER {kind} ann.v OWNER TO readers");
+        run_each(&ann, &[&create, &handover, "GRANT SELECT ON ann.v TO PUBLIC"]).await;
+        assert_eq!(ask(&ann, "SELECT n FROM ann.v").await, "1");
+        run_each(&admin, &["REVOKE readers FROM ann"]).await;
+        assert_eq!(ask(&ann, "SELECT n FROM ann.v").await, "42501", "{kind}");
+        assert_eq!(ask(&olga, "SELECT n FROM ann.v").await, "1");
+        run_each(&admin, &[&format!("ALTER {kind} ann.v OWNER TO tidemark")]).await;
+        assert_eq!(ask(&ann, "SELECT n FROM ann.v").await, "1");
+        run_each(&admin, &[&format!("DROP {kind} ann.v")]).await;
+    }
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replaced_source_is_checked_in_its_own_schema() {
+    let (server, [admin, ann, _]) = with_analysts().await;
+    let totals = |n| {
+        format!("CREATE OR REPLACE MATERIALIZED VIEW hr.totals AS SELECT sum(n * {n}) FROM pay")
+    };
+    run_each(&ann, &["CREATE TABLE totals (n int)"]).await;
+    run_each(&admin, &["CREATE SCHEMA hr", &totals(1), "GRANT SELECT ON hr.totals TO ann"]).await;
+    run_each(
+        &ann,
+        &["SET search_path = hr, public", "CREATE VIEW public.v AS SELECT * FROM totals"],
+    )
+    .await;
+    assert_eq!(ask(&ann, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM v").await, "1");
+    run_each(&admin, &[&totals(2), "REVOKE SELECT ON hr.totals FROM ann"]).await;
+    assert_eq!(ask(&ann, "SAVEPOINT s; SELECT * FROM v").await, "42501");
+    run_each(&admin, &["DROP TABLE totals", "GRANT SELECT ON hr.totals TO ann"]).await;
+    assert_eq!(ask(&ann, "ROLLBACK TO s; SELECT * FROM v").await, "1");
+    server.stop().await;
+}
