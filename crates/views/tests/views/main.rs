@@ -13,6 +13,7 @@ mod deferral;
 mod engine;
 mod expiring_joins;
 mod expiry;
+mod format_4;
 mod full_disks;
 mod generator;
 mod halvard;

@@ -1,0 +1,54 @@
+-- Views at the edges of the planner, of which only the graphs are compared with those of release 0.3.0.
+-- That release computes some of them wrongly, and refuses others.
+
+CREATE TABLE sites (id int PRIMARY KEY, n int, kwh int, f double precision, name text, since timestamptz, until timestamptz, day date, body jsonb, tags text[], code uuid, price numeric);
+CREATE TABLE events (id int, ts timestamptz NOT NULL, kwh int, big bigint, f double precision, note text, body jsonb, volts int[], ends timestamp) WITH (shard_by = 'id');
+CREATE TABLE rates (rate int PRIMARY KEY, id int, lo int, hi int, valid_from timestamptz, y int, m int);
+
+CREATE MATERIALIZED VIEW total_of_top AS SELECT id, sum(kwh) OVER () AS s FROM (SELECT * FROM sites ORDER BY n DESC LIMIT 2) top;
+CREATE MATERIALIZED VIEW rollup_of_top AS SELECT id, sum(kwh) AS s FROM (SELECT * FROM sites ORDER BY n DESC LIMIT 2) top GROUP BY ROLLUP (id);
+CREATE MATERIALIZED VIEW list_of_top AS SELECT array_agg(id ORDER BY id) AS ids, sum(kwh) AS s FROM (SELECT * FROM sites ORDER BY n LIMIT 2) top;
+CREATE MATERIALIZED VIEW distincts_of_top AS SELECT count(DISTINCT id) AS a, count(DISTINCT kwh) AS b FROM (SELECT * FROM sites ORDER BY n LIMIT 2) top;
+CREATE MATERIALIZED VIEW total_of_latest AS SELECT id, sum(kwh) OVER () AS s FROM (SELECT DISTINCT ON (id) * FROM events ORDER BY id, ts DESC) latest;
+CREATE MATERIALIZED VIEW total_as_of AS SELECT kwh, sum(y) OVER () AS s FROM events e ASOF JOIN rates r ON e.id = r.id AND ts >= valid_from;
+CREATE MATERIALIZED VIEW halves AS SELECT half, array_agg(id ORDER BY id) AS ids, sum(kwh) AS s FROM (SELECT *, ntile(2) OVER (ORDER BY n) AS half FROM sites) s GROUP BY half;
+CREATE MATERIALIZED VIEW top_in_subquery AS SELECT id, (SELECT max(y) FROM rates WHERE lo < top.kwh) AS y FROM (SELECT * FROM sites ORDER BY n LIMIT 2) top;
+CREATE MATERIALIZED VIEW top_with_verdict AS SELECT id FROM (SELECT * FROM sites ORDER BY n LIMIT 2) top WHERE kwh > (SELECT avg(kwh) FROM events) OR n = 1;
+CREATE MATERIALIZED VIEW lateral_quotient AS SELECT id, q FROM sites LEFT JOIN LATERAL (SELECT 10 / n AS q) l ON true WHERE n <> 0;
+CREATE MATERIALIZED VIEW lateral_elements AS SELECT id, x FROM sites LEFT JOIN LATERAL jsonb_array_elements(body) x ON true WHERE n <> 0;
+CREATE MATERIALIZED VIEW lateral_total AS SELECT id, s FROM sites, LATERAL (SELECT sum(x::int) AS s FROM jsonb_array_elements(body) x) l WHERE n <> 0;
+CREATE MATERIALIZED VIEW lateral_top AS SELECT a.id, l.id AS other FROM sites a, LATERAL (SELECT id FROM sites b WHERE round(a.f) = round(b.f) AND b.id <= a.id ORDER BY id DESC LIMIT 1) l;
+CREATE MATERIALIZED VIEW as_of_floats AS SELECT a.id, b.id AS other FROM sites a ASOF JOIN sites b ON round(a.f) = round(b.f) AND a.id >= b.id;
+CREATE MATERIALIZED VIEW wanted_elements AS SELECT x FROM sites, jsonb_array_elements(body) x WHERE id IN (SELECT id FROM rates);
+CREATE MATERIALIZED VIEW newest_tags AS SELECT unnest(tags) AS tag FROM (SELECT * FROM sites ORDER BY id DESC) s LIMIT 3;
+CREATE MATERIALIZED VIEW joined_tags AS SELECT string_agg(tag, ' ') AS s FROM (SELECT unnest(tags) AS tag FROM (SELECT * FROM sites ORDER BY id DESC) s) t;
+CREATE MATERIALIZED VIEW listed_pairs AS SELECT id, unnest(ARRAY[1, 2]) AS n FROM generate_series(3, 1, -1) id LIMIT 2;
+CREATE MATERIALIZED VIEW peak_volts AS SELECT max(v) AS peak FROM events, unnest(volts) v;
+CREATE MATERIALIZED VIEW members AS SELECT key, count(*) AS n FROM events, jsonb_each(body) GROUP BY key;
+CREATE MATERIALIZED VIEW grouped_sets AS SELECT unnest(volts) AS v, unnest(volts) + 1 AS w FROM events GROUP BY 1;
+CREATE MATERIALIZED VIEW open_period AS SELECT s.id, y FROM sites s JOIN rates r ON s.id = r.id AND (lo IS NULL OR lo <= n) AND (hi IS NULL OR n < hi);
+CREATE MATERIALIZED VIEW half_open_period AS SELECT s.id, y FROM sites s JOIN rates r ON s.id = r.id AND lo <= n AND (hi IS NULL OR n < hi);
+CREATE MATERIALIZED VIEW closed_period AS SELECT e.id, y FROM events e JOIN rates r ON kwh BETWEEN lo AND hi;
+CREATE MATERIALIZED VIEW period_of_one_column AS SELECT s.id, y FROM sites s JOIN rates r ON (lo IS NULL OR lo <= n) AND n <= lo;
+CREATE MATERIALIZED VIEW outside_periods AS SELECT id FROM sites s WHERE NOT EXISTS (SELECT FROM rates r WHERE (lo IS NULL OR lo <= n) AND (hi IS NULL OR n < hi));
+CREATE MATERIALIZED VIEW in_range AS SELECT id FROM sites WHERE tstzrange(since, until) @> timestamptz '2024-02-01Z';
+CREATE MATERIALIZED VIEW array_in_subquery AS SELECT (SELECT ARRAY[z, rate] FROM rates WHERE rate = 1) AS pair FROM (SELECT round(f) AS z FROM sites) s;
+CREATE MATERIALIZED VIEW guarded_by_now AS SELECT CASE WHEN since > now() THEN (SELECT y FROM rates WHERE rate = 12 / n) END AS y FROM sites;
+CREATE MATERIALIZED VIEW asked_totals AS SELECT id, (SELECT sum(f) FROM events e WHERE e.id = s.id) AS total FROM sites s;
+CREATE MATERIALIZED VIEW failing_limit AS SELECT (SELECT max(rate) FROM rates) / (2 - id) AS q FROM (SELECT id FROM sites ORDER BY id) s LIMIT 1;
+CREATE MATERIALIZED VIEW finite_times AS SELECT count(*) AS n FROM events WHERE isfinite(ends) AND ends::time < '06:00';
+CREATE MATERIALIZED VIEW finite_years AS SELECT id FROM sites WHERE isfinite(until) AND extract(year FROM until) > 2000;
+CREATE MATERIALIZED VIEW finite_spans AS SELECT id FROM sites WHERE isfinite(until) AND until - since > interval '1 day' AND age(until, since) > interval '0';
+CREATE MATERIALIZED VIEW finite_floats AS SELECT id FROM sites WHERE f <> 'NaN' AND round(f::numeric, 1) > 2;
+CREATE MATERIALIZED VIEW filtered_years AS SELECT max(extract(year FROM ends)) FILTER (WHERE isfinite(ends)) AS y FROM events;
+CREATE MATERIALIZED VIEW asked_year AS SELECT (SELECT extract(year FROM until) FROM sites s WHERE s.id = r.id) AS y FROM rates r;
+CREATE MATERIALIZED VIEW years_of_sites AS SELECT CASE WHEN isfinite(until) THEN extract(year FROM until)::int END AS y, sum(e.kwh) AS s FROM events e JOIN sites USING (id) GROUP BY 1;
+CREATE MATERIALIZED VIEW years_of_events AS SELECT extract(year FROM ends) AS y, sum(e.kwh) AS s FROM sites LEFT JOIN events e USING (id) GROUP BY 1;
+CREATE MATERIALIZED VIEW last_months AS SELECT id, max(to_char(ends, 'YYYY-MM')) AS last FROM events JOIN sites USING (id) GROUP BY 1;
+CREATE MATERIALIZED VIEW hours_of_sites AS SELECT extract(hour FROM ts) AS h, sum(kwh) AS s FROM events WHERE id IN (SELECT id FROM sites) GROUP BY 1;
+CREATE MATERIALIZED VIEW hours_of_today AS SELECT extract(hour FROM ts) AS h, count(*) AS n FROM events WHERE date_trunc('hour', ts) > now() - interval '1 day' GROUP BY 1;
+CREATE MATERIALIZED VIEW days_of_sites AS SELECT ts::date AS d, date_bin('5 min', ts, '2000-01-01Z') AS b, name, sum(big) AS s, max(abs(e.kwh)) AS m FROM events e JOIN sites USING (id) GROUP BY 1, 2, 3;
+CREATE MATERIALIZED VIEW two_fields AS SELECT count(rate) AS n FROM events LEFT JOIN rates ON date_part('year', ts) = y AND date_part('month', ts) = m;
+CREATE MATERIALIZED VIEW texts_of_sites AS SELECT lower(note) AS l, md5(note) AS h, e.body ->> 'k' AS k, volts[1] AS v, count(*) AS c FROM events e JOIN sites USING (id) WHERE note LIKE 'a%' AND note ~ 'b' AND e.body ? 'k' GROUP BY 1, 2, 3, 4;
+CREATE MATERIALIZED VIEW sum_and_max AS SELECT id, sum(kwh) AS s, max(kwh) AS m, avg(kwh) AS a FROM events GROUP BY id;
+CREATE MATERIALIZED VIEW default_document AS SELECT id, coalesce(body, '{"a": 1}') AS body, code, price * 2 AS twice FROM sites;

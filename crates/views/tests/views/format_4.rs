@@ -1,0 +1,132 @@
+//! Among two releases each node plans a new cohort for itself, so one of format 4 must get the graph
+//! that release 0.3.0 gives it, byte for byte. `format-4.digests` has those, and is never written again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use tidemark_base::{codec, release, stable_hash};
+use tidemark_catalog::{Catalog, Change, Column, Expired, Kind, Relation, Standing};
+use tidemark_sql::Zone;
+use tidemark_views::Planner;
+
+use crate::schema::{HALVARD_TABLES, HALVARD_VIEWS};
+use crate::{schema, shapes, tpch};
+
+const CORNERS: &str = include_str!("corners.sql");
+const RECORD: &str = include_str!("format-4.digests");
+
+fn changed(catalog: &Catalog, relation: Relation, shares_cohort: bool) -> Catalog {
+    let create = Change::Create(Relation { reviewed_in: 4, ..relation });
+    release::applying(4, || catalog.with(create, |_| shares_cohort)).unwrap()
+}
+
+pub fn with_tables(script: &str) -> Catalog {
+    let tables = schema::tables(script.split("CREATE MATERIALIZED").next().unwrap());
+    tables.into_iter().fold(Catalog::default(), |catalog, table| changed(&catalog, table, false))
+}
+
+/// The catalog once a node of release 0.3.0 has defined a view, unless its binder refuses that.
+pub fn with_view(catalog: &Catalog, name: &str, query: &str, shares: bool) -> Option<Catalog> {
+    let old = tidemark_sql::plan_view_of_format_4(catalog, query, None, Zone::UTC).ok()?;
+    let columns = old.columns.into_iter().map(|column| Column { nullable: true, ..column });
+    let source_versions = old.sources.values().map(|id| (*id, 0)).collect();
+    let kind = Kind::View { query: query.into(), sources: old.sources };
+    let view = Relation { source_versions, ..Relation::new(name, columns.collect(), kind) };
+    Some(changed(catalog, view, shares))
+}
+
+fn digest_of_last_cohort(planner: &Planner, catalog: &Catalog) -> Option<String> {
+    let graphs = planner.report(catalog).unwrap()?.graphs;
+    let graph = graphs.get(catalog.cohorts.keys().last()?)?;
+    Some(format!("{:016x}", stable_hash(codec::unseal(graph).unwrap())))
+}
+
+/// That of each view by itself, and of all together under the name of the set.
+fn digests(set: &str, tables: &str, views: &[(&str, &str)]) -> Vec<(String, String)> {
+    let (mut apart, mut digests) = (with_tables(tables), Vec::new());
+    let mut together = apart.clone();
+    for (name, query) in views {
+        let is_read = views.iter().any(|(_, other)| other.contains(name));
+        let planned = with_view(&apart, name, query, false)
+            .and_then(|next| Some((digest_of_last_cohort(&Planner::default(), &next)?, next)));
+        let Some((digest, next)) = planned else {
+            digests.push((format!("{set}.{name}"), "refused".into()));
+            continue;
+        };
+        digests.push((format!("{set}.{name}"), digest));
+        together = with_view(&together, name, query, true).unwrap();
+        if is_read {
+            apart = next;
+        }
+    }
+    digests.push((set.into(), digest_of_last_cohort(&Planner::default(), &together).unwrap()));
+    digests
+}
+
+#[test]
+fn cohorts_of_format_4_have_the_graphs_of_its_release() {
+    let queries = Vec::from_iter((1..=22).map(|n| (format!("q{n}"), tpch::query(n))));
+    let queries = Vec::from_iter(queries.iter().map(|(name, query)| (&**name, &**query)));
+    let mut found = BTreeMap::from_iter(digests("tpch", tpch::TABLES, &queries));
+    for (set, tables, script) in [
+        ("shapes", shapes::SCRIPT, shapes::SCRIPT),
+        ("corners", CORNERS, CORNERS),
+        ("halvard", HALVARD_TABLES, HALVARD_VIEWS),
+    ] {
+        // Later views are left out, as they would change the graph of all together.
+        let is_recorded = |name| RECORD.contains(&format!("{set}.{name} "));
+        let mut views = schema::views(script);
+        views.retain(|(name, _)| is_recorded(*name));
+        found.extend(digests(set, tables, &views));
+    }
+    let recorded = RECORD.split_whitespace().tuples();
+    let changed = recorded.filter(|(name, digest)| found.get(*name).is_none_or(|it| it != digest));
+    let changed = changed.map(|(name, _)| name).join(", ");
+    assert!(changed.is_empty(), "these graphs changed; docs/format.md says what to do: {changed}");
+}
+
+const TABLE: &str = "CREATE TABLE t (n int)";
+const COUNT: &str = "SELECT count(*) FROM t";
+
+#[test]
+fn a_cohort_is_planned_in_the_format_of_its_entry_or_of_a_later_view() {
+    let catalog = with_tables(TABLE);
+    for (entry, reviewed_in, planned_in) in [(4, 4, 0), (5, 4, 5), (4, 5, 5), (5, 5, 5)] {
+        let view = Planner::default().define(&catalog, "v", COUNT, Zone::UTC).unwrap();
+        let create = Change::Create(Relation { reviewed_in, ..view });
+        let next = release::applying(entry, || catalog.with(create, |_| false)).unwrap();
+        assert_eq!(next.cohorts.values().map(|it| it.planned_in).collect_vec(), [planned_in]);
+    }
+}
+
+#[test]
+fn a_view_that_format_4_has_judged_and_its_owner_has_accepted_is_not_judged_again() {
+    let mut catalog = with_view(&with_tables(TABLE), "v", COUNT, false).unwrap();
+    let (id, planner) = (catalog.find("v").unwrap().id, Planner::default());
+    let graphs = planner.report(&catalog).unwrap().unwrap().graphs;
+    for (id, cohort) in &mut catalog.cohorts {
+        (cohort.layout, cohort.graph) = (2, Some(graphs[id].clone()));
+    }
+    // A review would fence it, as its graph is not that of its query.
+    let view = Arc::make_mut(catalog.relations.get_mut(&id).unwrap());
+    let Kind::View { query, .. } = &mut view.kind else { unreachable!() };
+    *query = "SELECT count(n) FROM t".into();
+    view.standing = Standing::Changed(vec![view.columns[0].data_type]);
+    (view.adds_up, view.was_swept_by_key) = (true, true);
+    let expected = Relation { reviewed_in: 5, ..view.clone() };
+    catalog.record(&Planner::default().report(&catalog).unwrap().unwrap());
+    assert_eq!(*catalog.relations[&id], expected);
+    assert_eq!(Planner::default().report(&catalog), Ok(None));
+}
+
+#[test]
+fn no_dashboard_is_recalled() {
+    let (tables, views) = (with_tables(HALVARD_TABLES), schema::views(HALVARD_VIEWS));
+    let create = |catalog, (name, query)| with_view(&catalog, name, query, true).unwrap();
+    let mut catalog = views.into_iter().fold(tables, create);
+    catalog.record(&Planner::default().report(&catalog).unwrap().unwrap());
+    assert_eq!(catalog.fenced().map(|view| &view.name).join(" "), "");
+    assert_eq!(catalog.renewable(&Expired::default()), [].into());
+    assert_eq!(catalog.unreviewed().count(), 0);
+}
