@@ -5,6 +5,7 @@
 //!
 //! If that release serves beside this one, it must also read what this one writes. A new field must
 //! then be left out until the upgrade is finished, and a new variant or call must wait for that.
+//! What is encoded bare has no version, and so cannot gain a field.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -18,7 +19,11 @@ use crate::harness::load::files;
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/keeping");
 /// What these serialize is neither kept by a cluster nor sent between its nodes.
-const OUTSIDE: [&str; 4] = ["bench", "gateway", "history", "simulator"];
+const OUTSIDE: [&str; 3] = ["bench", "history", "simulator"];
+/// What goes through `codec::to_vec`, as a crate and a type, or as all of a crate.
+const BARE: &str = "base:Error base:Pin dataflow net node:Envelope node:Spared query:Operator \
+    query:Sieve replication:Membership sql state:Outline state:Shape storage:Bounds storage:Head \
+    storage:Info storage:KeyFilter storage:NameRecord storage:WriteSpan";
 
 /// What marks a field that the release of a version lacks.
 fn later_mark(released: u8) -> String {
@@ -36,11 +41,18 @@ fn is_kept_from(released: u8, declaration: &str) -> bool {
     released < OLDEST_WRITTEN || declaration.contains(&format!("Since<{}>", released + 1))
 }
 
-/// Each call of a `requests!`, with its reply, number and lane.
+/// Each call of a `requests!` or an `impl Request`, with its reply, number and lane.
 fn calls(source: &str) -> Vec<String> {
     let lists = source.split("requests! {\n").skip(1).filter_map(|it| it.split("\n}").next());
     let calls = lists.flat_map(|list| list.split_terminator(';'));
-    calls.map(|call| format!("call {}", call.split_whitespace().join(" "))).collect()
+    let written_out = source.split("\nimpl").filter_map(|it| {
+        let (head, call) = it.split("\n}").next()?.split_once("Request for ")?;
+        (!head.contains('\n') && call.contains("const SERVICE")).then_some(call)
+    });
+    calls
+        .chain(written_out)
+        .map(|call| format!("call {}", call.split_whitespace().join(" ")))
+        .collect()
 }
 
 /// Splits off the first field or variant of a list.
@@ -96,6 +108,40 @@ fn agrees(declaration: &str, recorded: &str, released: u8) -> bool {
     added == " }"
 }
 
+fn words(line: &str) -> impl Iterator<Item = &str> {
+    line.split(|it: char| !it.is_alphanumeric())
+}
+
+fn name_of(declaration: &str) -> Option<&str> {
+    words(declaration).skip_while(|word| !["struct", "enum"].contains(word)).nth(1)
+}
+
+/// The types with a marked field that are within some bare one. A name means the type of its own crate,
+/// or else that of any.
+fn grown_but_bare<'a>(types: &'a BTreeSet<String>, bare: &str) -> Vec<&'a String> {
+    let owner = |line: &'a String| words(line).next().unwrap();
+    let named = types.iter().filter_map(|line| Some((name_of(line)?, line))).into_group_map();
+    let is_bare = |line: &&'a String| {
+        let own = format!("{}:{}", owner(line), name_of(line).unwrap_or_default());
+        bare.split_whitespace().any(|it| it == own || it == owner(line))
+    };
+    let (mut open, mut reached) = (Vec::from_iter(types.iter().filter(is_bare)), BTreeSet::new());
+    while let Some(line) = open.pop() {
+        let is_variant = |name: &&str| {
+            let count = |before| line.matches(&format!("{before} {name}")).count();
+            line.contains(" enum ") && count('{') + count(',') == line.matches(name).count()
+        };
+        if reached.insert(line) {
+            for found in words(line).filter(|it| !is_variant(it)).filter_map(|it| named.get(it)) {
+                let own =
+                    Vec::from_iter(found.iter().copied().filter(|it| owner(it) == owner(line)));
+                open.extend(if own.is_empty() { found } else { &own });
+            }
+        }
+    }
+    reached.into_iter().filter(|line| line.contains("Added::<")).collect()
+}
+
 /// The recorded lines that have changed, and the new calls that the release could be sent.
 fn breaches(types: &BTreeSet<String>, recorded: &str, released: u8) -> Vec<String> {
     let is_kept =
@@ -103,11 +149,7 @@ fn breaches(types: &BTreeSet<String>, recorded: &str, released: u8) -> Vec<Strin
     let is_too_soon = |line: &&String| {
         let Some((owner, call)) = line.split_once(": call ") else { return false };
         let name = call.split(' ').next();
-        let is_request = |it: &&String| {
-            let words =
-                it.split([' ', '(', ';']).skip_while(|word| !["struct", "enum"].contains(word));
-            it.starts_with(owner) && { words }.nth(1) == name
-        };
+        let is_request = |it: &&String| it.starts_with(owner) && name_of(it) == name;
         let request = types.iter().find(is_request).map_or("", String::as_str);
         !recorded.lines().contains(line.as_str()) && !is_kept_from(released, request)
     };
@@ -150,12 +192,26 @@ fn nothing_new_may_reach_a_release_that_serves_beside_this_one() {
 }
 
 #[test]
+fn a_marked_field_is_found_within_a_bare_type_and_a_call_outside_the_macro() {
+    let types =
+        ["a: struct A(Vec<B>);", "b: enum B { C(D) }", "b: struct C(@);", "c: struct D(@);"];
+    let types = types.map(|line| line.replace('@', &later_mark(OLDEST_WRITTEN)));
+    assert_eq!(grown_but_bare(&types.clone().into(), "a:A"), [&types[3]]);
+    let source = "\nimpl Request for A {\n    const SERVICE: u8 = 1;\n}\nimpl A {\n}";
+    assert_eq!(calls(source), ["call A { const SERVICE: u8 = 1;"]);
+}
+
+#[test]
 fn stored_and_sent_types_extend_those_of_the_last_release() {
     let mut types = BTreeSet::new();
     for folder in Path::new(env!("CARGO_MANIFEST_DIR")).join("..").read_dir().unwrap().flatten() {
         let name = folder.file_name().into_string().unwrap();
         for file in files(&folder.path().join("src"), "rs") {
             let source = fs::read_to_string(file).unwrap();
+            // The gateway's other types are for its clients.
+            if name == "gateway" && calls(&source).is_empty() {
+                continue;
+            }
             let found = declarations(&source).into_iter().chain(calls(&source));
             types.extend(found.map(|declaration| format!("{name}: {declaration}")));
         }
@@ -170,4 +226,6 @@ fn stored_and_sent_types_extend_those_of_the_last_release() {
     let (recorded, released) = read(FORMAT_VERSION).or(read(FORMAT_VERSION - 1)).unwrap();
     let changed = breaches(&types, &recorded, released).join("\n");
     assert!(changed.is_empty(), "these have changed; docs/format.md says what to do:\n{changed}");
+    let grown = grown_but_bare(&types, BARE).iter().join("\n");
+    assert!(grown.is_empty(), "these are encoded without a version, and have grown:\n{grown}");
 }
