@@ -1,7 +1,7 @@
 //! The engine's way to its files, which sees what the engine does not tell of: where a batch lands,
-//! a sync that fails, and the deletion of a file whose live entries have been copied.
+//! a sync that fails, why a read fails, and the deletion of a file whose live entries have been copied.
 
-use std::io::{self, Seek, SeekFrom, Write};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -27,6 +27,31 @@ pub struct Files {
 }
 
 pub struct File<H = <Plain as FileSystem>::Handle>(Arc<H>, PathBuf);
+
+pub struct Reader {
+    plain: <Plain as FileSystem>::Reader,
+    file: Arc<File>,
+}
+
+impl Read for Reader {
+    /// The engine's error lacks the number that tells a bad sector from a passing failure. So a
+    /// read that fails is made again without the engine.
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.plain.read(buffer).or_else(|_| {
+            let mut file = std::fs::File::open(&self.file.1)?;
+            file.seek(SeekFrom::Start(self.plain.stream_position()?))?;
+            // The engine takes a short read for the file's end.
+            let bytes = io::copy(&mut file.take(buffer.len() as u64), &mut &mut *buffer)?;
+            self.plain.seek_relative(bytes as i64).map(|()| bytes as usize)
+        })
+    }
+}
+
+impl Seek for Reader {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        self.plain.seek(to)
+    }
+}
 
 pub struct Writer {
     plain: <Plain as FileSystem>::Writer,
@@ -85,7 +110,7 @@ impl<H: Handle> Handle for File<H> {
 
 impl FileSystem for Files {
     type Handle = File;
-    type Reader = <Plain as FileSystem>::Reader;
+    type Reader = Reader;
     type Writer = Writer;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<File> {
@@ -109,7 +134,7 @@ impl FileSystem for Files {
     }
 
     fn new_reader(&self, file: Arc<File>) -> io::Result<Self::Reader> {
-        DefaultFileSystem.new_reader(file.0.clone())
+        Ok(Reader { plain: DefaultFileSystem.new_reader(file.0.clone())?, file })
     }
 
     fn new_writer(&self, file: Arc<File>) -> io::Result<Self::Writer> {

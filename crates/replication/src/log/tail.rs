@@ -18,12 +18,27 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use tidemark_base::direct::OnDisk;
 use tidemark_base::{Code, Result, codec, fs};
 
 const FILE_HEADER_BYTES: usize = 69;
 pub const BATCH_HEADER_BYTES: usize = 16;
 const REWRITES: &str = "rewrite";
 const MARK: &str = "rewritten";
+
+/// Reads a file that is written in place, and sees to it that the disk has what was read.
+///
+/// After a failed sync, Linux keeps the pages that it could not write, and counts them as written.
+/// No later sync saves them, and dropping them can leave their blocks unreadable. So they go to a new
+/// file. A node's other files are written once, and nothing names one before its sync has succeeded.
+fn read_durably(path: &Path) -> Result<Vec<u8>> {
+    let cached = std::fs::read(path).map_err(|error| fs::read_error(path, error))?;
+    if !OnDisk::open(path).and_then(|file| file.read_all()).is_ok_and(|saved| saved == cached) {
+        tracing::warn!(?path, "the disk lacks a part of the log, which is written again");
+        fs::write_atomically(path, &cached)?;
+    }
+    Ok(cached)
+}
 
 /// How far the rewrites are synced: a file's number, and a length.
 #[derive(Clone, Copy, PartialEq)]
@@ -32,7 +47,7 @@ struct Mark(u64, usize);
 impl Mark {
     /// `None` if there is none that is whole, as in formats 1 and 2.
     fn read(dir: &Path) -> Option<Self> {
-        let numbers: [[u8; 8]; 2] = codec::decode(&std::fs::read(dir.join(MARK)).ok()?).ok()?;
+        let numbers: [[u8; 8]; 2] = codec::decode(&read_durably(&dir.join(MARK)).ok()?).ok()?;
         let [file, length] = numbers.map(u64::from_le_bytes);
         Some(Self(file, length as usize))
     }
@@ -105,7 +120,7 @@ impl Tail {
     fn find(dir: &Path, extension: &str) -> Result<Option<Self>> {
         let mut files = files_of(dir, extension)?;
         while let Some((number, path)) = files.pop() {
-            let bytes = std::fs::read(&path).map_err(|error| fs::read_error(&path, error))?;
+            let bytes = read_durably(&path)?;
             if bytes.len() > FILE_HEADER_BYTES || (bytes.len() == FILE_HEADER_BYTES && bytes[0] > 0)
             {
                 return Ok(Some(Self { path, number, bytes }));
