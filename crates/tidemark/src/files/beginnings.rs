@@ -15,7 +15,7 @@ const ENDINGS: [&str; 6] = ["\n", "\r\n", "\r", "\n\n", "\r\n\r\n", "\r\r\n"];
 /// A text's head has so many lines, which reach past any titles and header.
 const HEAD_LINES: i64 = 32;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Beginnings {
     /// The words for the text as it is saved and, if that differs, as UTF-8. Parquet has none.
     pub words: Vec<String>,

@@ -5,7 +5,7 @@ use std::fmt::Write;
 use std::fs::File;
 use std::sync::Arc;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use arrow::array::timezone::Tz;
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::{CastOptions, cast_with_options};
@@ -122,6 +122,7 @@ pub fn read(file: File, source: &mut Source) -> anyhow::Result<()> {
         }
         source.progress.show(number, rows);
     }
+    ensure!(number == rows, "it is damaged: {number} of its {rows} rows can be read");
     Ok(())
 }
 
@@ -206,7 +207,8 @@ fn with_raw_times(metadata: &ParquetMetaData) -> anyhow::Result<ArrowReaderMetad
     let root = Type::group_type_builder(file.schema().name()).with_fields(fields).build()?;
     let file = FileMetaData::new(
         file.version(),
-        file.num_rows(),
+        // The library reads no more at a time than the footer's total, which some writers leave at 0.
+        metadata.row_groups().iter().map(|group| group.num_rows()).sum(),
         None,
         file.key_value_metadata().cloned(),
         Arc::new(SchemaDescriptor::new(Arc::new(root))),

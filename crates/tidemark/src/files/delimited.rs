@@ -33,6 +33,8 @@ fn find_header(head: &[u8], table: &Table, skips_extra: bool) -> anyhow::Result<
         let mut records = Records::new(head, delimiter);
         // The widths and lines of those that could be the header, if their other names are left out.
         let mut headers = Vec::new();
+        // The first line that is mostly names of columns, and so no title, however wide it is.
+        let mut likely = None;
         for row in 0..HEAD_ROWS {
             // The head may end inside a quote.
             if !records.advance_to_text().unwrap_or(false) {
@@ -44,16 +46,17 @@ fn find_header(head: &[u8], table: &Table, skips_extra: bool) -> anyhow::Result<
             // Such a first line is no title, whatever the values below it look like.
             if row == 0
                 && score == record.len()
-                && (score > 1 || table.columns.len() == 1 && delimiter == b',')
+                && (score > 1 || in_order(table).len() == 1 && delimiter == b',')
             {
                 return Ok((delimiter, 0));
             }
             if score > best.0 {
                 best = (score, (delimiter, row));
                 let rival = headers.iter().find(|(width, _)| *width == record.len());
-                doubt = rival.map(|(_, line)| (*line, record.line));
+                doubt = rival.map(|(_, line)| *line).or(likely).map(|line| (line, record.line));
             }
             let names = record.fields().filter(|it| !it.bytes.trim_ascii().is_empty()).count();
+            likely = likely.or((score > 1 && 2 * score > names).then_some(record.line));
             if skips_extra && score > 0 && 2 * names > record.len() {
                 headers.push((record.len(), record.line));
             }
@@ -67,16 +70,22 @@ fn find_header(head: &[u8], table: &Table, skips_extra: bool) -> anyhow::Result<
     if let Some((first, second)) = doubt {
         bail!(
             "both line {first} and line {second} could be the header; remove the first if it is a \
-             title, or else the columns that {} does not have",
+             title, split the file if it has two parts, or else remove the columns that {} does not have",
             table.name
         );
     }
     Ok(best.1)
 }
 
+/// What the fields of a file without a header fill.
+fn in_order(table: &Table) -> Vec<Target> {
+    let present = table.columns.iter().positions(|it| it.id > 0);
+    present.sorted_by_key(|at| table.columns[*at].id).map(Target::Column).collect()
+}
+
 /// The delimiter of a file without a header, which is the one that gives its lines all the columns.
 fn find_delimiter(head: &[u8], source: &Source) -> anyhow::Result<u8> {
-    let columns = source.table.columns.len();
+    let columns = in_order(source.table).len();
     let widths = |delimiter, may_trail: bool| {
         let mut records = Records::new(head, delimiter);
         let width = |record: &Record| {
@@ -185,7 +194,7 @@ pub fn read(mut text: Text, source: &mut Source) -> anyhow::Result<()> {
     let is_like_copy = delimiter == b',' && first_end != Some(&b'\r');
     let (mut is_spaced, mut empty_rows) = (false, options.empty_rows);
     let mut trusts_quotes = options.trust_quotes;
-    let mut targets: Vec<_> = (0..source.table.columns.len()).map(Target::Column).collect();
+    let mut targets = in_order(source.table);
     if !options.no_header {
         (0..=titles).try_for_each(|_| records.advance_to_text().map(drop))?;
         let header = &records.record;
@@ -211,7 +220,8 @@ pub fn read(mut text: Text, source: &mut Source) -> anyhow::Result<()> {
         let record = &records.record;
         let at = || format!("line {}", record.line);
         if record.is_blank()
-            && !(width.allows(record.len()) && is_row(empty_rows, source.table).with_context(at)?)
+            && !(width.allows(record.len())
+                && is_row(empty_rows, &targets, source.table).with_context(at)?)
         {
             continue;
         }
@@ -258,9 +268,13 @@ impl Width {
 }
 
 /// Whether a line with a row's number of fields, all empty, is a row.
-fn is_row(choice: Option<EmptyRows>, table: &Table) -> anyhow::Result<bool> {
+fn is_row(choice: Option<EmptyRows>, targets: &[Target], table: &Table) -> anyhow::Result<bool> {
+    let would_be_refused = table.columns.iter().enumerate().any(|(at, it)| {
+        let is_defaulted = it.has_default && !targets.contains(&Target::Column(at));
+        it.is_required && it.kind != Kind::Text && !is_defaulted
+    });
     match choice {
-        _ if table.columns.iter().any(|it| it.is_required && it.kind != Kind::Text) => Ok(false),
+        _ if would_be_refused => Ok(false),
         Some(choice) => Ok(choice == EmptyRows::Keep),
         None => bail!(
             "it has only empty fields, which may be a gap or a row of NULLs; \
@@ -304,7 +318,7 @@ fn check_joined(
     };
     for (index, cells) in joined_lines::find(record, delimiter) {
         ensure!(
-            cells.iter().filter_map(fits).min() != Some(true),
+            cells.iter().filter_map(fits).min() == Some(false),
             "field {} is in quotes and has several lines, each of which looks like a row; \
              say --trust-quotes if it is one value, or else quote each value that has a quote, \
              and double that one",

@@ -231,10 +231,11 @@ impl Rows<'_> {
     }
 }
 
-/// Intervals, lists and numerics without a stated scale stay text, which loses nothing.
+/// Intervals, uuids, JSON, lists and numerics without a stated scale stay text, which loses nothing.
 fn parquet_type(column: &Column) -> ColumnType {
+    use ColumnType::{AnyNumeric, Array, Interval, Jsonb, Text, Uuid};
     let of = column_type(column.type_(), column.type_modifier());
-    of.filter(|of| *of != ColumnType::Interval).unwrap_or(ColumnType::Text)
+    of.filter(|of| !matches!(of, Interval | AnyNumeric | Uuid | Jsonb | Array(_))).unwrap_or(Text)
 }
 
 fn batch(readers: &mut [ColumnReader], schema: &SchemaRef) -> anyhow::Result<RecordBatch> {

@@ -7,7 +7,6 @@
 //! A load's record has a small one, which every later load reads. Its large sample is read where the
 //! small one leaves a doubt.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
@@ -18,9 +17,10 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use super::beginnings::Beginnings;
 use super::ledger::Record;
 use super::literal::Literal;
-use super::narrower::Narrower;
 use super::overlap::{BEYOND_CHANCE, Overlap};
+use super::shape::Shape;
 use super::source::Chunk;
+use super::table::Table;
 use super::unended::Unended;
 use super::values::Export;
 
@@ -28,8 +28,6 @@ use super::values::Export;
 const SAMPLE_ROWS: usize = 32;
 /// How many are in its large sample. The same goes for a file that keeps one in 9,000.
 const LARGE_SAMPLE_ROWS: usize = 1 << 16;
-/// So many large samples are read for one file.
-const MAX_DOUBTS: usize = 100;
 /// Files that open with so many of the same rows are editions of one another, whatever their sizes.
 const FIRST_ROWS: i64 = 32;
 /// Rows that seldom repeat may show no repeat at all in one file, so this many are added.
@@ -74,7 +72,8 @@ pub struct Fingerprint {
     /// The hash of the file itself, as a word of a sample that is no row's.
     of_bytes: String,
     pub text: Beginnings,
-    pub narrower: Narrower,
+    /// Whether any row has a value for each column.
+    pub has_values: Vec<bool>,
     pub literal: Literal,
     /// The same for the rows' values. That one has none.
     of_values: Option<Box<Self>>,
@@ -105,7 +104,7 @@ impl Fingerprint {
     }
 
     /// One of the same file that has no rows yet, and compares them with these loads.
-    pub fn anew(self, earlier: &[Record]) -> Self {
+    pub fn anew(&self, earlier: &[Record]) -> Self {
         let values: Vec<_> = earlier.iter().filter_map(by_values).collect();
         let of_values = Some(Box::new(Self::against(&values)));
         let spelled: Vec<_> =
@@ -116,7 +115,7 @@ impl Fingerprint {
         let as_first_read = has_first.then(|| Box::new(Self::against(&spelled)));
         let with_padded_words = (!spelled.is_empty()).then(|| Box::new(Self::against(&spelled)));
         let unended = earlier.iter().filter(|it| Unended::of(it).is_some());
-        let (of_bytes, literal) = (self.of_bytes, Literal::new(earlier));
+        let (of_bytes, literal) = (self.of_bytes.clone(), Literal::new(earlier));
         Self {
             of_bytes,
             literal,
@@ -141,10 +140,6 @@ impl Fingerprint {
     /// Takes a line of COPY's text, and the same with one spelling for each value.
     pub fn add(&mut self, line: &[u8], values: &[u8]) {
         self.add_line(line);
-        if let Some(row) = self.in_place_of_unended.get_mut(&self.rows) {
-            *row = line.into();
-        }
-        self.narrower.add(line, values);
         if let Some(of_values) = &mut self.of_values {
             of_values.add_line(values);
         }
@@ -208,14 +203,14 @@ impl Fingerprint {
     }
 
     /// `unended` is its last line, if that has no end.
-    pub fn sample(&self, unended: Option<Unended>) -> String {
+    pub fn sample(&self, table: &Table, unended: Option<&Unended>) -> String {
         let mut words: Vec<_> = self.words().collect();
         if let Some(of_values) = &self.of_values {
             words.push(format!("{VALUES_DIGEST}{}", of_values.digest()));
             let ends = of_values.ends.iter().flatten().map(|hash| format!("{END}{hash:x}"));
             words.extend(of_values.words().chain(ends).map(|word| format!("{VALUES_WORD}{word}")));
         }
-        words.push(self.narrower.word());
+        words.extend(Shape::of(table, &self.has_values).words());
         words.extend(self.literal.words());
         words.extend(unended.map(|it| it.word()));
         let firsts =
@@ -275,9 +270,7 @@ impl Fingerprint {
             let mut own = self.first_row_hashes().chain(self.text.heads.iter().flatten().copied());
             own.any(|hash| u64::from_str_radix(word, 16) == Ok(hash))
         };
-        !self.compared.contains(&load.digest)
-            && (load.words(FIRST).map(is_own).max() != Some(false)
-                || self.narrower.smaller_width_of(load).is_some())
+        !self.compared.contains(&load.digest) && load.words(FIRST).map(is_own).max() != Some(false)
     }
 
     /// Whether an earlier load was of this very file. Other flags or columns give it other rows.
@@ -303,21 +296,22 @@ impl Fingerprint {
         Some(format!("{VALUES_DIGEST}{} {}", own.digest(), words.join(" ")))
     }
 
-    /// The loads whose large samples should be read: those whose small one has a row of this file,
-    /// and then the longest of those whose small one is too thin to have one.
-    pub fn doubts<'a>(&self, earlier: &'a [Record]) -> Vec<&'a Record> {
-        let doubt = |record: &'a Record| {
-            let (own, theirs) = (self.of_values.as_ref()?, by_values(record)?);
-            let largest = sample_of(&theirs).nth(SAMPLE_ROWS - 1)?;
-            let hashes = sample_of(&theirs).chain(ends_of(&theirs));
-            let found = hashes.filter_map(|hash| own.first_row(hash)).count();
-            let is_thin = own.sample.range(..=largest).nth(SAMPLE_ROWS / 2).is_none();
-            let is_open = !self.begins_with(record) && BEYOND_CHANCE * own.chance(&theirs) < 1.0;
-            (is_open && (found > 0 || is_thin)).then_some((found, record))
-        };
-        let doubts = earlier.iter().filter_map(doubt);
-        let doubts = doubts.sorted_by_key(|(found, it)| Reverse((*found, it.rows_in_file)));
-        doubts.map(|(_, record)| record).take(MAX_DOUBTS).collect()
+    /// If a load's large sample should be read, how many rows of its small one this file has. It
+    /// should if there are any, or if the small one is too thin to have one.
+    pub fn doubt(&self, load: &Record) -> Option<usize> {
+        let (own, theirs) = (self.of_values.as_ref()?, by_values(load)?);
+        let largest = sample_of(&theirs).nth(SAMPLE_ROWS - 1)?;
+        let hashes = sample_of(&theirs).chain(ends_of(&theirs));
+        let found = hashes.filter_map(|hash| own.first_row(hash)).count();
+        let is_thin = own.sample.range(..=largest).nth(SAMPLE_ROWS / 2).is_none();
+        // Its ends have not been sought among all these rows.
+        let is_late = !self.compared.contains(&load.digest);
+        let is_open = !self.begins_with(load) && BEYOND_CHANCE * own.chance(&theirs) < 1.0;
+        (is_open && (found > 0 || is_thin || is_late)).then_some(found)
+    }
+
+    pub fn has_an_end_of(&self, load: &Record) -> bool {
+        self.values_pass(load, |own, load| ends_of(load).any(|it| own.first_row(it).is_some()))
     }
 
     /// Takes the large sample of a load's values.
@@ -366,10 +360,12 @@ impl Fingerprint {
     }
 
     pub fn begins_with(&self, earlier: &Record) -> bool {
-        self.beginnings
-            .get(&earlier.rows_in_file)
-            .is_some_and(|it| *it == Some(earlier.digest.clone()))
-            || self.values_pass(earlier, Self::begins_with)
+        self.is_spelled_as(earlier) || self.values_pass(earlier, Self::begins_with)
+    }
+
+    /// Whether these rows begin with a load's, in the same spelling.
+    pub fn is_spelled_as(&self, earlier: &Record) -> bool {
+        self.beginnings.get(&earlier.rows_in_file).and_then(Option::as_ref) == Some(&earlier.digest)
     }
 
     /// Whether these rows begin with all of a load's but the last, which they have in another form.

@@ -6,6 +6,7 @@
 use super::beginnings;
 use super::fingerprint::{Fingerprint, is_of_first_release};
 use super::ledger::{Opening, Record};
+use super::prints::Prints;
 use super::unended::Unended;
 
 pub enum Start {
@@ -30,6 +31,8 @@ pub enum Start {
     MaybeTruncated(i64),
     /// A load that began while the file was read may have its first rows.
     Overtaken,
+    /// Any other load has begun since then, and its large sample may have to be compared.
+    Uncompared,
 }
 
 /// How the load's record begins, if it needs a new one, and what kind of load it is.
@@ -68,45 +71,54 @@ pub fn of_keyed(
 
 /// `finished` is the digest of a load whose last line goes on in this file.
 pub fn of_stream(
-    print: &Fingerprint,
+    prints: &Prints,
     new: &Record,
     all: Vec<Record>,
     finished: Option<&str>,
 ) -> Decision {
     let holder = |record| holder(record, &all);
     let saved = |record| holder(record).rows_saved.min(record.rows_in_file);
-    let begins =
-        |it: &&Record| print.is_same_as(it) || print.begins_with(it) || is_finished(it, finished);
+    let begins = |it: &&Record| {
+        prints.like(it).is_same_as(it)
+            || prints.like(it).begins_with(it)
+            || is_finished(it, finished)
+    };
     // A file that goes on from what took a retired load's place is not taken to go on from that load.
     let renewals: Vec<_> = all.iter().filter(begins).filter(|it| !it.is_retired()).collect();
     let is_outdone =
         |it: &&Record| it.is_retired() && renewals.iter().any(|new| new.file == it.file);
     let earlier = || all.iter().filter(|it| !is_outdone(it));
-    let same = earlier().filter(|it| print.is_same_as(it));
+    let same = earlier().filter(|it| prints.like(it).is_same_as(it));
     if let Some(own) = same.max_by_key(|it| (it.digest == new.digest, saved(it))) {
-        return match doubt_of(print, own, saved(own)) {
+        return match doubt_of(prints, own, saved(own)) {
             Some(refusal) => (None, refusal),
-            None => (as_copy_of(print, own), Start::Known(own.digest.clone(), saved(own))),
+            None => {
+                (as_copy_of(prints.like(own), own), Start::Known(own.digest.clone(), saved(own)))
+            }
         };
     }
     // Nothing says whether all of that load's rows were deleted, or just those that were loaded again.
-    if let Some(old) = all.iter().find(|it| print.is_same_as(it) && saved(it) > 0) {
+    if let Some(old) = all.iter().find(|it| prints.like(it).is_same_as(it) && saved(it) > 0) {
         return (None, Start::Edited(saved(old)));
     }
-    if earlier().any(|it| print.has_missed(it)) {
+    if earlier().any(|it| prints.has_missed(it)) {
         return (None, Start::Overtaken);
     }
-    let base = earlier().filter(begins).max_by_key(|it| (it.rows_in_file, print.begins_with(it)));
+    let base = earlier()
+        .filter(begins)
+        .max_by_key(|it| (it.rows_in_file, prints.like(it).begins_with(it)));
     let unfinished = base.filter(|it| saved(it) < it.rows_in_file);
     let (mut edited, mut reread, mut replaced) = (None, None, None);
     let (mut joined, mut dropped) = (None, Vec::new());
     // What a shorter one shares with the base has been accepted, and is not loaded again.
     let base_rows = base.map_or(0, |it| it.rows_in_file);
     let adds_rows_of = |other: &Record| {
+        let print = prints.like(other);
         print.repeats(other, base_rows)
             || is_related(print, new, other) && print.adds_rows_of(other, base_rows)
     };
     for other in earlier().filter(|it| !begins(it)) {
+        let print = prints.like(other);
         // It has taken over rows of this file, and has yet to save some.
         let is_rival = unfinished.is_some_and(|it| holder(it).digest == holder(other).digest);
         let overlaps = is_rival
@@ -117,10 +129,7 @@ pub fn of_stream(
         let may_follow = base.is_none() || has_path || print.may_open_as(other);
         let is_later = other.rows_in_file > base_rows && (may_follow || is_rival);
         let has_text = other.rows_in_file > base_rows
-            && (print.text.has(other)
-                || print.narrower.has(other)
-                || print.literal.has(other)
-                || print.was_misread_by(other));
+            && (print.text.has(other) || print.literal.has(other) || print.was_misread_by(other));
         match saved(other) {
             // Its command may be alive, and stops when it finds the record gone.
             0 if overlaps || has_text || has_path || print.has_bytes_of(other) => {
@@ -151,7 +160,7 @@ pub fn of_stream(
         return (Some(Opening { dropped, ..Opening::default() }), Start::New);
     };
     let rows_saved = saved(base);
-    if let Some(refusal) = doubt_of(print, base, rows_saved) {
+    if let Some(refusal) = doubt_of(prints, base, rows_saved) {
         return (None, refusal);
     }
     let mut opening = Opening { rows_saved, dropped, ..Opening::default() };
@@ -173,8 +182,8 @@ fn is_finished(load: &Record, finished: Option<&str>) -> bool {
 }
 
 /// Why the rows of a load that the file begins with cannot be skipped.
-fn doubt_of(print: &Fingerprint, load: &Record, saved: i64) -> Option<Start> {
-    if print.rereads(load) {
+fn doubt_of(prints: &Prints, load: &Record, saved: i64) -> Option<Start> {
+    if prints.rereads(load) {
         return Some(Start::Reread(saved));
     }
     (is_of_first_release(load) && saved > 0).then_some(Start::MaybeTruncated(saved))

@@ -148,10 +148,6 @@ impl Ledger<'_> {
             .map(|it| it.sample))
     }
 
-    pub async fn keep_values(&self, load: &Record, sample: String) -> Result<(), Error> {
-        self.insert(&self.values_id(), &Record { sample, ..load.clone() }).await.map(drop)
-    }
-
     pub async fn forget_values(&self, load: &Record) -> anyhow::Result<()> {
         self.until_committed(async || {
             self.client.batch_execute("BEGIN").await?;
@@ -179,13 +175,13 @@ impl Ledger<'_> {
         self.client.query_typed(sql, &values).await?.iter().map(record).collect()
     }
 
-    /// Shows `decide` the table's records, and writes the new one if it says so.
+    /// Shows `decide` the table's records, and writes the new one, with its large sample, if it says so.
     /// No other load starts in between. What `correct` does to the table commits with it.
     ///
     /// A row that does not exist cannot be guarded, so each start puts a ticket there and deletes it.
     pub async fn start<T>(
         &self,
-        new: &Record,
+        (new, large_sample): (&Record, Option<String>),
         decide: impl Fn(Vec<Record>) -> (Option<Opening>, T),
         correct: impl AsyncFn(&T) -> anyhow::Result<()>,
     ) -> anyhow::Result<T> {
@@ -211,6 +207,9 @@ impl Ledger<'_> {
             }
             for record in &changed {
                 self.insert(&self.table.id, record).await?;
+            }
+            if let Some(sample) = large_sample.clone().filter(|_| !is_copy) {
+                self.insert(&self.values_id(), &Record { sample, ..new.clone() }).await?;
             }
             Ok(Some(outcome))
         })

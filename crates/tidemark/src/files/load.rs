@@ -5,7 +5,10 @@
 //! the rows' fingerprint, which with the table identifies the load. The second pass saves each chunk
 //! in one transaction with the load's record in the ledger, which so always says where to go on.
 //! Rows with a primary key cannot count twice, and may have been changed since, so all are sent again.
+//! That is not so if the table makes up their keys.
 
+use std::cmp::Reverse;
+use std::collections::{HashMap, HashSet};
 use std::io::BufReader;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -13,6 +16,7 @@ use std::pin::pin;
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use futures::SinkExt;
+use itertools::Itertools;
 use tokio::runtime::Runtime;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -21,15 +25,18 @@ use super::fingerprint::Fingerprint;
 use super::history::{self, Start};
 use super::ledger::{self, Ledger, Record};
 use super::location::{Credentials, Input};
-use super::narrower::Narrower;
+use super::prints::Prints;
 use super::progress::Progress;
 use super::session::{Server, Session};
-use super::source::{self, Chunk, Findings, Format, Options, Pass};
+use super::source::{self, Chunk, Findings, Format, KeyIsGenerated, Options, Pass};
 use super::table::Table;
 use super::unended::{FinishedLine, Unended};
 use super::values::Export;
 use super::{explain, values};
 use crate::process::{say, warn};
+
+/// So many large samples are read at a time.
+const MAX_DOUBTS: usize = 100;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -51,12 +58,12 @@ pub struct Args {
 }
 
 /// One file on its way into the table.
+#[derive(Clone, Copy)]
 struct Load<'a> {
     runtime: &'a Runtime,
     session: &'a Session,
     table: &'a Table,
-    ledger: &'a Ledger<'a>,
-    input: Input<'a>,
+    input: &'a Input<'a>,
     options: &'a Options,
 }
 
@@ -69,72 +76,148 @@ struct Checked {
     unended: Option<Unended>,
 }
 
+/// A load that has its record, and rows to save.
+struct Begun<'a> {
+    load: Load<'a>,
+    checked: Checked,
+    digest: String,
+    rows_saved: i64,
+    rows_in_file: i64,
+    remark: &'static str,
+}
+
 pub fn run(args: Args, runtime: &Runtime) -> anyhow::Result<()> {
     let session = &runtime.block_on(args.server.connect())?;
     let client = &session.client;
     let table = runtime.block_on(Table::find(client, &args.table))?;
     let zone = format!("SET TIME ZONE '{}'", args.options.zone_setting());
     runtime.block_on(client.batch_execute(&zone)).map_err(explain)?;
-    let ledger = Ledger { client, table: &table };
-    runtime.block_on(ledger.create())?;
-    for path in &args.files {
-        let name = path.display().to_string();
-        let input = runtime
-            .block_on(Input::fetch(path, &args.credentials))
-            .with_context(|| name.clone())?;
-        let (table, ledger, options) = (&table, &ledger, &args.options);
-        let load = Load { runtime, session, table, ledger, input, options };
-        let outcome = load.run(args.again).with_context(|| name.clone())?;
-        say(format_args!("{name}: {outcome}"));
+    runtime.block_on(Ledger { client, table: &table }.create())?;
+    let unkeyed = &Table { is_keyed: false, ..table.clone() };
+    // All the files of `--again` begin before any is saved, so that a run without it can go on.
+    for paths in args.files.chunks(if args.again { args.files.len() } else { 1 }) {
+        let mut inputs = Vec::new();
+        for path in paths {
+            let input = runtime.block_on(Input::fetch(path, &args.credentials));
+            inputs.push(input.with_context(|| path.display().to_string())?);
+        }
+        let mut begun = Vec::new();
+        for input in &inputs {
+            let load = Load { runtime, session, table: &table, input, options: &args.options };
+            let outcome = match load.begin(args.again) {
+                Err(error) if error.is::<KeyIsGenerated>() => {
+                    Load { table: unkeyed, ..load }.begin(args.again)
+                }
+                outcome => outcome,
+            };
+            begun.push(outcome.with_context(|| input.path.display().to_string())?);
+        }
+        let mut digests = HashSet::new();
+        for (path, mut begun) in paths.iter().zip(begun) {
+            let name = path.display().to_string();
+            // Files with the same rows have one record, which the first has used up.
+            if let Some(repeat) = begun.take_if(|it| !digests.insert(it.digest.clone())) {
+                begun = repeat.load.begin(args.again).with_context(|| name.clone())?;
+            }
+            let outcome = begun.map_or(Ok("no rows".into()), Begun::finish);
+            say(format_args!("{name}: {}", outcome.with_context(|| name.clone())?));
+        }
     }
     Ok(())
 }
 
-impl Load<'_> {
-    fn run(self, again: bool) -> anyhow::Result<String> {
-        let mut earlier = self.earlier_loads()?;
-        let mut print = Fingerprint::of(self.input.open()?, &earlier)?;
-        print.narrower = Narrower::new(self.table.columns.len(), &earlier);
-        let Checked { chunks, replaced, unended } = self.check(&mut print)?;
-        if print.rows == 0 {
-            return Ok("no rows".into());
+impl Begun<'_> {
+    fn finish(self) -> anyhow::Result<String> {
+        let Self { load, checked, digest, rows_saved, rows_in_file, remark } = self;
+        let (table, replaced) = (&load.table.name, checked.replaced);
+        if rows_saved == rows_in_file && remark.is_empty() {
+            return Ok(format!(
+                "these {rows_saved} rows are in {table} already, unless they have been deleted or \
+                 have expired; --again adds them again"
+            ));
         }
-        print.text = self.beginnings(&earlier)?;
-        let (digest, sample, rows_in_file) = (print.digest(), print.sample(unended), print.rows);
+        let loaded = load.save(&digest, rows_saved, &checked.chunks);
+        let (loaded, expired) =
+            loaded.context("stopped; run it again, without --again, to go on")?;
+        let mut outcome = format!("{} rows loaded into {table}", loaded - replaced - expired);
+        if loaded < rows_in_file {
+            outcome += &format!(", and {} by another run", rows_in_file - loaded);
+        }
+        if expired > 0 {
+            outcome +=
+                &format!("; {expired} more had already expired, and only its views have them");
+        }
+        if replaced > 0 {
+            outcome += &format!("; {replaced} more were replaced by later rows with the same key");
+        }
+        Ok(outcome + remark)
+    }
+}
+
+impl<'a> Load<'a> {
+    fn ledger(&self) -> Ledger<'a> {
+        Ledger { client: &self.session.client, table: self.table }
+    }
+
+    /// Checks the file, and gives it a record if it needs one. `None` if it has no rows.
+    fn begin(self, again: bool) -> anyhow::Result<Option<Begun<'a>>> {
+        let mut earlier = self.earlier_loads()?;
+        let mut own = Fingerprint::of(self.input.open()?, &earlier)?;
+        let checked = self.check(&mut own)?;
+        if own.rows == 0 {
+            return Ok(None);
+        }
+        own.text = self.beginnings(&earlier)?;
+        let (digest, rows_in_file) = (own.digest(), own.rows);
+        let sample = own.sample(self.table, checked.unended.as_ref());
         // No two pipes are to share a path.
         let file = self.input.known_as.clone().unwrap_or_else(|| format!("a pipe ({digest})"));
         let mut new = Record { digest, file, rows_saved: 0, rows_in_file, sample };
-        let table = &self.table.name;
-        let (before, remark) = loop {
-            let may_double = !again && !self.table.is_keyed;
-            for load in if may_double { print.doubts(&earlier) } else { Vec::new() } {
-                let values = self.runtime.block_on(self.ledger.values_of(load));
-                values.map_err(ledger::explain)?.and_then(|values| print.compare(load, values));
+        let mut prints = Prints { table: self.table, own, former: HashMap::new() };
+        let (table, may_double) = (&self.table.name, !again && !self.table.is_keyed);
+        let (mut compared, ledger) = (HashSet::new(), self.ledger());
+        let (rows_saved, remark) = loop {
+            if may_double {
+                self.compare(&mut prints, &earlier, &mut compared)?;
             }
-            let finished = if again { None } else { self.finished_line(&print, &new, &earlier) };
+            let print = &prints.own;
+            let finished = if again { None } else { self.finished_line(print, &new, &earlier) };
             let of_line = finished.as_ref().map(|line| line.load.as_str());
             let is_empty = again
                 && earlier.iter().any(|it| it.file == new.file)
                 && self.runtime.block_on(self.table.is_seen_empty(&self.session.client));
-            let decide = |earlier| match (again, self.table.is_keyed) {
-                (true, _) => history::again(&print, &new, earlier, is_empty),
-                (false, true) => history::of_keyed(&print, &new, earlier, of_line),
-                (false, false) => history::of_stream(&print, &new, earlier, of_line),
+            let decide = |earlier: Vec<Record>| match (again, self.table.is_keyed) {
+                (true, _) => history::again(print, &new, earlier, is_empty),
+                (false, true) => history::of_keyed(print, &new, earlier, of_line),
+                _ if earlier.iter().any(|it| {
+                    !compared.contains(&it.digest) && prints.like(it).doubt(it).is_some()
+                }) =>
+                {
+                    (None, Start::Uncompared)
+                }
+                (false, false) => history::of_stream(&prints, &new, earlier, of_line),
             };
             let correct = async |start: &Start| match (start, &finished) {
                 (Start::Finished(_), Some(line)) => self.put_right(line).await,
                 _ => Ok(()),
             };
-            let start = self.runtime.block_on(self.ledger.start(&new, decide, correct))?;
+            let large_sample = print.large_sample().filter(|_| !self.table.is_keyed);
+            let start =
+                self.runtime.block_on(ledger.start((&new, large_sample), decide, correct))?;
             break match start {
+                Start::Uncompared => {
+                    earlier = self.earlier_loads()?;
+                    continue;
+                }
                 Start::Overtaken => {
                     earlier = self.earlier_loads()?;
-                    print = print.anew(&earlier);
-                    print.narrower = Narrower::new(self.table.columns.len(), &earlier);
-                    self.read_checked(Pass::Comparing, &chunks, async |chunk| {
-                        self.add_rows(&chunk, &mut print)
+                    let mut own = prints.own.anew(&earlier);
+                    self.read_checked(Pass::Comparing, &checked.chunks, async |chunk| {
+                        self.add_rows(&chunk, &mut own)
                     })?;
-                    print.text = self.beginnings(&earlier)?;
+                    own.text = self.beginnings(&earlier)?;
+                    prints = Prints { table: self.table, own, former: HashMap::new() };
+                    compared.clear();
                     continue;
                 }
                 Start::MaybeTruncated(saved) => bail!(
@@ -160,12 +243,6 @@ impl Load<'_> {
                  be there twice. Nothing is loaded; delete them and say --again, or if these are \
                  other rows, just say --again"
                 ),
-                Start::Known(_, saved) if saved == rows_in_file => {
-                    return Ok(format!(
-                        "these {saved} rows are in {table} already, unless they have been deleted or \
-                     have expired; --again adds them again"
-                    ));
-                }
                 Start::New => (0, ""),
                 Start::Changed => {
                     (0, "; the file has changed, and the rows that it had before stay")
@@ -180,46 +257,61 @@ impl Load<'_> {
                 }
             };
         };
-        if !self.table.is_keyed {
-            self.runtime.block_on(self.keep_sample(&print, &new, &earlier))?;
+        // A file that grows keeps only the large sample of its longest edition.
+        let is_outgrown = |it: &&Record| {
+            it.file == new.file && it.rows_in_file < rows_in_file && prints.like(it).begins_with(it)
+        };
+        if let Some(shorter) = earlier.iter().filter(is_outgrown).max_by_key(|it| it.rows_in_file)
+            && rows_saved < rows_in_file
+        {
+            self.runtime.block_on(ledger.forget_values(shorter))?;
         }
-        let loaded = self.save(&new.digest, before, &chunks);
-        let (loaded, expired) =
-            loaded.context("stopped; run it again, without --again, to go on")?;
-        let mut outcome = format!("{} rows loaded into {table}", loaded - replaced - expired);
-        if loaded < rows_in_file {
-            outcome += &format!(", and {} by another run", rows_in_file - loaded);
-        }
-        if expired > 0 {
-            outcome +=
-                &format!("; {expired} more had already expired, and only its views have them");
-        }
-        if replaced > 0 {
-            outcome += &format!("; {replaced} more were replaced by later rows with the same key");
-        }
-        Ok(outcome + remark)
+        let digest = new.digest;
+        Ok(Some(Begun { load: self, checked, digest, rows_saved, rows_in_file, remark }))
     }
 
-    /// A file that grows keeps only the large sample of its longest edition.
-    async fn keep_sample(
+    /// Reads the file under the columns of the loads that are not yet `compared`, and compares it
+    /// with the large samples of the likeliest, and then the longest.
+    fn compare(
         &self,
-        print: &Fingerprint,
-        new: &Record,
+        prints: &mut Prints,
         earlier: &[Record],
+        compared: &mut HashSet<String>,
     ) -> anyhow::Result<()> {
-        let Some(rows) = print.large_sample() else { return Ok(()) };
-        self.ledger.keep_values(new, rows).await.map_err(ledger::explain)?;
-        let is_outgrown = |it: &&Record| {
-            it.file == new.file && it.rows_in_file < new.rows_in_file && print.begins_with(it)
-        };
-        match earlier.iter().filter(is_outgrown).max_by_key(|it| it.rows_in_file) {
-            Some(shorter) => self.ledger.forget_values(shorter).await,
-            None => Ok(()),
+        let loads = earlier.iter().filter(|it| compared.insert(it.digest.clone())).collect_vec();
+        for load in &loads {
+            for shape in prints.lacking_for(load)? {
+                let former = Load { table: &shape.applied_to(self.table), ..*self };
+                let mut print = prints.own.anew(earlier);
+                let read = former.read(Pass::Comparing, async |mut chunk| {
+                    // The file may have grown since it was checked.
+                    let rows = chunk.rows().take((prints.own.rows - print.rows) as usize);
+                    let bytes = rows.map(<[u8]>::len).sum();
+                    chunk.data.truncate(bytes);
+                    former.add_rows(&chunk, &mut print)
+                });
+                read.with_context(|| {
+                    format!(
+                        "nothing is loaded, as it cannot be compared with {}, which was loaded \
+                         under other columns; if its rows are new, say --again",
+                        load.file
+                    )
+                })?;
+                print.text = prints.own.text.clone();
+                prints.former.insert(shape, print);
+            }
         }
+        let doubts = loads.into_iter().filter_map(|it| Some((prints.like(it).doubt(it)?, it)));
+        let doubts = doubts.sorted_by_key(|(found, it)| Reverse((*found, it.rows_in_file)));
+        for (_, load) in doubts.take(MAX_DOUBTS) {
+            let values = self.runtime.block_on(self.ledger().values_of(load));
+            values.map_err(ledger::explain)?.and_then(|it| prints.like_mut(load).compare(load, it));
+        }
+        Ok(())
     }
 
     fn earlier_loads(&self) -> anyhow::Result<Vec<Record>> {
-        self.runtime.block_on(self.ledger.find(None)).map_err(ledger::explain)
+        self.runtime.block_on(self.ledger().find(None)).map_err(ledger::explain)
     }
 
     /// The last line of an earlier load, if it goes on in this file and has left a wrong row.
@@ -236,7 +328,7 @@ impl Load<'_> {
             let mut then = Fingerprint::default().anew(std::slice::from_ref(load));
             let mut half_row = Vec::new();
             let recall = async |chunk: Chunk| {
-                half_row = chunk.rows().last().unwrap_or_default().into();
+                half_row = chunk.copied_row(chunk.lines.len() - 1).unwrap_or_default();
                 self.add_rows(&chunk, &mut then)
             };
             // A text that cannot be read up to there is not that load's.
@@ -277,7 +369,7 @@ impl Load<'_> {
         let doing = if pass == Pass::Checking { "checking" } else { "loading" };
         let progress = Progress::new(format!("{doing} {}", self.input.path.display()));
         let take = &mut |chunk| self.runtime.block_on(take(chunk));
-        source::read(&self.input, self.table, self.options, pass, &progress, take)
+        source::read(self.input, self.table, self.options, pass, &progress, take)
     }
 
     fn add_rows(&self, chunk: &Chunk, print: &mut Fingerprint) -> anyhow::Result<()> {
@@ -293,6 +385,13 @@ impl Load<'_> {
             print.add_with_padded_words(chunk);
         }
         let last_row = print.rows + chunk.lines.len() as i64;
+        let lengths = print.rows + 1..=last_row;
+        for (length, row) in
+            print.in_place_of_unended.iter_mut().filter(|it| lengths.contains(it.0))
+        {
+            *row = chunk.copied_row((length - lengths.start()) as usize).unwrap_or_default();
+        }
+        print.has_values.clone_from(&chunk.has_values);
         values::for_each_row(chunk, table, zone, None, |line, values| {
             if print.rows + 1 == last_row {
                 print.digest_above_last = print.digest();
@@ -364,16 +463,16 @@ impl Load<'_> {
                 // COPY is prepared first, and a pooler must leave it on one connection.
                 self.session.client.batch_execute("BEGIN").await.map_err(explain)?;
                 self.copy(data.clone()).await.map_err(explain)?;
-                self.session.client.batch_execute("COMMIT").await.map_err(explain)?;
                 let is_unchanged = self.table.is_unchanged(&self.session.client).await;
                 ensure!(is_unchanged.map_err(explain)?, self.table.overtaken());
+                self.session.client.batch_execute("COMMIT").await.map_err(explain)?;
                 loaded += end - start;
             } else if saved < end {
                 let copy = async |from: i64| {
                     let last_skipped = row_ends().take((from - start) as usize).last();
                     self.copy(data.slice(last_skipped.map_or(0, |at| at + 1)..)).await
                 };
-                saved = self.ledger.save(digest, (start, end), copy).await?;
+                saved = self.ledger().save(digest, (start, end), copy).await?;
                 if saved < end {
                     loaded += end - saved;
                     expired += self.session.take_expired_rows();

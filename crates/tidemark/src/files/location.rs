@@ -63,11 +63,14 @@ impl<'a> Input<'a> {
             }
             Location::Standard => (None, copy_of(&mut io::stdin()).context(CANNOT_COPY)?),
             Location::Object(store, key) => {
-                let mut pieces = store.get(&key).await.map_err(once)?.into_stream();
+                let object = store.get(&key).await.map_err(once)?;
+                let (bytes, mut pieces) = (object.meta.size, object.into_stream());
                 let mut copy = tempfile::tempfile().context(CANNOT_COPY)?;
                 while let Some(piece) = pieces.try_next().await.map_err(once)? {
                     copy.write_all(&piece).context(CANNOT_COPY)?;
                 }
+                let sent = copy.stream_position()?;
+                ensure!(sent == bytes, "the store sent {sent} bytes for an object of {bytes}");
                 (Some(path.into()), Some(copy))
             }
         };
@@ -99,22 +102,42 @@ impl Location {
 
     /// An empty file for [`Self::publish`].
     pub fn draft(&self) -> io::Result<NamedTempFile> {
-        let Self::Local(path) = self else { return NamedTempFile::new() };
+        let Some(path) = self.replaced_file()? else { return NamedTempFile::new() };
         let folder = path.parent().filter(|folder| *folder != Path::new(""));
         // The user's umask applies to these permissions, as for any new file.
         let permissions = PermissionsExt::from_mode(0o666);
-        tempfile::Builder::new()
+        let draft = tempfile::Builder::new()
             .permissions(permissions)
-            .tempfile_in(folder.unwrap_or(Path::new(".")))
+            .tempfile_in(folder.unwrap_or(Path::new(".")))?;
+        if let Ok(old) = path.metadata() {
+            draft.as_file().set_permissions(old.permissions())?;
+        }
+        Ok(draft)
+    }
+
+    /// The regular file, behind any links, whose place a draft takes. It need not exist.
+    fn replaced_file(&self) -> io::Result<Option<PathBuf>> {
+        let Self::Local(path) = self else { return Ok(None) };
+        match path.metadata() {
+            Ok(found) if !found.is_file() => return Ok(None),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => {}
+        }
+        let follow = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
+        Ok(std::iter::successors(Some(path.clone()), follow).last())
     }
 
     pub async fn publish(&self, mut draft: NamedTempFile) -> anyhow::Result<()> {
         draft.rewind()?;
         match self {
             Self::Local(path) => {
+                let Some(path) = self.replaced_file()? else {
+                    io::copy(&mut draft, &mut File::options().write(true).open(path)?)?;
+                    return Ok(());
+                };
                 draft.as_file().sync_all()?;
-                draft.persist(path)?;
-                Ok(tidemark_base::fs::sync_parent(path)?)
+                draft.persist(&path)?;
+                Ok(tidemark_base::fs::sync_parent(&path)?)
             }
             Self::Standard => {
                 let mut out = io::stdout();

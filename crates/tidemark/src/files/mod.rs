@@ -15,7 +15,8 @@
 //! | `spelling` | numbers and dates as spreadsheets write them |
 //! | `values` | rows with one spelling for each value |
 //! | `load` | checking a file, then saving it exactly once |
-//! | `ledger`, `fingerprint`, `overlap`, `beginnings`, `narrower`, `literal`, `history` | what has been loaded, and whether a file has those rows |
+//! | `ledger`, `fingerprint`, `overlap`, `beginnings`, `literal`, `history` | what has been loaded, and whether a file has those rows |
+//! | `shape`, `prints` | the columns that earlier loads had, and a file as it reads under those |
 //! | `session`, `table` | the connection, and the table that is loaded |
 //! | `export` | a query's result as a file |
 
@@ -35,11 +36,12 @@ mod literal;
 pub mod load;
 mod local_times;
 mod location;
-mod narrower;
 mod overlap;
+mod prints;
 mod progress;
 mod records;
 mod session;
+mod shape;
 mod shown;
 mod source;
 mod spelling;

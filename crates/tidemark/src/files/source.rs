@@ -151,6 +151,8 @@ pub struct Chunk {
     padded_words: Vec<usize>,
     /// Where the cells begin that are to have their defaults. They count as NULL in a file's identity.
     defaults: Vec<usize>,
+    /// Whether any row so far has a value for each column.
+    pub has_values: Vec<bool>,
 }
 
 impl Chunk {
@@ -164,7 +166,13 @@ impl Chunk {
             Vec::with_capacity(like.len() + like.len() / 16)
         }
         let (open_cells, spellings) = (room(&self.open_cells), room(&self.spellings));
-        Self { lines: room(&self.lines), open_cells, spellings, ..Self::of(room(&self.data)) }
+        Self {
+            has_values: self.has_values.clone(),
+            lines: room(&self.lines),
+            open_cells,
+            spellings,
+            ..Self::of(room(&self.data))
+        }
     }
 
     /// The data as it is sent.
@@ -175,6 +183,12 @@ impl Chunk {
             }
         }
         self.data
+    }
+
+    /// One row as it is sent.
+    pub fn copied_row(&self, index: usize) -> Option<Vec<u8>> {
+        let own = Self { defaults: self.defaults.clone(), ..Self::of(self.data.clone()) };
+        Self::of(own.into_copied()).rows().nth(index).map(Vec::from)
     }
 
     pub fn rows(&self) -> impl Iterator<Item = &[u8]> {
@@ -317,6 +331,16 @@ pub enum Pass {
     Loading,
 }
 
+/// Ends the reading of a file for a keyed table, if its rows would get new keys each time.
+#[derive(Debug)]
+pub struct KeyIsGenerated;
+
+impl std::fmt::Display for KeyIsGenerated {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str("the file leaves the primary key to its default")
+    }
+}
+
 /// Hands each chunk to `take`.
 pub fn read(
     input: &Input,
@@ -353,7 +377,7 @@ pub fn read(
         unit: options.unit_of(path),
         local_times: (0..table.columns.len()).filter(zoned).filter_map(follow).collect(),
         keys: (table.is_keyed && pass == Pass::Checking).then(|| Keys::new(table, zone)),
-        chunk: Chunk::default(),
+        chunk: Chunk { has_values: vec![false; table.columns.len()], ..Chunk::default() },
         take,
     };
     let (row_bytes, read, mut unended_bytes) = (Cell::new(0), Cell::default(), None);
@@ -408,6 +432,10 @@ impl Source<'_> {
     pub fn take_places(&mut self, places: &[Option<usize>]) -> anyhow::Result<()> {
         for (index, column) in self.table.columns.iter().enumerate() {
             self.defaulted[index] = column.has_default && !places.contains(&Some(index));
+            if self.table.is_keyed && column.is_key && column.is_generated && self.defaulted[index]
+            {
+                bail!(KeyIsGenerated);
+            }
         }
         self.table.check_places(places)
     }
@@ -457,10 +485,17 @@ impl Source<'_> {
             keys.add(self.cells.iter().map(|(_, cell)| cell.as_str()));
         }
         let data = &mut self.chunk.data;
-        for ((content, cell), ways, column, is_defaulted) in
-            izip!(&mut self.cells, &mut self.ways, &self.table.columns, &self.defaulted)
-        {
+        for ((content, cell), ways, column, is_defaulted, has_values) in izip!(
+            &mut self.cells,
+            &mut self.ways,
+            &self.table.columns,
+            &self.defaulted,
+            &mut self.chunk.has_values
+        ) {
             let (start, content, ways) = (data.len(), std::mem::take(content), ways.take());
+            let (content, ways) =
+                if column.is_left_out { (Content::Null, None) } else { (content, ways) };
+            *has_values |= content != Content::Null;
             match content {
                 Content::Value => escape(cell.as_bytes(), data),
                 Content::Null | Content::NullWord { .. } => data.extend(NULL),
@@ -493,7 +528,10 @@ impl Source<'_> {
         for column in 0..self.cells.len() {
             let data = &mut self.chunk.data;
             let start = data.len();
-            match write(column, data)? {
+            let is_left_out = self.table.columns[column].is_left_out;
+            let written = if is_left_out { Written::Nothing } else { write(column, data)? };
+            self.chunk.has_values[column] |= !matches!(written, Written::Nothing);
+            match written {
                 Written::Nothing if is_followed => {}
                 _ if is_followed => {
                     self.cells[column].0 = Content::Value;

@@ -1,24 +1,30 @@
 //! The table that is loaded, and which of its columns a name in a file means.
 
-use anyhow::{Context, bail};
-use tidemark_catalog::ColumnType;
+use anyhow::{Context, bail, ensure};
+use itertools::Itertools;
 use tidemark_catalog::access::load_id;
+use tidemark_catalog::{ColumnType, Element};
 use tidemark_ingest::names::find_alike;
 use tokio_postgres::Client;
 use tokio_postgres::types::Type;
 
 use super::explain;
 
+#[derive(Clone)]
 pub struct Table {
     pub name: String,
     pub sql_name: String,
     /// Differs from that of any earlier table with this name, and changes with a `TRUNCATE`.
     pub id: String,
     pub columns: Vec<Column>,
+    /// Whether a row that is sent again replaces itself.
     pub is_keyed: bool,
 }
 
+#[derive(Clone, Default)]
 pub struct Column {
+    /// It outlasts renames and changes of type. A dropped column has 0.
+    pub id: i32,
     pub name: String,
     pub kind: Kind,
     pub data_type: Option<ColumnType>,
@@ -27,11 +33,32 @@ pub struct Column {
     pub is_required: bool,
     pub is_key: bool,
     pub has_default: bool,
+    /// Its default is no constant.
+    pub is_generated: bool,
+    /// It counts as NULL, whatever the file has.
+    pub is_left_out: bool,
+}
+
+impl Column {
+    /// One that the table no longer has. Without a name, no field fills it.
+    pub fn dropped(name: Option<&String>, data_type: Option<ColumnType>) -> Self {
+        use ColumnType::*;
+        let kind = match data_type.unwrap_or(Text) {
+            Text | Varchar { .. } => Kind::Text,
+            SmallInt | Int | BigInt => Kind::Integer,
+            Real | Double | Numeric { .. } | AnyNumeric => Kind::Fraction,
+            Date | Timestamp | TimestampTz => Kind::Date,
+            Interval => Kind::Interval,
+            Boolean | Uuid | Time | Json | Jsonb | Array(_) => Kind::Other,
+        };
+        Self { name: name.cloned().unwrap_or_default(), kind, data_type, ..Self::default() }
+    }
 }
 
 /// What matters of a column's type to how its values are spelled.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub enum Kind {
+    #[default]
     Text,
     Integer,
     Fraction,
@@ -42,25 +69,31 @@ pub enum Kind {
 }
 
 impl Table {
-    /// `name` is taken as it is, or else in lower case as SQL would.
+    /// `name` is taken as it is, or else in lower case as SQL would. The server resolves it.
     pub async fn find(client: &Client, name: &str) -> anyhow::Result<Self> {
         let sql = "SELECT c.oid::bigint AS id, a.attname::text, a.atttypid::bigint, a.attnotnull, \
             c.relhasindex, a.atttypmod::int, a.attnum::int, k.conkey::text, \
             (c.relfilenode - c.oid)::bigint AS truncations, format_type(a.atttypid, a.atttypmod), \
-            a.atthasdef, c.oid::regclass::text AS sql_name \
+            a.atthasdef, d.adbin::text, n.nspname::text, c.relname::text, c.oid::regclass::text \
             FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid \
             LEFT JOIN pg_catalog.pg_constraint k ON k.conrelid = c.oid AND k.contype = 'p' \
             JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace \
-            WHERE concat(nullif(n.nspname, 'public') || '.', c.relname) = $1 \
+            LEFT JOIN pg_catalog.pg_attrdef d ON d.adrelid = c.oid AND d.adnum = a.attnum \
+            WHERE c.oid = to_regclass($1) \
             AND c.relkind = 'r' AND a.attnum > 0 ORDER BY a.attnum";
-        let bare = name.strip_prefix("public.").unwrap_or(name);
-        for name in [name.to_owned(), bare.to_owned(), bare.to_lowercase()] {
+        let spellings = [name.to_owned(), name.to_lowercase()]
+            .into_iter()
+            .flat_map(|name| [name.splitn(2, '.').map(quote).join("."), quote(&name)]);
+        for name in spellings.unique() {
             let rows = client.query_typed(sql, &[(&name, Type::TEXT)]).await.map_err(explain)?;
             let Some(first) = rows.first() else { continue };
             let key = first.get::<_, Option<&str>>(7).unwrap_or_default();
             let column = |row: &tokio_postgres::Row| {
                 let of = Type::from_oid(row.get::<_, i64>(2) as u32).unwrap_or(Type::UNKNOWN);
                 Column {
+                    id: row.get(6),
+                    is_generated: row.get::<_, Option<&str>>(11).is_some_and(|it| !is_constant(it)),
+                    is_left_out: false,
                     name: row.get(1),
                     kind: Kind::of(&of),
                     data_type: column_type(&of, row.get(5)),
@@ -73,9 +106,10 @@ impl Table {
                 }
             };
             let (id, is_keyed) = (id_of(first), first.get(4));
+            let (schema, name): (&str, &str) = (first.get(12), first.get(13));
             return Ok(Self {
-                name,
-                sql_name: first.get("sql_name"),
+                name: if schema == "public" { name.into() } else { format!("{schema}.{name}") },
+                sql_name: first.get(14),
                 id,
                 columns: rows.iter().map(column).collect(),
                 is_keyed,
@@ -112,12 +146,21 @@ impl Table {
     }
 
     pub fn column(&self, name: &str) -> Option<usize> {
-        find_alike(self.columns.iter().map(|column| &*column.name), name)
+        let found = find_alike(self.columns.iter().map(|column| &*column.name), name);
+        found.filter(|at| !self.columns[*at].name.is_empty())
     }
 
     /// The column that a name in a file fills, or `None` if its values are to be left out.
     pub fn place(&self, name: &str, skips_extra: bool) -> anyhow::Result<Option<usize>> {
-        match self.column(name) {
+        let found = self.column(name);
+        if let Some(Column { name: own, .. }) = found.map(|at| &self.columns[at]) {
+            ensure!(
+                numbers_in(own).eq(numbers_in(name)),
+                "{name:?} may or may not mean the column {own}, as their numbers differ; \
+                 rename one of them"
+            );
+        }
+        match found {
             None if skips_extra => Ok(None),
             found => found.map(Some).with_context(|| {
                 let names: Vec<_> = self.columns.iter().map(|column| &column.name[..]).collect();
@@ -144,6 +187,17 @@ impl Table {
     }
 }
 
+fn numbers_in(name: &str) -> impl Iterator<Item = &str> {
+    name.split(|c: char| !c.is_numeric()).filter(|it| !it.is_empty())
+}
+
+/// Whether a default's SQL is a literal, perhaps with a cast.
+fn is_constant(sql: &str) -> bool {
+    let value = sql.rsplit_once("::").map_or(sql, |(value, _)| value).to_lowercase();
+    let outside_quotes: String = value.split('\'').step_by(2).collect();
+    ["", "true", "false"].contains(&outside_quotes.as_str()) || value.parse::<f64>().is_ok()
+}
+
 pub fn quote(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
@@ -152,8 +206,7 @@ fn id_of(row: &tokio_postgres::Row) -> String {
     load_id(row.get::<_, i64>("id") as u64, row.get::<_, i64>("truncations") as u32)
 }
 
-/// The type that a result or the catalog describes. `None` is text, a list, or a `numeric` in which
-/// each value has its own scale.
+/// The type that a result or the catalog describes. `None` is text, or `json`, which keeps its text.
 pub fn column_type(of: &Type, modifier: i32) -> Option<ColumnType> {
     Some(match (of.clone(), modifier - 4) {
         (Type::BOOL, _) => ColumnType::Boolean,
@@ -170,7 +223,13 @@ pub fn column_type(of: &Type, modifier: i32) -> Option<ColumnType> {
         (Type::TIMESTAMPTZ, _) => ColumnType::TimestampTz,
         (Type::TIME, _) => ColumnType::Time,
         (Type::INTERVAL, _) => ColumnType::Interval,
-        _ => return None,
+        (Type::NUMERIC, _) => ColumnType::AnyNumeric,
+        (Type::UUID, _) => ColumnType::Uuid,
+        (Type::JSONB, _) => ColumnType::Jsonb,
+        _ => {
+            let tokio_postgres::types::Kind::Array(element) = of.kind() else { return None };
+            ColumnType::Array(column_type(element, -1).map_or(Some(Element::Text), Element::of)?)
+        }
     })
 }
 

@@ -68,9 +68,13 @@ impl FinishedLine {
                 "{CAUSE}. Nothing is loaded; to put that row right, this role needs \
                  GRANT SELECT, DELETE ON {name}"
             ),
+            Ok(None) => bail!(
+                "{CAUSE}, and several rows of {name} may be that one. Nothing is loaded; delete \
+                 it, and put the rows that {name} lacks in a file of their own"
+            ),
             // If it has expired, views still count it. If it was updated, it is still there.
             deleted => ensure!(
-                deleted.context(CAUSE)? == 1 || table.is_keyed,
+                deleted.context(CAUSE)? == Some(1) || table.is_keyed,
                 "{CAUSE}, and that row has since been changed or has expired, so it cannot be put \
                  right. Nothing is loaded; put the rows that {name} lacks in a file of their own"
             ),
@@ -80,31 +84,37 @@ impl FinishedLine {
 }
 
 /// Deletes one row with just these values, and counts it. Of equal rows in a stream, any will do.
+/// `None` if several differ in what their defaults gave them.
 async fn delete_one(
     row: &[u8],
     table: &Table,
     client: &Client,
-) -> Result<u64, tokio_postgres::Error> {
-    let (mut conditions, mut values) = (Vec::new(), Vec::new());
-    for (column, cell) in table.columns.iter().zip(cells(row)) {
+) -> Result<Option<u64>, tokio_postgres::Error> {
+    let (mut conditions, mut values) = (vec!["true".to_owned()], Vec::new());
+    for (column, cell) in table.columns.iter().zip(cells(row)).filter(|it| it.1 != br"\D") {
         let name = quote(&column.name);
-        conditions.push(match unescape(cell) {
-            None => format!("{name} IS NULL"),
-            Some(value) => {
-                values.push(value);
-                let value = format!("${}::text::{}", values.len(), column.sql_type);
-                // Equal values can differ, as 1.5 and 1.50 do.
-                format!("{name} = {value} AND {name}::text = {value}::text")
-            }
-        });
+        let Some(value) = unescape(cell) else {
+            conditions.push(format!("{name} IS NULL"));
+            continue;
+        };
+        values.push(value);
+        let value = format!("${}::text::{}", values.len(), column.sql_type);
+        // Equal values can differ, as 1.5 and 1.50 do, and `json` has no equality at all.
+        conditions.push(format!("{name}::text = {value}::text"));
+        let has_equality = column.sql_type.trim_end_matches("[]") != "json";
+        conditions.extend(has_equality.then(|| format!("{name} = {value}")));
     }
     let values = values.iter().map(|it| it as &(dyn ToSql + Sync)).collect_vec();
     let mut rows = format!("FROM {} WHERE {}", table.sql_name, conditions.join(" AND "));
-    if !table.is_keyed {
+    let texts = table.columns.iter().map(|it| format!("{}::text", quote(&it.name))).join(", ");
+    if client.query(&format!("SELECT DISTINCT {texts} {rows} LIMIT 2"), &values).await?.len() > 1 {
+        return Ok(None);
+    }
+    if !table.columns.iter().any(|it| it.is_key) {
         const PLACE: &str = "concat_ws(' ', _region, _position, _ordinal)";
         let first = client.query_opt(&format!("SELECT {PLACE} {rows} LIMIT 1"), &values).await?;
-        let Some(first) = first else { return Ok(0) };
+        let Some(first) = first else { return Ok(Some(0)) };
         rows += &format!(" AND {PLACE} = '{}'", first.try_get::<_, &str>(0)?);
     }
-    client.execute(&format!("DELETE {rows}"), &values).await
+    client.execute(&format!("DELETE {rows}"), &values).await.map(Some)
 }

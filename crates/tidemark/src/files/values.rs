@@ -12,7 +12,7 @@ use tidemark_sql::value::{
 };
 
 use super::columnar;
-use super::source::{Chunk, cells};
+use super::source::{Chunk, cells, unescape};
 use super::table::{Column, Kind, Table};
 
 /// So many rows are converted at a time.
@@ -59,10 +59,7 @@ pub fn for_each_row(
     export: Option<Export>,
     mut take: impl FnMut(&[u8], &[u8]),
 ) -> anyhow::Result<()> {
-    let reader = |column: &Column| {
-        let unscaled = (column.kind == Kind::Fraction).then_some(ColumnType::AnyNumeric);
-        Some(ColumnReader::new(column.data_type.or(unscaled)?, zone))
-    };
+    let reader = |column: &Column| Some(ColumnReader::new(column.data_type?, zone));
     let (mut text, mut line) = (Vec::new(), BytesMut::new());
     let (mut all_rows, mut rows, mut gaps) = (chunk.rows().peekable(), Vec::new(), Vec::new());
     while all_rows.peek().is_some() {
@@ -76,7 +73,9 @@ pub fn for_each_row(
                         if export.is_none()
                             && put_plain(&table.columns[column], cell, zone, &mut text) => {}
                     Some(reader) => {
-                        reader.push_text(cell).unwrap_or_else(|_| reader.push_null());
+                        let plain = cell.contains(&b'\\').then(|| unescape(cell)).flatten();
+                        let value = plain.as_ref().map_or(cell, String::as_bytes);
+                        reader.push_text(value).unwrap_or_else(|_| reader.push_null());
                         gaps.push(Gap { at: text.len(), column, cell });
                     }
                 }
@@ -147,8 +146,8 @@ fn put_plain_number(of: Option<ColumnType>, cell: &[u8], out: &mut Vec<u8>) -> O
         Some(ColumnType::Real) => fits_float(f32::DIGITS),
         Some(ColumnType::Double) => fits_float(f64::DIGITS),
         Some(ColumnType::Numeric { scale, .. }) => places as i8 <= scale,
+        Some(ColumnType::AnyNumeric) | None => true,
         Some(_) => places == 0,
-        None => true,
     };
     let is_padded = matches!(unsigned, [b'0', b'0'..=b'9', ..]) || is_negative && digits == 0;
     (keeps_digits && !is_padded)
@@ -229,8 +228,7 @@ pub mod tests {
 
     /// Checks each text that takes the shortcut against reading and writing it.
     fn check(kind: Kind, data_type: Option<ColumnType>, zone: Zone, texts: &[String]) {
-        let (name, sql_type, is_required, is_key, has_default) = Default::default();
-        let column = Column { name, kind, data_type, sql_type, is_required, is_key, has_default };
+        let column = Column { kind, data_type, ..Column::default() };
         let mut checked = 0;
         for text in texts {
             let (mut quick, mut general) = (Vec::new(), BytesMut::new());

@@ -1,5 +1,7 @@
 //! `load` and `export`.
 
+#[path = "files/altered.rs"]
+mod altered;
 #[path = "files/counting.rs"]
 mod counting;
 #[path = "files/doubts.rs"]
@@ -8,6 +10,8 @@ mod doubts;
 mod identity;
 #[path = "files/overlaps.rs"]
 mod overlaps;
+#[path = "files/places.rs"]
+mod places;
 #[path = "files/unended.rs"]
 mod unended;
 

@@ -498,7 +498,8 @@ async fn a_grown_file_is_known_however_its_lines_end_now() {
 #[tokio::test]
 async fn a_rewritten_file_is_known_after_its_table_has_gained_a_column() {
     let desk = Desk::start("").await;
-    let forget = "UPDATE tidemark_loads SET sample = regexp_replace(sample, ' [|][0-9]+', '')";
+    let forget =
+        "UPDATE tidemark_loads SET sample = regexp_replace(sample, ' [|][0-9]+ %[{][^ ]+', '')";
     let cases = [("a", "b.parquet", false), ("b", "a.csv", false), ("c", "a.parquet", true)];
     for (table, later, is_old) in cases {
         let load = |name: &str, more: &str, range: &str| {

@@ -319,3 +319,16 @@ async fn a_load_that_another_overtook_with_again_is_not_added_twice() {
     assert!(load("u", "rows.csv", 0..100, &[]).unwrap_err().contains("would be there twice"));
     assert_eq!(desk.rows("SELECT count(*), count(DISTINCT n) FROM u").await, ["100 100"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plain_run_finishes_all_the_files_of_an_interrupted_again() {
+    let desk = Desk::start(CREATE).await;
+    desk.write("a.csv", "n\n1\n2\n");
+    desk.write("b.csv", "n\n3\n");
+    let load = ["load", "t", "a.csv", "b.csv", "--again"];
+    desk.run(&load).unwrap();
+    desk.rows("DELETE FROM t").await;
+    desk.stall(&load, "UPDATE public.tidemark_loads", 1).await.interrupt().await;
+    desk.run(&load[..4]).unwrap();
+    assert_eq!(desk.sizes().await, "3 3");
+}

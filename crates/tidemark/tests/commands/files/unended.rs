@@ -75,3 +75,21 @@ async fn a_row_that_cannot_be_put_right_refuses_the_file() {
     assert!(desk.load_text("t.csv", "n\n1\n23\n45\n").unwrap_err().contains("cannot be put right"));
     assert_eq!(desk.rows("SELECT n FROM t ORDER BY n").await, ["1", "23", "45"]);
 }
+
+#[tokio::test]
+async fn a_half_row_is_put_right_beside_defaults_and_documents() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    let keys = ["", ", PRIMARY KEY (n)", ", id uuid PRIMARY KEY DEFAULT gen_random_uuid()"];
+    for key in keys {
+        let create =
+            format!("DROP TABLE t; CREATE TABLE t (doc json, n int, q int DEFAULT 7{key})");
+        desk.client.batch_execute(&create).await.unwrap();
+        desk.load_text("t.csv", "doc,n\n{},1\n[],2").unwrap();
+        desk.load_text("t.csv", "doc,n\n{},1\n[],23\n{},4\n").unwrap();
+        assert_eq!(
+            desk.rows("SELECT n, q FROM t ORDER BY n").await,
+            ["1 7", "4 7", "23 7"],
+            "{key}"
+        );
+    }
+}

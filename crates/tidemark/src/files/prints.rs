@@ -1,0 +1,63 @@
+//! A file's fingerprints: under its table's columns, and under those that earlier loads had.
+
+use std::collections::HashMap;
+
+use super::fingerprint::Fingerprint;
+use super::ledger::Record;
+use super::shape::Shape;
+use super::table::Table;
+
+pub struct Prints<'a> {
+    pub table: &'a Table,
+    pub own: Fingerprint,
+    pub former: HashMap<Shape, Fingerprint>,
+}
+
+impl Prints<'_> {
+    /// The shapes under which the file must still be read, to be compared with a load.
+    pub fn lacking_for(&self, load: &Record) -> anyhow::Result<Vec<Shape>> {
+        let mut shapes = Shape::of_load(load, self.table)?;
+        shapes.retain(|it| {
+            !it.reads_as(self.table, &self.own.has_values) && !self.former.contains_key(it)
+        });
+        Ok(shapes)
+    }
+
+    /// `None` if the load is compared with the file's own fingerprint. Of the shapes that it may
+    /// have had, one that shows its rows is right.
+    fn shape_of(&self, load: &Record) -> Option<Shape> {
+        if self.former.is_empty() {
+            return None;
+        }
+        let shapes = Shape::of_load(load, self.table).ok()?;
+        let shows_rows = |shape: &&Shape| {
+            let print = self.former.get(shape).unwrap_or(&self.own);
+            print.begins_with(load) || print.shares_rows_with(load) || print.has_an_end_of(load)
+        };
+        let shape = shapes.iter().find(shows_rows).or(shapes.first())?;
+        self.former.contains_key(shape).then(|| shape.clone())
+    }
+
+    /// The one to compare with a load.
+    pub fn like(&self, load: &Record) -> &Fingerprint {
+        self.shape_of(load).map_or(&self.own, |shape| &self.former[&shape])
+    }
+
+    pub fn like_mut(&mut self, load: &Record) -> &mut Fingerprint {
+        self.shape_of(load).and_then(|shape| self.former.get_mut(&shape)).unwrap_or(&mut self.own)
+    }
+
+    /// Whether a load began too late to be compared, and the file must be read again for it.
+    pub fn has_missed(&self, load: &Record) -> bool {
+        !self.lacking_for(load).is_ok_and(|it| it.is_empty()) || self.like(load).has_missed(load)
+    }
+
+    /// Whether the file begins with a load's rows, but would give the table other values for them.
+    pub fn rereads(&self, load: &Record) -> bool {
+        self.like(load).rereads(load)
+            || self.shape_of(load).is_some_and(|shape| {
+                shape.lacks_values(self.table, &self.own.has_values)
+                    || shape.is_narrower_than(self.table) && !self.like(load).is_spelled_as(load)
+            })
+    }
+}

@@ -1,0 +1,111 @@
+//! The columns under which a load's rows were hashed.
+//!
+//! A hash of a row depends on the table's columns and their types, and those can change. So each
+//! load records them, by id, and a later file is compared with it as it reads under those.
+
+use anyhow::Context;
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use itertools::{EitherOrBoth, Itertools};
+use serde::{Deserialize, Serialize};
+use tidemark_catalog::ColumnType;
+
+use super::ledger::Record;
+use super::table::{Column, Table};
+
+/// Before the word of a sample that is a [`Shape`].
+const MARK: &str = "%{";
+/// Before the word that says how many columns the table had, which is all that 0.3.0 knows of them.
+const WIDTH: char = '|';
+
+/// For each cell of a row, the column that fills it. The others count as NULL.
+#[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Shape(Vec<Option<Cell>>);
+
+/// A column's id, its name, and the type as which its values were read, unless that was text.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Cell(i32, String, Option<ColumnType>);
+
+impl Cell {
+    fn of(column: &Column) -> Self {
+        Self(column.id, column.name.clone(), column.data_type)
+    }
+}
+
+impl Shape {
+    /// `has_values` says of each column whether the file has any value for it. One that is left to
+    /// its default may have any value in the table, so it tells no rows apart.
+    pub fn of(table: &Table, has_values: &[bool]) -> Self {
+        let columns = table.columns.iter().zip(has_values);
+        Self(columns.map(|(it, has)| (*has || !it.has_default).then(|| Cell::of(it))).collect())
+    }
+
+    pub fn words(&self) -> [String; 2] {
+        let json = serde_json::to_vec(self).unwrap_or_default();
+        [
+            format!("{WIDTH}{}", self.0.len()),
+            format!("{MARK}{}", BASE64_URL_SAFE_NO_PAD.encode(json)),
+        ]
+    }
+
+    /// A load's own. An earlier release's has none, and came before or after the table lost columns.
+    pub fn of_load(load: &Record, table: &Table) -> anyhow::Result<Vec<Self>> {
+        if let Some(word) = load.sample.split(' ').find_map(|word| word.strip_prefix(MARK)) {
+            let json = BASE64_URL_SAFE_NO_PAD.decode(word).unwrap_or_default();
+            let damaged = || format!("the record of {} in tidemark_loads is damaged", load.file);
+            return Ok(vec![serde_json::from_slice(&json).with_context(damaged)?]);
+        }
+        let width = load.words(WIDTH).find_map(|it| it.parse().ok()).unwrap_or(usize::MAX);
+        let was_read =
+            |it: &_| !matches!(it, ColumnType::Uuid | ColumnType::Jsonb | ColumnType::Array(_));
+        let cell = |it: &Column| Cell(it.id, it.name.clone(), it.data_type.filter(was_read));
+        let ids = 1..=table.columns.last().map_or(0, |it| it.id);
+        let before = ids.map(|id| table.columns.iter().find(|it| it.id == id).map(cell));
+        let after = table.columns.iter().map(|it| Some(cell(it)));
+        let shapes = [Self(after.take(width).collect()), Self(before.take(width).collect())];
+        Ok(shapes.into_iter().dedup().collect())
+    }
+
+    /// Whether a file has the same hashes under this as under the table's own columns.
+    pub fn reads_as(&self, table: &Table, has_values: &[bool]) -> bool {
+        self.0.iter().zip_longest(table.columns.iter().zip(has_values)).all(|pair| match pair {
+            EitherOrBoth::Both(Some(Cell(id, _, of)), (column, _)) => {
+                (*id, *of) == (column.id, column.data_type)
+            }
+            EitherOrBoth::Both(None, (_, has)) | EitherOrBoth::Right((_, has)) => !has,
+            EitherOrBoth::Left(cell) => cell.is_none(),
+        })
+    }
+
+    /// Whether the file has values that this leaves out.
+    pub fn lacks_values(&self, table: &Table, has_values: &[bool]) -> bool {
+        let is_own = |column: &Column| self.0.iter().flatten().any(|it| it.0 == column.id);
+        table.columns.iter().zip(has_values).any(|(column, has)| *has && !is_own(column))
+    }
+
+    /// Whether a column has since got a type that tells more values apart.
+    pub fn is_narrower_than(&self, table: &Table) -> bool {
+        self.0.iter().flatten().any(|Cell(id, _, of)| {
+            of.is_some() && table.columns.iter().any(|it| it.id == *id && it.data_type != *of)
+        })
+    }
+
+    /// The table with these columns first. It takes the same files, and leaves its others out.
+    pub fn applied_to(&self, table: &Table) -> Table {
+        let mut rest = table.columns.clone();
+        let is_own = |column: &Column| self.0.iter().flatten().any(|it| it.0 == column.id);
+        let mut column = |Cell(id, name, data_type): &Cell| {
+            // A dropped column's field may now fill a new column of its name.
+            let place = rest.iter().position(|it| it.id == *id);
+            let place =
+                place.or_else(|| rest.iter().position(|it| it.name == *name && !is_own(it)));
+            let is_free = table.column(name).is_none();
+            let dropped = || Column::dropped(is_free.then_some(name), *data_type);
+            Column { data_type: *data_type, ..place.map_or_else(dropped, |at| rest.remove(at)) }
+        };
+        let columns = self.0.iter().map(|cell| cell.as_ref().map(&mut column));
+        let mut columns =
+            columns.map(|it| it.unwrap_or_else(|| Column::dropped(None, None))).collect_vec();
+        columns.extend(rest.into_iter().map(|it| Column { is_left_out: true, ..it }));
+        Table { columns, ..table.clone() }
+    }
+}

@@ -1,0 +1,141 @@
+//! A file is known whatever its table has become, and whatever the table fills in.
+
+use std::ops::Range;
+
+use itertools::{Itertools, iproduct};
+
+use super::Desk;
+
+impl Desk {
+    /// Writes some fields of numbered rows, as CSV or JSON Lines.
+    fn write_rows(&self, name: &str, fields: &[&str], numbers: Range<u32>) {
+        let value = |field: &str, n: u32| match field {
+            "n" => n.to_string(),
+            "kw" => format!("{}.123456789", n % 97),
+            "day" => "2027-01-05".into(),
+            _ => format!("{field}{n}"),
+        };
+        let csv = |n| fields.iter().map(|it| value(it, n)).join(",");
+        let json = |n| fields.iter().map(|it| format!("{it:?}: {:?}", value(it, n))).join(",");
+        let lines = match name.ends_with(".csv") {
+            true => [fields.join(",")].into_iter().chain(numbers.map(csv)).join("\n"),
+            false => numbers.map(|n| format!("{{{}}}", json(n))).join("\n"),
+        };
+        self.write(name, lines + "\n");
+    }
+
+    fn load_rows(
+        &self,
+        name: &str,
+        fields: &[&str],
+        numbers: Range<u32>,
+    ) -> Result<String, String> {
+        self.write_rows(name, fields, numbers);
+        self.run(&["load", "t", name, "--skip-extra-columns"])
+    }
+}
+
+const COUNTS: &str = "SELECT count(*), count(DISTINCT n) FROM t";
+
+#[tokio::test]
+async fn after_any_change_of_its_table_a_file_adds_only_its_new_rows() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    let create = "DROP TABLE t; CREATE TABLE t (unused int, tag text, n int, kw real, day date)";
+    // Each with whether that also goes for a load by 0.3.0, which recorded no columns.
+    let changes = [
+        ("DROP unused", true),
+        ("DROP unused, ADD spare int", true),
+        ("ADD spare int DEFAULT 7", true),
+        ("DROP tag", false),
+        ("DROP day, DROP unused", false),
+        ("ALTER kw TYPE float8", false),
+        ("ALTER day TYPE timestamp", false),
+        ("ALTER n TYPE numeric, DROP tag", false),
+    ];
+    for ((change, holds_for_old), is_old) in iproduct!(changes, [false, true]) {
+        if is_old && !holds_for_old {
+            continue;
+        }
+        let load = |name, numbers| desk.load_rows(name, &["tag", "n", "kw", "day"], numbers);
+        desk.client.batch_execute(create).await.unwrap();
+        load("first.csv", 0..500).unwrap();
+        if is_old {
+            let forget = "sample = regexp_replace(sample, ' %[{][^ ]*', '')";
+            desk.rows(&format!("UPDATE tidemark_loads SET {forget}")).await;
+        }
+        desk.rows(&format!("ALTER TABLE t {change}")).await;
+        assert!(load("first.csv", 0..500).unwrap().contains("already"), "{change}");
+        assert!(load("same.jsonl", 0..500).unwrap().contains("already"), "{change}");
+        assert!(load("meets.csv", 400..900).unwrap_err().contains("twice"), "{change}");
+        assert!(load("grown.jsonl", 0..600).unwrap().contains(" 100 rows"), "{change}");
+        assert!(load("new.csv", 600..1000).unwrap().contains(" 400 rows"), "{change}");
+        assert_eq!(desk.rows(COUNTS).await, ["1000 1000"], "{change}");
+    }
+}
+
+#[tokio::test]
+async fn loaded_rows_are_refused_when_they_come_with_a_further_column() {
+    let desk = Desk::start("CREATE TABLE t (tag text DEFAULT 'A', n int)").await;
+    desk.load_rows("first.csv", &["n"], 0..500).unwrap();
+    desk.rows("ALTER TABLE t ADD note text").await;
+    for (field, numbers) in iproduct!(["tag", "note"], [0..500, 0..600, 100..600]) {
+        let refusal = desk.load_rows("other.jsonl", &["n", field], numbers).unwrap_err();
+        assert!(refusal.contains("twice"), "{refusal}");
+    }
+    desk.load_rows("new.csv", &["n", "tag", "note"], 500..600).unwrap();
+    assert_eq!(desk.rows(COUNTS).await, ["600 600"]);
+}
+
+#[tokio::test]
+async fn rows_whose_keys_the_table_makes_up_are_saved_once() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    let keys = [
+        ("id uuid PRIMARY KEY DEFAULT gen_random_uuid()", " 100 rows"),
+        ("at timestamptz DEFAULT now(), PRIMARY KEY (n, at)", " 100 rows"),
+        // With a constant, rows replace themselves, so all are sent again.
+        ("site text DEFAULT 'a(b)', PRIMARY KEY (n, site)", " 600 rows"),
+    ];
+    for (key, added) in keys {
+        let create = format!("DROP TABLE t; CREATE TABLE t (n int, {key})");
+        desk.client.batch_execute(&create).await.unwrap();
+        let load = |numbers| desk.load_rows("t.csv", &["n"], numbers).unwrap();
+        assert_eq!(load(0..500), "t.csv: 500 rows loaded into t");
+        load(0..500);
+        assert!(load(0..600).contains(added), "{key}");
+        assert_eq!(desk.rows(COUNTS).await, ["600 600"], "{key}");
+    }
+}
+
+#[tokio::test]
+async fn documents_arrays_and_uuids_are_known_in_any_spelling() {
+    let desk = Desk::start("CREATE TABLE t (n int, a jsonb, b float8[], c uuid, d text[])").await;
+    let row =
+        r#"1,"{""z"":1,""a"":""\n""}","{1.0,2.50}",ABC00000000000000000000000000001,"{""x""}""#;
+    desk.write("t.csv", format!("n,a,b,c,d\n{row}\n"));
+    desk.run(&["load", "t", "t.csv"]).unwrap();
+    for name in ["again.parquet", "again.csv"] {
+        desk.run(&["export", "t", name]).unwrap();
+        assert!(desk.run(&["load", "t", name]).unwrap().contains("already"));
+    }
+    assert_eq!(desk.rows(COUNTS).await, ["1 1"]);
+}
+
+#[tokio::test]
+async fn of_two_files_that_meet_and_are_loaded_at_once_one_is_refused() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    desk.write_rows("a.csv", &["n"], 0..200_000);
+    desk.write_rows("b.csv", &["n"], 199_000..399_000);
+    let loads = ["a.csv", "b.csv"].map(|it| desk.command(&["load", "t", it]).spawn().unwrap());
+    let [a, b] = loads.map(|mut it| it.wait().unwrap().success());
+    assert_ne!(a, b);
+    assert_eq!(desk.rows(COUNTS).await, ["200000 200000"]);
+}
+
+#[tokio::test]
+async fn a_required_column_with_a_default_rules_out_no_empty_row() {
+    let desk = Desk::start("CREATE TABLE t (n int, m int, at date NOT NULL DEFAULT now())").await;
+    desk.write("t.csv", "n,m\n1,1\n,\n");
+    assert!(desk.run(&["load", "t", "t.csv"]).unwrap_err().contains("--empty-rows"));
+    desk.run(&["load", "t", "t.csv", "--empty-rows=keep"]).unwrap();
+    assert_eq!(desk.rows(COUNTS).await, ["2 1"]);
+}
