@@ -61,12 +61,13 @@ impl Connection {
         let Ok(Ok(mut client)) = opened else {
             return Err(Failure::Abandoned("Flight does not connect".into()));
         };
+        let rows: Vec<_> = write.rows_of(stream).collect();
+        let name = write.name.iter().map(|name| ("write_id".into(), name.clone()));
         let command = CommandStatementIngest {
             table: STREAMS[stream].into(),
-            options: write.name.iter().map(|name| ("write_id".into(), name.clone())).collect(),
+            options: name.chain([("rows".into(), rows.len().to_string())]).collect(),
             ..Default::default()
         };
-        let rows: Vec<_> = write.rows_of(stream).collect();
         let parts = rows.chunks(rows.len().div_ceil(BATCHES));
         let batches = stream::iter(parts.map(|rows| batch(write.id, rows)).collect::<Vec<_>>());
         let (batches, wait) = match is_cut {

@@ -111,13 +111,15 @@ impl Turn {
         }
     }
 
-    /// For while the writer is at work. One that is idle soon loses its turn.
-    pub fn keep(&self) -> Renewal {
-        let (net, keeper, ask) = (self.net.clone(), self.keeper, self.ask);
+    /// Renews it whenever the writer is at work. One that is idle soon loses its turn.
+    pub fn keep(&self, is_at_work: impl Fn() -> bool + Send + 'static) -> Renewal {
+        let (net, keeper, ask, began) = (self.net.clone(), self.keeper, self.ask, Instant::now());
         Renewal(tokio::spawn(async move {
-            loop {
+            while began.elapsed() < LONGEST_TURN {
                 sleep(ASK_EVERY).await;
-                let _ = net.call(keeper, ask).await;
+                if is_at_work() {
+                    let _ = net.call(keeper, ask).await;
+                }
             }
         }))
     }

@@ -199,8 +199,15 @@ impl Node {
         })
     }
 
-    /// Saves a write without a name.
+    /// Saves a write without a name. A source's waits for its turns, as a connection's has.
     pub async fn save_in(&self, region: RegionId, write: Write) -> Result<WriteAt> {
+        if write.advance.is_some() && write.touches_keyed() {
+            for &table in write.bindings.keys() {
+                if self.known_catalog().get(table).is_ok_and(|it| !it.is_stream()) {
+                    self.turn(table, false).wait().await;
+                }
+            }
+        }
         Ok(self.save_for(region, write, None, "", Duration::ZERO).await?.at)
     }
 

@@ -1,20 +1,23 @@
-//! The commit of a transaction that has definitions. They take effect in the epoch that accepts its
-//! write, so the commit is one step. Only new views of older tables come later, once they are filled.
+//! The one way in which a transaction's rows are saved. Its definitions take effect in the epoch that
+//! accepts its write, so the commit is one step. Only new views of older tables come later, once they
+//! are filled.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::access::Privilege;
-use tidemark_catalog::{Catalog, Change, Definitions, Relation, TransactionStep, overtaken};
-use tidemark_node::{Node, OpenTransaction, Snapshot, SpoolWriter};
+use tidemark_catalog::{
+    Catalog, Change, Definitions, Relation, TransactionId, TransactionStep, overtaken,
+};
+use tidemark_node::{OpenTransaction, Snapshot, SpoolWriter};
 use tidemark_sql::refusal;
 
 use super::constraints::NewConstraints;
 use super::draft::Draft;
 use super::tentative::MAX_REDRAFTS;
 use super::unsaved::{Unsaved, placed_table};
-use super::{Connection, offload};
+use super::{Connection, Stage, offload};
 use crate::lease;
 use crate::statement::Definition;
 
@@ -29,13 +32,70 @@ struct Ready {
 impl Connection {
     /// Saves the transaction's rows, and makes its definitions.
     pub(super) async fn commit(&mut self) -> Result<()> {
+        self.name_definitions()?;
         if self.transaction.repeat.is_some() {
             Box::pin(self.check_repeat()).await?;
         }
-        match self.is_one_write()? {
-            true => self.save().await,
-            false => Box::pin(self.commit_draft()).await,
+        if self.may_continue_batch() {
+            Box::pin(self.check_batch_is_new()).await?;
         }
+        let stake = self.await_turns_to_commit().await;
+        let outcome = match self.is_one_write()? {
+            true => self.save(None).await,
+            false => Box::pin(self.commit_draft()).await,
+        };
+        if let Some(stake) = stake {
+            let may_have_lost = self.transaction.may_conflict && self.stage() == Stage::Open;
+            let has_lost =
+                may_have_lost && outcome.as_ref().is_err_and(|it| it.code == Code::RETRY);
+            self.note_verdict(stake, has_lost).await;
+        }
+        outcome
+    }
+
+    /// Saves the transaction's rows and its name, as the commit of these definitions if there are any.
+    async fn save(&mut self, definitions: Option<TransactionId>) -> Result<()> {
+        self.note_start_of_batch();
+        self.end_repeat()?;
+        let ticket = if definitions.is_none() { self.await_admission().await? } else { None };
+        if self.has_unsaved_writes() {
+            self.authorize_commit().await?;
+        }
+        let Some(mut unsaved) = self.transaction.unsaved.take() else { return Ok(()) };
+        let is_write =
+            definitions.is_none() || !unsaved.bindings.is_empty() || self.names_definitions();
+        let (mut write, name) = (unsaved.finish()?, self.write_name().filter(|_| is_write));
+        // Left set, a name that is saved would drop the next write, whatever brought these rows.
+        self.note_write(name.is_some());
+        let unsure = self.transaction.ingest.filter(|it| name.is_some() && !it.is_whole);
+        let Unsaved { deletions, mut memory, spool, .. } = unsaved;
+        let rows = write.rows() + spool.as_ref().map_or(0, |it| it.rows());
+        if let Some(definitions) = definitions {
+            write = write.committing(definitions)?;
+        } else if spool.is_some() {
+            return Err(Error::internal("a spool has no transaction"));
+        } else if rows == 0 && name.is_none() && !write.is_guarded() {
+            return Ok(());
+        }
+        // A correction is kept while a copy of it is sent, because it may have to be sent again.
+        memory.try_grow(if deletions.is_empty() { 0 } else { write.encoded_bytes() })?;
+        (write.has_waited, write.ticket) = (self.has_waited, ticket.as_ref().map(|it| it.id()));
+        write.unsure_rows = unsure.map(|it| it.rows);
+        self.note_sent();
+        let node = &self.shared.node;
+        let outcome = match deletions.is_empty() {
+            true => node.save(write, name, &self.producer).await,
+            false => node.save_correction(write, deletions, name, &self.producer).await,
+        };
+        self.note_answer(outcome.as_ref().is_ok_and(|it| !it.is_repeat));
+        let saved = outcome.map_err(|error| self.blame_rights(error))?;
+        ticket.into_iter().for_each(|it| it.spend());
+        if is_write {
+            self.note_saved(saved)?;
+            self.shared.metrics.writes.add(1);
+            self.shared.metrics.rows_written.add(rows);
+        }
+        Ok(())
     }
 
     fn is_one_write(&mut self) -> Result<bool> {
@@ -50,21 +110,15 @@ impl Connection {
     /// Looks for a spool's conflicts, given the epoch of the transaction's lock.
     pub(super) async fn check_spool(&mut self, locked: &Snapshot) -> Result<()> {
         let (Some(spool), node) = (self.spool(), &self.shared.node) else { return Ok(()) };
-        let checked = spool.check_conflicts(node, locked).await;
-        if checked == Err(Node::rejection()) {
-            let tables = spool.tables().filter(|it| !it.is_stream()).map(|it| it.id).collect();
-            self.contention.note_conflict(node, tables).await;
-        }
-        checked
+        spool.check_conflicts(node, locked).await
     }
 
-    pub(super) async fn commit_draft(&mut self) -> Result<()> {
-        let turns = self.contention.keep_turns();
+    async fn commit_draft(&mut self) -> Result<()> {
         let mut redrafts = if self.transaction.draft.tentative() > 0 { MAX_REDRAFTS } else { 0 };
         let (draft, ready) = loop {
             if self.transaction.repeat.is_some() || self.is_one_write()? {
                 let draft = std::mem::take(&mut self.transaction.draft);
-                self.save().await?;
+                self.save(None).await?;
                 return self.check_defined(&draft).await;
             }
             // Whatever its statements have named was there for them.
@@ -104,14 +158,14 @@ impl Connection {
             Ok(unsaved)
         };
         self.transaction.unsaved = Some(offload(place).await?);
-        let has_changed = self.save_with(Some(open.id)).await?;
+        self.save(Some(open.id)).await?;
         self.transaction.draft = Draft::default();
-        drop(turns);
-        if !has_changed {
+        // The other writers need not wait for its views.
+        self.forget_conflicts();
+        if self.stage() != Stage::Committed {
             drop(open);
             return self.check_defined(&draft).await;
         }
-        self.transaction.is_committed = true;
         let (node, views) = (self.shared.node.clone(), open.finish(&before, &after).await?);
         match draft.steps().iter().any(|step| matches!(step.definition, Definition::Access(_))) {
             true => lease::outlast(&node).await,
@@ -245,9 +299,4 @@ impl Connection {
         }
         Ok(())
     }
-}
-
-/// What an error becomes once the commit itself is done.
-pub fn after_commit(error: Error) -> Error {
-    Code::OUTCOME_UNKNOWN.error(format!("the transaction is committed, but then: {error}"))
 }

@@ -1,12 +1,17 @@
 //! What a connection does about conflicts: after a few in a row, it has the other writers wait, and
 //! keeps the rows of keyed tables from expiring.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidemark_base::RelationId;
-use tidemark_node::{Node, Renewal, Turn};
+use tidemark_catalog::access::RoleId;
+use tidemark_node::{Renewal, Turn};
 use tokio::time::{Instant, timeout};
+
+use super::Connection;
+use super::draft::is_provisional;
 
 /// A single conflict is usually chance, and is not worth holding up a table's writers for.
 const CONFLICTS_BEFORE_TURN: u32 = 2;
@@ -14,6 +19,10 @@ const CONFLICTS_BEFORE_TURN: u32 = 2;
 const TRIES_PER_HOLD: u32 = 3;
 const HOLD_SLACK: Duration = Duration::from_secs(1);
 const HOLD_PATIENCE: Duration = Duration::from_secs(2);
+/// A transaction stops renewing its turns while its client has been silent for this long.
+const MAX_REST: Duration = Duration::from_secs(1);
+/// For so long a lost transaction is expected back on another connection.
+const RETRY_WITHIN: Duration = Duration::from_secs(10);
 
 /// It outlasts a transaction, because it is the client that repeats one.
 #[derive(Default)]
@@ -27,49 +36,132 @@ pub struct Contention {
     turns: Vec<Turn>,
 }
 
-impl Contention {
-    pub fn has_turn(&self) -> bool {
-        !self.turns.is_empty()
+/// The part of that which ends with a transaction.
+#[derive(Default)]
+pub struct Attempt {
+    renewals: Vec<Renewal>,
+    /// When it first read rows to change them, if only its client can run it again.
+    exposed_since: Option<Instant>,
+}
+
+/// What a commit could lose at.
+pub struct Stake {
+    tables: Vec<RelationId>,
+    exposed_for: Option<Duration>,
+}
+
+/// The conflicts that a node's clients have been told of. A pool gives their next try any connection.
+#[derive(Default)]
+pub struct Losses(Mutex<BTreeMap<(RoleId, RelationId), Loss>>);
+
+struct Loss {
+    conflicts: u32,
+    tables: Vec<RelationId>,
+    exposed_for: Duration,
+    at: Instant,
+}
+
+impl Losses {
+    fn note(&self, role: RoleId, stake: &Stake, has_lost: bool) {
+        let Some(exposed_for) = stake.exposed_for else { return };
+        let mut all = self.0.lock();
+        all.retain(|_, it| it.at.elapsed() < RETRY_WITHIN + 2 * it.exposed_for);
+        for key in stake.tables.iter().map(|table| (role, *table)) {
+            // A far quicker transaction is one of the loser's rivals, and not its next try.
+            if all.get(&key).is_some_and(|it| 2 * exposed_for < it.exposed_for) {
+                continue;
+            }
+            let conflicts = all.remove(&key).map_or(0, |it| it.conflicts) + 1;
+            if has_lost {
+                let (tables, at) = (stake.tables.clone(), Instant::now());
+                all.insert(key, Loss { conflicts, tables, exposed_for, at });
+            }
+        }
     }
 
-    /// Waits for its turns, if it has lost often enough to have any. The result keeps them.
-    pub async fn take_turns(&mut self, node: &Node) -> Vec<Renewal> {
-        if self.conflicts >= CONFLICTS_BEFORE_TURN && self.turns.len() < self.tables.len() {
-            self.turns = self.tables.iter().map(|table| node.turn(*table, true)).collect();
+    /// The tables of a transaction that is due its turns, and may be the one that now changes this.
+    fn due(&self, role: RoleId, table: RelationId) -> Option<Vec<RelationId>> {
+        let is_due =
+            |it: &&Loss| it.conflicts >= CONFLICTS_BEFORE_TURN && it.at.elapsed() < RETRY_WITHIN;
+        self.0.lock().get(&(role, table)).filter(is_due).map(|it| it.tables.clone())
+    }
+}
+
+impl Connection {
+    pub(super) fn has_turn(&self) -> bool {
+        !self.contention.turns.is_empty()
+    }
+
+    /// Waits for its turns, if it has lost often enough to have any. The transaction keeps them.
+    pub(super) async fn take_turns(&mut self) {
+        self.transaction.attempt.renewals.clear();
+        let (Contention { conflicts, tables, turns, .. }, node) =
+            (&mut self.contention, &self.shared.node);
+        if *conflicts >= CONFLICTS_BEFORE_TURN && turns.len() < tables.len() {
+            *turns = tables.iter().map(|table| node.turn(*table, true)).collect();
         }
-        let mut kept = Vec::new();
-        for turn in &self.turns {
+        let mut renewals = Vec::new();
+        for turn in turns {
             turn.wait().await;
-            kept.push(turn.keep());
+            let session = tidemark_query::Session::clone(&self.admitted.session);
+            renewals.push(turn.keep(move || session.rest().is_none_or(|it| it.lasted < MAX_REST)));
         }
-        kept
+        self.transaction.attempt.renewals = renewals;
     }
 
-    /// Waits until a table may be written. The result keeps this connection's turns, if it has any.
-    pub async fn await_turn(&mut self, node: &Node, table: RelationId) -> Vec<Renewal> {
-        let kept = self.take_turns(node).await;
-        if kept.is_empty() {
-            node.turn(table, false).wait().await;
+    /// Waits until a table may be written.
+    async fn await_turn(&mut self, table: RelationId) {
+        self.take_turns().await;
+        if !self.has_turn() {
+            self.shared.node.turn(table, false).wait().await;
         }
-        kept
     }
 
-    pub fn keep_turns(&self) -> Vec<Renewal> {
-        self.turns.iter().map(Turn::keep).collect()
+    /// Comes before a statement reads the rows that it changes.
+    pub(super) async fn await_turn_to_read(&mut self, table: RelationId, is_alone: bool) {
+        if !is_alone
+            && !self.has_turn()
+            && let Some(tables) = self.shared.losses.due(self.user.role, table)
+        {
+            self.contention.conflicts = CONFLICTS_BEFORE_TURN;
+            self.contention.tables.extend(tables);
+        }
+        self.await_turn(table).await;
+        if !is_alone {
+            self.transaction.attempt.exposed_since.get_or_insert_with(Instant::now);
+        }
     }
 
-    pub async fn note_conflict(&mut self, node: &Node, tables: Vec<RelationId>) {
-        if let Some(last) = self.last_conflict_at.replace(Instant::now()) {
+    /// Comes before a commit locks anything, as whoever has a turn would wait for that lock.
+    pub(super) async fn await_turns_to_commit(&mut self) -> Option<Stake> {
+        let unsaved = self.transaction.unsaved.as_ref()?;
+        let corrects = |table| !unsaved.deletions.rows_of(table).is_empty();
+        let tables = unsaved.tables.iter().filter(|(id, is_keyed)| **is_keyed || corrects(**id));
+        let tables = Vec::from_iter(tables.map(|it| *it.0).filter(|id| !is_provisional(*id)));
+        let exposed_for = self.transaction.attempt.exposed_since.map(|it| it.elapsed());
+        for table in &tables {
+            Box::pin(self.await_turn(*table)).await;
+        }
+        Some(Stake { tables, exposed_for })
+    }
+
+    pub(super) async fn note_verdict(&mut self, stake: Stake, has_lost: bool) {
+        self.shared.losses.note(self.user.role, &stake, has_lost);
+        if !has_lost {
+            return self.forget_conflicts();
+        }
+        let (own, node) = (&mut self.contention, &self.shared.node);
+        own.conflicts += 1;
+        own.tables.extend(&stake.tables);
+        if let Some(last) = own.last_conflict_at.replace(Instant::now()) {
             let length = last.elapsed() * TRIES_PER_HOLD + HOLD_SLACK;
             // Without the hold, the next try at worst conflicts too.
-            _ = timeout(HOLD_PATIENCE, Box::pin(node.hold_clocks(&tables, length))).await;
+            _ = timeout(HOLD_PATIENCE, Box::pin(node.hold_clocks(&stake.tables, length))).await;
         }
-        self.conflicts += 1;
-        self.tables.extend(tables);
     }
 
     /// Its client has succeeded, or has gone on to something else.
-    pub fn forget(&mut self) {
-        *self = Self::default();
+    pub(super) fn forget_conflicts(&mut self) {
+        (self.transaction.attempt, self.contention) = Default::default();
     }
 }

@@ -25,6 +25,7 @@ impl Connection {
             return Err(Code::READ_ONLY_TRANSACTION.error(message));
         }
         self.transaction.check_serializable(definition)?;
+        self.note_definition();
         let (is_alone, is_drafting) =
             (is_last && !self.has_changes(), self.transaction.is_drafting);
         let outcome = match definition {
@@ -63,7 +64,7 @@ impl Connection {
         targets: Vec<RelationId>,
     ) -> Result<()> {
         let node = &self.shared.node.clone();
-        self.awaits_outcome = true;
+        self.note_sent();
         let outcome = match definition {
             CreateTable { table, rules, .. } => {
                 match alter::new_table(table, rules, &self.writer()) {
@@ -113,10 +114,10 @@ impl Connection {
         if outcome.is_ok() && (may_hide || matches!(definition, Drop { .. } | AddColumn { .. })) {
             self.announce_definition().await;
         }
-        self.awaits_outcome = false;
-        if self.unless_skipped(definition, outcome)?.is_some() {
-            self.transaction.is_committed = true;
-        } else if !self.await_existing(definition).await? {
+        self.note_answer(outcome.is_ok());
+        if self.unless_skipped(definition, outcome)?.is_none()
+            && !self.await_existing(definition).await?
+        {
             return Box::pin(self.carry_out(definition)).await;
         }
         Ok(())

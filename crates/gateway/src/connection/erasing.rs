@@ -110,14 +110,13 @@ impl Connection {
         let query = spelled(prepared, query, parameters.clone())?;
         let erasure = Erasure { query, name: view.into(), zone: self.settings.zone.into() };
         let before = self.count_rows(prepared, parameters.clone()).await?;
-        self.awaits_outcome = true;
+        self.note_sent();
         let outcome = match node.start_erasure(&old.name, erasure, self.user.role).await {
             Ok(heir) => self.await_view(heir).await,
             Err(error) => Err(error),
         };
-        self.awaits_outcome = false;
+        self.note_answer(outcome.is_ok());
         outcome?;
-        self.transaction.is_committed = true;
         let left = self.count_rows(prepared, parameters).await?;
         if left > 0 {
             self.notices.push(WARNING.error(format!(

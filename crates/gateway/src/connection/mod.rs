@@ -10,7 +10,7 @@
 //! - The definitions in a block wait for its commit too, and take effect in that write's epoch. So
 //!   do those of an implicit transaction with other statements, [which can read them](tentative).
 //! - A read's epoch covers every write that this connection has saved.
-//! - Once a write has been handed to the node, only the node's answer or `40003` is reported.
+//! - Once a write has been handed to the node, [only success, its refusal or `40003`](stage) is reported.
 
 mod activity;
 mod alter;
@@ -42,6 +42,7 @@ mod rights;
 mod savepoint;
 mod settings;
 mod show;
+mod stage;
 mod subscribe;
 mod table_as;
 mod tentative;
@@ -68,11 +69,13 @@ use crate::admission::Admitted;
 use crate::statement::{self, Statement};
 use crate::subscription::Subscription;
 use contention::Contention;
+pub use contention::Losses;
 pub use lists::{find as list_parameters, list};
 pub use parking::Parking;
 pub use plan::Prepared;
 pub use repeats::WRONG_ROW_COUNT;
 pub use settings::{ISOLATION_LEVELS, Settings, duration_text, set_timeout};
+pub use stage::Stage;
 pub use transaction::Block;
 use transaction::Transaction;
 
@@ -100,9 +103,9 @@ pub struct Connection {
     /// Whether its next write has already waited for a batch period to start.
     pub has_waited: bool,
     naming: naming::Naming,
+    reported_mark: Option<u64>,
     last_read_epoch: Option<Epoch>,
-    /// Whether the node has a write or definition whose outcome it has not reported.
-    awaits_outcome: bool,
+    commits: u64,
     /// The view that the running CREATE waits for.
     unfilled_view: Option<tidemark_base::RelationId>,
     notices: Vec<Notice>,
@@ -120,6 +123,8 @@ pub enum Reply {
     Rows(Output),
     /// The protocol feeds it, and gives it to [`Connection::ingest`] when full and at the end.
     CopyIn(Box<Decoder>),
+    /// The protocol drops the data of a repeat that no longer fits its table.
+    SkipCopyIn(Arc<Options>),
     /// A subscription's later epochs follow the rows.
     CopyOut(Output, Arc<Options>, Option<Subscription>),
     /// The protocol forgets one prepared statement, or all, and replies with the tag.
@@ -156,8 +161,9 @@ impl Connection {
             last_write: None,
             has_waited: false,
             naming: Default::default(),
+            reported_mark: None,
             last_read_epoch: None,
-            awaits_outcome: false,
+            commits: 0,
             unfilled_view: None,
             notices: Vec::new(),
             late_rows: Default::default(),
@@ -237,6 +243,7 @@ impl Connection {
         self.session().begin_statement(prepared.shown.clone());
         self.note_write(statement.is_write());
         self.check_not_failed(statement)?;
+        self.naming.note_statement(statement);
         // A statement with a plan is checked once that is bound.
         if !matches!(statement, Statement::Planned(..) | Statement::Rollback) {
             self.authorize(|_| Ok(())).await?;
@@ -263,9 +270,15 @@ impl Connection {
                 Box::pin(self.read(prepared, parameters)).await.map(Reply::Rows)
             }
             Statement::CopyFrom { table, columns, options } => {
-                let table = self.table_to_write(table, columns).await?;
-                let decoder = Decoder::new(table, columns, options.clone(), self.writer())?;
-                Ok(Reply::CopyIn(Box::new(decoder)))
+                let table = self.table_to_write(table, columns).await;
+                match table.and_then(|it| Decoder::new(it, columns, options.clone(), self.writer()))
+                {
+                    Ok(decoder) => Ok(Reply::CopyIn(Box::new(decoder))),
+                    Err(error) => {
+                        Box::pin(self.unless_repeat(error)).await?;
+                        Ok(Reply::SkipCopyIn(options.clone()))
+                    }
+                }
             }
             Statement::CopyTo { options, subscription: Some((view, after)), .. } => {
                 let view = self.resolve(view).await?;
@@ -285,11 +298,12 @@ impl Connection {
             Statement::RollbackTo(name) => self.roll_back_to(name).map(done("ROLLBACK")),
             Statement::Set { values, is_local } => values
                 .iter()
-                .try_for_each(|(name, value)| {
-                    if let ("write_id", Some(value)) = (&**name, value) {
-                        self.check_new_name(value, *is_local && is_last)?;
+                .try_for_each(|(name, value)| match (&**name, value.as_deref()) {
+                    ("write_id", Some(name)) => self.set_name(name, *is_local, is_last),
+                    (_, Some(value)) if name.eq_ignore_ascii_case(naming::CARRIER) => {
+                        self.set_carrier(value, *is_local)
                     }
-                    self.set(name, value.as_deref(), *is_local)
+                    (_, value) => self.set(name, value, *is_local),
                 })
                 .map(done("SET")),
             Statement::Reset(name) => self.reset(name.as_deref()).map(done("RESET")),
@@ -331,33 +345,9 @@ impl Connection {
             Statement::Fetch { cursor, count } => self.fetch(cursor, *count).map(Reply::Rows),
             Statement::Close(name) => self.close(name.as_deref()).map(done("CLOSE CURSOR")),
             Statement::Define(definition) => {
-                self.naming.release();
                 let definition = Box::pin(self.with_full_names(definition)).await?;
                 Box::pin(self.define(&definition, is_last)).await.map(done(definition.tag()))
             }
-        }
-    }
-
-    /// Fails the transaction, and returns the error as the client should see it.
-    pub fn fail(&mut self, error: Error) -> Error {
-        self.shared.metrics.errors.add(1);
-        let is_committed = self.transaction.is_committed;
-        let is_in_doubt =
-            self.awaits_outcome || is_committed || error.code == Code::OUTCOME_UNKNOWN;
-        if is_in_doubt && self.transaction.is_writing && self.settings.write_id.is_some() {
-            self.naming.in_doubt = self.settings.write_id.clone();
-        }
-        self.abort();
-        (self.unfilled_view, self.being_filled) = (None, None);
-        if std::mem::take(&mut self.awaits_outcome) {
-            return Code::OUTCOME_UNKNOWN
-                .error(format!("{error}; the statement may yet take effect"));
-        }
-        match error.code {
-            _ if is_committed => commit::after_commit(error),
-            // Drivers take this code to mean that their own connection is broken.
-            Code::CONNECTION_FAILURE => Code::RETRY.error(error.message),
-            _ => error,
         }
     }
 }

@@ -37,6 +37,8 @@ pub struct Prepared {
     pub parameters: Vec<ColumnType>,
     /// The columns of its result, if it has one.
     pub columns: Option<Vec<Column>>,
+    /// Whether a client that was promised those can read rows of others.
+    pub can_read: fn(&[Column], &[Column]) -> bool,
     /// It is the DELETE that stands for a TRUNCATE.
     pub(super) is_truncation: bool,
     /// Which of the parameters are lists of values of their types.
@@ -54,6 +56,20 @@ pub struct Prepared {
 impl Prepared {
     pub(super) fn plan(&self) -> Result<Arc<Plan>> {
         self.bound.lock().as_ref().map(|bound| bound.plan.clone()).ok_or_else(|| self.why_no_plan())
+    }
+
+    /// Drivers answer this error by sending the statement again, so it must come before any commit.
+    pub fn check_result(&self, columns: &[Column]) -> Result<()> {
+        match (self.can_read)(self.columns.as_deref().unwrap_or_default(), columns) {
+            true => Ok(()),
+            false => Err(Code::NOT_SUPPORTED.error("cached plan must not change result type")),
+        }
+    }
+
+    /// Fails if the types of its parameters are only guesses, which a driver would hold its values to.
+    pub fn check_parameters_known(&self) -> Result<()> {
+        let misfit = self.misfit.as_ref().filter(|_| self.unconfirmed.lock().is_some());
+        misfit.map_or(Ok(()), |why| Err(super::repeats::saved_but(why)))
     }
 
     fn why_no_plan(&self) -> Error {
@@ -222,6 +238,7 @@ impl Connection {
             parameters,
             columns,
             list_parameters,
+            can_read: |_, _| true,
             is_truncation: false,
             shown: self.session().sql(),
             bound,
@@ -627,10 +644,9 @@ impl Connection {
         plan: Option<&Plan>,
     ) -> Result<Arc<Snapshot>> {
         // Its epoch decides what it conflicts with, so a writer that keeps losing takes its turns first.
-        let _turns = match fixed.is_none() && self.transaction.holds_epoch() {
-            true => self.contention.take_turns(&self.shared.node).await,
-            false => Vec::new(),
-        };
+        if fixed.is_none() && self.transaction.holds_epoch() {
+            self.take_turns().await;
+        }
         let is_fixed = fixed.is_some();
         let mut snapshot = match fixed {
             Some(snapshot) => snapshot,

@@ -2,7 +2,7 @@
 //!
 //! Its statements run against what the first try has changed, and may fail for that. Such an error
 //! would say that the write is not saved, so the name is looked up before it is reported. A repeat then
-//! succeeds. If that would hide a missing relation or result, it gets an error which says that it is saved.
+//! succeeds. If that would hide a missing definition or result, it gets an error which says that it is saved.
 //! So does a Flight ingest which shows that its first try was cut short.
 
 use futures::future::BoxFuture;
@@ -57,7 +57,7 @@ impl Connection {
 
     /// Returns a statement's error, unless the transaction is a repeat that can go on without it.
     pub async fn unless_repeat(&mut self, error: Error) -> Result<()> {
-        if !is_of_statement(&error) || error.code == Code::UNDEFINED_TABLE {
+        if !is_of_statement(&error) {
             return Err(error);
         }
         if self.transaction.repeat.is_none() {
@@ -68,12 +68,7 @@ impl Connection {
     }
 
     /// What a client is told of an error that cannot be excused.
-    pub async fn blame_repeat(&self, error: Error) -> Error {
-        self.blamer()(error).await
-    }
-
-    /// The same for an error that is yet to come. Under a savepoint it keeps its code, as its client
-    /// may expect that one, and go on.
+    /// Under a savepoint it keeps its code, as its client may expect that one, and go on.
     fn blamer(&self) -> impl FnOnce(Error) -> BoxFuture<'static, Error> + use<> {
         let (question, keeps_code) = (self.look_up(), !self.transaction.savepoints.is_empty());
         move |error| {
@@ -94,9 +89,6 @@ impl Connection {
 
     /// Leaves an error of binding until a repeat's statement runs, which is when it can be excused.
     pub(super) async fn put_off(&self, error: Error) -> Result<Error> {
-        if error.code == Code::UNDEFINED_TABLE {
-            return Err(self.blame_repeat(error).await);
-        }
         // The statement keeps the error, so that must not be one which passes.
         let lasts = matches!(&error.code.0[..2], b"0A" | b"22" | b"42");
         if lasts && self.look_up().await?.is_some() { Ok(error) } else { Err(error) }
@@ -124,18 +116,21 @@ impl Connection {
             Ok(Reply::CopyOut(output, options, later)) => {
                 Ok(Reply::CopyOut(self.watch(output), options, later))
             }
-            Err(error) if may_pass && error.code != Code::UNDEFINED_TABLE => {
+            Err(error) if may_pass => {
                 let warning = format!("a query of this repeat has no result: {error}");
                 self.unless_repeat(error).await?;
                 self.notices.push(WARNING.error(warning));
                 Ok(Reply::Done("SELECT"))
             }
-            Err(error) if is_query || error.code == Code::UNDEFINED_TABLE => {
-                Err(self.blame_repeat(error).await)
+            Err(error) if is_query => Err(self.blamer()(error).await),
+            Err(error)
+                if matches!(statement, Statement::Truncate { .. })
+                    && error.code == Code::UNDEFINED_TABLE =>
+            {
+                self.unless_repeat(error).await?;
+                self.begin_write().map(|()| Reply::Done("TRUNCATE TABLE"))
             }
-            Err(error) if matches!(statement, Statement::CopyFrom { .. }) => {
-                Err(self.blame_repeat(error).await)
-            }
+            Err(error) if error.code == Code::UNDEFINED_TABLE => Err(self.blamer()(error).await),
             outcome => outcome,
         }
     }
@@ -222,7 +217,7 @@ fn is_of_statement(error: &Error) -> bool {
         && ![Code::FAILED_TRANSACTION, Code::OUTCOME_UNKNOWN].contains(&error.code)
 }
 
-fn saved_but(why: impl std::fmt::Display) -> Error {
+pub(super) fn saved_but(why: impl std::fmt::Display) -> Error {
     Code::WRONG_STATE.error(format!(
         "this write_id was saved by an earlier transaction, and need not be sent again; {why}"
     ))

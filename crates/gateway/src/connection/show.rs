@@ -70,7 +70,8 @@ impl Connection {
     /// Sets `write_id` until the transaction ends. Writes that have been rolled back do not prevent it.
     pub fn name_transaction(&mut self, name: &str) -> Result<()> {
         let was_writing = self.transaction.is_writing;
-        self.transaction.is_writing &= self.has_changes() || self.transaction.is_committed;
+        self.transaction.is_writing &=
+            self.has_changes() || self.stage() == super::Stage::Committed;
         let named = self.set("write_id", Some(name), true);
         self.transaction.is_writing = was_writing;
         named

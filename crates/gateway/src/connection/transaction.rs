@@ -8,13 +8,15 @@ use tidemark_catalog::Relation;
 use tidemark_catalog::access::Privilege;
 use tidemark_node::Snapshot;
 
+use super::contention::Attempt;
 use super::cursor::Cursor;
 use super::draft::Draft;
+use super::naming::NameUse;
 use super::oids::Oids;
 use super::repeats::{Ingest, Repeat};
 use super::savepoint::Savepoint;
 use super::unsaved::Unsaved;
-use super::{Connection, Settings};
+use super::{Connection, Settings, Stage};
 use crate::statement::{Definition, Modes, Statement};
 
 pub const NO_ACTIVE_TRANSACTION: Code = Code(*b"25P01");
@@ -38,8 +40,7 @@ pub struct Transaction {
     pub held: Option<Arc<Snapshot>>,
     /// Whether it has tried to write. If so, it uses up `write_id` however it ends.
     pub is_writing: bool,
-    /// Whether it could not set its name, as another was waiting for a write.
-    pub was_refused_name: bool,
+    pub name_use: NameUse,
     pub unsaved: Option<Unsaved>,
     /// What its writes have needed.
     pub used_privileges: Vec<(Arc<Relation>, Privilege)>,
@@ -66,8 +67,8 @@ pub struct Transaction {
     pub repeat: Option<Repeat>,
     /// Present if it is nothing but a Flight ingest.
     pub ingest: Option<Ingest>,
-    /// Whether its definitions and its write have taken effect.
-    pub is_committed: bool,
+    pub stage: Stage,
+    pub attempt: Attempt,
     pub settings_at_start: Settings,
     /// The settings without the effects of SET LOCAL, if it was used.
     pub lasting_settings: Option<Settings>,
@@ -82,7 +83,7 @@ impl Transaction {
             has_begun: false,
             held: None,
             is_writing: false,
-            was_refused_name: false,
+            name_use: NameUse::default(),
             unsaved: None,
             used_privileges: Vec::new(),
             draft: Draft::default(),
@@ -99,7 +100,8 @@ impl Transaction {
             only_adds_to: Vec::new(),
             repeat: None,
             ingest: None,
-            is_committed: false,
+            stage: Stage::Open,
+            attempt: Attempt::default(),
             settings_at_start: settings.clone(),
             lasting_settings: None,
         }
@@ -200,10 +202,7 @@ impl Connection {
         self.make_room().await;
         self.commit().await?;
         if self.transaction.must_flush {
-            // The write is saved, so no error from here on may say that it is not.
-            self.awaits_outcome = true;
             self.shared.node.flush().await?;
-            self.awaits_outcome = false;
         }
         if let Some(settings) = self.transaction.lasting_settings.take() {
             self.settings = settings;
@@ -260,7 +259,7 @@ impl Connection {
         if self.transaction.is_writing {
             self.use_up_name();
         } else if self.transaction.held.is_some() {
-            self.contention.forget();
+            self.forget_conflicts();
         }
         self.transaction = Transaction::new(&self.settings);
     }

@@ -56,14 +56,11 @@ impl Connection {
     /// A view whose creator merely goes away is filled all the same.
     pub async fn withdraw(&mut self, error: &Error) {
         let is_stopped = error.code == Code::CANCELED || self.session().check().is_err();
-        if let Some(view) = self.unfilled_view.take().filter(|_| is_stopped) {
-            self.awaits_outcome = self.shared.node.cancel_view(view).await != Ok(true);
+        if let Some(view) = self.unfilled_view.take().filter(|_| is_stopped)
+            && self.shared.node.cancel_view(view).await == Ok(true)
+        {
+            self.note_answer(false);
         }
-    }
-
-    /// Whether the transaction has committed, though it may still wait for its new views.
-    pub fn is_committed(&self) -> bool {
-        self.transaction.is_committed
     }
 
     /// A table with a primary key is emptied by a DELETE, which is part of the transaction. So is a

@@ -8,7 +8,7 @@ use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
 use tidemark_base::{Code, Epoch, Error, Result, env};
 use tidemark_catalog::access::Privilege;
-use tidemark_catalog::{Op, Relation, TransactionId};
+use tidemark_catalog::{Op, Relation};
 use tidemark_ingest::copy::Decoder;
 use tidemark_ingest::rows::{check_at, find_columns, rounded, widened};
 use tidemark_node::{Snapshot, check_bindings};
@@ -23,7 +23,7 @@ use super::own_rows::is_by_key;
 use super::plan::{Running, is_made_from_itself};
 use super::returning::Returned;
 use super::unsaved::{Target, Unsaved};
-use super::{Block, Connection, Prepared, Reply, WARNING, offload};
+use super::{Block, Connection, Prepared, Reply, Stage, WARNING, offload};
 use crate::statement::Statement;
 
 /// More than this is decoded and encoded off the threads that serve sockets.
@@ -91,17 +91,19 @@ impl Connection {
         let decode = move || Ok((decoder.decode(is_last), decoder));
         let (rows, mut decoder) = if is_small { decode() } else { offload(decode).await }?;
         self.notices.extend(decoder.take_warning().map(|warning| WARNING.error(warning)));
-        let rows = match rows {
-            Ok(rows) => rows,
+        let inserted = match rows {
+            Ok(rows) => self.insert(decoder.table(), rows).await,
+            Err(error) => Err(error),
+        };
+        match inserted {
+            Ok(count) => Ok((decoder, count)),
             Err(error) => {
                 let error = Box::pin(self.unless_outdated(error)).await;
                 Box::pin(self.unless_repeat(error)).await?;
                 decoder.give_up();
-                return Ok((decoder, 0));
+                Ok((decoder, 0))
             }
-        };
-        let count = self.insert(decoder.table(), rows).await?;
-        Ok((decoder, count))
+        }
     }
 
     /// Adds rows that have exactly the table's columns to the transaction, and counts them.
@@ -193,7 +195,7 @@ impl Connection {
         loop {
             self.late_rows = late_rows.clone();
             let gathered = self.gather(prepared, parameters.clone(), false).await;
-            if self.contention.has_turn() || is_redrafted {
+            if self.has_turn() || is_redrafted {
                 deadline.get_or_insert(Instant::now() + CONFLICT_PATIENCE);
             }
             let may_conflict = gathered.is_ok() && self.transaction.may_conflict;
@@ -214,7 +216,7 @@ impl Connection {
             if error.code != Code::RETRY
                 || !may_succeed
                 || prepared.needs_refill(&catalog)
-                || self.transaction.is_committed
+                || self.stage() != Stage::Open
             {
                 return Err(error);
             }
@@ -240,10 +242,9 @@ impl Connection {
         may_be_followed: bool,
     ) -> Result<Reply> {
         self.begin_write()?;
-        let _turn = match prepared.table_to_correct(&self.shared.node.known_catalog()) {
-            Some(table) => self.contention.await_turn(&self.shared.node, table).await,
-            None => Vec::new(),
-        };
+        if let Some(table) = prepared.table_to_correct(&self.shared.node.known_catalog()) {
+            self.await_turn_to_read(table, !may_be_followed).await;
+        }
         let listed = self.transaction.unsaved.as_ref().map_or(0, Unsaved::listed_keys);
         let given = (listed > 0).then(|| parameters.clone());
         let Running { plan, snapshot, mut rows } = match self.start(prepared, parameters).await {
@@ -253,6 +254,7 @@ impl Connection {
                 return Ok(Reply::Wrote(tag_of(&prepared.statement), 0));
             }
         };
+        prepared.check_result(plan.result_columns())?;
         // Drafting again, as a start may, drops a write that has no table yet.
         self.transaction.unsaved = Some(self.take_unsaved());
         let today = match &plan.action {
@@ -448,69 +450,6 @@ impl Connection {
         let node = &self.shared.node;
         let new = || Unsaved::new(node.write_budget().charge(0), node.regions());
         self.transaction.unsaved.take().unwrap_or_else(new)
-    }
-
-    pub(super) async fn save(&mut self) -> Result<()> {
-        self.save_with(None).await.map(drop)
-    }
-
-    /// Saves the transaction's rows, as the commit of these definitions if there are any. Says
-    /// whether that has changed anything, which a repeat does not.
-    pub(super) async fn save_with(&mut self, definitions: Option<TransactionId>) -> Result<bool> {
-        self.end_repeat()?;
-        let ticket = if definitions.is_none() { self.await_admission().await? } else { None };
-        if self.has_unsaved_writes() {
-            self.authorize_commit().await?;
-        }
-        let Some(mut unsaved) = self.transaction.unsaved.take() else { return Ok(false) };
-        // Definitions alone are no write, and leave the name for the next.
-        let is_write = definitions.is_none() || !unsaved.bindings.is_empty();
-        let (mut write, name) = (unsaved.finish()?, self.write_name().filter(|_| is_write));
-        // Left set, a name that is saved would drop the next write, whatever brought these rows.
-        self.note_write(name.is_some());
-        let unsure = self.transaction.ingest.filter(|it| name.is_some() && !it.is_whole);
-        let Unsaved { tables, deletions, mut memory, spool, .. } = unsaved;
-        let rows = write.rows() + spool.as_ref().map_or(0, |it| it.rows());
-        if let Some(definitions) = definitions {
-            write = write.committing(definitions)?;
-        } else if spool.is_some() {
-            return Err(Error::internal("a spool has no transaction"));
-        } else if rows == 0 && name.is_none() && !write.is_guarded() {
-            self.contention.forget();
-            return Ok(false);
-        }
-        let node = &self.shared.node;
-        // A correction is kept while a copy of it is sent, because it may have to be sent again.
-        memory.try_grow(if deletions.is_empty() { 0 } else { write.encoded_bytes() })?;
-        let (may_conflict, _turn) = (self.transaction.may_conflict, self.contention.keep_turns());
-        // Rows that were only inserted have not waited yet, and could keep an UPDATE of their keys
-        // from ever succeeding. With definitions, whoever has the turn may be waiting for this write.
-        let must_wait = (!may_conflict || self.transaction.held.is_some()) && definitions.is_none();
-        for (&table, _) in tables.iter().filter(|(_, is_keyed)| **is_keyed && must_wait) {
-            self.contention.await_turn(node, table).await;
-        }
-        let contended = tables.iter().filter(|(_, is_keyed)| **is_keyed || !deletions.is_empty());
-        let contended: Vec<_> = contended.map(|(table, _)| *table).collect();
-        (self.awaits_outcome, write.has_waited) = (true, self.has_waited);
-        write.ticket = ticket.as_ref().map(|it| it.id());
-        write.unsure_rows = unsure.map(|it| it.rows);
-        let outcome = match deletions.is_empty() {
-            true => node.save(write, name, &self.producer).await,
-            false => node.save_correction(write, deletions, name, &self.producer).await,
-        };
-        self.awaits_outcome = false;
-        match may_conflict && outcome.as_ref().is_err_and(|error| error.code == Code::RETRY) {
-            true => self.contention.note_conflict(node, contended).await,
-            false => self.contention.forget(),
-        }
-        let saved = outcome.map_err(|error| self.blame_rights(error))?;
-        ticket.into_iter().for_each(|it| it.spend());
-        if is_write {
-            self.note_saved(saved)?;
-            self.shared.metrics.writes.add(1);
-            self.shared.metrics.rows_written.add(rows);
-        }
-        Ok(!saved.is_repeat)
     }
 }
 

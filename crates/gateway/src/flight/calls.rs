@@ -16,7 +16,7 @@ use tidemark_query::Rows;
 use tonic::{Request, Status};
 
 use super::receipt::Receipt;
-use super::session::{Call, Outcome, Unfetched, name_in};
+use super::session::{Call, Outcome, Unfetched, name_in, stage_of};
 use super::socket::Peer;
 use super::{
     Batches, Data, Reply, as_sent, batches, encode_schema, info_of, ingest, schema_of, send, status,
@@ -56,9 +56,11 @@ pub fn fetch(
     request: Request<Ticket>,
 ) -> BoxFuture<'static, Reply<Data>> {
     Box::pin(async move {
-        let peer = Peer::of(&request).map_err(status)?;
+        let stage = stage_of(&ticket.statement_handle);
+        let refusal = |error| status(stage.report(error));
+        let peer = Peer::of(&request).map_err(refusal)?;
         let Unfetched { schema, rows, block } =
-            peer.session().await.take_result(&ticket.statement_handle).map_err(status)?;
+            peer.session().await.take_result(&ticket.statement_handle).map_err(refusal)?;
         let (own, sent) = (peer.clone(), schema.clone());
         let rows = rows.and_then(move |batch| {
             own.shared().metrics.rows_returned.add(batch.num_rows() as u64);
@@ -71,7 +73,7 @@ pub fn fetch(
                 Err(peer.session().await.fail_block(block, error))
             }
         });
-        Ok(send(schema, rows.boxed()))
+        Ok(send(schema, rows.map_err(move |error| stage.report(error)).boxed()))
     })
 }
 

@@ -14,8 +14,10 @@ use tonic::codegen::{BoxFuture, Service, http};
 
 use super::metering::PREFIX_BYTES;
 use super::receipt::Receipt;
+use super::session::stage_of;
 use super::socket::Caller;
 use super::{adbc, status};
+use crate::connection::Stage;
 
 /// The messages of a driver's own calls are shorter than this.
 const MAX_PEEKED_BYTES: usize = 1024;
@@ -51,12 +53,12 @@ where
         let mut service = self.0.clone();
         Box::pin(async move {
             let (mut head, body) = request.into_parts();
-            let (purpose, body) = find_purpose(head.uri.path(), body).await;
+            let (purpose, stage, body) = find_purpose(head.uri.path(), body).await;
             let marking = adbc::Marking::take(&mut head);
             let is_untold = marking.is_untold;
             let peer = match Caller::admit(&head, purpose).await {
                 Ok(peer) => peer,
-                Err(error) => return Ok(status(error).into_http()),
+                Err(error) => return Ok(status(stage.report(error)).into_http()),
             };
             let lacks_token = peer.clone().filter(|it| !it.has_token);
             // A token would pass for the mark of a driver that has been told.
@@ -81,8 +83,8 @@ where
     }
 }
 
-/// Gives back the whole body.
-async fn find_purpose(path: &str, mut body: Body) -> (Purpose, Body) {
+/// Also says how far the statement has got whose result a call fetches, and gives back the whole body.
+async fn find_purpose(path: &str, mut body: Body) -> (Purpose, Stage, Body) {
     let (purpose, is_meant): (_, fn(&[u8]) -> bool) = match path.rsplit('/').next() {
         Some("GetFlightInfo") => (Purpose::ServerInfo, |message| {
             FlightDescriptor::decode(message).is_ok_and(|it| is_server_info(&it.cmd))
@@ -93,7 +95,7 @@ async fn find_purpose(path: &str, mut body: Body) -> (Purpose, Body) {
         Some("DoAction") => (Purpose::Begin, |message| {
             Action::decode(message).is_ok_and(|it| it.r#type == "BeginTransaction")
         }),
-        _ => return (Purpose::Other, body),
+        _ => return (Purpose::Other, Stage::Open, body),
     };
     let (mut frames, mut start) = (Vec::new(), Vec::new());
     while first_message(&start).is_none() && start.len() < MAX_PEEKED_BYTES {
@@ -108,7 +110,10 @@ async fn find_purpose(path: &str, mut body: Body) -> (Purpose, Body) {
         }
     }
     let body = Body::new(StreamBody::new(stream::iter(frames).chain(BodyStream::new(body))));
-    (if first_message(&start).is_some_and(is_meant) { purpose } else { Purpose::Other }, body)
+    let message = first_message(&start);
+    // A ticket ends with its result's handle.
+    let stage = message.filter(|_| path.ends_with("DoGet")).map_or(Stage::Open, stage_of);
+    (if message.is_some_and(is_meant) { purpose } else { Purpose::Other }, stage, body)
 }
 
 fn first_message(body: &[u8]) -> Option<&[u8]> {

@@ -15,7 +15,7 @@ use tidemark_sql::batch::batch_of;
 use super::batches::Incoming;
 use super::metadata::check_catalog;
 use super::session::Call;
-use crate::connection::{WRONG_ROW_COUNT, offload};
+use crate::connection::{Block, WRONG_ROW_COUNT, offload};
 use crate::statement::{name_of_parts, quote, quote_written};
 
 pub async fn run(
@@ -33,16 +33,18 @@ pub async fn run(
     command.table = name_of_parts(&Vec::from_iter(schema.into_iter().chain([command.table])))?;
     call.transaction().check_id(command.transaction_id.as_ref())?;
     call.check_writable()?;
-    let stated = command.options.get("rows").map(|rows| rows.parse::<u64>()).transpose();
-    let stated =
-        stated.map_err(|_| Code::INVALID_PARAMETER.error("the option rows must be a count"))?;
+    let is_sure = is_adbc || call.connection().block() != Block::None;
+    let stated = stated_rows(&command, is_sure)?;
     let first = batches.try_next().await?;
     let first = first.ok_or_else(|| Code::PROTOCOL_VIOLATION.error("an ingest needs a schema"))?;
     create_if_asked(call, &command, &first.schema()).await?;
     let names: Vec<_> = first.schema_ref().fields().iter().map(|it| it.name().clone()).collect();
     let table = match call.connection().table_to_write(&command.table, &names).await {
         Ok(table) => table,
-        Err(error) => return Err(call.connection().blame_repeat(error).await),
+        Err(error) => {
+            Box::pin(call.connection().unless_repeat(error)).await?;
+            return batches.try_for_each(async |_| Ok(())).await.map(|()| 0);
+        }
     };
     let (mut batches, schema) = (stream::iter([Ok(first)]).chain(batches), table.schema());
     let (mut total, mut messages) = (0, 0);
@@ -53,7 +55,6 @@ pub async fn run(
         }
         (total, messages) = (total + count, messages + 1);
     }
-    // A client whose source fails may close the stream just as one that has finished. ADBC cancels.
     call.connection().note_ingest(total, is_adbc || stated.is_some());
     match stated {
         Some(stated) if stated != total => Err(WRONG_ROW_COUNT
@@ -63,6 +64,20 @@ pub async fn run(
             Ok(0)
         }
         _ => Ok(total as i64),
+    }
+}
+
+/// A client whose source fails may close the stream just as one that has finished. So it must count
+/// its rows, unless the end `is_sure`: ADBC cancels the call, and a transaction has its commit.
+fn stated_rows(command: &CommandStatementIngest, is_sure: bool) -> Result<Option<u64>> {
+    match command.options.get("rows").map(String::as_str) {
+        None if is_sure => Ok(None),
+        Some("any") => Ok(None),
+        Some(rows) if let Ok(rows) = rows.parse() => Ok(Some(rows)),
+        _ => Err(Code::INVALID_PARAMETER.error(
+            "an ingest that is cut short looks like a whole one, so give its count in the option \
+             rows, or use a transaction; with rows set to any, whatever arrives is saved",
+        )),
     }
 }
 

@@ -24,7 +24,7 @@ use super::receipt::Receipt;
 use super::socket::Peer;
 use super::status;
 use super::transaction::Transaction;
-use crate::connection::{Block, Connection, MAX_PREPARED, Output, Prepared, Reply};
+use crate::connection::{Block, Connection, MAX_PREPARED, Output, Prepared, Reply, Stage};
 use crate::interrupt::Interrupt;
 use crate::statement::{Statement, attempts_write};
 
@@ -32,6 +32,8 @@ use crate::statement::{Statement, attempts_write};
 const MAX_RESULTS: usize = 100;
 /// How much may be bound to a connection's prepared statements at once.
 const MAX_PARAMETER_BYTES: usize = 64 << 20;
+/// Ends the handle of a result whose call has committed. That must be known even if the result is lost.
+const COMMITTED: &[u8] = b" committed";
 
 pub struct Session {
     connection: Connection,
@@ -83,6 +85,7 @@ pub struct Call {
     receipt: Arc<Receipt>,
     /// The connection's last write before this call.
     earlier_write: Option<Saved>,
+    earlier_commits: u64,
     /// Its header `write_id`, and whether a write has had that.
     header: Option<String>,
     is_header_used: bool,
@@ -208,6 +211,7 @@ impl Call {
             let (_working, Peer { has_token, is_untold, .. }) = (interrupt.session.work(), peer);
             Ok(Self {
                 earlier_write: session.connection.last_write(),
+                earlier_commits: session.connection.commits(),
                 session,
                 has_token,
                 is_untold,
@@ -379,9 +383,17 @@ impl Call {
         outcome.map_err(|error| self.fail(error))
     }
 
+    fn has_committed(&self) -> bool {
+        self.session.connection.commits() > self.earlier_commits
+    }
+
     fn fail(&mut self, error: Error) -> Status {
         self.has_ended = true;
-        let error = self.connection().fail(error);
+        let mut error = self.connection().fail(error);
+        // A text gets one answer, however many transactions it has.
+        if self.has_committed() && error.code != Code::OUTCOME_UNKNOWN {
+            error = Stage::Committed.report(error);
+        }
         if !self.may_keep_block() {
             self.connection().roll_back();
         }
@@ -462,7 +474,7 @@ impl Call {
                     ..output
                 }))
             }
-            Reply::CopyIn(_) | Reply::CopyOut(..) => {
+            Reply::CopyIn(_) | Reply::SkipCopyIn(_) | Reply::CopyOut(..) => {
                 Err(Error::unsupported("COPY over Flight SQL"))
             }
         }
@@ -608,7 +620,8 @@ impl Call {
         if self.session.results.len() >= MAX_RESULTS {
             self.session.results.pop_first();
         }
-        let handle = self.session.new_handle();
+        let suffix = if self.has_committed() { COMMITTED } else { b"" };
+        let handle = Bytes::from([&self.session.new_handle(), suffix].concat());
         let block = (self.connection().block() == Block::Open).then_some(self.session.ends);
         self.session.results.insert(handle.clone(), Unfetched { schema, rows, block });
         handle
@@ -622,6 +635,11 @@ impl Drop for Call {
         }
         self.connection().settle(false);
     }
+}
+
+/// How far the call had got that gave out a result's handle.
+pub fn stage_of(handle: &[u8]) -> Stage {
+    if handle.ends_with(COMMITTED) { Stage::Committed } else { Stage::Open }
 }
 
 /// A call's header `write_id`. Of several names none is chosen: an old one would drop the write.

@@ -22,7 +22,7 @@ use super::Peer;
 use super::fates::{Fate, Fates, is_change};
 use super::guard::{self, Refusal};
 use crate::Shared;
-use crate::connection::{Block, Connection, Output, Prepared, Reply};
+use crate::connection::{Block, Connection, Output, Prepared, Reply, Stage};
 use crate::places::SMALL_BYTES;
 use crate::statement::Statement;
 use crate::value::{ColumnWriter, Format};
@@ -174,7 +174,7 @@ async fn answer(shared: Arc<Shared>, connection: Connection, question: Question)
     let ran = shared.closed.run_until_cancelled(run.text(&question.sql, &mut answer.results)).await;
     if let Err(error) = ran.unwrap_or_else(|| Err(crate::shutting_down())) {
         run.connection.withdraw(&error).await;
-        let is_committed = run.connection.is_committed();
+        let is_committed = run.connection.stage() == Stage::Committed;
         let error = run.connection.fail(error);
         if !is_committed {
             let is_in_doubt = error.code == Code::OUTCOME_UNKNOWN;
@@ -265,7 +265,7 @@ impl Run {
             Reply::Done(tag) | Reply::Forget(_, tag) => done(tag.into()),
             Reply::Wrote(tag, rows) => done(format!("{tag} {rows}")),
             Reply::Rows(output) => Some(self.rows(output).await?),
-            Reply::Empty | Reply::CopyIn(_) | Reply::CopyOut(..) => None,
+            Reply::Empty | Reply::CopyIn(_) | Reply::SkipCopyIn(_) | Reply::CopyOut(..) => None,
         };
         if is_last {
             self.connection.sync().await?;

@@ -105,7 +105,9 @@ impl Client {
             _ => BTreeSet::new(),
         };
         let Self { wire, interrupt, connection, .. } = self;
-        let prepared = wait(wire, interrupt, pin!(connection.prepare(statement, &hints))).await?;
+        let mut prepared =
+            wait(wire, interrupt, pin!(connection.prepare(statement, &hints))).await?;
+        prepared.can_read = types::are_alike;
         let oid = |(index, &data_type)| match hints.get(index) {
             Some(&Some(_)) => oids[index] as u32,
             _ if lists.contains(&index) => array_of(types::describe(data_type).0),
@@ -181,6 +183,8 @@ impl Client {
         let (statement, formats) = match (body.byte()?, body.string()?) {
             (b'S', name) => {
                 let statement = self.statement(&name)?;
+                let known = statement.prepared.check_parameters_known();
+                known.inspect_err(|_| self.connection.note_write(statement.is_write()))?;
                 self.wire.send(ParameterDescription::new(statement.parameter_oids.clone()));
                 (statement, Formats::default())
             }
@@ -204,6 +208,9 @@ impl Client {
     pub(super) async fn execute(&mut self, mut body: Body) -> Result<()> {
         let (name, limit) = (body.string()?, body.int()?);
         body.end()?;
+        if let Some(portal) = self.portals.get(&name) {
+            self.connection.check_not_failed(&portal.statement.prepared.statement)?;
+        }
         let mut portal = self.portals.remove(&name).ok_or_else(|| no_such_portal(&name))?;
         let completion =
             self.advance(&mut portal, if limit > 0 { limit as u64 } else { u64::MAX }).await?;
@@ -229,9 +236,7 @@ impl Client {
                 Reply::Done("SELECT") => return Err(self.connection.lacks_result()),
                 reply => return self.follow(reply).await,
             };
-            if !types::are_alike(prepared.columns.as_deref().unwrap_or_default(), &output.columns) {
-                return Err(Code::NOT_SUPPORTED.error("cached plan must not change result type"));
-            }
+            prepared.check_result(&output.columns)?;
             portal.cursor = Some(Cursor::new(output));
         }
         match &mut portal.cursor {

@@ -226,7 +226,11 @@ impl Client {
 
     /// Fails the transaction and tells the client, or returns the error if it ends the connection.
     fn report(&mut self, error: Error) -> Result<()> {
-        self.connection.note_write(self.portals.drain().any(|(_, it)| it.is_waiting_write()));
+        let undone = self
+            .portals
+            .extract_if(|_, it| !self.connection.precedes_savepoint(it.savepoints_made));
+        let writes = undone.filter(|(_, it)| it.is_waiting_write()).count();
+        self.connection.note_write(writes > 0);
         let error = self.connection.fail(error);
         if self.wire.is_broken {
             return Err(error);
@@ -342,6 +346,9 @@ impl Client {
             self.wire.send(ParameterStatus::new(name.into(), value.into()));
         }
         self.told = Some(settings.clone());
+        if let Some((name, value)) = self.connection.take_mark() {
+            self.wire.send(ParameterStatus::new(name.into(), value));
+        }
         self.wire.send(ReadyForQuery::new(match self.connection.block() {
             Block::None => TransactionStatus::Idle,
             Block::Open => TransactionStatus::Transaction,

@@ -53,6 +53,11 @@ impl Client {
             Reply::Done(tag) => Completion::Tag(tag),
             Reply::Wrote(tag, rows) => Completion::Counted(tag, rows),
             Reply::CopyIn(decoder) => Completion::Counted("COPY", self.copy_in(decoder).await?),
+            Reply::SkipCopyIn(options) => {
+                self.wire.send(CopyInResponse::new(options.format() as i8, 0, Vec::new()));
+                while self.next_copy_data().await?.is_some() {}
+                Completion::Counted("COPY", 0)
+            }
             Reply::CopyOut(output, options, later) => {
                 Completion::Counted("COPY", Box::pin(self.copy_out(output, options, later)).await?)
             }
@@ -228,23 +233,30 @@ impl Client {
         Ok(batch)
     }
 
-    async fn copy_in(&mut self, mut decoder: Box<Decoder>) -> Result<u64> {
-        let (format, count) = (decoder.options().format(), decoder.field_count());
-        self.wire.send(CopyInResponse::new(format as i8, count as i16, vec![format as i16; count]));
-        let mut total = 0;
+    /// The next piece of a COPY's data, unless that has ended.
+    async fn next_copy_data(&mut self) -> Result<Option<Bytes>> {
         loop {
             let (tag, mut body) = self.interrupt.guard(self.wire.next()).await?;
             self.wire.refusal()?;
             match tag {
-                COPY_DATA => decoder.feed(&body.0),
-                b'c' | b'H' | b'S' => {}
+                COPY_DATA => return Ok(Some(body.0)),
+                b'c' => return Ok(None),
+                b'H' | b'S' => {}
                 b'f' => {
                     let reason = excerpt(&body.string()?);
                     return Err(Code::CANCELED.error(format!("COPY from stdin failed: {reason}")));
                 }
                 _ => return Err(self.wire.close_with(violation("unexpected message during COPY"))),
             }
-            let is_last = tag == b'c';
+        }
+    }
+
+    async fn copy_in(&mut self, mut decoder: Box<Decoder>) -> Result<u64> {
+        let (format, count) = (decoder.options().format(), decoder.field_count());
+        self.wire.send(CopyInResponse::new(format as i8, count as i16, vec![format as i16; count]));
+        let mut total = 0;
+        loop {
+            let is_last = self.next_copy_data().await?.map(|data| decoder.feed(&data)).is_none();
             let is_short = self.wire.hold(decoder.held_bytes());
             if is_last || is_short || decoder.is_full() {
                 self.interrupt.check()?;

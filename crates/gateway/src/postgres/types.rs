@@ -139,8 +139,10 @@ pub fn row_description(columns: &[Column], formats: &Formats) -> RowDescription 
 
 /// Whether a client that was promised `described` can read rows of `actual`.
 pub fn are_alike(described: &[Column], actual: &[Column]) -> bool {
-    let is_alike = |(a, b): (&Column, &Column)| {
-        a.name == b.name && describe(a.data_type).0 == describe(b.data_type).0
-    };
+    // A parameter whose type is known by now can turn one of these into the other.
+    let is_text = |of| matches!(of, ColumnType::Text | ColumnType::Varchar { .. });
+    let is_sent_alike = |a, b| describe(a).0 == describe(b).0 || is_text(a) && is_text(b);
+    let is_alike =
+        |(a, b): (&Column, &Column)| a.name == b.name && is_sent_alike(a.data_type, b.data_type);
     described.len() == actual.len() && described.iter().zip(actual).all(is_alike)
 }

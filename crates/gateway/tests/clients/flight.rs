@@ -48,12 +48,17 @@ pub async fn run(client: &mut Flight, sql: &str) -> String {
     }
 }
 
+/// The option of an ingest that does not count its rows.
+fn uncounted() -> (String, String) {
+    ("rows".into(), "any".into())
+}
+
 async fn ingest(
     client: &mut Flight,
     name: &str,
     batches: Vec<Vec<(&str, ArrayRef)>>,
 ) -> Result<i64, String> {
-    let options = [("write_id".into(), name.into())].into();
+    let options = [("write_id".into(), name.into()), uncounted()].into();
     let command = CommandStatementIngest { table: "t".into(), options, ..Default::default() };
     let batches: Vec<_> = batches
         .into_iter()
@@ -184,7 +189,11 @@ async fn an_ingest_checks_text_that_it_does_not_convert_and_says_where_it_stands
 
     let coded: DictionaryArray<Int8Type> = ["z", "z"].into_iter().collect();
     let coded = RecordBatch::try_from_iter([("note", Arc::new(coded) as ArrayRef)]).unwrap();
-    let command = CommandStatementIngest { table: "t".into(), ..Default::default() };
+    let command = CommandStatementIngest {
+        table: "t".into(),
+        options: [uncounted()].into(),
+        ..Default::default()
+    };
     let data = FlightDataEncoderBuilder::new()
         .with_dictionary_handling(DictionaryHandling::Resend)
         .with_flight_descriptor(Some(FlightDescriptor::new_cmd(command.as_any().encode_to_vec())))
@@ -203,7 +212,11 @@ async fn an_ingest_is_told_how_many_rows_had_expired() {
     let (server, _sql) = Server::with(table).await;
     let days = Arc::new(Date32Array::from(vec![Some(0), None, Some(1), Some(99_999)]));
     let days = RecordBatch::try_from_iter([("day", days as ArrayRef)]).unwrap();
-    let command = CommandStatementIngest { table: "år".into(), ..Default::default() };
+    let command = CommandStatementIngest {
+        table: "år".into(),
+        options: [uncounted()].into(),
+        ..Default::default()
+    };
     let data = FlightDataEncoderBuilder::new()
         .with_flight_descriptor(Some(FlightDescriptor::new_cmd(command.as_any().encode_to_vec())))
         .build(stream::iter([Ok(days.clone()), Ok(days)]));
@@ -240,7 +253,8 @@ async fn an_ingest_that_is_seen_to_be_closed_early_leaves_nothing() {
     };
     assert_eq!(send("t", Some("2"), 1).await, Err("22026".into()));
     assert_eq!(send("t", Some("two"), 2).await, Err("22023".into()));
-    assert_eq!(send("t", None, 0).await, Ok(()));
+    assert_eq!(send("t", None, 1).await, Err("22023".into()));
+    assert_eq!(send("t", Some("any"), 0).await, Ok(()));
     assert_eq!(send("t", Some("2"), 2).await, Ok(()));
     assert_eq!(ask(&sql, "FLUSH; SELECT count(*) FROM t").await, "2");
     assert_eq!(send("new", Some("2"), 1).await, Err("22026".into()));
@@ -257,10 +271,11 @@ async fn a_retry_with_more_rows_than_a_closed_ingest_is_told_so() {
         let stated = states_rows.then(|| ("rows".into(), ids.len().to_string()));
         let command = CommandStatementIngest {
             table: table.into(),
-            options: stated
-                .into_iter()
-                .chain([("write_id".into(), format!("{table}:{number}"))])
-                .collect(),
+            options: [
+                stated.unwrap_or_else(uncounted),
+                ("write_id".into(), format!("{table}:{number}")),
+            ]
+            .into(),
             table_definition_options: Some(TableDefinitionOptions {
                 if_not_exist: TableNotExistOption::Create.into(),
                 if_exists: TableExistsOption::Append.into(),
@@ -298,7 +313,7 @@ async fn a_retry_with_more_rows_than_a_closed_ingest_is_told_so() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cancelled_ingest_saves_nothing_and_leaves_its_name_free() {
     let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
-    let options = [("write_id".into(), "p:1".into())].into();
+    let options = [("write_id".into(), "p:1".into()), uncounted()].into();
     let command = CommandStatementIngest { table: "t".into(), options, ..Default::default() };
     let batch = |id: i64| {
         Ok(RecordBatch::try_from_iter([("id", Arc::new(Int64Array::from(vec![id])) as _)]).unwrap())
@@ -592,7 +607,11 @@ async fn an_ingest_that_its_client_has_abandoned_gives_way_to_the_next_call() {
     let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
     let mut client = connect(&server).await;
     let batch = RecordBatch::try_from_iter(ids(&[Some(1)])).unwrap();
-    let command = CommandStatementIngest { table: "t".into(), ..Default::default() };
+    let command = CommandStatementIngest {
+        table: "t".into(),
+        options: [uncounted()].into(),
+        ..Default::default()
+    };
     let (mut own, batches) = (client.clone(), stream::iter([Ok(batch)]).chain(stream::pending()));
     let abandoned = tokio::spawn(async move { own.execute_ingest(command, batches).await });
     let active = "SELECT count(*) FROM pg_stat_activity WHERE state = 'active'";
@@ -700,7 +719,7 @@ async fn a_header_outlasts_the_writes_that_are_rolled_back() {
     let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
     let mut client = connect(&server).await;
     client.handshake("tidemark", "tide").await.unwrap();
-    let (undone, failing) = ("INSERT INTO t VALUES (99)", "INSERT INTO missing VALUES (1)");
+    let (undone, failing) = ("INSERT INTO t VALUES (99)", "INSERT INTO t VALUES (");
     let tries: [&[&str]; 8] = [
         &[&format!("{undone}; ROLLBACK TO a; $; COMMIT")],
         &[&format!("{undone}; ROLLBACK; $")],
@@ -722,7 +741,7 @@ async fn a_header_outlasts_the_writes_that_are_rolled_back() {
         }
     }
     // A header comes too late for a write that stays, also where its block has failed.
-    let unnamed = format!("BEGIN; {undone}; SAVEPOINT a; {failing}");
+    let unnamed = format!("BEGIN; {undone}; SAVEPOINT a; INSERT INTO missing VALUES (1)");
     client.execute_update(unnamed, None).await.unwrap_err();
     client.set_header("write_id", "p:8");
     let late = client.execute_update("ROLLBACK TO a; COMMIT".into(), None).await.unwrap_err();
@@ -818,7 +837,7 @@ async fn a_named_ingest_that_has_created_its_table_can_be_sent_again() {
             let command = CommandStatementIngest {
                 table: table.into(),
                 table_definition_options: Some(TableDefinitionOptions { if_not_exist, if_exists }),
-                options: [("write_id".into(), format!("{table}:{name}"))].into(),
+                options: [("write_id".into(), format!("{table}:{name}")), uncounted()].into(),
                 ..Default::default()
             };
             let rows = RecordBatch::try_from_iter(ids(&[Some(1), Some(2)])).unwrap();

@@ -8,12 +8,15 @@ mod http;
 mod limits;
 mod messages;
 mod names;
+mod outcomes;
 mod overtaken;
 mod payloads;
+mod repeats;
 mod rights;
 mod sessions;
 mod subscribe;
 mod temporary;
+mod turns;
 
 use std::sync::Arc;
 use std::time::Duration;

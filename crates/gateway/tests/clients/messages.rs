@@ -185,7 +185,7 @@ async fn a_write_that_a_pipeline_skips_uses_up_its_name() {
     for (number, pipeline) in (1..).zip(pipelines) {
         let name = query(&format!("SET write_id = 'p:{number}'"));
         raw.send(std::slice::from_ref(&name)).await;
-        assert!(raw.send(&[pipeline.concat(), sync()]).await.ends_with("E(42703) Z(I)"));
+        assert!(raw.send(&[pipeline.concat(), sync()]).await.ends_with("E(42703) S Z(I)"));
         raw.send(&[query("INSERT INTO t VALUES (NULL)")]).await;
         raw.send(&[name]).await;
         raw.send(&[query(&format!("INSERT INTO t VALUES ({number})"))]).await;

@@ -178,7 +178,11 @@ async fn going_back_to_a_savepoint_closes_only_the_portals_that_came_after_it() 
     block.batch_execute("SAVEPOINT s").await.unwrap();
     let newer = block.bind(&numbers, &[]).await.unwrap();
     block.batch_execute("ROLLBACK TO s").await.unwrap();
-    assert_eq!(block.query_portal(&older, 0).await.unwrap().len(), 6);
+    assert_eq!(block.query_portal(&older, 1).await.unwrap().len(), 1);
+    assert_eq!(code(block.query_portal(&newer, 0).await.unwrap_err()), "34000");
+    assert_eq!(code(block.query_portal(&older, 1).await.unwrap_err()), "25P02");
+    block.batch_execute("ROLLBACK TO s").await.unwrap();
+    assert_eq!(block.query_portal(&older, 0).await.unwrap().len(), 5);
     let closed = block.query_portal(&newer, 0).await.unwrap_err();
     assert_eq!(closed.code().unwrap().code(), "34000");
     server.stop().await;

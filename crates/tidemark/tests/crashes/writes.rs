@@ -146,6 +146,23 @@ async fn a_write_in_doubt_is_not_sent_again_without_its_name() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn doubt_under_a_local_name_leaves_the_connection_to_others() {
+    let cluster = Cluster::start(&[]).await;
+    let client = cluster.connect(0).await;
+    assert_eq!(ask(&client, "CREATE TABLE t (n int); INSERT INTO t VALUES (0)").await, "");
+    assert_eq!(
+        ask(&client, "BEGIN; SET LOCAL write_id = 'p:1'; INSERT INTO t VALUES (1)").await,
+        ""
+    );
+    cluster.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGSTOP));
+    let outcome = ask(&client, "SET LOCAL statement_timeout = 300; COMMIT").await;
+    cluster.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGCONT));
+    assert_eq!(outcome, "40003");
+    let other = async || ask(&client, "INSERT INTO t VALUES (2)").await.is_empty().then_some(());
+    eventually("an unnamed write is saved", other).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_repeats_rows_are_not_blamed_while_its_name_cannot_be_looked_up() {
     let cluster = Cluster::start(&[]).await;
     let client = cluster.connect(0).await;

@@ -16,7 +16,7 @@ async fn ingest(cluster: &Cluster, count: i64) -> Result<i64, String> {
     let endpoint = Endpoint::from_shared(cluster.nodes[0].flight.replace("grpc", "http")).unwrap();
     let mut client = FlightSqlServiceClient::new(endpoint.connect().await.unwrap());
     client.handshake("tidemark", &cluster.password()).await.unwrap();
-    let options = [("write_id".into(), "p:1".into())].into();
+    let options = [("write_id".into(), "p:1".into()), ("rows".into(), "any".into())].into();
     let command = CommandStatementIngest { table: "t".into(), options, ..Default::default() };
     let ids = Arc::new(Int64Array::from_iter_values(0..count)) as ArrayRef;
     let batches = stream::iter([Ok(RecordBatch::try_from_iter([("id", ids)]).unwrap())]);

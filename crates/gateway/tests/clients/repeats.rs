@@ -1,0 +1,109 @@
+//! A name covers all of its transaction, and its repeat succeeds.
+
+use bytes::Bytes;
+use futures::SinkExt;
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn named_definitions_take_effect_once() {
+    let setup = "CREATE TABLE live AS SELECT 0 AS n; CREATE TABLE staged AS SELECT 1 AS n";
+    let (server, client) = Server::with(setup).await;
+    let swap = "ALTER TABLE live RENAME TO t; ALTER TABLE staged RENAME TO live;
+                ALTER TABLE t RENAME TO staged";
+    let forms = [
+        "BEGIN; SET LOCAL write_id = '@'; %; COMMIT",
+        "BEGIN; SET write_id = '@'; %; COMMIT",
+        "SET write_id = '@'; BEGIN; %; COMMIT",
+        "SET LOCAL write_id = '@'; %",
+    ];
+    for (number, form) in (1..).zip(forms) {
+        let named = |sql: &str| form.replace('@', &format!("{sql}:{number}")).replace('%', sql);
+        for sql in [
+            swap,
+            &format!("CREATE TABLE made{number} (n int)"),
+            &format!("ALTER TABLE made{number} ADD m int"),
+            &format!("ALTER TABLE made{number} RENAME TO moved{number}"),
+            &format!("CREATE ROLE role{number}"),
+        ] {
+            for was_repeat in ["off", "on"] {
+                assert_eq!(ask(&client, &named(sql)).await, "", "{}", named(sql));
+                assert_eq!(ask(&client, "SHOW last_write_was_repeat").await, was_repeat);
+            }
+        }
+        assert_eq!(
+            ask(&client, &named("DROP TABLE live; CREATE TABLE live (n int)")).await,
+            "0A000"
+        );
+        assert_eq!(ask(&client, "SELECT n FROM live").await, (number % 2).to_string());
+    }
+    for _ in 0..2 {
+        let late = format!("BEGIN; {swap}; SET LOCAL write_id = 'late:1'; COMMIT");
+        assert_eq!(ask(&client, &late).await, "");
+    }
+    // A name that waits for rows would not cover it.
+    assert_eq!(ask(&client, "SET write_id = 'apart:1'").await, "");
+    assert_eq!(ask(&client, swap).await, "0A000");
+    assert_eq!(ask(&client, "SELECT n FROM live").await, "1");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_rest_of_a_batch_is_refused_after_its_first_write_was_a_repeat() {
+    let (server, client) = Server::with("CREATE TABLE t (n int)").await;
+    let batch = async |name: &str, rows: &[i32]| {
+        let (client, mut codes) = (server.connect("").await.unwrap(), Vec::new());
+        assert_eq!(ask(&client, &format!("SET write_id = '{name}'")).await, "");
+        for row in rows {
+            codes.push(ask(&client, &format!("INSERT INTO t VALUES ({row})")).await);
+        }
+        codes
+    };
+    assert_eq!(batch("job:1", &[1, 2, 3]).await, ["", "", ""]);
+    assert_eq!(batch("job:1", &[1, 2, 3]).await, ["", "55000", "55000"]);
+    // What follows a repeat is new if nothing followed its first try.
+    assert_eq!(batch("job:2", &[4]).await, [""]);
+    assert_eq!(batch("job:2", &[4, 5]).await, ["", ""]);
+    assert_eq!(batch("job:2", &[4, 5]).await, ["", "55000"]);
+    assert_eq!(ask(&client, "FLUSH; SELECT n FROM t ORDER BY n").await, "1;2;3;4;5");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeat_succeeds_whatever_has_become_of_its_tables() {
+    let (server, client) = Server::with("").await;
+    let send = async |name: &str, write: &str| {
+        let client = server.connect("").await.unwrap();
+        client.batch_execute(&format!("BEGIN; SET LOCAL write_id = '{name}'")).await.unwrap();
+        let sent = async {
+            if !write.starts_with("COPY") {
+                return client.execute(write, &[]).await;
+            }
+            let mut sink = std::pin::pin!(client.copy_in(write).await?);
+            sink.send(Bytes::from("1\n")).await?;
+            sink.finish().await
+        };
+        match sent.await {
+            Ok(_) => ask(&client, "COMMIT; SHOW last_write_was_repeat").await,
+            Err(error) => code(error),
+        }
+    };
+    let refusing = "DELETE FROM t; COMMIT; ALTER TABLE t ADD CHECK (n > 1)";
+    for write in ["INSERT INTO t (n) SELECT * FROM staged", "COPY t (n) FROM STDIN"] {
+        for (change, error) in [
+            ("DROP TABLE staged; ALTER TABLE t RENAME TO old", "42P01"),
+            ("ALTER TABLE t RENAME n TO m", "42703"),
+            (refusing, "23514"),
+        ] {
+            let setup = "DROP TABLE IF EXISTS t, old, staged; COMMIT;
+                         CREATE TABLE t (n int); CREATE TABLE staged AS SELECT 1 AS n";
+            assert_eq!(ask(&client, setup).await, "");
+            assert_eq!(send("job:1", write).await, "off");
+            assert_eq!(ask(&client, "FLUSH; SELECT n FROM t").await, "1");
+            assert_eq!(ask(&client, change).await, "");
+            assert_eq!(send("job:1", write).await, "on", "{write} after {change}");
+            assert_eq!(send("job:2", write).await, error, "{write} after {change}");
+        }
+    }
+    server.stop().await;
+}
