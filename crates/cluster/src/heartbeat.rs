@@ -132,6 +132,8 @@ pub(crate) struct Report {
     /// The peers that it has found gone. A new meta leader need not wait for their reports.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub lost: Vec<NodeId>,
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub refuses_writes: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -277,7 +279,14 @@ impl Cluster {
             async move {
                 let answers = self.greet(&record.address).await.is_ok();
                 let state = if answers { NodeState::CatchingUp } else { NodeState::Down };
-                NodeOverview { id, record, state, memory_bytes: 0, is_short_of_space: false }
+                NodeOverview {
+                    id,
+                    record,
+                    state,
+                    memory_bytes: 0,
+                    is_short_of_space: false,
+                    refuses_writes: false,
+                }
             }
         };
         let nodes = join_all(topology.nodes.iter().map(probe).collect::<Vec<_>>()).await;
@@ -392,6 +401,7 @@ impl Cluster {
             oldest_held: self.lookups.oldest_held(),
             newest_format: codec::FORMAT_VERSION,
             lost: self.lost_peers(),
+            refuses_writes: self.refuses_writes(),
         };
         let search = Search { patience, is_stubborn: true, trace: None };
         let asked = Instant::now();

@@ -109,6 +109,8 @@ pub struct Cluster {
     /// The node that last answered as each group's leader.
     hints: Mutex<BTreeMap<GroupId, NodeId>>,
     taken_bytes: Mutex<BTreeMap<GroupId, u64>>,
+    /// The first write that the tenant has turned away since it last admitted one: its group, and when.
+    first_refused: Mutex<Option<(GroupId, tokio::time::Instant)>>,
     lookups: lookup::Lookups,
     keeping: keeping::Keeping,
     uploads: proposals::Uploads,
@@ -163,6 +165,7 @@ impl Cluster {
             draining: Mutex::default(),
             hints: Mutex::default(),
             taken_bytes: Mutex::default(),
+            first_refused: Mutex::default(),
             lookups: lookup::Lookups::default(),
             keeping: keeping::Keeping::default(),
             uploads: proposals::Uploads::new(config.uploads),

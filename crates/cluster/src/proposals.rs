@@ -27,6 +27,8 @@ const UPLOAD_KEPT_FOR: Duration = Duration::from_secs(10);
 const SLOWEST_BYTES_PER_S: usize = 4 << 20;
 /// Writes of up to this size pass even when the node takes no more, so that verdicts get logged.
 const ALWAYS_ADMITTED_BYTES: usize = 64;
+/// For less than this, writers only wait.
+const REFUSALS_REPORTED_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
 struct Propose {
@@ -163,7 +165,7 @@ impl Cluster {
     ) -> Result<Applied, Refusal> {
         let bytes = total_bytes(&entries);
         if bytes > ALWAYS_ADMITTED_BYTES
-            && let Err(error) = self.replicas.tenant.admit(group)
+            && let Err(error) = self.admit_write(group)
         {
             let refusal = self.term_of(group).err().unwrap_or(Refusal::Busy(error));
             return Err(self.root_of(refusal, group, bytes).await);
@@ -173,6 +175,19 @@ impl Cluster {
             *self.taken_bytes.lock().entry(group).or_default() += bytes as u64;
         }
         Ok(applied)
+    }
+
+    fn admit_write(&self, group: GroupId) -> Result<()> {
+        let verdict = self.replicas.tenant.admit(group);
+        let mut first = self.first_refused.lock();
+        *first = verdict.is_err().then(|| first.unwrap_or((group, tokio::time::Instant::now())));
+        verdict
+    }
+
+    /// Whether this node has turned all writes away for some time, and would turn away the next.
+    pub fn refuses_writes(&self) -> bool {
+        let Some((group, since)) = *self.first_refused.lock() else { return false };
+        self.admit_write(group).is_err() && since.elapsed() > REFUSALS_REPORTED_AFTER
     }
 
     /// Full disks stop flushes and elections, so they go before what else turns a write away.

@@ -66,6 +66,8 @@ pub struct NodeOverview {
     pub state: NodeState,
     pub memory_bytes: u64,
     pub is_short_of_space: bool,
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub refuses_writes: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -361,6 +363,7 @@ impl Roster {
             state: self.state(id, record),
             memory_bytes: self.reports.get(&id).map_or(0, |(_, report)| report.memory_bytes),
             is_short_of_space: self.reports.get(&id).is_some_and(|it| it.1.is_short_of_space),
+            refuses_writes: self.reports.get(&id).is_some_and(|it| it.1.refuses_writes),
         };
         topology.nodes.iter().map(overview).collect()
     }

@@ -39,6 +39,8 @@ mod spools;
 pub mod stamp;
 mod status;
 mod system;
+#[cfg(test)]
+mod testing;
 mod transactions;
 mod turns;
 mod upkeep;

@@ -90,6 +90,9 @@ impl Node {
             _ => (cluster.own_overview().await, cluster.newest_known()),
         };
         self.ask_about_space(&mut overview.nodes).await;
+        // Until an upgrade from format 4 is finished, no report says so.
+        let own = overview.nodes.iter_mut().filter(|node| node.id == self.id());
+        own.for_each(|own| own.refuses_writes = cluster.refuses_writes());
         let topology = cluster.topology();
         let record = current.as_ref().map(|current| &*current.record);
         let age = cluster.epoch_age();
@@ -217,6 +220,10 @@ fn problems(overview: &Overview, topology: &Topology, record: &EpochRecord) -> V
         nodes.map(|node| format!("node {} is {}", node.id, node.state.name().replace('_', " ")));
     let full = overview.nodes.iter().filter(|node| node.is_short_of_space);
     let full = full.map(|node| format!("node {} has no disk space for new rows", node.id));
+    let refusing =
+        overview.nodes.iter().filter(|it| it.refuses_writes && it.state != NodeState::Down);
+    let refusing = refusing
+        .map(|node| format!("node {} saves no writes, as unflushed ones fill its memory", node.id));
     let (led, leaderless): (Vec<_>, Vec<_>) =
         overview.groups.iter().partition(|g| g.leader.is_some());
     let wanted = topology.wanted_replicas();
@@ -232,7 +239,11 @@ fn problems(overview: &Overview, topology: &Topology, record: &EpochRecord) -> V
         (record.failed_views(), "views in error"),
     ];
     let counts = counts.into_iter().filter(|(count, _)| *count > 0);
-    nodes.chain(full).chain(counts.map(|(count, what)| format!("{what}: {count}"))).collect()
+    nodes
+        .chain(full)
+        .chain(refusing)
+        .chain(counts.map(|(count, what)| format!("{what}: {count}")))
+        .collect()
 }
 
 fn catalog_problems(catalog: &Catalog) -> impl Iterator<Item = String> {
@@ -253,6 +264,41 @@ mod tests {
     use tidemark_replication::Member;
 
     use super::*;
+    use crate::testing::{SECRET, start};
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn every_node_reports_one_that_saves_no_writes() {
+        let (dir, mut nodes) = (tempfile::tempdir().unwrap(), Vec::new());
+        for name in ["a", "b", "c"] {
+            nodes.push(start(dir.path().join(name), &nodes).await);
+        }
+        let founding = crate::Founding { regions: Some(1), is_private: true, ..Default::default() };
+        crate::found(nodes[2].net().address(), SECRET, founding).await.unwrap();
+        join_all(nodes.iter().map(|node| node.joined())).await;
+        let all_say = async |refuses: bool| {
+            let says = |it: Status| it.problems.iter().any(|it| it.contains("saves no writes"));
+            for node in &nodes {
+                while says(node.status().await.unwrap()) != refuses {
+                    tokio::time::sleep(Duration::from_millis(50)).await;
+                }
+            }
+        };
+        let write = async {
+            let region = GroupId::Region(tidemark_base::RegionId(0));
+            let entries = [tidemark_base::codec::seal(vec![u8::MAX; 100])];
+            while nodes[0].cluster().unwrap().propose(region, &entries).await.is_err() {}
+        };
+        let tails = nodes.iter().map(|node| &node.budgets.tails);
+        let taken = Vec::from_iter(tails.map(|it| it.charge(it.limit_bytes() + 1)));
+        let patience = Duration::from_secs(120);
+        tokio::select! {
+            () = write => panic!("the write was admitted"),
+            said = tokio::time::timeout(patience, all_say(true)) => said.unwrap(),
+        }
+        drop(taken);
+        tokio::time::timeout(patience, all_say(false)).await.unwrap();
+        join_all(nodes.iter().map(|node| node.shutdown())).await;
+    }
 
     #[test]
     fn status_counts_sound_copies_and_not_placed_ones() {

@@ -194,6 +194,7 @@ impl Saved {
         if tail.applied != manifest.position {
             return Err(file.corrupted("it belongs to another checkpoint"));
         }
+        tail.recount();
         tail.dedup.attach(names);
         tail.attach_pages(&pages);
         Ok((Self::of(region, &tail, file, Arc::new(segments)), tail))

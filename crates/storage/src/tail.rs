@@ -76,8 +76,10 @@ impl SavedWrite {
     }
 }
 
-/// About what a [`SavedWrite`] takes without its parts. Stored sizes rest on this number.
+/// About what a [`SavedWrite`] takes without its parts, and a [`Part`] without its columns. Release
+/// 0.3.0 counts by these numbers, and believes the size in a checkpoint.
 const WRITE_BYTES: usize = 48;
+const PART_BYTES: usize = 72;
 
 /// How much some writes hold.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -88,7 +90,7 @@ pub(crate) struct Size {
 
 impl Size {
     fn of(parts: &[Part]) -> Self {
-        let memory = |part: &Part| part.encoded_bytes() + size_of::<Part>();
+        let memory = |part: &Part| part.encoded_bytes() + PART_BYTES;
         Self {
             rows: parts.iter().map(|part| part.rows as usize).sum(),
             memory_bytes: WRITE_BYTES + parts.iter().map(memory).sum::<usize>(),
@@ -186,6 +188,12 @@ impl Run {
 }
 
 impl Tail {
+    /// The size in a checkpoint may have been counted by other numbers, or have passed below zero.
+    pub fn recount(&mut self) {
+        self.size = Size::default();
+        self.writes.iter().for_each(|write| self.size.add(Size::of(&write.parts)));
+    }
+
     /// Applies an entry whose seal has been checked. Raft's own entries have no payload. It fails,
     /// and changes nothing, if a file of names cannot be read: a guess could part the replicas.
     pub fn apply(&mut self, position: Position, entry: Option<codec::Payload>) -> Result<Bytes> {
@@ -546,5 +554,45 @@ impl Tail {
         self.undo.note_flushed(&forgotten, end);
         self.offsets.note_flushed(end);
         forgotten
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_base::machine::StateMachine;
+    use tidemark_base::{Budget, RegionId};
+
+    use super::*;
+    use crate::Region;
+
+    #[test]
+    fn the_size_in_a_checkpoint_is_counted_again() {
+        let parts = vec![Part::of_note(Bytes::from_static(b"note"))];
+        let of_release_3 = 120 + parts[0].encoded_bytes();
+        // As 0.3.0 stores it, as 0.2.0 did, and as 0.3.0 does once it has flushed writes of 0.2.0.
+        for memory_bytes in [of_release_3, of_release_3 - 8, usize::MAX - 800] {
+            let (dir, budget) = (tempfile::tempdir().unwrap(), Budget::new("tails", 1 << 20));
+            let open = || Region::open(dir.path(), RegionId(0), budget.clone()).unwrap();
+            let (region, position, parts) = (open(), Position(1), parts.clone());
+            region.apply(position, Bytes::new());
+            {
+                let tail = &mut region.contents.lock().tail;
+                tail.size = Size { memory_bytes, ..Size::of(&parts) };
+                let (guarded, producer, follows) = (false, None, Epoch(0));
+                tail.writes.push_back(SavedWrite { position, guarded, producer, parts, follows });
+                let saved = crate::checkpoint::Saved::write(
+                    dir.path(),
+                    RegionId(0),
+                    tail,
+                    Default::default(),
+                );
+                saved.unwrap().commit(dir.path(), None).unwrap();
+            }
+            drop(region);
+            let region = open();
+            assert_eq!(region.stats().tail_bytes, of_release_3 as u64);
+            region.flush(position, &Default::default()).unwrap();
+            assert_eq!((region.stats().tail_bytes, region.is_over_budget()), (0, false));
+        }
     }
 }

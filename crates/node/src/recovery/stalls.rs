@@ -34,29 +34,11 @@ pub(crate) async fn keep_noting_stalls(cluster: Arc<Cluster>, replicas: Arc<Repl
 
 #[cfg(test)]
 mod tests {
-    use std::path::PathBuf;
-
-    use tokio::runtime::Handle;
     use tokio::time::timeout;
 
     use super::*;
-    use crate::{Config, Founding, Node, found};
-
-    const SECRET: &[u8] = b"a secret for tests";
-
-    async fn start(dir: PathBuf, others: &[Arc<Node>]) -> Arc<Node> {
-        let config = Config {
-            dir,
-            listen: "127.0.0.1:0".into(),
-            advertise: None,
-            join: others.iter().map(|node| node.net().address().into()).collect(),
-            zone: String::new(),
-            memory_bytes: 1 << 30,
-            instance_credentials: false,
-            secret: SECRET.into(),
-        };
-        Node::start(config, Handle::current()).await.unwrap()
-    }
+    use crate::testing::{SECRET, start};
+    use crate::{Founding, Node, found};
 
     async fn await_both_regions(node: &Node, is_stalled: bool) {
         let agrees = |machine: &Machine| match machine {
