@@ -2,12 +2,13 @@
 //! keeps the rows of keyed tables from expiring.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_base::RelationId;
+use tidemark_base::{RelationId, Result};
 use tidemark_catalog::access::RoleId;
-use tidemark_node::{Renewal, Turn};
+use tidemark_node::{Node, Renewal, Turn};
 use tokio::time::{Instant, timeout};
 
 use super::Connection;
@@ -18,14 +19,16 @@ const CONFLICTS_BEFORE_TURN: u32 = 2;
 /// A hold lasts for this many tries and the slack. The first may read an epoch from before the hold.
 const TRIES_PER_HOLD: u32 = 3;
 const HOLD_SLACK: Duration = Duration::from_secs(1);
-const HOLD_PATIENCE: Duration = Duration::from_secs(2);
+const HOLD_PATIENCE: Duration = Duration::from_secs(5);
+/// A clock that a failed spool has stopped runs again within so many epochs.
+const EPOCHS_TO_RESTART: usize = 4;
 /// A transaction stops renewing its turns while its client has been silent for this long.
 const MAX_REST: Duration = Duration::from_secs(1);
 /// For so long a lost transaction is expected back on another connection.
 const RETRY_WITHIN: Duration = Duration::from_secs(10);
 
 /// It outlasts a transaction, because it is the client that repeats one.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Contention {
     conflicts: u32,
     last_conflict_at: Option<Instant>,
@@ -33,7 +36,7 @@ pub struct Contention {
     tables: BTreeSet<RelationId>,
     /// One for each of those. All connections take them in the order of the tables' ids, and then
     /// wait for no other, so there is no deadlock.
-    turns: Vec<Turn>,
+    turns: Vec<Arc<Turn>>,
 }
 
 /// The part of that which ends with a transaction.
@@ -48,6 +51,7 @@ pub struct Attempt {
 pub struct Stake {
     tables: Vec<RelationId>,
     exposed_for: Option<Duration>,
+    is_spooled: bool,
 }
 
 /// The conflicts that a node's clients have been told of. A pool gives their next try any connection.
@@ -55,14 +59,13 @@ pub struct Stake {
 pub struct Losses(Mutex<BTreeMap<(RoleId, RelationId), Loss>>);
 
 struct Loss {
-    conflicts: u32,
-    tables: Vec<RelationId>,
+    contention: Contention,
     exposed_for: Duration,
     at: Instant,
 }
 
 impl Losses {
-    fn note(&self, role: RoleId, stake: &Stake, has_lost: bool) {
+    fn note(&self, role: RoleId, stake: &Stake, loser: Option<&Contention>) {
         let Some(exposed_for) = stake.exposed_for else { return };
         let mut all = self.0.lock();
         all.retain(|_, it| it.at.elapsed() < RETRY_WITHIN + 2 * it.exposed_for);
@@ -71,20 +74,32 @@ impl Losses {
             if all.get(&key).is_some_and(|it| 2 * exposed_for < it.exposed_for) {
                 continue;
             }
-            let conflicts = all.remove(&key).map_or(0, |it| it.conflicts) + 1;
-            if has_lost {
-                let (tables, at) = (stake.tables.clone(), Instant::now());
-                all.insert(key, Loss { conflicts, tables, exposed_for, at });
+            let conflicts = all.remove(&key).map_or(0, |it| it.contention.conflicts) + 1;
+            if let Some(loser) = loser {
+                let contention = Contention { conflicts, ..loser.clone() };
+                all.insert(key, Loss { contention, exposed_for, at: Instant::now() });
             }
         }
     }
 
-    /// The tables of a transaction that is due its turns, and may be the one that now changes this.
-    fn due(&self, role: RoleId, table: RelationId) -> Option<Vec<RelationId>> {
-        let is_due =
-            |it: &&Loss| it.conflicts >= CONFLICTS_BEFORE_TURN && it.at.elapsed() < RETRY_WITHIN;
-        self.0.lock().get(&(role, table)).filter(is_due).map(|it| it.tables.clone())
+    /// That of a transaction which is due its turns, and may be the one that now changes this table.
+    fn due(&self, role: RoleId, table: RelationId) -> Option<Contention> {
+        let all = self.0.lock();
+        let loss = all.get(&(role, table)).filter(|it| it.at.elapsed() < RETRY_WITHIN)?;
+        (loss.contention.conflicts >= CONFLICTS_BEFORE_TURN).then(|| loss.contention.clone())
     }
+}
+
+/// A hold begins only while the clock runs, and a spool that has just failed has stopped it.
+async fn hold_clocks(node: &Node, stake: &Stake, length: Duration) -> Result<()> {
+    for _ in 0..if stake.is_spooled { EPOCHS_TO_RESTART } else { 0 } {
+        let catalog = node.flush().await?.catalog.clone();
+        let mut tables = stake.tables.iter().filter_map(|id| catalog.get(*id).ok());
+        if tables.all(|it| it.clock.stopped_at().is_none()) {
+            break;
+        }
+    }
+    node.hold_clocks(&stake.tables, length).await
 }
 
 impl Connection {
@@ -98,7 +113,7 @@ impl Connection {
         let (Contention { conflicts, tables, turns, .. }, node) =
             (&mut self.contention, &self.shared.node);
         if *conflicts >= CONFLICTS_BEFORE_TURN && turns.len() < tables.len() {
-            *turns = tables.iter().map(|table| node.turn(*table, true)).collect();
+            *turns = tables.iter().map(|table| node.turn(*table, true).into()).collect();
         }
         let mut renewals = Vec::new();
         for turn in turns {
@@ -119,15 +134,16 @@ impl Connection {
 
     /// Comes before a statement reads the rows that it changes.
     pub(super) async fn await_turn_to_read(&mut self, table: RelationId, is_alone: bool) {
-        if !is_alone
+        // Once an epoch is held, a turn comes too late.
+        let may_have_moved = !is_alone && self.transaction.held.is_none();
+        if may_have_moved
             && !self.has_turn()
-            && let Some(tables) = self.shared.losses.due(self.user.role, table)
+            && let Some(contention) = self.shared.losses.due(self.user.role, table)
         {
-            self.contention.conflicts = CONFLICTS_BEFORE_TURN;
-            self.contention.tables.extend(tables);
+            self.contention = contention;
         }
         self.await_turn(table).await;
-        if !is_alone {
+        if may_have_moved {
             self.transaction.attempt.exposed_since.get_or_insert_with(Instant::now);
         }
     }
@@ -142,21 +158,23 @@ impl Connection {
         for table in &tables {
             Box::pin(self.await_turn(*table)).await;
         }
-        Some(Stake { tables, exposed_for })
+        Some(Stake { tables, exposed_for, is_spooled: self.spool().is_some() })
     }
 
     pub(super) async fn note_verdict(&mut self, stake: Stake, has_lost: bool) {
-        self.shared.losses.note(self.user.role, &stake, has_lost);
         if !has_lost {
+            self.shared.losses.note(self.user.role, &stake, None);
             return self.forget_conflicts();
         }
         let (own, node) = (&mut self.contention, &self.shared.node);
         own.conflicts += 1;
         own.tables.extend(&stake.tables);
-        if let Some(last) = own.last_conflict_at.replace(Instant::now()) {
+        let last = own.last_conflict_at.replace(Instant::now());
+        self.shared.losses.note(self.user.role, &stake, Some(own));
+        if let Some(last) = last {
             let length = last.elapsed() * TRIES_PER_HOLD + HOLD_SLACK;
             // Without the hold, the next try at worst conflicts too.
-            _ = timeout(HOLD_PATIENCE, Box::pin(node.hold_clocks(&stake.tables, length))).await;
+            _ = timeout(HOLD_PATIENCE, Box::pin(hold_clocks(node, &stake, length))).await;
         }
     }
 

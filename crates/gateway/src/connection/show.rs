@@ -25,9 +25,11 @@ pub fn columns(name: &str) -> Vec<Column> {
 }
 
 impl Connection {
-    /// Whether a new connection of its role would have other settings.
+    /// Whether a new connection of its role would have other settings, or lack its temporary tables.
     pub fn has_own_settings(&self) -> bool {
-        self.settings.write_id.is_some() || self.settings.texts != self.initial_settings.texts
+        self.temporary.is_some()
+            || self.settings.write_id.is_some()
+            || self.settings.texts != self.initial_settings.texts
     }
 
     /// Changes a setting, or with no value resets it.

@@ -857,6 +857,7 @@ async fn a_setting_without_a_handshake_is_given_the_token_that_shows_a_reconnect
         ("SET LOCAL TIME ZONE 'Europe/Oslo'", false),
         ("SET TIME ZONE 'Europe/Oslo'", true),
         ("SET write_id = 'p:1'", true),
+        ("CREATE TEMP TABLE t (n int)", true),
     ];
     for (query, has_token) in cases {
         let command =

@@ -98,7 +98,7 @@ impl Writer {
     }
 
     /// A new default in the form that is stored, unless it is NULL. A constant is written out, so that
-    /// it means the same in every time zone.
+    /// it means the same in every time zone. It keeps its own type, and each write converts it.
     pub fn define_default(&self, sql: &str, column: &Column) -> Result<Option<String>> {
         let bound = |writer: &Self| writer.bind(self.zone, |it| it.default(sql, column));
         let (own, others) = (bound(self)?, bound(&Self { user: String::new(), ..*self })?);
@@ -106,7 +106,13 @@ impl Writer {
             return Ok(Some(sql.into()));
         }
         let is_bare = sql.parse::<f64>().is_ok() || sql.parse::<bool>().is_ok();
-        Ok(self.value_of_default(sql, column)?.map(|text| match is_bare {
+        let mut column = column.clone();
+        self.bind(self.zone, |it| {
+            let value = it.expr(&parse_expr(sql)?, Scope::default().at("DEFAULT expressions"))?;
+            column.data_type = value.data_type.unwrap_or(column.data_type);
+            Ok(value.expr)
+        })?;
+        Ok(self.value_of_default(sql, &column)?.map(|text| match is_bare {
             true => sql.into(),
             false => {
                 let type_name = Typed::new(own, column.data_type).type_name();

@@ -255,3 +255,27 @@ async fn a_source_stops_if_a_recovery_cannot_return_its_table_and_its_steps_mend
     await_text(&cluster, "TABLE v", &sent.to_string()).await;
     check_each_once(&cluster, sent).await;
 }
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_source_waits_for_a_transaction_that_keeps_losing_to_it() {
+    let _broker = BROKER.read().await;
+    let (cluster, topic) = (one_node().await, Topic::new(1).await);
+    let table = "CREATE TABLE t (n int PRIMARY KEY, m int); INSERT INTO t VALUES (1)";
+    run(&cluster, &[table, &topic.source("format = 'json'")]).await;
+    catch_up(&cluster).await;
+    let client = cluster.connect(0).await;
+    for _ in 0..30 {
+        client.batch_execute("BEGIN; UPDATE t SET m = 0").await.unwrap();
+        for _ in 0..15 {
+            topic.send_numbers(1..2).await;
+            client.batch_execute("SELECT 1").await.unwrap();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        match client.batch_execute("COMMIT").await {
+            Ok(()) => return catch_up(&cluster).await,
+            Err(error) => assert_eq!(error.code().unwrap().code(), "40001"),
+        }
+    }
+    panic!("it starves");
+}

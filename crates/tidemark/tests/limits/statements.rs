@@ -508,3 +508,29 @@ async fn a_row_that_is_too_long_for_the_node_is_refused() {
     assert_eq!(total.unwrap(), [((8 << 20) + 5).to_string()]);
     assert_within_cap(&cluster, "after long rows");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_spooled_update_ends_though_its_rows_keep_expiring() {
+    let cluster = Cluster::start(&["--nodes", "1", "--memory", "1GiB"]).await;
+    let client = cluster.connect(0).await;
+    let table = "CREATE TABLE t (id int, ts timestamptz, kwh int, note text, PRIMARY KEY (id, ts))
+                 WITH (time_column = 'ts', retention = '1 hour')";
+    let note = list(5, " || ", |n| format!("md5((g * 5 + {n})::text)"));
+    let many =
+        format!("INSERT INTO t SELECT g, now(), 1, {note} FROM generate_series(1, 250000) g");
+    run(&client, &[table, &many]).await;
+    let old = "INSERT INTO t SELECT 0, now() - interval '3595 s' + g * interval '20 ms', 1
+               FROM generate_series(1, 30000) g";
+    eventually("the old rows are saved", async || client.batch_execute(old).await.ok()).await;
+    let count = "SELECT count(*) < 30000 FROM t WHERE id = 0";
+    let has_begun = async || (rows(&client, count).await.ok()? == ["t"]).then_some(());
+    eventually("they have begun to expire", has_begun).await;
+    // A machine whose speed varies may outlast a hold.
+    for _ in 0..4 {
+        match client.batch_execute("SET statement_timeout = '5min'; UPDATE t SET kwh = 2").await {
+            Ok(()) => break,
+            Err(error) => assert_eq!(code(&error), "40001"),
+        }
+    }
+    assert_eq!(rows(&client, "SELECT min(kwh) FROM t").await.unwrap(), ["2"]);
+}

@@ -1,0 +1,16 @@
+# Named definitions ran twice
+
+**Found by.** An independent test of writes, run by a model.
+
+**How it showed.** A named swap of two tables was swapped back by its repeat.
+
+**Cause.** Only a transaction with rows saved its name.
+
+**Fix.** A name that ends with its transaction is saved with its definitions. Such a transaction cannot drop what it has not created, like any named one. Under a name that waits for rows, several definitions with a drop or rename are refused.
+
+**Not chosen.** Letting definitions use up a waiting name, or Flight's header. A program that names its write, creates its table and then writes would lose the name, or the rows.
+
+**Cost.** One entry in a region's log. A name that definitions have used cannot be used for rows.
+
+**Test.** `named_definitions_take_effect_once`.
+The script showed the bug on 0.3.0. The test was written with the fix, and was not run without it.
