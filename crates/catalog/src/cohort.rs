@@ -49,6 +49,10 @@ pub struct Cohort {
     /// The format by whose rules its graph is planned, or 0 if that is before 5.
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
     pub planned_in: u8,
+    /// The members whose graphs have the operators of other members in place of reading those views.
+    /// The planner finds them in the stored graph, with the first epoch in format 5.
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub inlining: Option<BTreeSet<RelationId>>,
 }
 
 /// The rows that had been saved, and had expired, at some moment.

@@ -95,6 +95,11 @@ impl Relation {
 }
 
 impl Catalog {
+    /// Whether a transaction's changes have replaced a retention that has yet to be ended.
+    pub fn is_changing_retentions(&self) -> bool {
+        self.relations.values().any(|it| it.is_changing_retention())
+    }
+
     /// Ends the retentions that a transaction replaces, and returns their streams. No epoch can have
     /// used them beyond `until`.
     pub fn end_replaced_retentions(&mut self, until: &Arc<Omission>) -> BTreeSet<RelationId> {

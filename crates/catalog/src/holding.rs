@@ -2,8 +2,8 @@
 //! stay within reach of `UPDATE` and `DELETE`.
 //!
 //! So a stream keeps its expired rows until all its views are known to have taken them without error:
-//! while one of them fails, is behind, suspended or being filled. They are *shown*, to queries,
-//! corrections and new views, only while one fails. A view has a [clock](crate::clocks) instead.
+//! while one of them fails, is behind, suspended or being filled. They are *shown*, to corrections and
+//! to views that are filled again, only while one fails. A view has a [clock](crate::clocks) instead.
 //! The hold of another role's view can [lapse](crate::lapsing).
 //!
 //! A transaction's view *starts* at the commit, however late its fill does. Its streams are held from
@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_base::{Code, CohortId, Error, RelationId, Timestamp};
+use tidemark_base::{Code, CohortId, Error, RelationId, Timestamp, release};
 
 use crate::{Catalog, Omission, Purpose, Relation, SUSPENDED};
 
@@ -122,8 +122,13 @@ impl Catalog {
         let Some(mut holds) = self.cohorts.get(&cohort).map(|it| it.holds.clone()) else { return };
         holds.retain(|&stream, omitted| {
             let readers = || self.members(cohort).filter(|view| self.names(*view, stream));
+            // A new view must equal its query, which sees no expired row.
+            let is_new = |view| {
+                matches!(self.unfilled.get(&view), Some(Purpose::Create { replaces: None, .. }))
+            };
+            let are_new = readers().all(is_new) && !release::replays_before(5);
             match self.earliest_start(readers()) {
-                _ if shown.contains(&stream) => {}
+                _ if shown.contains(&stream) && !are_new => {}
                 Some(start) if omitted.is_within(&start) => *omitted = start,
                 _ => return false,
             }

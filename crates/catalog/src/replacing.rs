@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_base::{Code, RelationId, Result};
+use tidemark_base::{Code, RelationId, Result, release};
 
 use crate::change::wrong_state;
 use crate::{Catalog, Expired, Purpose, Relation, Standing};
@@ -24,14 +24,22 @@ impl Catalog {
             || is_shorter && !is_read()
     }
 
-    /// Gives a view new options, and resumes it if it is suspended.
+    /// Gives a view new options, and resumes it if it is suspended. It takes the new text too if that
+    /// names other plain views.
     pub(crate) fn keep(&mut self, id: RelationId, new: &Relation, expired: &Expired) -> Result<()> {
         let old = self.get(id)?.clone();
         self.rights(new.creator)?.check_owner(&old)?;
         self.admit(new)?;
         self.check_settled(&[id].into())?;
         let Relation { time_column, retention, state_limit_bytes, .. } = *new;
-        let kept = Relation { time_column, retention, state_limit_bytes, ..Relation::clone(&old) };
+        let mut kept =
+            Relation { time_column, retention, state_limit_bytes, ..Relation::clone(&old) };
+        if old.needs() != new.needs() && !release::replays_before(5) {
+            self.check_versions(&new.source_versions)?;
+            self.check_referents(new)?;
+            (kept.kind, kept.inlined) = (new.kind.clone(), new.inlined.clone());
+            kept.time_zone.clone_from(&new.time_zone);
+        }
         self.relations.insert(id, Arc::new(kept));
         self.resume(id, expired)
     }

@@ -111,6 +111,18 @@ impl Catalog {
         self.tier_ends(&self.cohorts).into_iter().map(tier).collect()
     }
 
+    /// For each of those, the restored cluster's tier that ends with it. A cluster that fills its views
+    /// again has none of their omissions, and so fewer tiers.
+    pub fn restored_tiers(&self, carries_state: bool) -> Vec<Option<usize>> {
+        let mut restored = self.clone();
+        if !carries_state && !self.cohorts.is_empty() {
+            (restored.cohorts, restored.starts) = Default::default();
+        }
+        let kept = restored.tier_ends(&restored.cohorts);
+        let place = |ends| kept.iter().position(|it| *it == ends);
+        self.tier_ends(&self.cohorts).into_iter().map(place).collect()
+    }
+
     /// The next version, in which a tier ends at these positions, unless it has ended before.
     pub fn end_tier(&self, tier: usize, ends: &[Position]) -> Option<Self> {
         let mut next = self.successor();

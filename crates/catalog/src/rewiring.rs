@@ -7,13 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_base::{CohortId, RelationId};
+use tidemark_base::{CohortId, RelationId, release};
 
+use crate::access::RoleId;
 use crate::{Catalog, Expired, Relation, RetentionClock};
 
 impl Catalog {
-    /// Whether a view may come to have history. It then shares no operator with the views that it
-    /// reads, so that they can be replaced under it.
+    /// Whether a view may come to have history. If that is so when it is planned, it shares no operator
+    /// with the views that it reads, so that they can be replaced under it.
     pub fn reads_expiring_rows(&self, view: &Relation) -> bool {
         view.sources().iter().any(|source| self.relations[source].retention.is_some())
     }
@@ -40,8 +41,29 @@ impl Catalog {
                 return Err(self.too_large_to_rewire(source));
             }
             self.check_link(reader, source)?;
+            self.check_left_sources(old, &new.sources())?;
         }
         Ok(staying)
+    }
+
+    /// Readers keep what a source gave them through a view, and rights are checked on today's sources.
+    /// So the view may leave a source only while it is still allowed to read it.
+    fn check_left_sources(&self, old: &Relation, kept: &[RelationId]) -> Result<(), String> {
+        if release::replays_before(5) || old.sources().iter().all(|it| kept.contains(it)) {
+            return Ok(());
+        }
+        let checked = self.rights(RoleId::TIDEMARK).and_then(|it| it.check_view_owners(old));
+        checked.map_err(|_| format!("the owner of {} may no longer read its sources", old.name))
+    }
+
+    /// The same for the views that a filled cohort is about to replace.
+    pub fn check_sources_left_by(&self, cohort: CohortId) -> Result<(), String> {
+        let successors = self.successors_in(self.members(cohort));
+        successors.iter().try_for_each(|(old, new)| {
+            let mut kept = self.relations[new].sources();
+            kept.extend(successors.keys());
+            self.check_left_sources(&self.relations[old], &kept)
+        })
     }
 
     pub fn too_large_to_rewire(&self, view: RelationId) -> String {
@@ -71,8 +93,9 @@ impl Catalog {
         }
         let shares = |cohort: CohortId| {
             let cohort = &self.cohorts[&cohort];
+            let is_inlining = cohort.inlining.as_ref().is_some_and(|it| it.contains(&reader.id));
             cohort.views.contains(&source.id)
-                && !(cohort.layout > 1 && self.reads_expiring_rows(reader))
+                && (is_inlining || !(cohort.layout > 1 && self.reads_expiring_rows(reader)))
         };
         let mut own = self.cohorts.keys().filter(|id| self.members(**id).any(|it| it == reader.id));
         match own.any(|id| shares(*id)) {

@@ -61,6 +61,9 @@ pub struct PlanReport {
     /// The views to fence, and why.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub fences: BTreeMap<RelationId, String>,
+    /// For each cohort that lacks it, its [`Cohort::inlining`].
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub inlining: BTreeMap<CohortId, BTreeSet<RelationId>>,
 }
 
 /// The attempts to renew one view.
@@ -132,6 +135,9 @@ impl Catalog {
             if let Some(cohort) = self.cohorts.get_mut(id) {
                 cohort.graph.get_or_insert_with(|| graph.clone());
             }
+        }
+        for (id, views) in report.inlining.iter().filter(|_| !release::replays_before(5)) {
+            self.cohorts.entry(*id).and_modify(|it| it.inlining = Some(views.clone()));
         }
         for (id, standing) in &report.standings {
             let view = self.relations.get_mut(id).filter(|it| it.awaits_review(report.reviewed_in));

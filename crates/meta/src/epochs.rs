@@ -67,6 +67,9 @@ pub struct EpochRecord {
     pub splits: Vec<Split>,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub splitting: Option<Splitting>,
+    /// Whether ordinary reads hide the rows that only a hold or a leap keeps. Format 4 showed them.
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub hides_held_rows: bool,
 }
 
 /// A partition's last committed changes: their version, and where they end in its log.
@@ -483,6 +486,7 @@ impl Epochs {
             strays,
             splits: last.splits.clone(),
             splitting: last.splitting,
+            hides_held_rows: !tidemark_base::release::replays_before(5),
             epoch: open.epoch,
             attempt: open.attempt,
             attempts: u32::try_from(open.attempt.0 - last.attempt.0).unwrap_or(u32::MAX),

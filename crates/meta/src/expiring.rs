@@ -116,7 +116,7 @@ impl MetaState {
             let bytes = self.stats.get(&new).map_or(0, |stats| stats.state_bytes);
             let why = match self.is_large(fill.view_rows.get(&new).copied().unwrap_or(0), bytes) {
                 true => Err(catalog.too_large_to_rewire(new)),
-                false => catalog.check_link(reader, old),
+                false => catalog.check_link(reader, old).and(catalog.check_sources_left_by(cohort)),
             };
             if let Err(why) = why {
                 let error = Code::WRONG_STATE

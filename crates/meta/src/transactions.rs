@@ -103,8 +103,14 @@ impl MetaState {
         }
         let expired = self.expired(now);
         let mut next = self.catalog().successor().with_changes_of(transaction, &expired)?;
-        if !self.replays_before(3) {
-            next.start_views(&catalog, Omission { expired_at: now, ends: last.ends.clone() });
+        let moment = |expired_at| Omission { expired_at, ends: last.ends.clone() };
+        if next.is_changing_retentions() && !self.replays_before(5) {
+            // Its views start as the old retentions end, and so get the rows that it was shown.
+            next.start_views(&catalog, moment(self.last_time_used()));
+            let unheld = next.missing_holds_for_fills();
+            next.revise_holds(&unheld, &BTreeSet::new(), moment(self.last_time_used()));
+        } else if !self.replays_before(3) {
+            next.start_views(&catalog, moment(now));
         }
         self.change_retentions(&mut next);
         self.adopt(next);

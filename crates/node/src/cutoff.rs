@@ -29,11 +29,7 @@ pub struct Cutoff {
 impl Cutoff {
     /// The rows that a snapshot's table does not show.
     pub fn at(stream: &Relation, snapshot: &Snapshot) -> Option<Self> {
-        let errors = &snapshot.record().view_errors;
-        let is_shown =
-            || snapshot.shows_held_rows || snapshot.catalog.shows_held_rows(stream.id, errors);
-        let hold = stream.hold.as_ref().filter(|_| is_shown());
-        Self::under(stream, hold, snapshot.pinned_at)
+        Self::under(stream, snapshot.seen_hold(stream), snapshot.expiry_time(stream))
     }
 
     /// The rows that a stream need not keep at an epoch that was pinned at `now`.
@@ -94,7 +90,7 @@ impl Cutoff {
             let Some(expiry) = Expiry::of(table, time) else { return Ok(0) };
             Ok(expiry.expired(rows.column(expiry.column))?.count_set_bits())
         };
-        let expired = count(epoch.pinned_at)?;
+        let expired = count(epoch.now())?;
         match epoch.skew {
             Some(Skew::Behind(clocks)) if count(clocks)? < expired => {
                 Err(Code::WRONG_STATE.error(format!(

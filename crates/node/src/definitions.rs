@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{CatalogVersion, Code, Error, NodeId, RelationId, Result, env};
+use tidemark_base::{CatalogVersion, Code, Error, NodeId, RelationId, Result, env, release};
 use tidemark_catalog::access::{AccessChange, RoleId};
 use tidemark_catalog::names::SearchPath;
 use tidemark_catalog::{
@@ -128,7 +128,12 @@ fn twin_of(catalog: &Catalog, new: &Relation) -> Option<RelationId> {
     let (source_widths, seen_columns) = (old.source_widths.clone(), old.seen_columns.clone());
     let source_versions = old.source_versions.clone();
     let as_before = Relation { source_widths, seen_columns, source_versions, ..new.clone() };
-    let is_same = (old.sources(), &old.columns) == (new.sources(), &new.columns)
+    // Before format 5, a view that is kept cannot let go of a plain view.
+    let made_from = |view: &Relation| match release::replays_before(5) {
+        true => view.needs(),
+        false => view.sources().into_iter().collect(),
+    };
+    let is_same = (made_from(old), &old.columns) == (made_from(new), &new.columns)
         && mean_the_same(&plan(old)?, &plan(&as_before)?)
         && columns_used_by(catalog, &as_before)? == columns_used_by(catalog, new)?;
     is_same.then_some(old.id)

@@ -16,7 +16,7 @@ use tidemark_meta::Topology;
 use tidemark_state::StateRead;
 use tidemark_storage::{Filter, NamesThrough, Piece, SourceOffsets};
 
-use crate::Node;
+use crate::{Node, Sight};
 
 /// A client waits this long for an epoch before it is told to try again.
 pub(crate) const EPOCH_PATIENCE: Option<Duration> = Some(Duration::from_secs(60));
@@ -27,11 +27,10 @@ const CATCH_UP_WITHIN: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub struct Snapshot {
     pub epoch: Epoch,
-    /// The time by which its rows have expired.
+    /// The time by which its rows have expired for good, unless they are held.
     pub pinned_at: Timestamp,
     pub catalog: Arc<Catalog>,
-    /// Whether its streams show the rows that holds keep, though no view fails.
-    pub shows_held_rows: bool,
+    pub sight: Sight,
     committed: Arc<Committed>,
     _kept: Option<Arc<Kept>>,
 }
@@ -40,7 +39,14 @@ impl Snapshot {
     pub(crate) fn of(committed: Arc<Committed>) -> Arc<Self> {
         let (epoch, pinned_at) = (committed.record.epoch, committed.record.pinned_at);
         let catalog = committed.catalog.clone();
-        Arc::new(Self { epoch, pinned_at, catalog, shows_held_rows: false, committed, _kept: None })
+        Arc::new(Self {
+            epoch,
+            pinned_at,
+            catalog,
+            sight: Sight::Unexpired,
+            committed,
+            _kept: None,
+        })
     }
 
     /// What `now()` gives. Nothing may expire by it, as it can go back.
@@ -50,8 +56,12 @@ impl Snapshot {
 
     /// The same epoch as a `TRUNCATE` reads it, with every row that a later one could show.
     pub fn with_held_rows(&self) -> Arc<Self> {
+        self.with_sight(Sight::Held)
+    }
+
+    pub fn with_sight(&self, sight: Sight) -> Arc<Self> {
         let (catalog, committed) = (self.catalog.clone(), self.committed.clone());
-        Arc::new(Self { catalog, shows_held_rows: true, committed, _kept: None, ..*self })
+        Arc::new(Self { catalog, sight, committed, _kept: self._kept.clone(), ..*self })
     }
 
     pub fn view_error(&self, view: RelationId) -> Option<Error> {

@@ -1,9 +1,16 @@
 //! What a view is made from, by ids. Names, columns and plans can be alike where that is not.
 
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
+
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
-use tidemark_base::RelationId;
+use tidemark_base::{RelationId, env};
+use tidemark_catalog::{Catalog, Cohort, Relation};
 use tidemark_sql::RelationSource;
+
+use crate::draft::{Draft, Node};
+use crate::{Rules, stored};
 
 /// Whether two plans compute the same from the same relations.
 pub fn mean_the_same(one: &LogicalPlan, other: &LogicalPlan) -> bool {
@@ -21,4 +28,52 @@ fn scanned_by(plan: &LogicalPlan) -> Vec<Option<RelationId>> {
         Ok(TreeNodeRecursion::Continue)
     });
     scanned
+}
+
+/// The [`Cohort::inlining`] of a cohort with this graph. If that cannot be read, any member may be.
+pub fn inlining(catalog: &Catalog, cohort: &Cohort, graph: &[u8]) -> BTreeSet<RelationId> {
+    let members = BTreeSet::from_iter(cohort.views.iter().map(|id| cohort.source(*id)));
+    let decode = || stored::decode(graph, catalog, cohort, Rules::of(cohort)?);
+    let draft = LazyCell::new(|| env::contain(decode));
+    let views = cohort.views.iter().map(|id| &catalog.relations[id]);
+    views
+        .filter(|view| view.sources().iter().any(|source| members.contains(source)))
+        .filter(|view| draft.iter().all(|draft| is_inlining(view, cohort, draft)))
+        .map(|view| view.id)
+        .collect()
+}
+
+/// Whether a view's graph has the operators of the earlier members that it names, in place of reading
+/// them. It does so for all of them or none, but may still reach one through another that reads it.
+fn is_inlining(view: &Relation, cohort: &Cohort, draft: &Draft) -> bool {
+    let own = draft.outputs.iter().filter(|(id, _)| *id == view.id);
+    let mut pending = Vec::from_iter(own.map(|(_, output)| output.vertex));
+    let (mut reached, mut read) = (BTreeSet::new(), BTreeSet::new());
+    while let Some(vertex) = pending.pop() {
+        match draft.node(vertex) {
+            _ if !reached.insert(vertex.0) => {}
+            Node::Source(source) => _ = read.insert(source.id),
+            node => pending.extend(node.inputs()),
+        }
+    }
+    draft.outputs.iter().any(|(member, output)| {
+        let source = cohort.source(*member);
+        reached.contains(&output.vertex.0)
+            && view.sources().contains(&source)
+            && !read.contains(&source)
+    })
+}
+
+/// Finds a view that was rewired to a source's replacement, though it has the old source's operators.
+pub fn recall_rewired(
+    _: &Catalog,
+    view: &Relation,
+    cohort: &Cohort,
+    draft: &Draft,
+) -> Option<&'static str> {
+    let is_own = |(old, new): (&RelationId, _)| {
+        *old < view.id && cohort.views.contains(old) && view.sources().contains(new)
+    };
+    (cohort.rewired.iter().any(is_own) && is_inlining(view, cohort, draft))
+        .then_some("have left it with the old query of a view that was replaced or erased")
 }

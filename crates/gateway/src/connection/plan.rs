@@ -624,7 +624,17 @@ impl Connection {
         }
         let fixed = self.fixed_snapshot().await?.filter(|_| !is_truncation);
         let snapshot = self.choose_snapshot(fixed, Some(plan)).await?;
-        Ok(if is_truncation { snapshot.with_held_rows() } else { snapshot })
+        use tidemark_node::Sight::{Correctable, Correcting};
+        Ok(match &plan.action {
+            _ if is_truncation => snapshot.with_held_rows(),
+            _ if self.settings.read_held => snapshot.with_sight(Correctable),
+            Action::Insert(table) | Action::Update(table) | Action::Delete(table)
+                if is_guarded(plan) =>
+            {
+                snapshot.with_sight(Correcting(table.id))
+            }
+            _ => snapshot,
+        })
     }
 
     /// A keyed write takes its transaction's epoch as a read does, so that it conflicts with whatever

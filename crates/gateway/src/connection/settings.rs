@@ -32,7 +32,7 @@ enum Rule {
 }
 
 /// Each setting's name, default and rule. Clients are told of changes to the first [`REPORTED`].
-const KNOWN: [(&str, &str, Rule); 35] = [
+const KNOWN: [(&str, &str, Rule); 36] = [
     ("application_name", "", Rule::Any),
     ("client_encoding", "UTF8", Rule::Keeps(is_utf8)),
     ("DateStyle", "ISO, MDY", Rule::Keeps(is_iso)),
@@ -61,6 +61,7 @@ const KNOWN: [(&str, &str, Rule); 35] = [
     ("password_encryption", "scram-sha-256", Rule::Keeps(|method| method == "scram-sha-256")),
     ("read_epoch", "", Rule::Own),
     ("read_fenced", "off", Rule::Own),
+    ("read_held", "off", Rule::Own),
     ("row_security", "on", Rule::Any),
     ("search_path", "public", Rule::Own),
     ("server_version_num", "160000", Rule::ReadOnly),
@@ -77,6 +78,7 @@ pub struct Settings {
     pub write_id: Option<String>,
     pub read_epoch: Option<Epoch>,
     pub read_fenced: bool,
+    pub read_held: bool,
     pub zone: Zone,
     /// `None` is `public` alone.
     pub search_path: Option<Arc<[String]>>,
@@ -95,6 +97,7 @@ impl Default for Settings {
             write_id: None,
             read_epoch: None,
             read_fenced: false,
+            read_held: false,
             zone: Zone::UTC,
             search_path: None,
             statement_timeout: None,
@@ -173,6 +176,10 @@ impl Settings {
             "read_fenced" => {
                 self.read_fenced = parse_boolean(value)?;
                 return Some(on_or_off(self.read_fenced).into());
+            }
+            "read_held" => {
+                self.read_held = parse_boolean(value)?;
+                return Some(on_or_off(self.read_held).into());
             }
             "statement_timeout" => return set_timeout(&mut self.statement_timeout, value),
             "idle_session_timeout" => return set_timeout(&mut self.idle_timeout, value),

@@ -192,13 +192,15 @@ impl Fragment {
                 (Over::Buckets { shares, workers }, units)
             }
         };
+        let sight = context.snapshot().map(|snapshot| snapshot.sight).unwrap_or_default();
         let job = Job {
             gateway: context.engine.node.id(),
             query: context.id,
             class,
             most_bytes: context.most_bytes,
             epoch: context.snapshot().map(|snapshot| snapshot.epoch).unwrap_or_default(),
-            shows_held_rows: context.snapshot().is_ok_and(|snapshot| snapshot.shows_held_rows),
+            shows_held_rows: sight == tidemark_node::Sight::Held,
+            sight,
             plan: codec::encode(&self.plan)?,
             inputs: self.wire_inputs(context, units.len() > MAX_DIRECT_TASKS)?,
             method: self.method_for(context, &over),

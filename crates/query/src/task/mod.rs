@@ -51,12 +51,15 @@ pub(crate) struct Job {
     /// Whether the units go evenly to all their replicas, or to as few as hold them.
     pub(crate) spreads: bool,
     pub(crate) trade: Option<Trade>,
-    /// As its gateway's snapshot does.
+    /// How format 4 says that `sight` is `Held`.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub(crate) shows_held_rows: bool,
     /// What the query's role allows its operators on each node.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub(crate) most_bytes: Option<usize>,
+    /// That of its gateway's snapshot.
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub(crate) sight: tidemark_node::Sight,
 }
 
 /// What a job's units are.

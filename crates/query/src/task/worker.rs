@@ -78,7 +78,8 @@ async fn run(engine: Arc<Engine>, RunTask { job, id, units }: RunTask) -> Result
         Over::Buckets { .. } => None,
         _ => Some(engine.node.snapshot_held(job.epoch).await?),
     };
-    let snapshot = snapshot.map(|it| if job.shows_held_rows { it.with_held_rows() } else { it });
+    let snapshot = snapshot
+        .map(|it| if job.shows_held_rows { it.with_held_rows() } else { it.with_sight(job.sight) });
     let context =
         Context::new(engine.clone(), job.query, (job.class, job.most_bytes), snapshot, None);
     let (sink, reply_bytes) = (job.sink.clone(), job.reply_bytes);

@@ -126,7 +126,8 @@ fn narrow(manifest: &mut Manifest, name: &str) -> anyhow::Result<Arc<Relation>> 
     );
     let table = manifest.outline.catalog.find(name).context("it is not in the backup")?.clone();
     ensure!(!table.is_view(), "{name} is a view; name its table, with --with-views");
-    manifest.files.retain(|file| file.table() == Some(table.id));
+    // Its tiers have only expired rows, which the new table would not know for such.
+    manifest.files.retain(|file| file.contents == Contents::Table(table.id));
     Ok(table)
 }
 
@@ -190,11 +191,13 @@ async fn load(
     // A region's files have much the same homes, so each share's first goes before any second.
     let mut files: Vec<_> = (0..).zip(&manifest.files).filter(|(_, it)| is_wanted(it)).collect();
     files.sort_by_key(|(_, file)| file.path.rsplit('-').next());
-    for tier in 0..manifest.outline.catalog.tiers().len() as u32 {
+    for (tier, ended) in (0..).zip(manifest.outline.catalog.restored_tiers(with_state)) {
         let own = files
             .extract_if(.., |(_, it)| matches!(it.contents, Contents::Tier(_, of) if of == tier));
         stream::iter(own).map(Ok).try_for_each_concurrent(jobs, &load_file).await?;
-        nodes.call(PATIENCE, || EndTier(backup, tier)).await?;
+        if let Some(ended) = ended {
+            nodes.call(PATIENCE, || EndTier(backup, ended as u32)).await?;
+        }
     }
     stream::iter(files).map(Ok).try_for_each_concurrent(jobs, &load_file).await
 }

@@ -62,6 +62,8 @@ async fn clocks_that_were_a_month_ahead_lose_no_row_of_a_table_or_view() {
     let mut cluster = cluster_with_a_row().await;
     let client = restart(&mut cluster, &library, 30).await;
     client.batch_execute("INSERT INTO r VALUES (now() - interval '30 days')").await.unwrap();
+    assert_eq!(counts(&client).await, ["0", "0", "0"]);
+    client.batch_execute("SET read_held = on").await.unwrap();
     assert_eq!(counts(&client).await, ["2", "2", "0"]);
     let client = restart(&mut cluster, &library, 0).await;
     assert_eq!(counts(&client).await, ["2", "2", "2"]);

@@ -505,6 +505,7 @@ async fn held_rows_are_hidden_until_a_view_fails_and_leave_only_the_views_that_g
     }
     for cluster in &clusters {
         let client = cluster.connect(0).await;
+        client.batch_execute("SET read_held = on").await.unwrap();
         let check = async |table: &str, early: &str, late: &str, copy: &str| {
             let listed = |name| format!("SELECT string_agg(n::text, ' ' ORDER BY n) FROM {name}");
             let totals = |name| format!("SELECT concat_ws(' ', count, sum, min) FROM {name}");

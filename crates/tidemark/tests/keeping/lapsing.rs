@@ -15,7 +15,7 @@ async fn start(script: &str) -> (Cluster, Client) {
 }
 
 async fn await_empty(client: &Client, relation: &str) {
-    let count = format!("SELECT count(*) FROM {relation}");
+    let count = format!("SET LOCAL read_held = on; SELECT count(*) FROM {relation}");
     let is_empty = async || (answer(client, &count).await == ["0"]).then_some(());
     eventually("the rows have expired", is_empty).await;
 }

@@ -41,7 +41,7 @@ impl Views {
     }
 
     async fn ask(&self, query: &str) -> String {
-        answer(&self.client, query).await.join(", ")
+        answer(&self.client, &format!("SET LOCAL read_held = on; {query}")).await.join(", ")
     }
 
     /// Takes the oldest time that a running clock keeps, and waits until it would no longer.

@@ -4,7 +4,7 @@ use tempfile::TempDir;
 use tokio_postgres::Client;
 
 use crate::backups::{fails_with, succeeds, text};
-use crate::harness::Cluster;
+use crate::harness::{Cluster, connect, eventually};
 use crate::sampler::{answer, run};
 
 const KEEP: &str = "time_column = 'ts', retention = '1 day'";
@@ -126,19 +126,105 @@ async fn a_view_is_not_swapped_from_under_a_reader_that_rests_on_history() {
         "CREATE MATERIALIZED VIEW IF NOT EXISTS v AS SELECT n, count(*) FROM t GROUP BY n",
         "CREATE MATERIALIZED VIEW total AS SELECT sum(n * count) FROM v",
     ];
-    // What dbt sends for a full refresh.
-    let swap = "CREATE MATERIALIZED VIEW v_new AS SELECT n, count(*) FROM t GROUP BY n;
-        ALTER MATERIALIZED VIEW v RENAME TO v_old; ALTER MATERIALIZED VIEW v_new RENAME TO v;
-        DROP MATERIALIZED VIEW IF EXISTS v_old CASCADE";
-    let block = format!("BEGIN; {swap}; COMMIT");
+    let (drop, create) = ("DROP MATERIALIZED VIEW IF EXISTS", views[0]);
+    // The first is what dbt sends for a full refresh.
+    let swaps = [
+        format!("BEGIN; {drop} v CASCADE; {create}; COMMIT"),
+        format!("{drop} v CASCADE; {create}"),
+        format!("ALTER MATERIALIZED VIEW v RENAME TO old; {create}; {drop} old CASCADE"),
+    ];
     run(&client, views).await;
-    client.batch_execute(&block).await.unwrap();
-    run(&client, views).await;
+    run(&client, [&swaps[0], views[1]]).await;
     run(&client, ["INSERT INTO t VALUES ('2001-01-01', 1000), (now(), 5)"]).await;
-    for statements in [&block, swap] {
-        assert_eq!(answer(&client, statements).await, ["ERROR 55000"]);
+    for swap in &swaps {
+        assert_eq!(answer(&client, swap).await, ["ERROR 55000"]);
         assert_eq!(answer(&client, "TABLE total").await, ["1005"]);
     }
-    client.batch_execute(&format!("DROP MATERIALIZED VIEW total; {swap}")).await.unwrap();
+    run(&client, [format!("{}; {}", swaps[1], views[1])]).await;
+    assert_eq!(answer(&client, "TABLE total").await, ["5"]);
+    let late = "INSERT INTO t VALUES ('2001-01-01', 1000)".into();
+    run(&client, [late, format!("{drop} total; {}", swaps[1])]).await;
     assert_eq!(answer(&client, "TABLE v").await, ["5 1"]);
+}
+
+#[tokio::test]
+async fn a_view_keeps_its_history_and_needs_only_the_plain_views_that_it_names_now() {
+    let good = "SELECT n FROM t WHERE n > 0";
+    let total =
+        |of| format!("CREATE OR REPLACE MATERIALIZED VIEW total AS SELECT sum(n) FROM {of} g");
+    let (_cluster, client) = start(&format!(
+        "CREATE TABLE t (ts timestamptz, n int) WITH ({KEEP});
+         CREATE VIEW good_1 AS {good}; CREATE VIEW good_2 AS {good}; {};
+         INSERT INTO t VALUES ('2001-01-01', 100), (now(), 1); FLUSH; {}; DROP VIEW good_1 CASCADE",
+        total("good_1".to_owned()),
+        total("good_2".into())
+    ))
+    .await;
+    assert_eq!(answer(&client, "TABLE total").await, ["101"]);
+    assert_eq!(answer(&client, "DROP VIEW good_2").await, ["ERROR 2BP01"]);
+    run(&client, [&total(format!("({good})")), "DROP VIEW good_2"]).await;
+    assert_eq!(answer(&client, "TABLE total").await, ["101"]);
+    run(&client, ["TRUNCATE t", "INSERT INTO t VALUES (now(), 7), (now(), -1)"]).await;
+    assert_eq!(answer(&client, "TABLE total").await, ["7"]);
+}
+
+#[tokio::test]
+async fn a_reader_follows_its_source_or_keeps_it_from_changing_whenever_the_retention_came() {
+    let rates = |options, rate| {
+        format!(
+            "CREATE OR REPLACE MATERIALIZED VIEW rates {options} AS SELECT k, {rate} AS rate FROM d"
+        )
+    };
+    let bills = "CREATE MATERIALIZED VIEW bills AS SELECT rate, sum(n) FROM t JOIN rates USING (k) GROUP BY 1";
+    for is_kept_first in [true, false] {
+        let (_cluster, client) = start(
+            "CREATE TABLE t (ts timestamptz, k int, n int) WITH (time_column = 'ts');
+             CREATE TABLE d (k int PRIMARY KEY, price int); INSERT INTO d VALUES (1, 10)",
+        )
+        .await;
+        let views = format!("{}; {bills}", rates("", "price"));
+        let mut steps = [&views, "ALTER TABLE t SET (retention = '1 day')"];
+        steps.rotate_left(is_kept_first.into());
+        run(&client, steps).await;
+        run(&client, ["INSERT INTO t VALUES ('2001-01-01', 1, 100), (now(), 1, 2)"]).await;
+        if !is_kept_first {
+            assert_eq!(answer(&client, &rates("", "2 * price")).await, ["ERROR 55000"]);
+            assert_eq!(answer(&client, "TABLE bills").await, ["10 102"]);
+        }
+        let replace = rates("WITH (forget_expired)", "2 * price");
+        run(&client, [&replace, "UPDATE d SET price = 11"]).await;
+        let right = if is_kept_first { "22 102" } else { "22 2" };
+        assert_eq!(answer(&client, "TABLE bills").await, [right]);
+    }
+}
+
+#[tokio::test]
+async fn a_reader_keeps_no_history_of_a_table_that_its_source_leaves_after_a_revoke() {
+    let (cluster, client) = start(
+        "CREATE ROLE ann LOGIN PASSWORD 'secret'; GRANT CREATE ON SCHEMA public TO ann;
+         CREATE TABLE t (ts timestamptz, n int); GRANT SELECT ON t TO ann",
+    )
+    .await;
+    let ann = connect(&cluster.nodes[0].url_for("ann", "secret")).await.unwrap();
+    let recent = |of| {
+        format!(
+            "CREATE OR REPLACE MATERIALIZED VIEW recent
+             WITH (time_column = 'ts', retention = '2 seconds') AS TABLE {of}"
+        )
+    };
+    let total = "CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM recent";
+    run(&ann, [&recent("t"), total, "CREATE TABLE own (ts timestamptz, n int)"]).await;
+    // The suspension keeps the row from arriving late.
+    let later = "REVOKE SELECT ON t FROM ann; ALTER MATERIALIZED VIEW total SUSPEND;
+        INSERT INTO t VALUES (now(), 7); FLUSH; ALTER MATERIALIZED VIEW total RESUME; SET read_held = on";
+    run(&client, later.split(';')).await;
+    let has_expired = async || answer(&client, "TABLE recent").await.is_empty().then_some(());
+    run(&client, ["GRANT SELECT ON t TO ann"]).await;
+    eventually("the row expires", has_expired).await;
+    run(&client, ["REVOKE SELECT ON t FROM ann"]).await;
+    assert_eq!(answer(&ann, &recent("own")).await, ["ERROR 55000"]);
+    assert_eq!(answer(&ann, "TABLE total").await, ["ERROR 42501"]);
+    run(&client, ["GRANT SELECT ON t TO ann"]).await;
+    run(&ann, [recent("own")]).await;
+    assert_eq!(answer(&ann, "TABLE total").await, ["7"]);
 }

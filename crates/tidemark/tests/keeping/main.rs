@@ -6,6 +6,7 @@ mod backups;
 mod buckets;
 mod cold;
 mod erasing;
+mod expiry;
 mod fences;
 mod format;
 mod format_2;

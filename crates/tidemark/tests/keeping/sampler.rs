@@ -103,7 +103,10 @@ pub async fn answer(client: &Client, sql: &str) -> Vec<String> {
     answer
 }
 
+/// Includes held rows, which the connection then goes on seeing.
 pub async fn contents(client: &Client) -> Contents {
+    // The releases that lack this setting show them anyway.
+    answer(client, "SET read_held = on").await;
     let names = "SELECT table_name FROM information_schema.tables WHERE table_schema = 'public'
         UNION SELECT name FROM system.views";
     let mut contents = Contents::new();

@@ -1,10 +1,15 @@
 //! Views that are replaced under a reader, which keeps its state, while rows wait.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_catalog::{Change, Expired, Refill};
+use tidemark_base::{Timestamp, release};
+use tidemark_catalog::{
+    Catalog, Change, Column, ColumnType, Expired, Kind, PlanReport, Refill, Relation,
+};
 use tidemark_dataflow::Limits;
 use tidemark_sql::Zone;
+use tidemark_views::Planner;
 
 use crate::world::World;
 use crate::{backlogs, cases, deferral};
@@ -158,4 +163,47 @@ fn what_no_handover_has_queued_comes_with_the_new_view() {
 #[should_panic = "nothing bounds that"]
 fn a_debug_build_fails_a_task_that_scans_without_a_bound() {
     take_over_early(Limits { unmetered_entries: 256, ..Limits::default() });
+}
+
+/// A catalog in which format 4 has replaced a view under a reader that has history from a stream.
+fn rewired_in_format_4(had_retention: bool) -> Catalog {
+    let define = |catalog: &Catalog, name, query| {
+        let view = Planner::default().define(catalog, name, query, Zone::UTC).unwrap();
+        Relation { reviewed_in: 4, ..view }
+    };
+    let columns = [("ts", ColumnType::TimestampTz), ("k", ColumnType::Int)];
+    let columns = columns.map(|(name, of)| Column::new(name, of, true)).into();
+    let mut table = Relation::new("s", columns, Kind::Stream { shard_by: None });
+    (table.time_column, table.retention) = (Some(0), had_retention.then(|| SECOND.into()));
+    let mut catalog = Catalog::default().altered(Change::Create(table)).unwrap();
+    for (name, query) in [
+        ("source", "SELECT k, count(*) AS n FROM s GROUP BY k"),
+        ("reader", "SELECT n, count(*) FROM s JOIN source USING (k) GROUP BY n"),
+    ] {
+        catalog = catalog.with(Change::Create(define(&catalog, name, query)), |_| true).unwrap();
+    }
+    let graphs = Planner::default().report(&catalog).unwrap().unwrap().graphs;
+    catalog.record(&PlanReport { graphs, ..PlanReport::default() });
+    let [table, reader] = ["s", "reader"].map(|name| catalog.find(name).unwrap().id);
+    catalog
+        .relations
+        .entry(table)
+        .and_modify(|it| Arc::make_mut(it).retention = Some(SECOND.into()));
+    let sources = [(catalog.home(reader).unwrap(), table)].into();
+    let expired = Expired { sources, ..Expired::default() };
+    let view = define(&catalog, "source", "SELECT k, 2 * count(*) AS n FROM s GROUP BY k");
+    let change = Change::Redefine { view, same_as: None, forgets_expired: true };
+    catalog = catalog.altered_given(change, &expired).unwrap();
+    let cohort = catalog.start_fill(Timestamp(0), &[], |_| Refill::Dear, &expired).unwrap();
+    catalog.finish_fill(cohort, Timestamp(0));
+    catalog
+}
+
+#[test]
+fn an_upgrade_fences_a_rewired_reader_only_if_it_has_the_old_views_operators() {
+    for (had_retention, right) in [(true, &[][..]), (false, &["reader"])] {
+        let catalog = release::applying(4, || rewired_in_format_4(had_retention));
+        let fences = Planner::default().report(&catalog).unwrap().unwrap().fences;
+        assert_eq!(Vec::from_iter(fences.keys().map(|id| &*catalog.relations[id].name)), right);
+    }
 }

@@ -341,7 +341,9 @@ impl Life {
             assert_eq!(found, Ok(self.model.shown(name)), "table {name}");
         }
         for &name in self.model.views.keys() {
-            let found = self.ask(&format!("SELECT site, kw, top FROM {name} {own}")).await;
+            let found = self
+                .ask(&format!("SET LOCAL read_held = on; SELECT site, kw, top FROM {name} {own}"))
+                .await;
             match self.model.is_suspended(name) {
                 true => assert!(
                     found.as_ref().is_err_and(|it| it.starts_with("53400")),

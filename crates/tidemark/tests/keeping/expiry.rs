@@ -1,0 +1,147 @@
+//! Queries, new views and restores agree on which rows have expired, whatever holds them.
+
+use itertools::Itertools;
+use tempfile::TempDir;
+use tokio_postgres::Client;
+
+use crate::backups::{succeeds, text};
+use crate::harness::{Cluster, eventually};
+use crate::lineage::start;
+use crate::sampler::{answer, run};
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Hold,
+    Lengthen,
+    Create,
+    /// One transaction creates a view and shortens the retention.
+    RollUp,
+}
+
+/// What a stream and its views must show.
+#[derive(Default)]
+struct Model {
+    table: String,
+    retention_days: i64,
+    /// The age in days and the value of each row that has not expired.
+    rows: Vec<(i64, i64)>,
+    written: u32,
+    views: Vec<(String, i64)>,
+}
+
+impl Model {
+    fn sum(&self) -> i64 {
+        self.rows.iter().map(|row| row.1).sum()
+    }
+
+    fn write(&mut self) -> String {
+        let rows = Vec::from_iter([0, 50, 100].into_iter().zip((self.written..).map(|it| 1 << it)));
+        self.written += 3;
+        self.views.iter_mut().for_each(|view| view.1 += rows.iter().map(|it| it.1).sum::<i64>());
+        self.rows.extend(rows.iter().filter(|row| row.0 < self.retention_days));
+        let rows = rows.iter().map(|(age, n)| format!("(now() - interval '{age} days', {n})"));
+        format!("INSERT INTO {} VALUES {}; FLUSH", self.table, rows.format(", "))
+    }
+
+    fn keep(&mut self, days: i64) -> String {
+        self.retention_days = days;
+        self.rows.retain(|row| row.0 < days);
+        format!("ALTER TABLE {} SET (retention = '{days} days')", self.table)
+    }
+
+    fn create(&mut self) -> String {
+        let name = format!("{}_{}", self.table, self.views.len());
+        self.views.push((name.clone(), self.sum()));
+        format!("CREATE MATERIALIZED VIEW {name} AS SELECT sum(n) FROM {}", self.table)
+    }
+
+    async fn check_table(&self, client: &Client, name: &str) {
+        let found = answer(client, &format!("SELECT sum(n) FROM {name}")).await;
+        assert_eq!(found, [self.sum().to_string()], "{name}");
+    }
+
+    async fn check(&self, client: &Client) {
+        self.check_table(client, &self.table).await;
+        for (view, sum) in &self.views {
+            assert_eq!(answer(client, &format!("TABLE {view}")).await, [sum.to_string()], "{view}");
+        }
+    }
+}
+
+/// Takes the steps in every order, each on a table of its own, and then restores those in every way.
+async fn every_order(hold: &str) {
+    let ((cluster, client), mut models) = (start("").await, Vec::new());
+    for steps in [Step::Hold, Step::Lengthen, Step::Create, Step::RollUp].iter().permutations(4) {
+        let table = format!("{:?}", steps.iter().format("_")).to_lowercase();
+        let create = format!(
+            "CREATE TABLE {table} (ts timestamptz, n int) WITH (time_column = 'ts', retention = '90 days');
+             CREATE MATERIALIZED VIEW {table}_ratio AS SELECT sum(100 / n) FROM {table}"
+        );
+        let mut model = Model { table, retention_days: 90, ..Model::default() };
+        run(&client, [create, model.write()]).await;
+        for step in steps {
+            let statement = match step {
+                Step::Hold => hold.replace('@', &model.table),
+                Step::Lengthen => model.keep(1000),
+                Step::Create => model.create(),
+                Step::RollUp => format!("BEGIN; {}; {}; COMMIT", model.create(), model.keep(30)),
+            };
+            run(&client, [statement, model.write()]).await;
+            model.check(&client).await;
+        }
+        models.push(model);
+    }
+    let place = TempDir::new().unwrap();
+    let place = text(place.path());
+    succeeds(cluster.command(&["backup", place]));
+    for model in &models {
+        let copy = format!("{}_copy", model.table);
+        succeeds(cluster.command(&["restore", place, "--table", &model.table, "--as", &copy]));
+        model.check_table(&client, &copy).await;
+    }
+    for flags in [&[][..], &["--forget-expired"]] {
+        let copy = Cluster::start(&["--nodes", "1", "--partitions", "3"]).await;
+        succeeds(copy.command(&[&["restore", place], flags].concat()));
+        let client = copy.connect(0).await;
+        for model in &models {
+            match flags {
+                [] => model.check(&client).await,
+                _ => model.check_table(&client, &model.table).await,
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_suspended_view_changes_no_answer_of_its_table() {
+    every_order("ALTER MATERIALIZED VIEW @_ratio SUSPEND").await;
+}
+
+#[tokio::test]
+async fn a_failing_view_changes_no_answer_of_its_table() {
+    every_order("INSERT INTO @ VALUES (now(), 0); FLUSH").await;
+}
+
+#[tokio::test]
+async fn held_rows_are_seen_only_by_corrections_and_by_those_who_ask() {
+    let keep = "WITH (time_column = 'ts', retention = '2 seconds')";
+    let (_cluster, client) = start(&format!(
+        "CREATE TABLE t (ts timestamptz, n int) {keep}; CREATE TABLE other (n int);
+         CREATE TABLE keyed (ts timestamptz PRIMARY KEY, n int) {keep};
+         CREATE MATERIALIZED VIEW v {keep} AS SELECT ts, sum(n)::int AS n FROM t GROUP BY ts;
+         CREATE MATERIALIZED VIEW ratio AS
+           SELECT sum(100 / n) FROM (TABLE t UNION ALL TABLE keyed UNION ALL TABLE v) u;
+         INSERT INTO t VALUES ('2001-01-01', 0); FLUSH; INSERT INTO other VALUES (5);
+         INSERT INTO t VALUES (now(), 5); INSERT INTO keyed VALUES (now(), 5)"
+    ))
+    .await;
+    let all = "SELECT n FROM t; SELECT n FROM keyed; SELECT n FROM v";
+    eventually("rows are hidden", async || answer(&client, all).await.is_empty().then_some(()))
+        .await;
+    let held = answer(&client, &format!("SET LOCAL read_held = on; {all}")).await;
+    assert_eq!(held, ["0", "5", "5", "5"]);
+    run(&client, ["DELETE FROM other WHERE n IN (SELECT n FROM t)"]).await;
+    assert_eq!(answer(&client, "TABLE other").await, ["5"]);
+    run(&client, ["UPDATE keyed SET n = 50", "UPDATE t SET n = 100 WHERE n = 0"]).await;
+    assert_eq!(answer(&client, "TABLE ratio").await, ["43"]);
+}
