@@ -178,7 +178,7 @@ async fn a_stopped_clock_outlasts_a_kill_and_a_restore() {
     succeeds(restored.command(&["restore", backup.to_str().unwrap()]));
     views.client = restored.connect(0).await;
     views.add_late(100).await;
-    assert_eq!(rows(&views.client, "SELECT n FROM v").await.unwrap(), ["111"]);
+    assert_eq!(views.ask("SELECT n FROM v").await, "111");
     views.run("ALTER MATERIALIZED VIEW total RESUME").await;
     views.assert_ends_with("111").await;
 }
