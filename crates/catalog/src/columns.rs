@@ -157,7 +157,6 @@ impl Relation {
 
     /// The SQL for what a new row has at a position that its writer leaves out, unless that is NULL.
     pub fn default_at(&self, position: usize) -> Option<&str> {
-        use ColumnType::{Date, Timestamp, TimestampTz};
         let (design, column) = (&*self.design, &self.columns[position]);
         if !design.hidden.contains(&position) {
             return design.defaults.get(&design.id_at(position)).map(String::as_str);
@@ -165,13 +164,27 @@ impl Relation {
         match column.data_type {
             _ if position > 0 && design.fallbacks.contains_key(&(position - 1)) => Some("true"),
             _ if column.nullable => None,
-            Date | Timestamp | TimestampTz => Some("'2000-01-01'"),
-            _ => Some("'0'"),
+            of => Some(of.filler()),
         }
     }
 }
 
 impl ColumnType {
+    /// The SQL for what is stored at a hidden position that cannot be NULL.
+    fn filler(self) -> &'static str {
+        use ColumnType::*;
+        match self {
+            Boolean | SmallInt | Int | BigInt | Real | Double | Numeric { .. } | AnyNumeric => {
+                "'0'"
+            }
+            Text | Varchar { .. } | Interval | Json | Jsonb => "'0'",
+            Date | Timestamp | TimestampTz => "'2000-01-01'",
+            Time => "'00:00'",
+            Uuid => "'00000000-0000-0000-0000-000000000000'",
+            Array(_) => "'{}'",
+        }
+    }
+
     /// Whether another type holds each value of this one exactly.
     pub fn widens_to(self, other: Self) -> bool {
         use ColumnType::*;

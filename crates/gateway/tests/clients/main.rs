@@ -2,6 +2,7 @@
 
 mod definitions;
 mod drivers;
+mod every_type;
 mod flight;
 mod held_epochs;
 mod http;
