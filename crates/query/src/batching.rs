@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
 use datafusion::error::Result as DataFusionResult;
@@ -19,7 +19,7 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::repartition::RepartitionExec;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_sql::batch::{columns_bytes, size_bytes};
+use tidemark_sql::batch::{can_be_long, longest_bytes, size_bytes};
 use tidemark_sql::error;
 
 use crate::leaf::Leaf;
@@ -78,28 +78,17 @@ pub(crate) fn cut(batch: RecordBatch, each: usize) -> Rows {
 }
 
 pub(crate) fn has_text(plan: &Plan) -> bool {
-    plan.schema().fields().iter().any(|it| {
-        matches!(it.data_type(), DataType::Utf8 | DataType::LargeUtf8 | DataType::Binary)
-            || it.data_type().is_nested()
-    })
+    plan.schema().fields().iter().any(|it| varies_in_size(it.data_type()))
 }
 
 /// At least the text of the widest row.
 pub(crate) fn widest_bytes(batch: &RecordBatch) -> usize {
-    batch.columns().iter().filter_map(longest_bytes).sum()
+    let texts = batch.columns().iter().filter(|it| varies_in_size(it.data_type()));
+    texts.map(|it| longest_bytes(it)).sum()
 }
 
-fn longest_bytes(column: &ArrayRef) -> Option<usize> {
-    match column.data_type() {
-        DataType::Utf8 => column.as_string::<i32>().offsets().lengths().max(),
-        DataType::LargeUtf8 => column.as_string::<i64>().offsets().lengths().max(),
-        DataType::Binary => column.as_binary::<i32>().offsets().lengths().max(),
-        DataType::Struct(_) => column.as_struct().columns().iter().map(longest_bytes).sum(),
-        DataType::List(_) => {
-            column.as_list::<i32>().iter().flatten().map(|it| columns_bytes(&[it])).max()
-        }
-        _ => None,
-    }
+fn varies_in_size(of: &DataType) -> bool {
+    can_be_long(of) || *of == DataType::Binary
 }
 
 pub(crate) fn leaf_like(plan: &Plan, open: impl Fn(usize) -> Rows + Send + Sync + 'static) -> Plan {

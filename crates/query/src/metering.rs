@@ -5,7 +5,6 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
@@ -18,7 +17,7 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tidemark_sql::batch::size_bytes;
+use tidemark_sql::batch::{can_be_long, size_bytes};
 use tidemark_sql::error;
 use tidemark_sql::repeats::{self, RESULT_COPIES, Tally, tallying};
 
@@ -38,14 +37,14 @@ const GRANT_BYTES: usize = 256 << 10;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
-/// Has the windows whose results are text tally those that they repeat.
+/// Has the windows whose results can be long tally those that they repeat.
 pub(crate) fn meter_repeats(plan: LogicalPlan) -> Result<LogicalPlan> {
     let metered = plan.transform_up(|node| {
         let LogicalPlan::Window(mut window) = node else { return Ok(Transformed::no(node)) };
         let results = window.schema.fields().iter().skip(window.input.schema().fields().len());
         for (expr, result) in window.window_expr.iter_mut().zip(results) {
-            if let (Expr::WindowFunction(mut call), DataType::Utf8) =
-                (expr.clone().unalias(), result.data_type())
+            if let Expr::WindowFunction(mut call) = expr.clone().unalias()
+                && can_be_long(result.data_type())
             {
                 repeats::tally_results(&mut call);
                 *expr = Expr::WindowFunction(call).alias(result.name());
@@ -74,7 +73,7 @@ pub(crate) fn meter_operators(plan: Plan, task: &Arc<TaskContext>) -> Result<Pla
         let meters: Arc<[_]> = (0..partitions).map(meter).collect();
         let (input, schema) = (node.children()[0], node.schema());
         let mut results = schema.fields().iter().skip(input.schema().fields().len());
-        let gives_text = results.any(|result| result.data_type().is_string());
+        let gives_text = results.any(|result| can_be_long(result.data_type()));
         let input =
             batching::in_pieces(input, task, if gives_text { TEXT_BATCH_ROWS } else { usize::MAX });
         let input = watched(input, task, meters.clone(), Meter::enter);

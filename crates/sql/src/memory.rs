@@ -7,9 +7,12 @@
 use std::cell::RefCell;
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::{ArrayRef, NullBufferBuilder, StringArray};
+use arrow::array::{Array, ArrayData, ArrayRef, NullBufferBuilder, StringArray, make_array};
 use arrow::buffer::{Buffer, OffsetBuffer};
+use datafusion::common::ScalarValue;
 use tidemark_base::{Budget, Code, Error, Reservation, Result, stop};
+
+use crate::batch::constant_bytes;
 
 /// The longest text that a function makes, and the most that it makes for one batch of a view.
 const MAX_TEXT_BYTES: usize = 64 << 20;
@@ -87,6 +90,45 @@ impl Allowance {
     }
 }
 
+/// A constant for each of so many rows, with its bytes reserved first, and for as long as they live.
+pub(crate) fn repeated(value: &ScalarValue, rows: usize, is_for_view: bool) -> Result<ArrayRef> {
+    let copied_bytes = constant_bytes(value).saturating_mul(rows.saturating_sub(1));
+    if is_for_view && copied_bytes > MAX_TEXT_BYTES {
+        return Err(too_large());
+    }
+    let mut allowance = Allowance::new(is_for_view);
+    allowance.grow_result(copied_bytes)?;
+    if copied_bytes > i32::MAX as usize - MAX_TEXT_BYTES {
+        return Err(too_large());
+    }
+    let column = value.to_array_of_size(rows).map_err(crate::error)?;
+    let Some(mut reservation) = allowance.reservation else { return Ok(column) };
+    reservation.resize(copied_bytes);
+    holding(column.to_data(), &Arc::new(reservation)).map(make_array)
+}
+
+/// The same values, each of whose buffers keeps a reservation alive.
+fn holding(data: ArrayData, reservation: &Arc<Reservation>) -> Result<ArrayData> {
+    struct Held {
+        buffer: Buffer,
+        _reservation: Arc<Reservation>,
+    }
+    impl AsRef<[u8]> for Held {
+        fn as_ref(&self) -> &[u8] {
+            &self.buffer
+        }
+    }
+    let held = |buffer: &Buffer| Held { buffer: buffer.clone(), _reservation: reservation.clone() };
+    let buffers = data.buffers().iter().map(|it| bytes::Bytes::from_owner(held(it)).into());
+    let parts = data.child_data().iter().map(|part| holding(part.clone(), reservation));
+    let (buffers, parts) = (buffers.collect(), parts.collect::<Result<_>>()?);
+    data.into_builder().buffers(buffers).child_data(parts).build().map_err(Error::internal)
+}
+
+fn too_large() -> Error {
+    Code::LIMIT_EXCEEDED.error("requested length too large")
+}
+
 /// A column of text that reserves its bytes first, and keeps them reserved for as long as it lives.
 pub(crate) struct TextColumn {
     bytes: Vec<u8>,
@@ -156,7 +198,7 @@ impl TextColumn {
             false => (self.row_start + MAX_TEXT_BYTES).min(i32::MAX as usize),
         };
         match needed {
-            _ if needed > limit => Err(Code::LIMIT_EXCEEDED.error("requested length too large")),
+            _ if needed > limit => Err(too_large()),
             _ if needed > self.allowance.bytes => self.grow_to(needed),
             _ => Ok(()),
         }

@@ -1,12 +1,13 @@
-//! Keeps wide text away from DataFusion's own functions, which reserve no memory and cannot be stopped.
+//! Keeps wide values away from DataFusion's own functions, which reserve no memory and cannot be stopped.
 
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::Result;
 use datafusion::logical_expr::{BinaryExpr, Expr, Like, Operator};
 use tidemark_base::Code;
-use tidemark_catalog::ColumnType::{Boolean, Text};
+use tidemark_catalog::ColumnType::{self, Boolean, Text};
 
+use crate::batch::constant_bytes;
 use crate::external;
 use crate::functions::{Concat, Function, Kernel, opaque, running_text};
 
@@ -117,8 +118,25 @@ fn check_delimiter(expr: &Expr) -> Result<()> {
 }
 
 fn hidden(expr: Expr) -> Result<Transformed<Expr>> {
-    Ok(match constant_text(&expr).is_some_and(|text| text.len() > MAX_NARROW_BYTES) {
-        true => Transformed::yes(opaque(expr, Text)),
-        false => Transformed::no(expr),
+    let wide = match (&expr, Function::of(&expr)) {
+        (Expr::Literal(value, _), _) if constant_bytes(value) > MAX_NARROW_BYTES => {
+            ColumnType::holding(&value.data_type()).filter(|of| of.arrow() == value.data_type())
+        }
+        // Too wide to be folded. A text repeats itself, but an array is worth more as a constant.
+        (_, Some(call)) if call.returns.is_nested() && is_of_constants(&expr) => Some(call.returns),
+        _ => None,
+    };
+    Ok(match wide {
+        Some(of) => Transformed::yes(opaque(expr, of)),
+        None => Transformed::no(expr),
     })
+}
+
+fn is_of_constants(expr: &Expr) -> bool {
+    match expr {
+        Expr::ScalarFunction(call) => {
+            !call.args.is_empty() && call.args.iter().all(is_of_constants)
+        }
+        other => other.as_literal().is_some(),
+    }
 }

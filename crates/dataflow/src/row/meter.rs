@@ -499,10 +499,11 @@ impl Meter {
             if is_tentative && gauge.made.bytes - made_before > MAX_TENTATIVE_BYTES {
                 return Err(Code::LIMIT_EXCEEDED.error("an expression makes too much"));
             }
-            let stride = if scalar.handles_text() { gauge.stride_rows } else { PLAIN_STRIDE_ROWS };
+            let stride =
+                if scalar.handles_long_values() { gauge.stride_rows } else { PLAIN_STRIDE_ROWS };
             let (count, stopwatch) = (stride.min(end - start), Stopwatch::start());
             let evaluate = || self.in_time(|| scalar.try_evaluate(columns, start, count));
-            let values = match scalar.handles_text() && self.can_wait.get() {
+            let values = match scalar.handles_long_values() && self.can_wait.get() {
                 true => tidemark_sql::drawing_on(&self.allowance.limits.memory, evaluate),
                 false => Ok(evaluate()),
             };
@@ -512,7 +513,7 @@ impl Meter {
                 continue;
             };
             parts.push(values?);
-            if scalar.handles_text() {
+            if scalar.handles_long_values() {
                 let bytes = columns_bytes(&parts[parts.len() - 1..]);
                 gauge.is_too_large = !self.admit(&mut gauge.made, bytes);
                 if gauge.is_too_large && !self.keep(bytes) {

@@ -12,7 +12,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, binary
 use datafusion::physical_expr::PhysicalExpr;
 use itertools::Itertools;
 use tidemark_base::{Error, Result, Timestamp, env};
-use tidemark_sql::batch::batch_of;
+use tidemark_sql::batch::{batch_of, can_be_long, constant_bytes};
 
 use crate::row::batch::joined;
 use crate::row::bucket::Bucket;
@@ -74,6 +74,7 @@ pub struct Scalar {
     comparison: Option<Comparison>,
     choice: Option<Choice>,
     handles_text: bool,
+    handles_long_values: bool,
     is_lazy: bool,
     long_constant_bytes: usize,
 }
@@ -103,7 +104,8 @@ impl Scalar {
         let physical = tidemark_sql::physical_expr(&balanced(expr)?, &schema, now)?;
         let data_type = physical.data_type(schema.as_arrow()).map_err(tidemark_sql::error)?;
         let bucket = Bucket::of(expr, types).filter(|bucket| types[bucket.column] == data_type);
-        let handles_text = handles_text(expr, &schema);
+        let handles_text = handles(expr, &schema, DataType::is_string);
+        let handles_long_values = handles_text || handles(expr, &schema, can_be_long);
         let (schema, comparison) = (Arc::clone(schema.inner()), Comparison::of(expr, types));
         Ok(Self {
             physical,
@@ -115,6 +117,7 @@ impl Scalar {
             bucket,
             comparison,
             handles_text,
+            handles_long_values,
             is_lazy: handles_text && !only_compares(expr),
             long_constant_bytes: long_constant_bytes(expr),
         })
@@ -135,13 +138,15 @@ impl Scalar {
         self.column.is_some() || self.bucket.is_some() || self.comparison.is_some()
     }
 
-    pub(crate) fn handles_text(&self) -> bool {
-        self.handles_text
+    /// Whether what it makes must be measured, a few rows at a time.
+    pub(crate) fn handles_long_values(&self) -> bool {
+        self.handles_long_values
     }
 
-    /// Whether every row takes little time. One value of text can take any.
+    /// Whether every row takes little time. One value of text can take any. A cohort's tasks follow
+    /// from this, so every release must say the same.
     pub(crate) fn is_quick(&self) -> bool {
-        self.is_trivial() || !self.handles_text() && !self.is_lazy()
+        self.is_trivial() || !self.handles_text
     }
 
     /// Whether one row can take any time and space, so that it is evaluated for no row in vain.
@@ -256,22 +261,21 @@ fn balanced(expr: &Expr) -> Result<Expr> {
     Ok(expr.clone().transform_down(balance).map_err(tidemark_sql::error)?.data)
 }
 
-/// Whether some part of an expression, other than a short constant, is text.
-fn handles_text(expr: &Expr, schema: &DFSchema) -> bool {
+/// Whether some part of an expression, other than a short constant, has such a type.
+fn handles(expr: &Expr, schema: &DFSchema, is_such: fn(&DataType) -> bool) -> bool {
     let is_text = |part: &Expr| {
         Ok(match part {
-            Expr::Literal(..) => long_constant_bytes(part) > 0,
+            Expr::Literal(value, _) => long_constant_bytes(part) > 0 && is_such(&value.data_type()),
             // Asking for each link's type in a chain would take quadratic time.
             Expr::BinaryExpr(binary) => binary.op == Operator::StringConcat,
-            _ => part.get_type(schema)?.is_string(),
+            _ => is_such(&part.get_type(schema)?),
         })
     };
     expr.exists(is_text).unwrap_or(true)
 }
 
 fn long_constant_bytes(expr: &Expr) -> usize {
-    let text = expr.as_literal().and_then(|value| value.try_as_str()?);
-    text.map(str::len).filter(|&bytes| bytes >= LONG_VALUE_BYTES).unwrap_or(0)
+    expr.as_literal().map(constant_bytes).filter(|&bytes| bytes >= LONG_VALUE_BYTES).unwrap_or(0)
 }
 
 impl Evaluated {

@@ -22,8 +22,8 @@ use super::grouping::{collect, substitute};
 use super::scope::{Place, Scope};
 use super::subquery::subquery_of;
 use super::{Binder, Typed, refuse};
+use crate::batch::can_be_long;
 use crate::functions::in_zone;
-use crate::types::is_text;
 use crate::types::{Context, is_float, is_integer, is_number};
 use crate::wide::may_be_wide;
 use crate::{Zone, error, failing, identifier, ranking};
@@ -203,7 +203,7 @@ impl Binder<'_> {
                 }
                 let function =
                     if name == "lag" { lead_lag::lag_udwf() } else { lead_lag::lead_udwf() };
-                let is_wide = is_text(returns) && args.get(2).is_some_and(may_be_wide);
+                let is_wide = can_be_long(&returns.arrow()) && args.get(2).is_some_and(may_be_wide);
                 if varies || is_wide && !self.for_view {
                     // DataFusion takes only a constant, and reserves nothing to repeat it.
                     let default = args.remove(2);

@@ -508,6 +508,9 @@ impl Args {
             Some(ScalarValue::Utf8(Some(text))) => {
                 self.build_texts(|_, out| out.push(text).map(Some))
             }
+            Some(value) if crate::batch::can_be_long(&value.data_type()) => {
+                crate::memory::repeated(value, self.rows, self.is_for_view)
+            }
             _ => self.values[index].to_array(self.rows).map_err(error),
         }
     }

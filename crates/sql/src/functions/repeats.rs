@@ -1,11 +1,11 @@
-//! Window functions can give one long text to any number of rows. They tell a [`Tally`] before they
+//! Window functions can give one long value to any number of rows. They tell a [`Tally`] before they
 //! do, by which whoever runs the window reserves memory.
 
 use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray};
+use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::{ScalarValue, internal_err};
 use datafusion::error::Result;
@@ -19,6 +19,7 @@ use datafusion::logical_expr::{
     WindowFunctionDefinition, WindowUDF, WindowUDFImpl,
 };
 
+use crate::batch::{can_be_long, constant_bytes, value_bytes};
 use crate::external;
 
 /// A result is a scalar, then part of an array, then part of the array that joins those.
@@ -52,7 +53,7 @@ pub struct Run {
 impl Run {
     /// Takes a result that so many rows get.
     pub fn add(&mut self, result: &ScalarValue, rows: usize) -> Result<()> {
-        self.add_bytes(text_bytes(result), rows)
+        self.add_bytes(constant_bytes(result), rows)
     }
 
     /// Takes the values at some places.
@@ -62,9 +63,11 @@ impl Run {
         places: impl Iterator<Item = Option<usize>>,
         default: &ScalarValue,
     ) -> Result<()> {
-        let Some(texts) = values.as_string_opt::<i32>() else { return Ok(()) };
-        let bytes =
-            |place: Option<_>| place.map_or(text_bytes(default), |at| texts.value(at).len());
+        if !can_be_long(values.data_type()) {
+            return Ok(());
+        }
+        let default_bytes = constant_bytes(default);
+        let bytes = |place: Option<_>| place.map_or(default_bytes, |at| value_bytes(values, at));
         places.map(bytes).try_for_each(|bytes| self.add_bytes(bytes, 1))
     }
 
@@ -77,11 +80,7 @@ impl Run {
     }
 }
 
-fn text_bytes(value: &ScalarValue) -> usize {
-    value.try_as_str().flatten().map_or(0, str::len)
-}
-
-/// Has a call whose result is text tally the copies that it makes.
+/// Has a call whose result can be long tally the copies that it makes.
 pub fn tally_results(call: &mut WindowFunction) {
     let skips_nulls =
         matches!(call.fun.name(), "min" | "max" | "string_agg" | "running_string_agg");
@@ -168,7 +167,7 @@ impl Accumulator for Tallying {
         tidemark_base::stop::check().map_err(external)?;
         let (text, rows) = (self.inner.evaluate()?, std::mem::take(&mut self.entered_rows).max(1));
         if self.concatenates {
-            self.run.bytes = text_bytes(&text);
+            self.run.bytes = constant_bytes(&text);
         }
         self.run.add(&text, rows).map(|()| text)
     }

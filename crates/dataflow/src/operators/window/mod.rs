@@ -201,9 +201,9 @@ fn constant_bytes(call: &Expr) -> usize {
         _ => return 0,
     };
     let operands = args.iter().chain(order.iter().map(|sort| &sort.expr));
-    let texts = operands.filter_map(|operand| operand.as_literal()?.try_as_str()?);
+    let sizes = operands.filter_map(Expr::as_literal).map(tidemark_sql::batch::constant_bytes);
     // What each row reserves anyway covers a short one.
-    texts.map(str::len).filter(|&bytes| bytes > ROW_OVERHEAD_BYTES).sum()
+    sizes.filter(|&bytes| bytes > ROW_OVERHEAD_BYTES).sum()
 }
 
 fn bytes_of(rows: &Batch) -> usize {

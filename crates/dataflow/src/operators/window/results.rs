@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::concat;
 use itertools::Itertools;
 use tidemark_base::{Code, Error, Result};
-use tidemark_sql::batch::batch_of;
+use tidemark_sql::batch::{batch_of, can_be_long, values_bytes};
 use tidemark_sql::repeats::RESULT_COPIES;
 
 use super::{Computed, Windower};
@@ -91,8 +91,8 @@ impl Results {
             _ => Err(Code::LIMIT_EXCEEDED
                 .error(format!("a window partition or group has over {MAX_PIECE_ROWS} rows"))),
         }?;
-        let texts = values.iter().filter_map(|it| it.as_string_opt::<i32>());
-        let text_bytes: usize = texts.map(|it| it.offsets().lengths().sum::<usize>()).sum();
+        let texts = values.iter().filter(|it| can_be_long(it.data_type()));
+        let text_bytes: usize = texts.map(|it| values_bytes(it, 0..it.len())).sum();
         self.text_bytes += text_bytes;
         meter.hold(text_bytes * RESULT_COPIES);
         self.rows.extend_from_slice(&places[..values[0].len()]);

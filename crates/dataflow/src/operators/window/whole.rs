@@ -93,7 +93,7 @@ impl Call {
                     key.expr =
                         tidemark_sql::canonical(key.expr.clone(), &key.expr.get_type(schema)?);
                 }
-                if is_whole && call.get_type(schema)?.is_string() {
+                if is_whole && tidemark_sql::batch::can_be_long(&call.get_type(schema)?) {
                     repeats::tally_results(&mut by_value);
                 }
                 if tidemark_sql::is_measured(&function.params.window_frame) {

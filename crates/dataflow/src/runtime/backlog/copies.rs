@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::datatypes::DataType;
+use arrow::array::{Array, ArrayRef};
+use tidemark_sql::batch::{can_be_long, longest_bytes, value_bytes};
 
 use crate::operators::aggregate::{Combine, Kind};
 use crate::plan::gates::Gate;
@@ -128,9 +128,9 @@ fn most_copies(task: &Task) -> usize {
     match &task.work {
         Work::Send(Sender::Combine(combine)) => kept_texts(combine).count(),
         Work::Union if task.inputs.len() > 1 => usize::from(u16::MAX),
-        Work::Arrange(_) => task.types.iter().filter(|it| **it == DataType::Utf8).count(),
+        Work::Arrange(_) => task.types.iter().filter(|it| can_be_long(it)).count(),
         Work::Operator(Apply { input_types, .. }) => {
-            input_types.iter().flatten().filter(|it| **it == DataType::Utf8).count()
+            input_types.iter().flatten().filter(|it| can_be_long(it)).count()
         }
         _ => 0,
     }
@@ -140,7 +140,7 @@ fn keeps_long_constant(task: &Task) -> bool {
     matches!(&task.work, Work::Send(Sender::Combine(it)) if it.program.has_long_constant() && kept_texts(it).any(|(text, _)| it.program.scalar(text).long_constant_bytes() > 0))
 }
 
-/// Each text that a combine's aggregates and tops keep, of the rows that pass any of some filters.
+/// Each text, document or array that a combine's aggregates and tops keep, of the rows that pass any of some filters.
 fn kept_texts(combine: &Combine) -> impl Iterator<Item = (ExprId, Vec<&[ExprId]>)> {
     let of_members = combine.members.iter().flat_map(|member| {
         let parts = || member.schema.layout.parts.iter().map(|(part, _)| part);
@@ -155,7 +155,7 @@ fn kept_texts(combine: &Combine) -> impl Iterator<Item = (ExprId, Vec<&[ExprId]>
         .flat_map(|top| top.columns.iter().map(|&column| (column, vec![&top.filter[..]])));
     of_members
         .chain(of_tops)
-        .filter(|(text, _)| *combine.program.scalar(*text).data_type() == DataType::Utf8)
+        .filter(|(text, _)| can_be_long(combine.program.scalar(*text).data_type()))
 }
 
 /// Each row is taken for a group of its own.
@@ -175,20 +175,24 @@ fn combined_bytes(combine: &Arc<Combine>, rows: &Batch, meter: &Meter) -> usize 
     kept_texts(combine).map(bytes).sum()
 }
 
+fn may_have_long(column: &ArrayRef) -> bool {
+    can_be_long(column.data_type()) && longest_bytes(column) >= LONG_VALUE_BYTES
+}
+
 fn long_bytes(column: &ArrayRef, rows: impl Iterator<Item = usize>) -> usize {
-    let Some(texts) = column.as_string_opt::<i32>() else { return 0 };
-    let lengths = rows.filter(|&row| texts.is_valid(row)).map(|row| texts.value(row).len());
+    if !may_have_long(column) {
+        return 0;
+    }
+    let lengths = rows.filter(|&row| column.is_valid(row)).map(|row| value_bytes(column, row));
     lengths.filter(|&bytes| bytes >= LONG_VALUE_BYTES).sum()
 }
 
 /// Ascending.
 fn long_rows(rows: &Batch) -> Vec<u32> {
     let mut long = Vec::new();
-    for texts in rows.columns.iter().filter_map(|column| column.as_string_opt::<i32>()) {
-        let lengths = || texts.offsets().lengths();
-        if lengths().fold(0, usize::max) >= LONG_VALUE_BYTES {
-            long.extend((0..).zip(lengths()).filter(|it| it.1 >= LONG_VALUE_BYTES).map(|it| it.0));
-        }
+    for column in rows.columns.iter().filter(|column| may_have_long(column)) {
+        let is_long = |row: &u32| value_bytes(column, *row as usize) >= LONG_VALUE_BYTES;
+        long.extend((0..column.len() as u32).filter(is_long));
     }
     long.sort_unstable();
     long.dedup();
