@@ -464,10 +464,17 @@ impl ScalarUDFImpl for Function {
             let texts = all.build_texts(|_, out| out.push(text.value(0)).map(Some));
             return texts.map(ColumnarValue::Array).map_err(external);
         }
-        Ok(match constant {
-            true => ColumnarValue::Scalar(ScalarValue::try_from_array(&result, 0)?),
-            false => ColumnarValue::Array(result),
-        })
+        if !constant {
+            return Ok(ColumnarValue::Array(result));
+        }
+        let value = ScalarValue::try_from_array(&result, 0)?;
+        // A document or an array is hidden wherever that would happen to it.
+        let is_hidden = self.kernel == Kernel::Opaque && !is_for_view;
+        if is_hidden && crate::batch::constant_bytes(&value) > crate::wide::MAX_NARROW_BYTES {
+            let values = crate::memory::repeated(&value, call.number_rows, false);
+            return values.map(ColumnarValue::Array).map_err(external);
+        }
+        Ok(ColumnarValue::Scalar(value))
     }
 }
 
