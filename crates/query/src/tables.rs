@@ -223,6 +223,9 @@ fn all_columns(catalog: &Catalog) -> Result<Table> {
         Arc::new(StringArray::from_iter(
             all().map(|(of, number, _)| of.default_at(of.position_of_id(*number as usize - 1))),
         )),
+        Arc::new(Int32Array::from_iter(
+            all().map(|(of, number, _)| of.digits_at(*number as usize - 1).map(i32::from)),
+        )),
     ];
     let columns = [
         ("attrelid", oid_type),
@@ -231,6 +234,7 @@ fn all_columns(catalog: &Catalog) -> Result<Table> {
         ("type_name", ColumnType::Text),
         ("attnotnull", ColumnType::Boolean),
         ("default_sql", ColumnType::Text),
+        ("digits", ColumnType::Int),
     ];
     let columns = columns.map(|(name, data_type)| Column::new(name, data_type, true)).to_vec();
     let rows = RecordBatch::try_new(schema_of(&columns), arrays).map_err(Error::internal)?;

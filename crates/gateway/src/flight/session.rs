@@ -451,10 +451,7 @@ impl Call {
             Statement::Commit | Statement::Rollback | Statement::RollbackTo(_) => {
                 self.session.ends += 1;
             }
-            Statement::Define(_) | Statement::CreateTableAs(_) => {
-                self.check_writable()?;
-            }
-            other if other.is_write() => self.check_writable()?,
+            other if other.is_change() => self.check_writable()?,
             _ => {}
         }
         let execute = self.session.connection.execute(prepared, parameters, is_last);

@@ -20,10 +20,6 @@ pub struct Fates {
     savepoints: Vec<(String, usize)>,
 }
 
-pub fn is_change(statement: &Statement) -> bool {
-    statement.is_write() || matches!(statement, Statement::Define(_) | Statement::CreateTableAs(_))
-}
-
 impl Fates {
     /// Notes a statement that has succeeded, and whose result has this place.
     pub fn note(&mut self, statement: &Statement, result: usize) {
@@ -38,7 +34,7 @@ impl Fates {
             }
             Statement::Rollback => self.end_transaction(Fate::Undone),
             Statement::Commit => self.end_transaction(Fate::Saved),
-            _ if is_change(statement) => self.changes.push((result, None)),
+            _ if statement.is_change() => self.changes.push((result, None)),
             _ => {}
         }
     }

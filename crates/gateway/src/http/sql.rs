@@ -19,7 +19,7 @@ use tidemark_query::{Client, Protocol, Session};
 use tokio::time::timeout;
 
 use super::Peer;
-use super::fates::{Fate, Fates, is_change};
+use super::fates::{Fate, Fates};
 use super::guard::{self, Refusal};
 use crate::Shared;
 use crate::connection::{Block, Connection, Output, Prepared, Reply, Stage};
@@ -206,9 +206,9 @@ struct Run {
 impl Run {
     async fn text(&mut self, sql: &str, results: &mut Vec<Outcome>) -> Result<()> {
         let mut statements = self.connection.parse(sql.as_bytes()).await?.into_iter();
-        self.changes_left = statements.as_slice().iter().filter(|it| is_change(it)).count();
+        self.changes_left = statements.as_slice().iter().filter(|it| it.is_change()).count();
         while let Some(statement) = statements.next() {
-            self.changes_left -= usize::from(is_change(&statement));
+            self.changes_left -= usize::from(statement.is_change());
             let interrupt = self.connection.interrupt();
             interrupt.check()?;
             let is_last = statement.is_last(statements.as_slice());

@@ -7,7 +7,7 @@ use tidemark_sql::sqlparser::ast::*;
 use tidemark_sql::{column_type, identifier, keywords, parse_expr, parse_table, undefined_table};
 
 use super::listings::{comments, schema_oid};
-use super::tables::{DATABASE_OID, TYPES, checks, keyed, oid};
+use super::tables::{DATABASE_OID, TYPES, all_types, checks, keyed, oid};
 use super::{Expander, Template, bare, call_of, column_of, literal, text_of};
 use crate::connection::Settings;
 use crate::postgres::{array_of, describe};
@@ -130,7 +130,8 @@ impl Expander<'_> {
                 let names = texts("$1", self.shown_classes());
                 format!("coalesce({names}, CAST($1 AS text))")
             }
-            "name" | "regproc" | "\"char\"" => "CAST($1 AS text)".into(),
+            "regproc" => "replace(CAST($1 AS text), 'pg_catalog.', '')".into(),
+            "name" | "\"char\"" => "CAST($1 AS text)".into(),
             _ => return None,
         })
     }
@@ -138,7 +139,7 @@ impl Expander<'_> {
     fn call(&self, name: &str, arguments: &[&Expr]) -> Result<Option<String>> {
         Ok(Some(match (name, arguments) {
             ("pg_table_is_visible", [_]) => self.is_visible(),
-            ("pg_type_is_visible", [_]) => is_listed(TYPES.iter().map(|it| it.0.oid().into())),
+            ("pg_type_is_visible", [_]) => is_listed(all_types().map(|it| it.0.oid().into())),
             ("pg_encoding_to_char", [number])
                 if number.to_string() == "6"
                     || column_of(number).is_some_and(|name| name == "encoding") =>
@@ -208,8 +209,8 @@ impl Expander<'_> {
                 oid.to_string()
             }
             ("to_regtype", [_]) => {
-                let names = TYPES.iter().flat_map(|(of, name, _)| {
-                    [of.name(), name].map(|name| (literal(name), of.oid()))
+                let names = all_types().flat_map(|(of, name, _)| {
+                    [of.name(), &name].map(|name| (literal(name), of.oid()))
                 });
                 let aliases = ["int", "float", "decimal"].into_iter();
                 let aliases = aliases.filter_map(|name| Some((literal(name), type_oid(name)?)));
@@ -383,7 +384,7 @@ impl Expander<'_> {
 
 /// The OID of one of our types, by any of its names.
 fn type_oid(name: &str) -> Option<u32> {
-    let listed = TYPES.iter().find(|(of, ..)| of.name() == name).map(|(of, ..)| of.oid());
+    let listed = all_types().find(|(of, ..)| of.name() == name).map(|(of, ..)| of.oid());
     listed.or_else(|| match parse_expr(&format!("NULL::{name}")).ok()? {
         Expr::Cast { data_type, .. } => Some(describe(column_type(&data_type).ok()?).0),
         _ => None,

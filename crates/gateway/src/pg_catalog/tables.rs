@@ -13,13 +13,13 @@ use super::listings::{self, CATALOG_OID, schema_and_name, schema_oid};
 use super::roles::{self, OWNER_OID};
 use super::{Expander, literal};
 use crate::connection::Settings;
-use crate::postgres::{array_of, describe};
+use crate::postgres::{array_of, describe, element_of};
 
 pub const DATABASE_OID: u64 = 1;
 const BTREE_OID: u64 = 403;
 const TABLESPACE_OID: u64 = 1663;
 
-/// The types that `pg_type` lists, with their names in SQL and their sizes.
+/// The types that are no arrays, with their names in SQL and their sizes.
 pub const TYPES: &[(Type, &str, i16)] = &[
     (Type::BOOL, "boolean", 1),
     (Type::INT2, "smallint", 2),
@@ -41,6 +41,15 @@ pub const TYPES: &[(Type, &str, i16)] = &[
     (Type::OID, "oid", 4),
     (Type::NAME, "name", 64),
 ];
+
+/// Those and their arrays, which is what `pg_type` lists.
+pub fn all_types() -> impl Iterator<Item = (Type, String, i16)> {
+    let array = |(of, name, _): &(Type, &str, _)| {
+        Some((Type::from_oid(array_of(of.oid()))?, format!("{name}[]"), -1))
+    };
+    let plain = TYPES.iter().map(|(of, name, size)| (of.clone(), name.to_string(), *size));
+    plain.chain(TYPES.iter().filter_map(array))
+}
 
 /// The catalogs of features that Tidemark does not have, and the columns that tools join them by.
 const EMPTY: &[(&str, &str)] = &[
@@ -160,15 +169,21 @@ impl Expander<'_> {
 }
 
 fn types() -> String {
-    let row = |(of, _, size): &(Type, _, _)| {
-        format!("{}, '{}', {size}, {}", of.oid(), of.name(), array_of(of.oid()))
+    let row = |(of, _, size): (Type, _, _)| {
+        let (element, input) = element_of(of.oid()).map_or((0, ""), |it| (it, "array_in"));
+        format!(
+            "{}, '{}', {size}, {}, {element}, '{input}'",
+            of.oid(),
+            of.name(),
+            array_of(of.oid())
+        )
     };
     let columns = format!(
         "oid typname:text typlen typarray typnamespace={CATALOG_OID} typowner={OWNER_OID} \
-         typtype='b' typdelim=',' typinput='' typelem=0 typrelid=0 typbasetype=0 typtypmod=-1 \
+         typtype='b' typdelim=',' typelem typinput:text typrelid=0 typbasetype=0 typtypmod=-1 \
          typcollation=0 typnotnull=false typdefault=NULL::text"
     );
-    values(&columns, TYPES.iter().map(row))
+    values(&columns, all_types().map(row))
 }
 
 fn classes(catalog: &Catalog) -> String {
@@ -219,10 +234,11 @@ fn attributes(catalog: &Catalog) -> String {
         [by_type(|it| it.0.into()), by_type(|it| it.1.into()), by_type(|it| it.2.into())];
     format!(
         "SELECT attrelid, attname, attnum, {of} AS atttypid, {size} AS attlen, \
-         {modifier} AS atttypmod, attnotnull, false AS attisdropped, \
+         coalesce(digits, {modifier}) AS atttypmod, attnotnull, false AS attisdropped, \
          default_sql IS NOT NULL AS atthasdef, \
          '' AS attidentity, '' AS attgenerated, 'p' AS attstorage, '' AS attcompression, \
-         0 AS attndims, -1 AS attstattarget, 0 AS attcollation, NULL::text[] AS attacl \
+         (type_name LIKE '%[]')::int AS attndims, \
+         -1 AS attstattarget, 0 AS attcollation, NULL::text[] AS attacl \
          FROM pg_catalog.pg_tidemark_columns"
     )
 }

@@ -36,7 +36,7 @@ use crate::batching::{self, Batching};
 use crate::connection::{Block, Connection, NOTICE, Reply, Settings};
 use crate::interrupt::Interrupt;
 use crate::statement::{Statement, attempts_write};
-pub use arrays::array_of;
+pub use arrays::{array_of, element_of};
 use extended::{Named, Portal};
 use login::Request;
 use reply::Cursor;

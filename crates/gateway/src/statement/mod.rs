@@ -171,21 +171,40 @@ pub struct Modes {
     pub read_only: Option<bool>,
 }
 
+/// What a statement changes that outlasts its session.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Effect {
+    Nothing,
+    /// Rows, and perhaps definitions too.
+    Writes,
+    Defines,
+}
+
 impl Statement {
-    pub fn is_write(&self) -> bool {
+    pub fn effect(&self) -> Effect {
+        use Statement::*;
         use ast::Statement::{Delete, Insert, Merge, Update};
         match self {
-            Self::Planned(statement, _) => {
-                matches!(**statement, Insert(_) | Update(_) | Delete(_) | Merge(_))
+            Planned(it, _) if matches!(**it, Insert(_) | Update(_) | Delete(_) | Merge(_)) => {
+                Effect::Writes
             }
-            other => matches!(
-                other,
-                Self::CopyFrom { .. }
-                    | Self::Truncate { .. }
-                    | Self::CreateTableAs(_)
-                    | Self::Erase { .. }
-            ),
+            CopyFrom { .. } | Truncate { .. } | CreateTableAs(_) | Erase { .. } => Effect::Writes,
+            Define(_) | DropSchemas { .. } => Effect::Defines,
+            Planned(..) | CopyTo { .. } | ExplainView(_) | ShowCreate(_) => Effect::Nothing,
+            Declare { .. } | Fetch { .. } | Close(_) => Effect::Nothing,
+            Begin(_) | SetTransaction(_) | Commit | Rollback => Effect::Nothing,
+            Savepoint(_) | Release(_) | RollbackTo(_) => Effect::Nothing,
+            Set { .. } | Reset(_) | Show(_) | Deallocate(_) | DiscardAll => Effect::Nothing,
+            Empty | Flush | Refresh(_) | Needless(_) => Effect::Nothing,
         }
+    }
+
+    pub fn is_write(&self) -> bool {
+        self.effect() == Effect::Writes
+    }
+
+    pub fn is_change(&self) -> bool {
+        self.effect() != Effect::Nothing
     }
 
     /// Whether it is run as the last of an implicit transaction, given the rest of its text. What cannot
@@ -227,7 +246,9 @@ impl Definition {
             | Self::AcceptClock
             | Self::DrainNode(_)
             | Self::RemoveNode(_) => false,
-            _ => true,
+            Self::CreateTable { .. } | Self::CreatePlainView(_) | Self::Drop { .. } => true,
+            Self::Truncate { .. } | Self::EndTruncation(_) => true,
+            Self::AddColumn { .. } | Self::Alter(_) | Self::Access(_) => true,
         }
     }
 

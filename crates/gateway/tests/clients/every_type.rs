@@ -3,7 +3,7 @@
 use super::*;
 
 /// Each type, as `format_type` names it, with a value as it is shown.
-const SCALARS: [(&str, &str); 18] = [
+const SCALARS: [(&str, &str); 21] = [
     ("boolean", "t"),
     ("smallint", "1"),
     ("integer", "1"),
@@ -20,6 +20,9 @@ const SCALARS: [(&str, &str); 18] = [
     ("interval", "01:00:00"),
     ("uuid", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"),
     ("time without time zone", "10:00:00"),
+    ("time(0) without time zone", "10:00:00"),
+    ("timestamp(2) without time zone", "2027-01-02 03:04:05"),
+    ("timestamp(3) with time zone", "2027-01-02 03:04:05+00"),
     ("json", "[1]"),
     ("jsonb", "[1]"),
 ];
@@ -63,5 +66,24 @@ async fn a_table_takes_rows_after_a_required_column_is_dropped_or_made_optional(
             assert_eq!(rows, format!("1|2{old};2|3{new};3|4{new}"), "{key} {change}");
         }
     }
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_catalog_joins_every_column_with_its_type() {
+    let columns = types().into_iter().enumerate().map(|(n, (of, _))| format!("c{n} {of}"));
+    let table = format!("CREATE TABLE t ({})", Vec::from_iter(columns).join(", "));
+    let (server, client) = Server::with(&table).await;
+    let query = "SELECT format_type(t.oid, atttypmod), attndims, format_type(e.oid, -1),
+            t.typinput = 'pg_catalog.array_in'::regproc,
+            pg_type_is_visible(t.oid) AND to_regtype(t.typname) = t.oid
+        FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+        LEFT JOIN pg_type e ON e.oid = t.typelem AND e.typarray = t.oid AND t.typname = '_' || e.typname
+        WHERE attrelid = 't'::regclass ORDER BY attnum";
+    let expected = types().into_iter().map(|(of, _)| match of.strip_suffix("[]") {
+        Some(element) => format!("{of}|1|{element}|t|t"),
+        None => format!("{of}|0|NULL|f|t"),
+    });
+    assert_eq!(ask(&client, query).await, Vec::from_iter(expected).join(";"));
     server.stop().await;
 }

@@ -501,6 +501,7 @@ async fn after_a_failed_commit_nothing_is_saved_outside_a_transaction() {
     let setup = "CREATE TABLE t (id bigint); CREATE TABLE k (id int PRIMARY KEY, n int);
         INSERT INTO k VALUES (1, 0)";
     let (server, sql) = Server::with(setup).await;
+    run_each(&sql, &["CREATE SCHEMA kept"]).await;
     let mut client = connect(&server).await;
     let transaction = client.begin_transaction().await.unwrap();
     let add = client.prepare("UPDATE k SET n = n + 10".into(), Some(transaction.clone()));
@@ -514,6 +515,7 @@ async fn after_a_failed_commit_nothing_is_saved_outside_a_transaction() {
         add.execute_update().await.unwrap_err().to_string(),
         ingest(&mut client, "p:1", vec![ids(&[Some(1)])]).await.unwrap_err(),
         run(&mut client, "DROP TABLE t").await,
+        run(&mut client, "DROP SCHEMA kept CASCADE").await,
     ];
     assert!(refusals.iter().all(|it| it.contains("25P02")), "{refusals:?}");
     assert_eq!(run(&mut client, "FLUSH; SELECT n, (SELECT count(*) FROM t) FROM k").await, "1|0");

@@ -156,3 +156,14 @@ async fn a_known_password_does_not_overtake_the_guesses_before_it() {
     drop(guesses);
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dropping_a_schema_is_a_change_like_any_other() {
+    let (server, client) = Server::with("CREATE SCHEMA s; CREATE TABLE s.t (a int)").await;
+    let late_failure = "SELECT 1 / (900000 - g) FROM generate_series(1, 900000) g";
+    let failed = server.sql(&format!("{late_failure}; DROP SCHEMA s CASCADE")).await;
+    assert_eq!(failed["error"]["code"], "22012");
+    assert_eq!(ask(&client, "SELECT count(*) FROM s.t").await, "0");
+    assert_eq!(server.sql("DROP SCHEMA s CASCADE").await["results"][0]["change"], "saved");
+    server.stop().await;
+}

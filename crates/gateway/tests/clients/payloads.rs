@@ -67,3 +67,16 @@ async fn arrays_are_parameters_and_results() {
     assert_eq!(client.query_one(unnest, &[&vec![1, 2]]).await.unwrap().get::<_, i64>(0), 3);
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copy_brings_back_a_text_that_begins_like_a_byte_order_mark() {
+    let (server, client) = Server::with("CREATE TABLE t (v text)").await;
+    run_each(&client, &["INSERT INTO t VALUES ('\u{feff}id')", "FLUSH"]).await;
+    for format in ["text", "csv", "binary"] {
+        let data = copy_out(&client, format).await;
+        run_each(&client, &["DELETE FROM t"]).await;
+        assert_eq!(copy_in(&client, format, data).await, Ok(1));
+        assert_eq!(ask(&client, "FLUSH; SELECT v FROM t").await, "\u{feff}id", "{format}");
+    }
+    server.stop().await;
+}

@@ -12,7 +12,7 @@ use tidemark_sql::value::excerpt;
 
 use super::{Header, Layout, Options, Progress, Target};
 
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 const END_MARKER: &[u8] = b"\\.";
 
 #[derive(Clone, Copy, PartialEq)]

@@ -8,19 +8,23 @@ use tidemark_catalog::Column;
 use tidemark_sql::value::{ColumnWriter, Format};
 
 use super::binary::SIGNATURE;
+use super::delimited::BYTE_ORDER_MARK;
 use super::{Header, Layout, Options};
 
 pub struct Encoder {
     options: Arc<Options>,
     always_quoted: Vec<bool>,
     value: BytesMut,
+    /// Nothing precedes the next value.
+    is_at_start: bool,
 }
 
 impl Encoder {
     pub fn new(options: Arc<Options>, columns: &[Column]) -> Result<Self> {
         options.force_quote.check(columns.iter())?;
         let always_quoted = columns.iter().map(|c| options.force_quote.contains(&c.name)).collect();
-        Ok(Self { options, always_quoted, value: BytesMut::new() })
+        let is_at_start = options.header == Header::Absent;
+        Ok(Self { options, always_quoted, value: BytesMut::new(), is_at_start })
     }
 
     pub fn format(&self) -> Format {
@@ -35,7 +39,7 @@ impl Encoder {
             out.put_u64(0);
         } else if self.options.header != Header::Absent {
             for (index, column) in columns.iter().enumerate() {
-                self.put_field(column.name.as_bytes(), false, &mut out);
+                self.put_field(column.name.as_bytes(), false, index == 0, &mut out);
                 self.end_field(index, &mut out);
             }
         }
@@ -62,8 +66,9 @@ impl Encoder {
             } else {
                 self.value.clear();
                 column.put(row, &mut self.value)?;
-                self.put_field(&self.value, self.always_quoted[index], out);
+                self.put_field(&self.value, self.always_quoted[index], self.is_at_start, out);
             }
+            self.is_at_start = false;
             self.end_field(index, out);
         }
         Ok(())
@@ -77,9 +82,12 @@ impl Encoder {
         });
     }
 
-    fn put_field(&self, value: &[u8], always_quoted: bool, out: &mut BytesMut) {
+    fn put_field(&self, value: &[u8], always_quoted: bool, is_first: bool, out: &mut BytesMut) {
         let Options { layout, delimiter, quote, escape, ref null, .. } = *self.options;
+        // A reader drops a bare one.
+        let is_marked = is_first && value.starts_with(BYTE_ORDER_MARK);
         if layout == Layout::Text {
+            out.put_bytes(b'\\', is_marked.into());
             let escaped = |byte| match byte {
                 8..=13 => Some(b"btnvfr"[usize::from(byte) - 8]),
                 _ => (byte == b'\\' || byte == delimiter).then_some(byte),
@@ -87,7 +95,7 @@ impl Encoder {
             return put_escaped(value, b'\\', escaped, out);
         }
         let is_special = |byte: &u8| [delimiter, quote, b'\n', b'\r'].contains(byte);
-        let looks_like_marker = value == null.as_bytes() || value == b"\\.";
+        let looks_like_marker = is_marked || value == null.as_bytes() || value == b"\\.";
         if !always_quoted && !looks_like_marker && !value.iter().any(is_special) {
             return out.put_slice(value);
         }
