@@ -13,4 +13,4 @@
 **Cost.** Two small messages for each name that is set apart. The other client's write is refused once.
 
 **Test.** `test_pgbouncer.py`, with every order of two clients' statements.
-The script showed the bug on 0.3.0. The test was written with the fix, and was not run without it.
+It fails on 0.3.0.

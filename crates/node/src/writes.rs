@@ -452,6 +452,12 @@ impl Node {
                     // The name ends with its tables, but nobody tells of those that a recovery lost.
                     self.fence_in(region, &tables).await?;
                 }
+                Outcome::Lapsed(_) => {
+                    return Err(Code::WRONG_STATE.error(
+                        "this write_id was saved longer ago than write_id_retention; if this is the \
+                         same write it need not be sent again, and otherwise it needs a new name",
+                    ));
+                }
                 Outcome::TableDropped => {
                     // The caller's next try then binds to the table that has the name now, if any.
                     let _ = cluster.current().await;

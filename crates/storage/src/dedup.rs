@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Epoch, Map, Position, Result, Timestamp};
 
 use crate::entry::{Header, Token};
+use crate::latest_names::LatestNames;
 use crate::name_file::{NameFile, NameRecord};
 use crate::name_tables::Tables;
 use crate::names::{Names, SavedNames, split};
@@ -57,6 +58,8 @@ pub struct Dedup {
     revoked_until_us: u64,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     stay: Option<Stay>,
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub(crate) latest: LatestNames,
     /// The manifest lists them.
     #[serde(skip)]
     pub(crate) files: Vec<Arc<NameFile>>,
@@ -246,6 +249,9 @@ impl Dedup {
     /// Saves the name of the write at a position.
     pub fn save_name(&mut self, at: Position, name: String, tables: Tables, retention: Duration) {
         self.revoked.remove(&name);
+        if !tidemark_base::release::replays_before(5) {
+            self.latest.note(at, &name, &tables);
+        }
         self.insert(SavedNames::of(&name, tables.clone(), retention));
         if let Some(watch) = &mut self.watch {
             watch.memory_bytes += WATCHED_BYTES + name.len();
@@ -257,6 +263,7 @@ impl Dedup {
     pub fn revoke_name(&mut self, name: String, tables: Tables, retention: Duration) {
         let longest_us = 2 * micros(retention);
         self.revoked_until_us = self.revoked_until_us.max(self.now_us() + longest_us);
+        self.latest.revoke(&name);
         self.revoked.insert(name, tables);
     }
 

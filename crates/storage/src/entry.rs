@@ -171,6 +171,8 @@ pub enum Outcome {
     OutOfSequence,
     /// The region has had this many splits, and its gateway went by another number. Nothing was saved.
     Misrouted { splits: u32 },
+    /// A write to one of the tables has saved the name, which has since expired. Nothing was saved.
+    Lapsed(tidemark_base::release::Since<5>),
 }
 
 impl Outcome {

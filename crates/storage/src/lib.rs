@@ -28,6 +28,7 @@ mod filter;
 mod guests;
 mod home;
 mod intents;
+mod latest_names;
 mod name_file;
 mod name_spill;
 mod name_tables;

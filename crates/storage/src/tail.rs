@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidemark_base::release::Since;
 use tidemark_base::{
     BackupId, CatalogVersion, Code, Cut, Decision, Epoch, Error, Position, RelationId, Result,
     codec, release,
@@ -374,6 +375,13 @@ impl Tail {
                 Some(rows) => Outcome::Counted { duplicate: duplicate.into(), rows },
                 None => duplicate,
             });
+        }
+        let is_written = |table| tables.contains(table) && !self.dropped.contains(table);
+        if self.dedup.latest.find(name).is_some_and(|own| own.iter().any(is_written)) {
+            // Neither saves anything. A replica may apply format 5 before it hears that this is in force.
+            return Some(
+                Since::require("a lapsed name").map_or(Outcome::Undecided, Outcome::Lapsed),
+            );
         }
         self.unsettled
             .values()

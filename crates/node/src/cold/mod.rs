@@ -78,7 +78,8 @@ impl Node {
             *store = tidemark_objects::normalize(store)?;
             self.mark_store(store).await?;
         }
-        self.take_effect(self.alter(Change::Cold(change)).await?).await
+        let version = self.alter(Change::Cold(change)).await?;
+        self.take_effect(version).await.map_err(crate::writes::in_doubt)
     }
 
     /// Where this cluster's objects are in a store. No other cluster's are there.

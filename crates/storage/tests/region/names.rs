@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidemark_base::Code;
+use tidemark_base::{Code, RelationId};
 use tidemark_storage::{
     SavedNames, Tables, lower_retention_entry, raise_retention_entry, watch_names_entry,
 };
@@ -224,4 +224,31 @@ fn names_expire_though_the_same_retention_keeps_being_set() {
     }
     assert!(saved_in.len() >= 3, "{saved_in:?}");
     assert!(saved_in.windows(2).all(|it| it[1] - it[0] > 60), "{saved_in:?}");
+}
+
+#[test]
+fn a_producers_latest_names_are_refused_once_they_have_expired() {
+    let mut replica = Replica::small();
+    let send = |replica: &mut Replica, name: &str, table: u32, seconds| {
+        let (sequence, tables) = (replica.log.len() as u64, Tables::new([RelationId(table)], None));
+        let header = Header { tables, ..header(Some(name), sequence, sequence, seconds) };
+        replica.propose(&WriteBuilder::new().finish().entries(&header)).unwrap()
+    };
+    // The first of these make way for the others.
+    let names = Vec::from_iter(
+        (0..3000).map(|n| format!("q{n}:1")).chain(["p:7", "p:8"].map(String::from)),
+    );
+    for name in &names {
+        assert!(matches!(send(&mut replica, name, 1, 1), Outcome::Saved(_)));
+    }
+    assert_eq!(send(&mut replica, "p:8", 1, 2), Outcome::Duplicate);
+    assert!((1..=80).all(|minute| replica.takes(&format!("clock:{minute}"), minute * 60)));
+    replica.flush();
+    replica.restart();
+    for name in &names[2000..] {
+        assert!(matches!(send(&mut replica, name, 1, 4800), Outcome::Lapsed(_)), "{name}");
+    }
+    for (name, table) in [("q2999:1", 2), ("q2998:0", 1), ("p:9", 1), ("q0:1", 1)] {
+        assert!(matches!(send(&mut replica, name, table, 4800), Outcome::Saved(_)), "{name}");
+    }
 }
