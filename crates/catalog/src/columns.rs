@@ -34,6 +34,9 @@ pub struct Design {
     pub former_names: BTreeMap<String, usize>,
     /// By column id, the digits of a second to which a `timestamp(p)` or a `time(p)` is rounded.
     pub digits: BTreeMap<usize, u8>,
+    /// What its primary key was declared as.
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub key_name: Option<String>,
 }
 
 /// A column's value in the rows that were written without its position.

@@ -88,7 +88,10 @@ impl Relation {
     /// Whether a constraint's name may mean its primary key. PostgreSQL names that after the table as
     /// it was first called.
     pub fn may_name_key(&self, constraint: &str) -> bool {
-        matches!(self.kind, Kind::Keyed { .. }) && constraint.ends_with("_pkey")
+        matches!(self.kind, Kind::Keyed { .. })
+            && self.find_check(constraint).is_err()
+            && (constraint.ends_with("_pkey")
+                || self.design.key_name.as_deref() == Some(constraint))
     }
 
     pub fn temporary_schema(&self) -> Option<&str> {
@@ -109,6 +112,15 @@ impl Catalog {
     pub fn split<'n>(&self, name: &'n str) -> (&'n str, &'n str) {
         let exists = |it| self.access.schemas.contains_key(it) || node_of_temporary(it).is_some();
         name.split_once('.').filter(|(schema, _)| exists(*schema)).unwrap_or((PUBLIC, name))
+    }
+
+    /// The name of a table's primary key, and of its index.
+    pub fn key_name(&self, table: &Relation) -> String {
+        table
+            .design
+            .key_name
+            .clone()
+            .unwrap_or_else(|| format!("{}_pkey", self.split(&table.name).1))
     }
 
     /// The schemas of the path that exist, but for the temporary one.

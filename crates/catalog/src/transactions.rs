@@ -23,7 +23,7 @@ use tidemark_base::{
     WriteAt,
 };
 
-use crate::{Catalog, Change, Expired, Filling, Relation, Spool};
+use crate::{Catalog, Change, Expired, Filling, Premises, Relation, Spool};
 
 /// The version of the catalog in which the transaction began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -61,6 +61,8 @@ pub struct Definitions {
     /// The schema versions that the relations which they alter must have at the start.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub versions: BTreeMap<RelationId, u32>,
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub premises: Premises,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -228,7 +230,9 @@ impl Catalog {
     /// This version with all of a transaction's changes but its truncations. Each change finds the
     /// views of the earlier ones live, as its statement did.
     pub fn with_changes_of(&self, transaction: &Transaction, expired: &Expired) -> Result<Self> {
-        let Definitions { changes, widths, emptied, versions, .. } = &transaction.definitions;
+        let Definitions { changes, widths, emptied, versions, premises, .. } =
+            &transaction.definitions;
+        premises.check_names(self)?;
         self.check_versions(versions)?;
         let (mut next, mut created) = (self.clone(), BTreeMap::new());
         let is_own = |id: &RelationId| transaction.ids.contains(&id.0);
@@ -241,6 +245,7 @@ impl Catalog {
                 created.extend(next.unfilled.extract_if(.., |id, _| is_own(id)));
             }
         }
+        premises.check_schemas(&next)?;
         created.retain(|view, _| next.get(*view).is_ok());
         let empty = created.extract_if(.., |view, _| next.starts_empty(*view, is_own));
         let empty: BTreeSet<_> = empty.map(|(view, _)| view).collect();

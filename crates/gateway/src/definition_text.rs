@@ -39,8 +39,10 @@ fn elements(table: &Relation) -> Vec<String> {
     };
     let mut elements: Vec<_> = table.visible().into_iter().map(column).collect();
     if let Kind::Keyed { primary_key } = &table.kind {
+        let name = table.design.key_name.as_ref().map(|it| format!("CONSTRAINT {} ", shown(it)));
         elements.push(format!(
-            "PRIMARY KEY ({})",
+            "{}PRIMARY KEY ({})",
+            name.unwrap_or_default(),
             primary_key.iter().map(|&at| shown(&table.columns[at].name)).join(", ")
         ));
     }

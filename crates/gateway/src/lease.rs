@@ -4,6 +4,8 @@
 //! A gateway trusts that catalog's roles only for [`TERM`] after it last asked the meta group for
 //! the current one. Whoever takes a right away waits until every node has heard of it, or else for
 //! that long. So once `REVOKE` has returned no node honours the right, not even one that is cut off.
+//! A frozen node's clocks may stand still, so in the second case the regions are told too. A read asks
+//! the meta group for its epoch in any case.
 //!
 //! A grant need not wait so, because a gateway asks for the current catalog before it refuses a
 //! statement. A new role does: to ask only about unknown names would show which names are known.
@@ -117,14 +119,15 @@ pub async fn announce(node: &Node, patience: Duration) -> bool {
 }
 
 /// Returns once no node can trust a catalog that is older than the current one.
-pub async fn outlast(node: &Node) {
+pub async fn outlast(node: &Node) -> Result<()> {
     let last_end = Instant::now() + TERM + MARGIN;
-    if !announce(node, TERM).await {
-        sleep_until(last_end).await;
-    } else if let Some(removal) = node.last_removal() {
+    let end = match (announce(node, TERM).await, node.last_removal()) {
+        (true, None) => return Ok(()),
         // A removed node is not told, and gets no lease. It may have had one.
-        sleep_until(last_end.min(removal + TERM + MARGIN)).await;
-    }
+        (true, Some(removal)) => last_end.min(removal + TERM + MARGIN),
+        (false, _) => last_end,
+    };
+    tokio::join!(node.outdate_all(), sleep_until(end)).0
 }
 
 #[cfg(test)]

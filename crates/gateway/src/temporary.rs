@@ -44,7 +44,8 @@ pub async fn keep_sweeping(shared: Arc<Shared>) {
             tokio::time::sleep(SWEEP_EVERY).await;
             let tables = abandoned(&shared);
             if !tables.is_empty()
-                && let Err(error) = shared.node.drop_relations(tables, false).await
+                && let Err(error) =
+                    shared.node.drop_relations(tables, false, &Default::default()).await
             {
                 tracing::debug!(%error, "temporary tables cannot be dropped yet");
             }

@@ -255,7 +255,13 @@ mod tests {
 
     fn create(state: &mut MetaState, name: &str) -> RelationId {
         let change = Change::Create(Relation::new(name, vec![], Kind::Stream { shard_by: None }));
-        state.apply(Command::Alter { request: name.len() as u64, change }).unwrap();
+        state
+            .apply(Command::Alter {
+                request: name.len() as u64,
+                change,
+                premises: Default::default(),
+            })
+            .unwrap();
         state.catalog().find(name).unwrap().id
     }
 

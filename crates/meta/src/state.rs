@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{
     CatalogVersion, Code, Epoch, Error, GroupId, NodeId, RelationId, Result, Timestamp, release,
 };
-use tidemark_catalog::{Alteration, Catalog, Change, TransactionStep, Versions};
+use tidemark_catalog::{Alteration, Catalog, Change, Premises, TransactionStep, Versions};
 
 use crate::epochs::LISTED_FOR;
 use crate::fill_pauses::FillPauses;
@@ -45,6 +45,8 @@ pub enum Command {
     Alter {
         request: u64,
         change: Change,
+        #[serde(default, with = "tidemark_base::release::Added::<5>")]
+        premises: Premises,
     },
     Begin {
         now: Timestamp,
@@ -245,8 +247,8 @@ impl MetaState {
             Command::PauseFills(id) => self.fill_pauses.ask(id, self.epochs.current().clock),
             Command::ResumeFills(id) => self.fill_pauses.release(id),
             Command::Set(setting, value) => self.settings.set(setting, value)?,
-            Command::Alter { request, change } => {
-                return self.alter_once(request, change);
+            Command::Alter { request, change, premises } => {
+                return self.alter_once(request, change, &premises);
             }
             Command::AcceptClock => {
                 let current = self.epochs.current();
@@ -316,11 +318,11 @@ impl MetaState {
         topology
     }
 
-    fn alter_once(&mut self, request: u64, change: Change) -> Result<Reply> {
+    fn alter_once(&mut self, request: u64, change: Change, premises: &Premises) -> Result<Reply> {
         if let Some((_, outcome)) = self.changes.iter().find(|(seen, _)| *seen == request) {
             return outcome.clone();
         }
-        let outcome = self.alter(change);
+        let outcome = self.alter(change, premises);
         if self.changes.len() == REMEMBERED_CHANGES {
             self.changes.pop_front();
         }
@@ -328,7 +330,7 @@ impl MetaState {
         outcome
     }
 
-    fn alter(&mut self, change: Change) -> Result<Reply> {
+    fn alter(&mut self, change: Change, premises: &Premises) -> Result<Reply> {
         let old = self.catalog().clone();
         if self.is_on_trial() || old.must_wait(&change) {
             return Ok(Reply::Busy);
@@ -339,7 +341,9 @@ impl MetaState {
         let (yields, is_access) =
             (change == Change::StopMerges, matches!(change, Change::Access(..)));
         let expired = self.expired_for(&change);
+        premises.check_names(&old)?;
         let new = old.altered_given(change, &expired)?;
+        premises.check_schemas(&new)?;
         if is_access && new.access == old.access && !self.replays_before(3) {
             return Ok(Reply::Altered(old.version));
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidemark_base::{Code, Pin, Position, RegionId, RelationId, Result, Timestamp, WriteAt};
 use tidemark_catalog::{
-    Change, Definitions, Kind, Relation, SUSPENDED, TransactionStep, ViewReport,
+    Change, Definitions, Kind, Premises, Relation, SUSPENDED, TransactionStep, ViewReport,
 };
 
 use crate::*;
@@ -46,7 +46,9 @@ impl Script {
 
     fn alter(&mut self, change: Change) -> Reply {
         self.requests += 1;
-        self.state.apply(Command::Alter { request: self.requests, change }).unwrap()
+        self.state
+            .apply(Command::Alter { request: self.requests, change, premises: Default::default() })
+            .unwrap()
     }
 
     fn create(&mut self, name: &str) -> RelationId {
@@ -640,4 +642,23 @@ fn no_epoch_is_earlier_than_an_aborted_attempt_that_started_a_fill() {
     script.now.0 -= 50 * MILLISECOND_US + script.live_us;
     let commit = script.begin();
     commit_beside_fill(&mut script, commit);
+}
+
+#[test]
+fn a_change_is_refused_if_its_names_have_another_meaning() {
+    let mut script = Script::new(1);
+    let mut alter = |change, premises| {
+        script.requests += 1;
+        let command = Command::Alter { request: script.requests, change, premises };
+        script.state.apply(command).err().map(|it| it.code.as_str().to_owned())
+    };
+    let create = || Change::Create(Relation::new("s.t", vec![], Kind::Stream { shard_by: None }));
+    let within =
+        |it: &str| Premises { schemas: [("s.t".into(), it.into())].into(), ..Premises::default() };
+    assert_eq!(alter(create(), within("s")).unwrap(), "3F000");
+    assert_eq!(alter(create(), within("public")), None);
+    let drop = || Change::Drop { ids: vec![TABLE], cascade: true };
+    let named = |it: &str| Premises { names: [(TABLE, it.into())].into(), ..Premises::default() };
+    assert_eq!(alter(drop(), named("staging")).unwrap(), "42P01");
+    assert_eq!(alter(drop(), named("t")), None);
 }

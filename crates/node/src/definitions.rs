@@ -9,7 +9,7 @@ use tidemark_base::{CatalogVersion, Code, Error, NodeId, RelationId, Result, env
 use tidemark_catalog::access::{AccessChange, RoleId};
 use tidemark_catalog::names::SearchPath;
 use tidemark_catalog::{
-    Catalog, Change, Column, ColumnType, Emptying, Kind, Relation, Retention, Transaction,
+    Catalog, Change, Column, ColumnType, Emptying, Kind, Premises, Relation, Retention, Transaction,
 };
 use tidemark_cluster::Need;
 use tidemark_epoch::compute_off_thread;
@@ -39,6 +39,7 @@ pub struct ViewOptions {
     pub forgets_expired: bool,
     pub creator: RoleId,
     pub search_path: SearchPath,
+    pub premises: Premises,
 }
 
 /// A view that has been defined, and may not be filled yet.
@@ -156,7 +157,11 @@ impl Node {
 
     /// Makes a change that needs nothing more than an epoch.
     pub async fn define(&self, change: Change) -> Result<()> {
-        let version = self.alter(change).await?;
+        self.define_if(change, &Premises::default()).await
+    }
+
+    pub async fn define_if(&self, change: Change, premises: &Premises) -> Result<()> {
+        let version = self.alter_if(change, premises).await?;
         self.take_effect(version).await.map_err(in_doubt)
     }
 
@@ -191,7 +196,7 @@ impl Node {
                 true => Change::Redefine { view, same_as, forgets_expired },
                 false => Change::Create(view),
             };
-            match (self.add_view(name, change).await, offer) {
+            match (self.add_view(name, change, &options.premises).await, offer) {
                 // A source was replaced or dropped meanwhile, and the next binding tells which.
                 (Err(error), _) if error.code == Code::UNDEFINED_TABLE => {}
                 (Err(error), Err(why)) if error.code == Code::WRONG_STATE => {
@@ -208,12 +213,17 @@ impl Node {
         Err(Code::RETRY.error("the view's sources keep being replaced"))
     }
 
-    pub(crate) async fn add_view(&self, name: &str, change: Change) -> Result<NewView> {
+    pub(crate) async fn add_view(
+        &self,
+        name: &str,
+        change: Change,
+        premises: &Premises,
+    ) -> Result<NewView> {
         let cluster = self.cluster()?;
         // The saved rows must be history, which is paced and shows its progress. As new rows they
         // would all come at once, and those that have expired would count.
         self.snapshot(&cluster.read_indexes().await?).await?;
-        let catalog = self.alter(change).await?;
+        let catalog = self.alter_if(change, premises).await?;
         let defined = cluster.catalog_at(catalog).await.map_err(in_doubt)?;
         // A view that is replaced by its own query stays.
         let id = defined.find_pending(name).map_or_else(|| defined.find(name), Ok)?.id;
@@ -323,9 +333,15 @@ impl Node {
     }
 
     /// Removes the rows that were saved before the call, from the streams and from their views.
-    pub async fn truncate(&self, streams: Vec<RelationId>, forgets_expired: bool) -> Result<()> {
+    pub async fn truncate(
+        &self,
+        streams: Vec<RelationId>,
+        forgets_expired: bool,
+        premises: &Premises,
+    ) -> Result<()> {
         self.flush().await?;
-        let catalog = self.alter(Change::truncation(streams.clone(), forgets_expired)).await?;
+        let catalog =
+            self.alter_if(Change::truncation(streams.clone(), forgets_expired), premises).await?;
         let begun = self.cluster()?.catalog_at(catalog).await.map_err(in_doubt)?;
         // A later truncation may be under way by now, or have failed. One that succeeds does this one's work.
         let is_emptied = |catalog: &Catalog, id: RelationId| {
@@ -363,11 +379,16 @@ impl Node {
         }
     }
 
-    pub async fn drop_relations(&self, ids: Vec<RelationId>, cascade: bool) -> Result<()> {
+    pub async fn drop_relations(
+        &self,
+        ids: Vec<RelationId>,
+        cascade: bool,
+        premises: &Premises,
+    ) -> Result<()> {
         let known = self.catalog().await?;
         let is_table = |id: &RelationId| !known.relations.get(id).is_some_and(|it| it.is_view());
         let tables: Vec<_> = ids.iter().copied().filter(is_table).collect();
-        let version = self.alter(Change::Drop { ids, cascade }).await?;
+        let version = self.alter_if(Change::Drop { ids, cascade }, premises).await?;
         self.take_effect(version).await.map_err(in_doubt)?;
         if !tables.is_empty() {
             self.fence(tables).await.map_err(in_doubt)?;
@@ -376,6 +397,10 @@ impl Node {
     }
 
     pub(crate) async fn alter(&self, change: Change) -> Result<CatalogVersion> {
+        self.alter_if(change, &Premises::default()).await
+    }
+
+    async fn alter_if(&self, change: Change, premises: &Premises) -> Result<CatalogVersion> {
         self.check_room_for(&change)?;
         self.check_room_for_version(&change).await?;
         let is_in_the_way = |id, other: &Transaction| {
@@ -383,12 +408,13 @@ impl Node {
                 || other.excludes(id, &change)
                 || other.truncates().next().is_some() && self.known_catalog().must_wait(&change)
         };
-        self.despite_stalls(is_in_the_way, self.alter_in_turn(&change)).await
+        self.despite_stalls(is_in_the_way, self.alter_in_turn(&change, premises)).await
     }
 
-    async fn alter_in_turn(&self, change: &Change) -> Result<CatalogVersion> {
+    async fn alter_in_turn(&self, change: &Change, premises: &Premises) -> Result<CatalogVersion> {
         loop {
-            let command = Command::Alter { request: env::random(), change: change.clone() };
+            let (change, premises) = (change.clone(), premises.clone());
+            let command = Command::Alter { request: env::random(), change, premises };
             match self.cluster()?.command(&command).await? {
                 Reply::Altered(version) => return Ok(version),
                 Reply::Busy => tokio::time::sleep(BUSY_PAUSE).await,

@@ -43,12 +43,12 @@ impl Node {
         let (view, checked) = ((old.id, old.schema_version), old.clone());
         compute_off_thread(move || tidemark_views::check_erasure(&catalog, &checked, &own)).await?;
         self.outwait_holds(&old).await?;
-        self.add_view(name, Change::Erase { view, erasure, author }).await.map_err(|error| {
-            match error.code {
+        self.add_view(name, Change::Erase { view, erasure, author }, &Default::default())
+            .await
+            .map_err(|error| match error.code {
                 Code::UNDEFINED_TABLE => tidemark_catalog::overtaken(error),
                 _ => error,
-            }
-        })
+            })
     }
 
     /// The meta group refuses the statement if a hold is left.

@@ -134,7 +134,13 @@ impl Node {
                 for id in awaited.stalled(open, &is_in_the_way, (Instant::now(), epoch)) {
                     let change = Change::Transaction(TransactionStep::Abort(id));
                     // If this fails, the next look tries again.
-                    _ = cluster.command(&Command::Alter { request: env::random(), change }).await;
+                    _ = cluster
+                        .command(&Command::Alter {
+                            request: env::random(),
+                            change,
+                            premises: Default::default(),
+                        })
+                        .await;
                 }
             }
         };

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use arrow::array::{AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
 use tidemark_base::{Code, GroupId, PartitionId, RegionId, Result, WriteAt};
+use tidemark_catalog::access::{Privilege, RoleId};
 use tidemark_catalog::{Column, ColumnType, Kind, Op, Relation};
 use tidemark_node::{Config, Founding, Node, Snapshot, ViewOptions, found};
-use tidemark_storage::WriteBuilder;
+use tidemark_storage::{Binding, WriteBuilder};
 
 const SECRET: &[u8] = b"a secret of sufficient length";
 
@@ -147,8 +148,24 @@ async fn a_write_bound_to_a_dropped_table_is_refused() {
     let columns = [1, 1].map(|value| Arc::new(Int64Array::from(vec![value])) as _);
     let batch = RecordBatch::try_new(events.schema(), columns.into()).unwrap();
     write.push(&events, Op::Insert, &batch).unwrap();
-    nodes[1].drop_relations(vec![events.id], true).await.unwrap();
+    nodes[1].drop_relations(vec![events.id], true, &Default::default()).await.unwrap();
     assert_eq!(nodes[0].save(write.finish(), None, "c").await.unwrap_err().code, Code::RETRY);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_is_checked_again_by_the_catalog_that_it_is_sent_with() {
+    let (_dir, nodes) = start().await;
+    let events = nodes[0].catalog().await.unwrap().find("events").unwrap().clone();
+    for (role, name_before, refusal) in [
+        (RoleId::TIDEMARK, "free", None),
+        (RoleId::TIDEMARK, "accounts", Some(Code::RETRY)),
+        (RoleId::PUBLIC, "free", Some(Code::INSUFFICIENT_PRIVILEGE)),
+    ] {
+        let (needs, names_before) = (vec![(role, Privilege::Insert)], [name_before.into()].into());
+        let mut write = WriteBuilder::new().finish();
+        write.bindings.insert(events.id, Binding { needs, names_before, ..Binding::to(&events) });
+        assert_eq!(nodes[0].save(write, None, "c").await.err().map(|it| it.code), refusal);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -259,7 +259,8 @@ async fn sizes(node: &Node, reader: RoleId, drafted: Option<&Drafted>) -> Result
         let bytes = sizes.get(&relation.id).copied().unwrap_or(0);
         add(relation.oid(), relation.name.clone(), is_shown.then_some(bytes));
         if matches!(relation.kind, Kind::Keyed { .. }) {
-            add(relation.oid() + 1, format!("{}_pkey", relation.name), Some(0));
+            let schema = relation.name.strip_suffix(catalog.split(&relation.name).1).unwrap_or("");
+            add(relation.oid() + 1, format!("{schema}{}", catalog.key_name(relation)), Some(0));
         }
     }
     Ok(rows)

@@ -5,6 +5,8 @@ mod clocks;
 #[path = "crashes/folders.rs"]
 mod folders;
 mod harness;
+#[path = "crashes/missed_definitions.rs"]
+mod missed_definitions;
 #[path = "crashes/names.rs"]
 mod names;
 #[path = "crashes/old_epochs.rs"]

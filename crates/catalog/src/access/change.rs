@@ -388,7 +388,7 @@ impl Edit<'_> {
         if !self.rights.includes(owner) {
             self.rights.check_administrator("give a relation to a role that one is not in")?;
         }
-        self.access.grants.entry(name.into()).and_modify(|grants| grants.owner = owner);
+        self.access.grants.entry(name.into()).and_modify(|grants| grants.hand_to(owner));
         Ok(())
     }
 
@@ -398,12 +398,12 @@ impl Edit<'_> {
         for name in from {
             let from = self.role(name)?;
             let owned = self.access.grants.values_mut().filter(|grants| grants.owner == from);
-            owned.for_each(|grants| grants.owner = to);
+            owned.for_each(|grants| grants.hand_to(to));
             self.access
                 .schemas
                 .values_mut()
                 .filter(|it| it.owner == from)
-                .for_each(|it| it.owner = to);
+                .for_each(|it| it.hand_to(to));
         }
         Ok(())
     }

@@ -14,6 +14,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidemark_base::release::replays_before;
 use tidemark_base::{Code, RelationId, Result};
 
 pub use change::{AccessChange, Grantable, RoleName, RoleOptions};
@@ -93,6 +94,9 @@ pub struct Access {
     temporary_creators: BTreeSet<RoleId>,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     default_grants: BTreeSet<schemas::DefaultGrant>,
+    /// Who owned each name that was given up while a sink followed it.
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    last_owners: BTreeMap<String, RoleId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -143,6 +147,18 @@ pub struct Grants {
     pub(crate) comments: BTreeMap<i32, Arc<str>>,
 }
 
+impl Grants {
+    /// As in PostgreSQL, what the old owner was granted goes with the relation.
+    fn hand_to(&mut self, owner: RoleId) {
+        let old = std::mem::replace(&mut self.owner, owner);
+        if !replays_before(5)
+            && let Some(held) = self.privileges.remove(&old)
+        {
+            self.privileges.entry(owner).or_default().extend(held);
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Privilege {
     Insert,
@@ -185,6 +201,7 @@ impl Default for Access {
             schema_creators: BTreeSet::new(),
             temporary_creators: BTreeSet::new(),
             default_grants: BTreeSet::new(),
+            last_owners: BTreeMap::new(),
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use tidemark_base::release::replays_before;
 use tidemark_base::{Code, Error, RelationId, Result};
 
 use super::{Grants, Privilege, RoleId};
@@ -40,6 +41,7 @@ impl Catalog {
             rights.check_source(self.get(source)?)?;
         }
         if self.defined().all(|other| other.name != new.name) {
+            self.check_may_publish(&new.name, new.creator)?;
             let since = self.last_relation.next();
             let privileges = self.access.default_privileges(new.creator, schema);
             let grants = Grants {
@@ -59,10 +61,32 @@ impl Catalog {
         if name == super::loads::NAME {
             return Err(Code(*b"42939").error(format!("the name \"{name}\" is reserved")));
         }
+        if let Some(owner) = self.access.grants.get(&old.name).map(|it| it.owner) {
+            self.check_may_publish(name, owner)?;
+            let mut owners = self.access.last_owners.clone();
+            owners.insert(old.name.clone(), owner);
+            owners.retain(|name, _| self.is_kept_for_sink(name));
+            Arc::make_mut(&mut self.access).last_owners = owners;
+        }
         let (since, all) = (self.last_relation.next(), &mut Arc::make_mut(&mut self.access).grants);
         let grants = all.remove(&old.name).map(|it| Grants { since, renamed: Some(old.id), ..it });
         all.extend(grants.map(|grants| (name.into(), grants)));
         Ok(())
+    }
+
+    fn is_kept_for_sink(&self, name: &str) -> bool {
+        !replays_before(5) && self.sinks.values().any(|sink| sink.view == name)
+    }
+
+    /// A sink publishes whatever gets the name that it follows, so that is not for everyone to take.
+    fn check_may_publish(&self, name: &str, owner: RoleId) -> Result<()> {
+        let last = self.access.last_owners.get(name).copied().unwrap_or(RoleId::TIDEMARK);
+        match self.is_kept_for_sink(name) && !Rights::of(self, owner).includes(last) {
+            true => Err(denied(&format!(
+                ": a sink follows the name {name}, which is kept for its last owner"
+            ))),
+            false => Ok(()),
+        }
     }
 
     pub(crate) fn forget_grants_of_dropped(&mut self) {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidemark_base::release::replays_before;
 use tidemark_base::{Code, Error, Result};
 
 use super::change::{Edit, RESERVED_NAME, distinct, include};
@@ -25,6 +26,15 @@ pub struct Schema {
     /// Who else may create in it.
     pub creators: BTreeSet<RoleId>,
     pub comment: Option<Arc<str>>,
+}
+
+impl Schema {
+    pub(super) fn hand_to(&mut self, owner: RoleId) {
+        let old = std::mem::replace(&mut self.owner, owner);
+        if !replays_before(5) && self.creators.remove(&old) {
+            self.creators.insert(owner);
+        }
+    }
 }
 
 /// Who gets a privilege on the relations that a role creates in a schema, or in any.
@@ -166,7 +176,8 @@ impl Edit<'_> {
 
     pub(super) fn set_schema_owner(&mut self, name: &str, owner: &RoleName) -> Result<()> {
         self.rights.check_administrator("give a schema to another role")?;
-        self.own_schema(name)?.owner = self.role(owner)?;
+        let owner = self.role(owner)?;
+        self.own_schema(name)?.hand_to(owner);
         Ok(())
     }
 

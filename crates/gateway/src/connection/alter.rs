@@ -54,9 +54,7 @@ pub fn reason_to_skip(table: &Relation, action: &Action) -> Option<Error> {
 fn steps_of(table: &Relation, action: &Action, writer: &Writer) -> Result<Vec<Alteration>> {
     use Alteration::*;
     Ok(vec![match action.clone() {
-        Action::DropCheck { name, .. }
-            if table.may_name_key(&name) && table.find_check(&name).is_err() =>
-        {
+        Action::DropCheck { name, .. } if table.may_name_key(&name) => {
             return Err(Error::unsupported("dropping a primary key"));
         }
         _ if reason_to_skip(table, action).is_some() => return Ok(Vec::new()),

@@ -15,6 +15,7 @@ use tidemark_sql::refusal;
 
 use super::constraints::NewConstraints;
 use super::draft::Draft;
+use super::names::new_name;
 use super::tentative::MAX_REDRAFTS;
 use super::unsaved::{Unsaved, placed_table};
 use super::{Connection, Stage, offload};
@@ -167,8 +168,10 @@ impl Connection {
             return self.check_defined(&draft).await;
         }
         let (node, views) = (self.shared.node.clone(), open.finish(&before, &after).await?);
+        let names = Vec::from_iter(draft.steps().iter().filter_map(|it| new_name(&it.definition)));
+        node.outdate_hidden(&names).await?;
         match draft.steps().iter().any(|step| matches!(step.definition, Definition::Access(_))) {
-            true => lease::outlast(&node).await,
+            true => lease::outlast(&node).await?,
             false => self.announce_definition().await,
         }
         if let Some(id) = spool {

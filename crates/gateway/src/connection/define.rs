@@ -1,13 +1,16 @@
 //! The commands that act on the cluster: definitions and FLUSH.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_base::{Code, Error, RelationId, Result};
-use tidemark_catalog::{Relation, Sort};
+use tidemark_base::{Code, Error, Result};
+use tidemark_catalog::{Change, Premises, Relation, Sort};
 use tidemark_ingest::rows::find_columns;
+use tidemark_node::ViewOptions;
 
 use super::draft::is_provisional;
+use super::names::new_name;
 use super::{Connection, NOTICE, alter, offload};
 use crate::lease::announce;
 use crate::statement::Definition::{self, *};
@@ -45,9 +48,9 @@ impl Connection {
     pub(super) async fn carry_out(&mut self, definition: &Definition) -> Result<()> {
         let mut targets = self.find_targets(definition).await?;
         loop {
-            let outcome = self.carry_out_on(definition, targets.clone()).await;
+            let outcome = self.carry_out_on(definition, &targets).await;
             let is_gone = outcome.as_ref().is_err_and(|error| error.code == Code::UNDEFINED_TABLE);
-            if !is_gone || targets.is_empty() {
+            if !is_gone || targets.names.is_empty() {
                 return outcome;
             }
             // A view that is replaced, or reads one that is, keeps its name under a new id.
@@ -58,25 +61,24 @@ impl Connection {
         }
     }
 
-    async fn carry_out_on(
-        &mut self,
-        definition: &Definition,
-        targets: Vec<RelationId>,
-    ) -> Result<()> {
+    async fn carry_out_on(&mut self, definition: &Definition, premises: &Premises) -> Result<()> {
+        let targets = Vec::from_iter(premises.names.keys().copied());
         let node = &self.shared.node.clone();
         self.note_sent();
         let outcome = match definition {
             CreateTable { table, rules, .. } => {
                 match alter::new_table(table, rules, &self.writer()) {
                     Ok(table) => {
-                        node.create_table(Relation { creator: self.user.role, ..table }).await
+                        let table = Relation { creator: self.user.role, ..table };
+                        node.define_if(Change::Create(table), premises).await
                     }
                     Err(error) => Err(error),
                 }
             }
             Alter(_) => Err(Error::internal("an ALTER has no transaction")),
             CreateView { name, query, options, .. } => {
-                self.create_view(name, query, options.clone()).await
+                let options = ViewOptions { premises: premises.clone(), ..options.clone() };
+                self.create_view(name, query, options).await
             }
             CreatePlainView(view) => {
                 let (view, role, zone) = (view.clone(), self.user.role, self.settings.zone);
@@ -84,14 +86,14 @@ impl Connection {
                     let catalog = node.catalog().await?;
                     let change =
                         move || view.change(&catalog, targets.first().copied(), role, zone);
-                    node.define(offload(change).await?).await
+                    node.define_if(offload(change).await?, premises).await
                 };
                 define.await
             }
             Drop { .. } if targets.is_empty() => Ok(()),
-            Drop { cascade, .. } => node.drop_relations(targets, *cascade).await,
-            Truncate { streams, forgets_expired } => {
-                node.truncate(streams.clone(), *forgets_expired).await
+            Drop { cascade, .. } => node.drop_relations(targets, *cascade, premises).await,
+            Truncate { forgets_expired, .. } => {
+                node.truncate(targets, *forgets_expired, premises).await
             }
             EndTruncation(change) => node.end_truncation((**change).clone()).await,
             AddColumn { column, .. } => node.add_column(targets[0], column.clone()).await,
@@ -108,10 +110,15 @@ impl Connection {
             Kafka(command) => self.run_kafka_command(command).await,
             Access(command) => self.change_access(command).await,
         };
-        // A new table may hide one that is later in a search path.
-        let may_hide = matches!(definition, CreateTable { .. })
-            && !node.known_catalog().access.schemas.is_empty();
-        if outcome.is_ok() && (may_hide || matches!(definition, Drop { .. } | AddColumn { .. })) {
+        let outcome = match outcome {
+            Ok(()) => node.outdate_hidden(new_name(definition).as_slice()).await,
+            failed => failed,
+        };
+        let hides = |name| node.known_catalog().tables_hidden_by(name).next().is_some();
+        if outcome.is_ok()
+            && (new_name(definition).is_some_and(hides)
+                || matches!(definition, Drop { .. } | AddColumn { .. }))
+        {
             self.announce_definition().await;
         }
         self.note_answer(outcome.is_ok());
@@ -186,12 +193,9 @@ impl Connection {
         self.notices.push(NOTICE.error(format!("{reason}, skipping")));
     }
 
-    /// The relations that a definition changes or drops, if the user may make it.
-    pub(super) async fn find_targets(
-        &mut self,
-        definition: &Definition,
-    ) -> Result<Vec<RelationId>> {
-        let (mut ids, mut owned) = (Vec::new(), Vec::new());
+    /// The relations that a definition changes or drops, and where it creates one, if the user may.
+    pub(super) async fn find_targets(&mut self, definition: &Definition) -> Result<Premises> {
+        let (mut names, mut owned) = (BTreeMap::new(), Vec::new());
         match definition {
             Drop { names, sort, if_exists, .. } => {
                 let catalog = self.catalog().await?;
@@ -231,7 +235,7 @@ impl Connection {
                     owned.push(Relation::clone(relation));
                 }
             },
-            Truncate { streams, .. } => ids.extend(streams),
+            Truncate { streams, .. } => names.clone_from(streams),
             SetSystem(..) | SetRegions(_) | SetPartitions(_) | SetCold(_) | AcceptClock
             | DrainNode(_) | RemoveNode(_) => {
                 self.authorize(|rights| rights.check_administrator("use ALTER SYSTEM")).await?;
@@ -248,19 +252,22 @@ impl Connection {
         }
         let real = || owned.iter().filter(|it| !is_provisional(it.id));
         self.authorize(|rights| real().try_for_each(|it| rights.check_alterable(it))).await?;
-        ids.extend(owned.iter().map(|relation| relation.id));
+        names.extend(owned.into_iter().map(|relation| (relation.id, relation.name)));
         let keeps_rows = matches!(definition, Alter(it) if it.new_name().is_some());
         let unsaved = self.transaction.unsaved.as_ref().filter(|_| !keeps_rows);
         // A new table's rows can go with it, unless a savepoint may need them.
         let may_discard =
             matches!(definition, Drop { .. }) && self.transaction.savepoints.is_empty();
-        let mut kept = ids.iter().filter(|id| !may_discard || !is_provisional(**id));
+        let mut kept = names.keys().filter(|id| !may_discard || !is_provisional(**id));
         if unsaved.is_some_and(|unsaved| kept.any(|&id| unsaved.has_rows_of(id))) {
             return Err(Error::unsupported(
                 "dropping, altering or truncating a table after writing it in the same transaction",
             ));
         }
-        Ok(ids)
+        let new = new_name(definition).and_then(|it| self.transaction.new_names.get_key_value(it));
+        let schemas =
+            new.into_iter().map(|(name, schema)| (name.clone(), schema.clone())).collect();
+        Ok(Premises { names, schemas })
     }
 
     /// Runs FLUSH, or REFRESH of a view, which is the same.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tidemark_base::{Code, Error, RelationId, Result, env};
 use tidemark_catalog::access::{self, Privilege, RoleId};
-use tidemark_catalog::{Catalog, Change, Definitions, Expired, Relation, overtaken};
+use tidemark_catalog::{Catalog, Change, Definitions, Expired, Premises, Relation, overtaken};
 use tidemark_sql::Writer;
 
 use super::{Connection, alter, offload};
@@ -54,6 +54,7 @@ pub struct Step {
     author: RoleId,
     pub writer: Writer,
     pub targets: Vec<RelationId>,
+    premises: Premises,
     /// [Such steps](super::tentative) come before all others.
     pub is_tentative: bool,
 }
@@ -236,6 +237,7 @@ impl Draft {
         let (found, stored) = (catalog.access.clone(), catalog.clone());
         let targets: Vec<_> = step.targets.iter().map(|id| self.id_of(*id)).collect();
         let (catalog, ids) = (self.over(catalog), targets.clone());
+        step.premises.check_names(&catalog).map_err(overtaken)?;
         step.authorize(&targets, &catalog)?;
         let mut change = match &step.definition {
             CreateTable { table, rules, .. } => {
@@ -274,6 +276,7 @@ impl Draft {
         }
         self.changes.push(Some(Arc::new(change.clone())));
         let altered = catalog.altered_keeping_id(change, &Expired::default())?;
+        step.premises.check_schemas(&altered)?;
         let is_alter = matches!(step.definition, Alter(_));
         for old in catalog.defined() {
             let new = match altered.relations.get(&old.id).filter(|new| !new.dropped) {
@@ -345,7 +348,12 @@ impl Draft {
 
     /// What the catalog is asked to do.
     pub fn definitions(&self) -> Definitions {
+        let all = || self.steps.iter().map(|it| it.premises.clone());
+        // The first step to name a relation knows it as it is stored.
+        let names = all().rev().flat_map(|it| it.names).filter(|(id, _)| !is_provisional(*id));
+        let (names, schemas) = (names.collect(), all().flat_map(|it| it.schemas).collect());
         Definitions {
+            premises: Premises { names, schemas },
             changes: self.changes.iter().flatten().map(|change| Change::clone(change)).collect(),
             widths: self.tables().map(|table| (table.id, table.columns.len())).collect(),
             versions: self.found.values().map(|it| (it.id, it.schema_version)).collect(),
@@ -382,7 +390,8 @@ impl Connection {
             let message = format!("a transaction can have at most {MAX_DEFINITIONS} definitions");
             return Err(Code::LIMIT_EXCEEDED.error(message));
         }
-        let targets = self.find_targets(definition).await?;
+        let premises = self.find_targets(definition).await?;
+        let targets = Vec::from_iter(premises.names.keys().copied());
         if is_tentative && !definition.can_wait() && Box::pin(self.is_needless(definition)).await? {
             return Ok(());
         }
@@ -394,10 +403,18 @@ impl Connection {
             (command.change, command.password) = (self.access_change(command).await?, None);
         }
         let (author, writer) = (self.user.role, self.writer());
-        let step = Step { definition: own, author, writer, targets: targets.clone(), is_tentative };
+        let step = Step {
+            definition: own,
+            author,
+            writer,
+            targets: targets.clone(),
+            premises,
+            is_tentative,
+        };
         let (draft, catalog) = (self.transaction.draft.clone(), self.shared.node.catalog().await?);
         let is_gone = targets.iter().any(|id| catalog.was_dropped(*id) && !draft.touches(*id));
-        if is_gone && !matches!(definition, Truncate { .. }) {
+        let is_renamed = step.premises.check_names(&draft.over(catalog.clone())).is_err();
+        if (is_gone || is_renamed) && !matches!(definition, Truncate { .. }) {
             // Its name may be another's by now.
             return Box::pin(self.draft_as(definition, is_tentative)).await;
         }

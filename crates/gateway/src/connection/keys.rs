@@ -125,8 +125,8 @@ impl Connection {
 }
 
 fn duplicate_key(table: &Relation) -> Error {
-    let name = &table.name;
-    Code(*b"23505").error(format!("duplicate key value violates unique constraint \"{name}_pkey\""))
+    let name = table.design.key_name.clone().unwrap_or_else(|| format!("{}_pkey", table.name));
+    Code(*b"23505").error(format!("duplicate key value violates unique constraint \"{name}\""))
 }
 
 fn filter(rows: &RecordBatch, kept: BooleanArray) -> Result<RecordBatch> {

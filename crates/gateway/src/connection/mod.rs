@@ -281,8 +281,7 @@ impl Connection {
                 }
             }
             Statement::CopyTo { options, subscription: Some((view, after)), .. } => {
-                let view = self.resolve(view).await?;
-                let (first, later) = Box::pin(self.subscribe(prepared, &view, *after)).await?;
+                let (first, later) = Box::pin(self.subscribe(prepared, view, *after)).await?;
                 Ok(Reply::CopyOut(first, options.clone(), Some(later)))
             }
             Statement::CopyTo { options, .. } => {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tidemark_base::{Error, Result};
 use tidemark_catalog::access::{AccessChange, Commented, Grantable};
 use tidemark_catalog::names::{
-    PUBLIC, SearchPath, TEMPORARY, node_of_temporary, undefined_schema, written,
+    PUBLIC, SearchPath, TEMPORARY, node_of_temporary, parts_of, undefined_schema, written,
 };
 use tidemark_catalog::{Catalog, Relation};
 use tidemark_kafka::Action::{CreateSink, CreateSource};
@@ -44,14 +44,45 @@ impl Connection {
         if catalog.schema_for_new(name) == Some(TEMPORARY) {
             self.temporary.get_or_insert_with(|| TemporarySchema::new(self.shared.clone()));
         }
-        self.searching(catalog).name_for_new(name)
+        let catalog = self.searching(catalog);
+        let name = catalog.name_for_new(name)?;
+        self.transaction.new_names.insert(name.clone(), catalog.split(&name).0.into());
+        Ok(name)
     }
 
-    async fn name_for_view(&mut self, name: &str) -> Result<String> {
+    async fn lasting_name(&mut self, name: &str, what: &str) -> Result<String> {
         let name = self.name_for_new(name).await?;
         match name.split_once('.').and_then(|(schema, _)| node_of_temporary(schema)) {
-            Some(_) => Err(Error::unsupported("a temporary view")),
+            Some(_) => Err(Error::unsupported(format!("a temporary {what}"))),
             None => Ok(name),
+        }
+    }
+
+    /// A written name that means the same table to each step of an ingest that may create it.
+    pub async fn name_for_ingest(&self, name: &str, may_append: bool) -> Result<String> {
+        let is_lasting = |catalog: &Catalog| {
+            let found = catalog.find(&catalog.resolve(name));
+            may_append && found.is_ok_and(|it| it.temporary_schema().is_none())
+        };
+        if parts_of(name).0.is_some()
+            || is_lasting(&self.searching(self.shared.node.known_catalog()))
+        {
+            return Ok(name.into());
+        }
+        let catalog = self.catalog().await?;
+        Ok(written(catalog.schema_for_new(name).filter(|_| !is_lasting(&catalog)), name))
+    }
+
+    /// The table that a source's option means, which may not exist yet.
+    async fn name_for_rejects(&mut self, option: &str) -> Result<String> {
+        let catalog = self.catalog().await?;
+        let name = match option.split_once('.') {
+            Some((schema, own)) if catalog.split(option).0 == schema => written(Some(schema), own),
+            _ => option.into(),
+        };
+        match catalog.find(&catalog.resolve(&name)) {
+            Ok(table) if table.temporary_schema().is_none() => Ok(table.name.clone()),
+            _ => self.lasting_name(&name, "table of rejects").await,
         }
     }
 
@@ -89,11 +120,11 @@ impl Connection {
             CreateTable { table, .. } => table.name = self.name_for_new(&table.name).await?,
             CreateView { name, options, .. } => {
                 (*name, options.search_path) =
-                    (self.name_for_view(name).await?, self.search_path());
+                    (self.lasting_name(name, "view").await?, self.search_path());
             }
             CreatePlainView(view) => {
                 (view.name, view.search_path) =
-                    (self.name_for_view(&view.name).await?, self.search_path());
+                    (self.lasting_name(&view.name, "view").await?, self.search_path());
             }
             Alter(command) => {
                 let catalog = self.catalog().await?;
@@ -116,6 +147,9 @@ impl Connection {
                 }
             }
             _ => {}
+        }
+        if let Kafka(Command { action: CreateSource { rejects, .. }, .. }) = &mut definition {
+            *rejects = self.name_for_rejects(rejects).await?;
         }
         let names = existing_names(&mut definition);
         if !names.is_empty() {
@@ -155,6 +189,17 @@ impl Connection {
             .await?;
         }
         Ok(())
+    }
+}
+
+/// The full name that a definition gives to a relation.
+pub(super) fn new_name(definition: &Definition) -> Option<&str> {
+    match definition {
+        Definition::CreateTable { table, .. } => Some(&table.name),
+        Definition::CreateView { name, .. } => Some(name),
+        Definition::CreatePlainView(view) => Some(&view.name),
+        Definition::Alter(command) => command.new_name().map(String::as_str),
+        _ => None,
     }
 }
 

@@ -11,8 +11,8 @@ use tidemark_catalog::access::{AccessChange, Privilege, Rights, User};
 use tidemark_catalog::{Catalog, Relation};
 use tidemark_node::{Node, ViewOptions};
 use tidemark_query::{Action, Prepared as Plan};
-use tidemark_sql::KeyUse;
 use tidemark_sql::sqlparser::ast;
+use tidemark_sql::{KeyUse, is_default};
 
 use super::draft::is_provisional;
 use super::transaction::Transaction;
@@ -226,7 +226,7 @@ impl Connection {
         node.change_access(self.user.role, change).await?;
         match only_adds {
             true => _ = lease::announce(node, lease::TERM).await,
-            false => lease::outlast(node).await,
+            false => lease::outlast(node).await?,
         }
         Ok(())
     }
@@ -239,12 +239,25 @@ fn is_blind(statement: &ast::Statement) -> bool {
             delete.selection.is_none() && delete.using.is_none() && delete.returning.is_none()
         }
         ast::Statement::Update(update) => {
-            let is_constant = |it: &ast::Assignment| matches!(it.value, ast::Expr::Value(_));
             update.selection.is_none()
                 && update.from.is_none()
                 && update.returning.is_none()
-                && update.assignments.iter().all(is_constant)
+                && update
+                    .assignments
+                    .iter()
+                    .all(|it| is_constant(&it.value) || is_default(&it.value))
         }
+        _ => false,
+    }
+}
+
+fn is_constant(value: &ast::Expr) -> bool {
+    use ast::Expr::*;
+    match value {
+        Value(_) | TypedString(_) => true,
+        Nested(expr) | UnaryOp { expr, .. } | Cast { expr, .. } => is_constant(expr),
+        Interval(interval) => is_constant(&interval.value),
+        Array(ast::Array { elem: parts, .. }) | Tuple(parts) => parts.iter().all(is_constant),
         _ => false,
     }
 }

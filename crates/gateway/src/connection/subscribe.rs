@@ -9,7 +9,8 @@ use crate::subscription::{Subscription, closing, labelled};
 
 impl Connection {
     /// The rows of the first epoch, and where the later ones come from. Unless it resumes `after`
-    /// an epoch, the first is the whole view, which `prepared` reads.
+    /// an epoch, the first is the whole view, which `prepared` reads. The name means what it
+    /// does at that epoch.
     pub(super) async fn subscribe(
         &mut self,
         prepared: &Prepared,
@@ -21,7 +22,8 @@ impl Connection {
             let Running { plan, snapshot, rows } = self.start(prepared, Vec::new()).await?;
             let snapshot =
                 snapshot.ok_or_else(|| Error::internal("a view was read at no epoch"))?;
-            let later = Subscription::new(shared, user, &snapshot, view).await?;
+            let view = self.searching(snapshot.catalog.clone()).resolve(view);
+            let later = Subscription::new(shared, user, &snapshot, &view).await?;
             let epoch = snapshot.epoch;
             let rows = rows.map(move |rows| {
                 rows.and_then(|it| labelled(epoch, vec![1; it.num_rows()], it.columns()))
@@ -30,7 +32,8 @@ impl Connection {
             return Ok((Output { columns: later.columns(), rows, tag: None }, later));
         };
         let snapshot = shared.node.snapshot_at(after).await?;
-        let mut later = Subscription::new(shared, user, &snapshot, view).await?;
+        let view = self.searching(snapshot.catalog.clone()).resolve(view);
+        let mut later = Subscription::new(shared, user, &snapshot, &view).await?;
         let rows = stream::once(later.first_rows())
             .map_ok(|rows| stream::iter(rows).map(Ok))
             .try_flatten();

@@ -47,6 +47,8 @@ pub struct Transaction {
     pub draft: Draft,
     /// The new streams that it has read as it wrote them. No other connection's can take their place.
     pub read_own: HashSet<String>,
+    /// The schema that each of its new full names was meant to be in.
+    pub new_names: HashMap<String, String>,
     pub oids: Oids,
     /// Whether its definitions wait for the commit.
     pub is_drafting: bool,
@@ -88,6 +90,7 @@ impl Transaction {
             used_privileges: Vec::new(),
             draft: Draft::default(),
             read_own: HashSet::new(),
+            new_names: HashMap::new(),
             oids: Oids::default(),
             is_drafting: false,
             is_explicit: false,

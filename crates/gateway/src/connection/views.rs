@@ -119,7 +119,7 @@ impl Connection {
             return Err(Error::unsupported(
                 "one TRUNCATE of tables with and without a primary key",
             ));
-        } else if self.refill_if_harmless(&streams, forgets_expired, is_last).await?
+        } else if self.refill_if_harmless(catalog, &streams, forgets_expired, is_last).await?
             == Emptying::Delete
         {
             let loads = self.read_loads(&streams).await?;
@@ -161,6 +161,7 @@ impl Connection {
     /// Truncates streams unless their rows must be deleted instead, and says which it is.
     async fn refill_if_harmless(
         &mut self,
+        catalog: &Catalog,
         streams: &[RelationId],
         forgets_expired: bool,
         is_last: bool,
@@ -171,7 +172,8 @@ impl Connection {
         {
             return Ok(Emptying::Delete);
         }
-        let truncate = Definition::Truncate { streams: streams.into(), forgets_expired };
+        let named = streams.iter().map(|id| (*id, catalog.relations[id].name.clone()));
+        let truncate = Definition::Truncate { streams: named.collect(), forgets_expired };
         match self.define(&truncate, is_last).await {
             // A view's first row may have expired since the choice was made.
             Err(error) if error.code == Code::WRONG_STATE => {

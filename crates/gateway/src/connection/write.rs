@@ -8,7 +8,7 @@ use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
 use tidemark_base::{Code, Epoch, Error, Result, env};
 use tidemark_catalog::access::Privilege;
-use tidemark_catalog::{Op, Relation};
+use tidemark_catalog::{Catalog, Op, Relation};
 use tidemark_ingest::copy::Decoder;
 use tidemark_ingest::rows::{check_at, find_columns, rounded, widened};
 use tidemark_node::{Snapshot, check_bindings};
@@ -36,7 +36,7 @@ const RESERVED_PER_ROW: usize = 64;
 /// How long an UPDATE or DELETE that is a whole transaction is tried again once it has its turn.
 const CONFLICT_PATIENCE: Duration = Duration::from_secs(30);
 const MAX_CONFLICT_PAUSE: Duration = Duration::from_millis(200);
-/// How long a write's error waits for the meta group to say whether its table has changed.
+/// How long an error that does not blame a write's rows waits to hear whether its table has changed.
 const CATALOG_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Connection {
@@ -49,17 +49,16 @@ impl Connection {
         self.note_write(true);
         self.begin_write()?;
         let draft = &self.transaction.draft;
-        let find = |catalog| {
-            let catalog = self.searching(draft.over(catalog));
-            catalog.find(&catalog.resolve(name)).cloned()
+        let find = |stored: Arc<Catalog>| {
+            let catalog = self.searching(draft.over(stored.clone()));
+            let table = catalog.find(&catalog.resolve(name))?;
+            Ok::<_, Error>((table.clone(), self.names_before(name, table, &stored)))
         };
-        let table = match &find(self.shared.node.known_catalog()) {
-            Ok(table)
-                if !table.is_view()
-                    && (columns.is_empty() || find_columns(table, columns).is_ok()) =>
-            {
-                table.clone()
-            }
+        let fits = |table: &Relation| {
+            !table.is_view() && (columns.is_empty() || find_columns(table, columns).is_ok())
+        };
+        let (table, names_before) = match find(self.shared.node.known_catalog()) {
+            Ok(found) if fits(&found.0) => found,
             _ => find(self.shared.node.catalog().await?)?,
         };
         if table.is_view() {
@@ -75,6 +74,7 @@ impl Connection {
         }
         self.hold_epoch_for(&table).await?;
         self.bind_table(&table, columns.is_empty() || !table.is_stream());
+        self.keep_free(&table, names_before);
         Ok(table)
     }
 
@@ -405,9 +405,15 @@ impl Connection {
     /// one that has it sent again, as it is if this node is cut off and cannot tell.
     pub async fn unless_outdated(&self, error: Error) -> Error {
         let Some(unsaved) = &self.transaction.unsaved else { return error };
-        match timeout(CATALOG_PATIENCE, self.shared.node.catalog()).await {
+        // These codes call the rows bad, so a client would drop them.
+        let blames_rows = matches!(&error.code.0[..2], b"22" | b"23" | b"42");
+        let current = match blames_rows {
+            true => Ok(self.shared.node.catalog().await),
+            false => timeout(CATALOG_PATIENCE, self.shared.node.catalog()).await,
+        };
+        match current {
             Ok(Ok(current)) => check_bindings(&unsaved.bindings, &current).err().unwrap_or(error),
-            Ok(Err(refusal)) if refusal.code == Code::NOT_READY => refusal,
+            Ok(Err(refusal)) if blames_rows || refusal.code == Code::NOT_READY => refusal,
             _ => error,
         }
     }

@@ -37,7 +37,7 @@ pub async fn run(
     let stated = stated_rows(&command, is_sure)?;
     let first = batches.try_next().await?;
     let first = first.ok_or_else(|| Code::PROTOCOL_VIOLATION.error("an ingest needs a schema"))?;
-    create_if_asked(call, &command, &first.schema()).await?;
+    create_if_asked(call, &mut command, &first.schema()).await?;
     let names: Vec<_> = first.schema_ref().fields().iter().map(|it| it.name().clone()).collect();
     let table = match call.connection().table_to_write(&command.table, &names).await {
         Ok(table) => table,
@@ -104,10 +104,15 @@ async fn add(
 
 async fn create_if_asked(
     call: &mut Call,
-    command: &CommandStatementIngest,
+    command: &mut CommandStatementIngest,
     schema: &Schema,
 ) -> Result<()> {
     let options = command.table_definition_options.unwrap_or_default();
+    let replaces = options.if_exists() == TableExistsOption::Replace;
+    if replaces || options.if_not_exist() == TableNotExistOption::Create {
+        let may_append = !replaces && options.if_exists() != TableExistsOption::Fail;
+        command.table = call.connection().name_for_ingest(&command.table, may_append).await?;
+    }
     let guard = match (options.if_not_exist(), options.if_exists()) {
         (_, TableExistsOption::Replace) => {
             call.connection().draft_definitions();

@@ -513,7 +513,7 @@ impl Call {
     ) -> Result<Option<Arc<Prepared>>> {
         match <[_; 1]>::try_from(self.connection().parse(sql.as_bytes()).await?) {
             Ok([statement]) => {
-                let prepare = self.session.connection.prepare(statement, hints);
+                let prepare = self.session.connection.prepare_to_describe(statement, hints);
                 Ok(Some(Arc::new(self.interrupt.guard(prepare).await?)))
             }
             Err(_) => Ok(None),

@@ -281,19 +281,19 @@ impl Expander<'_> {
     /// A user's relation comes before a catalog of its name, and hides it.
     fn classes(&self) -> impl Iterator<Item = Class<'_>> {
         let catalog = self.catalog;
-        let tables = catalog.listed().map(|it| (&**it, "", 0));
-        let own = tables.chain(keyed(catalog).map(|it| (it.0, "_pkey", 1))).map(
-            |(table, ending, step)| {
+        let tables = catalog.listed().map(|it| (&**it, None, 0));
+        let own = tables
+            .chain(keyed(catalog).map(|it| (it.0, Some(catalog.key_name(it.0)), 1)))
+            .map(|(table, index, step)| {
                 let (schema, name) = catalog.split(&table.name);
                 let is_visible = catalog.resolve(name) == table.name;
                 Class {
                     schema,
-                    name: format!("{name}{ending}"),
+                    name: index.unwrap_or_else(|| name.into()),
                     oid: oid(table) + step,
                     is_visible,
                 }
-            },
-        );
+            });
         own.chain(CATALOGS.map(|(name, oid)| Class {
             schema: "pg_catalog",
             name: name.into(),
@@ -455,8 +455,7 @@ fn format_type() -> String {
 }
 
 pub fn index(catalog: &Catalog, table: &Relation) -> String {
-    let (schema, table) = catalog.split(&table.name);
-    let name = shown(&format!("{table}_pkey"));
+    let (name, (schema, table)) = (shown(&catalog.key_name(table)), catalog.split(&table.name));
     format!("CREATE UNIQUE INDEX {name} ON {}.{} USING btree", shown(schema), shown(table))
 }
 

@@ -91,7 +91,7 @@ pub fn checks(catalog: &Catalog) -> impl Iterator<Item = ((&Relation, &Check), i
 }
 
 fn key_name(catalog: &Catalog, table: &Relation) -> String {
-    literal(&format!("{}_pkey", catalog.split(&table.name).1))
+    literal(&catalog.key_name(table))
 }
 
 /// SQL for a key's schema and name, and then for its table's.

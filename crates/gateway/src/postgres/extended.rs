@@ -106,7 +106,7 @@ impl Client {
         };
         let Self { wire, interrupt, connection, .. } = self;
         let mut prepared =
-            wait(wire, interrupt, pin!(connection.prepare(statement, &hints))).await?;
+            wait(wire, interrupt, pin!(connection.prepare_to_describe(statement, &hints))).await?;
         prepared.can_read = types::are_alike;
         let oid = |(index, &data_type)| match hints.get(index) {
             Some(&Some(_)) => oids[index] as u32,

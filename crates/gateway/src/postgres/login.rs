@@ -105,10 +105,10 @@ fn settings(mut settings: Settings, parameters: &[(String, String)]) -> Result<S
                         option.strip_prefix("--").or_else(|| option.strip_prefix("-c"));
                     let (name, value) =
                         assignment.unwrap_or(option).split_once('=').unwrap_or((option, ""));
-                    settings.set(&name.replace('-', "_"), value)?;
+                    settings.set_at_login(&name.replace('-', "_"), value)?;
                 }
             }
-            _ => settings.set(name, value)?,
+            _ => settings.set_at_login(name, value)?,
         }
     }
     Ok(settings)

@@ -136,7 +136,7 @@ fn add(lexer: &mut Lexer) -> Result<Vec<Action>> {
     lexer.words("column");
     let if_not_exists = lexer.words("if not exists");
     let text = text_until(lexer, &[])?;
-    let Elements { mut columns, primary_key, mut rules } = elements(lexer.part(text))?;
+    let Elements { mut columns, primary_key, mut rules, .. } = elements(lexer.part(text))?;
     if primary_key.is_some() {
         return Err(refusal("adding a primary key", "copy the rows into a new table"));
     }

@@ -32,6 +32,7 @@ const AFTER_DEFAULT: &[&str] = &[
 pub struct Elements {
     pub columns: Vec<Column>,
     pub primary_key: Option<Vec<String>>,
+    pub key_name: Option<String>,
     /// What sets the defaults and the digits of times, and adds the checks.
     pub rules: Vec<Action>,
 }
@@ -172,7 +173,7 @@ fn plain_elements(body: &str) -> Result<Elements> {
             match &option.option {
                 ColumnOption::Null => {}
                 ColumnOption::NotNull => column.nullable = false,
-                ColumnOption::PrimaryKey(_) => keys.push(vec![column.name.clone()]),
+                ColumnOption::PrimaryKey(_) => keys.push((vec![column.name.clone()], &option.name)),
                 other => {
                     let advice = "there are NOT NULL, DEFAULT, CHECK and PRIMARY KEY";
                     return Err(refusal(format!("the column constraint {other}"), advice));
@@ -188,10 +189,16 @@ fn plain_elements(body: &str) -> Result<Elements> {
             ast::Expr::Identifier(name) => Ok(identifier(name)),
             _ => Err(refused()),
         });
-        keys.push(names.collect::<Result<_>>()?);
+        keys.push((names.collect::<Result<_>>()?, &key.name));
     }
     if keys.len() > 1 {
         return Err(Code::INVALID_TABLE_DEFINITION.error("multiple primary keys are not allowed"));
     }
-    Ok(Elements { columns, primary_key: keys.pop(), rules })
+    let (primary_key, name) = keys.pop().unzip();
+    Ok(Elements {
+        columns,
+        primary_key,
+        key_name: name.and_then(Option::as_ref).map(identifier),
+        rules,
+    })
 }

@@ -1,5 +1,6 @@
 //! CREATE, DROP, ALTER and TRUNCATE.
 
+use std::sync::Arc;
 use tidemark_base::{Code, Error, NodeId, RelationId, Result};
 use tidemark_catalog::access::RoleId;
 use tidemark_catalog::names::{SearchPath, TEMPORARY, parts_of, written};
@@ -164,8 +165,9 @@ fn create_table(lexer: &mut Lexer, is_temporary: bool) -> Result<Definition> {
     let storage = storage(lexer)?;
     lexer.words("on commit preserve rows");
     refuse_clause(lexer)?;
-    let Elements { columns, primary_key, rules } = elements(lexer.part(body))?;
-    let table = table_of(name, columns, primary_key, storage)?;
+    let Elements { columns, primary_key, key_name, rules } = elements(lexer.part(body))?;
+    let mut table = table_of(name, columns, primary_key, storage)?;
+    Arc::make_mut(&mut table.design).key_name = key_name.map(check_name).transpose()?;
     Ok(Definition::CreateTable { table: table.into(), rules, if_not_exists })
 }
 

@@ -13,6 +13,7 @@ mod needless;
 mod schemas;
 mod session;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -136,7 +137,7 @@ pub enum Definition {
     },
     /// Of streams, once their names are known to be such.
     Truncate {
-        streams: Vec<RelationId>,
+        streams: BTreeMap<RelationId, String>,
         forgets_expired: bool,
     },
     /// What is left to do of a TRUNCATE that deletes its tables' rows.

@@ -170,3 +170,33 @@ async fn a_replaced_source_is_checked_in_its_own_schema() {
     assert_eq!(ask(&ann, "ROLLBACK TO s; SELECT * FROM v").await, "1");
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_former_owner_keeps_no_grant() {
+    let (server, [admin, ann, _]) = with_analysts().await;
+    run_each(&admin, &["CREATE SCHEMA s"]).await;
+    let to = |role| format!("ALTER TABLE pay OWNER TO {role}; ALTER SCHEMA s OWNER TO {role}");
+    for handover in [&to("olga"), "REASSIGN OWNED BY ann TO olga"] {
+        let grant = "GRANT ALL ON pay TO ann; GRANT CREATE ON SCHEMA s TO ann";
+        run_each(&admin, &[&to("ann"), grant, handover]).await;
+        for sql in ["SELECT * FROM pay", "DELETE FROM pay", "CREATE TABLE s.t (n int)"] {
+            assert_eq!(ask(&ann, sql).await, "42501", "{handover}; {sql}");
+        }
+    }
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_update_needs_select_only_if_it_reads_a_value() {
+    let (server, [admin, ann, _]) = with_analysts().await;
+    let setup = r#"CREATE TABLE t (n int DEFAULT 7, "default" int); INSERT INTO t VALUES (0, 9)"#;
+    run_each(&admin, &[setup, "GRANT UPDATE ON t TO ann"]).await;
+    for (value, saved) in [("-1", "-1"), ("'2'::int", "2"), ("int '3'", "3"), ("DEFAULT", "7")] {
+        run_each(&ann, &[&format!("UPDATE t SET n = {value}")]).await;
+        assert_eq!(ask(&admin, "SELECT n FROM t").await, saved);
+    }
+    for value in ["-n", "n::int", r#""default""#, "-(SELECT max(n) FROM pay)"] {
+        assert_eq!(ask(&ann, &format!("UPDATE t SET n = {value}")).await, "42501", "{value}");
+    }
+    server.stop().await;
+}

@@ -238,3 +238,22 @@ async fn a_subscription_goes_on_through_the_truncation_of_a_keyed_table_that_gav
     assert_eq!(subscriber.changes().await, "-1,7 1,8");
     server.stop().await;
 }
+
+#[tokio::test]
+async fn a_subscriber_follows_the_table_that_had_the_name_at_its_first_epoch() {
+    let (server, client) = Server::with(
+        "CREATE SCHEMA app; CREATE TABLE t (n int PRIMARY KEY); CREATE TABLE app.t (n int PRIMARY KEY);
+         INSERT INTO t VALUES (1); INSERT INTO app.t VALUES (100)",
+    )
+    .await;
+    let epoch = format!("SET read_epoch = {}", ask(&client, "SELECT current_epoch()").await);
+    let later = ["DELETE FROM t", "INSERT INTO app.t VALUES (200)", "DROP TABLE app.t"];
+    run_each(&client, &later).await;
+    run_each(&client, &["SET search_path = app, public", &epoch]).await;
+    let rows = client.copy_out("COPY (SUBSCRIBE t) TO STDOUT (FORMAT csv)").await.unwrap();
+    let mut subscriber = Subscriber { rows: Box::pin(rows), epoch: None, client };
+    for changes in ["1,100", "1,200", "42P01"] {
+        assert_eq!(subscriber.changes().await, changes);
+    }
+    server.stop().await;
+}

@@ -44,7 +44,11 @@ impl Script {
 
     fn try_alter(&mut self, change: Change) -> Result<(), Code> {
         self.requests += 1;
-        let reply = self.state.apply(Command::Alter { request: self.requests, change });
+        let reply = self.state.apply(Command::Alter {
+            request: self.requests,
+            change,
+            premises: Default::default(),
+        });
         reply.map(drop).map_err(|error| error.code)
     }
 

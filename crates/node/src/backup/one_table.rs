@@ -103,7 +103,10 @@ impl Node {
             let (catalog, mut started) = (self.catalog().await?, Vec::new());
             for view in Vec::from_iter(views.extract_if(.., is_ready)) {
                 let copy = successors.copy(&view, &catalog).map(Change::Create);
-                started.push((async { self.add_view(&view.name, copy?).await }.await, view));
+                started.push((
+                    async { self.add_view(&view.name, copy?, &Default::default()).await }.await,
+                    view,
+                ));
             }
             for (started, view) in started {
                 let id = started.as_ref().ok().map(|new| new.id);

@@ -90,7 +90,10 @@ pub async fn define(cluster: &Cluster) -> Result<()> {
     drop(before);
     tracing::info!(?change, "defining");
     let mut need = Need::default();
-    match cluster.command(&Command::Alter { request: env::random(), change }).await? {
+    match cluster
+        .command(&Command::Alter { request: env::random(), change, premises: Default::default() })
+        .await?
+    {
         Reply::Altered(version) => need.catalog = version,
         _ => return Ok(()),
     }

@@ -33,11 +33,7 @@ pub(super) struct Outcome {
 }
 
 /// Fails unless the conflict that a clause names is one on the primary key.
-pub(super) fn check_target(
-    on: &ast::OnConflict,
-    (table, own_name): (&Relation, &str),
-    key: &[usize],
-) -> Result<()> {
+pub(super) fn check_target(on: &ast::OnConflict, table: &Relation, key: &[usize]) -> Result<()> {
     match &on.conflict_target {
         None if on.action == ast::OnConflictAction::DoNothing => Ok(()),
         None => Err(Code::SYNTAX_ERROR
@@ -50,7 +46,7 @@ pub(super) fn check_target(
             is_key.then_some(()).ok_or_else(|| Code(*b"42P10").error(message))
         }
         Some(ast::ConflictTarget::OnConstraint(name)) => match name_parts(name)?.join(".") {
-            name if !key.is_empty() && name == format!("{own_name}_pkey") => Ok(()),
+            name if table.may_name_key(&name) => Ok(()),
             name => Err(Code::UNDEFINED_OBJECT.error(format!(
                 "constraint \"{name}\" for table \"{}\" does not exist",
                 table.name

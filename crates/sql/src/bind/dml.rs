@@ -121,7 +121,7 @@ impl Binder<'_> {
     ) -> Result<Rows> {
         let mut action = None;
         if let Some(on @ ast::OnInsert::OnConflict(clause)) = &insert.on {
-            check_target(clause, (relation, &own_name), table.primary_key())?;
+            check_target(clause, relation, table.primary_key())?;
             let reads = !relation.is_stream() && keeps_key(on, relation).is_none();
             action = reads.then_some(&clause.action);
         }
@@ -344,9 +344,7 @@ impl Binder<'_> {
         at: Place,
     ) -> Result<Vec<Expr>> {
         let values = written.into_iter().zip(indexes).map(|(sql, &index)| match sql {
-            Sql::Identifier(word)
-                if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default") =>
-            {
+            sql if is_default(sql) => {
                 Ok(Typed::new(self.default_at(relation, index)?, relation.columns[index].data_type))
             }
             sql => self.expr(sql, at),
@@ -474,6 +472,12 @@ fn outputs(relation: &Relation) -> Vec<Output> {
         untyped: None,
     };
     relation.columns.iter().map(output).collect()
+}
+
+/// Whether a written value is the word `DEFAULT`.
+pub fn is_default(value: &Sql) -> bool {
+    matches!(value, Sql::Identifier(word)
+        if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default"))
 }
 
 /// Whether an ON CONFLICT leaves a key as it was spelled, such as `1.0` for `1.00`, if it otherwise asks

@@ -64,7 +64,7 @@ use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::{Column, ColumnType, Kind, Relation};
 
 use self::coerce::Typed;
-pub use self::dml::keeps_key;
+pub use self::dml::{is_default, keeps_key};
 pub use self::expand::{expanded, unnested};
 pub use self::expr::column_name;
 pub use self::plain_view::define_plain_view;

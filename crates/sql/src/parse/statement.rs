@@ -244,11 +244,11 @@ impl Parser<'_> {
     }
 
     fn table_constraint(&mut self) -> Result<TableConstraint> {
-        self.clause("constraint", Self::name)?;
+        let name = self.clause("constraint", Self::name)?;
         self.refuse("primary key using", "PRIMARY KEY USING INDEX")?;
         match self.clause("primary key", |parser| parser.group(Self::name))? {
             Some(columns) if self.is(b',') || self.is(b')') => {
-                Ok(TableConstraint::PrimaryKey(primary_key(columns)))
+                Ok(PrimaryKeyConstraint { name, ..primary_key(columns) }.into())
             }
             _ => Err(self.other_constraint("table")),
         }

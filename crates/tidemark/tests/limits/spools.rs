@@ -161,3 +161,25 @@ async fn a_view_that_is_created_meanwhile_has_no_part_of_a_large_statement_whose
     });
     assert_eq!(answer(&other, "SELECT (TABLE earlier), (TABLE later)").await, "2000000 0");
 }
+
+#[tokio::test]
+async fn a_read_that_waits_for_a_large_statement_outlasts_its_views_replacement() {
+    let cluster = Cluster::start(&["--nodes", "1", "--memory", "1GiB"]).await;
+    let [writer, definer, reader] =
+        [cluster.connect(0).await, cluster.connect(0).await, cluster.connect(0).await];
+    let view = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT count(*) FROM t";
+    run(&definer, &["CREATE TABLE t (id int PRIMARY KEY)", view]).await;
+    let is_saved = Cell::new(false);
+    let write = async {
+        run(&writer, &["INSERT INTO t SELECT generate_series(1, 1200000)"]).await;
+        is_saved.set(true);
+    };
+    let read = async {
+        while !is_saved.get()
+            && answer(&reader, "SELECT state FROM system.views").await == "running"
+        {}
+        let replace = async { run(&definer, &[&format!("{view} WHERE id > 0")]).await };
+        tokio::join!(answer(&reader, "SELECT * FROM v"), replace).0
+    };
+    assert_eq!(tokio::join!(read, write).0, "1200000");
+}
