@@ -486,7 +486,7 @@ impl Epochs {
             strays,
             splits: last.splits.clone(),
             splitting: last.splitting,
-            hides_held_rows: !tidemark_base::release::replays_before(5),
+            hides_held_rows: last.hides_held_rows || !tidemark_base::release::replays_before(5),
             epoch: open.epoch,
             attempt: open.attempt,
             attempts: u32::try_from(open.attempt.0 - last.attempt.0).unwrap_or(u32::MAX),

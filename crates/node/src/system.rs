@@ -188,6 +188,7 @@ impl SystemTable {
                 ("max_time", TimestampTz),
                 ("has_deleted_rows", ColumnType::Boolean),
                 ("select_list", Text),
+                ("row_filter", Text),
             ],
             Self::Sinks => &[
                 ("name", Text),

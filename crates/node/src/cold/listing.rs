@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, Int64Array, StringBuilder};
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Epoch, GroupId, RegionId, RelationId, Result, env};
+use tidemark_base::{Code, Epoch, GroupId, RegionId, RelationId, Result, WriteAt, env};
 use tidemark_storage::{Listing, Value};
 
 use super::CATCH_UP_WITHIN;
@@ -48,10 +48,23 @@ impl Node {
         // An object may be newer than the first snapshot, and lack a column that it has.
         let catalog = self.snapshot(&[]).await?.catalog.clone();
         let (mut rows, mut select_lists) = (Vec::new(), StringBuilder::new());
+        let (mut filters, mut have_deleted_rows) = (StringBuilder::new(), Vec::new());
         for (stream, region, Listing { namings, objects }) in listings.iter().flatten() {
             let Ok(stream) = catalog.get(*stream) else { continue };
             let lists = Vec::from_iter(namings.iter().map(|naming| naming.select_list(stream)));
             select_lists.extend(objects.iter().map(|object| Some(&lists[object.naming])));
+            let cutoffs = Vec::from_iter(stream.cutoffs(snapshot.expiry_time(stream)));
+            let generation = |position| stream.generation_of(WriteAt { region: *region, position });
+            for object in objects {
+                let own = object.writes.map(|writes| writes.map(generation));
+                let own = own.unwrap_or([0, stream.former_retentions.len()]);
+                let [of_first, of_last] = own.map(|it| cutoffs.get(it).copied());
+                filters.append_value(namings[object.naming].row_filter(stream, of_last));
+                // No condition on its columns tells the rows of two generations apart.
+                let is_mixed =
+                    of_first != of_last && object.times.is_some_and(|it| Some(it.0) < of_first);
+                have_deleted_rows.push(object.has_deleted_rows || is_mixed);
+            }
             rows.extend(objects.iter().map(|object| (&stream.name, region, object)));
         }
         let times = rows.iter().map(|(.., object)| object.times);
@@ -63,8 +76,9 @@ impl Node {
             numbers(&rows, |(.., object)| object.bytes),
             Arc::new(times.clone().map(|times| Some(times?.0.0)).collect::<Int64Array>()),
             Arc::new(times.map(|times| Some(times?.1.0)).collect::<Int64Array>()),
-            Arc::new(rows.iter().map(|it| Some(it.2.has_deleted_rows)).collect::<BooleanArray>()),
+            Arc::new(BooleanArray::from(have_deleted_rows)),
             Arc::new(select_lists.finish()),
+            Arc::new(filters.finish()),
         ])
     }
 

@@ -32,6 +32,9 @@ pub struct Listed {
     pub times: Option<(Timestamp, Timestamp)>,
     /// It may have rows that were deleted or truncated, and is yet to be written again.
     pub has_deleted_rows: bool,
+    /// The first and last write that it has rows of, unless those have moved here.
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub writes: Option<[tidemark_base::Position; 2]>,
 }
 
 impl Region {
@@ -68,6 +71,7 @@ impl Region {
             url: list.url(object.name),
             naming: object.naming as usize,
             rows: object.rows as u64,
+            writes: (!object.holds_guests).then_some([object.first, object.last]),
             bytes: object.trailer.object_bytes(),
             times: times(object.holds_guests, &object.bounds),
             has_deleted_rows: is_undecided || object.first <= start || stale.contains(&object.name),

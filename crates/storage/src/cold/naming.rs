@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
+use arrow::temporal_conversions::{date32_to_datetime, timestamp_us_to_datetime};
 use serde::{Deserialize, Serialize};
-use tidemark_base::Set;
+use tidemark_base::{Set, Timestamp};
 use tidemark_catalog::{ColumnType, Fallback, Relation};
 
 /// Our own columns. The last three are in the objects of guests.
@@ -46,6 +47,23 @@ impl Naming {
             if value == name { name } else { format!("{value} AS {name}") }
         };
         stream.visible().into_iter().filter(is_plain).map(item).collect::<Vec<_>>().join(", ")
+    }
+
+    /// SQL for whether a row of such an object has not expired, given the least time that is kept.
+    pub fn row_filter(&self, stream: &Relation, cutoff: Option<Timestamp>) -> String {
+        let condition = || {
+            let (at, least) = (stream.time_column?, stream.least_time_from(cutoff?));
+            let (time, form) = match stream.columns[at].data_type {
+                ColumnType::Date => (date32_to_datetime(least.try_into().ok()?)?, "%F"),
+                ColumnType::Timestamp => (timestamp_us_to_datetime(least)?, "%F %T%.6f"),
+                _ => (timestamp_us_to_datetime(least)?, "%F %T%.6f+00:00"),
+            };
+            // A year before our era has a sign, which no engine reads.
+            let time = Some(time.format(form).to_string()).filter(|it| !it.starts_with('-'))?;
+            let column = self.value(stream, at);
+            Some(format!("({column} IS NULL OR {column} >= '{time}')"))
+        };
+        condition().unwrap_or_else(|| "true".into())
     }
 
     fn value(&self, stream: &Relation, at: usize) -> String {

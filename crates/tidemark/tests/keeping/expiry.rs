@@ -145,3 +145,35 @@ async fn held_rows_are_seen_only_by_corrections_and_by_those_who_ask() {
     run(&client, ["UPDATE keyed SET n = 50", "UPDATE t SET n = 100 WHERE n = 0"]).await;
     assert_eq!(answer(&client, "TABLE ratio").await, ["43"]);
 }
+
+#[tokio::test]
+async fn the_filter_of_a_cold_object_passes_just_the_rows_that_its_table_shows() {
+    let store = TempDir::new().unwrap();
+    let (_cluster, client) =
+        start(&format!("ALTER SYSTEM SET cold_store = 'file://{}'", text(store.path()))).await;
+    let written = |of: &str| {
+        format!(
+            "SELECT (now() - n * interval '1 day')::{of} AS ts, n FROM (VALUES (5), (50)) v (n)"
+        )
+    };
+    let types = ["date", "timestamp", "timestamptz"];
+    for of in types {
+        let create = format!(
+            "CREATE TABLE of_{of} (ts {of}, n int) WITH (time_column = 'ts', cold_after = '1 second')"
+        );
+        run(&client, [create, format!("INSERT INTO of_{of} {}", written(of))]).await;
+    }
+    for of in types {
+        let ask =
+            format!("SELECT row_filter FROM system.cold_objects WHERE table_name = 'of_{of}'");
+        let filter = async || answer(&client, &ask).await.pop();
+        assert_eq!(eventually("the rows go cold", filter).await, "true");
+        for (days, right) in [(90, "55"), (30, "5"), (1000, "5")] {
+            run(&client, [format!("ALTER TABLE of_{of} SET (retention = '{days} days')")]).await;
+            let (all, filter) = (written(of), filter().await.unwrap());
+            let sums =
+                format!("SELECT sum(n) FROM ({all}) o WHERE {filter}; SELECT sum(n) FROM of_{of}");
+            assert_eq!(answer(&client, &sums).await, [right; 2], "{filter}");
+        }
+    }
+}

@@ -4,7 +4,7 @@
 use tokio_postgres::Client;
 
 use crate::backups::succeeds;
-use crate::harness::{Cluster, eventually, rows};
+use crate::harness::{Cluster, eventually};
 use crate::sampler::{answer, run};
 
 const KEEP: &str = "time_column = 'ts', retention = '1 hour'";

@@ -271,7 +271,9 @@ impl Life {
     /// A view's clock goes on an epoch after a suspension, and a merge may stop it for a while.
     async fn run_clock(&mut self) {
         let Some(view) = self.model.run_clock() else { return };
-        let old = format!("SELECT ts FROM {view} WHERE ts < now() - interval '1 hour'");
+        let old = format!(
+            "SET LOCAL read_held = on; SELECT ts FROM {view} WHERE ts < now() - interval '1 hour'"
+        );
         let is_gone = async || self.ask(&old).await.unwrap().is_empty().then_some(());
         eventually("the view lets its rows expire", is_gone).await;
     }
@@ -588,7 +590,10 @@ impl Life {
             _ => {}
         }
         assert!(self.ask("SELECT * FROM ratio").await.unwrap_err().starts_with("22012"));
-        assert_eq!(self.ask("SELECT id FROM a WHERE kw = 0").await, Ok(vec![id.to_string()]));
+        assert_eq!(
+            self.ask("SET LOCAL read_held = on; SELECT id FROM a WHERE kw = 0").await,
+            Ok(vec![id.to_string()])
+        );
         if self.random.bool() {
             self.run("DELETE FROM a WHERE kw = 0").await;
         } else {
