@@ -67,9 +67,9 @@ If it fails us, fetch with `kafka-protocol`. That halves the CPU, but leaders, r
 | case | what was seen | so a source must |
 |---|---|---|
 | Aborted transactions | Of offsets 0 to 9, only 0, 1 and 6 came. The position was then 10. | End a write's range at the position, not after its last record, or lag never reaches 0. A write may have no rows. |
-| An open transaction | It hid a later plain record too, until it committed. | Count lag to the last stable offset. |
+| An open transaction | It hid a later plain record too, until it committed. | Count lag to the log's end. We first [counted to the last stable offset](bugs/lag_is_zero_behind_open_transaction.md). |
 | A start inside an aborted transaction, or inside a batch | The right records came. | Nothing: a write may end anywhere. |
-| Compaction | Of offsets 0 to 6, only 2, 4, 5 and 6 came, with no error. | Never take a gap for a loss. |
+| Compaction | Of offsets 0 to 6, only 2, 4, 5 and 6 came, with no error. | Take a gap for a loss only if [it may have been a tombstone](bugs/compacted_tombstone_is_missed.md). |
 | An offset that the broker has dropped | An error from each client. `krafka` says only `no offset and no reset policy`. | Stop, fetch the first offset, and name the range that is lost. |
 | Offset 50, in a log that ends at 10 | An error from `rdkafka`. **`krafka` moved to 10, and returned none.** | Stop if a position or a record is ever below what is saved. |
 | A topic is deleted and made again while it is read | An error from `rdkafka`. **`krafka` read the new one from 0, and returned none.** | The same. |
@@ -187,5 +187,5 @@ most of the cost does not depend on the number of records, which is why a record
 
 ## Still unknown
 
-- One broker cannot show a change of leader. Our tests freeze nodes and kill the broker, but cut no network, and the history checker has no sources.
+- Our tests freeze nodes and kill brokers, but cut no network, and the history checker has no sources.
 - The schema registry was tried only as a stand-in of our own, and a client's certificate not at all.

@@ -64,7 +64,8 @@ pub use restoring::Origin;
 pub use retention::Retention;
 pub use sinks::{Sink, SinkChange};
 pub use sources::{
-    EarlierOffsets, KafkaMark, KafkaOptions, LastRecord, Offset, Offsets, Source, SourceChange,
+    EarlierOffsets, KafkaMark, KafkaOptions, LastRecord, Offset, OffsetBounds, Offsets, RecordRun,
+    Source, SourceChange, SourceStop,
 };
 pub use spools::Spool;
 pub use suspension::Backlog;

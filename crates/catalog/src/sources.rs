@@ -33,6 +33,17 @@ pub struct LastRecord {
     /// No committed record up to it has a later one.
     pub max_timestamp_ms: i64,
     pub mark: Option<KafkaMark>,
+    /// The first records that were read of its leader epoch. A restore that repeats the epoch has lost them.
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub opening: Option<RecordRun>,
+}
+
+/// The committed records from one offset up to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RecordRun {
+    pub start: u64,
+    pub end: u64,
+    pub digest: u64,
 }
 
 /// Something that was left in Kafka after a leader epoch had begun. A restore to before then loses it.
@@ -67,6 +78,39 @@ pub struct Source {
     /// Its table, or else that of its rejects, if a recovery could not return it to an epoch. The
     /// offsets then no longer tell which records that table has, so the source stops for good.
     pub stuck_table: Option<RelationId>,
+    /// While it has one, no write of it is saved. Any `ALTER SOURCE` has it try again.
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub stop: Option<SourceStop>,
+    /// The stops that `ACCEPT` has ended, by the codes of their errors.
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub accepted: BTreeMap<String, OffsetBounds>,
+    /// Where the topic ended for `start = 'latest'`, if an open transaction kept `starts` before that.
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub unwanted: OffsetBounds,
+}
+
+/// The records before an offset, in each of some partitions.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct OffsetBounds(pub BTreeMap<u32, u64>);
+
+/// Something that one of a source's readers has met, and that only an operator can judge.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SourceStop {
+    pub error: Error,
+    /// The records for which `ACCEPT` lets such an error pass.
+    pub covers: OffsetBounds,
+}
+
+impl OffsetBounds {
+    pub fn contains(&self, partition: u32, offset: u64) -> bool {
+        self.0.get(&partition).is_some_and(|end| offset < *end)
+    }
+}
+
+impl From<Offsets> for OffsetBounds {
+    fn from(ends: Offsets) -> Self {
+        Self(ends.into_iter().map(|(partition, end)| (partition, end.next)).collect())
+    }
 }
 
 /// The options of a statement, as they were given.
@@ -89,8 +133,20 @@ impl KafkaOptions {
         let mut public = self.clone();
         let is_secret = |name: &str| name.ends_with("password") || name == "tls_key";
         public.0.retain(|name, _| !is_secret(name));
+        public.0.values_mut().for_each(|value| *value = without_private_keys(value));
         public
     }
+}
+
+/// One PEM file often has a certificate together with its key. Of such, only the certificates are kept.
+fn without_private_keys(text: &str) -> String {
+    const BEGIN: &str = "-----BEGIN CERTIFICATE-----";
+    const END: &str = "-----END CERTIFICATE-----";
+    if !text.contains("PRIVATE KEY-----") {
+        return text.into();
+    }
+    let bodies = text.split(BEGIN).skip(1).filter_map(|rest| rest.split_once(END));
+    bodies.flat_map(|(body, _)| [BEGIN, body, END, "\n"]).collect()
 }
 
 impl fmt::Debug for KafkaOptions {
@@ -116,6 +172,11 @@ impl Source {
         saved.get(&partition).max(self.starts.get(&partition)).copied().unwrap_or_default()
     }
 
+    /// Whether `ACCEPT` has let an error pass for a record.
+    pub fn accepts(&self, code: Code, partition: u32, offset: u64) -> bool {
+        self.accepted.get(code.as_str()).is_some_and(|it| it.contains(partition, offset))
+    }
+
     /// Has it read no record before these either.
     pub fn skip_to(&mut self, offsets: &Offsets) {
         for &partition in offsets.keys() {
@@ -132,6 +193,12 @@ impl Catalog {
         found.ok_or_else(|| {
             Code::UNDEFINED_OBJECT.error(format!("source \"{name}\" does not exist"))
         })
+    }
+
+    /// Fails with `RETRY` unless a source is still as it was.
+    pub fn check_source_unchanged(&self, source: &Arc<Source>) -> Result<()> {
+        let altered = || Code::RETRY.error(format!("source \"{}\" has been altered", source.name));
+        (self.sources.get(&source.id) == Some(source)).then_some(()).ok_or_else(altered)
     }
 
     /// Fails with `42710` if a source has that name.
@@ -161,10 +228,10 @@ impl Catalog {
                 Arc::make_mut(&mut source).id = self.last_relation;
                 self.sources.insert(source.id, source);
             }
-            SourceChange::Replace { old, .. } if self.sources.get(&old.id) != Some(&old) => {
-                return Err(Code::RETRY.error(format!("source \"{}\" has been altered", old.name)));
+            SourceChange::Replace { old, new } => {
+                self.check_source_unchanged(&old)?;
+                self.sources.insert(old.id, new);
             }
-            SourceChange::Replace { old, new } => _ = self.sources.insert(old.id, new),
             SourceChange::Drop(id) => _ = self.sources.remove(&id),
         }
         Ok(())

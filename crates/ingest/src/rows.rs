@@ -109,6 +109,14 @@ pub fn check_at(
     writer.check(table, rows)
 }
 
+const EXPIRED_KEY: &str =
+    "is older than its retention, so nothing tells whether it was sent before";
+
+/// Whether a row was refused only because the table would not show it any more.
+pub fn is_of_expired_key(error: &Error) -> bool {
+    error.code == Code::CHECK_VIOLATION && error.message.ends_with(EXPIRED_KEY)
+}
+
 /// A key that has expired may be forgotten, so views could not tell it from one that they have counted.
 fn refuse_expired_keys(table: &Relation, rows: &RecordBatch, clock: Timestamp) -> Result<()> {
     let cutoff = table.has_clock().then(|| table.cutoff(clock)).flatten();
@@ -116,10 +124,7 @@ fn refuse_expired_keys(table: &Relation, rows: &RecordBatch, clock: Timestamp) -
     let times = cast(rows.column(column), &DataType::Int64).map_err(Error::internal)?;
     match min(times.as_primitive::<Int64Type>()) {
         Some(oldest) if oldest < table.least_time_from(cutoff) => {
-            Err(Code::CHECK_VIOLATION.error(format!(
-                "a row for \"{}\" is older than its retention, so nothing tells whether it was sent before",
-                table.name
-            )))
+            Err(Code::CHECK_VIOLATION.error(format!("a row for \"{}\" {EXPIRED_KEY}", table.name)))
         }
         _ => Ok(()),
     }

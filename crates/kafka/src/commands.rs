@@ -4,19 +4,25 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use itertools::Itertools;
-use tidemark_base::{Code, RelationId, Result, env};
+use tidemark_base::{Code, RelationId, Result, Timestamp, env};
 use tidemark_catalog::access::RoleId;
-use tidemark_catalog::{Catalog, KafkaOptions, Relation, Sink, SinkChange, Source, SourceChange};
+use tidemark_catalog::{
+    Catalog, KafkaOptions, Offsets, Relation, Sink, SinkChange, Source, SourceChange, SourceStop,
+};
 use tidemark_ingest::records::Format;
 use tidemark_node::Node;
 use tidemark_sql::Zone;
 use tidemark_sql::lexer::quote;
+use tokio::time::timeout;
 
 use crate::options::{SourceOptions, Start, invalid, sink_address};
+use crate::progress::{PATIENCE, Reports};
 use crate::registry::Registry;
 use crate::rejects;
+use crate::running::cluster_time;
+use crate::sink::take_over;
 use crate::stopped::check_not_stopped;
-use crate::topic::{Description, Topic};
+use crate::topic::{Cleanup, Description, LOST_MARK, Right, Topic};
 
 #[derive(Clone, Debug)]
 pub struct Command {
@@ -46,7 +52,7 @@ pub enum Action {
     },
     Set(KafkaOptions),
     Reset(Vec<String>),
-    /// Goes on without the records that the brokers have dropped.
+    /// Goes on despite what has stopped a source.
     Accept,
     /// Starts a sink that has come from a backup.
     Resume,
@@ -96,12 +102,21 @@ impl Command {
             if self.object == Object::Sink {
                 let (name, old) = (self.name.clone(), catalog.sinks.get(&self.name).cloned());
                 let new = self.sink_after(&catalog).await?.map(Arc::new);
-                return node.change_sink(SinkChange { name, old, new }).await;
+                // A suspended sink's id is that of another cluster's.
+                let dropped = old.clone().filter(|old| new.is_none() && !old.is_suspended);
+                node.change_sink(SinkChange { name, old, new }).await?;
+                if let Some(sink) = dropped {
+                    // It commits no later epoch anyway, so brokers that are away need not stop this.
+                    _ = timeout(PATIENCE, take_over(&sink)).await;
+                }
+                return Ok(());
             }
             let Action::CreateSource { table, rejects, options } = &self.action else {
-                return node.change_source(self.alter(&catalog).await?).await;
+                return node.change_source(self.alter(node, &catalog).await?).await;
             };
-            let mut source = self.create(catalog.find(table)?, options.clone(), zone).await?;
+            let mut source = self
+                .create(catalog.find(table)?, options.clone(), zone, cluster_time(node))
+                .await?;
             source.rejects = find_or_create_rejects(node, rejects, author).await?;
             source.regions = node.regions();
             node.change_source(SourceChange::Create(Arc::new(source))).await
@@ -121,7 +136,13 @@ impl Command {
             _ => old(),
         };
         self.change_options(&mut sink.options);
-        Topic::connect(&sink_address(&sink.options)?).await?.describe().await?;
+        let topic = Topic::connect(&sink_address(&sink.options)?).await?;
+        topic.describe().await?.check_allows(Right::Write)?;
+        if let Cleanup::Compaction { .. } = topic.cleanup().await? {
+            return Err(invalid(
+                "a sink's topic must not be compacted, since each change counts; give it cleanup.policy=delete",
+            ));
+        }
         Ok(Some(sink))
     }
 
@@ -138,6 +159,7 @@ impl Command {
         table: &Relation,
         mut options: KafkaOptions,
         zone: Zone,
+        now: Timestamp,
     ) -> Result<Source> {
         if table.is_view() || table.is_load_ledger() {
             let message = format!("a source cannot write to \"{}\"", table.name);
@@ -153,10 +175,18 @@ impl Command {
             options.0.entry("columns".into()).or_insert(names);
         }
         let topic = try_options(&options, table).await?;
-        let Description { id: topic_id, partitions } = topic.describe().await?;
+        let found @ Description { id: topic_id, partitions, .. } = topic.describe().await?;
+        found.check_allows(Right::Read)?;
+        topic.check_may_mark().await?;
+        let mut unwanted = Offsets::new();
         let earliest = topic.starts(0..partitions).await?;
         let mut starts = match start {
-            Start::Latest => topic.ends(0..partitions).await?,
+            Start::Latest => {
+                let ends = topic.ends(0..partitions).await?;
+                unwanted = topic.log_ends(0..partitions).await?;
+                unwanted.retain(|partition, end| ends.get(partition) != Some(end));
+                ends
+            }
             Start::At(given) if given.keys().any(|partition| *partition >= partitions) => {
                 return Err(invalid(format!("the topic has only {partitions} partitions")));
             }
@@ -168,13 +198,26 @@ impl Command {
         for (partition, at) in starts.iter_mut().filter(|(it, at)| **at > earliest[it]) {
             *at = topic.place(topic_id, *partition, at.next).await?;
         }
-        topic.mark(&mut starts).await?;
-        let (name, (id, rejects, regions, stuck_table)) = (self.name.clone(), Default::default());
-        let table = table.id;
-        Ok(Source { id, name, table, rejects, options, topic_id, starts, regions, stuck_table })
+        topic.mark(&mut starts, now, None).await?;
+        let (id, rejects, regions, stuck_table, stop, accepted) = Default::default();
+        let (name, table, unwanted) = (self.name.clone(), table.id, unwanted.into());
+        Ok(Source {
+            id,
+            name,
+            table,
+            rejects,
+            options,
+            topic_id,
+            starts,
+            regions,
+            stuck_table,
+            stop,
+            accepted,
+            unwanted,
+        })
     }
 
-    async fn alter(&self, catalog: &Catalog) -> Result<SourceChange> {
+    async fn alter(&self, node: &Node, catalog: &Catalog) -> Result<SourceChange> {
         let old = catalog.find_source(&self.name)?.clone();
         let mut new = Source::clone(&old);
         if let Action::Drop = self.action {
@@ -184,11 +227,31 @@ impl Command {
         self.change_options(&mut new.options);
         let topic = try_options(&new.options, catalog.get(new.table)?).await?;
         let partitions = topic.partitions(new.topic_id).await?;
+        let stop = new.stop.take();
         if let Action::Accept = self.action {
-            new.skip_to(&topic.starts(0..partitions).await?);
+            match stop {
+                Some(stop) if stop.error.code == LOST_MARK => {
+                    new.skip_to(&marked_anew(node, &old, &topic).await?);
+                }
+                Some(SourceStop { error, covers }) if !covers.0.is_empty() => {
+                    new.accepted.entry(error.code.as_str().into()).or_default().0.extend(covers.0);
+                }
+                _ => new.skip_to(&topic.starts(0..partitions).await?),
+            }
         }
         Ok(SourceChange::Replace { old, new: Arc::new(new) })
     }
+}
+
+/// The places of a stopped source, with a mark that Kafka has.
+async fn marked_anew(node: &Node, source: &Source, topic: &Topic) -> Result<Offsets> {
+    node.enforce_source(source).await?;
+    let reports = Reports::of_all_regions(node, true).await;
+    if !reports.are_whole {
+        return Err(Code::RETRY.error("not all nodes have told how far the source has read"));
+    }
+    let mut places = reports.offsets(source);
+    topic.mark(&mut places, cluster_time(node), None).await.map(|()| places)
 }
 
 async fn try_options(options: &KafkaOptions, table: &Relation) -> Result<Topic> {

@@ -12,12 +12,22 @@
 //! | `running` | which readers and sinks this node runs |
 //! | `reader` | from one region's partitions to its writes |
 //! | `rejects` | the table of the records that cannot be read |
-//! | `stopped` | the error of a source that a recovery has stopped |
+//! | `compaction` | whether a tombstone may have gone unread |
+//! | `encoding` | from fetched records to one write |
+//! | `earlier` | records that depend on the row before them |
+//! | `events` | change events that cannot be applied |
+//! | `stopped` | sources that wait for an operator |
+//! | `progress` | how far all nodes have come |
 //! | `sink` | from a view's epochs to a topic's transactions |
 //! | `status` | `system.sources`, `system.sinks` and the metrics |
 
 mod commands;
+mod compaction;
+mod earlier;
+mod encoding;
+mod events;
 mod options;
+mod progress;
 mod reader;
 mod registry;
 mod rejects;

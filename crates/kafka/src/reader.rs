@@ -2,28 +2,29 @@
 //!
 //! An epoch rejects a write in which a keyed row has expired meanwhile. Its records are then read again.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use itertools::Itertools;
 use parking_lot::Mutex;
-use tidemark_base::{RegionId, Reservation, Result, env};
-use tidemark_catalog::{Offset, Offsets, Op, RetentionClock};
-use tidemark_ingest::records::{self, AvroSchemas, Reading, schema_id};
-use tidemark_node::{Cutoff, Node};
-use tidemark_storage::{Advance, Binding, OffsetStep, Write, WriteBuilder};
+use tidemark_base::Timestamp;
+use tidemark_base::{Code, RegionId, Result};
+use tidemark_catalog::{Offset, Offsets, SourceStop};
+use tidemark_ingest::records::{self, Reading};
+use tidemark_node::{Node, Snapshot};
+use tidemark_storage::{Advance, OffsetStep};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::compaction::Gaps;
+use crate::encoding::{Batch, Encoder};
+use crate::events;
 use crate::options::SourceOptions;
 use crate::registry::Registry;
-use crate::rejects;
-use crate::running::Context;
+use crate::running::{Context, cluster_time};
 use crate::status::Health;
-use crate::stopped::check_not_stopped;
-use crate::topic::{Cursor, Record, Topic, size_bytes};
+use crate::stopped::{Failure, can_stop, check_not_stopped, stop};
+use crate::topic::{Cursor, LOST_MARK, Record, Topic, size_bytes};
 
 /// A fetch takes this share of the memory for writes, within these bounds.
 const FETCHES_PER_BUDGET: usize = 128;
@@ -35,18 +36,15 @@ const PERIOD: (Duration, Duration) = (Duration::from_millis(50), Duration::from_
 const MAX_RECORDS_AHEAD: u64 = 250_000;
 const LEAST_MARGIN: Duration = Duration::from_millis(250);
 const VERDICT_PAUSE: Duration = Duration::from_millis(2);
+const STALE_TIME: Duration = Duration::from_secs(5);
+/// A log that looks broken is looked at this often again, since a broker may just be taking over.
+const DOUBTS: u32 = 3;
+const DOUBT_PAUSE: Duration = Duration::from_secs(1);
+const DOUBTS_FADE_AFTER: Duration = Duration::from_secs(600);
 
 /// A keyed row that would expire within this time is a reject at once. It doubles with each rejected
 /// write and then fades. Without it, a topic in which some row is always about to expire would stand still.
 type Margin = Mutex<Duration>;
-
-/// A write that is ready to be saved.
-struct Batch {
-    write: Write,
-    records: u64,
-    rejects: u64,
-    _memory: Reservation,
-}
 
 struct Fetcher {
     context: Arc<Context>,
@@ -56,6 +54,12 @@ struct Fetcher {
     fetch_bytes: usize,
     /// What the region will have once the writes so far are saved.
     saved: Offsets,
+    region: RegionId,
+    gaps: Gaps,
+    /// The records of the last fetch that were too much for one write, and the positions after them.
+    left: Option<(Vec<Record>, Offsets)>,
+    /// What the record after those writes has been found to cause.
+    ending: Option<Failure>,
 }
 
 /// Ends only with an error.
@@ -65,15 +69,29 @@ pub async fn run(
     partitions: Vec<u32>,
     health: Arc<Health>,
 ) -> Result<()> {
-    let mut margin = Margin::default();
-    loop {
+    let (mut margin, mut doubts) = (Margin::default(), (0, Instant::now()));
+    let found = loop {
         match read(&context, (region, &partitions), &health, &margin).await {
-            Err(error) if error == Node::rejection() => {
+            Ok(()) => return Ok(()),
+            Err(Failure::Passing(error)) if error == Node::rejection() => {
                 *margin.get_mut() = LEAST_MARGIN.max(*margin.get_mut() * 2);
             }
-            ended => return ended,
+            Err(Failure::Passing(error)) => return Err(error),
+            Err(Failure::Broken(error)) => {
+                let earlier = if doubts.1.elapsed() < DOUBTS_FADE_AFTER { doubts.0 } else { 0 };
+                if earlier == DOUBTS {
+                    break SourceStop { error, covers: Default::default() };
+                }
+                doubts = (earlier + 1, Instant::now());
+                let doubt =
+                    "Kafka's log seems not to go on from what was read, and is checked again";
+                health.fail(&context.source.name, Code::WRONG_STATE.error(doubt));
+                sleep(DOUBT_PAUSE).await;
+            }
+            Err(Failure::Stop(found)) => break found,
         }
-    }
+    };
+    stop(&context.node, &context.source, found.clone()).await.and(Err(found.error))
 }
 
 /// Reads from the offsets that the region has.
@@ -82,12 +100,17 @@ async fn read(
     (region, partitions): (RegionId, &[u32]),
     health: &Health,
     margin: &Margin,
-) -> Result<()> {
+) -> Result<(), Failure> {
     let Context { node, source, counts, .. } = &**context;
     check_not_stopped(&node.known_catalog(), source)?;
+    source.stop.as_ref().map_or(Ok(()), |it| Err(it.error.clone()))?;
     check_unfenced(context)?;
     let SourceOptions { address, reading, registry } = SourceOptions::new(&source.options)?;
     let (topic, registry) = (Topic::connect(&address).await?, registry.as_ref().map(Registry::new));
+    // After an outage, the cluster's time is stale until the next epoch.
+    if Timestamp::now().since(cluster_time(node)) > STALE_TIME {
+        node.flush().await?;
+    }
     let saved = node.offsets_in(region, source.id)?;
     let positions = partitions.iter().map(|&it| (it, source.offset(it, &saved))).collect();
     let fetch_bytes = node.write_budget().limit_bytes() / FETCHES_PER_BUDGET;
@@ -99,6 +122,10 @@ async fn read(
         cursor: topic.read(source.topic_id, positions, fetch_bytes).await?,
         fetch_bytes,
         saved,
+        gaps: Gaps::default(),
+        region,
+        left: None,
+        ending: None,
     };
     let (sender, mut batches) = mpsc::channel(1);
     let fetch = async {
@@ -106,14 +133,20 @@ async fn read(
         while let Ok(place) = sender.reserve().await {
             sleep_until(due).await;
             let margin = *margin.lock();
-            place.send(fetcher.next(&mut due, margin).await?);
+            // A failure waits for the writes before it.
+            let next = fetcher.next(&mut due, margin).await;
+            let has_failed = next.is_err();
+            place.send(next);
+            if has_failed {
+                break;
+            }
         }
         Ok(())
     };
     let save = async {
         let (mut awaited, mut records_since) = (None, 0);
         while let Some(batch) = batches.recv().await {
-            if let Some(Batch { mut write, records, rejects, _memory }) = batch {
+            if let Some(Batch { mut write, records, rejects, _memory }) = batch? {
                 let ticket = match write.appended().and_then(|it| node.lateness(it)) {
                     Some(lateness) => node.admit(lateness).await,
                     None => None,
@@ -144,7 +177,7 @@ async fn read(
 }
 
 /// A fenced table stands still while its owner checks it.
-fn check_unfenced(Context { node, source, .. }: &Context) -> Result<()> {
+pub fn check_unfenced(Context { node, source, .. }: &Context) -> Result<()> {
     node.known_catalog().get(source.table)?.fence_error().map_or(Ok(()), Err)
 }
 
@@ -153,21 +186,21 @@ fn period(node: &Node) -> Duration {
     (epoch.unwrap_or_default() / 2).clamp(PERIOD.0, PERIOD.1)
 }
 
-fn bytes_of(record: &Record) -> records::Record<'_> {
+pub fn bytes_of(record: &Record) -> records::Record<'_> {
     records::Record::new(record.key.as_deref(), record.value.as_deref())
 }
 
 impl Fetcher {
     /// The next write, if there is anything to save, and when to ask for another.
-    async fn next(&mut self, due: &mut Instant, margin: Duration) -> Result<Option<Batch>> {
-        let (records, context) = (self.cursor.fetch().await?, self.context.clone());
-        let Context { node, source, .. } = &*context;
-        let step = |(&partition, &to): (&u32, &Offset)| {
-            let has_moved = to > source.offset(partition, &self.saved);
-            has_moved.then(|| OffsetStep { partition, from: self.saved.insert(partition, to), to })
-        };
-        let steps = Vec::from_iter(self.cursor.positions.iter().filter_map(step));
-        if steps.is_empty() {
+    async fn next(
+        &mut self,
+        due: &mut Instant,
+        margin: Duration,
+    ) -> Result<Option<Batch>, Failure> {
+        self.ending.take().map_or(Ok(()), Err)?;
+        let (before, context) = (self.cursor.positions.clone(), self.context.clone());
+        let (Context { node, source, .. }, records) = (&*context, self.fetch(&before).await?);
+        if self.steps().is_empty() {
             return Ok(None);
         }
         let bytes = size_bytes(&records);
@@ -175,63 +208,77 @@ impl Fetcher {
             *due = Instant::now() + period(node);
         }
         if let Some(registry) = &mut self.registry {
-            let ids = records.iter().filter_map(|record| schema_id(&bytes_of(record)));
-            let ids = BTreeSet::from_iter(ids.dedup());
-            registry.learn(ids).await?;
+            registry.learn(&records, &self.cursor).await?;
         }
         let (budget, held_bytes) = (node.write_budget(), 2 * bytes);
         let memory = budget.reserve(held_bytes.min(budget.limit_bytes() / 4)).await?;
         let schemas = self.registry.as_ref().map(|it| it.schemas.clone()).unwrap_or_default();
-        let (reading, advance) = (self.reading.clone(), Advance { source: source.id, steps });
-        let encode = move || encode(&context, (&reading, &schemas), &records, margin, memory);
-        let mut batch = env::blocking(|| env::contain(encode)).await?;
-        batch.write.advance = Some(advance);
+        let encoder = Encoder::new(context.clone(), (self.reading.clone(), schemas), margin)?;
+        let (first, records) = (records.partition_point(|it| !self.wants(it)), Arc::new(records));
+        let (mut batch, obstacle) =
+            encoder.encode((records.clone(), first), memory, self.await_saved()).await?;
+        let end = first + batch.records as usize;
+        if end < records.len() {
+            self.left = Some((records[end..].to_vec(), self.cursor.positions.clone()));
+            self.cursor.take_back(before, &records, end)?;
+            *due = Instant::now();
+        }
+        if let Some(cause) = obstacle {
+            self.ending =
+                Some(events::stop_at(&records[end], cause, source, &self.cursor.topic).await?);
+        }
+        let steps = self.steps();
+        self.saved.extend(steps.iter().map(|it| (it.partition, it.to)));
+        batch.write.advance = Some(Advance { source: source.id, steps });
+        batch.write.source = Some(source.clone());
         Ok(Some(batch))
     }
-}
 
-fn encode(
-    context: &Context,
-    (reading, schemas): (&Reading, &AvroSchemas),
-    records: &[Record],
-    margin: Duration,
-    mut memory: Reservation,
-) -> Result<Batch> {
-    let (Context { node, source, .. }, catalog) = (context, context.node.known_catalog());
-    let (table, mut builder) = (catalog.get(source.table)?, WriteBuilder::new());
-    check_unfenced(context)?;
-    let writer = node.writer(reading.zone, "tidemark");
-    let mut ahead = table.clone();
-    if !margin.is_zero() {
-        Arc::make_mut(&mut ahead).clock =
-            RetentionClock::Stopped(table.clock.at(writer.now + margin));
+    /// The records that follow the cursor's positions, which are `before`. Unwanted ones come first.
+    async fn fetch(&mut self, before: &Offsets) -> Result<Vec<Record>, Failure> {
+        let Context { node, source, .. } = &*self.context;
+        if let Some((records, positions)) = self.left.take() {
+            self.cursor.positions = positions;
+            return Ok(records);
+        }
+        let now = cluster_time(node);
+        let mut records = self.cursor.fetch(now).await.map_err(|error| match error.code {
+            Code::WRONG_STATE | LOST_MARK => Failure::Broken(error),
+            _ => Failure::Passing(error),
+        })?;
+        if can_stop() && !node.known_catalog().get(source.table)?.is_stream() {
+            self.gaps.check((source, &self.cursor), (before, &records), now).await?;
+        }
+        if !source.unwanted.0.is_empty() {
+            records.sort_by_key(|it| self.wants(it));
+        }
+        Ok(records)
     }
-    let decoded =
-        reading.decode((&ahead, &writer), schemas, &records.iter().map(bytes_of).collect_vec())?;
-    node.check_room_for_segments(table)?;
-    for (op, rows) in &decoded.runs {
-        node.check_room_for_rows(rows)?;
-        node.known_record().map(|epoch| Cutoff::count_expired(table, rows, &epoch)).transpose()?;
-        // Only its epoch knows whether a keyed row has expired, and it can refuse only a guarded write.
-        let is_judged = *op == Op::Insert && table.has_clock();
-        builder.push(table, if is_judged { Op::Upsert { read_at: None } } else { *op }, rows)?;
+
+    fn wants(&self, record: &Record) -> bool {
+        !self.context.source.unwanted.contains(record.partition as u32, record.offset as u64)
     }
-    let rejected =
-        decoded.rejects.into_iter().map(|(at, error)| (&records[at], error)).collect_vec();
-    if !rejected.is_empty() {
-        let table = catalog.get(source.rejects)?;
-        builder.push(
-            table,
-            Op::Insert,
-            &rejects::rows(table, &source.name, &rejected, &writer)?,
-        )?;
+
+    /// An epoch that has the writes so far.
+    async fn await_saved(&self) -> Result<Arc<Snapshot>> {
+        let Context { node, source, .. } = &*self.context;
+        let lacks = |own: Offsets| self.saved.iter().any(|(it, at)| own.get(it) < Some(at));
+        while lacks(node.offsets_in(self.region, source.id)?) {
+            sleep(VERDICT_PAUSE).await;
+        }
+        node.snapshot_covering(self.region).await
     }
-    let (count, rejects) = (records.len() as u64, rejected.len() as u64);
-    memory.resize(builder.memory_bytes());
-    let mut write = builder.finish();
-    // A record may have a field for a column that this node has yet to hear of.
-    write
-        .bindings
-        .insert(table.id, Binding { width: Some(table.columns.len()), ..Binding::to(table) });
-    Ok(Batch { write, records: count, rejects, _memory: memory })
+
+    /// From what the region will have to the cursor's positions.
+    fn steps(&self) -> Vec<OffsetStep> {
+        let step = |(&partition, &to): (&u32, &Offset)| {
+            let has_moved = to > self.context.source.offset(partition, &self.saved);
+            has_moved.then(|| OffsetStep {
+                partition,
+                from: self.saved.get(&partition).copied(),
+                to,
+            })
+        };
+        self.cursor.positions.iter().filter_map(step).collect()
+    }
 }

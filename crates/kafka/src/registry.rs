@@ -7,20 +7,31 @@ use itertools::Itertools;
 use reqwest::{Certificate, Client, redirect};
 use serde_json::Value;
 use tidemark_base::{Code, Error, Result};
-use tidemark_ingest::records::AvroSchemas;
+use tidemark_catalog::OffsetBounds;
+use tidemark_ingest::records::{AvroSchemas, schema_id};
+use tokio::time::{Instant, sleep};
 
 use crate::options::RegistryAddress;
+use crate::reader::bytes_of;
+use crate::topic::{Cursor, Record};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 const MAX_REPLY_BYTES: usize = 4 << 20;
 const MAX_REFERENCES: usize = 256;
 /// The registry's code for an id that it does not have.
 const SCHEMA_NOT_FOUND: u32 = 40403;
+/// A node of the registry that is behind, or starting, denies schemas that exist. It gets this long.
+const MAY_BE_BEHIND: Duration = Duration::from_secs(30);
+const LEAST_PAUSE: Duration = Duration::from_millis(200);
 
 pub struct Registry {
     address: RegistryAddress,
     client: Client,
     pub schemas: AvroSchemas,
+    /// The records that Kafka had before the last vain wait, and the ids that it was for. Neither
+    /// is waited for again, so that any number of bad records delays a source by only one wait.
+    awaited: OffsetBounds,
+    denied: BTreeSet<u32>,
 }
 
 fn failure(error: impl std::error::Error) -> Error {
@@ -43,7 +54,8 @@ impl Registry {
             builder = builder.add_root_certificate(certificate);
         }
         let client = builder.build().map_err(failure)?;
-        Ok(Self { address: address.clone(), client, schemas: AvroSchemas::default() })
+        let (schemas, awaited, denied) = Default::default();
+        Ok(Self { address: address.clone(), client, schemas, awaited, denied })
     }
 
     /// Fails unless it answers as a registry does.
@@ -51,22 +63,54 @@ impl Registry {
         self.get(&["schemas", "types"]).await.map(drop)
     }
 
-    /// Fetches those of some schemas that are new. One that the registry denies having is left out,
+    /// Fetches the new schemas of a cursor's records. One that the registry keeps denying is left out,
     /// which rejects its records. Any other failure is an error, so that they are read again.
-    pub async fn learn(&mut self, ids: BTreeSet<u32>) -> Result<()> {
-        for id in ids {
+    pub async fn learn(&mut self, records: &[Record], cursor: &Cursor) -> Result<()> {
+        let mut is_awaited = BTreeMap::<u32, bool>::new();
+        for record in records {
             // A registry's ids are signed.
-            if !self.schemas.has(id)
-                && i32::try_from(id).is_ok()
-                && let Some(reply) = self.get(&["schemas", "ids", &id.to_string()]).await?
-                && reply["schemaType"].as_str().is_none_or(|kind| kind == "AVRO")
-            {
-                let mut schema = schema_in(&reply)?;
-                inline(&mut schema, &mut self.references(reply).await?);
-                self.schemas.add(id, schema);
+            let id = schema_id(&bytes_of(record)).filter(|id| i32::try_from(*id).is_ok());
+            if let Some(id) = id.filter(|id| !self.schemas.has(*id)) {
+                *is_awaited.entry(id).or_default() |= !self.denied.contains(&id)
+                    && !self.awaited.contains(record.partition as u32, record.offset as u64);
             }
         }
+        let mut lacking = self.fetch(is_awaited.keys().copied().collect()).await?;
+        if lacking.iter().any(|id| is_awaited[id]) {
+            let ends = cursor.topic.ends(Vec::from_iter(cursor.positions.keys().copied())).await?;
+            let began = Instant::now();
+            while !lacking.is_empty() && began.elapsed() < MAY_BE_BEHIND {
+                sleep(LEAST_PAUSE.max(began.elapsed() / 4)).await;
+                lacking = self.fetch(lacking).await?;
+            }
+            if !lacking.is_empty() {
+                (self.awaited, self.denied) = (ends.into(), lacking.clone());
+            }
+        }
+        // A login need not have the right to list them.
+        if !lacking.is_empty()
+            && self.get(&["subjects"]).await == Ok(Some(Value::Array(Vec::new())))
+        {
+            return Err(refusal("it has no schemas at all"));
+        }
         Ok(())
+    }
+
+    /// Returns those that the registry denies having.
+    async fn fetch(&mut self, ids: BTreeSet<u32>) -> Result<BTreeSet<u32>> {
+        let mut lacking = BTreeSet::new();
+        for id in ids {
+            match self.get(&["schemas", "ids", &id.to_string()]).await? {
+                None => _ = lacking.insert(id),
+                Some(reply) if reply["schemaType"].as_str().is_none_or(|kind| kind == "AVRO") => {
+                    let mut schema = schema_in(&reply)?;
+                    inline(&mut schema, &mut self.references(reply).await?);
+                    self.schemas.add(id, schema);
+                }
+                Some(_) => {}
+            }
+        }
+        Ok(lacking)
     }
 
     /// The schemas that one refers to, and those that they do, by their names.

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use tidemark_base::{Error, RegionId, RelationId, Result};
+use tidemark_base::{Error, RegionId, RelationId, Result, Timestamp};
 use tidemark_catalog::{Sink, Source};
 use tidemark_node::Node;
 use tokio::sync::OnceCell;
@@ -47,6 +47,8 @@ pub(crate) struct Context {
     topic: OnceCell<Topic>,
     /// As last seen: how many partitions there are, and the lag of those that are read here.
     pub seen: Mutex<(u32, u64)>,
+    /// Set once this node knows that the regions refuse all writes of the stopped source.
+    pub enforced: OnceCell<()>,
 }
 
 pub(crate) struct Running {
@@ -62,6 +64,11 @@ pub(crate) struct Running {
 pub(crate) struct Task {
     pub health: Arc<Health>,
     _handle: AbortOnDropHandle<()>,
+}
+
+/// The time of the newest epoch, which no one wrong clock moves.
+pub(crate) fn cluster_time(node: &Node) -> Timestamp {
+    node.known_record().map_or_else(Timestamp::now, |it| it.now())
 }
 
 impl Task {
@@ -136,7 +143,8 @@ impl Connectors {
         for sink in own.into_iter().cloned() {
             running.entry(sink.name.clone()).or_insert_with_key(|name| {
                 let (node, counts) = (self.node.clone(), self.counts.clone());
-                let sending = Arc::new(Sending { node, sink, counts, sent: 0.into() });
+                let (sent, owes_reset) = Default::default();
+                let sending = Arc::new(Sending { node, sink, counts, sent, owes_reset });
                 (sending.clone(), Task::start(name.clone(), move |it| sending.clone().run(it)))
             });
         }
@@ -144,7 +152,8 @@ impl Connectors {
 
     pub(crate) fn context_for(&self, source: &Arc<Source>) -> Arc<Context> {
         let (node, source, counts) = (self.node.clone(), source.clone(), self.counts.clone());
-        Arc::new(Context { node, source, counts, topic: OnceCell::new(), seen: Mutex::default() })
+        let (topic, seen, enforced) = Default::default();
+        Arc::new(Context { node, source, counts, topic, seen, enforced })
     }
 }
 
@@ -195,7 +204,7 @@ impl Context {
             self.seen.lock().0 = partitions;
             let mut lag = 0;
             for (partition, end) in
-                topic.ends(self.own_of(partitions).into_values().concat()).await?
+                topic.log_ends(self.own_of(partitions).into_values().concat()).await?
             {
                 let saved = self.node.offsets_in(source.region_of(partition), source.id)?;
                 lag += end.next.saturating_sub(source.offset(partition, &saved).next);

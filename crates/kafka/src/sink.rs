@@ -6,7 +6,7 @@
 
 use std::io::Write;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -18,6 +18,7 @@ use tidemark_sql::value::{ColumnWriter, Format, Zone};
 use tokio::time::Instant;
 
 use crate::options::sink_address;
+use crate::running::cluster_time;
 use crate::status::{Counts, Health};
 use crate::topic::{Topic, Writer};
 
@@ -33,14 +34,32 @@ pub struct Sending {
     pub counts: Arc<Counts>,
     /// The epoch up to which the topic has all changes, or 0 until that is known.
     pub sent: AtomicU64,
+    /// Kafka has lost epochs, which some consumers may have read and others not.
+    pub owes_reset: AtomicBool,
+}
+
+/// A sink's transactional id, which is also the key of the records that close its epochs.
+fn key_of(sink: &Sink) -> String {
+    format!("tidemark-sink-{:016x}", sink.id)
+}
+
+/// Ends a sink's open transaction, and has the brokers refuse whoever was writing for it.
+pub async fn take_over(sink: &Sink) -> Result<Writer> {
+    Writer::take_over(Topic::connect(&sink_address(&sink.options)?).await?, key_of(sink)).await
 }
 
 impl Sending {
     /// Ends only with an error.
     pub async fn run(self: Arc<Self>, health: Arc<Health>) -> Result<()> {
-        let topic = Topic::connect(&sink_address(&self.sink.options)?).await?;
-        let mut writer = Writer::take_over(topic, self.key()).await?;
-        let (mut last, mut least_time) = (self.last_epoch(&writer).await?, i64::MIN);
+        let ended = self.send_epochs(&health).await;
+        self.owes_reset.fetch_or(ended == Err(Writer::loss()), Relaxed);
+        ended
+    }
+
+    async fn send_epochs(&self, health: &Health) -> Result<()> {
+        self.check_in_force().await?;
+        let mut writer = take_over(&self.sink).await?;
+        let (mut last, mut least_time) = (self.last_epoch(&mut writer).await?, i64::MIN);
         let (mut closed_at, mut committed_at) = (Instant::now(), Instant::now());
         loop {
             let next = self.changes_after(last, least_time).await?;
@@ -51,14 +70,16 @@ impl Sending {
             };
             self.send_rows(&mut writer, epoch, &view, &changes).await?;
             if is_reset || !changes.rows.weights.is_empty() || closed_at.elapsed() > CLOSE_EVERY {
+                let closing = format!(r#"{{"epoch":{},"diff":0}}"#, epoch.0);
                 writer
-                    .send(Some(self.key()), format!(r#"{{"epoch":{},"diff":0}}"#, epoch.0).into())
+                    .send(Some(key_of(&self.sink)), closing.into(), cluster_time(&self.node))
                     .await?;
                 closed_at = Instant::now();
             }
             (last, least_time) = (Some(epoch), changes.least_time);
             if self.node.known_epoch() <= last || committed_at.elapsed() > TRANSACTION_FOR {
-                writer.commit().await?;
+                writer.commit(self.check_in_force()).await?;
+                self.owes_reset.store(false, Relaxed);
                 committed_at = Instant::now();
                 self.sent.store(epoch.0, Relaxed);
                 health.succeed();
@@ -66,12 +87,16 @@ impl Sending {
         }
     }
 
-    fn key(&self) -> String {
-        format!("tidemark-sink-{:016x}", self.sink.id)
+    /// Fails if a statement that has returned has altered or dropped the sink.
+    async fn check_in_force(&self) -> Result<()> {
+        let is_same = self.node.catalog().await?.sinks.get(&self.sink.name) == Some(&self.sink);
+        is_same.then_some(()).ok_or_else(|| Code::RETRY.error("the sink has been altered"))
     }
 
-    async fn last_epoch(&self, writer: &Writer) -> Result<Option<Epoch>> {
-        let last = writer.last_record().await?.filter(|it| it.key_str() == Some(&self.key()));
+    async fn last_epoch(&self, writer: &mut Writer) -> Result<Option<Epoch>> {
+        let last =
+            writer.last_record().await?.filter(|it| it.key_str() == Some(&key_of(&self.sink)));
+        let last = last.filter(|_| !self.owes_reset.load(Relaxed));
         let closing = last.and_then(|it| serde_json::from_slice::<Value>(&it.value?).ok());
         Ok(closing.and_then(|it| it["epoch"].as_u64()).map(Epoch))
     }
@@ -103,11 +128,14 @@ impl Sending {
     }
 
     async fn reset(&self, writer: &mut Writer) -> Result<(Epoch, Arc<Relation>, Changes)> {
-        writer.commit().await?;
-        let snapshot = self.node.snapshot(&[]).await?;
+        writer.commit(self.check_in_force()).await?;
+        self.node.snapshot(&[]).await?.followable(&self.sink.view)?;
+        // A new epoch, since the topic may have the current one.
+        let snapshot = self.node.flush().await?;
         let (epoch, view) = (snapshot.epoch, snapshot.followable(&self.sink.view)?);
         let rows = self.node.rows_as_changes(&snapshot, &view).await?;
-        writer.send(None, format!(r#"{{"epoch":{},"reset":true}}"#, epoch.0).into()).await?;
+        let reset = format!(r#"{{"epoch":{},"reset":true}}"#, epoch.0);
+        writer.send(None, reset.into(), cluster_time(&self.node)).await?;
         Ok((epoch, view, rows))
     }
 
@@ -126,6 +154,7 @@ impl Sending {
         let values = values.collect::<Result<Vec<_>>>()?;
         let mut order = Vec::from_iter(0..rows.weights.len());
         order.sort_by_key(|row| rows.weights[*row] > 0);
+        let now = cluster_time(&self.node);
         for row in order {
             let mut record =
                 format!(r#"{{"epoch":{},"diff":{},"row":"#, epoch.0, rows.weights[row])
@@ -143,7 +172,7 @@ impl Sending {
                 record.extend_from_slice(&text);
             }
             record.extend(b"}}");
-            writer.send(None, record).await?;
+            writer.send(None, record, now).await?;
             self.counts.sent_records.fetch_add(1, Relaxed);
             tokio::task::consume_budget().await;
         }

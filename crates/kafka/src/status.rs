@@ -1,6 +1,5 @@
 //! How sources and sinks are doing: their system tables for the cluster, and the metrics of one node.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -8,24 +7,21 @@ use std::time::Duration;
 use futures::future::join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Error, RelationId, Result};
+use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Catalog, KafkaOptions, Offset, Offsets, Sink, Source};
-use tidemark_cluster::requests;
 use tidemark_node::{ListSinks, ListSources, TextRow};
-use tidemark_storage::SourceOffsets;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout};
 
 use crate::Connectors;
+use crate::progress::{AskProgress, PATIENCE, Reports};
+use crate::running::Context;
 use crate::stopped::check_not_stopped;
 
 /// A failure that a change of leader explains is shown only once it has lasted this long.
 const GRACE: Duration = Duration::from_secs(15);
 /// The pause after a failure is a quarter of how long it has lasted, within these bounds.
 const PAUSE: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(5));
-/// How long `system.sources` waits for a node, and for the brokers.
-const PATIENCE: Duration = Duration::from_secs(5);
 
 /// The last failure of a task, and since when it has not succeeded.
 #[derive(Default)]
@@ -46,21 +42,6 @@ pub struct Totals {
     pub failed_sources: usize,
     pub sent_records: u64,
     pub failed_sinks: usize,
-}
-
-#[derive(Serialize, Deserialize)]
-struct AskProgress;
-
-#[derive(Serialize, Deserialize)]
-struct Progress {
-    offsets: Vec<SourceOffsets>,
-    errors: BTreeMap<RelationId, Error>,
-    /// By id, each with the epoch that it has sent.
-    sinks: BTreeMap<u64, (u64, Option<Error>)>,
-}
-
-requests! {
-    AskProgress => Progress, 651, Control;
 }
 
 impl Health {
@@ -110,32 +91,14 @@ impl Connectors {
         });
     }
 
-    fn progress(&self) -> Progress {
-        let offsets = self.node.offsets();
-        let errors =
-            self.running.lock().iter().filter_map(|(id, it)| Some((*id, it.error()?))).collect();
-        let sinks = self.sinks.lock();
-        let sinks = sinks
-            .values()
-            .map(|(it, task)| (it.sink.id, (it.sent.load(Relaxed), task.health.error())));
-        Progress { offsets, errors, sinks: sinks.collect() }
-    }
-
-    /// That of each node that answers.
-    async fn all_progress(&self) -> Vec<Progress> {
-        let ask = |node| timeout(PATIENCE, self.node.net().call(node, AskProgress));
-        join_all(self.node.live_nodes().into_iter().map(ask))
-            .await
-            .into_iter()
-            .flatten()
-            .flatten()
-            .collect()
-    }
-
     async fn list_sinks(self: Arc<Self>) -> Result<Vec<TextRow>> {
         let snapshot = self.node.snapshot(&[]).await?;
         let sinks = &snapshot.catalog.sinks;
-        let nodes = if sinks.is_empty() { Vec::new() } else { self.all_progress().await };
+        let nodes = if sinks.is_empty() {
+            Vec::new()
+        } else {
+            Reports::of_live_nodes(&self.node).await.nodes
+        };
         let row = |sink: &Arc<Sink>| {
             let reports = || nodes.iter().filter_map(|node| node.sinks.get(&sink.id));
             let sent = reports().map(|it| it.0).max().filter(|epoch| *epoch > 0);
@@ -160,24 +123,37 @@ impl Connectors {
             return Ok(Vec::new());
         }
         let ends = join_all(catalog.sources.values().map(|it| self.ends(&catalog, it))).await;
-        let nodes = self.all_progress().await;
+        let stopped = catalog.sources.values().filter(|it| it.stop.is_some());
+        let are_enforced = join_all(stopped.map(|it| self.enforce_stop(it))).await;
+        let mut reports = Reports::of_all_regions(&self.node, !are_enforced.is_empty()).await;
+        reports.are_whole &= !are_enforced.contains(&false);
         catalog
             .sources
             .values()
             .zip(ends)
-            .map(|(it, ends)| row(&catalog, it, ends, &nodes))
+            .map(|(it, ends)| row(&catalog, it, ends, &reports))
             .collect()
+    }
+
+    fn context_of(&self, source: &Arc<Source>) -> Arc<Context> {
+        let known = self.running.lock().get(&source.id).map(|it| it.context.clone());
+        known.filter(|it| it.source == *source).unwrap_or_else(|| self.context_for(source))
+    }
+
+    /// Whether a stopped source's offsets are final. Whoever stopped it may not have told all regions.
+    async fn enforce_stop(&self, source: &Arc<Source>) -> bool {
+        let context = self.context_of(source);
+        let enforced = context.enforced.get_or_try_init(|| self.node.enforce_source(source));
+        timeout(PATIENCE, enforced).await.is_ok_and(|it| it.is_ok())
     }
 
     async fn ends(&self, catalog: &Catalog, source: &Arc<Source>) -> Result<Offsets> {
         // A stopped source has no lag, since 0 would say that all its records are saved.
         check_not_stopped(catalog, source)?;
-        let known = self.running.lock().get(&source.id).map(|it| it.context.clone());
-        let known = known.filter(|it| it.source == *source);
-        let context = known.unwrap_or_else(|| self.context_for(source));
+        let context = self.context_of(source);
         let ask = async {
             let topic = context.topic().await?;
-            topic.ends(0..topic.partitions(source.topic_id).await?).await
+            topic.log_ends(0..topic.partitions(source.topic_id).await?).await
         };
         let silent = |_| Code::IO_ERROR.error("Kafka: the brokers do not answer");
         timeout(PATIENCE, ask).await.map_err(silent)?
@@ -188,29 +164,28 @@ fn row(
     catalog: &Catalog,
     source: &Source,
     ends: Result<Offsets>,
-    nodes: &[Progress],
+    reports: &Reports,
 ) -> Result<TextRow> {
-    let mut reached = source.clone();
-    let replicas = nodes.iter().flat_map(|node| &node.offsets);
-    replicas.filter_map(|it| it.get(&source.id)).for_each(|saved| reached.skip_to(saved));
+    let mut reached = reports.offsets(source);
+    for (&partition, &end) in &source.unwanted.0 {
+        reached.entry(partition).and_modify(|at| at.next = at.next.max(end));
+    }
     let lag = |(partition, end): (&u32, &Offset)| {
-        end.next.saturating_sub(source.offset(*partition, &reached.starts).next)
+        end.next.saturating_sub(source.offset(*partition, &reached).next)
     };
-    let error =
-        ends.as_ref().err().or_else(|| nodes.iter().find_map(|it| it.errors.get(&source.id)));
+    let lag = ends.as_ref().ok().map(|ends| ends.iter().map(lag).sum::<u64>());
+    let error = source.stop.as_ref().filter(|_| source.stuck_table.is_none()).map(|it| &it.error);
+    let error = error.or(ends.as_ref().err());
+    let error = error.or_else(|| reports.nodes.iter().find_map(|it| it.errors.get(&source.id)));
+    let offsets =
+        reached.iter().map(|(partition, at)| format!("{partition}:{}", at.next)).join(",");
     Ok([
         Some(source.name.clone()),
         Some(state(error)),
-        ends.as_ref().ok().map(|ends| ends.iter().map(lag).sum::<u64>().to_string()),
+        lag.filter(|lag| reports.are_whole || *lag == 0).map(|lag| lag.to_string()),
         error.map(Error::to_string),
         Some(catalog.get(source.table)?.name.clone()),
-        Some(
-            reached
-                .starts
-                .iter()
-                .map(|(partition, at)| format!("{partition}:{}", at.next))
-                .join(","),
-        ),
+        reports.are_whole.then_some(offsets),
         Some(shown(&source.options)),
     ])
 }

@@ -1,11 +1,56 @@
-//! What the operator is told of a source that a recovery has stopped for good.
+//! Sources that wait for an operator.
+//!
+//! What one reader meets stops all, through the catalog. So the offsets stand still while the
+//! operator decides, and a source that starts from them repeats nothing.
+
+use std::sync::Arc;
 
 use itertools::Itertools;
-use tidemark_base::{Code, RelationId, Result};
-use tidemark_catalog::{Catalog, Relation, Source};
+use tidemark_base::{Code, Error, RelationId, Result, release};
+use tidemark_catalog::{Catalog, Relation, Source, SourceChange, SourceStop};
+use tidemark_node::Node;
 use tidemark_sql::lexer::quote;
 
-/// Fails with the steps to take, if a recovery has stopped a source.
+use crate::topic::Topic;
+
+/// Why a reader has ended.
+pub enum Failure {
+    /// It tries again by itself.
+    Passing(Error),
+    /// The log does not go on from its place. That stops the source if it lasts.
+    Broken(Error),
+    Stop(SourceStop),
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Passing(error)
+    }
+}
+
+impl Failure {
+    /// A stop whose `ACCEPT` covers all records that the topic has now.
+    pub async fn for_all_so_far(error: Error, source: &Source, topic: &Topic) -> Result<Self> {
+        let ends = topic.log_ends(0..topic.partitions(source.topic_id).await?).await?;
+        Ok(Self::Stop(SourceStop { error, covers: ends.into() }))
+    }
+}
+
+/// Whether the catalog can keep a stop, and its `ACCEPT`.
+pub fn can_stop() -> bool {
+    release::in_force() >= 5
+}
+
+/// Stops all readers of a source, unless it has been altered.
+pub async fn stop(node: &Node, source: &Arc<Source>, stop: SourceStop) -> Result<()> {
+    if !can_stop() {
+        return Ok(());
+    }
+    let new = Arc::new(Source { stop: Some(stop), ..Source::clone(source) });
+    node.change_source(SourceChange::Replace { old: source.clone(), new }).await
+}
+
+/// Fails with the steps to take, if a recovery has stopped a source for good.
 pub fn check_not_stopped(catalog: &Catalog, source: &Source) -> Result<()> {
     let Some(stuck) = source.stuck_table else { return Ok(()) };
     Err(Code::WRONG_STATE.error(format!(

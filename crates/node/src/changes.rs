@@ -346,7 +346,7 @@ impl Comparison {
     }
 }
 
-fn encode(rows: &Batch) -> Bytes {
+pub(crate) fn encode(rows: &Batch) -> Bytes {
     let mut bytes = Vec::new();
     for (row, weight) in codec::encode_values(&rows.columns, rows.len()).iter().zip(&rows.weights) {
         codec::put_varint(&mut bytes, *weight);
@@ -355,7 +355,7 @@ fn encode(rows: &Batch) -> Bytes {
     bytes.into()
 }
 
-fn decode(types: &[DataType], encoded: &[Bytes]) -> Result<Batch> {
+pub(crate) fn decode(types: &[DataType], encoded: &[Bytes]) -> Result<Batch> {
     let (mut rows, mut weights) = (Vec::new(), Vec::new());
     for mut rest in encoded.iter().map(|bytes| &bytes[..]) {
         while !rest.is_empty() {

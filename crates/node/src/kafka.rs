@@ -1,15 +1,20 @@
 //! What a node does for sources and sinks, which run in the crate `kafka`.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use arrow::array::ArrayRef;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{GroupId, RegionId, RelationId, Result, WriteAt};
-use tidemark_catalog::{Change, Offsets, SinkChange, SourceChange};
+use tidemark_base::release::Since;
+use tidemark_base::{Code, GroupId, RegionId, RelationId, Result, WriteAt};
+use tidemark_catalog::{Change, Offsets, SinkChange, Source, SourceChange};
 use tidemark_cluster::requests;
 use tidemark_storage::{SourceOffsets, drop_tables_entry};
+use tokio::time::{Instant, sleep};
 
-use crate::Node;
 use crate::replicas::Machine;
 use crate::system::texts;
+use crate::{Node, Snapshot};
 
 /// Asks a node for the rows of `system.sources`.
 #[derive(Serialize, Deserialize)]
@@ -22,9 +27,20 @@ pub struct ListSinks;
 /// The values of a row of either.
 pub type TextRow = [Option<String>; 7];
 
+const CATCH_UP_WITHIN: Duration = Duration::from_secs(3);
+const VERDICT_PAUSE: Duration = Duration::from_millis(20);
+
+#[derive(Serialize, Deserialize)]
+struct ReadOffsets {
+    since: Since<5>,
+    ends: Vec<WriteAt>,
+    settled: bool,
+}
+
 requests! {
     ListSources => Vec<TextRow>, 650, Control;
     ListSinks => Vec<TextRow>, 652, Control;
+    ReadOffsets => Vec<SourceOffsets>, 654, Control;
 }
 
 pub(crate) fn columns_of(rows: Vec<TextRow>) -> Vec<ArrayRef> {
@@ -37,12 +53,56 @@ impl Node {
         self.take_effect(version).await.map_err(crate::writes::in_doubt)
     }
 
-    /// After a source has been dropped, no write of it is saved.
+    /// Afterwards, no write is saved that was made by the source as it was.
     pub async fn change_source(&self, change: SourceChange) -> Result<()> {
         let version = self.alter(Change::Source(change.clone())).await?;
         self.take_effect(version).await.map_err(crate::writes::in_doubt)?;
-        let SourceChange::Drop(id) = change else { return Ok(()) };
-        self.tell_regions(drop_tables_entry(&[id])).await.map_err(crate::writes::in_doubt)
+        let told = match change {
+            SourceChange::Create(_) => Ok(()),
+            SourceChange::Replace { new, .. } => self.enforce_source(&new).await,
+            SourceChange::Drop(id) => self.tell_regions(drop_tables_entry(&[id])).await,
+        };
+        told.map_err(crate::writes::in_doubt)
+    }
+
+    /// Has the regions refuse the writes of nodes that have not heard of a source's last change.
+    pub async fn enforce_source(&self, source: &Source) -> Result<()> {
+        self.catalog().await?;
+        self.outdate(&[source.table]).await
+    }
+
+    /// Each region's offsets, with all that was saved before. `settled` has it wait for writes' verdicts.
+    pub async fn all_offsets(&self, since: Since<5>, settled: bool) -> Result<Vec<SourceOffsets>> {
+        let (ends, group) =
+            (self.cluster()?.read_indexes().await?, |at: &WriteAt| GroupId::Region(at.region));
+        Ok(self
+            .ask_replicas(ends, group, |ends| ReadOffsets { since, ends, settled })
+            .await?
+            .concat())
+    }
+
+    pub(crate) fn serve_offsets(self: &Arc<Self>) {
+        self.net.serve_with(self, |node, _, ReadOffsets { ends, settled, .. }| async move {
+            let mut all = Vec::new();
+            for end in ends {
+                node.cluster()?
+                    .reach(GroupId::Region(end.region), end.position, CATCH_UP_WITHIN)
+                    .await?;
+                let began = Instant::now();
+                while settled && node.lacks_verdict(end)? {
+                    if began.elapsed() > CATCH_UP_WITHIN {
+                        return Err(Code::RETRY.error("a write has no verdict yet"));
+                    }
+                    sleep(VERDICT_PAUSE).await;
+                }
+                all.push(node.replicas.region(end.region)?.offsets()?);
+            }
+            Ok(all)
+        });
+    }
+
+    pub fn member_count(&self) -> usize {
+        self.cluster().map_or(0, |it| it.topology().nodes.len())
     }
 
     pub fn led_regions(&self) -> Vec<RegionId> {
@@ -57,6 +117,12 @@ impl Node {
     /// A source's offsets in this node's replica of a region, which may be behind.
     pub fn offsets_in(&self, region: RegionId, source: RelationId) -> Result<Offsets> {
         Ok(self.replicas.region(region)?.offsets()?.remove(&source).unwrap_or_default())
+    }
+
+    /// An epoch that has all the writes in this node's replica of a region.
+    pub async fn snapshot_covering(&self, region: RegionId) -> Result<Arc<Snapshot>> {
+        let position = self.replicas.region(region)?.applied();
+        self.snapshot(&[WriteAt { region, position }]).await
     }
 
     /// Whether this node's replica lacks the verdict on a write.

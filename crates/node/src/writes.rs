@@ -10,7 +10,7 @@ use tidemark_base::{
     CatalogVersion, Code, Epoch, Error, GroupId, RegionId, RelationId, Result, Timestamp, WriteAt,
     env,
 };
-use tidemark_catalog::{Catalog, Transaction, TransactionId};
+use tidemark_catalog::{Catalog, Source, Transaction, TransactionId};
 use tidemark_cluster::{Need, Subject, Trace, Unanswered};
 use tidemark_meta::Setting;
 use tidemark_net::Pace;
@@ -57,6 +57,7 @@ enum Answer {
 struct Terms<'a> {
     bindings: &'a Bindings,
     transaction: Option<TransactionId>,
+    source: Option<&'a Arc<Source>>,
 }
 
 /// Numbers this process's writes, so that a region drops its retries.
@@ -243,7 +244,8 @@ impl Node {
         trace: &mut Trace<'_>,
     ) -> Result<Saved> {
         let (cluster, bindings) = (self.cluster()?, std::mem::take(&mut write.bindings));
-        let terms = Terms { bindings: &bindings, transaction: write.transaction() };
+        let (source, transaction) = (write.source.take(), write.transaction());
+        let terms = Terms { bindings: &bindings, transaction, source: source.as_ref() };
         let producer = name.as_deref().map_or(connection_producer, producer_of).to_owned();
         let follows = if write.touches_keyed() { self.epoch_to_follow().await? } else { Epoch(0) };
         let mut open = self.tokens.open(route.region);
@@ -324,7 +326,8 @@ impl Node {
     pub async fn find_repeat(&self, name: &str, bindings: &Bindings) -> Result<Option<Saved>> {
         // No write has had this id, so the region lists the name's tables. They may all be lost.
         let tables = bindings.keys().copied().chain([RelationId(u32::MAX)]);
-        let (tables, terms) = (Tables::new(tables, None), Terms { bindings, transaction: None });
+        let (tables, terms) =
+            (Tables::new(tables, None), Terms { bindings, transaction: None, source: None });
         let mut route = self.route_of(producer_of(name))?;
         loop {
             let question = &mut [find_name_entry(name, tables.clone(), route.splits)];
@@ -390,6 +393,7 @@ impl Node {
                 Code::RETRY.error("a table of the write is being replaced or emptied")
             })?;
         }
+        terms.source.map_or(Ok(()), |source| catalog.check_source_unchanged(source))?;
         check_bindings(terms.bindings, &catalog).map(|()| catalog.version)
     }
 

@@ -1,13 +1,14 @@
 //! The gateway's side of a write: rows are checked and encoded as they arrive, once.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::{Decimal128Type, DecimalType};
 use bytes::Bytes;
 use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::access::{Privilege, RoleId};
-use tidemark_catalog::{Column, ColumnType, Op, Relation, TransactionId};
+use tidemark_catalog::{Column, ColumnType, Op, Relation, Source, TransactionId};
 
 use crate::Appended;
 use crate::entry::{Entry, Header, Misses};
@@ -148,6 +149,7 @@ impl WriteBuilder {
             bindings: Bindings::new(),
             misses: Misses::new(),
             advance: None,
+            source: None,
             has_waited: false,
             ticket: None,
             unsure_rows: None,
@@ -215,6 +217,8 @@ pub struct Write {
     pub misses: Misses,
     /// The records that it stands for, if it is a source's.
     pub advance: Option<Advance>,
+    /// The definition by which those were read. It is saved only while that is in force.
+    pub source: Option<Arc<Source>>,
     /// Whether it has already been held back to share its costs with others.
     pub has_waited: bool,
     /// By which the coordinator has admitted it, if its rows are late.

@@ -13,7 +13,7 @@ use arrow_avro::schema::{AvroSchema, Fingerprint, FingerprintAlgorithm, SchemaSt
 use serde_json::Value;
 use tidemark_catalog::ColumnType;
 
-use super::connect::{Logical, scaled};
+use super::connect::{Logical, is_placeholder, scaled};
 use super::*;
 use crate::arrays::{cast, converted};
 
@@ -28,6 +28,12 @@ pub fn schema_id(record: &Record) -> Option<u32> {
 impl AvroSchemas {
     pub fn has(&self, id: u32) -> bool {
         self.0.contains_key(&id)
+    }
+
+    /// Also if it is not known.
+    pub(super) fn may_be_of_events(&self, id: u32) -> bool {
+        let schema = self.0.get(&id).and_then(|it| serde_json::from_str::<Value>(it).ok());
+        schema.is_none_or(|it| connect::fields(&it).any(|field| field["name"] == "op"))
     }
 
     pub fn add(&mut self, id: u32, mut schema: Value) {
@@ -87,7 +93,9 @@ pub fn decode(
         }
     }
     let fields = StructArray::from(decoder.flush().map_err(malformed)?.expect("it has rows"));
-    let mut push = |op, row: &StructArray| out.push(target, op, columns(reading, target, op, row)?);
+    let mut push = |op, row: &StructArray| {
+        out.push(target, op, columns(reading, target, (op, &records[0]), row)?)
+    };
     if records[0].is_tombstone {
         return push(Op::Remove, &fields);
     } else if !reading.is_debezium {
@@ -95,22 +103,56 @@ pub fn decode(
     }
     let kinds = fields.column_by_name("op").and_then(|it| it.as_string_opt::<i32>());
     let kinds = kinds.map_or_else(|| vec![None], |kinds| kinds.iter().collect());
-    let meanings = kinds.into_iter().map(meaning_of_event).collect::<Result<Vec<_>>>()?;
+    let meanings = kinds
+        .into_iter()
+        .map(|kind| records[0].meaning_of_event(kind))
+        .collect::<Result<Vec<_>>>()?;
     let mut first = 0;
     for run in meanings.chunk_by(|one, other| one == other) {
         let (op, name) = run[0];
-        let rows = fields.column_by_name(name).and_then(|it| it.as_struct_opt());
-        let rows = rows.map(|it| it.slice(first, run.len())).filter(|it| it.null_count() == 0);
-        push(op, &rows.ok_or_else(|| lacks_row(name))?)?;
+        let rows_in =
+            |name| Some(fields.column_by_name(name)?.as_struct_opt()?.slice(first, run.len()));
+        let rows =
+            rows_in(name).filter(|it| it.null_count() == 0).ok_or_else(|| lacks_row(name))?;
+        let before =
+            rows_in("before").filter(|_| (op, records[0].aspect) == (Op::Insert, Aspect::Plain));
+        if before.is_some_and(|before| changes_key(table, &before, &rows)) {
+            return Err(needs_earlier_row());
+        }
+        push(op, &rows)?;
         first += run.len();
     }
     Ok(())
 }
 
+fn changes_key(table: &Relation, before: &StructArray, after: &StructArray) -> bool {
+    let is_key = |name| column_for(table, name).is_some_and(|it| is_needed(table, Op::Remove, it));
+    let mut keys = after.column_names().into_iter().zip(after.columns()).filter(|it| is_key(it.0));
+    keys.any(|(name, new)| {
+        let differs = |row| {
+            before.column_by_name(name).is_some_and(|old| *old.slice(row, 1) != *new.slice(row, 1))
+        };
+        (0..after.len()).any(|row| before.is_valid(row) && differs(row))
+    })
+}
+
+fn has_placeholder(field: &FieldRef, array: &ArrayRef) -> bool {
+    match array.data_type() {
+        DataType::Utf8 => array.as_string::<i32>().iter().flatten().any(is_placeholder),
+        DataType::Binary => {
+            array.as_binary::<i32>().iter().flatten().flat_map(str::from_utf8).any(is_placeholder)
+        }
+        DataType::List(_) | DataType::Map(..) => {
+            as_json(field, array).is_ok_and(|texts| has_placeholder(field, &texts))
+        }
+        _ => false,
+    }
+}
+
 fn columns(
     reading: &Reading,
     (table, writer): Target,
-    op: Op,
+    (op, record): (Op, &Record),
     rows: &StructArray,
 ) -> Result<Vec<ArrayRef>> {
     let mut sent = Vec::<(usize, ArrayRef)>::new();
@@ -122,6 +164,9 @@ fn columns(
         let column = &table.columns[place];
         let array = match sent.iter().any(|(other, _)| *other == place) {
             true => Err(given_twice()),
+            false if reading.is_debezium && has_placeholder(field, array) => {
+                Ok(record.kept(place)?)
+            }
             false => as_column(reading, field, array, column),
         };
         sent.push((place, array.map_err(|error| in_column(column, error))?));

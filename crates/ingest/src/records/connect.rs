@@ -1,8 +1,8 @@
 //! The types that Kafka Connect and Debezium name in their schemas.
 
 use std::collections::HashMap;
+use std::sync::LazyLock;
 
-use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::TimeUnit;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use num_bigint::BigInt;
@@ -45,11 +45,12 @@ impl Logical {
     }
 }
 
+pub fn fields(schema: &Value) -> impl Iterator<Item = &Value> {
+    schema["fields"].as_array().into_iter().flatten()
+}
+
 /// The types of a row's fields, by the schema that a JSON record has beside its payload.
 pub fn logical_types(schema: &str, is_event: bool) -> Result<HashMap<String, Logical>> {
-    fn fields(schema: &Value) -> impl Iterator<Item = &Value> {
-        schema["fields"].as_array().into_iter().flatten()
-    }
     let schema: Value = serde_json::from_str(schema).map_err(malformed)?;
     let row = fields(&schema).find(|it| is_event && it["field"] == "after").unwrap_or(&schema);
     let typed = |it: &Value| Some((it["field"].as_str()?.into(), Logical::of_field(it)?));
@@ -83,13 +84,22 @@ pub fn variable_decimal(object: &str) -> Result<String> {
     decimal(value, scale)
 }
 
-/// Refuses what Debezium sends in place of a long value that an UPDATE has left as it was.
-pub fn check_available(rows: &RecordBatch) -> Result<()> {
-    let mut texts = rows.columns().iter().filter_map(|it| it.as_string_opt::<i32>()).flatten();
-    match texts.any(|text| text == Some("__debezium_unavailable_value")) {
-        true => {
-            Err(malformed("the event lacks a long value; give its table REPLICA IDENTITY FULL"))
-        }
-        false => Ok(()),
-    }
+/// Whether Debezium has sent this in place of a long value that an UPDATE has left as it was.
+/// It has a form for each of the origin's types, so this takes a value as it was sent, as text or JSON.
+pub fn is_placeholder(sent: &str) -> bool {
+    const MARK: &str = "__debezium_unavailable_value";
+    /// Without quotes, their escapes and spaces.
+    static FORMS: LazyLock<Vec<String>> = LazyLock::new(|| {
+        let each = |show: fn(u8) -> String| Vec::from_iter(MARK.bytes().map(show));
+        let base64 = BASE64_STANDARD.encode(MARK);
+        let (numbers, hex) =
+            (each(|it| it.to_string()).join(","), each(|it| format!("{it:02x}")).concat());
+        // The last is the UUID that Java derives from the mark.
+        let elements = [MARK, &base64, &numbers, &hex, "b68a35a7-17ad-35b3-af2a-ae46edb4545a"];
+        let arrays = elements.map(|it| format!("[{it}]"));
+        [MARK.into(), base64, format!("{{{MARK}:{MARK}}}")].into_iter().chain(arrays).collect()
+    });
+    let bare =
+        || sent.bytes().filter(|it| !matches!(it, b'"' | b'\\') && !it.is_ascii_whitespace());
+    sent.len() >= MARK.len() && FORMS.iter().any(|form| bare().eq(form.bytes()))
 }

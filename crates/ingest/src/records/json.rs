@@ -34,6 +34,8 @@ struct Filling {
     count: usize,
     /// The rows that have left it out.
     absent: Vec<usize>,
+    /// The value that the only row keeps.
+    kept: Option<ArrayRef>,
 }
 
 pub fn decode(
@@ -45,7 +47,7 @@ pub fn decode(
     let filling = |column: &Column| {
         let mut reader = ColumnReader::new(column.data_type, reading.zone);
         reader.reserve(records.len());
-        Filling { reader, count: 0, absent: Vec::new() }
+        Filling { reader, count: 0, absent: Vec::new(), kept: None }
     };
     let (removes, places, known, schema, logical, mut members) = Default::default();
     let columns = table.columns.iter().map(filling).collect();
@@ -57,7 +59,12 @@ pub fn decode(
         }
     }
     let arrays = rows.columns.into_iter().enumerate().map(|(index, mut own)| {
-        rows::with_defaults((table, index), own.reader.finish(), &own.absent, writer)
+        rows::with_defaults(
+            (table, index),
+            own.kept.unwrap_or_else(|| own.reader.finish()),
+            &own.absent,
+            writer,
+        )
     });
     let (arrays, mut first) = (arrays.collect::<Result<Vec<_>>>()?, 0);
     for run in rows.removes.chunk_by(bool::eq) {
@@ -72,11 +79,26 @@ pub fn decode(
     Ok(())
 }
 
+fn unframed(bytes: &[u8]) -> Result<&str> {
+    match bytes {
+        // A schema registry's framing, and a byte order mark.
+        [0, _, _, _, _, rest @ ..] | [0xef, 0xbb, 0xbf, rest @ ..] | rest => utf8(rest),
+    }
+}
+
+pub fn is_event(record: &Record) -> bool {
+    let whole = unframed(record.bytes).ok().and_then(|it| serde_json::from_str(it).ok());
+    whole.is_some_and(|whole: serde_json::Value| {
+        let kind = whole["op"].as_str().or(whole["payload"]["op"].as_str());
+        matches!(kind, Some("c" | "r" | "u" | "d" | "t"))
+    })
+}
+
 impl Filling {
     fn truncate(&mut self, count: usize) {
         self.reader.truncate(count);
         self.absent.pop_if(|row| *row == count);
-        self.count = count;
+        (self.count, self.kept) = (count, None);
     }
 }
 
@@ -90,6 +112,10 @@ impl<'a> Rows<'a> {
                 continue;
             };
             let pushed = match std::mem::replace(&mut self.columns[place].count, row + 1) == row {
+                true if self.reading.is_debezium && connect::is_placeholder(value) => {
+                    self.columns[place].kept = Some(record.kept(place)?);
+                    Ok(())
+                }
                 true => self.push_value(place, key, value),
                 false => Err(given_twice()),
             };
@@ -120,10 +146,7 @@ impl<'a> Rows<'a> {
 
     /// Leaves the fields of the record's row in `members`, and says what is to be done with it.
     fn unwrap(&mut self, record: &Record<'a>, members: &mut Members<'a>) -> Result<Op> {
-        let text = match record.bytes_for(self.table)? {
-            // A schema registry's framing, and a byte order mark.
-            [0, _, _, _, _, rest @ ..] | [0xef, 0xbb, 0xbf, rest @ ..] | rest => utf8(rest)?,
-        };
+        let text = unframed(record.bytes_for(self.table)?)?;
         members.read(text).map_err(invalid)?;
         let mut schema = None;
         if members.0.len() == 2
@@ -141,10 +164,26 @@ impl<'a> Rows<'a> {
         if !is_event {
             return Ok(if record.is_tombstone { Op::Remove } else { Op::Insert });
         }
-        let (op, field) =
-            meaning_of_event(members.get("op").and_then(|it| unquote(it).ok()).as_deref())?;
+        let (op, field) = record
+            .meaning_of_event(members.get("op").and_then(|it| unquote(it).ok()).as_deref())?;
+        let before = members.get("before").filter(|it| op == Op::Insert && it.starts_with('{'));
         members.read(members.get(field).unwrap_or_default()).map_err(|_| lacks_row(field))?;
-        Ok(op)
+        match record.aspect == Aspect::Plain
+            && before.is_some_and(|it| self.changes_key(it, members))
+        {
+            true => Err(needs_earlier_row()),
+            false => Ok(op),
+        }
+    }
+
+    fn changes_key(&mut self, before: &'a str, after: &Members<'a>) -> bool {
+        let mut earlier = Members::default();
+        self.place(after);
+        earlier.read(before).is_ok()
+            && after.0.iter().zip(&self.places).any(|((name, value), (_, place))| {
+                place.is_some_and(|it| is_needed(self.table, Op::Remove, it))
+                    && earlier.get(name).is_some_and(|old| old != *value)
+            })
     }
 
     fn push_value(&mut self, place: usize, key: &str, value: &str) -> Result<()> {

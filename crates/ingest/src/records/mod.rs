@@ -52,6 +52,21 @@ pub struct Reading {
 pub struct Record<'a> {
     bytes: &'a [u8],
     is_tombstone: bool,
+    has_key: bool,
+    aspect: Aspect<'a>,
+}
+
+/// What to make of a record whose effect depends on the row before it. Such a one is decoded alone.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Aspect<'a> {
+    /// What it says by itself.
+    Plain,
+    /// The removal of the row in this field of a change event, which gives that row's key.
+    KeyIn(&'static str),
+    /// An event's new row. These are the values, by column, of the one that it replaces.
+    Over(&'a [Option<ArrayRef>]),
+    /// A tombstone's key with its quotes.
+    Verbatim,
 }
 
 #[derive(Default)]
@@ -64,7 +79,21 @@ pub struct Decoded {
 
 impl<'a> Record<'a> {
     pub fn new(key: Option<&'a [u8]>, value: Option<&'a [u8]>) -> Self {
-        Self { bytes: value.or(key).unwrap_or_default(), is_tombstone: value.is_none() }
+        Self {
+            bytes: value.or(key).unwrap_or_default(),
+            is_tombstone: value.is_none(),
+            has_key: key.is_some(),
+            aspect: Aspect::Plain,
+        }
+    }
+
+    pub fn as_to(self, aspect: Aspect<'a>) -> Self {
+        Self { aspect, ..self }
+    }
+
+    /// Whether it is a tombstone whose key is either a JSON string or a text with quotes.
+    pub fn has_quoted_key(&self) -> bool {
+        self.is_tombstone && self.bytes.trim_ascii_start().starts_with(b"\"")
     }
 }
 
@@ -81,6 +110,15 @@ impl Reading {
         }
     }
 
+    /// Whether a record tells of a change at its origin, even if that cannot be applied.
+    pub fn is_event(&self, schemas: &AvroSchemas, record: &Record) -> bool {
+        match self.format {
+            _ if !self.is_debezium || record.is_tombstone => false,
+            Format::Avro => schema_id(record).is_some_and(|id| schemas.may_be_of_events(id)),
+            _ => json::is_event(record),
+        }
+    }
+
     /// `schemas` has those that the records name, if they are Avro.
     pub fn decode(
         &self,
@@ -90,8 +128,10 @@ impl Reading {
     ) -> Result<Decoded> {
         self.check(table)?;
         let is_avro = matches!(self.format, Format::Avro);
-        let kind =
-            |it: &Record| (it.is_bare_key(), is_avro.then(|| (it.is_tombstone, schema_id(it))));
+        let is_json = matches!(self.format, Format::Json);
+        let kind = |it: &Record| {
+            (it.is_bare_key(), !is_json && it.is_tombstone, schema_id(it).filter(|_| is_avro))
+        };
         let decode = |records: &[Record]| {
             let mut decoded = Decoded::default();
             env::contain(|| match &self.format {
@@ -100,6 +140,9 @@ impl Reading {
                 }
                 Format::Json => json::decode(self, (table, writer), records, &mut decoded),
                 Format::Avro => avro::decode(self, (table, writer), schemas, records, &mut decoded),
+                Format::Csv { .. } if records[0].is_tombstone => {
+                    json::decode(self, (table, writer), records, &mut decoded)
+                }
                 Format::Csv { options, columns } => {
                     let lines =
                         copy::Decoder::new(table.clone(), columns, options.clone(), writer.clone());
@@ -108,9 +151,6 @@ impl Reading {
                     decoded.push((table, writer), Op::Insert, rows.columns().into())
                 }
             })?;
-            if self.is_debezium {
-                decoded.runs.iter().try_for_each(|(_, rows)| connect::check_available(rows))?;
-            }
             Ok(decoded)
         };
         let (mut all, mut first) = (Decoded::default(), 0);
@@ -134,7 +174,9 @@ impl Reading {
         let mut keys = ColumnReader::new(table.columns[key].data_type, self.zone);
         for record in records {
             let text = utf8(record.bytes)?;
-            keys.push_text(crate::json::unquote(text).unwrap_or(text.into()).as_bytes())?;
+            let is_json = record.has_quoted_key() && record.aspect != Aspect::Verbatim;
+            let unquoted = is_json.then(|| crate::json::unquote(text).ok()).flatten();
+            keys.push_text(unquoted.unwrap_or(text.into()).as_bytes())?;
         }
         let nulls = |column: &Column| new_null_array(&column.data_type.arrow(), records.len());
         let mut arrays = Vec::from_iter(table.columns.iter().map(nulls));
@@ -151,7 +193,32 @@ impl<'a> Record<'a> {
 
     /// Whether it is a tombstone whose key is one value, and no object or record.
     fn is_bare_key(&self) -> bool {
-        self.is_tombstone && !matches!(self.bytes.trim_ascii_start(), [] | [b'{' | 0, ..])
+        let is_framed = match self.bytes.trim_ascii_start() {
+            [b'{', rest @ ..] => rest.trim_ascii_start().starts_with(b"\""),
+            other => other.starts_with(&[0]),
+        };
+        self.is_tombstone && self.has_key && !is_framed
+    }
+
+    /// What it does as a change event of this kind, and which of its fields has the row.
+    fn meaning_of_event(&self, kind: Option<&str>) -> Result<(Op, &'static str)> {
+        match kind {
+            _ if let Aspect::KeyIn(field) = self.aspect => Ok((Op::Remove, field)),
+            Some("c" | "r" | "u") => Ok((Op::Insert, "after")),
+            Some("d") => Ok((Op::Remove, "before")),
+            Some("t") => Err(truncation()),
+            _ => Err(malformed("a change event needs an \"op\" of c, r, u or d")),
+        }
+    }
+
+    /// The value that a column keeps, since the event has Debezium's placeholder for it.
+    fn kept(&self, column: usize) -> Result<ArrayRef> {
+        let Aspect::Over(earlier) = self.aspect else { return Err(needs_earlier_row()) };
+        earlier.get(column).cloned().flatten().ok_or_else(|| {
+            malformed(
+                "the event lacks a long value, and no row has it; give its table REPLICA IDENTITY FULL",
+            )
+        })
     }
 
     /// Only a keyed table has a use for a tombstone.
@@ -229,14 +296,14 @@ fn prefer_exact<K: AsRef<str>>(table: &Relation, places: &mut [(K, Option<usize>
         .for_each(|it| it.1 = None);
 }
 
-/// What a change event of this kind does, and which of its fields has the row.
-fn meaning_of_event(kind: Option<&str>) -> Result<(Op, &'static str)> {
-    match kind {
-        Some("c" | "r" | "u") => Ok((Op::Insert, "after")),
-        Some("d") => Ok((Op::Remove, "before")),
-        Some("t") => Err(Error::unsupported("a change event for TRUNCATE")),
-        _ => Err(malformed("a change event needs an \"op\" of c, r, u or d")),
-    }
+/// Why an update gives no rows by itself: it lacks a long value, or changes its row's key.
+pub fn needs_earlier_row() -> Error {
+    malformed("the event can be applied only to the row before it")
+}
+
+/// Why the event that its origin was truncated gives no rows.
+pub fn truncation() -> Error {
+    Error::unsupported("a change event for TRUNCATE")
 }
 
 #[cold]

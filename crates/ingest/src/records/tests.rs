@@ -205,3 +205,47 @@ fn avro_keeps_unions_unscaled_decimals_and_nested_infinities() {
     ];
     check(&plain(Format::Avro), &schemas, &cases);
 }
+
+#[test]
+fn an_avro_update_that_lacks_a_value_or_changes_its_key_needs_the_earlier_row() {
+    let mark = b"\x38__debezium_unavailable_value";
+    let numbers = mark[1..].iter().flat_map(|it| [it << 1, 1]);
+    let forms = [
+        (json!("string"), mark.to_vec()),
+        (json!("bytes"), mark.to_vec()),
+        (json!({"type": "array", "items": "string"}), [&[2][..], mark, &[0]].concat()),
+        (json!({"type": "array", "items": "bytes"}), [&[2][..], mark, &[0]].concat()),
+        (
+            json!({"type": "array", "items": "long"}),
+            [0x38].into_iter().chain(numbers).chain([0]).collect(),
+        ),
+        (json!({"type": "map", "values": "string"}), [&[2][..], mark, mark, &[0]].concat()),
+    ];
+    let reading = Reading { is_debezium: true, ..plain(Format::Avro) };
+    let (table, writer) = (
+        table(Kind::Keyed { primary_key: vec![0] }),
+        Writer::new(Default::default(), Zone::UTC, ""),
+    );
+    let kept: ArrayRef = Arc::new(arrow::array::StringArray::from(vec!["kept"]));
+    let earlier = [None, None, None, Some(kept.clone())];
+    for (of, placeholder) in forms {
+        let fields =
+            json!([{"name": "meter_id", "type": "int"}, {"name": "note", "type": ["null", of]}]);
+        let fields = json!([
+            {"name": "before", "type": ["null", {"type": "record", "name": "R", "fields": fields}]},
+            {"name": "after", "type": "R"},
+            {"name": "op", "type": "string"},
+        ]);
+        let mut schemas = AvroSchemas::default();
+        schemas.add(1, json!({"type": "record", "name": "E", "fields": fields}));
+        let decode = |bytes: &[u8], aspect| {
+            reading.decode((&table, &writer), &schemas, &[value(bytes).as_to(aspect)]).unwrap()
+        };
+        let lacking = [&b"\0\0\0\0\x01\0\x02\x02"[..], &placeholder, b"\x02u"].concat();
+        for event in [&lacking[..], b"\0\0\0\0\x01\x02\x04\0\x02\0\x02u"] {
+            assert_eq!(decode(event, Aspect::Plain).rejects, [(0, needs_earlier_row())], "{of}");
+        }
+        assert_eq!(decode(&lacking, Aspect::Over(&earlier)).runs[0].1.column(3), &kept);
+        assert_eq!(decode(b"\0\0\0\0\x01\x02\x02\0\x02\0\x02u", Aspect::Plain).rejects, []);
+    }
+}

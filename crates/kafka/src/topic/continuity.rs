@@ -3,15 +3,23 @@
 //! After an unclean election or a restore of Kafka, other records take offsets that have been read.
 //! A restore repeats leader epochs too, so the last record is read again and compared. If compaction
 //! may have removed it, the sign is an earlier record whose timestamp is above all that were read.
-//! Those signs say where the log was cut. If there is none, the place's mark decides.
+//! Those signs say where the log was cut. If there is none, the place's mark decides, and then
+//! the first records of the last one's leader epoch, in case the marks were not restored.
 //! `journal/bugs/source_skips_a_restored_log.md` has the cases.
 
-use krafka::admin::{ConfigResource, DescribeConfigsOptions, ListOffsetsOptions};
-use krafka::admin::{ListedOffset, OffsetSpec};
-use tidemark_base::{Code, Error, Result, stable_hash};
-use tidemark_catalog::{LastRecord, Offset};
+use std::time::Duration;
 
-use super::{PATIENCE, Record, Topic, failure, unlisted};
+use krafka::admin::{ListOffsetsOptions, ListedOffset, OffsetSpec};
+use krafka::error::ErrorCode;
+use krafka::{KrafkaError, TimestampType};
+use tidemark_base::{Code, Error, Result, stable_hash};
+use tidemark_catalog::{LastRecord, Offset, RecordRun};
+
+use super::{Cleanup, Record, Topic, failure, unlisted};
+
+/// The library repeats a search by time for this long if it finds nothing.
+const LOCATE_FOR: Duration = Duration::from_secs(2);
+const OPENING_OFFSETS: u64 = 100;
 
 /// What to keep of a partition's last record.
 pub(super) fn remember(record: &Record, max_timestamp_ms: i64) -> LastRecord {
@@ -20,7 +28,19 @@ pub(super) fn remember(record: &Record, max_timestamp_ms: i64) -> LastRecord {
     let hashes = parts.map(|it| it.map_or(0, stable_hash)).chain([record.timestamp as u64]);
     let digest = stable_hash(&Vec::from_iter(hashes.flat_map(u64::to_le_bytes)));
     let (offset, leader_epoch) = (record.offset as u64, record.leader_epoch);
-    LastRecord { offset, leader_epoch, digest, max_timestamp_ms, mark: None }
+    LastRecord { offset, leader_epoch, digest, max_timestamp_ms, mark: None, opening: None }
+}
+
+/// A leader epoch's opening with one more record, unless it is long enough.
+pub(super) fn extended(opening: Option<RecordRun>, record: &Record) -> Option<RecordRun> {
+    let offset = record.offset as u64;
+    let RecordRun { start, digest, .. } =
+        opening.unwrap_or(RecordRun { start: offset, end: offset, digest: 0 });
+    if offset >= start + OPENING_OFFSETS {
+        return opening;
+    }
+    let parts = [digest, offset, remember(record, 0).digest].map(u64::to_le_bytes);
+    Some(RecordRun { start, end: offset + 1, digest: stable_hash(parts.as_flattened()) })
 }
 
 /// `to` is the first offset that is known to be lost.
@@ -41,7 +61,8 @@ impl Topic {
         let Some(record) = self.last_before(topic_id, (partition, next), u64::MAX).await? else {
             return Ok(next.into());
         };
-        let newest = self.locate(partition, OffsetSpec::MaxTimestamp).await?.timestamp;
+        let newest =
+            self.locate(partition, OffsetSpec::MaxTimestamp).await?.and_then(|it| it.timestamp);
         Ok(Offset { next, last: Some(remember(&record, newest.unwrap_or(record.timestamp))) })
     }
 
@@ -63,26 +84,65 @@ impl Topic {
         let cut = self.cut_before(partition, last).await?.or((end < next).then_some(end));
         // Where records have been dropped unread, that is the error to give.
         let check_mark = async || match last.mark.filter(|_| start <= next) {
-            Some(mark) => self.check_mark(partition, mark).await,
+            Some(mark) => {
+                self.check_mark(partition, mark).await?;
+                self.check_opening(topic_id, (partition, start), last.opening).await
+            }
             None => Ok(()),
         };
-        let unmarked = LastRecord { mark: None, ..last };
+        let unmarked = LastRecord { mark: None, opening: None, ..last };
+        if found.as_ref().is_some_and(|it| remember(it, last.max_timestamp_ms) == unmarked)
+            && cut.is_none()
+        {
+            return check_mark().await;
+        }
+        let may_be_compacted = self.cleanup().await? != Cleanup::FromItsStart;
+        // For these the library gives the producer's time, and the broker's once they are compacted.
+        let may_be_restamped =
+            |it: &Record| may_be_compacted && it.timestamp_type == TimestampType::LogAppendTime;
         let is_replaced = match found {
             _ if cut.is_some() => true,
-            Some(record) if remember(&record, last.max_timestamp_ms) == unmarked => {
-                return check_mark().await;
+            Some(it) if may_be_restamped(&it) => {
+                (it.offset as u64, it.leader_epoch) != (last.offset, last.leader_epoch)
             }
             Some(_) => true,
-            None => start <= last.offset && self.is_compacted().await == Some(false),
+            None => start <= last.offset && !may_be_compacted,
         };
         let later = OffsetSpec::Timestamp(last.max_timestamp_ms.saturating_add(1).max(0));
+        let has_later = start < end
+            && self
+                .locate(partition, OffsetSpec::MaxTimestamp)
+                .await?
+                .is_some_and(|it| it.timestamp > Some(last.max_timestamp_ms));
+        let later = if has_later { self.locate(partition, later).await? } else { None };
         // The broker's answer may be a transaction's marker, or an aborted record.
-        let from = u64::try_from(self.locate(partition, later).await?.offset).unwrap_or(end);
-        let is_new = |it: &Record| it.timestamp > last.max_timestamp_ms;
-        let new = self.find(topic_id, (partition, from..end), is_new).await?.filter(is_new);
+        let from = later.map_or(end, |it| it.offset as u64);
+        let is_later = |it: &Record| it.timestamp > last.max_timestamp_ms;
+        let new = self.find(topic_id, (partition, from..end), is_later).await?;
+        let new = new.filter(|it| is_later(it) && (is_replaced || !may_be_restamped(it)));
         match new.map(|it| it.offset as u64).into_iter().chain(cut).min() {
             None if !is_replaced => check_mark().await,
             to => Err(was_cut(partition, to)),
+        }
+    }
+
+    /// Fails if a log that begins at `start` should still have some records as they were, and has not.
+    async fn check_opening(
+        &self,
+        topic_id: [u8; 16],
+        (partition, start): (u32, u64),
+        opening: Option<RecordRun>,
+    ) -> Result<()> {
+        let Some(read) = opening.filter(|it| start <= it.start) else { return Ok(()) };
+        let mut found = None;
+        let take = |record: &Record| {
+            found = extended(found, record);
+            false
+        };
+        self.find(topic_id, (partition, read.start..read.end), take).await?;
+        match found != opening && self.cleanup().await? == Cleanup::FromItsStart {
+            true => Err(was_cut(partition, None)),
+            false => Ok(()),
         }
     }
 
@@ -95,18 +155,18 @@ impl Topic {
         Ok(u64::try_from(end.map_err(failure)?.end_offset).ok().filter(|it| *it <= last.offset))
     }
 
-    async fn locate(&self, partition: u32, which: OffsetSpec) -> Result<ListedOffset> {
+    async fn locate(&self, partition: u32, which: OffsetSpec) -> Result<Option<ListedOffset>> {
         let (admin, asked) = (self.kafka.admin(), [(self.partition(partition), which)]);
-        let all = admin.list_offsets(asked, ListOffsetsOptions::default().timeout(PATIENCE)).await;
-        all.map_err(failure)?.into_values().next().ok_or_else(unlisted)?.map_err(failure)
-    }
-
-    /// Unknown if the brokers do not say. A source's login need not have the right to ask.
-    async fn is_compacted(&self) -> Option<bool> {
-        let (admin, asked) = (self.kafka.admin(), [ConfigResource::topic(&self.name)]);
-        let options = DescribeConfigsOptions::default().timeout(PATIENCE);
-        let settings = admin.describe_configs(asked, options).await.ok()?.into_values().next()?;
-        let policy = settings.ok()?.into_iter().find(|it| it.name == "cleanup.policy")?;
-        Some(policy.value?.contains("compact"))
+        let all =
+            admin.list_offsets(asked, ListOffsetsOptions::default().timeout(LOCATE_FOR)).await;
+        match all.map_err(failure)?.into_values().next().ok_or_else(unlisted)? {
+            // The library gives "there is none" the code with which a new leader says "not yet".
+            Err(error @ KrafkaError::Broker { code: ErrorCode::OffsetNotAvailable, .. })
+                if error.to_string().contains("reported no offset") =>
+            {
+                Ok(None)
+            }
+            found => found.map(Some).map_err(failure),
+        }
     }
 }

@@ -19,7 +19,12 @@ use tidemark_catalog::{KafkaMark, Offsets};
 use super::{PATIENCE, Topic, failure, unlisted};
 
 /// By default Kafka forgets a group after seven days.
-const RENEW_AFTER: Duration = Duration::from_secs(12 * 3600);
+pub(super) const RENEW_AFTER: Duration = Duration::from_secs(12 * 3600);
+/// A reader that is behind waits longer, since a mark's age also tells how long it has been so.
+pub(super) const RENEW_BEHIND_AFTER: Duration = Duration::from_secs(72 * 3600);
+
+/// The code of the error that Kafka no longer has a mark.
+pub const LOST_MARK: Code = Code(*b"55K01");
 
 fn group(mark: KafkaMark) -> String {
     format!("tidemark-source-{:016x}", mark.id)
@@ -36,22 +41,28 @@ fn group_failure(error: KrafkaError) -> Error {
 }
 
 impl Topic {
-    /// Gives a new mark to the places that have none, or an old one.
-    pub async fn mark(&self, places: &mut Offsets) -> Result<()> {
-        let (now, mut made) = (Timestamp::now(), None);
-        for (partition, last) in
-            places.iter_mut().filter_map(|it| Some((it.0, it.1.last.as_mut()?)))
-        {
-            if last.mark.is_none_or(|it| now.since(it.made_at) > RENEW_AFTER) {
-                if made.is_none() {
-                    let mark = KafkaMark { made_at: now, id: env::random() };
-                    self.leave(mark, *partition).await?;
-                    made = Some(mark);
-                }
-                last.mark = made;
-            }
-        }
+    /// Gives a new mark to each place, unless it has one that is within an age.
+    pub async fn mark(
+        &self,
+        places: &mut Offsets,
+        now: Timestamp,
+        age: Option<Duration>,
+    ) -> Result<()> {
+        let is_fresh = |mark: KafkaMark| age.is_some_and(|age| now.since(mark.made_at) <= age);
+        let lasts = places.iter_mut().filter_map(|it| Some((*it.0, it.1.last.as_mut()?)));
+        let due = Vec::from_iter(lasts.filter(|(_, last)| !last.mark.is_some_and(is_fresh)));
+        let Some(&(partition, _)) = due.first() else { return Ok(()) };
+        // A place counts as later only if its mark does.
+        let after_each = due.iter().filter_map(|it| Some(Timestamp(it.1.mark?.made_at.0 + 1)));
+        let mark = KafkaMark { made_at: after_each.fold(now, Ord::max), id: env::random() };
+        self.leave(mark, partition).await?;
+        due.into_iter().for_each(|(_, last)| last.mark = Some(mark));
         Ok(())
+    }
+
+    /// Fails unless the login may leave marks.
+    pub async fn check_may_mark(&self) -> Result<()> {
+        self.leave(KafkaMark { made_at: Timestamp(0), id: env::random() }, 0).await
     }
 
     async fn leave(&self, mark: KafkaMark, partition: u32) -> Result<()> {
@@ -70,11 +81,11 @@ impl Topic {
         let first =
             all.and_then(|it| it.into_values().next().transpose()).map_err(group_failure)?;
         first.and_then(|it| it.offset).map(drop).ok_or_else(|| {
-            Code::WRONG_STATE.error(format!(
+            LOST_MARK.error(format!(
                 "Kafka may have been restored, since it has lost the group {} that marks what was \
                  read of partition {partition}; create the source again, to start where each \
-                 partition was restored, or at the offsets in system.sources if the group has only \
-                 expired or been deleted",
+                 partition was restored. If the group has only expired or been deleted, ALTER \
+                 SOURCE ... ACCEPT goes on from the offsets in system.sources",
                 group(mark)
             ))
         })

@@ -17,7 +17,7 @@ pub fn variable(suffix: &str) -> String {
 }
 
 pub fn control(verb: &str) {
-    assert!(Command::new(variable("_CONTROL")).arg(verb).status().unwrap().success());
+    assert!(Command::new(variable("_CONTROL")).args(verb.split(' ')).status().unwrap().success());
 }
 
 /// A new client, which knows nothing that is out of date.
@@ -42,8 +42,20 @@ impl Topic {
         topic
     }
 
+    /// One partition with replicas at these brokers, of which the first leads.
+    pub async fn at(brokers: &[i32], settings: &'static [(&str, &str)]) -> Self {
+        let topic = Self { name: format!("topic-{}", fastrand::u64(..)), partitions: 1, settings };
+        topic.create_at(brokers).await;
+        topic
+    }
+
     pub async fn create(&self) {
-        let new = NewTopic::new(&self.name, self.partitions, 1).unwrap();
+        self.create_at(&[1]).await
+    }
+
+    async fn create_at(&self, brokers: &[i32]) {
+        let replicas = (0..self.partitions).map(|it| (it, brokers.to_vec()));
+        let new = NewTopic::with_replica_assignment(&self.name, replicas.collect()).unwrap();
         let new = self.settings.iter().fold(new, |new, it| new.with_config(it.0, it.1));
         let all = client().await.admin().create_topics([new], Default::default()).await;
         all.unwrap().into_values().for_each(Result::unwrap);
@@ -77,6 +89,12 @@ impl Topic {
         format!(
             "CREATE SOURCE s INTO t FROM KAFKA (brokers = '{brokers}', topic = '{topic}', {options})"
         )
+    }
+
+    /// The statement that has the sink `k` send the view `v` to it.
+    pub fn sink(&self) -> String {
+        let options = format!("brokers = '{}', topic = '{}'", variable(""), self.name);
+        format!("CREATE SINK k FROM v INTO KAFKA ({options}, format = 'json')")
     }
 
     /// One for its first partition.

@@ -1,7 +1,7 @@
 //! Each format, from a topic to a table and its rejects.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 
 use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::{Json, Router};
@@ -106,8 +106,9 @@ async fn change_events_keep_a_keyed_table_in_step() {
     }
 }
 
-/// A schema registry that wants a login, and fails while `is_down`.
+/// A schema registry that wants a login, and fails while `is_down`. At first it denies schema 3.
 async fn registry(is_down: Arc<AtomicBool>) -> String {
+    let denials = Arc::new(AtomicU32::new(0));
     let reply = async move |uri: Uri, headers: HeaderMap| {
         let record = |fields| json!({"type": "record", "name": "R", "fields": fields}).to_string();
         let n = json!({"name": "n", "type": "long"});
@@ -122,6 +123,9 @@ async fn registry(is_down: Arc<AtomicBool>) -> String {
                 "schema": record(json!([{"name": "phase", "type": ["null", "grid.Phase"]}, n])),
                 "references": [{"name": "grid.Phase", "subject": "phase", "version": 3}],
             }),
+            "/schemas/ids/3" if denials.fetch_add(1, SeqCst) >= 3 => {
+                json!({"schema": record(json!([n]))})
+            }
             "/subjects/phase/versions/3" => {
                 json!({"schema": r#"{"type": "enum", "name": "grid.Phase", "symbols": ["A", "B"]}"#})
             }
@@ -178,4 +182,40 @@ async fn a_source_follows_its_table_and_obeys_defaults_and_checks() {
     catch_up(&cluster).await;
     assert_eq!(answer(&cluster, "TABLE t ORDER BY 1").await, ["1 1 7", "2 99999 7", "4 1 NULL"]);
     assert_eq!(answer(&cluster, "SELECT code FROM s_rejects").await, ["23514"]);
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn avro_waits_for_a_registry_that_is_behind() {
+    let _broker = BROKER.read().await;
+    let (cluster, topic, url) =
+        (one_node().await, Topic::new(1).await, registry(Arc::default()).await);
+    let options = format!(
+        "format = 'avro', registry = '{url}', registry_user = 'u', registry_password = 'p'"
+    );
+    topic.send([topic.record(b"\0\0\0\0\x03\x02")]).await;
+    run(&cluster, &["CREATE TABLE t (n int)", &topic.source(&options)]).await;
+    catch_up(&cluster).await;
+    assert_eq!(answer(&cluster, "TABLE t").await, ["1"]);
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_tombstone_removes_just_its_own_row() {
+    let _broker = BROKER.read().await;
+    let (cluster, texts, pairs) = (one_node().await, Topic::new(1).await, Topic::new(1).await);
+    let tombstone =
+        |topic: &Topic, key: &str| Record::tombstone(&topic.name, key.to_owned()).partition(0);
+    let ids = ["{3F25-04E0}", "", r#""north""#, "north", "south"];
+    texts.send(ids.map(|id| texts.record(json!({"id": id}).to_string()))).await;
+    texts.send([ids[0], ids[1], ids[2], r#""south""#].map(|key| tombstone(&texts, key))).await;
+    pairs
+        .send([pairs.record("1,2"), pairs.record("1,3"), tombstone(&pairs, r#"{"a":1,"b":2}"#)])
+        .await;
+    let tables =
+        "CREATE TABLE t (id text PRIMARY KEY); CREATE TABLE p (a int, b int, PRIMARY KEY (a, b))";
+    let csv = pairs.source("format = 'csv'").replace("s INTO t", "p INTO p");
+    run(&cluster, &[tables, &texts.source("format = 'json'"), &csv]).await;
+    catch_up(&cluster).await;
+    assert_eq!(answer(&cluster, "SELECT * FROM t, p").await, ["north 1 3"]);
 }

@@ -5,19 +5,26 @@
 //! ```
 
 mod broker;
+mod elections;
+mod events;
 mod expiry;
 mod faults;
 mod formats;
 mod guide;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod rights;
 mod security;
 mod sinks;
 mod snapshots;
+mod statements;
+mod stops;
 mod topics;
 mod workload;
 
 use harness::{Cluster, eventually, rows};
+
+const STATE: &str = "SELECT state, error FROM system.sources";
 
 async fn one_node() -> Cluster {
     Cluster::start(&["--nodes", "1"]).await

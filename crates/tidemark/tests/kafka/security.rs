@@ -75,3 +75,29 @@ async fn every_listener_is_read_and_no_password_is_shown() {
     catch_up(&restored).await;
     assert_eq!(answer(&restored, "SELECT count(*), sum(n) FROM t").await, ["8 4"]);
 }
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_private_key_among_certificates_is_neither_shown_nor_backed_up() {
+    let _broker = BROKER.read().await;
+    let (cluster, topic) = (one_node().await, Topic::new(1).await);
+    let file = |name| {
+        std::fs::read_to_string(std::path::Path::new(&variable("_CA")).with_file_name(name))
+            .unwrap()
+    };
+    let (both, authority) = (file("broker.pem"), file("ca.pem") + &file("ca.key"));
+    let tls = format!("tls_ca = '{authority}', tls_certificate = '{both}', tls_key = '{both}'");
+    let source = topic.source(&format!("format = 'json', {tls}"));
+    run(&cluster, &["CREATE TABLE t (n int)", &source.replace(&variable(""), &variable("_TLS"))])
+        .await;
+    let backup = cluster.dir.path().join("backup");
+    assert!(cluster.command(&["backup", backup.to_str().unwrap()]).status.success());
+    let manifest = std::fs::read_to_string(backup.join("manifest.json")).unwrap();
+    for shown in [manifest, answer(&cluster, "TABLE system.sources").await.concat()] {
+        let is_shown = |name| shown.contains(file(name).lines().nth(2).unwrap());
+        assert_eq!(
+            ["ca.key", "broker.key", "ca.pem", "broker.crt"].map(is_shown),
+            [false, false, true, true]
+        );
+    }
+}

@@ -6,24 +6,27 @@ use std::time::Duration;
 use krafka::consumer::{Consumer, IsolationLevel};
 use serde_json::{Value, json};
 
-use crate::broker::{BROKER, Topic, client, control, variable};
+use crate::broker::{BROKER, Topic, client, control};
 use crate::*;
 
 /// A consumer's copy of a view.
-struct Mirror {
+pub struct Mirror {
     consumer: Consumer,
     rows: BTreeMap<String, i64>,
     closed: u64,
     open: Option<u64>,
-    resets: usize,
+    pub resets: usize,
 }
 
 impl Mirror {
     /// Creates the sink `k` of the view `v`.
     async fn start(cluster: &Cluster) -> Self {
-        let (topic, brokers) = (Topic::new(2).await, variable(""));
-        let options = format!("brokers = '{brokers}', topic = '{}', format = 'json'", topic.name);
-        run(cluster, &[&format!("CREATE SINK k FROM v INTO KAFKA ({options})")]).await;
+        let topic = Topic::new(2).await;
+        run(cluster, &[&topic.sink()]).await;
+        Self::of(&topic).await
+    }
+
+    pub async fn of(topic: &Topic) -> Self {
         let builder = client().await.consumer_without_group().enable_auto_commit(false);
         let builder = builder.isolation_level(IsolationLevel::ReadCommitted);
         let consumer = builder.initial_offsets([(topic.partition(0), 0)]).build().await.unwrap();
@@ -43,13 +46,31 @@ impl Mirror {
         assert!(self.rows.values().all(|count| *count == 1), "{record}");
     }
 
-    async fn await_row(&mut self, row: Value) {
-        eventually(&format!("the topic has {row}"), async || {
-            for record in self.consumer.poll(Duration::from_millis(200)).await.ok()? {
-                self.take(serde_json::from_slice(&record.value.unwrap()).unwrap());
-            }
+    async fn poll(&mut self) -> Option<()> {
+        for record in self.consumer.poll(Duration::from_millis(200)).await.ok()? {
+            self.take(serde_json::from_slice(&record.value.unwrap()).unwrap());
+        }
+        Some(())
+    }
+
+    pub async fn read_to(&mut self, topic: &Topic, offset: i64) {
+        eventually("the topic is read", async || {
+            self.poll().await?;
+            (self.consumer.position(&topic.name, 0).await? >= offset).then_some(())
+        })
+        .await
+    }
+
+    pub async fn await_row(&mut self, row: Value) {
+        self.await_rows(&[row]).await
+    }
+
+    /// They are in the order of their texts.
+    pub async fn await_rows(&mut self, rows: &[Value]) {
+        eventually(&format!("the topic has {:.200}", json!(rows).to_string()), async || {
+            self.poll().await?;
             let own = self.rows.keys().map(|it| serde_json::from_str::<Value>(it).unwrap());
-            (self.open.is_none() && own.eq([row.clone()])).then_some(())
+            (self.open.is_none() && own.eq(rows.iter().cloned())).then_some(())
         })
         .await
     }
@@ -166,4 +187,32 @@ async fn documents_and_arrays_pass_from_a_source_to_a_sink_as_json() {
         ["22P02", "22P05", "22P02"]
     );
     Mirror::start(&cluster).await.await_row(row).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_long_row_or_reset_is_allowed_and_a_compacted_topic_is_refused() {
+    let (_broker, cluster) = (BROKER.read().await, one_node().await);
+    let topic = Topic::with(1, &[("max.message.bytes", "20000000")]).await;
+    let table = "CREATE TABLE v (id int PRIMARY KEY, note text)";
+    run(&cluster, &[table, "INSERT INTO v VALUES (1, repeat('x', 6000000))"]).await;
+    let compacted = Topic::with(1, &[("cleanup.policy", "compact")]).await;
+    assert!(
+        refusal(&cluster, &compacted.sink()).await.starts_with("22023 a sink's topic must not")
+    );
+    run(&cluster, &[&topic.sink()]).await;
+    Mirror::of(&topic).await.await_row(json!({"id": 1, "note": "x".repeat(6_000_000)})).await;
+
+    // A reset is one transaction, which the brokers abort after this time.
+    let admin = client().await.admin();
+    let all = admin
+        .list_transactions(Default::default())
+        .await
+        .unwrap()
+        .into_values()
+        .flatten()
+        .flatten();
+    let names = all.map(|it| it.transactional_id).filter(|it| it.starts_with("tidemark-sink-"));
+    let found = admin.describe_transactions(names, Default::default()).await.unwrap();
+    assert_eq!(found.into_values().map(|it| it.unwrap().timeout.as_secs()).min(), Some(900));
 }

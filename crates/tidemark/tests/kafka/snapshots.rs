@@ -18,7 +18,7 @@ async fn commit(topic: &Topic, records: impl Iterator<Item = krafka::Record>) {
     producer.commit().await.unwrap();
 }
 
-const EAGER_COMPACTION: &[(&str, &str)] =
+pub const EAGER_COMPACTION: &[(&str, &str)] =
     &[("cleanup.policy", "compact"), ("segment.ms", "1"), ("min.cleanable.dirty.ratio", "0")];
 
 fn folders() -> [PathBuf; 2] {
@@ -40,7 +40,7 @@ fn restore_snapshot() {
 }
 
 /// Waits until compaction has removed the record at an offset.
-async fn await_compaction(topic: &Topic, offset: i64) {
+pub async fn await_compaction(topic: &Topic, offset: i64) {
     eventually("the last record is compacted", async || {
         // The newest segment is left alone, so this begins another.
         topic.send_numbers(6..7).await;
@@ -54,7 +54,7 @@ async fn await_compaction(topic: &Topic, offset: i64) {
 }
 
 /// Has a source read a topic into a table of its own name.
-async fn read(cluster: &Cluster, name: &str, topic: &Topic, start: &str) {
+pub async fn read(cluster: &Cluster, name: &str, topic: &Topic, start: &str) {
     let source = topic.source(&format!("format = 'json', start = '{start}'"));
     let source = source.replace("s INTO t", &format!("{name} INTO {name}"));
     run(cluster, &[&format!("CREATE TABLE {name} (n int)"), &source]).await;
@@ -172,4 +172,60 @@ async fn a_source_goes_on_when_its_last_record_is_compacted_or_dropped() {
     catch_up(&cluster).await;
     let sql = "SELECT count(DISTINCT n), (SELECT count(*) FROM dropped) FROM compacted";
     assert_eq!(answer(&cluster, sql).await, ["7 7"]);
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_source_goes_on_when_its_last_record_expires_or_gets_another_timestamp() {
+    const STAMPED: &[(&str, &str)] = &[
+        EAGER_COMPACTION[0],
+        EAGER_COMPACTION[1],
+        EAGER_COMPACTION[2],
+        ("message.timestamp.type", "LogAppendTime"),
+    ];
+    let (_broker, mut cluster) = (BROKER.read().await, one_node().await);
+    let stamped = Topic::with(1, STAMPED).await;
+    let expired = Topic::with(1, &[("retention.ms", "-1")]).await;
+    // Compaction rewrites the batch, since the second record replaces the first.
+    stamped.send([1, 2].map(|time| stamped.number(1).timestamp(time))).await;
+    expired.send_numbers(0..1).await;
+    for (name, topic) in [("stamped", &stamped), ("expired", &expired)] {
+        read(&cluster, name, topic, "earliest").await;
+    }
+    catch_up(&cluster).await;
+    cluster.kill(&[0]).await;
+    let admin = client().await.admin();
+    admin.delete_records([(expired.partition(0), 1)], Default::default()).await.unwrap();
+    expired.send([expired.number(1).timestamp(1)]).await;
+    await_compaction(&stamped, 0).await;
+    cluster.restart(0);
+    catch_up(&cluster).await;
+    let sql = "SELECT count(*), (SELECT count(*) FROM expired) FROM stamped WHERE n = 1";
+    assert_eq!(answer(&cluster, sql).await, ["2 2"]);
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_restore_that_leaves_the_marks_and_the_last_record_is_an_error() {
+    let _broker = BROKER.write().await;
+    let (mut cluster, topic) = (one_node().await, Topic::with(1, &[("retention.ms", "-1")]).await);
+    let send = async |numbers: &[i32]| {
+        topic.send(numbers.iter().map(|n| topic.number(*n).timestamp(1))).await
+    };
+    send(&[1]).await;
+    read(&cluster, "t", &topic, "earliest").await;
+    catch_up(&cluster).await;
+    take_snapshot();
+    send(&[2, 3, 9]).await;
+    catch_up(&cluster).await;
+    cluster.kill(&[0]).await;
+    control("stop");
+    let [groups, older] = folders().map(|it| it.join("__consumer_offsets-0"));
+    std::fs::remove_dir_all(&older).unwrap();
+    std::fs::rename(groups, older).unwrap();
+    restore_snapshot();
+    send(&[2, 5, 9, 10]).await;
+    cluster.restart(0);
+    await_text(&cluster, STATE, "failed Kafka has lost records of partition 0").await;
+    assert_eq!(answer(&cluster, "FLUSH; TABLE t ORDER BY 1").await, ["1", "2", "3", "9"]);
 }

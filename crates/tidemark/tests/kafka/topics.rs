@@ -5,8 +5,6 @@ use krafka::Compression;
 use crate::broker::{BROKER, Topic, client, control, variable};
 use crate::*;
 
-const STATE: &str = "SELECT state, error FROM system.sources";
-
 #[tokio::test]
 #[ignore = "needs Kafka"]
 async fn only_committed_transactions_are_read_from_any_offset() {
@@ -123,4 +121,24 @@ async fn a_log_that_is_cut_and_grows_again_is_an_error() {
     run(&cluster, &["DROP SOURCE s", &topic.source("format = 'json', start = '0:2'")]).await;
     catch_up(&cluster).await;
     assert_eq!(answer(&cluster, "SELECT count(*), count(DISTINCT n) FROM t").await, ["10 10"]);
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn records_behind_an_open_transaction_are_lag_and_come_before_latest() {
+    let _broker = BROKER.read().await;
+    let (cluster, topic) = (one_node().await, Topic::new(1).await);
+    let builder = client().await.producer().transaction_timeout(harness::PATIENCE * 5);
+    let slow = builder.build_transactional(&topic.name).await.unwrap();
+    slow.begin().unwrap();
+    _ = slow.send(topic.number(0)).await.unwrap();
+    topic.send_numbers(1..4).await;
+    snapshots::read(&cluster, "whole", &topic, "earliest").await;
+    await_text(&cluster, "SELECT state, lag_records FROM system.sources", "running 4").await;
+    snapshots::read(&cluster, "late", &topic, "latest").await;
+    slow.abort().await.unwrap();
+    topic.send_numbers(4..5).await;
+    catch_up(&cluster).await;
+    assert_eq!(answer(&cluster, "TABLE whole ORDER BY 1").await, ["1", "2", "3", "4"]);
+    assert_eq!(answer(&cluster, "TABLE late").await, ["4"]);
 }

@@ -1,0 +1,155 @@
+//! Records whose effect depends on the row that the table had before them.
+//!
+//! - An update that has Debezium's placeholder for a long value keeps that value.
+//! - One that changes the table's key, which may be wider than its origin's, removes the old row.
+//! - A tombstone's key in quotes means the row with the quotes if there is one, and else a JSON string.
+//!
+//! Such a row is either stored, or comes from an earlier record of the same write.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use itertools::Itertools;
+use tidemark_base::{Code, Error, Reservation, Result};
+use tidemark_catalog::{Op, Relation};
+use tidemark_ingest::records::{Aspect, Decoded, Record, needs_earlier_row};
+use tidemark_ingest::rows::is_of_expired_key;
+use tidemark_node::{Node, Snapshot, keys_of};
+use tidemark_sql::Zone;
+use tidemark_sql::batch::size_bytes;
+
+use crate::stopped::can_stop;
+
+/// A write ends once this much has been read back for it, or copied into it.
+const MAX_BYTES: usize = 4 << 20;
+const KEYS_AT_ONCE: usize = 8;
+
+type Key = Vec<u8>;
+
+/// The rows of some keys, each with its values by column, or nothing if the table lacks it.
+#[derive(Clone, Default)]
+pub struct Earlier(HashMap<Key, Option<Vec<Option<ArrayRef>>>>);
+
+/// A record that depends on an earlier row.
+pub struct Dependent {
+    index: usize,
+    /// The keys that this row may have, the likeliest first.
+    keys: Vec<Key>,
+}
+
+pub trait Decode: Fn(&[Record]) -> Result<Decoded> {}
+impl<F: Fn(&[Record]) -> Result<Decoded>> Decode for F {}
+
+/// `plain` is what the records give by themselves.
+pub fn dependents(
+    (table, decode): (&Relation, &impl Decode),
+    records: &[Record],
+    plain: &Decoded,
+) -> Result<Vec<Dependent>> {
+    let (needy, mut found) = (needs_earlier_row(), Vec::new());
+    let events = plain.rejects.iter().filter(|it| it.1 == needy);
+    let events = events.map(|it| (it.0, [Aspect::KeyIn("before"), Aspect::KeyIn("after")]));
+    let quoted = records.iter().positions(|it| it.has_quoted_key() && !table.is_stream());
+    let quoted = quoted.map(|index| (index, [Aspect::Verbatim; 2]));
+    for (index, aspects) in events.chain(quoted).sorted_by_key(|it| it.0) {
+        let mut keys = Vec::new();
+        for aspect in aspects.into_iter().dedup() {
+            for (_, rows) in decode(&[records[index].as_to(aspect)])?.runs {
+                keys.extend(keys_of(table, &rows).iter().map(Vec::from));
+            }
+        }
+        keys.dedup();
+        found.push(Dependent { index, keys });
+    }
+    Ok(found)
+}
+
+impl Earlier {
+    /// Reads the rows for the first of these.
+    pub async fn read(
+        (node, snapshot): (&Node, &Snapshot),
+        table: &Arc<Relation>,
+        dependents: &[Dependent],
+        memory: &mut Reservation,
+    ) -> Result<Self> {
+        let keys = dependents.iter().flat_map(|it| it.keys.clone()).unique().collect_vec();
+        if !can_stop() {
+            // Nodes of the earlier release cannot be asked.
+            return Ok(Self(keys.into_iter().map(|key| (key, None)).collect()));
+        }
+        let (mut known, mut bytes) = (Self::default(), 0);
+        if snapshot.catalog.get(table.id)?.columns != table.columns {
+            return Err(
+                Code::RETRY.error(format!("\"{}\" was altered during the write", table.name))
+            );
+        }
+        for keys in keys.chunks(KEYS_AT_ONCE) {
+            let stored = node.rows_with_keys(snapshot, table, keys).await?.columns;
+            let rows = RecordBatch::try_from_iter(stored.iter().map(|it| ("", it.clone())))
+                .map_err(Error::internal)?;
+            let shown = node.writer(Zone::UTC, "").shown(table, &stored, rows.num_rows())?;
+            let mut columns = vec![None; stored.len()];
+            table.visible().into_iter().zip(shown).for_each(|(at, it)| columns[at] = Some(it));
+            known.0.extend(keys.iter().map(|key| (key.clone(), None)));
+            known.note(table, &rows, Some(&columns));
+            memory.resize(memory.bytes() + size_bytes(&rows));
+            bytes += size_bytes(&rows);
+            if bytes > MAX_BYTES {
+                break;
+            }
+        }
+        Ok(known)
+    }
+
+    /// Takes up that some rows now have these values, or are gone.
+    fn note(&mut self, table: &Relation, rows: &RecordBatch, columns: Option<&[Option<ArrayRef>]>) {
+        for (row, key) in keys_of(table, rows).iter().enumerate() {
+            if let Some(known) = self.0.get_mut(key) {
+                *known = columns
+                    .map(|all| all.iter().map(|it| Some(it.as_ref()?.slice(row, 1))).collect());
+            }
+        }
+    }
+
+    /// Decodes as many of the records as suit one write, and at least one. Returns how many.
+    pub fn decode(
+        mut self,
+        (table, decode): (&Relation, &impl Decode),
+        records: &[Record],
+        dependents: &[Dependent],
+    ) -> Result<(Decoded, usize)> {
+        let (mut all, mut done, mut bytes) = (Decoded::default(), 0, 0);
+        let mut add = |known: &mut Self, first: usize, Decoded { runs, rejects }| {
+            for (op, rows) in &runs {
+                let columns = rows.columns().iter().cloned().map(Some).collect_vec();
+                known.note(table, rows, (*op != Op::Remove).then_some(&columns));
+            }
+            all.runs.extend(runs);
+            all.rejects.extend(rejects.into_iter().map(|(at, error)| (first + at, error)));
+        };
+        for &Dependent { index, ref keys } in
+            dependents.iter().filter(|it| it.index < records.len())
+        {
+            add(&mut self, done, decode(&records[done..index])?);
+            if bytes > MAX_BYTES || keys.iter().any(|key| !self.0.contains_key(key)) {
+                return Ok((all, index));
+            }
+            let (record, row) =
+                (records[index], keys.iter().find_map(|key| self.0[key].as_deref()));
+            let mut own = decode(&[record.as_to(match row {
+                _ if !record.has_quoted_key() => Aspect::Over(row.unwrap_or_default()),
+                Some(_) => Aspect::Verbatim,
+                None => Aspect::Plain,
+            })])?;
+            if keys.len() > 1 && own.rejects.iter().all(|it| is_of_expired_key(&it.1)) {
+                own.runs.extend(decode(&[record.as_to(Aspect::KeyIn("before"))])?.runs);
+            }
+            bytes += own.runs.iter().map(|(_, rows)| size_bytes(rows)).sum::<usize>();
+            add(&mut self, index, own);
+            done = index + 1;
+        }
+        add(&mut self, done, decode(&records[done..])?);
+        Ok((all, records.len()))
+    }
+}

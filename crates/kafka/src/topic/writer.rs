@@ -1,0 +1,134 @@
+//! Writing transactions to a topic's first partition.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use krafka::error::ErrorCode;
+use krafka::producer::{DeliveryHandle, TransactionalProducer};
+use krafka::{Compression, KrafkaError};
+use tidemark_base::{Code, Error, Result, Timestamp};
+use tokio::runtime::Handle;
+
+use super::{Record, Right, Topic, failure};
+
+/// What a writer may have on its way, unless one record is longer.
+const SEND_BYTES: usize = 4 << 20;
+/// The library refuses a record that is longer than its buffer. This is Kafka's usual limit for a request.
+const MAX_RECORD_BYTES: usize = 100 << 20;
+/// Its last record is sought among so many of the last offsets.
+const SOUGHT_WITHIN: u64 = 1 << 22;
+/// The most that brokers allow a transaction by default. It is halved until they agree.
+const LONGEST_TRANSACTION: Duration = Duration::from_secs(15 * 60);
+
+pub struct Writer {
+    topic: Topic,
+    topic_id: [u8; 16],
+    may_read: bool,
+    producer: Arc<TransactionalProducer>,
+    is_open: bool,
+    /// The records that have not been acknowledged, and their size.
+    unflushed: (Vec<DeliveryHandle>, usize),
+    /// The next record gets no lower offset, unless the log has lost something.
+    end: u64,
+}
+
+impl Writer {
+    /// Ends the open transaction of any earlier writer with this name, and has its later ones refused.
+    pub async fn take_over(topic: Topic, name: String) -> Result<Self> {
+        let (found, mut longest) = (topic.describe().await?, LONGEST_TRANSACTION);
+        found.check_allows(Right::Write)?;
+        let producer = loop {
+            let builder = topic.kafka.producer().metrics_push(false).compression(Compression::Lz4);
+            let builder = builder.buffer_memory(MAX_RECORD_BYTES).transaction_timeout(longest);
+            match builder.build_transactional(name.clone()).await {
+                Err(KrafkaError::Broker { code: ErrorCode::InvalidTransactionTimeout, .. })
+                    if longest > Duration::from_secs(1) =>
+                {
+                    longest /= 2
+                }
+                built => break Arc::new(built.map_err(failure)?),
+            }
+        };
+        let (topic_id, may_read) = (found.id, found.check_allows(Right::Read).is_ok());
+        let (is_open, unflushed, end) = Default::default();
+        Ok(Self { topic, topic_id, may_read, producer, is_open, unflushed, end })
+    }
+
+    /// The error after which the topic is known to lack records that it had acknowledged.
+    pub fn loss() -> Error {
+        Code::RETRY.error("Kafka has lost records of the sink")
+    }
+
+    /// The last record that is committed, unless it is very far from the end or may not be read.
+    pub async fn last_record(&mut self) -> Result<Option<Record>> {
+        let topic = &self.topic;
+        // A commit is answered before its marker is written, and an end stops at an open transaction.
+        let written = topic.log_ends([0]).await?[&0].next;
+        self.end = topic.ends([0]).await?[&0].next;
+        if self.end < written {
+            return Err(Code::RETRY.error("Kafka: the topic has an open transaction"));
+        }
+        match self.may_read {
+            true => topic.last_before(self.topic_id, (0, self.end), SOUGHT_WITHIN).await,
+            false => Ok(None),
+        }
+    }
+
+    /// `time` is the cluster's, since brokers refuse that of a clock which is far ahead.
+    pub async fn send(
+        &mut self,
+        key: Option<String>,
+        value: Vec<u8>,
+        time: Timestamp,
+    ) -> Result<()> {
+        if !std::mem::replace(&mut self.is_open, true) {
+            self.producer.begin().map_err(failure)?;
+        }
+        if self.unflushed.1 + value.len() > SEND_BYTES {
+            self.flush().await?;
+        }
+        self.unflushed.1 += value.len() + size_of::<krafka::Record>();
+        let record = krafka::Record::new(&self.topic.name, value).partition(0);
+        let record = key.into_iter().fold(record.timestamp(time.0 / 1000), krafka::Record::key);
+        self.unflushed.0.push(self.producer.enqueue(record).await.map_err(failure)?);
+        Ok(())
+    }
+
+    /// Brokers tell a producer nothing of an unclean election, but give out its offsets again.
+    async fn flush(&mut self) -> Result<()> {
+        self.producer.flush().await.map_err(failure)?;
+        for delivery in std::mem::take(&mut self.unflushed).0 {
+            // The answer to a batch that was sent twice may have no offset.
+            let offset = u64::try_from(delivery.await.map_err(failure)?.offset).unwrap_or(self.end);
+            if offset < std::mem::replace(&mut self.end, offset + 1) {
+                return Err(Self::loss());
+            }
+        }
+        Ok(())
+    }
+
+    /// `check` is awaited once the topic has the records, so a writer that starts later waits for them.
+    pub async fn commit(&mut self, check: impl Future<Output = Result<()>>) -> Result<()> {
+        if self.is_open {
+            self.flush().await?;
+            if self.topic.describe().await?.id != self.topic_id {
+                return Err(Code::RETRY.error("Kafka: the topic has been made anew"));
+            }
+            check.await?;
+            self.producer.commit().await.map_err(failure)?;
+            // The transaction's marker takes an offset.
+            (self.is_open, self.end) = (false, self.end + 1);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Writer {
+    /// An open transaction would hold up the topic's consumers, and its next sink.
+    fn drop(&mut self) {
+        if let (true, Ok(runtime)) = (self.is_open, Handle::try_current()) {
+            let producer = self.producer.clone();
+            runtime.spawn(async move { producer.close().await });
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Each of Debezium's change events is applied, or stops its source.
+
+use std::collections::BTreeMap;
+
+use serde_json::{Value, json};
+
+use crate::broker::{BROKER, Topic};
+use crate::*;
+
+async fn send(topic: &Topic, events: &[Value]) {
+    topic.send(events.iter().map(|it| topic.record(it.to_string()))).await
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn an_event_that_cannot_be_applied_stops_the_source_just_before_it() {
+    let _broker = BROKER.read().await;
+    let (cluster, topic) = (one_node().await, Topic::new(1).await);
+    let (row, truncated) = (|id| json!({"op": "c", "after": {"id": id}}), || json!({"op": "t"}));
+    let events = [
+        row(1),
+        json!("no event"),
+        row(-1),
+        row(2),
+        row(-2),
+        truncated(),
+        row(3),
+        truncated(),
+        row(4),
+    ];
+    send(&topic, &events).await;
+    let source = topic.source("format = 'json', envelope = 'debezium'");
+    run(&cluster, &["CREATE TABLE t (id int PRIMARY KEY CHECK (id > 0))", &source]).await;
+    for (error, rows, remedy) in [
+        ("the change event at offset 2 of partition 0 cannot be applied", &["1"][..], "FLUSH"),
+        ("the origin was truncated at offset 5", &["1", "2"], "TRUNCATE t"),
+        ("the origin was truncated at offset 7", &["3"], "TRUNCATE t"),
+    ] {
+        await_text(&cluster, STATE, &format!("failed {error}")).await;
+        assert_eq!(answer(&cluster, "FLUSH; TABLE t ORDER BY 1").await, rows);
+        run(&cluster, &[remedy, "ALTER SOURCE s ACCEPT"]).await;
+    }
+    catch_up(&cluster).await;
+    assert_eq!(answer(&cluster, "TABLE t").await, ["4"]);
+    let rejects = "SELECT kafka_offset FROM s_rejects ORDER BY 1";
+    assert_eq!(answer(&cluster, rejects).await, ["1", "2", "4", "5", "7"]);
+    send(&topic, &[row(-3)]).await;
+    await_text(&cluster, STATE, "failed the change event at offset 9").await;
+}
+
+const MARK: &str = "__debezium_unavailable_value";
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn an_update_keeps_each_long_value_that_it_lacks() {
+    let _broker = BROKER.read().await;
+    let (cluster, topic) = (Cluster::start(&[]).await, Topic::new(1).await);
+    let (base64, id) =
+        ("X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11");
+    let table = "CREATE TABLE t (id int PRIMARY KEY, n int, long text NOT NULL, bytes text, \
+                 tags text[], numbers bigint[], ids uuid[], pairs jsonb, body jsonb)";
+    run(&cluster, &[table, &topic.source("format = 'json', envelope = 'debezium'")]).await;
+    let created = |key: i32| {
+        json!({"op": "c", "after": {
+            "id": key, "n": 0, "long": format!("{key:02}").repeat(200_000), "bytes": "YQ==",
+            "tags": ["a"], "numbers": [1], "ids": [id], "pairs": "{}", "body": "[2]",
+        }})
+    };
+    let updated = |key, n| {
+        json!({"op": "u", "after": {
+            "id": key, "n": n, "long": MARK, "bytes": base64, "tags": [MARK], "body": MARK,
+            "numbers": MARK.as_bytes(), "ids": ["b68a35a7-17ad-35b3-af2a-ae46edb4545a"],
+            "pairs": json!({MARK: MARK}).to_string(), "added": MARK,
+        }})
+    };
+    // First the rows are in the same write, and then they are stored and too long for one.
+    send(&topic, &Vec::from_iter((0..30).flat_map(|key| [created(key), updated(key, 1)]))).await;
+    catch_up(&cluster).await;
+    run(&cluster, &["ALTER TABLE t ADD added text DEFAULT 'old'"]).await;
+    send(&topic, &Vec::from_iter((0..60).map(|n| updated(n % 30, 2 + n / 30)))).await;
+    catch_up(&cluster).await;
+    let sql = "SELECT n, long = repeat(lpad(id::text, 2, '0'), 200000), bytes, tags, numbers, ids, \
+               pairs, body, added FROM t";
+    assert_eq!(
+        answer(&cluster, sql).await,
+        vec![format!("3 t YQ== {{a}} {{1}} {{{id}}} {{}} [2] old"); 30]
+    );
+    send(&topic, &[json!({"op": "d", "before": {"id": 0}}), updated(0, 4)]).await;
+    await_text(&cluster, STATE, "lacks a long value, and no row has it").await;
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_table_with_a_wider_key_equals_its_origin() {
+    let _broker = BROKER.read().await;
+    let (cluster, topic) = (one_node().await, Topic::new(1).await);
+    let table = "CREATE TABLE t (id int, site int, note text, PRIMARY KEY (site, id))";
+    run(&cluster, &[table, &topic.source("format = 'json', envelope = 'debezium'")]).await;
+    let (mut random, mut origin) = (fastrand::Rng::with_seed(1), BTreeMap::<i32, Value>::new());
+    for _ in 0..4 {
+        let event = |n: i32| {
+            let id = random.i32(0..20);
+            let mut after = json!({"id": id, "site": random.i32(0..3), "note": n.to_string()});
+            match (origin.insert(id, after.clone()), random.u8(0..3)) {
+                (None, _) => json!({"op": "c", "after": after}),
+                (Some(before), 0) => {
+                    origin.remove(&id);
+                    json!({"op": "d", "before": before})
+                }
+                (Some(before), kind) => {
+                    if kind == 1 {
+                        origin.get_mut(&id).unwrap()["note"] = before["note"].clone();
+                        after["note"] = MARK.into();
+                    }
+                    json!({"op": "u", "before": before, "after": after})
+                }
+            }
+        };
+        send(&topic, &Vec::from_iter((0..100).map(event))).await;
+        catch_up(&cluster).await;
+        let shown =
+            |it: &Value| format!("{} {} {}", it["id"], it["site"], it["note"].as_str().unwrap());
+        assert_eq!(
+            answer(&cluster, "TABLE t ORDER BY 1").await,
+            Vec::from_iter(origin.values().map(shown))
+        );
+    }
+}
