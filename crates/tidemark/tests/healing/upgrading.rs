@@ -1,9 +1,18 @@
 //! Two builds of neighbouring versions in one cluster. `scripts/rolling-upgrade` makes the other.
 
+#[allow(dead_code, reason = "the tests of Kafka use the rest")]
+#[path = "../kafka/broker.rs"]
+mod broker;
+#[path = "upgrading/definitions.rs"]
+mod definitions;
+#[path = "upgrading/replicas.rs"]
+mod replicas;
+
 use std::process::Output;
 
 use nix::sys::signal::Signal;
 
+use self::definitions::Definitions;
 use crate::harness::ledger::Ledger;
 use crate::harness::load::Load;
 use crate::harness::{BINARY, Cluster, eventually, program};
@@ -49,6 +58,17 @@ impl Fleet {
         self.start(index, binary).await;
     }
 
+    /// Kills all nodes, to compare their replicas.
+    async fn compare(&mut self, when: &str) {
+        replicas::await_checkpoints(&self.cluster).await;
+        self.load.advance(when).await;
+        self.cluster.await_ready().await;
+        self.cluster.kill(&[0, 1, 2]).await;
+        replicas::assert_agreed(&self.cluster, when).await;
+        (0..3).for_each(|index| self.cluster.restart(index));
+        self.cluster.await_ready().await;
+    }
+
     async fn alter(&self, change: &str) -> Result<(), tokio_postgres::Error> {
         self.cluster.connect(0).await.batch_execute(&format!("ALTER SYSTEM {change}")).await
     }
@@ -64,7 +84,7 @@ fn assert_refused(output: &Output, words: &str) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs a second build"]
+#[ignore = "needs a second build, and Kafka"]
 async fn two_releases_serve_together_until_all_nodes_have_the_later() {
     use Signal::{SIGKILL, SIGTERM};
     let (old, new) = (&binary("TIDEMARK_EARLIER"), &binary("TIDEMARK_LATER"));
@@ -73,6 +93,7 @@ async fn two_releases_serve_together_until_all_nodes_have_the_later() {
     let format = cluster.status().await["format"].as_u64().unwrap();
     let backup = |name| cluster.dir.path().join(name).display().to_string();
     let (early_backup, late_backup) = (backup("early"), backup("late"));
+    let mut definitions = Definitions::new(&cluster);
     let mut fleet = Fleet { cluster, load, ledger };
     fleet.alter("SET finish_upgrade_after = '1 day'").await.unwrap();
 
@@ -80,6 +101,9 @@ async fn two_releases_serve_together_until_all_nodes_have_the_later() {
     fleet.await_upgrade("earlier release: 2").await;
     fleet.empty(0, new).await;
     fleet.advance("with one node of the later release").await;
+    definitions.add_round().await;
+    fleet.alter("SET regions = 6").await.unwrap();
+    fleet.compare("with one node of the later release").await;
     fleet.swap(1, SIGKILL, new).await;
     for index in 0..3 {
         fleet.cluster.nodes[index].signal(Signal::SIGSTOP);
@@ -90,8 +114,13 @@ async fn two_releases_serve_together_until_all_nodes_have_the_later() {
     }
     fleet.advance("with one node of the earlier release").await;
     fleet.empty(2, old).await;
+    definitions.add_round().await;
+    fleet.alter("SET partitions = 8").await.unwrap();
+    definitions.check().await;
+    fleet.compare("with one node of the earlier release").await;
     fleet.swap(2, SIGTERM, new).await;
     fleet.await_upgrade("can go back").await;
+    definitions.add_round().await;
     assert!(fleet.cluster.command_by(new, &["backup", &early_backup]).status.success());
     // The made-up release logs this statement by a new command.
     let has_new_command = std::env::var_os("TIDEMARK_LATER").is_some();
@@ -101,11 +130,16 @@ async fn two_releases_serve_together_until_all_nodes_have_the_later() {
         has_new_command.then_some(true)
     );
 
+    let homes = definitions.homes().await;
     for binary in [old, new] {
         for (index, signal) in [SIGKILL, SIGTERM, SIGKILL].into_iter().enumerate() {
             fleet.swap(index, signal, binary).await;
         }
         fleet.advance(&format!("once all run {binary}")).await;
+        if binary == old {
+            definitions.check().await;
+            fleet.compare("after going back").await;
+        }
     }
     assert_eq!(fleet.cluster.status().await["format"], format);
     fleet.alter("SET finish_upgrade_after = '1s'").await.unwrap();
@@ -114,6 +148,8 @@ async fn two_releases_serve_together_until_all_nodes_have_the_later() {
     eventually("the upgrade is finished", is_finished).await;
     fleet.advance("as the upgrade is finished").await;
     fleet.alter("ACCEPT CLOCK").await.unwrap();
+    definitions.check().await;
+    assert_eq!(definitions.homes().await, homes);
 
     fleet.cluster.kill(&[0, 1, 2]).await;
     let too_late = program(old).args(&fleet.cluster.nodes[0].argv[1..]).output().unwrap();
@@ -123,6 +159,17 @@ async fn two_releases_serve_together_until_all_nodes_have_the_later() {
     assert!(fleet.cluster.command_by(new, &["backup", &late_backup]).status.success());
     fleet.load.finish().await;
     fleet.ledger.finish(&fleet.cluster).await;
+
+    let mut cluster = fleet.cluster;
+    // The cluster idles for as long as a region may put off its flush.
+    tokio::time::sleep(std::time::Duration::from_secs(80)).await;
+    cluster.kill(&[0, 1, 2]).await;
+    if new == BINARY {
+        replicas::assert_agreed(&cluster, "after the upgrade").await;
+    }
+    (0..3).for_each(|index| cluster.restart(index));
+    cluster.await_ready().await;
+    definitions.check().await;
 
     let earlier = Cluster::start_by(old, &[], &["--nodes", "1"]).await;
     assert_refused(
