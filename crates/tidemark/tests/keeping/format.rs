@@ -90,7 +90,7 @@ fn tree(path: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {
 fn a_folder_of_a_later_format_is_refused_and_left_as_it_is() {
     let (dir, _) = unpack::<Contents>(ARCHIVE);
     let folder = dir.path().join(HOSTS[0]);
-    let mut later = b"whatever a later release keeps\x05".to_vec();
+    let mut later = b"whatever a later release keeps\x06".to_vec();
     later.extend(crc32fast::hash(&later).to_le_bytes());
     fs::write(folder.join("identity"), &later).unwrap();
     fs::write(dir.path().join("layout"), &later).unwrap();
@@ -101,21 +101,21 @@ fn a_folder_of_a_later_format_is_refused_and_left_as_it_is() {
     up.args(["up", "--port", "0", "--dir"]).arg(dir.path());
     for mut command in [node(&folder, "127.0.0.1", &format!("{}:{PEER_PORT}", HOSTS[0])), up] {
         let refused = command.output().unwrap();
-        fails_with(refused, "has format version 5, and this release reads versions 1 to 4");
+        fails_with(refused, "has format version 6, and this release reads versions 1 to 5");
         assert!(tree(dir.path()) == before);
     }
 }
 
-/// An empty frame of a handshake in protocol version 5.
+/// An empty frame of a handshake in protocol version 6.
 fn later_frame() -> Vec<u8> {
-    let mut header = [&[5], &[0; 19][..]].concat();
+    let mut header = [&[6], &[0; 19][..]].concat();
     header.extend(crc32fast::hash(&header).to_le_bytes());
     header
 }
 
 #[tokio::test]
 async fn a_peer_of_a_later_protocol_is_refused_and_told_why() {
-    let refusal = "the peer speaks protocol version 5, and this release speaks version 4";
+    let refusal = "the peer speaks protocol version 6, and this release speaks version 5";
     let logs = async |log: &Path| {
         let has_refusal = async || fs::read_to_string(log).ok()?.contains(refusal).then_some(());
         eventually("the node says why", has_refusal).await
@@ -125,7 +125,7 @@ async fn a_peer_of_a_later_protocol_is_refused_and_told_why() {
         (TcpStream::connect(&cluster.nodes[0].address).await.unwrap(), Vec::new());
     later.write_all(&later_frame()).await.unwrap();
     later.read_to_end(&mut reply).await.unwrap();
-    assert_eq!(reply.first(), Some(&4), "the reply names the node's own version");
+    assert_eq!(reply.first(), Some(&5), "the reply names the node's own version");
     logs(&cluster.nodes[0].log).await;
     let nodes = rows(&cluster.connect(0).await, "SELECT count(*) FROM system.nodes").await;
     assert_eq!(nodes.unwrap(), ["1"]);
