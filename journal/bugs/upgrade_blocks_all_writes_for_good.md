@@ -17,4 +17,4 @@ it knows that only of the node that answers.
 **Cost.** One pass over the unflushed writes as a checkpoint opens, and a byte in each node's report.
 
 **Tests.** `the_size_in_a_checkpoint_is_counted_again` in `storage/src/tail.rs` opens checkpoints with the sizes of 0.3.0, of 0.2.0 and of a stuck cluster.
-`every_node_reports_one_that_saves_no_writes` is in `node/src/status.rs`. Neither was run without its fix. The rolling upgrade in CI now ends with an idle cluster that is restarted and written to.
+`every_node_reports_one_that_saves_no_writes` is in `node/src/status.rs`. Neither was run without its fix. By hand, a cluster that the released 0.2.0 and 0.3.0 had left stuck saved a row once it ran this build. The rolling upgrade in CI now ends with an idle cluster that is restarted and written to.

@@ -4,13 +4,13 @@
 //! changes: a fenced table takes writes, and fenced views are kept up. `ACCEPT` lifts a fence, and a
 //! view's also ends when it gets new state.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidemark_base::{CohortId, Error, RelationId, Result};
 
 use crate::change::wrong_state;
-use crate::{Catalog, Cohort, Relation};
+use crate::{Catalog, Cohort, ColumnType, Relation, Standing};
 
 impl Relation {
     /// What the readers of a fenced relation are told.
@@ -32,6 +32,31 @@ impl Catalog {
     /// Fences a relation, if it exists. One that is fenced already keeps its first reason.
     pub fn fence(&mut self, id: RelationId, reason: String) {
         self.relations.entry(id).and_modify(|it| _ = Arc::make_mut(it).fence.get_or_insert(reason));
+    }
+
+    /// The views that fail with an error of format 3 which no row can take back, since format 4 has given
+    /// them a cast that reads `infinity`. Their state lacks such rows, or has had them subtracted.
+    pub fn failing_for_good(&self, errors: &BTreeMap<RelationId, Error>) -> Vec<RelationId> {
+        let is_stale = |error: &Error| {
+            let of = |to| Error::unsupported(format_args!("an infinite {to}"));
+            [ColumnType::Date, ColumnType::Timestamp, ColumnType::TimestampTz]
+                .map(of)
+                .contains(error)
+        };
+        let failing =
+            BTreeSet::from_iter(errors.iter().filter(|it| is_stale(it.1)).map(|it| *it.0));
+        let views = failing.iter().filter_map(|id| self.get(*id).ok());
+        let first = views.filter(|view| !view.sources().iter().any(|it| failing.contains(it)));
+        first
+            .filter(|it| it.is_judged() && it.standing == Standing::Current)
+            .map(|it| it.id)
+            .collect()
+    }
+
+    /// Fences a view, and has it filled again if that loses no history.
+    pub fn doubt(&mut self, view: RelationId, reason: String) {
+        self.fence(view, reason);
+        self.relations.entry(view).and_modify(|it| Arc::make_mut(it).standing = Standing::Doubted);
     }
 
     pub(crate) fn lift_fence(&mut self, id: RelationId) {

@@ -262,6 +262,7 @@ impl MetaState {
                 self.roll_back_trial();
                 self.lengthen_old_retentions();
                 self.fence_late_readers();
+                self.doubt_views_that_cannot_heal();
                 // A trial and a fill are judged by the clocks, and may then stop more of them.
                 self.revise_clocks(now);
                 self.begin_trial(now);
@@ -309,6 +310,15 @@ impl MetaState {
             self.amend(|catalog, state| {
                 catalog.lengthen_old_retentions(last_used, &state.epochs.current().ends)
             });
+        }
+    }
+
+    fn doubt_views_that_cannot_heal(&mut self) {
+        const WHY: &str = "an earlier release has left it failing on the text 'infinity', and no \
+            correction ends that";
+        let views = self.catalog().failing_for_good(&self.epochs.current().view_errors);
+        if !views.is_empty() && !self.replays_before(5) {
+            self.amend(|catalog, _| views.iter().for_each(|id| catalog.doubt(*id, WHY.into())));
         }
     }
 

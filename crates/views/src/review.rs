@@ -1,14 +1,16 @@
 //! Judges the views of formats 1 to 3 by the rules of format 4. One whose state is not proved sound is fenced.
 //!
 //! A cohort of format 2 is planned again, and compared with its stored graph. One of
-//! [format 1](format_1) needs more.
+//! [format 1](format_1) needs more, and one of [format 3](format_3) less.
 
 mod format_1;
+mod format_3;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::DFSchema;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Case, Expr, LogicalPlan};
 use tidemark_base::release;
 use tidemark_base::{CohortId, RelationId, Result, env};
@@ -16,10 +18,11 @@ use tidemark_catalog::{Catalog, Cohort, ColumnType, PlanReport, Relation, Standi
 use tidemark_dataflow::{Call, Function};
 use tidemark_sql::PlannedView;
 
+pub use self::format_3::has_old_casts;
 use crate::cohort::Copies;
 use crate::draft::{Draft, Node};
 use crate::normal::{bind, normal_form, normal_form_of};
-use crate::{Graphs, Rules, cohort, heirs, stored};
+use crate::{Graphs, Rules, cohort, expr, heirs, stored};
 
 pub fn review(catalog: &Catalog, graphs: &Graphs) -> PlanReport {
     let mut report = PlanReport { reviewed_in: release::in_force(), ..PlanReport::default() };
@@ -118,6 +121,8 @@ fn standing(
         Standing::Changed(types)
     } else if !has_types(&types) {
         Standing::Follows(types)
+    } else if format_3::is_changed(catalog, view)? {
+        Standing::Changed(types)
     } else if inherited.is_some_and(|it| may_be_spoiled(catalog, it, view, &today)) {
         Standing::Doubted
     } else {
@@ -189,6 +194,20 @@ fn without_guards(plan: LogicalPlan) -> Result<LogicalPlan> {
         Expr::BinaryExpr(it) if it.op.is_logic_operator() => part.map_children(unguard),
         _ => Ok(Transformed::no(part)),
     })
+}
+
+fn has_operation(plan: &LogicalPlan, is_sought: impl Fn(&Expr, &DFSchema) -> bool) -> bool {
+    let visited = plan.apply_with_subqueries(|node| {
+        let mut inputs = DFSchema::empty();
+        node.inputs().iter().for_each(|input| inputs.merge(input.schema()));
+        node.apply_expressions(|whole| {
+            Ok(match expr::any(whole, |part| is_sought(part, &inputs)) {
+                true => TreeNodeRecursion::Stop,
+                false => TreeNodeRecursion::Continue,
+            })
+        })
+    });
+    !matches!(visited, Ok(TreeNodeRecursion::Continue))
 }
 
 fn rewrite(

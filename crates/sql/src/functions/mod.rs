@@ -11,6 +11,7 @@ mod cast;
 mod clock;
 mod extremes;
 pub(crate) mod format_1;
+mod format_3;
 mod histogram;
 mod interval;
 mod json;
@@ -246,7 +247,8 @@ impl Function {
     }
 
     pub fn from_udf(udf: &ScalarUDF) -> Option<Self> {
-        udf.inner().downcast_ref::<Self>().copied()
+        let within = || udf.inner().downcast_ref::<format_3::FiniteCast>().map(|it| it.0);
+        udf.inner().downcast_ref::<Self>().copied().or_else(within)
     }
 
     pub(crate) fn data_type(&self) -> DataType {

@@ -2,6 +2,9 @@
 //! It has split its regions and partitions, and has cold objects and a second backup. The other is
 //! the archive of format 3 as an upgrade leaves it.
 
+#[path = "infinity.rs"]
+mod infinity;
+
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::Path;
@@ -35,7 +38,7 @@ fn link_cold_store(dir: &Path, _: &Nodes) {
 }
 
 /// Starts an archive's folders as an operator starts a copy of a whole cluster.
-fn start_copy(dir: &Path) -> Nodes {
+pub fn start_copy(dir: &Path) -> Nodes {
     HOSTS.iter().for_each(|host| fs::remove_file(dir.join(host).join("stamp")).unwrap());
     Nodes::start(dir)
 }

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use datafusion::common::DFSchema;
-use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
+use datafusion::common::tree_node::Transformed;
 use datafusion::logical_expr::expr::Exists;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, lit};
 use itertools::Itertools;
@@ -16,7 +16,7 @@ use tidemark_catalog::{Catalog, Cohort, ColumnType, Kind, Relation};
 use tidemark_dataflow::VertexId;
 use tidemark_sql::{Function, is_read_as_in_format_1, plan_view_with_common_scales};
 
-use super::{rewrite, without_guards};
+use super::{has_operation, rewrite, without_guards};
 use crate::cohort::Copies;
 use crate::draft::Draft;
 use crate::normal::{Normal, bind, bind_by, mark_constants, normalize, normalize_by};
@@ -70,7 +70,7 @@ pub fn has_current_values(catalog: &Catalog, view: &Relation) -> Result<bool> {
     let old = bind(catalog, view, Rules::Format1);
     let new = bind_by(catalog, view, plan_view_with_common_scales);
     let (old, new) = (comparable(old?.plan)?, comparable(new?.plan)?);
-    if !has_only_unchanged_operations(&old) {
+    if has_operation(&old, |it, inputs| !is_unchanged(it, inputs)) {
         return Ok(false);
     }
     let mut view = view.clone();
@@ -144,20 +144,6 @@ fn operands_of(value: &Expr) -> Vec<&Expr> {
         Some(values) => values.into_iter().flat_map(operands_of).collect(),
         None => Vec::from_iter(value.as_literal().is_none().then_some(value)),
     }
-}
-
-fn has_only_unchanged_operations(plan: &LogicalPlan) -> bool {
-    let visited = plan.apply_with_subqueries(|node| {
-        let mut inputs = DFSchema::empty();
-        node.inputs().iter().for_each(|input| inputs.merge(input.schema()));
-        node.apply_expressions(|whole| {
-            Ok(match expr::any(whole, |part| !is_unchanged(part, &inputs)) {
-                true => TreeNodeRecursion::Stop,
-                false => TreeNodeRecursion::Continue,
-            })
-        })
-    });
-    matches!(visited, Ok(TreeNodeRecursion::Continue))
 }
 
 /// Whether an operation gives today what it gave in 0.1.0.

@@ -297,14 +297,19 @@ impl Writer {
 pub(super) struct Reader {
     constants: Vec<ScalarValue>,
     rules: Rules,
+    has_old_casts: bool,
 }
 
 impl Reader {
-    pub fn new(constants: &[u8], rules: Rules) -> Result<Self> {
+    pub fn new(constants: &[u8], rules: Rules, has_old_casts: bool) -> Result<Self> {
         let value =
             |array: &ArrayRef| ScalarValue::try_from_array(array, 0).map_err(tidemark_sql::error);
         let arrays = read_arrays(constants)?;
-        Ok(Self { constants: arrays.iter().map(value).collect::<Result<_>>()?, rules })
+        Ok(Self {
+            constants: arrays.iter().map(value).collect::<Result<_>>()?,
+            rules,
+            has_old_casts,
+        })
     }
 
     fn constant(&self, Constant(place): Constant) -> Result<ScalarValue> {
@@ -358,6 +363,9 @@ impl Reader {
             StoredExpr::Cast { value, to, or_null } => {
                 let cast = if or_null { try_cast } else { cast };
                 cast(self.expr(*value)?, self.data_type(to)?)
+            }
+            StoredExpr::Call(StoredFunction::Own(function), arguments) if self.has_old_casts => {
+                function.into_udf_of_format_3().call(self.exprs(arguments)?)
             }
             StoredExpr::Call(function, arguments) => function.find()?.call(self.exprs(arguments)?),
             StoredExpr::FailureOf { body, types, arguments } => {

@@ -214,7 +214,8 @@ pub fn are_same(a: &[Expr], b: &[Expr]) -> bool {
 
 pub fn decode(sealed: &[u8], catalog: &Catalog, cohort: &Cohort, rules: Rules) -> Result<Draft> {
     let StoredGraph { constants, vertices, outputs } = codec::decode(sealed)?;
-    let (reader, mut draft) = (Reader::new(&constants, rules)?, Draft::default());
+    let has_old_casts = crate::review::has_old_casts(catalog, cohort);
+    let (reader, mut draft) = (Reader::new(&constants, rules, has_old_casts)?, Draft::default());
     for (inputs, vertex) in vertices {
         let inputs = inputs.into_iter().map(VertexId).collect();
         draft.push(reader.vertex(vertex, inputs, (catalog, cohort))?)?;
