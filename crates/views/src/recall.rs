@@ -21,7 +21,7 @@ pub fn recall(catalog: &Catalog, graphs: &Graphs, report: &mut PlanReport) {
     }
     for view in catalog.unreviewed() {
         let standing = report.standings.entry(view.id).or_insert_with(|| view.standing.clone());
-        let Some(home) = catalog.home(view.id) else { continue };
+        let Some(home) = catalog.home(view.id).filter(|_| view.reviewed_in < 5) else { continue };
         let cohort = &catalog.cohorts[&home];
         // An earlier doubt has ended with the state that it was about.
         if *standing == Standing::Doubted && cohort.layout == Cohort::LAYOUT {

@@ -2,9 +2,6 @@
 //! It has split its regions and partitions, and has cold objects and a second backup. The other is
 //! the archive of format 3 as an upgrade leaves it.
 
-#[path = "infinity.rs"]
-mod infinity;
-
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::Path;

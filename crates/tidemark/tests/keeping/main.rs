@@ -17,6 +17,7 @@ mod format_4;
 mod harness;
 mod heirs;
 mod increments;
+mod infinity;
 mod ingests;
 mod lapsing;
 mod large;
