@@ -1,4 +1,4 @@
-# Newer types double a file (open for times with a precision)
+# Newer types doubled a file
 
 **Found by.** An independent test of `load` and `export`, run by a model.
 
@@ -6,8 +6,8 @@
 
 **Cause.** `load` had its own list of types, and hashed all others as text.
 
-**Fix.** It reads the first three as values. Older records keep their meaning, as [their shape](../known-files.md#tables-that-change) has those columns as text. A time's precision is still unknown to `load`, since `pg_attribute` does not give it.
+**Fix.** It reads them as values, and rounds times by the precision that `pg_attribute` now gives. Older records keep their meaning, as [their shape](../known-files.md#tables-that-change) has those columns as text or unrounded.
 
-**Test.** `documents_arrays_and_uuids_are_known_in_any_spelling`. The original script fails on 0.3.0 and holds now; this test was run only with the fix.
+**Test.** `documents_arrays_and_uuids_are_known_in_any_spelling` and `times_are_known_as_their_columns_round_them`. The original script fails on 0.3.0 and holds now; these tests were run only with the fix.
 
 **Cost.** The command parses those values too.

@@ -49,6 +49,9 @@ fn as_stored(column: &Column, text: &str, zone: Zone) -> Option<BytesMut> {
     let mut reader = ColumnReader::new(column.data_type?, zone);
     reader.push_text(text.as_bytes()).ok()?;
     let mut out = BytesMut::new();
-    ColumnWriter::new(&reader.finish(), Format::Text, Zone::UTC).ok()?.put(0, &mut out).ok()?;
+    ColumnWriter::new(&column.rounded(reader.finish()), Format::Text, Zone::UTC)
+        .ok()?
+        .put(0, &mut out)
+        .ok()?;
     Some(out)
 }

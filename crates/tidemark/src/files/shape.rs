@@ -21,13 +21,14 @@ const WIDTH: char = '|';
 #[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Shape(Vec<Option<Cell>>);
 
-/// A column's id, its name, and the type as which its values were read, unless that was text.
+/// A column's id, its name, the type as which its values were read, unless that was text, and the
+/// digits of a second to which they were rounded.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct Cell(i32, String, Option<ColumnType>);
+struct Cell(i32, String, Option<ColumnType>, #[serde(default)] Option<u8>);
 
 impl Cell {
     fn of(column: &Column) -> Self {
-        Self(column.id, column.name.clone(), column.data_type)
+        Self(column.id, column.name.clone(), column.data_type, column.digits)
     }
 }
 
@@ -57,7 +58,7 @@ impl Shape {
         let width = load.words(WIDTH).find_map(|it| it.parse().ok()).unwrap_or(usize::MAX);
         let was_read =
             |it: &_| !matches!(it, ColumnType::Uuid | ColumnType::Jsonb | ColumnType::Array(_));
-        let cell = |it: &Column| Cell(it.id, it.name.clone(), it.data_type.filter(was_read));
+        let cell = |it: &Column| Cell(it.id, it.name.clone(), it.data_type.filter(was_read), None);
         let ids = 1..=table.columns.last().map_or(0, |it| it.id);
         let before = ids.map(|id| table.columns.iter().find(|it| it.id == id).map(cell));
         let after = table.columns.iter().map(|it| Some(cell(it)));
@@ -68,8 +69,8 @@ impl Shape {
     /// Whether a file has the same hashes under this as under the table's own columns.
     pub fn reads_as(&self, table: &Table, has_values: &[bool]) -> bool {
         self.0.iter().zip_longest(table.columns.iter().zip(has_values)).all(|pair| match pair {
-            EitherOrBoth::Both(Some(Cell(id, _, of)), (column, _)) => {
-                (*id, *of) == (column.id, column.data_type)
+            EitherOrBoth::Both(Some(Cell(id, _, of, digits)), (column, _)) => {
+                (*id, *of, *digits) == (column.id, column.data_type, column.digits)
             }
             EitherOrBoth::Both(None, (_, has)) | EitherOrBoth::Right((_, has)) => !has,
             EitherOrBoth::Left(cell) => cell.is_none(),
@@ -84,8 +85,10 @@ impl Shape {
 
     /// Whether a column has since got a type that tells more values apart.
     pub fn is_narrower_than(&self, table: &Table) -> bool {
-        self.0.iter().flatten().any(|Cell(id, _, of)| {
-            of.is_some() && table.columns.iter().any(|it| it.id == *id && it.data_type != *of)
+        self.0.iter().flatten().any(|Cell(id, _, of, digits)| {
+            let differs =
+                |it: &Column| it.data_type != *of || digits.is_some() && it.digits != *digits;
+            of.is_some() && table.columns.iter().any(|it| it.id == *id && differs(it))
         })
     }
 
@@ -93,14 +96,18 @@ impl Shape {
     pub fn applied_to(&self, table: &Table) -> Table {
         let mut rest = table.columns.clone();
         let is_own = |column: &Column| self.0.iter().flatten().any(|it| it.0 == column.id);
-        let mut column = |Cell(id, name, data_type): &Cell| {
+        let mut column = |Cell(id, name, data_type, digits): &Cell| {
             // A dropped column's field may now fill a new column of its name.
             let place = rest.iter().position(|it| it.id == *id);
             let place =
                 place.or_else(|| rest.iter().position(|it| it.name == *name && !is_own(it)));
             let is_free = table.column(name).is_none();
             let dropped = || Column::dropped(is_free.then_some(name), *data_type);
-            Column { data_type: *data_type, ..place.map_or_else(dropped, |at| rest.remove(at)) }
+            Column {
+                data_type: *data_type,
+                digits: *digits,
+                ..place.map_or_else(dropped, |at| rest.remove(at))
+            }
         };
         let columns = self.0.iter().map(|cell| cell.as_ref().map(&mut column));
         let mut columns =

@@ -1,10 +1,12 @@
 //! The table that is loaded, and which of its columns a name in a file means.
 
 use anyhow::{Context, bail, ensure};
+use arrow::array::ArrayRef;
 use itertools::Itertools;
 use tidemark_catalog::access::load_id;
 use tidemark_catalog::{ColumnType, Element};
 use tidemark_ingest::names::find_alike;
+use tidemark_sql::round_times;
 use tokio_postgres::Client;
 use tokio_postgres::types::Type;
 
@@ -28,7 +30,9 @@ pub struct Column {
     pub name: String,
     pub kind: Kind,
     pub data_type: Option<ColumnType>,
-    /// The same as a cast names it.
+    /// The digits of a second that it rounds to.
+    pub digits: Option<u8>,
+    /// Its type as a cast names it.
     pub sql_type: String,
     pub is_required: bool,
     pub is_key: bool,
@@ -40,6 +44,11 @@ pub struct Column {
 }
 
 impl Column {
+    /// Values of its type, as it would store them.
+    pub fn rounded(&self, values: ArrayRef) -> ArrayRef {
+        self.digits.and_then(|digits| round_times(&values, digits).ok()).unwrap_or(values)
+    }
+
     /// One that the table no longer has. Without a name, no field fills it.
     pub fn dropped(name: Option<&String>, data_type: Option<ColumnType>) -> Self {
         use ColumnType::*;
@@ -97,6 +106,7 @@ impl Table {
                     name: row.get(1),
                     kind: Kind::of(&of),
                     data_type: column_type(&of, row.get(5)),
+                    digits: digits(&of, row.get(5)),
                     sql_type: row.get(9),
                     is_required: row.get(3),
                     has_default: row.get(10),
@@ -231,6 +241,11 @@ pub fn column_type(of: &Type, modifier: i32) -> Option<ColumnType> {
             ColumnType::Array(column_type(element, -1).map_or(Some(Element::Text), Element::of)?)
         }
     })
+}
+
+fn digits(of: &Type, modifier: i32) -> Option<u8> {
+    let has_seconds = matches!(*of, Type::TIMESTAMP | Type::TIMESTAMPTZ | Type::TIME);
+    u8::try_from(modifier).ok().filter(|_| has_seconds)
 }
 
 impl Kind {

@@ -84,7 +84,9 @@ pub fn for_each_row(
             rows.push((row, text.len() - 1));
         }
         let unify = if export.is_none() { in_days } else { std::convert::identity };
-        let arrays: Vec<_> = readers.into_iter().map(|it| Some(unify(it?.finish()))).collect();
+        let finish =
+            |(it, of): (Option<ColumnReader>, &Column)| Some(unify(of.rounded(it?.finish())));
+        let arrays: Vec<_> = readers.into_iter().zip(&table.columns).map(finish).collect();
         let spell = |array: &Option<ArrayRef>| {
             export.zip(array.as_ref()).map_or(Ok(None), |(export, it)| export.spell(it))
         };
@@ -127,6 +129,7 @@ pub fn for_each_row(
 #[inline]
 pub fn put_plain(column: &Column, cell: &[u8], zone: Zone, out: &mut Vec<u8>) -> bool {
     match (column.kind, column.data_type) {
+        _ if column.digits.is_some() => None,
         (Kind::Integer | Kind::Fraction, of) => put_plain_number(of, cell, out),
         (_, Some(ColumnType::Timestamp)) => put_utc_time(cell, Zone::UTC, out),
         (_, Some(ColumnType::TimestampTz)) => {

@@ -121,6 +121,22 @@ async fn documents_arrays_and_uuids_are_known_in_any_spelling() {
 }
 
 #[tokio::test]
+async fn times_are_known_as_their_columns_round_them() {
+    let table = "CREATE TABLE t (n int, a timestamptz(0), b timestamp(2), c time(1))";
+    let desk = Desk::start(table).await;
+    desk.write(
+        "t.csv",
+        "n,a,b,c\n1,2027-01-05T12:00:00.750Z,2027-01-05 12:00:00.125,12:00:00.25\n",
+    );
+    desk.run(&["load", "t", "t.csv"]).unwrap();
+    for name in ["again.parquet", "again.csv", "again.jsonl"] {
+        desk.run(&["export", "t", name]).unwrap();
+        assert!(desk.run(&["load", "t", name]).unwrap().contains("already"), "{name}");
+    }
+    assert_eq!(desk.rows(COUNTS).await, ["1 1"]);
+}
+
+#[tokio::test]
 async fn of_two_files_that_meet_and_are_loaded_at_once_one_is_refused() {
     let desk = Desk::start("CREATE TABLE t (n int)").await;
     desk.write_rows("a.csv", &["n"], 0..200_000);
