@@ -364,6 +364,7 @@ impl Context {
             )?)?)?;
             let plan = hiding::measure_ranges(metering::meter_repeats(plan)?)?;
             let plan = stopping::guard_conditions(hiding::short_circuits(plan)?)?;
+            let plan = hiding::name_join_keys(plan)?;
             let physical = state.query_planner().create_physical_plan(&plan, state).await?;
             let physical = metering::meter_operators(stopping::guard_operators(physical)?, task)?;
             execute_stream_partitioned(physical, task.clone())

@@ -96,6 +96,21 @@ pub(crate) fn short_circuits(plan: LogicalPlan) -> Result<LogicalPlan> {
     Ok(guarded?.data)
 }
 
+/// Gives each computed key of a join a name of its own. DataFusion finds them by their names, in which
+/// `extract` of a year and of a month do not differ.
+pub(crate) fn name_join_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let named = plan.transform_up(|node| {
+        let LogicalPlan::Join(mut join) = node else { return Ok(Transformed::no(node)) };
+        let schema = merge_schema(&[&join.left, &join.right]);
+        let keys = join.on.iter_mut().flat_map(|(left, right)| [left, right]);
+        for (at, key) in keys.enumerate().filter(|(_, key)| key.try_as_col().is_none()) {
+            *key = std::mem::take(key).alias(unused_name(format!("join_key.{at}"), &schema));
+        }
+        Ok(Transformed::yes(LogicalPlan::Join(join)))
+    });
+    Ok(named?.data)
+}
+
 /// It takes a constant column for constant even after an outer join has padded it with NULLs.
 pub(crate) fn hide_padded_columns(plan: LogicalPlan) -> Result<LogicalPlan> {
     let hidden = plan.transform_up(|node| {

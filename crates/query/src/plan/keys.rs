@@ -47,7 +47,21 @@ impl Keys {
             LogicalPlan::SubqueryAlias(alias) => {
                 alias.input.schema().iter().map(Expr::from).collect()
             }
-            _ => return self.clone(),
+            // A list's name then means its elements, so nothing stands for the list.
+            LogicalPlan::Unnest(unnest) => {
+                let (input, lists) = (unnest.input.schema(), &unnest.list_type_columns);
+                let source = |at: &usize| match lists.iter().any(|(list, _)| list == at) {
+                    true => Expr::default(),
+                    false => Expr::from(input.qualified_field(*at)),
+                };
+                unnest.dependency_indices.iter().map(source).collect()
+            }
+            LogicalPlan::Filter(_)
+            | LogicalPlan::Window(_)
+            | LogicalPlan::Sort(_)
+            | LogicalPlan::Limit(_)
+            | LogicalPlan::Join(_) => return self.clone(),
+            _ => return Self::default(),
         };
         let sources = sources.into_iter().map(Expr::unalias);
         let outputs: Vec<_> = sources.zip(node.schema().iter().map(Expr::from)).collect();
