@@ -85,6 +85,11 @@ impl Code {
         std::str::from_utf8(&self.0).unwrap_or("XX000")
     }
 
+    /// Whether one row's values can cause it. An infinite time or a NaN is "not supported" in places.
+    pub fn is_of_values(self) -> bool {
+        self.0.starts_with(b"22") || self == Self::NOT_SUPPORTED
+    }
+
     pub fn error(self, message: impl Into<String>) -> Error {
         Error { code: self, message: message.into() }
     }

@@ -29,7 +29,7 @@ pub use bind::{
 pub use datafusion::sql::sqlparser;
 pub use error::{error, external, refusal, too_many_rows};
 pub use functions::{
-    Function, Phase, as_texts, canonical, canonical_numerics, counted_set, exact_aggregates,
+    Fails, Function, Phase, as_texts, canonical, canonical_numerics, counted_set, exact_aggregates,
     extreme, infinite_key, interpolate, is_measured, is_recomputed, mark_if_cut, measured, opaque,
     ordered_set, percentile_cont, ranking, recomputed, repeats, round_times, running_text,
     time_key, with_finite_key,

@@ -136,7 +136,7 @@ impl Chain {
 /// An error that some row's values caused. Any other ends the query at once.
 fn of_data(cause: DataFusionError) -> Result<DataFusionError> {
     let cause = error(cause);
-    if cause.code.as_str().starts_with("22") { Ok(external(cause)) } else { Err(external(cause)) }
+    if cause.code.is_of_values() { Ok(external(cause)) } else { Err(external(cause)) }
 }
 
 impl PartialEq for Chain {

@@ -183,7 +183,8 @@ impl Converter {
         let wanted = calls.iter().map(|(_, call)| call.params.filter.as_deref().cloned());
         let wanted =
             wanted.collect::<Option<Vec<_>>>().and_then(|f| f.into_iter().reduce(Expr::or));
-        let argument = match wanted.filter(|_| !never_fails(&argument, &self.types)) {
+        let argument = match wanted.filter(|_| !never_fails(&argument, &self.types, self.before_5))
+        {
             Some(wanted) => {
                 let null = self.types.null(&argument)?;
                 case(vec![(wanted, argument)], null)

@@ -55,7 +55,6 @@ pub struct Converter {
     /// Whether they must become the graph that a view of format 1 has its state from.
     pub is_format_1: bool,
     /// Whether they must become the graph that release 0.3.0 or an earlier one made, faults included.
-    #[allow(dead_code)]
     pub before_5: bool,
     /// The number of the last column that was named for such a plan.
     pub last_name: usize,

@@ -404,7 +404,7 @@ fn rollup(tree: &Tree, types: &mut Types, rules: Rules) -> Result<Option<Tree>> 
     }
     filter.iter_mut().for_each(|term| lower.rekey(term));
     if lower.has_blurred_keys(&[&tree.op, &join.op])
-        || !keys.iter().all(|(_, key)| never_fails(key, lower.types))
+        || !keys.iter().all(|(_, key)| never_fails(key, lower.types, rules.before_5()))
     {
         return Ok(None);
     }

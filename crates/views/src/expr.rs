@@ -11,6 +11,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, Operator, Volatility, binary_ex
 
 use itertools::Itertools;
 pub use tidemark_dataflow::{col, position_of as as_column};
+use tidemark_sql::Fails;
 
 use crate::deferred::FAILURE_OF;
 use crate::tree::{Id, Ids, Types};
@@ -195,6 +196,8 @@ pub fn returns(call: &ScalarFunction) -> Option<DataType> {
 enum Risk {
     /// Never, but for floats and times at the very ends of their range.
     None,
+    /// For an infinite time. The rules before format 5 overlook that.
+    Infinity,
     Overflow,
     /// For ordinary values, such as a divisor of zero.
     Any,
@@ -228,51 +231,57 @@ fn own_risk(expr: &Expr, types: &Types) -> Risk {
             RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch => Risk::Any,
             _ => Risk::None,
         },
-        Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
-            ("date_trunc" | "date_trunc_in_zone", [Expr::Literal(..), _])
-            | ("date_bin", [Expr::Literal(..), _, _])
-            | ("now" | "extract" | "date_part" | "lower" | "upper" | "greatest" | "least", _)
-            | ("isfinite" | "to_char" | "canonical" | "justify" | "interval_part", _)
-            | ("interval_rank" | "interval_of_rank" | "any_scale" | "scale", _)
-            | (FAILURE_OF, _) => Risk::None,
-            ("add" | "subtract" | "multiply" | "negate" | "abs" | "difference", _)
-            | ("add_interval_in_zone" | "subtract_interval_in_zone" | "add_days", _)
-            | ("round" | "trunc" | "floor" | "ceil", _) => arithmetic(),
-            ("divide" | "mod", [_, divisor]) => division(divisor).max(Risk::Overflow),
-            ("cast" | "cast_in_zone", [from]) if is(from, DataType::is_temporal) => Risk::None,
-            ("cast", [from]) if is(from, DataType::is_numeric) => match types.of(expr) {
-                Ok(DataType::Float64) => Risk::None,
-                Ok(DataType::Decimal128(..)) if !is(from, DataType::is_floating) => Risk::Overflow,
-                _ => Risk::Any,
-            },
+        Expr::ScalarFunction(call) if call.name() == FAILURE_OF => Risk::None,
+        Expr::ScalarFunction(call) => match (Fails::of(call), &call.args[..]) {
+            (Fails::Never, _) | (Fails::ByUnit, [Expr::Literal(..), ..]) => Risk::None,
+            (Fails::OnInfiniteTimes, args) => {
+                use DataType::{Date32, Timestamp, Utf8};
+                let is_unsafe = |arg: &Expr| {
+                    arg.any_column_refs()
+                        && is(arg, |it| matches!(it, Date32 | Timestamp(..) | Utf8))
+                };
+                if args.iter().any(is_unsafe) { Risk::Infinity } else { Risk::None }
+            }
+            (Fails::ByOverflow, _) => arithmetic(),
+            (Fails::ByDivisor, [_, divisor]) => division(divisor).max(Risk::Overflow),
+            (Fails::AsCast, [from]) if is(from, DataType::is_temporal) => Risk::None,
+            (Fails::AsCast, [from]) if call.name() == "cast" && is(from, DataType::is_numeric) => {
+                match types.of(expr) {
+                    Ok(DataType::Float64) => Risk::None,
+                    Ok(DataType::Decimal128(..)) if !is(from, DataType::is_floating) => {
+                        Risk::Overflow
+                    }
+                    _ => Risk::Any,
+                }
+            }
             _ => Risk::Any,
         },
         _ => Risk::None,
     }
 }
 
-/// Whether the expression can fail, other than by overflow.
+/// Whether the expression can fail, other than by overflow or on an infinite time.
 ///
 /// Such an expression is never evaluated for a row that the query would have discarded first. One
-/// that can only overflow may be, and then its failure is [deferred](crate::deferred).
+/// that fails only in those ways may be, and then its failure is [deferred](crate::deferred).
 pub fn can_fail(expr: &Expr, types: &Types) -> bool {
     risk(expr, types) == Risk::Any
 }
 
 /// Whether the expression has a value for every row, so that it can be a key of shared groups.
-pub fn never_fails(expr: &Expr, types: &Types) -> bool {
-    risk(expr, types) == Risk::None
+pub fn never_fails(expr: &Expr, types: &Types, before_5: bool) -> bool {
+    risk(expr, types) <= if before_5 { Risk::Infinity } else { Risk::None }
 }
 
 /// Whether some row can make the expression fail, if only by arithmetic of floats that overflows.
-pub fn may_fail(expr: &Expr, types: &Types) -> bool {
+pub fn may_fail(expr: &Expr, types: &Types, before_5: bool) -> bool {
     use Operator::*;
     let grows = |part: &Expr| match part {
         Expr::BinaryExpr(binary) => matches!(binary.op, Plus | Minus | Multiply),
         Expr::ScalarFunction(call) => matches!(call.name(), "add" | "subtract" | "multiply"),
         _ => false,
     };
-    !never_fails(expr, types) || any(expr, grows)
+    !never_fails(expr, types, before_5) || any(expr, grows)
 }
 
 /// Whether grouping by the expression would merge values that behave differently: `1 month` equals

@@ -187,7 +187,7 @@ impl Converter {
 
     /// Whether it can fail for one outer row and not for another.
     fn depends_on_row(&self, expr: &Expr, own: &Ids) -> bool {
-        !uses_only(expr, own) && !uses_now(expr) && may_fail(expr, &self.types)
+        !uses_only(expr, own) && !uses_now(expr) && may_fail(expr, &self.types, self.before_5)
     }
 
     /// Keeps what a view's window computes from a row from failing, if the call's FILTER rejects it.
@@ -197,7 +197,7 @@ impl Converter {
             && !self.is_query
         {
             for value in arguments {
-                if value.any_column_refs() && may_fail(value, &self.types) {
+                if value.any_column_refs() && may_fail(value, &self.types, self.before_5) {
                     *value = self.only_if(filter, value.clone())?;
                 }
             }

@@ -70,6 +70,6 @@ impl Rules {
 
     /// Whether the expression's failure must be kept from rows that the query would discard first.
     pub fn defers(self, expr: &Expr, types: &Types) -> bool {
-        self != Self::Format1 && may_fail(expr, types)
+        self != Self::Format1 && may_fail(expr, types, self.before_5())
     }
 }

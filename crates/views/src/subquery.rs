@@ -297,7 +297,9 @@ impl Converter {
             && [&it.left, &it.right].iter().any(|side| as_column(side).is_some()));
         let is_movable =
             !is_key && !uses_now(expr) && !expr.is_volatile() && expr.any_column_refs();
-        !self.is_format_1 && (!is_condition || is_movable) && may_fail(expr, &self.types)
+        !self.is_format_1
+            && (!is_condition || is_movable)
+            && may_fail(expr, &self.types, self.before_5)
     }
 
     /// Has those of the chosen terms that can fail wait for some conditions, wherever they are moved.
@@ -315,8 +317,9 @@ impl Converter {
             && matches!(input.op, Op::Join { .. })
         {
             let is_correlated = |term: &Expr| uses_any(term, outer);
-            let is_plain =
-                |it: &&Expr| never_fails(it, &self.types) && !it.is_volatile() && !uses_now(it);
+            let is_plain = |it: &&Expr| {
+                never_fails(it, &self.types, self.before_5) && !it.is_volatile() && !uses_now(it)
+            };
             let first: Vec<_> =
                 terms.iter().filter(|it| is_correlated(it)).filter(is_plain).cloned().collect();
             self.put_after(terms, &first, |term| !is_correlated(term));

@@ -47,7 +47,7 @@ async fn evaluate(context: &Arc<Context>, mut plan: LogicalPlan) -> Result<Logic
                 continue;
             }
             Err(error)
-                if error.code.as_str().starts_with("22")
+                if error.code.is_of_values()
                     && let Some(data_type) = type_of(&subquery) =>
             {
                 failing(&error, data_type)

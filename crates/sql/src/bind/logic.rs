@@ -13,7 +13,7 @@ use tidemark_catalog::ColumnType::Boolean;
 
 use super::expr::choose;
 use super::{Binder, Typed, visit};
-use crate::functions::{Arithmetic, Function, Kernel};
+use crate::functions::{Arithmetic, Fails, Function, Kernel};
 
 /// Beyond so many operands that can fail, one CASE serves them all.
 const MAX_GUARDED: usize = 8;
@@ -183,34 +183,12 @@ impl Binder<'_> {
                     Some(Kernel::Regex(_) | Kernel::ScaleInterval { divide: true }) => {
                         varies(&call.args[1])
                     }
-                    _ => PARTIAL.contains(&call.name()),
+                    _ => Fails::of(call) == Fails::OutsideDomain,
                 };
         });
         can_fail
     }
 }
-
-/// The functions that are defined for only some values of their types.
-const PARTIAL: &[&str] = &[
-    "acos",
-    "asin",
-    "character",
-    "div",
-    "from_char",
-    "json_array_length",
-    "json_build_object",
-    "json_delete",
-    "json_delete_path",
-    "json_set",
-    "ln",
-    "log",
-    "log10",
-    "make_date",
-    "power",
-    "sqrt",
-    "substr",
-    "width_bucket",
-];
 
 /// Whether an expression can be repeated anywhere: it has no subquery, and reads no clock or dice.
 fn is_plain(expr: &Expr) -> bool {

@@ -76,13 +76,13 @@ async fn a_view_gives_a_long_constant_to_many_rows_a_few_at_a_time() {
             &format!("CREATE TABLE t (id int, v {of})"),
             &format!(
                 "CREATE MATERIALIZED VIEW filled AS
-                 SELECT count(*) FROM t WHERE CASE WHEN id > 0 THEN '{long}' ELSE v END IS NOT NULL"
+                 SELECT count(CASE WHEN id > 0 THEN '{long}' ELSE v END) FROM t"
             ),
-            "INSERT INTO t SELECT generate_series(1, 12000)",
+            "INSERT INTO t SELECT generate_series(1, 24000)",
             "FLUSH",
         ];
         let (cluster, client) = node_with(&setup).await;
-        assert_eq!(settled(&client, "SELECT * FROM filled").await, "12000", "{of}");
+        assert_eq!(settled(&client, "SELECT * FROM filled").await, "24000", "{of}");
         assert_within_cap(&cluster, of);
     }
 }

@@ -131,7 +131,7 @@ impl Builder<'_> {
         // Shared keys are computed for every row, even those that this view's filter rejects.
         let is_safe = |(_, key): &(Id, Expr)| {
             let key = flow.translate(key);
-            never_fails(&key, types) && !self.rules.defers(&key, types)
+            never_fails(&key, types, self.rules.before_5()) && !self.rules.defers(&key, types)
         };
         if self.is_grouped(flow.vertex) || !flow.filter.is_empty() && !keys.iter().all(is_safe) {
             let projected = self.project(flow, &needed, Vec::new())?;

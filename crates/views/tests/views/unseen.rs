@@ -142,3 +142,53 @@ fn a_subquerys_total_of_wide_decimals_overflows_only_while_a_row_asks_for_it() {
         assert_eq!(after_epoch(&mut world), "22003", "{query}");
     }
 }
+
+#[test]
+fn an_infinite_time_fails_no_view_that_discards_or_guards_it() {
+    // Each is 1 for the row of key 1.
+    let values = [
+        "sign(extract(year FROM ts))::int",
+        "(extract(year FROM ts) > 0)::int",
+        "(extract(year FROM ts::date) > 0)::int",
+        "(date_part('second', ts) >= 0)::int",
+        "(to_char(ts, 'YYYY') > '')::int",
+        "(ts::time >= '00:00')::int",
+        "(age(ts, '1900-01-01Z') > '1 day')::int",
+        "(ts - '1900-01-01Z' > '1 day')::int",
+    ];
+    let queries = [
+        "SELECT VALUE AS v FROM d JOIN f USING (k) GROUP BY 1",
+        "SELECT VALUE AS v FROM d LEFT JOIN f USING (k) GROUP BY 1",
+        "SELECT max(VALUE) FROM d JOIN f USING (k)",
+        "SELECT sum(VALUE) FROM d LEFT JOIN f USING (k)",
+        "SELECT count(*) FROM d JOIN f ON d.k = f.k AND VALUE >= d.k",
+        "SELECT VALUE AS v FROM f WHERE k IN (SELECT k FROM d) GROUP BY 1",
+        "SELECT VALUE AS v FROM f WHERE isfinite(ts) GROUP BY 1",
+        "SELECT VALUE AS v FROM f WHERE date_trunc('hour', ts) > now() - interval '1 day' GROUP BY 1",
+        "SELECT count(DISTINCT VALUE) FILTER (WHERE isfinite(ts)) FROM f",
+        "SELECT max(CASE WHEN isfinite(ts) THEN VALUE END) FROM f JOIN e ON e.k = j",
+        "SELECT DISTINCT j FROM f WHERE isfinite(ts) AND VALUE = 1",
+        "SELECT (SELECT max(VALUE) FROM f WHERE f.k = d.k) AS v FROM d",
+    ];
+    let mut wrong = Vec::new();
+    for query in queries.iter().flat_map(|query| values.map(|it| query.replace("VALUE", it))) {
+        let mut world = world();
+        world.insert("f", vec![vec![time(i64::MIN), 8.into(), 1.into(), 1.into(), 1.0.into()]]);
+        world.create_view("v", &query);
+        wrong.extend(Some((after_epoch(&mut world), query)).filter(|it| it.0 != "1"));
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+#[test]
+fn an_infinite_time_fails_a_view_while_its_row_is_joined() {
+    let mut world = world();
+    world.insert("f", vec![vec![time(i64::MAX), 8.into(), 1.into(), 1.into(), 1.0.into()]]);
+    let query = "SELECT count(*) FROM d LEFT JOIN f USING (k) GROUP BY extract(year FROM ts)";
+    world.create_view("v", query);
+    assert_eq!(after_epoch(&mut world), "1");
+    world.insert("d", vec![vec![8.into()]]);
+    assert_eq!(after_epoch(&mut world), "0A000");
+    world.delete("d", |row| row[0] == ScalarValue::from(8));
+    assert_eq!(after_epoch(&mut world), "1");
+}
