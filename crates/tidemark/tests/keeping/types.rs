@@ -128,8 +128,10 @@ fn grown_but_bare<'a>(types: &'a BTreeSet<String>, bare: &str) -> Vec<&'a String
     let (mut open, mut reached) = (Vec::from_iter(types.iter().filter(is_bare)), BTreeSet::new());
     while let Some(line) = open.pop() {
         let is_variant = |name: &&str| {
-            let count = |before| line.matches(&format!("{before} {name}")).count();
-            line.contains(" enum ") && count('{') + count(',') == line.matches(name).count()
+            let starts = line.split(['{', ',']).skip(1).filter_map(|it| words(it.trim()).next());
+            let is_it = |word: &&str| word == name;
+            line.contains(" enum ")
+                && starts.filter(is_it).count() == words(line).filter(is_it).count()
         };
         if reached.insert(line) {
             for found in words(line).filter(|it| !is_variant(it)).filter_map(|it| named.get(it)) {
@@ -193,8 +195,12 @@ fn nothing_new_may_reach_a_release_that_serves_beside_this_one() {
 
 #[test]
 fn a_marked_field_is_found_within_a_bare_type_and_a_call_outside_the_macro() {
-    let types =
-        ["a: struct A(Vec<B>);", "b: enum B { C(D) }", "b: struct C(@);", "c: struct D(@);"];
+    let types = [
+        "a: struct A(Vec<B>);",
+        "b: enum B { C(D), E(CId) }",
+        "b: struct C(@);",
+        "c: struct D(@);",
+    ];
     let types = types.map(|line| line.replace('@', &later_mark(OLDEST_WRITTEN)));
     assert_eq!(grown_but_bare(&types.clone().into(), "a:A"), [&types[3]]);
     let source = "\nimpl Request for A {\n    const SERVICE: u8 = 1;\n}\nimpl A {\n}";
