@@ -16,7 +16,18 @@ pub fn plan(
     writer: &Writer,
 ) -> Result<Alterations> {
     let mut planner = Planner { catalog: catalog.clone(), planned: Alterations::default() };
-    for action in actions {
+    // As in PostgreSQL, a drop never takes what its own statement adds.
+    let adds = |name| {
+        actions
+            .iter()
+            .any(|it| matches!(it, Action::AddColumn { column, .. } if &column.name == name))
+    };
+    let mut ordered = Vec::from_iter(actions);
+    ordered.sort_by_key(|it| match *it {
+        Action::DropColumn { name, .. } => !adds(name),
+        other => !matches!(other, Action::DropCheck { .. }),
+    });
+    for action in ordered {
         for step in steps_of(planner.catalog.get(id)?, action, writer)? {
             planner.take(id, step)?;
         }

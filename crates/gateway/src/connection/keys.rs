@@ -42,6 +42,17 @@ impl Connection {
         let flags = rows.column(width).as_boolean().values().iter().zip(are_own);
         let are_written =
             BooleanArray::from_iter(flags.map(|(is_written, is_own)| is_written && !is_own));
+        if are_written.false_count() > 0 {
+            // PostgreSQL finds these faults before it passes a row over.
+            let passed = columns_in(&filter(&rows, (!are_written.values()).into())?, 0..width)?;
+            let meets_own_row = clause == KeyUse::DoUpdate
+                && (unsaved.are_listed(usize::MAX, &table, &passed).contains(&true)
+                    || repeats_written_key(&table, &rows, &are_written));
+            self.writer().check(&table, &passed)?;
+            if meets_own_row {
+                return Err(affected_twice());
+            }
+        }
         let rows = returned.take_from(filter(&rows, are_written)?)?;
         let (exists, rows) =
             (rows.column(width + 1).as_boolean().values(), columns_in(&rows, 0..width)?);
@@ -51,8 +62,7 @@ impl Connection {
             let target = Target { op, is_by_key: true, ..target.clone() };
             match self.push_to(target, filter(&rows, chosen.into())?).await {
                 Err(error) if error == changed_twice(&table) => {
-                    return Err(Code::CARDINALITY_VIOLATION
-                        .error("ON CONFLICT DO UPDATE command cannot affect row a second time"));
+                    return Err(affected_twice());
                 }
                 pushed => pushed?,
             };
@@ -122,6 +132,20 @@ impl Connection {
         }
         Ok(count)
     }
+}
+
+/// Whether some row has the key of an earlier one that is written.
+fn repeats_written_key(table: &Relation, rows: &RecordBatch, are_written: &BooleanArray) -> bool {
+    let (keys, mut written) = (keys_of(table, rows), HashSet::new());
+    keys.iter().zip(are_written.values()).any(|(key, is_written)| match is_written {
+        true => !written.insert(key),
+        false => written.contains(key),
+    })
+}
+
+fn affected_twice() -> Error {
+    Code::CARDINALITY_VIOLATION
+        .error("ON CONFLICT DO UPDATE command cannot affect row a second time")
 }
 
 fn duplicate_key(table: &Relation) -> Error {

@@ -309,7 +309,9 @@ impl Connection {
             Statement::Show(name) => Box::pin(self.show(name)).await.map(Reply::Rows),
             Statement::Deallocate(None) => Ok(Reply::Forget(None, "DEALLOCATE ALL")),
             Statement::Deallocate(name) => Ok(Reply::Forget(name.clone(), "DEALLOCATE")),
-            Statement::DiscardAll if self.block() != Block::None => {
+            Statement::DiscardAll
+                if self.block() != Block::None || !is_last || self.has_changes() =>
+            {
                 Err(Code::ACTIVE_TRANSACTION
                     .error("DISCARD ALL cannot run inside a transaction block"))
             }

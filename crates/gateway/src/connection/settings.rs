@@ -196,8 +196,12 @@ impl Settings {
     }
 
     fn set_search_path(&mut self, value: &str) -> String {
-        let names =
-            value.split(',').map(|it| it.trim().trim_matches('"')).filter(|it| !it.is_empty());
+        let mut is_quoted = false;
+        let names = value.split(move |c| {
+            is_quoted ^= c == '"';
+            c == ',' && !is_quoted
+        });
+        let names = names.map(|it| it.trim().trim_matches('"')).filter(|it| !it.is_empty());
         let own: Arc<[String]> = names
             .clone()
             .filter(|it| *it == TEMPORARY || !it.starts_with("pg_"))

@@ -250,7 +250,9 @@ impl Client {
         let matters = match statement {
             Statement::CopyFrom { .. } => false,
             _ if statement.is_write() => return self.transaction_ends_next().await,
-            Statement::Define(_) | Statement::Set { is_local: true, .. } => true,
+            Statement::Define(_)
+            | Statement::DiscardAll
+            | Statement::Set { is_local: true, .. } => true,
             _ => self.connection.settings().write_id.is_some(),
         };
         Ok(matters

@@ -100,7 +100,8 @@ fn set(lexer: &mut Lexer) -> Result<Statement> {
         if !lexer.words("to") {
             lexer.expect_symbol(b'=')?;
         }
-        (name, value(lexer)?)
+        let value = if name == "search_path" { schemas(lexer) } else { value(lexer) };
+        (name, value?)
     };
     Ok(Statement::Set { values: vec![value], is_local })
 }
@@ -108,6 +109,15 @@ fn set(lexer: &mut Lexer) -> Result<Statement> {
 /// Reads a setting's value, or `DEFAULT`.
 pub fn value(lexer: &mut Lexer) -> Result<Option<String>> {
     if lexer.words("default") { Ok(None) } else { Ok(Some(lexer.list(Lexer::value)?.join(", "))) }
+}
+
+/// Each item is one schema, whatever commas it has.
+fn schemas(lexer: &mut Lexer) -> Result<Option<String>> {
+    if lexer.words("default") {
+        return Ok(None);
+    }
+    let whole = |name: String| if name.contains(',') { super::quote(&name) } else { name };
+    Ok(Some(Vec::from_iter(lexer.list(Lexer::value)?.into_iter().map(whole)).join(", ")))
 }
 
 fn time_zone(lexer: &mut Lexer) -> Result<Option<String>> {

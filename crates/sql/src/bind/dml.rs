@@ -122,7 +122,9 @@ impl Binder<'_> {
         let mut action = None;
         if let Some(on @ ast::OnInsert::OnConflict(clause)) = &insert.on {
             check_target(clause, relation, table.primary_key())?;
-            let reads = !relation.is_stream() && keeps_key(on, relation).is_none();
+            // A key that keeps its spelling must be read to be returned.
+            let returns_key = |keeps| keeps && insert.returning.is_some();
+            let reads = !relation.is_stream() && keeps_key(on, relation).is_none_or(returns_key);
             action = reads.then_some(&clause.action);
         }
         let alias = insert.table_alias.as_ref().map(|it| identifier(&it.alias));
