@@ -69,6 +69,12 @@ pub fn read(file: File, source: &mut Source) -> anyhow::Result<()> {
     let places = fields.iter().map(|field| table.place(field.name(), skips_extra));
     let places: Vec<_> = places.collect::<anyhow::Result<_>>()?;
     source.take_header(&places)?;
+    if let Some(name) = unstored_index(described.metadata()) {
+        ensure!(
+            table.column(&name).is_none_or(|column| places.contains(&Some(column))),
+            "pandas has not stored its index {name:?} as a column; write it with index=True"
+        );
+    }
     let written = written_schema(described.metadata());
     let (stored, mut columns) = (described.parquet_schema().root_schema().get_fields(), Vec::new());
     for ((field, stored), place) in fields.iter().zip(stored).zip(&places) {
@@ -157,6 +163,14 @@ fn zone_of_int96(metadata: &ParquetMetaData) -> anyhow::Result<Option<Tz>> {
              leave out --time-zone if they are UTC, or else write them as TIMESTAMP"
         ),
     }
+}
+
+/// The name of an index of evenly spaced numbers, which pandas only describes in its metadata.
+fn unstored_index(metadata: &ParquetMetaData) -> Option<String> {
+    let pairs = metadata.file_metadata().key_value_metadata()?;
+    let text = pairs.iter().find(|it| it.key == "pandas")?.value.as_ref()?;
+    let frame: serde_json::Value = serde_json::from_str(text).ok()?;
+    frame["index_columns"][0]["name"].as_str().map(String::from)
 }
 
 /// The Arrow schema that the file's writer had, if it says.

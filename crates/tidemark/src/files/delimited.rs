@@ -148,7 +148,7 @@ fn read_header(
     let mut targets: Vec<_> = header.fields().map(target).collect::<anyhow::Result<_>>()?;
     if let Ok(column) =
         source.table.columns.iter().positions(|it| it.kind == Kind::Date).exactly_one()
-        && targets[0] == Target::Unnamed
+        && header.fields().next().is_some_and(|name| name.bytes.trim_ascii().is_empty())
         && !targets.contains(&Target::Column(column))
         && has_times
     {

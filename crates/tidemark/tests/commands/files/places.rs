@@ -4,8 +4,12 @@ use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::os::unix::fs::{PermissionsExt, symlink};
+use std::sync::Arc;
 
+use arrow::array::{Int32Array, RecordBatch};
 use nix::sys::stat::Mode;
+use parquet::arrow::ArrowWriter;
+use parquet::file::metadata::KeyValue;
 
 use super::{Desk, outcome};
 
@@ -95,4 +99,20 @@ async fn export_writes_through_links_and_pipes_and_keeps_a_files_mode() {
     export("pipe.csv");
     assert!(!path("pipe.csv").is_file());
     assert_eq!(reader.join().unwrap(), "n\n1\n");
+}
+
+#[tokio::test]
+async fn an_index_of_pandas_fills_its_column_or_is_refused() {
+    let desk = Desk::start("CREATE TABLE t (day date, meter int, kw int)").await;
+    let batch =
+        RecordBatch::try_from_iter([("kw", Arc::new(Int32Array::from(vec![5])) as _)]).unwrap();
+    let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+    let index = r#"{"index_columns": [{"kind": "range", "name": "meter", "start": 1, "stop": 2, "step": 1}]}"#;
+    writer.append_key_value_metadata(KeyValue::new("pandas".into(), index.to_owned()));
+    writer.write(&batch).unwrap();
+    desk.write("t.parquet", writer.into_inner().unwrap());
+    assert!(desk.run(&["load", "t", "t.parquet"]).unwrap_err().contains("index=True"));
+    desk.write("t.csv", ",kw,extra\n2027-01-05,7,x\n");
+    desk.run(&["load", "t", "t.csv", "--skip-extra-columns"]).unwrap();
+    assert_eq!(desk.rows("SELECT day, kw FROM t").await, ["2027-01-05 7"]);
 }
