@@ -90,7 +90,9 @@ def test_a_name_that_is_set_apart_reaches_no_other_write(pool: str) -> None:
                 for client in order:
                     step = steps[client].pop(0)
                     try:
-                        (a if client == "a" else b).execute(step.format(f"'{rows[client]}'").encode())
+                        (a if client == "a" else b).execute(
+                            step.format(f"'{rows[client]}'").encode()
+                        )
                     except psycopg.errors.ObjectNotInPrerequisiteState:
                         assert order[0] != order[1]
                     else:

@@ -165,6 +165,7 @@ impl Node {
         name: Option<String>,
         connection_producer: &str,
     ) -> Result<Saved> {
+        self.refuse_if_being_restored(&write.bindings).await?;
         let route = self.route_of(name.as_deref().map_or(connection_producer, producer_of))?;
         let retention = self.cluster()?.news().settings.get(Setting::WriteIdRetention);
         self.save_for(route, write, name, connection_producer, retention + NAME_SLACK).await
@@ -202,6 +203,9 @@ impl Node {
 
     /// Saves a write without a name. A source's waits for its turns, as a connection's has.
     pub async fn save_in(&self, region: RegionId, write: Write) -> Result<WriteAt> {
+        if write.advance.is_some() {
+            self.refuse_if_being_restored(&write.bindings).await?;
+        }
         if write.advance.is_some() && write.touches_keyed() {
             for &table in write.bindings.keys() {
                 if self.known_catalog().get(table).is_ok_and(|it| !it.is_stream()) {

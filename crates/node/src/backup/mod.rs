@@ -36,6 +36,7 @@ use tidemark_cluster::requests;
 
 pub(crate) use holding::Holds;
 pub use holding::LEASE;
+pub(crate) use one_table::check_writable;
 pub use one_table::views_over;
 pub(crate) use restoring::keep_founding;
 pub use stretches::Stretch;
@@ -205,7 +206,7 @@ pub struct FinishRestore {
     pub settings: BTreeMap<String, Duration>,
 }
 
-/// Creates a table like one of a backup's, or finds the one that an earlier try has left. The reply
+/// Creates a table like one of a backup's, in place of any that an earlier try has left. The reply
 /// also has the addresses of the nodes that are up.
 #[derive(Serialize, Deserialize)]
 pub struct BeginTable {
@@ -223,6 +224,9 @@ pub struct FinishTable {
     pub old: RelationId,
     pub new: RelationId,
     pub with_views: bool,
+    /// How many the backup has.
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub rows: Option<u64>,
 }
 
 requests! {

@@ -1,23 +1,43 @@
-//! Restoring one table into a running cluster. It is a new table, fenced until it has all its rows.
-//! The fence names the backup, which is how a restore that was interrupted knows its table again.
+//! Restoring one table into a running cluster. It is a new table, whose fence keeps out readers and
+//! writers until its rows have been counted. So an unfinished one has nothing
+//! that the backup lacks, and the next try drops it and starts over.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
-use tidemark_base::{BackupId, Code, Error, RelationId, Result, Timestamp};
+use tidemark_base::{BackupId, Code, Error, RelationId, Result, Timestamp, release};
 use tidemark_catalog::access::RoleId;
 use tidemark_catalog::names::{PUBLIC, undefined_schema};
 use tidemark_catalog::{Catalog, Change, Kind, Relation};
+use tidemark_cluster::Need;
 use tidemark_meta::expired;
+use tidemark_storage::Bindings;
 
-use super::restoring::VIEWS_NAMED;
+use super::restoring::{VIEWS_NAMED, check_count};
 use super::{BeginTable, FinishTable};
-use crate::Node;
+use crate::{NewView, Node};
+
+const RESTORING: &str = "it is being restored from";
+/// Only a fence that has kept out every node's writes says so. Nodes of 0.3.0 let them in.
+const UNWRITTEN: &str = ", and takes no writes";
 
 fn fence_for(backup: BackupId, table: &Relation) -> String {
     let own = table.fence.as_ref().map(|reason| format!(", where {reason}")).unwrap_or_default();
-    format!("it is being restored from {} in backup {backup}{own}", table.name)
+    let unwritten = if release::in_force() >= 5 { UNWRITTEN } else { "" };
+    format!("{RESTORING} {} in backup {backup}{own}{unwritten}", table.name)
+}
+
+pub(crate) fn check_writable(table: &Relation) -> Result<()> {
+    let name = &table.name;
+    (!is_being_restored(table)).then_some(()).ok_or_else(|| {
+        Code::WRONG_STATE
+            .error(format!("table {name} takes no writes until its restore's fence is lifted"))
+    })
+}
+
+pub(super) fn is_being_restored(table: &Relation) -> bool {
+    table.fence.as_ref().is_some_and(|reason| reason.starts_with(RESTORING))
 }
 
 /// A table's views, also through other views.
@@ -31,6 +51,20 @@ pub fn views_over(catalog: &Catalog, table: RelationId) -> Vec<Arc<Relation>> {
 }
 
 impl Node {
+    /// The backup's rows would replace those of such a write, and a rerun would drop them.
+    pub(crate) async fn refuse_if_being_restored(&self, bindings: &Bindings) -> Result<()> {
+        let find = |catalog: &Catalog| {
+            let mut tables = bindings.keys().filter_map(|id| catalog.relations.get(id));
+            tables.find(|it| is_being_restored(it) && !catalog.was_dropped(it.id)).cloned()
+        };
+        if find(&self.known_catalog()).is_some()
+            && let Some(table) = find(&*Box::pin(self.catalog()).await?)
+        {
+            return check_writable(&table);
+        }
+        Ok(())
+    }
+
     pub(super) async fn begin_table(
         self: Arc<Self>,
         asked: BeginTable,
@@ -59,31 +93,53 @@ impl Node {
             _ => {}
         }
         let fence = Some(fence_for(outline.id, old));
-        if now.catalog.find(&name).is_err() {
-            self.create_table(Relation {
-                name: name.clone(),
-                creator: RoleId::TIDEMARK,
-                fence: fence.clone(),
-                hold: None,
-                held_until: Timestamp(0),
-                former_retentions: Vec::new(),
-                oid_id: None,
-                ..Relation::clone(old)
-            })
-            .await?;
+        if let Ok(found) = now.catalog.find(&name) {
+            let views = views_over(&outline.catalog, table);
+            let is_own = |id: &RelationId| {
+                *id == found.id || views.iter().any(|it| it.name == now.catalog.relations[id].name)
+            };
+            if !(found.fence.as_ref().is_some_and(|reason| reason.ends_with(UNWRITTEN))
+                && now.catalog.with_dependents([found.id].into()).iter().all(is_own))
+            {
+                return Err(Code::DUPLICATE_TABLE.error(format!(
+                    "relation \"{name}\" already exists; drop it, or give another name with --as"
+                )));
+            }
+            self.drop_relations(vec![found.id], true, &Default::default()).await?;
         }
+        self.create_table(Relation {
+            name: name.clone(),
+            creator: RoleId::TIDEMARK,
+            fence: fence.clone(),
+            hold: None,
+            held_until: Timestamp(0),
+            former_retentions: Vec::new(),
+            oid_id: None,
+            ..Relation::clone(old)
+        })
+        .await?;
         let created = self.catalog().await?.find(&name)?.clone();
-        match (&created.fence, &created.columns) == (&fence, &old.columns) {
+        match created.fence == fence {
             true => Ok((created.id, self.live_addresses()?)),
-            false => Err(Code::DUPLICATE_TABLE.error(format!(
-                "relation \"{name}\" already exists; drop it, or give another name with --as"
-            ))),
+            false => Err(Code::WRONG_STATE.error(format!("{name} was changed during the restore"))),
         }
     }
 
+    async fn check_table(&self, old: &Relation, new: &Relation, rows: Option<u64>) -> Result<()> {
+        if new.truncations != old.truncations {
+            return Err(Code::WRONG_STATE.error(format!("{} was truncated meanwhile", new.name)));
+        }
+        let stats = self.cluster()?.relation_stats().await?;
+        rows.map_or(Ok(()), |rows| check_count(new, &stats, rows))
+    }
+
     pub(super) async fn finish_table(self: Arc<Self>, asked: FinishTable) -> Result<Vec<Error>> {
-        let FinishTable { outline, old, new, with_views } = asked;
-        self.flush().await?;
+        let FinishTable { outline, old, new, with_views, rows } = asked;
+        let table = self.flush().await?.catalog.get(new)?.clone();
+        // Otherwise this is a repeat, and the table may have taken writes.
+        if is_being_restored(&table) {
+            self.check_table(outline.catalog.get(old)?, &table, rows).await?;
+        }
         if outline.catalog.get(old)?.fence.is_none() {
             self.accept(new).await?;
         }
@@ -102,11 +158,8 @@ impl Node {
                 |view: &mut Arc<Relation>| !view.sources().iter().any(|it| waiting.contains(it));
             let (catalog, mut started) = (self.catalog().await?, Vec::new());
             for view in Vec::from_iter(views.extract_if(.., is_ready)) {
-                let copy = successors.copy(&view, &catalog).map(Change::Create);
-                started.push((
-                    async { self.add_view(&view.name, copy?, &Default::default()).await }.await,
-                    view,
-                ));
+                let copy = successors.copy(&view, &catalog);
+                started.push((async { self.add_copy(copy?).await }.await, view));
             }
             for (started, view) in started {
                 let id = started.as_ref().ok().map(|new| new.id);
@@ -119,6 +172,22 @@ impl Node {
             }
         }
         Ok(failures)
+    }
+
+    /// Creates a view, or finds the one that the same request has made on a node which then failed.
+    async fn add_copy(&self, copy: Relation) -> Result<NewView> {
+        let (name, kind) = (copy.name.clone(), copy.kind.clone());
+        let taken = match self.add_view(&name, Change::Create(copy), &Default::default()).await {
+            Err(error) if [Code::DUPLICATE_TABLE, Code::OUTCOME_UNKNOWN].contains(&error.code) => {
+                error
+            }
+            outcome => return outcome,
+        };
+        self.await_definitions().await?;
+        let catalog = self.catalog().await?;
+        let own = catalog.defined().find(|it| it.name == name && it.kind == kind).ok_or(taken)?;
+        let need = Need { catalog: catalog.version, ..Need::default() };
+        Ok(NewView { id: own.id, need, without_history: Vec::new() })
     }
 }
 

@@ -29,6 +29,7 @@ use tidemark_views::Planner;
 use tokio::time::{Instant, sleep};
 
 use super::files::Decoder;
+use super::one_table::is_being_restored;
 use super::{BeginRestore, Contents, EndTier, FinishRestore, LoadFile, Outline, Restoring};
 use crate::Node;
 
@@ -278,7 +279,11 @@ impl Node {
         let LoadFile { backup, number, contents, is_alone, parquet } = file;
         let catalog = self.catalog().await?;
         match catalog.origin.as_ref().filter(|origin| origin.backup == backup) {
-            _ if is_alone => {}
+            _ if is_alone && let Contents::Table(id) | Contents::Tier(id, _) = contents => {
+                if !is_being_restored(catalog.get(id)?) {
+                    return Err(Code::WRONG_STATE.error("the table's fence has been lifted"));
+                }
+            }
             None => return Err(Code::WRONG_STATE.error("no restore of this backup has begun")),
             Some(origin) if origin.is_finished => return Ok(()),
             Some(_) => {}
@@ -365,17 +370,21 @@ impl Node {
         rows: &BTreeMap<RelationId, u64>,
     ) -> Result<()> {
         let stats = self.cluster()?.relation_stats().await?;
-        for table in catalog.live().filter(|relation| !relation.is_view()) {
-            let saved = stats.get(&table.id).map_or(0, |stats| stats.intake.rows);
-            let wanted = rows.get(&table.id).copied().unwrap_or(0);
-            if saved != wanted {
-                let name = &table.name;
-                let message = format!("{name} was given {saved} rows, and the backup has {wanted}");
-                return Err(Code::WRONG_STATE.error(message));
-            }
-        }
-        Ok(())
+        let mut tables = catalog.live().filter(|relation| !relation.is_view());
+        tables.try_for_each(|it| check_count(it, &stats, rows.get(&it.id).copied().unwrap_or(0)))
     }
+}
+
+pub(super) fn check_count(
+    table: &Relation,
+    stats: &BTreeMap<RelationId, RelationStats>,
+    wanted: u64,
+) -> Result<()> {
+    let (name, saved) = (&table.name, stats.get(&table.id).map_or(0, |stats| stats.intake.rows));
+    (saved == wanted).then_some(()).ok_or_else(|| {
+        Code::WRONG_STATE
+            .error(format!("{name} was given {saved} rows, and the backup has {wanted}"))
+    })
 }
 
 /// One write for each home that the rows have. Rows without a home go `anywhere`.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
@@ -53,6 +53,16 @@ pub struct Entry {
     pub stretch: Option<(RegionId, Stretch)>,
 }
 
+/// The error for a manifest that was read, and is not as it was written.
+#[derive(Debug)]
+pub struct Damaged(String);
+
+impl fmt::Display for Damaged {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} is damaged", self.0)
+    }
+}
+
 pub async fn sha256(contents: Bytes) -> String {
     env::blocking(move || hex::encode(ring::digest::digest(&ring::digest::SHA256, &contents))).await
 }
@@ -69,7 +79,7 @@ impl Manifest {
         let path = format!("{folder}{NAME}");
         let text =
             place.get(&path).await?.with_context(|| format!("{path} is missing from {place}"))?;
-        let damaged = || format!("{path} in {place} is damaged");
+        let damaged = || Damaged(format!("{path} in {place}"));
         let Versioned { format } = serde_json::from_slice(&text).with_context(damaged)?;
         ensure!(
             (1..=FORMAT_VERSION.into()).contains(&format),
@@ -78,7 +88,7 @@ impl Manifest {
         let sealed: Sealed = serde_json::from_slice(&text).with_context(damaged)?;
         let text = sealed.backup.get();
         let is_whole = sha256(text.to_owned().into()).await == sealed.sha256;
-        ensure!(is_whole, "{}: it does not match its checksum", damaged());
+        ensure!(is_whole, anyhow!("it does not match its checksum").context(damaged()));
         Ok(Self { format: sealed.format, ..serde_json::from_str(text).with_context(damaged)? })
     }
 

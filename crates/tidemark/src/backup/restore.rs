@@ -64,13 +64,14 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let place = Place::open(&args.place)?;
     let series = Series::list(&place).await?;
-    let mut manifest = series.read(args.number).await?;
-    if args.list {
+    if args.list && series.numbers().next().is_some() {
         for number in series.numbers() {
-            say(format_args!("{number}: {}", series.read(Some(number)).await?));
+            let manifest = series.read_if_sound(number).await?;
+            manifest.inspect(|manifest| say(format_args!("{number}: {manifest}")));
         }
         return Ok(());
     }
+    let mut manifest = series.read(args.number).await?;
     let table = args.table.as_deref().map(|name| narrow(&mut manifest, name)).transpose()?;
     manifest.files.iter().try_for_each(|file| series.check(file))?;
     if args.check {
@@ -155,17 +156,18 @@ async fn restore_table(
     };
     let (all, jobs) = (stream::iter((0..).zip(files)), args.jobs.in_all(nodes.addresses.len()));
     let loaded = all.map(Ok).try_for_each_concurrent(jobs, &load_file).await;
-    loaded.context("the restore is unfinished; run it again to go on, or drop the table")?;
+    loaded.context("the restore is unfinished; run it again, or drop the table")?;
     drop(progress);
     let views = if args.with_views { views_over(&outline.catalog, old.id) } else { Vec::new() };
+    let rows: u64 = files.iter().map(|file| file.rows).sum();
     let finish = || FinishTable {
+        rows: Some(rows),
         outline: outline.clone(),
         old: old.id,
         new: table,
         with_views: args.with_views,
     };
     let failures = nodes.call(PATIENCE, finish).await.context("cannot finish the restore")?;
-    let rows: u64 = files.iter().map(|file| file.rows).sum();
     say(format_args!(
         "restored {name} with {rows} rows, and {} views",
         views.len() - failures.len()

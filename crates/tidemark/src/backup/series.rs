@@ -2,6 +2,9 @@
 //!
 //! A manifest lists all the files that its backup needs, in whichever folder they were first written.
 //! So no backup needs another's manifest, and a file may go once no manifest lists it.
+//!
+//! A backup deletes only what was listed before it began, while it had the claim. So however long it
+//! stalls, it cannot take a later backup's files for those of an unfinished one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,8 +13,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 
 use super::claim;
-use super::manifest::{Entry, Manifest, NAME};
+use super::manifest::{Damaged, Entry, Manifest, NAME};
 use super::place::Place;
+use crate::process::warn;
 
 const FOLDER_PREFIX: &str = "backup-";
 const DELETES_AT_ONCE: usize = 16;
@@ -36,8 +40,14 @@ fn split(path: &str) -> (u32, &str, &str) {
 impl<'a> Series<'a> {
     pub async fn list(place: &'a Place) -> anyhow::Result<Self> {
         let sizes = place.sizes().await?;
-        let manifests = sizes.keys().map(|path| split(path)).filter(|(.., rest)| *rest == NAME);
-        let folders = manifests.map(|(number, folder, _)| (number, folder.to_owned())).collect();
+        let mut folders = BTreeMap::new();
+        for (number, folder) in sizes.keys().map(|it| split(it)).map(|it| (it.0, it.1)).unique() {
+            let manifest = format!("{folder}{NAME}");
+            // Some stores list a new object late.
+            if sizes.contains_key(&manifest) || place.get(&manifest).await?.is_some() {
+                folders.insert(number, folder.to_owned());
+            }
+        }
         Ok(Self { place, sizes, folders })
     }
 
@@ -76,6 +86,26 @@ impl<'a> Series<'a> {
         Ok(manifest)
     }
 
+    /// The same, but a damaged one gives only a warning.
+    pub async fn read_if_sound(&self, number: u32) -> anyhow::Result<Option<Manifest>> {
+        match self.read(Some(number)).await {
+            Err(error) if error.is::<Damaged>() => {
+                warn(format_args!("backup {number} cannot be restored: {error:#}"));
+                Ok(None)
+            }
+            outcome => outcome.map(Some),
+        }
+    }
+
+    pub async fn newest_sound(&self) -> anyhow::Result<Option<Manifest>> {
+        for number in self.numbers().rev() {
+            if let found @ Some(_) = self.read_if_sound(number).await? {
+                return Ok(found);
+            }
+        }
+        Ok(None)
+    }
+
     /// Fails unless a file is there, with its size.
     pub fn check(&self, Entry { path, bytes, .. }: &Entry) -> anyhow::Result<()> {
         let place = self.place;
@@ -85,13 +115,22 @@ impl<'a> Series<'a> {
         Ok(())
     }
 
-    /// Deletes all but the newest `keep` backups, and the files that those do not list.
-    pub async fn prune(mut self, keep: usize) -> anyhow::Result<()> {
-        while self.folders.len() > keep
-            && let Some((_, folder)) = self.folders.pop_first()
-        {
-            self.place.delete(&format!("{folder}{NAME}")).await?;
+    /// Takes a backup that has just been finished. Deletes all before the newest `keep` sound ones.
+    pub async fn prune(mut self, (own, folder): (u32, String), keep: usize) -> anyhow::Result<()> {
+        self.folders.insert(own, folder);
+        let mut kept = 0;
+        for number in self.numbers().rev().collect_vec() {
+            if kept < keep {
+                kept += usize::from(self.read_if_sound(number).await?.is_some());
+            } else if let Some(folder) = self.folders.remove(&number) {
+                self.place.delete(&format!("{folder}{NAME}")).await?;
+            }
         }
+        self.tidy().await
+    }
+
+    /// Deletes the files that no backup lists.
+    pub async fn tidy(&mut self) -> anyhow::Result<()> {
         let finished: BTreeSet<_> = self.folders.values().map(String::as_str).collect();
         let may_be_dead = |path: &&String| {
             let (_, folder, rest) = split(path);
@@ -101,13 +140,13 @@ impl<'a> Series<'a> {
         let mut dead: BTreeSet<_> = self.sizes.keys().filter(may_be_dead).cloned().collect();
         for number in self.numbers() {
             if !dead.is_empty() {
-                self.read(Some(number))
-                    .await?
-                    .files
-                    .iter()
-                    .for_each(|it| _ = dead.remove(&it.path));
+                match self.read_if_sound(number).await? {
+                    Some(own) => own.files.iter().for_each(|it| _ = dead.remove(&it.path)),
+                    None => dead.retain(|path| split(path).0 > number),
+                }
             }
         }
+        self.sizes.retain(|path, _| !dead.contains(path));
         delete_all(self.place, &dead).await
     }
 }

@@ -58,9 +58,12 @@ struct Destination<'a> {
     earlier: Option<Earlier>,
     /// The files that this backup has written, in any of its tries.
     written: RefCell<BTreeSet<String>>,
+    /// How often each share has been tried. No two tries share a name, as a store may carry out a
+    /// write or a delete long after it has failed.
+    tries: RefCell<BTreeMap<Share, u32>>,
 }
 
-/// The place's newest backup, as far as its files are still there.
+/// The place's newest backup, as far as its files are still whole.
 struct Earlier {
     outline: Outline,
     by_checksum: BTreeMap<String, String>,
@@ -68,8 +71,15 @@ struct Earlier {
 }
 
 impl Earlier {
-    fn new(Manifest { outline, files, .. }: Manifest, series: &Series) -> Self {
-        let is_there = |file: &Entry| series.check(file).is_ok();
+    async fn new(Manifest { outline, files, .. }: Manifest, place: &Place, jobs: usize) -> Self {
+        let fault_of = async |file: &Entry| {
+            let error = file.read(place).await.err()?;
+            warn(format_args!("{error:#}; this backup does without it"));
+            Some(file.path.clone())
+        };
+        let faults = stream::iter(&files).map(fault_of).buffer_unordered(jobs);
+        let unsound: BTreeSet<_> = faults.filter_map(ready).collect().await;
+        let is_there = |file: &Entry| !unsound.contains(&file.path);
         let present = files.iter().filter(|file| is_there(file));
         let by_checksum = present.map(|file| (file.sha256.clone(), file.path.clone())).collect();
         let mut stretches = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
@@ -103,13 +113,14 @@ async fn take(
     mut addresses: Vec<String>,
     net: Net,
 ) -> anyhow::Result<()> {
-    let series = Series::list(place).await?;
-    let (number, folder) = series.next()?;
-    let mut to = Destination { place, number, folder, earlier: None, written: <_>::default() };
-    if number > 1 {
-        let mut newest = series.read(None).await?;
+    let mut series = Series::list(place).await?;
+    let ((number, folder), (written, tries)) = (series.next()?, <_>::default());
+    claim.renew().await?;
+    series.tidy().await?;
+    let mut to = Destination { place, number, folder, earlier: None, written, tries };
+    if let Some(mut newest) = series.newest_sound().await? {
         newest.files.retain(|_| !args.full);
-        to.earlier = Some(Earlier::new(newest, &series));
+        to.earlier = Some(Earlier::new(newest, place, args.jobs.in_all(addresses.len())).await);
     }
     let mut tries = 1;
     let manifest = loop {
@@ -131,7 +142,9 @@ async fn take(
     say(format_args!("backed up {manifest}"));
     if number > 1 {
         say(format_args!("it is backup {number} in {place}, and {new_bytes} of it are new"));
-        Series::list(place).await?.prune(args.keep.map_or(usize::MAX, usize::from)).await?;
+    }
+    if let Some(keep) = args.keep {
+        series.prune((number, to.folder), keep.into()).await?;
     }
     Ok(())
 }
@@ -160,7 +173,7 @@ async fn copy_epoch(
     let copying = async {
         let (progress, loads) = (Progress::start(), RefCell::default());
         let copier = Copier { net, to, outline: &outline, progress, loads };
-        // Files on their way must arrive before another epoch's take their names.
+        // Files on their way must arrive, so that they can be deleted.
         let lost = RefCell::new(None);
         let copy = async |share, holders| match copier.copy(share, holders).await {
             Err(error) if is_epoch_lost(&error) => Ok((lost.replace(Some(error)), Vec::new()).1),
@@ -255,10 +268,17 @@ impl<'a> Copier<'a> {
             Err(error) => return Ok(Err(error)),
         };
         let (backup, mut files) = (self.outline.id, Vec::<Entry>::new());
+        let stem =
+            match *self.to.tries.borrow_mut().entry(share).and_modify(|it| *it += 1).or_insert(1) {
+                1 => self.stem(share),
+                later => format!("{}-try{later}", self.stem(share)),
+            };
         loop {
             let (number, unchanged) = (files.len() as u32, std::mem::take(&mut unchanged));
             match self.net.call_address(node, NextFile { backup, share, number, unchanged }).await {
-                Ok(Some(file)) => files.push(self.keep(share, number, file).await?),
+                Ok(Some(file)) => {
+                    files.push(self.keep(share, format!("{stem}-{number:04}"), file).await?)
+                }
                 Ok(None) => {
                     kept.extend(files);
                     return Ok(Ok(kept));
@@ -295,14 +315,14 @@ impl<'a> Copier<'a> {
         Ok((unchanged, files))
     }
 
-    async fn keep(&self, share: Share, number: u32, file: File) -> anyhow::Result<Entry> {
+    async fn keep(&self, share: Share, name: String, file: File) -> anyhow::Result<Entry> {
         let (File { rows, stretch, parquet }, Destination { place, folder, earlier, written, .. }) =
             (file, self.to);
         let (sha256, bytes) = (sha256(parquet.clone()).await, parquet.len() as u64);
         let path = match earlier.as_ref().and_then(|it| it.by_checksum.get(&sha256)) {
             Some(path) => path.clone(),
             None => {
-                let path = format!("{folder}{}-{number:04}.parquet", self.stem(share));
+                let path = format!("{folder}{name}.parquet");
                 written.borrow_mut().insert(path.clone());
                 place.put(&path, parquet).await.map(|()| path)?
             }

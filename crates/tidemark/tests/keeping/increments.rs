@@ -63,6 +63,47 @@ async fn each_backup_of_a_place_is_restored_by_itself_when_the_others_have_gone(
 }
 
 #[tokio::test]
+async fn a_later_backup_is_whole_whichever_file_of_the_earlier_one_is_damaged() {
+    let (source, place) = (Cluster::start(&SMALL).await, TempDir::new().unwrap());
+    let setup = "CREATE TABLE t AS SELECT 1 AS n; CREATE TABLE k (n int PRIMARY KEY);
+        INSERT INTO k VALUES (2); CREATE MATERIALIZED VIEW v AS SELECT sum(n + 2) FROM t";
+    run(&source.connect(0).await, setup.split(';')).await;
+    let folder = text(place.path());
+    back_up(&source, &place);
+    for file in segments(place.path()).into_iter().map(Some).chain([None]) {
+        let folders = place.path().read_dir().unwrap();
+        let mut manifests = folders.map(|it| it.unwrap().path().join("manifest.json"));
+        let file = file.or_else(|| manifests.find(|it| it.exists())).unwrap();
+        // An earlier round may have replaced it.
+        let Ok(mut bytes) = fs::read(&file) else { continue };
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        fs::write(&file, bytes).unwrap();
+        succeeds(source.command(&["backup", folder, "--keep", "1"]));
+        succeeds(source.command(&["restore", folder, "--check"]));
+        assert!(!file.exists(), "{file:?}");
+    }
+    let target = Cluster::start(&SMALL).await;
+    succeeds(target.command(&["restore", folder]));
+    let all = rows(&target.connect(0).await, "TABLE t; TABLE k; TABLE v").await.unwrap();
+    assert_eq!(all, ["1", "2", "3"]);
+}
+
+#[tokio::test]
+async fn a_killed_backups_files_go_before_the_next_needs_their_room() {
+    let (source, place) = (Cluster::start(&SMALL).await, TempDir::new().unwrap());
+    back_up(&source, &place);
+    let left = place.path().join("backup-0002-00000000/views/state-0-0000.parquet");
+    fs::create_dir_all(left.parent().unwrap()).unwrap();
+    fs::write(&left, "half").unwrap();
+    // This one fails before it writes a file.
+    let other = Cluster::start(&SMALL).await;
+    fails_with(other.command(&["backup", text(place.path())]), "another cluster");
+    assert!(!left.exists());
+    succeeds(source.command(&["restore", text(place.path()), "--check"]));
+}
+
+#[tokio::test]
 async fn a_backup_writes_only_what_has_changed_though_the_rows_have_gone_cold() {
     let (source, [place, store]) =
         (Cluster::start(&SMALL).await, [(); 2].map(|()| TempDir::new().unwrap()));
@@ -164,6 +205,59 @@ async fn one_table_is_restored_into_a_running_cluster_and_is_not_read_before_it_
     succeeds(restore("t --as twin"));
     let all = "TABLE towns ORDER BY 1; TABLE busiest; SELECT count(*) FROM twin";
     assert_eq!(rows(&client, all).await.unwrap(), ["Aue 1", "Ulm 2", "2", "3"]);
+}
+
+#[tokio::test]
+async fn an_unfinished_table_takes_no_write_and_a_rerun_makes_it_whole_whatever_came_between() {
+    let cluster = Cluster::start(&["--nodes", "1", "--regions", "2"]).await;
+    let (client, place) = (cluster.connect(0).await, TempDir::new().unwrap());
+    let tables = [("t", "(n int) WITH (shard_by = 'n')"), ("k", "(n int PRIMARY KEY)")];
+    for (name, columns) in tables {
+        let create = format!(
+            "CREATE TABLE {name} {columns}; CREATE MATERIALIZED VIEW {name}_sum AS SELECT sum(n) FROM {name}"
+        );
+        run(&client, create.split(';')).await;
+        let insert = |part| {
+            format!(
+                "SET LOCAL write_id = '{name}{part}:1';
+                INSERT INTO {name} SELECT {part} * 10 + n FROM generate_series(1, 10) n"
+            )
+        };
+        run(&client, (0..10).map(insert)).await;
+    }
+    back_up(&cluster, &place);
+    let steps = ["TRUNCATE TABLE", "ALTER SYSTEM SET regions = 4"];
+    for (step, (name, _)) in itertools::iproduct!(steps, tables) {
+        let restore = || {
+            cluster.command(&[
+                "restore",
+                text(place.path()),
+                "--table",
+                name,
+                "--with-views",
+                "--jobs=1",
+            ])
+        };
+        run(&client, [format!("DROP TABLE {name} CASCADE")]).await;
+        let files = segments(place.path()).into_iter();
+        let last = files.filter(|it| text(it).contains(&format!("-{name}/"))).max().unwrap();
+        let whole = fs::read(&last).unwrap();
+        fs::write(&last, vec![0; whole.len()]).unwrap();
+        fails_with(restore(), "run it again");
+        fs::write(&last, whole).unwrap();
+        let insert = format!("INSERT INTO {name} VALUES (0)");
+        assert_eq!(refusal(&client, &insert).await.as_deref(), Some("55000"));
+        let step = step.replace("TABLE", name);
+        assert_eq!(
+            refusal(&client, &step).await.as_deref(),
+            (step == "TRUNCATE k").then_some("55000")
+        );
+        succeeds(restore());
+        run(&client, [insert.as_str(), "FLUSH"]).await;
+        let all = format!("SELECT count(*), sum(n) FROM {name}; TABLE {name}_sum");
+        assert_eq!(rows(&client, &all).await.unwrap(), ["101 5050", "5050"], "{step} {name}");
+        fails_with(restore(), "already exists");
+    }
 }
 
 #[tokio::test]

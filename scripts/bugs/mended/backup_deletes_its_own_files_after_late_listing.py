@@ -1,7 +1,7 @@
 """Promise: a backup that succeeds can be restored, in "any store with its protocol".
 
 Trigger: the store lists the second backup's manifest a second late.
-Right: that backup passes `restore --check`, or its command fails.
+Right: that backup passes `restore --check`.
 Control: listings are prompt.
 """
 
@@ -20,10 +20,8 @@ with lab.Cluster(sys.argv[1], nodes=1) as cluster:
     store.is_listed = lambda key, age: (
         CONTROL or age > 1 or not ("backup-" in key and "manifest" in key)
     )
-    failed = tool(cluster, "backup", "s3://b/p", must=False).returncode
+    tool(cluster, "backup", "s3://b/p")
     store.is_listed = lambda *_: True
-    wrong = not failed and flaw(cluster, "s3://b/p")
+    wrong = flaw(cluster, "s3://b/p")
 
-verdict(
-    wrong and f"the backup succeeded, but: {wrong}", "the backup is whole, or said that it failed"
-)
+verdict(wrong and f"the backup succeeded, but: {wrong}", "the backup is whole")

@@ -2,7 +2,7 @@
 
 Trigger: a node dies in the middle of a share, so the backup deletes that share's files and writes them again.
 The store's gateway answers one delete with 504, and passes it on only after the backup has ended.
-Right: the backup passes `restore --check`, or its command fails.
+Right: the backup passes `restore --check`.
 Control: the refused delete is never passed on.
 """
 
@@ -29,12 +29,10 @@ with lab.Cluster(sys.argv[1], nodes=1) as cluster:
         on_put,
         lambda keys: late or keys != killed or late.extend(keys),
     )
-    failed = tool(cluster, "backup", "s3://b/p", must=False).returncode
+    tool(cluster, "backup", "s3://b/p")
     time.sleep(1)
     for key in [] if CONTROL else late:
         store.objects.pop(key, None)
-    wrong = not failed and flaw(cluster, "s3://b/p")
+    wrong = flaw(cluster, "s3://b/p")
 
-verdict(
-    wrong and f"the backup succeeded, but: {wrong}", "the backup is whole, or said that it failed"
-)
+verdict(wrong and f"the backup succeeded, but: {wrong}", "the backup is whole")

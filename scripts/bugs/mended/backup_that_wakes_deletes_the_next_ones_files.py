@@ -1,8 +1,8 @@
 """Promise: a place takes one backup at a time, and one that succeeds can be restored.
 
-Trigger: a backup stalls just after its manifest, since the store is slow to answer one listing. It has printed "backed up".
+Trigger: a backup stalls just after its manifest, since the store is slow to answer that write.
 The next backup is refused, and the operator deletes the claim as its error suggests. The first wakes while that one writes.
-Right: the last backup passes `restore --check`, or its command fails.
+Right: the last backup passes `restore --check`.
 Control: the first wakes before the next begins.
 """
 
@@ -19,7 +19,7 @@ with lab.Cluster(sys.argv[1], nodes=1) as cluster:
     run(db := cluster.connect(), "CREATE TABLE t AS SELECT 1 AS n")
     tool(cluster, "backup", "s3://b/p")
 
-    def on_list(_):
+    def stall(_):
         if not stalled and sum("manifest" in it for it in store.objects.copy()) == 2:
             stalled.append(True)
             woken.wait(60)
@@ -29,7 +29,7 @@ with lab.Cluster(sys.argv[1], nodes=1) as cluster:
             woken.set()
             slow.wait(20)
 
-    store.on_list, slow = on_list, begin(cluster, "backup", "s3://b/p")
+    store.on_put, slow = stall, begin(cluster, "backup", "s3://b/p")
     try:
         until(lambda: stalled or slow.poll() is not None)
         CONTROL and wake()
@@ -37,13 +37,10 @@ with lab.Cluster(sys.argv[1], nodes=1) as cluster:
             del store.objects[claim]
         run(db, "INSERT INTO t VALUES (2)")
         store.on_put = wake
-        wrong = not tool(cluster, "backup", "s3://b/p", must=False).returncode and flaw(
-            cluster, "s3://b/p"
-        )
+        tool(cluster, "backup", "s3://b/p")
+        wrong = flaw(cluster, "s3://b/p")
     finally:
         slow.kill()
         slow.wait()
 
-verdict(
-    wrong and f"the backup succeeded, but: {wrong}", "the backup is whole, or said that it failed"
-)
+verdict(wrong and f"the backup succeeded, but: {wrong}", "the backup is whole")
