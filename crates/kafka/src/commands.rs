@@ -117,7 +117,8 @@ impl Command {
             let mut source = self
                 .create(catalog.find(table)?, options.clone(), zone, cluster_time(node))
                 .await?;
-            source.rejects = find_or_create_rejects(node, rejects, author).await?;
+            source.rejects =
+                find_or_create_rejects(node, rejects, catalog.find(table)?, author).await?;
             source.regions = node.regions();
             node.change_source(SourceChange::Create(Arc::new(source))).await
         })
@@ -263,11 +264,24 @@ async fn try_options(options: &KafkaOptions, table: &Relation) -> Result<Topic> 
     Topic::connect(&options.address).await
 }
 
-async fn find_or_create_rejects(node: &Node, name: &str, creator: RoleId) -> Result<RelationId> {
+async fn find_or_create_rejects(
+    node: &Node,
+    name: &str,
+    target: &Relation,
+    creator: RoleId,
+) -> Result<RelationId> {
     match node.create_table(Relation { creator, ..rejects::new_table(name)? }).await {
         Err(error) if error.code != Code::DUPLICATE_TABLE => return Err(error),
         _ => {}
     }
-    let table = node.catalog().await?.find(name)?.clone();
-    rejects::check_table(&table).map(|()| table.id)
+    let catalog = node.catalog().await?;
+    let table = catalog.find(name)?;
+    // Its owner will read the source's records, and can drop the source.
+    if !catalog.owner_also_owns(table.id, target) {
+        return Err(Code::INSUFFICIENT_PRIVILEGE.error(format!(
+            "\"{name}\" cannot take the rejects, as its owner does not own \"{}\"; name another table",
+            target.name
+        )));
+    }
+    rejects::check_table(table).map(|()| table.id)
 }

@@ -38,5 +38,6 @@ mod stopped;
 mod topic;
 
 pub use commands::{Action, Command, Object};
+pub use rejects::check_table as check_rejects_table;
 pub use running::Connectors;
 pub use status::Totals;

@@ -31,12 +31,19 @@ pub fn check_table(table: &Relation) -> Result<()> {
     let has = |it: &Column| {
         table.columns.iter().any(|own| (&own.name, own.data_type) == (&it.name, it.data_type))
     };
-    if table.is_stream() && needed.iter().all(has) {
+    let is_filled = |at: usize| match &*table.columns[at].name {
+        "key" | "value" => false,
+        name => needed.iter().any(|it| it.name == name) || table.default_at(at).is_some(),
+    };
+    let takes_all = table.design.checks.is_empty()
+        && table.visible().into_iter().all(|at| !table.is_required(at) || is_filled(at));
+    if table.is_stream() && needed.iter().all(has) && takes_all {
         return Ok(());
     }
     let columns = Vec::from_iter(needed.iter().map(|it| format!("{} {}", it.name, it.data_type)));
     Err(invalid(format!(
-        "\"{}\" cannot take the rejects, which need a table with no primary key and the columns {}",
+        "\"{}\" cannot take the rejects, which need a table with no primary key, no CHECK, no \
+         NOT NULL that they may fail, and the columns {}",
         table.name,
         columns.join(", ")
     )))

@@ -11,7 +11,7 @@ use tidemark_catalog::access::{self, Privilege, RoleId};
 use tidemark_catalog::{Catalog, Change, Definitions, Expired, Premises, Relation, overtaken};
 use tidemark_sql::Writer;
 
-use super::{Connection, alter, offload};
+use super::{Connection, alter, kafka, offload};
 use crate::statement::Definition::{self, *};
 
 const MAX_DEFINITIONS: usize = 10_000;
@@ -278,6 +278,9 @@ impl Draft {
         let altered = catalog.altered_keeping_id(change, &Expired::default())?;
         step.premises.check_schemas(&altered)?;
         let is_alter = matches!(step.definition, Alter(_));
+        if is_alter {
+            kafka::check_rejects_still_fit(&catalog, &altered)?;
+        }
         for old in catalog.defined() {
             let new = match altered.relations.get(&old.id).filter(|new| !new.dropped) {
                 Some(new) if targets.contains(&old.id) || is_alter && !Arc::ptr_eq(old, new) => {

@@ -1,7 +1,8 @@
 //! The commands for sources and sinks.
 
-use tidemark_base::Result;
-use tidemark_kafka::Command;
+use tidemark_base::{Code, Result};
+use tidemark_catalog::Catalog;
+use tidemark_kafka::{Command, check_rejects_table};
 
 use super::Connection;
 
@@ -15,4 +16,17 @@ impl Connection {
         }
         Ok(())
     }
+}
+
+/// Refuses an ALTER after which a table could not take its source's rejects. One that is unfit already
+/// may take several steps to mend.
+pub(super) fn check_rejects_still_fit(before: &Catalog, after: &Catalog) -> Result<()> {
+    for source in before.sources.values() {
+        let fits = |catalog: &Catalog| check_rejects_table(catalog.get(source.rejects)?);
+        if let (Ok(()), Err(unfit)) = (fits(before), fits(after)) {
+            return Err(Code::DEPENDENT_OBJECTS
+                .error(format!("source {} would stop, as {unfit}", source.name)));
+        }
+    }
+    Ok(())
 }

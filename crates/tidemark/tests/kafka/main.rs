@@ -13,6 +13,7 @@ mod formats;
 mod guide;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod names;
 mod rights;
 mod security;
 mod sinks;
