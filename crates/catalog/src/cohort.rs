@@ -49,10 +49,18 @@ pub struct Cohort {
     /// The format by whose rules its graph is planned, or 0 if that is before 5.
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
     pub planned_in: u8,
-    /// The members whose graphs have the operators of other members in place of reading those views.
-    /// The planner finds them in the stored graph, with the first epoch in format 5.
+    /// It comes with the cohort's first epoch in format 5.
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
-    pub inlining: Option<BTreeSet<RelationId>>,
+    pub lineage: Option<Lineage>,
+}
+
+/// What only a cohort's stored graph tells of its members.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// Those that have the operators of other members in place of reading those views.
+    pub inlining: BTreeSet<RelationId>,
+    /// Each with how far back from `now()` one of its conditions reaches.
+    pub windows: BTreeSet<(RelationId, Duration)>,
 }
 
 /// The rows that had been saved, and had expired, at some moment.

@@ -49,7 +49,9 @@ use access::{Access, RoleId};
 pub use altering::{Alteration, Alterations};
 pub use change::Change;
 pub use clocks::RetentionClock;
-pub use cohort::{Cohort, Filling, MAX_SLOW_EPOCHS, Omission, SUSPENDED, Slice, ViewReport};
+pub use cohort::{
+    Cohort, Filling, Lineage, MAX_SLOW_EPOCHS, Omission, SUSPENDED, Slice, ViewReport,
+};
 pub use cold::{ColdChange, ColdSettings};
 pub use columns::{Check, Design, Fallback, SeenColumns};
 pub use filling::{Purpose, Refill};

@@ -93,7 +93,7 @@ impl Catalog {
         }
         let shares = |cohort: CohortId| {
             let cohort = &self.cohorts[&cohort];
-            let is_inlining = cohort.inlining.as_ref().is_some_and(|it| it.contains(&reader.id));
+            let is_inlining = cohort.lineage.iter().any(|it| it.inlining.contains(&reader.id));
             cohort.views.contains(&source.id)
                 && (is_inlining || !(cohort.layout > 1 && self.reads_expiring_rows(reader)))
         };

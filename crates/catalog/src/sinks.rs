@@ -38,6 +38,12 @@ impl Relation {
         };
         Err(Error::unsupported(format!("SUBSCRIBE to {what}, or a sink of one,")))
     }
+
+    /// Whether a stored row means the same in both, so that a follower can go from one to the other.
+    pub fn shows_rows_like(&self, other: &Self) -> bool {
+        (&self.columns, &self.design.hidden, &self.design.fallbacks)
+            == (&other.columns, &other.design.hidden, &other.design.fallbacks)
+    }
 }
 
 impl Catalog {

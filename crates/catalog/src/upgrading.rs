@@ -61,9 +61,9 @@ pub struct PlanReport {
     /// The views to fence, and why.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub fences: BTreeMap<RelationId, String>,
-    /// For each cohort that lacks it, its [`Cohort::inlining`].
+    /// For each cohort that lacks it, its [`Cohort::lineage`].
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
-    pub inlining: BTreeMap<CohortId, BTreeSet<RelationId>>,
+    pub lineages: BTreeMap<CohortId, crate::Lineage>,
 }
 
 /// The attempts to renew one view.
@@ -136,8 +136,8 @@ impl Catalog {
                 cohort.graph.get_or_insert_with(|| graph.clone());
             }
         }
-        for (id, views) in report.inlining.iter().filter(|_| !release::replays_before(5)) {
-            self.cohorts.entry(*id).and_modify(|it| it.inlining = Some(views.clone()));
+        for (id, lineage) in report.lineages.iter().filter(|_| !release::replays_before(5)) {
+            self.cohorts.entry(*id).and_modify(|it| it.lineage = Some(lineage.clone()));
         }
         for (id, standing) in &report.standings {
             let view = self.relations.get_mut(id).filter(|it| it.awaits_review(report.reviewed_in));

@@ -105,7 +105,7 @@ pub fn check_at(
     read_clock: Option<Timestamp>,
 ) -> Result<()> {
     WriteBuilder::check(table, rows)?;
-    refuse_expired_keys(table, rows, read_clock.unwrap_or(table.clock.at(writer.now)))?;
+    refuse_expired_keys(table, rows, read_clock.unwrap_or(table.clock.at(writer.trusted_at)))?;
     writer.check(table, rows)
 }
 

@@ -52,7 +52,7 @@ impl Encoder {
         let mut ahead = table.clone();
         if !margin.is_zero() {
             Arc::make_mut(&mut ahead).clock =
-                RetentionClock::Stopped(table.clock.at(writer.now + margin));
+                RetentionClock::Stopped(table.clock.at(writer.trusted_at + margin));
         }
         Ok(Arc::new(Self { context, reading, schemas, table, ahead, writer }))
     }

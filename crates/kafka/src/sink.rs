@@ -113,7 +113,7 @@ impl Sending {
             let (before, after) =
                 (node.snapshot_at(last).await?, node.snapshot_held(last.next()).await?);
             match [&before, &after].map(|it| it.followable(&self.sink.view)) {
-                [Ok(old), Ok(new)] if old.columns == new.columns => {
+                [Ok(old), Ok(new)] if old.shows_rows_like(&new) => {
                     let changes =
                         node.changes([(&before, &old), (&after, &new)], least_time).await?;
                     Ok::<_, Error>(Some((after.epoch, new, changes)))

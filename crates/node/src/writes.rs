@@ -147,8 +147,9 @@ impl Node {
 
     /// What defaults and checks see outside a planned statement. Their time is the newest epoch's.
     pub fn writer(&self, zone: Zone, user: &str) -> Writer {
-        let epoch = self.known_record().map(|it| (it.epoch, it.now()));
-        Writer::new(epoch.unwrap_or_default(), zone, user)
+        let known = self.known_record().map(|it| ((it.epoch, it.now()), it.pinned_at));
+        let (epoch, trusted_at) = known.unwrap_or_default();
+        Writer { trusted_at, ..Writer::new(epoch, zone, user) }
     }
 
     pub fn batch_periods(&self) -> Arc<Periods> {

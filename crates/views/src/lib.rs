@@ -101,10 +101,10 @@ impl Planner {
             recall::recall(catalog, &graphs, &mut report);
         }
         let is_untraced =
-            |it: &Cohort| it.inlining.is_none() && tidemark_base::release::in_force() >= 5;
+            |it: &Cohort| it.lineage.is_none() && tidemark_base::release::in_force() >= 5;
         for (id, cohort) in catalog.cohorts.iter().filter(|(_, cohort)| is_untraced(cohort)) {
             let Some(graph) = cohort.graph.as_ref().or(report.graphs.get(id)) else { continue };
-            report.inlining.insert(*id, lineage::inlining(catalog, cohort, graph));
+            report.lineages.insert(*id, lineage::trace(catalog, cohort, graph));
         }
         Ok((report != PlanReport::default()).then_some(report))
     }

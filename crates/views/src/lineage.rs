@@ -1,16 +1,20 @@
 //! What a view is made from, by ids. Names, columns and plans can be alike where that is not.
 
-use std::cell::LazyCell;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
-use tidemark_base::{RelationId, env};
-use tidemark_catalog::{Catalog, Cohort, Relation};
+use tidemark_base::{RelationId, Timestamp, env};
+use tidemark_catalog::{Catalog, Cohort, Lineage, Relation};
+use tidemark_dataflow::{Expiry, Scalar};
 use tidemark_sql::RelationSource;
 
-use crate::draft::{Draft, Node};
+use crate::draft::{Draft, Node, Spec};
 use crate::{Rules, stored};
+
+/// The start of 2024, a Monday. A bound that truncates `now()` reaches back least then.
+const NEW_YEAR: Timestamp = Timestamp(1_704_067_200_000_000);
 
 /// Whether two plans compute the same from the same relations.
 pub fn mean_the_same(one: &LogicalPlan, other: &LogicalPlan) -> bool {
@@ -30,37 +34,54 @@ fn scanned_by(plan: &LogicalPlan) -> Vec<Option<RelationId>> {
     scanned
 }
 
-/// The [`Cohort::inlining`] of a cohort with this graph. If that cannot be read, any member may be.
-pub fn inlining(catalog: &Catalog, cohort: &Cohort, graph: &[u8]) -> BTreeSet<RelationId> {
-    let members = BTreeSet::from_iter(cohort.views.iter().map(|id| cohort.source(*id)));
-    let decode = || stored::decode(graph, catalog, cohort, Rules::of(cohort)?);
-    let draft = LazyCell::new(|| env::contain(decode));
-    let views = cohort.views.iter().map(|id| &catalog.relations[id]);
-    views
-        .filter(|view| view.sources().iter().any(|source| members.contains(source)))
-        .filter(|view| draft.iter().all(|draft| is_inlining(view, cohort, draft)))
-        .map(|view| view.id)
-        .collect()
+/// The lineage of a cohort with this graph. If that cannot be read, any member may be inlining.
+pub fn trace(catalog: &Catalog, cohort: &Cohort, graph: &[u8]) -> Lineage {
+    let traced = env::contain(|| {
+        let draft = stored::decode(graph, catalog, cohort, Rules::of(cohort)?)?;
+        let mut lineage = Lineage::default();
+        for view in cohort.views.iter().map(|id| &catalog.relations[id]) {
+            lineage.inlining.extend(is_inlining(view, cohort, &draft).then_some(view.id));
+            lineage.windows.extend(windows(view, &draft).map(|it| (view.id, it)));
+        }
+        Ok(lineage)
+    });
+    let inlining = cohort.views.iter().copied().collect();
+    traced.unwrap_or(Lineage { inlining, ..Lineage::default() })
+}
+
+/// The vertices that a view rests on, by their places.
+fn vertices_of<'a>(view: &Relation, draft: &'a Draft) -> BTreeMap<usize, &'a Node> {
+    let own = draft.outputs.iter().filter(|(id, _)| *id == view.id);
+    let (mut pending, mut reached) = (Vec::from_iter(own.map(|it| it.1.vertex)), BTreeMap::new());
+    while let Some(vertex) = pending.pop() {
+        if reached.insert(vertex.0, draft.node(vertex)).is_none() {
+            pending.extend(draft.node(vertex).inputs());
+        }
+    }
+    reached
+}
+
+/// How far before `now()` the times are with which a view's conditions compare their rows.
+fn windows(view: &Relation, draft: &Draft) -> impl Iterator<Item = Duration> {
+    let bounds = vertices_of(view, draft).into_values().flat_map(|node| match node {
+        Node::Operator { operator: Spec::NowFilter(filter), .. } => &filter.bounds[..],
+        _ => &[],
+    });
+    bounds.filter_map(|bound| {
+        let value = Scalar::at(bound, &[], NEW_YEAR).ok()?.evaluate(&[], 1).values;
+        let time = Expiry::oldest(&value).ok()?.filter(|_| value.data_type().is_temporal())?;
+        Some(NEW_YEAR.since(time))
+    })
 }
 
 /// Whether a view's graph has the operators of the earlier members that it names, in place of reading
 /// them. It does so for all of them or none, but may still reach one through another that reads it.
 fn is_inlining(view: &Relation, cohort: &Cohort, draft: &Draft) -> bool {
-    let own = draft.outputs.iter().filter(|(id, _)| *id == view.id);
-    let mut pending = Vec::from_iter(own.map(|(_, output)| output.vertex));
-    let (mut reached, mut read) = (BTreeSet::new(), BTreeSet::new());
-    while let Some(vertex) = pending.pop() {
-        match draft.node(vertex) {
-            _ if !reached.insert(vertex.0) => {}
-            Node::Source(source) => _ = read.insert(source.id),
-            node => pending.extend(node.inputs()),
-        }
-    }
+    let reached = vertices_of(view, draft);
+    let reads = |id| reached.values().any(|it| matches!(it, Node::Source(read) if read.id == id));
     draft.outputs.iter().any(|(member, output)| {
         let source = cohort.source(*member);
-        reached.contains(&output.vertex.0)
-            && view.sources().contains(&source)
-            && !read.contains(&source)
+        reached.contains_key(&output.vertex.0) && view.sources().contains(&source) && !reads(source)
     })
 }
 

@@ -25,6 +25,8 @@ use crate::{Arguments, Zone, compile, error, evaluate_constant, parse_expr};
 pub struct Writer {
     pub epoch: Epoch,
     pub now: Timestamp,
+    /// The time by which rows expire for good. After a leap of the clocks it is before `now`.
+    pub trusted_at: Timestamp,
     pub zone: Zone,
     pub user: String,
 }
@@ -76,7 +78,7 @@ impl Binder<'_> {
 
 impl Writer {
     pub fn new((epoch, now): (Epoch, Timestamp), zone: Zone, user: &str) -> Self {
-        Self { epoch, now, zone, user: user.into() }
+        Self { epoch, now, trusted_at: now, zone, user: user.into() }
     }
 
     fn bind(&self, zone: Zone, bind: impl FnOnce(&mut Binder) -> Result<Expr>) -> Result<Expr> {

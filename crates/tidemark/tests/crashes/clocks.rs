@@ -85,3 +85,31 @@ async fn rows_expire_once_an_outage_is_accepted_and_none_is_taken_that_would_nev
     assert_eq!(refusal.unwrap_err().code().unwrap().code(), "55000");
     client.batch_execute("INSERT INTO r VALUES (now() - interval '60 days')").await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leap_takes_no_history_through_a_condition_on_now_and_refuses_no_fresh_key() {
+    let Some(library) = libfaketime() else { return };
+    let mut cluster = Cluster::start(&["--nodes", "1", "--partitions", "2"]).await;
+    let client = cluster.connect(0).await;
+    for sql in [
+        "CREATE TABLE k (ts timestamptz PRIMARY KEY) WITH (time_column = 'ts', retention = '1 hour')",
+        "CREATE MATERIALIZED VIEW brief WITH (time_column = 'ts', retention = '15 seconds') AS \
+         SELECT ts FROM k WHERE ts > now() - interval '1 day'",
+        "CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM brief",
+        "INSERT INTO k VALUES (now()); FLUSH",
+    ] {
+        client.batch_execute(sql).await.unwrap();
+    }
+    let client = restart(&mut cluster, &library, 2).await;
+    client.batch_execute("INSERT INTO k VALUES (now() - interval '2 days')").await.unwrap();
+    let is_past = "FLUSH; SELECT max(trusted_at) - interval '15 seconds' > (SELECT min(ts) FROM k) \
+        FROM system.epochs";
+    client.batch_execute("SET read_held = on").await.unwrap();
+    let has_passed = async || (rows(&client, is_past).await.unwrap() == ["t"]).then_some(());
+    eventually("the first row is past the view's retention", has_passed).await;
+    let client = restart(&mut cluster, &library, 0).await;
+    assert_eq!(rows(&client, "TABLE total; SELECT count(*) FROM k").await.unwrap(), ["2", "2"]);
+    let held = "SET LOCAL read_held = on; TABLE brief";
+    let is_empty = async || rows(&client, held).await.unwrap().is_empty().then_some(());
+    eventually("the view's clock runs again", is_empty).await;
+}

@@ -216,3 +216,20 @@ async fn a_long_row_or_reset_is_allowed_and_a_compacted_topic_is_refused() {
     let found = admin.describe_transactions(names, Default::default()).await.unwrap();
     assert_eq!(found.into_values().map(|it| it.unwrap().timeout.as_secs()).min(), Some(900));
 }
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_sink_follows_its_name_to_a_table_whose_older_rows_have_another_default() {
+    let _broker = BROKER.read().await;
+    let cluster = Cluster::start(&["--nodes", "1"]).await;
+    for (table, id, unit) in [("v", 2, "NOK"), ("next", 3, "EUR")] {
+        let create = format!("CREATE TABLE {table} (id int PRIMARY KEY)");
+        let insert = format!("INSERT INTO {table} VALUES (1), ({id})");
+        let add = format!("ALTER TABLE {table} ADD unit text DEFAULT '{unit}'");
+        run(&cluster, &[&create, &insert, &add]).await;
+    }
+    let mut mirror = Mirror::start(&cluster).await;
+    mirror.await_rows(&[1, 2].map(|id| json!({"id": id, "unit": "NOK"}))).await;
+    run(&cluster, &["ALTER TABLE v RENAME TO old; ALTER TABLE next RENAME TO v"]).await;
+    mirror.await_rows(&[1, 3].map(|id| json!({"id": id, "unit": "EUR"}))).await;
+}

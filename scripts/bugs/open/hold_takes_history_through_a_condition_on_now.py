@@ -1,0 +1,30 @@
+"""A hold makes a reader lose history, if the held view has a condition on now().
+
+Trigger: a view keeps 3 s, and has `ts > now() - interval '6 seconds'`. One of its readers is
+suspended for 9 s, so the view's clock stands while the condition drops the row.
+Right: the other reader keeps the row, as it does without the hold.
+Control: no reader is suspended.
+"""
+
+import sys
+import time
+
+import lab
+from _keep import CONTROL, ask, run, verdict
+
+with lab.Cluster(sys.argv[1], nodes=1) as cluster:
+    run(
+        db := cluster.connect(),
+        "CREATE TABLE t (ts timestamptz, n int)",
+        "CREATE MATERIALIZED VIEW recent WITH (time_column = 'ts', retention = '3 seconds') AS"
+        " SELECT ts, n FROM t WHERE ts > now() - interval '6 seconds'",
+        "CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM recent",
+        "CREATE MATERIALIZED VIEW other AS SELECT n FROM recent",
+        *["ALTER MATERIALIZED VIEW other SUSPEND"] * (not CONTROL),
+        "INSERT INTO t VALUES (now(), 1)",
+    )
+    time.sleep(9)
+    run(db, "ALTER MATERIALIZED VIEW other RESUME", "FLUSH")
+    got = ask(db, "TABLE total")
+
+verdict(got != "1" and f"the reader counts {got} rows, not 1", "the reader has kept the row")
