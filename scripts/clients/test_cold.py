@@ -10,10 +10,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
+from uuid import UUID
 
 import duckdb
 import psycopg
 import pytest
+from psycopg.types.json import set_json_loads
 from pyarrow import fs
 
 from measure import cluster, s3
@@ -100,6 +102,7 @@ def test_duckdb_reads_the_listed_objects_as_one_table(tiered: Tiered, tmp_path: 
     eventually(lambda: not tiered.store.urls(tiered.prefix))
 
 
+TAG = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"
 # Each comes with the values that the next rows have after their `ts` and `site`.
 CHANGES = [
     ("ADD a smallint NOT NULL DEFAULT 0, ADD b int, ADD c int", "n, n, 'first', n, 2 * n, 3 * n"),
@@ -109,7 +112,15 @@ CHANGES = [
     ("ALTER a TYPE int; ALTER a TYPE float8; ALTER a DROP NOT NULL", "n, NULL, '', nullif(n, 7)"),
     ("DROP note; ADD note text", "n, n, n, n, n, 'again'"),
     ("""ADD "it's ""so" text DEFAULT 'o''clock', ADD day date DEFAULT '2021-02-03'""", "n"),
-    ("""ADD "C" int, ADD "_row" int, ALTER day TYPE timestamp""", "n,n,n,n,n,'',NULL,NULL,-n,9"),
+    (
+        f"""ADD "C" int, ADD "_row" int, ALTER day TYPE timestamp,
+            ADD doc jsonb, ADD said json DEFAULT '[ 1]', ADD tag uuid DEFAULT '{TAG}',
+            ADD ns int[] DEFAULT '{{1,NULL}}', ADD words text[] DEFAULT '{{"a,b","o''c","NULL"}}',
+            ADD no_words text[] DEFAULT '{{}}', ADD flags boolean[] DEFAULT '{{t,f}}',
+            ADD docs jsonb[] DEFAULT '{{"[1, 2]"}}', ADD days date[] DEFAULT '{{2021-02-03}}',
+            ADD tags uuid[] DEFAULT '{{{TAG}}}', ADD noon time DEFAULT '12:00', ADD no_tag uuid""",
+        "n,n,n,n,n,'',NULL,NULL,-n,9",
+    ),
     ("ADD late boolean DEFAULT true, ADD later real, ADD span interval, ADD free numeric", None),
 ]
 
@@ -136,11 +147,18 @@ def test_the_manuals_query_gives_duckdb_todays_columns(tiered: Tiered, tmp_path:
     theirs = duckdb.execute(query).to_arrow_table()
     assert theirs is not None
     with psycopg.connect(tiered.nodes.url(0)) as db:
+        set_json_loads(lambda text: text if isinstance(text, str) else text.decode(), db)
         ours = db.execute("TABLE readings")
         assert theirs.column_names == [column.name for column in ours.description or []][:-2]
-        assert Counter(tuple(row.values()) for row in theirs.to_pylist()) == Counter(
-            row[:-2] for row in ours
+        assert Counter(as_stored(list(row.values())) for row in theirs.to_pylist()) == Counter(
+            as_stored(list(row[:-2])) for row in ours
         )
+
+
+def as_stored(value: object) -> object:
+    if isinstance(value, list):
+        return tuple(map(as_stored, value))
+    return value.bytes if isinstance(value, UUID) else value
 
 
 def test_a_store_that_hangs_holds_up_only_what_needs_it(tiered: Tiered) -> None:

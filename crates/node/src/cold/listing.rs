@@ -32,6 +32,12 @@ fn check_count(objects: usize, max_objects: usize) -> Result<()> {
     if objects > max_objects { Err(Code::OUT_OF_MEMORY.error(message)) } else { Ok(()) }
 }
 
+/// Those of a stored default, whose text is our own.
+fn elements(array: &str) -> Vec<Option<String>> {
+    let all = tidemark_sql::value::array::split_text(array).unwrap_or_default();
+    all.iter().map(|it| Some(String::from_utf8_lossy(it.as_ref()?).into_owned())).collect()
+}
+
 impl Node {
     pub(crate) async fn cold_objects(&self, conditions: &Conditions) -> Result<Vec<ArrayRef>> {
         let snapshot = self.snapshot(&[]).await?;
@@ -51,7 +57,8 @@ impl Node {
         let (mut filters, mut have_deleted_rows) = (StringBuilder::new(), Vec::new());
         for (stream, region, Listing { namings, objects }) in listings.iter().flatten() {
             let Ok(stream) = catalog.get(*stream) else { continue };
-            let lists = Vec::from_iter(namings.iter().map(|naming| naming.select_list(stream)));
+            let lists =
+                Vec::from_iter(namings.iter().map(|naming| naming.select_list(stream, elements)));
             select_lists.extend(objects.iter().map(|object| Some(&lists[object.naming])));
             let cutoffs = Vec::from_iter(stream.cutoffs(snapshot.expiry_time(stream)));
             let generation = |position| stream.generation_of(WriteAt { region: *region, position });

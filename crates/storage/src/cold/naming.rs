@@ -13,6 +13,9 @@ use tidemark_catalog::{ColumnType, Fallback, Relation};
 /// Our own columns. The last three are in the objects of guests.
 const RESERVED: [&str; 4] = ["_row", "_region", "_position", "_ordinal"];
 
+/// Gives the elements in the text of an array.
+pub type Split = fn(&str) -> Vec<Option<String>>;
+
 /// The name of each position that a stream had.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Naming(Arc<[String]>);
@@ -40,10 +43,11 @@ impl Naming {
 
     /// SQL for a stream's columns, over an object that is no newer than this version of it.
     /// A column that only we can decode is left out, so that asking for it is an error.
-    pub fn select_list(&self, stream: &Relation) -> String {
+    pub fn select_list(&self, stream: &Relation, split: Split) -> String {
         let is_plain = |&at: &usize| crate::segment::is_plain(stream.columns[at].data_type);
         let item = |at: usize| {
-            let (value, name) = (self.value(stream, at), quote(&stream.columns[at].name, '"'));
+            let (value, name) =
+                (self.value(stream, at, split), quote(&stream.columns[at].name, '"'));
             if value == name { name } else { format!("{value} AS {name}") }
         };
         stream.visible().into_iter().filter(is_plain).map(item).collect::<Vec<_>>().join(", ")
@@ -60,19 +64,22 @@ impl Naming {
             };
             // A year before our era has a sign, which no engine reads.
             let time = Some(time.format(form).to_string()).filter(|it| !it.starts_with('-'))?;
-            let column = self.value(stream, at);
+            let column = self.value(stream, at, |_| Vec::new());
             Some(format!("({column} IS NULL OR {column} >= '{time}')"))
         };
         condition().unwrap_or_else(|| "true".into())
     }
 
-    fn value(&self, stream: &Relation, at: usize) -> String {
+    fn value(&self, stream: &Relation, at: usize, split: Split) -> String {
         let stored = |at: usize| self.0.get(at).map(|name| quote(name, '"'));
-        let cast = |value: &str| format!("CAST({value} AS {})", stream.columns[at].data_type);
+        let cast =
+            |value: &str| format!("CAST({value} AS {})", type_name(stream.columns[at].data_type));
         let earlier = match stream.design.fallbacks.get(&at) {
             None => return stored(at).unwrap_or_else(|| cast("NULL")),
-            Some(Fallback::Value(text)) => cast(&literal(text, stream.columns[at].data_type)),
-            Some(&Fallback::Position(earlier)) => cast(&self.value(stream, earlier)),
+            Some(Fallback::Value(text)) => {
+                cast(&literal(text, stream.columns[at].data_type, split))
+            }
+            Some(&Fallback::Position(earlier)) => cast(&self.value(stream, earlier, split)),
         };
         match stored(at).zip(stored(at + 1)) {
             Some((own, marker)) => format!("CASE WHEN {marker} THEN {own} ELSE {earlier} END"),
@@ -81,13 +88,39 @@ impl Naming {
     }
 }
 
-/// DuckDB would take an era at the end of a timestamp for a time zone, and ignore it. Polars casts no
-/// text to a boolean.
-fn literal(text: &str, data_type: ColumnType) -> String {
-    match text.strip_suffix("BC").filter(|_| data_type.arrow().is_temporal()) {
-        Some(time) => quote(&time.replacen(' ', " (BC) ", 1), '\''),
-        None if data_type == ColumnType::Boolean => text.into(),
-        None => quote(text, '\''),
+/// The type that other engines read a stored column as.
+fn type_name(of: ColumnType) -> String {
+    use ColumnType::*;
+    match of {
+        Boolean | SmallInt | Int | BigInt | Real | Double | Numeric { .. } | AnyNumeric => {
+            of.to_string()
+        }
+        Text | Varchar { .. } | Date | Timestamp | TimestampTz | Time | Interval => of.to_string(),
+        Json | Jsonb => Text.to_string(),
+        Uuid => "bytea".into(),
+        Array(element) => format!("{}[]", type_name(element.column_type())),
+    }
+}
+
+fn literal(text: &str, of: ColumnType, split: Split) -> String {
+    use ColumnType::*;
+    match of {
+        // Polars casts no text to a boolean.
+        Boolean => text.starts_with('t').to_string(),
+        // DuckDB would take an era at the end of a timestamp for a time zone, and ignore it.
+        Date | Timestamp | TimestampTz => match text.strip_suffix("BC") {
+            Some(time) => quote(&time.replacen(' ', " (BC) ", 1), '\''),
+            None => quote(text, '\''),
+        },
+        SmallInt | Int | BigInt | Real | Double | Numeric { .. } | AnyNumeric => quote(text, '\''),
+        Text | Varchar { .. } | Time | Interval | Json | Jsonb => quote(text, '\''),
+        Uuid => format!("x'{}'", text.replace('-', "")),
+        Array(of) => {
+            let item = |it: Option<String>| {
+                it.map_or("NULL".into(), |it| literal(&it, of.column_type(), split))
+            };
+            format!("[{}]", Vec::from_iter(split(text).into_iter().map(item)).join(", "))
+        }
     }
 }
 
