@@ -15,7 +15,8 @@ use crate::calls::{call, count, ignores_repeats};
 use crate::deferred::{failure_of, raise};
 use crate::expr::{
     can_fail, case, col, comparison, is_blurred_as_key, is_float, is_strict, is_time_bucket,
-    join_key, never_fails, or_else, replace, tells_zeros_apart, uses_any, uses_now, uses_only,
+    join_key, may_fail, never_fails, or_else, replace, tells_zeros_apart, uses_any, uses_now,
+    uses_only,
 };
 use crate::now::Comparisons;
 use crate::pushdown::take;
@@ -393,7 +394,10 @@ fn rollup(tree: &Tree, types: &mut Types, rules: Rules) -> Result<Option<Tree>> 
         above.iter_mut().for_each(|term| lower.rekey(term));
         totals.push((id, lower.call(call), above));
     }
+    let mut are_keys_safe = true;
     for (_, key) in &mut keys {
+        // An infinite time in a key fails only the rows that are joined.
+        let was_safe = !rules.before_5() && !may_fail(key, lower.types, true);
         // A group's errors pass through the join with its totals. That serves for a whole key, which
         // every joined row needs, but not for a part that a condition may reject as NULL.
         let is_whole = rules != Rules::Format1 && uses_any(key, &own) && lower.can_compute(key);
@@ -401,11 +405,10 @@ fn rollup(tree: &Tree, types: &mut Types, rules: Rules) -> Result<Option<Tree>> 
             Some(column) => *key = column,
             None => lower.rekey(key),
         }
+        are_keys_safe &= was_safe || never_fails(key, lower.types, true);
     }
     filter.iter_mut().for_each(|term| lower.rekey(term));
-    if lower.has_blurred_keys(&[&tree.op, &join.op])
-        || !keys.iter().all(|(_, key)| never_fails(key, lower.types, rules.before_5()))
-    {
+    if lower.has_blurred_keys(&[&tree.op, &join.op]) || !are_keys_safe {
         return Ok(None);
     }
     let dimension = lift_filters(dimension.clone(), &mut filter, lower.types);

@@ -269,19 +269,19 @@ pub fn can_fail(expr: &Expr, types: &Types) -> bool {
 }
 
 /// Whether the expression has a value for every row, so that it can be a key of shared groups.
-pub fn never_fails(expr: &Expr, types: &Types, before_5: bool) -> bool {
-    risk(expr, types) <= if before_5 { Risk::Infinity } else { Risk::None }
+pub fn never_fails(expr: &Expr, types: &Types, overlooks_infinity: bool) -> bool {
+    risk(expr, types) <= if overlooks_infinity { Risk::Infinity } else { Risk::None }
 }
 
 /// Whether some row can make the expression fail, if only by arithmetic of floats that overflows.
-pub fn may_fail(expr: &Expr, types: &Types, before_5: bool) -> bool {
+pub fn may_fail(expr: &Expr, types: &Types, overlooks_infinity: bool) -> bool {
     use Operator::*;
     let grows = |part: &Expr| match part {
         Expr::BinaryExpr(binary) => matches!(binary.op, Plus | Minus | Multiply),
         Expr::ScalarFunction(call) => matches!(call.name(), "add" | "subtract" | "multiply"),
         _ => false,
     };
-    !never_fails(expr, types, before_5) || any(expr, grows)
+    !never_fails(expr, types, overlooks_infinity) || any(expr, grows)
 }
 
 /// Whether grouping by the expression would merge values that behave differently: `1 month` equals

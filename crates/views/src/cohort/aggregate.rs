@@ -11,7 +11,7 @@ use crate::bucket::Bucket;
 use crate::calls::count;
 use crate::draft::{Node, Spec};
 use crate::expr::{
-    Bindings, as_column, canonical, col, columns_of, is_blurred_as_key, is_time_bucket,
+    Bindings, as_column, canonical, col, columns_of, is_blurred_as_key, is_time_bucket, may_fail,
     never_fails, position, replace, substitute, tells_zeros_apart,
 };
 use crate::tree::{Id, Ids, Op, Tree};
@@ -129,9 +129,11 @@ impl Builder<'_> {
         let flow = self.flow(input, &needed)?;
         let types = &self.draft.facts(flow.vertex).types;
         // Shared keys are computed for every row, even those that this view's filter rejects.
+        // An infinite time there still fails only the views that count its row.
         let is_safe = |(_, key): &(Id, Expr)| {
             let key = flow.translate(key);
-            never_fails(&key, types, self.rules.before_5()) && !self.rules.defers(&key, types)
+            never_fails(&key, types, true)
+                && (self.rules == Rules::Format1 || !may_fail(&key, types, true))
         };
         if self.is_grouped(flow.vertex) || !flow.filter.is_empty() && !keys.iter().all(is_safe) {
             let projected = self.project(flow, &needed, Vec::new())?;

@@ -181,14 +181,21 @@ fn an_infinite_time_fails_no_view_that_discards_or_guards_it() {
 }
 
 #[test]
-fn an_infinite_time_fails_a_view_while_its_row_is_joined() {
-    let mut world = world();
-    world.insert("f", vec![vec![time(i64::MAX), 8.into(), 1.into(), 1.into(), 1.0.into()]]);
-    let query = "SELECT count(*) FROM d LEFT JOIN f USING (k) GROUP BY extract(year FROM ts)";
-    world.create_view("v", query);
-    assert_eq!(after_epoch(&mut world), "1");
-    world.insert("d", vec![vec![8.into()]]);
-    assert_eq!(after_epoch(&mut world), "0A000");
-    world.delete("d", |row| row[0] == ScalarValue::from(8));
-    assert_eq!(after_epoch(&mut world), "1");
+fn an_infinite_time_fails_a_view_only_while_a_joined_row_needs_its_field() {
+    for query in [
+        "SELECT count(*) FROM d LEFT JOIN f ON d.k = f.k AND d.k < 8 GROUP BY extract(year FROM ts)",
+        "SELECT count(*) FROM d JOIN f USING (k) WHERE d.k = 8 OR extract(year FROM ts) > d.k GROUP BY d.k",
+        "SELECT count(*) FROM d JOIN f USING (k) GROUP BY CASE WHEN d.k < 8 THEN extract(year FROM ts) END",
+    ] {
+        let mut world = world();
+        let row = |k: i32| vec![time(i64::MAX), k.into(), 1.into(), 1.into(), 1.0.into()];
+        world.insert("f", vec![row(7), row(8)]);
+        world.insert("d", vec![vec![8.into()]]);
+        world.create_view("v", query);
+        assert_eq!(after_epoch(&mut world), "1, 1", "{query}");
+        world.insert("d", vec![vec![7.into()]]);
+        assert_eq!(after_epoch(&mut world), "0A000", "{query}");
+        world.delete("d", |row| row[0] == ScalarValue::from(7));
+        assert_eq!(after_epoch(&mut world), "1, 1", "{query}");
+    }
 }
