@@ -7,12 +7,15 @@
 use std::cell::RefCell;
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::{Array, ArrayData, ArrayRef, NullBufferBuilder, StringArray, make_array};
+use arrow::array::{
+    Array, ArrayData, ArrayRef, NullBufferBuilder, StringArray, UInt32Array, make_array,
+};
 use arrow::buffer::{Buffer, OffsetBuffer};
+use arrow::compute::take;
 use datafusion::common::ScalarValue;
 use tidemark_base::{Budget, Code, Error, Reservation, Result, stop};
 
-use crate::batch::constant_bytes;
+use crate::batch::{can_be_long, constant_bytes, value_bytes};
 
 /// The longest text that a function makes, and the most that it makes for one batch of a view.
 const MAX_TEXT_BYTES: usize = 64 << 20;
@@ -90,9 +93,30 @@ impl Allowance {
     }
 }
 
-/// A constant for each of so many rows, with its bytes reserved first, and for as long as they live.
+/// A constant for each of so many rows.
 pub(crate) fn repeated(value: &ScalarValue, rows: usize, is_for_view: bool) -> Result<ArrayRef> {
     let copied_bytes = constant_bytes(value).saturating_mul(rows.saturating_sub(1));
+    copying(copied_bytes, is_for_view, || value.to_array_of_size(rows).map_err(crate::error))
+}
+
+/// The values at some places, which may repeat.
+pub(crate) fn taken(
+    values: &ArrayRef,
+    places: &UInt32Array,
+    is_for_view: bool,
+) -> Result<ArrayRef> {
+    let sizes = places.iter().skip(1).flatten().map(|at| value_bytes(values, at as usize));
+    let copied_bytes = if can_be_long(values.data_type()) { sizes.sum() } else { 0 };
+    copying(copied_bytes, is_for_view, || take(values, places, None).map_err(Error::internal))
+}
+
+/// Makes a column, with its bytes reserved first and for as long as they live. Those of its first row
+/// are not counted, so that one row never fails.
+fn copying(
+    copied_bytes: usize,
+    is_for_view: bool,
+    make: impl FnOnce() -> Result<ArrayRef>,
+) -> Result<ArrayRef> {
     if is_for_view && copied_bytes > MAX_TEXT_BYTES {
         return Err(too_large());
     }
@@ -101,7 +125,7 @@ pub(crate) fn repeated(value: &ScalarValue, rows: usize, is_for_view: bool) -> R
     if copied_bytes > i32::MAX as usize - MAX_TEXT_BYTES {
         return Err(too_large());
     }
-    let column = value.to_array_of_size(rows).map_err(crate::error)?;
+    let column = make()?;
     let Some(mut reservation) = allowance.reservation else { return Ok(column) };
     reservation.resize(copied_bytes);
     holding(column.to_data(), &Arc::new(reservation)).map(make_array)

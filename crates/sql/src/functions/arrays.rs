@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int32Array, StringArray, UInt32Array};
 use bytes::BytesMut;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Error, Result, stop};
+use tidemark_base::{Result, stop};
 use tidemark_catalog::ColumnType;
 
 use super::operands::{Operand, text_at};
@@ -97,7 +97,7 @@ impl OfArrays {
                 let place =
                     |row| first.places(row)?.nth(usize::try_from(all[1].integer(row)? - 1).ok()?);
                 let places = UInt32Array::from_iter(rows.map(|row| Some(place(row)? as u32)));
-                arrow::compute::take(&first.values, &places, None).map_err(Error::internal)
+                crate::memory::taken(&first.values, &places, args.is_for_view)
             }
             Self::Slice => args.pick_arrays(&sources[..1], |row, picks| {
                 let (from, to) =

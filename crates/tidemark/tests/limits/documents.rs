@@ -114,3 +114,21 @@ async fn a_long_value_that_views_would_copy_past_the_cap_suspends_only_them() {
         assert_within_cap(&cluster, of);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+async fn a_long_element_that_many_rows_pick_stays_within_the_cap() {
+    let long = "z".repeat(50_000);
+    let count = format!("SELECT count(('{{a,{long}}}'::text[])[at]) FROM t");
+    let setup = [
+        "CREATE TABLE t (at int)",
+        &format!("CREATE MATERIALIZED VIEW picked AS {count}"),
+        "INSERT INTO t SELECT 2 FROM generate_series(1, 16000)",
+        "FLUSH",
+    ];
+    let (cluster, client) = node_with(&setup).await;
+    assert_eq!(settled(&client, "SELECT * FROM picked").await, "16000");
+    let answer = settled(&client, &count).await;
+    assert!(answer == "16000" || answer == "53200", "{answer}");
+    assert_within_cap(&cluster, "after the subscripts");
+}
