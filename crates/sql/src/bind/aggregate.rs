@@ -138,10 +138,6 @@ impl Clauses {
     /// An ordered-set aggregate whose result is one of its values.
     fn pick(&self, name: &str, value: &Typed, descending: bool, more: Vec<Expr>) -> Option<Typed> {
         let (function, data_type) = (ordered_set(name)?, value.type_or_text());
-        // Equal arrays or documents that are written differently would be counted apart.
-        if name == "mode" && data_type.is_nested() {
-            return None;
-        }
         let needs_key =
             is_float(data_type) || name == "mode" && data_type != AnyNumeric && more.is_empty();
         let value = if needs_key { distinct_key(value.clone()) } else { value.expr.clone() };
@@ -283,6 +279,15 @@ impl Binder<'_> {
                 fraction.and_then(|fraction| clauses.pick(name, value, descending, fraction))
             }
             ("mode", [value]) if value.data_type == Some(Interval) && !self.format_1 => {
+                clauses.pick(name, value, descending, vec![lit(true)])
+            }
+            ("mode", [value]) if let Some(of) = value.data_type.filter(|it| it.is_nested()) => {
+                if self.before_5 || of.element().unwrap_or(of) == ColumnType::Json {
+                    return Ok(None);
+                }
+                if !self.for_view {
+                    tidemark_base::release::Since::<5>::require("mode of documents or arrays")?;
+                }
                 clauses.pick(name, value, descending, vec![lit(true)])
             }
             ("mode", [value]) => clauses.pick(name, value, descending, Vec::new()),

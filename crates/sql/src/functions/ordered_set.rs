@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Int64Array, new_empty_array};
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array, StringArray, new_empty_array};
 use arrow::compute::{SortOptions, concat, partition, sort_to_indices, take};
 use arrow::datatypes::{DataType, Decimal128Type, Field, FieldRef, Int64Type};
 use datafusion::common::ScalarValue;
@@ -17,11 +17,12 @@ use datafusion::physical_expr::expressions::Literal;
 use tidemark_base::{Code, Error};
 
 use super::interval;
+use super::sort_key::parts_of_rank;
 use crate::external;
 
 /// `percentile_disc` or `mode`, by its name. It takes the values, a constant that says whether they
 /// descend, and for a percentile a constant fraction. With one more constant, `true`, the values are
-/// the ranks of intervals, and a percentile is continuous.
+/// the ranks of intervals, documents or arrays, and a percentile is continuous.
 pub fn ordered_set(name: &str) -> Option<Arc<AggregateUDF>> {
     let name = ["percentile_disc", "mode"].into_iter().find(|known| *known == name)?;
     Some(OrderedSet::udf(name.into(), false))
@@ -71,13 +72,13 @@ impl AggregateUDFImpl for OrderedSet {
         let descending = args.exprs[1].downcast_ref::<Literal>().map(Literal::value);
         let more = &args.exprs[2..args.exprs.len() - usize::from(self.is_counted)];
         let last = more.last().and_then(|last| last.downcast_ref::<Literal>()).map(Literal::value);
-        let of_intervals = last == Some(&true.into());
+        let of_ranks = last == Some(&true.into());
         Ok(Box::new(Values {
-            pick: match more[..more.len() - usize::from(of_intervals)].first() {
+            pick: match more[..more.len() - usize::from(of_ranks)].first() {
                 Some(fraction) => Pick::Percentile(fraction_of(fraction)?),
                 None => Pick::Mode,
             },
-            of_intervals,
+            of_ranks,
             descending: descending == Some(&true.into()),
             pieces: vec![new_empty_array(args.return_type())],
             counts: self.is_counted.then(Vec::new),
@@ -108,7 +109,7 @@ enum Pick {
 #[derive(Debug)]
 struct Values {
     pick: Pick,
-    of_intervals: bool,
+    of_ranks: bool,
     descending: bool,
     /// Never empty.
     pieces: Vec<ArrayRef>,
@@ -160,14 +161,18 @@ impl Accumulator for Values {
         let count = |row: &u32| self.counts.as_ref().map_or(1, |all| all[*row as usize]);
         let keys = match values.data_type() {
             DataType::Binary => super::canonical_numerics(&values),
-            _ if self.of_intervals && matches!(self.pick, Pick::Mode) => interval::lengths(&values),
+            DataType::Utf8 if self.of_ranks => {
+                let keys = values.as_string::<i32>().iter().map(|it| Some(parts_of_rank(it?)?.0));
+                Arc::new(StringArray::from_iter(keys))
+            }
+            _ if self.of_ranks && matches!(self.pick, Pick::Mode) => interval::lengths(&values),
             _ => values.clone(),
         };
         let runs = partition(&[keys])?.ranges().into_iter();
         let runs = runs.map(|run| (run.start, order.values()[run].iter().map(count).sum::<i64>()));
         let mut runs = runs.filter(|(_, rows)| *rows > 0);
         let picked = match self.pick {
-            Pick::Percentile(Some(fraction)) if self.of_intervals => {
+            Pick::Percentile(Some(fraction)) if self.of_ranks => {
                 return between(&values, &runs.collect::<Vec<_>>(), fraction);
             }
             Pick::Percentile(fraction) => fraction.and_then(|fraction| {

@@ -39,10 +39,7 @@ impl Sorting {
     pub(super) fn evaluate(self, args: &Args, returns: ColumnType) -> Result<ArrayRef> {
         let values = args.array(0)?;
         if self == Self::OfRank {
-            let value = |rank: &'_ str| {
-                let (both, key_bytes) = rank.rsplit_once(':')?;
-                Some(both.get(key_bytes.parse::<usize>().ok()?..)?.to_owned())
-            };
+            let value = |rank| Some(parts_of_rank(rank)?.1);
             let texts = values.as_string::<i32>().iter().map(|rank| value(rank?));
             return text::parse_array(
                 &(Arc::new(StringArray::from_iter(texts)) as _),
@@ -60,6 +57,12 @@ impl Sorting {
             keys.is_valid(row).then(|| out.push(&format!("{key}{text}:{}", key.len()))).transpose()
         })
     }
+}
+
+/// The key and the value's text in a [rank](Sorting::Rank).
+pub(super) fn parts_of_rank(rank: &str) -> Option<(&str, &str)> {
+    let (both, key_bytes) = rank.rsplit_once(':')?;
+    both.split_at_checked(key_bytes.parse().ok()?)
 }
 
 /// The key of each value, of any type that an array can hold, or of arrays.
