@@ -1,9 +1,10 @@
 //! A cluster that starts with all its clocks far ahead, as after an outage or by mistake.
 
+use futures::StreamExt;
 use nix::sys::signal::Signal;
 use tokio_postgres::Client;
 
-use crate::harness::{Cluster, eventually, rows};
+use crate::harness::{Cluster, PATIENCE, eventually, rows};
 
 const CREATE: [&str; 4] = [
     "CREATE TABLE r (ts timestamptz) WITH (time_column = 'ts', retention = '7 days')",
@@ -65,8 +66,20 @@ async fn clocks_that_were_a_month_ahead_lose_no_row_of_a_table_or_view() {
     assert_eq!(counts(&client).await, ["0", "0", "0"]);
     client.batch_execute("SET read_held = on").await.unwrap();
     assert_eq!(counts(&client).await, ["2", "2", "0"]);
+    let epoch = rows(&client, "SELECT current_epoch()").await.unwrap().remove(0);
     let client = restart(&mut cluster, &library, 0).await;
     assert_eq!(counts(&client).await, ["2", "2", "2"]);
+    let last: i64 = rows(&client, "SELECT current_epoch()").await.unwrap()[0].parse().unwrap();
+    let subscribe = format!("COPY (SUBSCRIBE hourly AFTER EPOCH {epoch}) TO STDOUT");
+    let mut lines = std::pin::pin!(client.copy_out(&subscribe).await.unwrap());
+    let mut gained = 0;
+    while gained != 2 {
+        let line = tokio::time::timeout(PATIENCE, lines.next()).await.unwrap().unwrap().unwrap();
+        let fields = Vec::from_iter(str::from_utf8(&line).unwrap().trim_end().split('\t'));
+        let [at, diff, n] = [0, 1, 3].map(|at| fields[at].parse::<i64>().unwrap_or(0));
+        assert!(at <= last, "a subscriber has not got the rows back");
+        gained += diff * n;
+    }
     assert_eq!(cluster.status().await["holds"], serde_json::json!([]));
 }
 

@@ -195,6 +195,10 @@ async fn a_reader_follows_its_source_or_keeps_it_from_changing_whenever_the_rete
         run(&client, [&replace, "UPDATE d SET price = 11"]).await;
         let right = if is_kept_first { "22 102" } else { "22 2" };
         assert_eq!(answer(&client, "TABLE bills").await, [right]);
+        // The reader is filled again, and may be older than its source.
+        let again = ["TRUNCATE t", "INSERT INTO t VALUES (now(), 1, 3)", "UPDATE d SET price = 4"];
+        run(&client, again).await;
+        assert_eq!(answer(&client, "TABLE bills").await, ["8 3"]);
     }
 }
 
