@@ -47,8 +47,9 @@ pub fn adopt(version: u8) {
     }
 }
 
-/// Does the work of an entry that was written in this version.
+/// Does the work of an entry that was written in this version, which is thereby in force.
 pub fn applying<T>(version: u8, work: impl FnOnce() -> T) -> T {
+    adopt(version);
     codec::with_set(&APPLIED, Some(version), work)
 }
 

@@ -1,4 +1,4 @@
--- Views at the edges of the planner, of which only the graphs are compared with those of release 0.3.0.
+-- Views at the edges of the planner, whose graphs are compared with those of release 0.3.0.
 -- That release computes some of them wrongly, and refuses others.
 
 CREATE TABLE sites (id int PRIMARY KEY, n int, kwh int, f double precision, name text, since timestamptz, until timestamptz, day date, body jsonb, tags text[], code uuid, price numeric);

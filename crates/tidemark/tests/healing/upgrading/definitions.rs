@@ -7,7 +7,13 @@ use super::broker::{Topic, variable};
 use crate::harness::load::Roaming;
 use crate::harness::{Cluster, Node, connect, eventually, rows};
 
-const SHAPES: &str = include_str!("../../../../views/tests/views/shapes.sql");
+const SHAPES: &str = concat!(
+    include_str!("../../../../views/tests/views/shapes.sql"),
+    include_str!("../../../../views/tests/views/corners.sql")
+);
+/// These fail, which a split would wait for. Or release 0.3.0 refuses them, or has them wrong for any rows.
+const LEFT_OUT: &str = "sometimes_failing sometimes_failing_call sometimes_failing_join over_failing \
+    grouped_sets two_fields newest_tags joined_tags listed_pairs";
 pub const ROUNDS: usize = 3;
 
 /// `$` stands for the round's schema. The rows of the year 2000 live on only as history.
@@ -50,24 +56,27 @@ const OUTCOMES: [(&str, &[&str]); 4] = [
     ("TABLE doubled", &["16"]),
 ];
 
-/// Rows for the tables of `shapes.sql`, from numbers `n`.
-const ROWS: [&str; 4] = [
+/// Rows for the tables of the shapes, from numbers `n`. Those of `corners.sql` meet none of its faults.
+const ROWS: [&str; 7] = [
     "a SELECT n % 16, nullif(n % 5, 4), nullif(n * 7 % 6, 5), left('ab', n % 3), n % 7 * 1.33,
        n % 3 = 0, now() - n % 9 * interval '10 s'",
     "b SELECT n % 16, nullif(n * 3 % 6, 5), n % 5, (n % 11 - 4) / 2.0",
     "e SELECT date_bin('10 s', now(), '2000-01-01Z') - n % 9 * interval '10 s', n % 5, n % 3,
        nullif(n * 7 % 6, 5), (n % 11 - 4) / 2.0, left('ab', n % 3)",
     "h SELECT n % 5, n % 4",
+    "sites SELECT n, n, n * 2, n % 4 + 1, 'site ' || n % 3, '2024-01-01Z', '2025-01-01Z', NULL,
+       to_jsonb(ARRAY[n, 1]), ARRAY['a', 'b'], NULL, n / 4.0",
+    "events SELECT 13 + n % 5, timestamptz '2024-03-01Z' + n * interval '1 h', n, n, n / 2.0, 'ab',
+       jsonb_build_object('k', n % 3), ARRAY[n % 7, 2], '2030-01-01'",
+    "rates SELECT n, 13 + n % 5, n - 3, n + 3, timestamptz '2024-03-01Z' + n * interval '1 h', 2024, 3",
 ];
 
-/// A round's share of the views of `shapes.sql`, with those that other views read.
+/// A round's share of the shapes, with those that other views read.
 fn shapes(round: usize) -> Vec<(&'static str, &'static str)> {
     let views = SHAPES.lines().filter_map(|line| {
         line.strip_prefix("CREATE MATERIALIZED VIEW ")?.trim_end_matches(';').split_once(" AS ")
     });
-    // A split waits while any view fails.
-    let views =
-        views.filter(|(name, _)| !name.starts_with("sometimes_") && *name != "over_failing");
+    let views = views.filter(|(name, _)| !LEFT_OUT.split_whitespace().contains(name));
     let is_read = |name: &str| views.clone().any(|it| it.1.split([' ', ')', ',']).contains(&name));
     let own = views.clone().enumerate().filter(|(at, it)| at % ROUNDS == round || is_read(it.0));
     own.map(|(_, view)| view).collect()
