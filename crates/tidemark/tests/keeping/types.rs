@@ -116,6 +116,18 @@ fn name_of(declaration: &str) -> Option<&str> {
     words(declaration).skip_while(|word| !["struct", "enum"].contains(word)).nth(1)
 }
 
+/// A declaration's words, but for the names of its variants.
+fn without_variants(declaration: &str) -> Vec<&str> {
+    let start = declaration.find('{').filter(|_| declaration.contains(" enum "));
+    let Some(start) = start else { return words(declaration).collect() };
+    let (mut rest, mut found) = (&declaration[start..], Vec::new());
+    while let Some((variant, after)) = rest.strip_prefix(['{', ',']).map(split_first) {
+        found.extend(words(variant.trim()).skip(1));
+        rest = after;
+    }
+    found
+}
+
 /// The types with a marked field that are within some bare one. A name means the type of its own crate,
 /// or else that of any.
 fn grown_but_bare<'a>(types: &'a BTreeSet<String>, bare: &str) -> Vec<&'a String> {
@@ -127,14 +139,8 @@ fn grown_but_bare<'a>(types: &'a BTreeSet<String>, bare: &str) -> Vec<&'a String
     };
     let (mut open, mut reached) = (Vec::from_iter(types.iter().filter(is_bare)), BTreeSet::new());
     while let Some(line) = open.pop() {
-        let is_variant = |name: &&str| {
-            let starts = line.split(['{', ',']).skip(1).filter_map(|it| words(it.trim()).next());
-            let is_it = |word: &&str| word == name;
-            line.contains(" enum ")
-                && starts.filter(is_it).count() == words(line).filter(is_it).count()
-        };
         if reached.insert(line) {
-            for found in words(line).filter(|it| !is_variant(it)).filter_map(|it| named.get(it)) {
+            for found in without_variants(line).into_iter().filter_map(|it| named.get(it)) {
                 let own =
                     Vec::from_iter(found.iter().copied().filter(|it| owner(it) == owner(line)));
                 open.extend(if own.is_empty() { found } else { &own });
@@ -197,7 +203,7 @@ fn nothing_new_may_reach_a_release_that_serves_beside_this_one() {
 fn a_marked_field_is_found_within_a_bare_type_and_a_call_outside_the_macro() {
     let types = [
         "a: struct A(Vec<B>);",
-        "b: enum B { C(D), E(CId) }",
+        "b: enum B { C(u8, D), E(CId) }",
         "b: struct C(@);",
         "c: struct D(@);",
     ];
