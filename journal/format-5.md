@@ -31,6 +31,7 @@ None of the others was built: each fails by argument.
 - `planned_in` is 0, not 4, for an entry of format 4. A checkpoint of that format drops the field, so any other value would part a replica that restarts from one that does not.
 - An entry of format 4 can follow one of 5. A cohort is planned in 5 if its entry or one of its views has that format.
 - A fill that began before the upgrade was finished can end after the recall, and lift its fence. Its views are therefore recalled again.
+- We first planned every heir by its cohort's rules. Then a fix changed the groups of one join, and such a view of 0.3.0 could no longer be erased or gain a column. An heir whose groups fit only under the old rules now gets those.
 
 ## What holds it
 
@@ -38,6 +39,7 @@ None of the others was built: each fails by argument.
 compared with the one in a backup that the released 0.3.0 took, and was the same byte for byte.
 
 The rolling upgrade runs against the released commit. Among both releases it defines views of every shape, erases, widens, alters, truncates, grants, splits, and sends a view through Kafka and back.
+The first version waited for `tidemark_unflushed_bytes` to reach 0 in the idle cluster, which it never does after a backup, as it counts the names that a backup watches.
 It compares the meta group's replicas at one position, four times. A checkpoint covers what its own release has applied, and this build replays the few entries up to the latest.
 Regions and partitions are compared only by their answers, since their replicas flush and merge at different times.
 

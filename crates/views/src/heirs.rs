@@ -6,11 +6,13 @@ use std::collections::BTreeMap;
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::Expr;
 use tidemark_base::{CohortId, Error, RelationId, Result};
-use tidemark_catalog::Catalog;
+use tidemark_catalog::{Catalog, Relation};
 use tidemark_dataflow::{Aggregate, Bequest, Call, Function, VertexId};
 
+use crate::cohort::{self, Copies};
 use crate::draft::{Draft, Node, intern};
 use crate::expr::{as_column, col, columns_of, replace};
+use crate::normal::normal_form;
 use crate::tree::Ids;
 use crate::{Rules, inheritance, stored};
 
@@ -114,6 +116,27 @@ pub fn served_by(catalog: &Catalog, view: RelationId) -> Option<(CohortId, Draft
     let id = catalog.home(view)?;
     let home = catalog.cohorts.get(&id).filter(|it| it.layout > 1)?;
     Some((id, stored::decode(home.graph.as_ref()?, catalog, home, Rules::Current).ok()?))
+}
+
+/// The rules for an heir in a cohort that has these. Where they make other groups than release 0.3.0
+/// has kept the history in, it goes on under that release's, as its predecessor would.
+pub fn rules_for(catalog: &Catalog, [new, old]: [&Relation; 2], rules: Rules) -> Rules {
+    let fits = |rules| {
+        plan_alone(catalog, new, rules).is_ok_and(|mut draft| {
+            old.adds_up && with_copy(catalog, draft.clone(), [new.id, old.id]).is_ok()
+                || inheritance::mark_calls(catalog, &mut draft, [new.id, old.id]).is_ok()
+        })
+    };
+    if !rules.before_5() && !fits(rules) && fits(Rules::Format4) { Rules::Format4 } else { rules }
+}
+
+/// The graph of an heir by itself, if its fill started now.
+pub fn plan(catalog: &Catalog, heir: [&Relation; 2]) -> Result<Draft> {
+    plan_alone(catalog, heir[0], rules_for(catalog, heir, Rules::in_force()))
+}
+
+fn plan_alone(catalog: &Catalog, view: &Relation, rules: Rules) -> Result<Draft> {
+    cohort::plan(&[(view, &normal_form(catalog, view, rules)?)], Copies::Spared)
 }
 
 /// Whether a view, as it is in this graph, could take over its own history.

@@ -164,21 +164,17 @@ impl Planner {
     }
 }
 
-fn plan_alone(catalog: &Catalog, view: &Relation) -> Result<Draft> {
-    cohort::plan(&[(view, &normal_form(catalog, view, Rules::in_force())?)], Copies::Spared)
-}
-
 /// The columns of a replacement that would go without the old view's history, or why none can keep it.
 pub fn columns_without_history(
     catalog: &Catalog,
     [new, old]: [&Relation; 2],
 ) -> Result<Vec<String>> {
-    inheritance::columns_without_history(catalog, plan_alone(catalog, new)?, [new, old])
+    inheritance::columns_without_history(catalog, heirs::plan(catalog, [new, old])?, [new, old])
 }
 
 /// Fails with `0A000` unless a view can lose the history of just these rows.
 pub fn check_erasure(catalog: &Catalog, view: &Relation, erasure: &Erasure) -> Result<()> {
-    let (mut draft, heir) = (plan_alone(catalog, view)?, [view.id; 2]);
+    let (mut draft, heir) = (heirs::plan(catalog, [view; 2])?, [view.id; 2]);
     let planned = inheritance::mark_calls(catalog, &mut draft, heir)
         .and_then(|_| {
             inheritance::with_copy(catalog, draft, heir, Some(erasure), Rules::in_force())
@@ -294,12 +290,18 @@ impl Cache {
             Some(graph) => graph.clone(),
             None => {
                 let views = cohort.views.iter().map(|id| &*catalog.relations[id]);
-                let normals = views.clone().map(|view| self.normal(catalog, view, rules));
+                let heir = cohort.filling.as_ref().and_then(|filling| filling.heir);
+                let rules_of = |view: &Relation| match heir.filter(|[new, _]| *new == view.id) {
+                    Some([_, old]) => {
+                        heirs::rules_for(catalog, [view, &catalog.relations[&old]], rules)
+                    }
+                    None => rules,
+                };
+                let normals = views.clone().map(|view| self.normal(catalog, view, rules_of(view)));
                 let normals: Vec<_> = normals.collect::<Result<_>>()?;
                 let views: Vec<_> = views.zip(normals.iter().map(|normal| &**normal)).collect();
                 let copies = if rules == Rules::Format1 { Copies::Kept } else { Copies::Spared };
                 let mut draft = cohort::plan(&views, copies)?;
-                let heir = cohort.filling.as_ref().and_then(|filling| filling.heir);
                 if let Some(heir) =
                     heir.filter(|[new, _]| catalog.relations[new].inherits.is_some())
                 {

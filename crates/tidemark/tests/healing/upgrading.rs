@@ -150,6 +150,7 @@ async fn two_releases_serve_together_until_all_nodes_have_the_later() {
     fleet.alter("ACCEPT CLOCK").await.unwrap();
     definitions.check().await;
     assert_eq!(definitions.homes().await, homes);
+    definitions.erase_late().await;
 
     fleet.cluster.kill(&[0, 1, 2]).await;
     let too_late = program(old).args(&fleet.cluster.nodes[0].argv[1..]).output().unwrap();

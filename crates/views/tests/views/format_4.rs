@@ -130,3 +130,15 @@ fn no_dashboard_is_recalled() {
     assert_eq!(catalog.renewable(&Expired::default()), [].into());
     assert_eq!(catalog.unreviewed().count(), 0);
 }
+
+#[test]
+fn a_view_of_format_4_can_gain_a_column_though_the_new_rules_make_other_groups() {
+    let query = "SELECT id, sum(big) FROM events JOIN sites USING (id)
+                 WHERE extract(year FROM ts) > n GROUP BY 1";
+    let mut catalog = with_view(&with_tables(CORNERS), "v", query, false).unwrap();
+    catalog.record(&Planner::default().report(&catalog).unwrap().unwrap());
+    let wider = query.replace("sum(big)", "sum(big), max(big)");
+    let new = Planner::default().define(&catalog, "v", &wider, Zone::UTC).unwrap();
+    let heir = [&new, catalog.find("v").unwrap()];
+    assert_eq!(tidemark_views::columns_without_history(&catalog, heir).unwrap(), ["max"]);
+}

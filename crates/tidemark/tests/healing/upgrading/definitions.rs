@@ -22,6 +22,10 @@ const CHANGES: &str = "
       WITH (time_column = 'ts', retention = '7 days');
     CREATE MATERIALIZED VIEW erased AS SELECT meter, sum(kwh) FROM usage GROUP BY meter;
     CREATE MATERIALIZED VIEW widened AS SELECT meter, sum(kwh) FROM usage GROUP BY meter;
+    CREATE TABLE meters (meter int PRIMARY KEY, since int);
+    INSERT INTO meters VALUES (1, 1990), (2, 1990);
+    CREATE MATERIALIZED VIEW joined AS SELECT meter, sum(kwh) FROM usage JOIN meters USING (meter)
+      WHERE extract(year FROM ts) > since GROUP BY meter;
     INSERT INTO usage VALUES ('2000-01-01Z', 1, 100), ('2000-01-01Z', 2, 200), (now(), 1, 1);
     FLUSH;
     DELETE FROM erased WHERE meter = 2;
@@ -179,6 +183,14 @@ impl Definitions {
                       GROUP BY 1, 2 HAVING sum(diff) <> 0";
         let has_echo = async || (self.run(round, echoed).await == sent).then_some(());
         eventually("each change has come back from Kafka once", has_echo).await;
+    }
+
+    /// Erases from a view that format 5 would keep in other groups, and then from its heir.
+    pub async fn erase_late(&mut self) {
+        for (meter, left) in [(2, "1 101"), (1, "1 1")] {
+            self.run(0, &format!("DELETE FROM joined WHERE meter = {meter}")).await;
+            assert_eq!(self.run(0, "TABLE joined").await, [left]);
+        }
     }
 
     /// The views that have history, each with its cohort. A fill would give it another.
