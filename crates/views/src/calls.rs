@@ -42,7 +42,7 @@ fn plain_name(call: &AggregateFunction) -> &str {
     call.func.name().trim_start_matches("exact_")
 }
 
-fn running_function(call: &AggregateFunction) -> Option<Function> {
+pub fn running_function(call: &AggregateFunction) -> Option<Function> {
     Some(match plain_name(call) {
         "count" => Function::Count,
         "sum" | "numeric_sum" => Function::Sum,

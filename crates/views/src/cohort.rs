@@ -8,6 +8,7 @@ mod aggregate;
 mod copies;
 mod operators;
 mod periods;
+pub mod ties;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use tidemark_dataflow::{Output, VertexId};
 
 use self::aggregate::FactKeys;
 pub use self::copies::Copies;
+use self::ties::Ties;
 use crate::Rules;
 use crate::convert::MAX_INLINED_PARTS;
 use crate::draft::{Draft, Node, Spec, batch};
@@ -82,10 +84,22 @@ struct Builder<'a> {
     views: BTreeMap<RelationId, Output>,
     /// The keys by which any of the cohort's views aggregates a stream below a join.
     fact_keys: Vec<FactKeys>,
+    /// Of the view at hand.
+    ties: Ties,
 }
 
 /// Plans views together. They are in order of creation.
 pub fn plan(views: &[(&Relation, &Normal)], copies: Copies) -> Result<Draft> {
+    Ok(build(views, copies)?.0)
+}
+
+/// Whether copies of an operator would pick different tied rows, if each kept only what is read of it.
+pub fn shares_a_choice(view: &Relation, normal: &Normal) -> Result<bool> {
+    Ok(build(&[(view, normal)], Copies::Spared)?.1.differ)
+}
+
+/// Also gives the last view's ties.
+fn build(views: &[(&Relation, &Normal)], copies: Copies) -> Result<(Draft, Ties)> {
     let mut fact_keys = Vec::new();
     for (_, normal) in views {
         FactKeys::collect(&normal.query.tree, &mut fact_keys);
@@ -101,6 +115,7 @@ pub fn plan(views: &[(&Relation, &Normal)], copies: Copies) -> Result<Draft> {
         is_of_earlier_release: false,
         views: BTreeMap::new(),
         fact_keys,
+        ties: Ties::default(),
     };
     for (view, normal) in views {
         (builder.types, builder.rules) = (&normal.types, normal.rules);
@@ -110,7 +125,7 @@ pub fn plan(views: &[(&Relation, &Normal)], copies: Copies) -> Result<Draft> {
         builder.views.insert(view.id, output);
     }
     builder.draft.outputs = builder.views.into_iter().collect();
-    Ok(builder.draft)
+    Ok((builder.draft, builder.ties))
 }
 
 /// Whether a reader is likely to look rows up by a column of this type.
@@ -119,8 +134,22 @@ fn is_name(data_type: &DataType) -> bool {
 }
 
 impl Builder<'_> {
+    /// Plans a view in a draft that is thrown away, until all copies have said what they need.
+    fn settle_ties(&mut self, tree: &Tree, needed: &Ids) -> Result<()> {
+        self.ties = Ties::default();
+        let mut is_settled = self.rules.before_5() || ties::choices_in(tree) == 0;
+        while !is_settled {
+            let (draft, known) = (self.draft.clone(), self.ties.clone());
+            self.flow(tree, needed)?;
+            (self.draft, is_settled) = (draft, !self.ties.differ || self.ties == known);
+        }
+        Ok(())
+    }
+
     fn view(&mut self, view: &Relation, normal: &Normal) -> Result<Output> {
-        let flow = self.flow(&normal.query.tree, &columns_of(&normal.query.outputs))?;
+        let (tree, needed) = (&normal.query.tree, columns_of(&normal.query.outputs));
+        self.settle_ties(tree, &needed)?;
+        let flow = self.flow(tree, &needed)?;
         let types: Vec<_> = view.columns.iter().map(|column| column.data_type.arrow()).collect();
         let columns = self.typed(&flow, &normal.query.outputs, &types)?;
         let is_stored = matches!(
@@ -172,6 +201,7 @@ impl Builder<'_> {
     }
 
     fn flow(&mut self, tree: &Tree, needed: &Ids) -> Result<Flow> {
+        let needed = if self.rules.before_5() { needed } else { &self.ties.kept_by(tree, needed) };
         match &tree.op {
             Op::Scan { relation, columns } => self.scan(relation, columns),
             Op::Constant { columns, rows } => {

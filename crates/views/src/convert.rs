@@ -58,6 +58,8 @@ pub struct Converter {
     pub before_5: bool,
     /// The number of the last column that was named for such a plan.
     pub last_name: usize,
+    /// The inputs that the grouping sets at hand share, each with its tree and what that has cost.
+    grouped: Vec<(Arc<LogicalPlan>, Query, usize)>,
     operators: usize,
     /// How many operators of the plan enclose the one at hand.
     depth: usize,
@@ -118,6 +120,9 @@ impl Converter {
     }
 
     pub fn query(&mut self, plan: &LogicalPlan) -> Result<Query> {
+        if let Some((_, query, cost)) = self.grouped.iter().find(|it| *it.0 == *plan).cloned() {
+            return self.spend(cost).map(|()| query);
+        }
         self.spend(1)?;
         self.depth += 1;
         self.check_depth(self.depth)?;
@@ -290,7 +295,9 @@ impl Converter {
         use JoinType::*;
         let mut left = self.query(&node.left)?;
         let (mut right, pairing) = match &*node.right {
-            LogicalPlan::Subquery(it) if node.join_type == Inner && only_expands(&it.subquery) => {
+            LogicalPlan::Subquery(it)
+                if node.join_type == Inner && only_expands(&it.subquery, self.is_query) =>
+            {
                 return self.expand_beside(left, node, &it.subquery);
             }
             LogicalPlan::Subquery(subquery) => {
@@ -319,6 +326,8 @@ impl Converter {
                 let tree = self.filter(product, &scope, &on)?;
                 return Ok(Query { tree, outputs: scope.outputs });
             }
+            // Later subqueries need no copy of a left join.
+            Inner if self.is_query && adds_totals(node) => (JoinKind::Left, left, right),
             Inner => (JoinKind::Inner, left, right),
             Left => (JoinKind::Left, left, right),
             Right => (JoinKind::Left, right, left),
@@ -457,11 +466,27 @@ impl Converter {
     }
 
     fn union(&mut self, node: &df::Union) -> Result<Query> {
+        let of_others = self.grouped.len();
+        if !self.is_query && !self.before_5 {
+            self.convert_grouped_rows(node)?;
+        }
         let inputs: Vec<_> = node.inputs.iter().map(|input| self.query(input)).try_collect()?;
+        self.grouped.truncate(of_others);
         let (inputs, branches) = inputs.into_iter().map(|q| (q.tree, q.outputs)).unzip();
         let columns = self.columns_for(&node.schema);
         let outputs = columns.iter().copied().map(col).collect();
         Ok(Query { tree: Tree { op: Op::Union { columns, branches }, inputs }, outputs })
+    }
+
+    /// Gives all grouping sets copies of one tree, so that they pick the same [tied](crate::cohort::ties) rows.
+    fn convert_grouped_rows(&mut self, node: &df::Union) -> Result<()> {
+        let inputs = node.inputs.iter().filter_map(|input| grouped_rows(input));
+        for (_, rows) in inputs.dedup_with_count().filter(|(count, _)| *count > 1) {
+            let (spent, query) = (self.operators, self.query(rows)?);
+            let cost = std::mem::replace(&mut self.operators, spent) - spent;
+            self.grouped.push((rows.clone(), query, cost));
+        }
+        Ok(())
     }
 
     pub fn columns_for(&mut self, schema: &DFSchema) -> Vec<usize> {
@@ -590,6 +615,28 @@ pub fn refuse(construct: impl std::fmt::Display) -> Error {
     Error::unsupported(format!("{construct} in a materialized view"))
 }
 
+/// The input of the aggregate that a plan ends with.
+fn grouped_rows(plan: &LogicalPlan) -> Option<&Arc<LogicalPlan>> {
+    match below_lists(plan) {
+        LogicalPlan::Aggregate(groups) => Some(&groups.input),
+        _ => None,
+    }
+}
+
+fn below_lists(mut plan: &LogicalPlan) -> &LogicalPlan {
+    while let LogicalPlan::Projection(list) = plan {
+        plan = &list.input;
+    }
+    plan
+}
+
+/// Whether a join pairs each left row with the one row of a LATERAL's totals.
+fn adds_totals(node: &df::Join) -> bool {
+    let LogicalPlan::Subquery(right) = &*node.right else { return false };
+    matches!(below_lists(&right.subquery), LogicalPlan::Aggregate(it) if it.group_expr.is_empty())
+        && node.filter.as_ref().is_none_or(|it| *it == lit(true))
+}
+
 fn ends_in_order(plan: &LogicalPlan) -> bool {
     match plan {
         LogicalPlan::Sort(_) | LogicalPlan::Distinct(Distinct::On(_)) => true,
@@ -598,9 +645,10 @@ fn ends_in_order(plan: &LogicalPlan) -> bool {
     }
 }
 
-/// Whether a correlated plan only unnests lists of its one row, and computes on their elements.
-fn only_expands(mut plan: &LogicalPlan) -> bool {
-    let mut expands = false;
+/// Whether a correlated plan only unnests lists of its one row, and computes on their elements. If
+/// `may_lack_lists`, it may also only compute on that row.
+fn only_expands(mut plan: &LogicalPlan, may_lack_lists: bool) -> bool {
+    let mut expands = may_lack_lists;
     while !plan.expressions().iter().any(|it| has_subquery(it) || it.is_volatile()) {
         match plan {
             LogicalPlan::EmptyRelation(it) => return it.produce_one_row && expands,

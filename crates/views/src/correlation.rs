@@ -86,17 +86,22 @@ impl Converter {
     /// Whether an operator's result may differ between a float column's 0 and -0.
     fn shows_sign_of_zero(&self, op: &Op, expr: &Expr, id: Id) -> bool {
         let column = Ids::from([id]);
+        let is_written = |it: DataType| {
+            it == DataType::Utf8
+                || !self.before_5 && ColumnType::holding(&it).is_some_and(|it| it.is_nested())
+        };
+        let gives_values = match op {
+            Op::Map(_) | Op::Union { .. } => true,
+            Op::Filter(_) | Op::Join { .. } | Op::TopN { .. } => false,
+            _ => !self.before_5,
+        };
         let tells_apart = |part: &Expr| {
             matches!(part, Expr::ScalarFunction(call) if uses_any(part, &column)
-                && (call.name() == "atan2" || self.types.of(part).is_ok_and(|it| it == DataType::Utf8)))
+                && (call.name() == "atan2" || self.types.of(part).is_ok_and(is_written)))
         };
-        match op {
-            Op::Map(_) | Op::Union { .. }
-                if self.types.of(expr).is_ok_and(|it| it.is_floating()) =>
-            {
-                uses_any(expr, &column)
-            }
-            _ => any(expr, tells_apart),
+        match gives_values && self.types.of(expr).is_ok_and(|it| it.is_floating()) {
+            true => uses_any(expr, &column),
+            false => any(expr, tells_apart),
         }
     }
 
@@ -149,7 +154,7 @@ pub fn append_keys(order: &mut Vec<SortExpr>, values: impl IntoIterator<Item = E
 }
 
 /// Whether a window function treats rows that tie in its order differently.
-fn counts_rows(call: &WindowFunction) -> bool {
+pub fn counts_rows(call: &WindowFunction) -> bool {
     let frame = &call.params.window_frame;
     match call.fun.name() {
         "row_number" | "ntile" | "lag" | "lead" => true,

@@ -122,6 +122,18 @@ impl Draft {
         (0..self.nodes.len()).map(VertexId)
     }
 
+    /// The numbers of the vertices that a view rests on.
+    pub fn behind(&self, view: RelationId) -> Ids {
+        let own = self.outputs.iter().filter(|(id, _)| *id == view);
+        let (mut pending, mut reached) = (Vec::from_iter(own.map(|it| it.1.vertex)), Ids::new());
+        while let Some(vertex) = pending.pop() {
+            if reached.insert(vertex.0) {
+                pending.extend(self.node(vertex).inputs());
+            }
+        }
+        reached
+    }
+
     /// Finds or adds a node. One that grows must be given without calls, or with only its keys.
     pub fn add(&mut self, node: Node) -> Result<VertexId> {
         if let Some(found) = self.nodes.iter().position(|(other, _)| serves(other, &node)) {

@@ -342,6 +342,12 @@ fn may_not_fit(call: &Call, types: &Types, rules: Rules) -> bool {
     adds_up && call.output == DataType::Float64 || may_overflow && rules >= Rules::Format4
 }
 
+/// Whether a call's result can be had from those of parts of its rows.
+pub fn can_split(call: &Call) -> bool {
+    use Function::{Avg, Count, Max, Min, Sum};
+    matches!((call.function, &call.output), (Count | Sum | Min | Max, _) | (Avg, DataType::Float64))
+}
+
 pub fn adds_wide_decimals(call: &Call, types: &Types) -> bool {
     let is_wide = |it: &Expr| matches!(types.of(it), Ok(DataType::Decimal128(WIDE_DIGITS.., _)));
     matches!((call.function, &call.output), (Function::Sum, DataType::Decimal128(..)))

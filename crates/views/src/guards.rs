@@ -5,12 +5,14 @@
 
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::expr::{AggregateFunction, InList, InSubquery};
-use datafusion::logical_expr::{BinaryExpr, Case, Expr, Operator, Subquery, binary_expr, lit};
+use datafusion::logical_expr::{
+    BinaryExpr, Case, Expr, LogicalPlan, Operator, Subquery, binary_expr, lit,
+};
 use tidemark_base::Result;
 use tidemark_sql::Function;
 
 use crate::convert::{Converter, Query, Scope, rewrite};
-use crate::expr::{any, case, may_fail, term_after, uses_now, uses_only};
+use crate::expr::{any, can_fail, case, may_fail, term_after, uses_now, uses_only};
 use crate::tree::{Ids, Op, Tree};
 
 impl Converter {
@@ -54,7 +56,7 @@ impl Converter {
                 let left = self.guarded((tree, scope), left, guard)?;
                 let is_open =
                     if *op == Operator::And { Expr::is_not_false } else { Expr::is_not_true };
-                let guard = and_then(guard, is_open(left.clone()));
+                let guard = self.and_then(guard, is_open(left.clone()));
                 binary_expr(left, *op, self.guarded((tree, scope), right, guard.as_ref())?)
             }
             (Expr::Case(whole), _) if whole.expr.is_none() && is_risky(part) => {
@@ -78,14 +80,17 @@ impl Converter {
     ) -> Result<Expr> {
         let (mut arms, mut passed) = (Vec::new(), Vec::new());
         // The rows that reach an arm, as one flat CASE however many arms come before it.
-        let reaching = |passed: &[(Expr, Expr)], last: Expr, expr: &Expr| {
+        let reaching = |this: &Self, passed: &[(Expr, Expr)], last: Expr, expr: &Expr| {
             let own = || if passed.is_empty() { last } else { case(passed.to_vec(), last) };
-            any(expr, may_fail_on_outer_row).then(|| and_then(guard, own())).flatten()
+            any(expr, may_fail_on_outer_row).then(|| this.and_then(guard, own())).flatten()
         };
         for (when, then) in &whole.when_then_expr {
-            let when =
-                self.guarded((tree, scope), when, reaching(&passed, lit(true), when).as_ref())?;
-            let taken = reaching(&passed, when.clone().is_true(), then);
+            let when = self.guarded(
+                (tree, scope),
+                when,
+                reaching(self, &passed, lit(true), when).as_ref(),
+            )?;
+            let taken = reaching(self, &passed, when.clone().is_true(), then);
             arms.push((
                 when.clone().into(),
                 self.guarded((tree, scope), then, taken.as_ref())?.into(),
@@ -93,7 +98,8 @@ impl Converter {
             passed.push((when, lit(false)));
         }
         let otherwise = whole.else_expr.as_ref().map(|it| {
-            self.guarded((tree, scope), it, reaching(&passed, lit(true), it).as_ref()).map(Box::new)
+            self.guarded((tree, scope), it, reaching(self, &passed, lit(true), it).as_ref())
+                .map(Box::new)
         });
         Ok(Expr::Case(Case::new(None, arms, otherwise.transpose()?)))
     }
@@ -107,7 +113,7 @@ impl Converter {
         let (passing, others) = operands(&mut call);
         let Some((filter, arguments)) = passing else { return Ok(None) };
         *filter = self.expr(tree, scope, filter)?;
-        let guard = and_then(None, filter.clone().is_true());
+        let guard = self.and_then(None, filter.clone().is_true());
         for argument in arguments {
             *argument = self.guarded((tree, scope), argument, guard.as_ref())?;
         }
@@ -205,6 +211,17 @@ impl Converter {
         Ok(call)
     }
 
+    /// A guard for fewer rows. A test that cannot be repeated elsewhere guards nothing.
+    fn and_then(&self, guard: Option<&Expr>, test: Expr) -> Option<Expr> {
+        // Only a comparison that cannot fail can become a column of a stream's rows (`verdicts`).
+        let needs_clock = uses_now(&test) && (self.before_5 || can_fail(&test, &self.types));
+        match guard {
+            _ if test.is_volatile() || needs_clock || test == lit(true) => guard.cloned(),
+            Some(guard) => Some(case(vec![(guard.clone(), test)], lit(false))),
+            None => Some(test),
+        }
+    }
+
     fn only_if(&self, guard: &Expr, value: Expr) -> Result<Expr> {
         let null = self.types.null(&value)?;
         Ok(case(vec![(guard.clone(), value)], null))
@@ -256,16 +273,7 @@ fn operands(call: &mut Expr) -> Operands<'_> {
     (filter.map(|filter| (filter, arguments)), others)
 }
 
-/// A guard for fewer rows. A test that cannot be repeated elsewhere guards nothing.
-fn and_then(guard: Option<&Expr>, test: Expr) -> Option<Expr> {
-    match guard {
-        _ if test.is_volatile() || uses_now(&test) || test == lit(true) => guard.cloned(),
-        Some(guard) => Some(case(vec![(guard.clone(), test)], lit(false))),
-        None => Some(test),
-    }
-}
-
-fn subquery_of(expr: &Expr) -> Option<&Subquery> {
+pub fn subquery_of(expr: &Expr) -> Option<&Subquery> {
     match expr {
         Expr::ScalarSubquery(subquery) => Some(subquery),
         Expr::Exists(test) => Some(&test.subquery),
@@ -274,7 +282,7 @@ fn subquery_of(expr: &Expr) -> Option<&Subquery> {
     }
 }
 
-fn computes(expr: &Expr) -> bool {
+pub fn computes(expr: &Expr) -> bool {
     match expr {
         Expr::BinaryExpr(binary) => binary.op.is_numerical_operators(),
         Expr::ScalarFunction(call) => !call.args.is_empty() && call.name() != "canonical",
@@ -288,14 +296,15 @@ pub fn is_random(part: &Expr) -> bool {
         part.is_volatile_node()
             && matches!(part, Expr::ScalarFunction(it) if Function::from_udf(&it.func).is_none())
     };
-    draws(part) || subquery_of(part).is_some_and(|it| has(it, draws))
+    draws(part) || subquery_of(part).is_some_and(|it| plan_has(&it.subquery, draws))
 }
 
-fn has(subquery: &Subquery, test: fn(&Expr) -> bool) -> bool {
+/// Whether any part of any expression of a plan, or of its subqueries, passes the test.
+pub fn plan_has(plan: &LogicalPlan, test: impl Fn(&Expr) -> bool) -> bool {
     let mut is_found = false;
-    let _never_fails = subquery.subquery.apply_with_subqueries(|node| {
+    let _never_fails = plan.apply_with_subqueries(|node| {
         node.apply_expressions(|expr| {
-            is_found |= any(expr, test);
+            is_found |= any(expr, &test);
             Ok(TreeNodeRecursion::Continue)
         })
     });
@@ -306,5 +315,6 @@ fn has(subquery: &Subquery, test: fn(&Expr) -> bool) -> bool {
 fn may_fail_on_outer_row(expr: &Expr) -> bool {
     let computes_value = |test: &InSubquery| any(&test.expr, computes) && !uses_now(&test.expr);
     matches!(expr, Expr::InSubquery(test) if computes_value(test))
-        || subquery_of(expr).is_some_and(|it| !it.outer_ref_columns.is_empty() && has(it, computes))
+        || subquery_of(expr)
+            .is_some_and(|it| !it.outer_ref_columns.is_empty() && plan_has(&it.subquery, computes))
 }

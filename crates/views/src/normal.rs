@@ -11,6 +11,7 @@ use crate::Rules;
 use crate::convert::{Converter, Query, check_depth};
 use crate::eager::{aggregate_below_joins, aggregate_below_now};
 use crate::expr::{as_column, comparison};
+use crate::laterals::filter_outer_rows;
 use crate::now::{isolate_time, read_clock};
 use crate::pushdown::push_filters;
 use crate::rules::Binder;
@@ -82,6 +83,7 @@ pub fn normalize(plan: LogicalPlan, rules: Rules) -> Result<Normal> {
 
 /// Reads a plan and its subqueries by one set of rules, and rewrites it by another.
 pub fn normalize_by(plan: LogicalPlan, reading: Rules, rules: Rules) -> Result<Normal> {
+    let plan = if reading.before_5() { plan } else { filter_outer_rows(plan)? };
     let plan = &if reading != Rules::Format1 { mark_constants(plan)? } else { plan };
     let mut converter = Converter::by(reading);
     let Query { mut tree, outputs } = converter.query(plan)?;

@@ -12,7 +12,7 @@ use crate::{Graphs, Rules, stored};
 /// the view, as in "have left out rows whose period has no ends".
 type Recall = fn(&Catalog, &Relation, &Cohort, &Draft) -> Option<&'static str>;
 
-const RECALLS: &[Recall] = &[crate::lineage::recall_rewired];
+const RECALLS: &[Recall] = &[crate::lineage::recall_rewired, crate::misplanned::recall_rewritten];
 
 /// Adds to a review's report, which has the views that were not judged yet.
 pub fn recall(catalog: &Catalog, graphs: &Graphs, report: &mut PlanReport) {

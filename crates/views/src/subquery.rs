@@ -14,9 +14,11 @@ use datafusion::logical_expr::{BinaryExpr, Expr, Operator, Subquery, lit};
 use tidemark_base::{Error, Result};
 use tidemark_dataflow::Function;
 
-use crate::calls::{call, count};
+use crate::calls::{call, count, ignores_repeats, running_function};
 use crate::convert::{Converter, Query, Scope};
-use crate::eager::adds_wide_decimals;
+use crate::correlation::draws_at_random;
+use crate::domain::{copy_for, narrowest};
+use crate::eager::{adds_wide_decimals, can_split};
 use crate::expr::{
     Bindings, as_column, case, col, comparison, may_fail, never_fails, or_else, same, substitute,
     substitute_all, term_after, uses_any, uses_now, uses_only,
@@ -147,7 +149,7 @@ impl Converter {
         }
         // The value is worked out above the join, from the totals of no rows where there is no match.
         let value = substitute(value, &counts_or_zero(&rows.op));
-        let (rows, on) = self.decorrelate(rows, tree, Self::bind_unary)?;
+        let (rows, on) = self.decorrelate(rows, (tree, false), Self::bind_unary)?;
         *tree = std::mem::replace(tree, Tree::unit()).join(JoinKind::Left, rows, on);
         Ok(value)
     }
@@ -161,7 +163,7 @@ impl Converter {
     ) -> Result<(Query, Vec<Expr>)> {
         let Query { tree, mut outputs } = self.subquery(scope, subquery)?;
         let tree = tree.compute(&mut outputs, &mut self.types)?;
-        let (tree, on) = self.for_each_row(tree, outer)?;
+        let (tree, on) = self.decorrelate(tree, (outer, !self.before_5), Self::bind)?;
         Ok((Query { tree, outputs }, on))
     }
 
@@ -192,13 +194,14 @@ impl Converter {
 
     /// `tree` for all of `outer`'s rows at once, and the terms that pair it with them.
     pub fn for_each_row(&mut self, tree: Tree, outer: &mut Tree) -> Result<(Tree, Vec<Expr>)> {
-        self.decorrelate(tree, outer, Self::bind)
+        self.decorrelate(tree, (outer, false), Self::bind)
     }
 
+    /// Unless `is_exact`, it is also computed for the outer rows that earlier subqueries have dropped.
     fn decorrelate(
         &mut self,
         mut tree: Tree,
-        outer: &mut Tree,
+        (outer, is_exact): (&mut Tree, bool),
         bind: fn(&mut Self, Tree, &Domain) -> Result<(Tree, Bindings)>,
     ) -> Result<(Tree, Vec<Expr>)> {
         let columns = self.correlate(&mut tree, outer)?;
@@ -207,7 +210,8 @@ impl Converter {
         }
         self.keep_with_correlation(&mut tree, &columns);
         let (is_exceeded, is_copied) = Default::default();
-        let domain = Domain { rows: narrowest(outer, &columns), columns, is_exceeded, is_copied };
+        let domain =
+            Domain { rows: narrowest(outer, &columns, is_exact), columns, is_exceeded, is_copied };
         let (tree, bound) = bind(self, push_filters(tree, Vec::new()), &domain)?;
         if domain.is_copied.get() {
             self.break_ties(outer);
@@ -263,9 +267,7 @@ impl Converter {
         let is_filter = matches!(tree.op, Op::Filter(_));
         let may_fail =
             tree.op.exprs().into_iter().any(|expr| self.may_fail_unasked(expr, is_filter));
-        let may_overflow = matches!(&tree.op, Op::Aggregate { calls, .. }
-            if !self.is_format_1 && calls.iter().any(|it| adds_wide_decimals(&it.1, &self.types)));
-        if (may_fail || may_overflow) && domain.is_exceeded.take() {
+        if (may_fail || self.may_overflow(&tree.op, &input)) && domain.is_exceeded.take() {
             let (values, asked) = self.values_of(domain)?;
             let on = bound.values().cloned().zip(asked.into_values()).map(|(a, b)| same(a, b));
             let on: Vec<_> = on.collect();
@@ -289,6 +291,31 @@ impl Converter {
             _ => {}
         }
         Ok((tree.op.over(input), bound))
+    }
+
+    /// Whether an aggregate's totals can overflow, and so must be of only the keys that are asked for.
+    fn may_overflow(&self, op: &Op, input: &Tree) -> bool {
+        let grows = |function: Function, argument: Option<&Expr>| {
+            let of = argument.and_then(|it| self.types.of(it).ok());
+            function != Function::Count
+                && !ignores_repeats(function)
+                && of.is_some_and(|it| it.is_floating() || it == DataType::Binary)
+        };
+        match op {
+            Op::Aggregate { calls, .. } if !self.is_format_1 => {
+                let calls = || calls.iter().map(|(_, call)| call);
+                // Otherwise the join would keep every row of a stream.
+                let stays_small = !input.has_stream_rows() || calls().all(can_split);
+                let any_grows = calls().any(|it| grows(it.function, it.argument.as_ref()));
+                calls().any(|it| adds_wide_decimals(it, &self.types))
+                    || !self.before_5 && stays_small && any_grows
+            }
+            Op::Group { calls, .. } => calls.iter().any(|(_, call)| {
+                let Expr::AggregateFunction(call) = call else { return false };
+                running_function(call).is_some_and(|it| grows(it, call.params.args.first()))
+            }),
+            _ => false,
+        }
     }
 
     /// A condition that only equates a value with an outer one is the key, and is needed for every row.
@@ -327,9 +354,9 @@ impl Converter {
     }
 
     fn values_of(&mut self, domain: &Domain) -> Result<(Tree, Bindings)> {
-        self.spend(domain.rows.size())?;
         let columns = domain.columns.iter().copied();
-        let (mut rows, mut names) = (domain.rows.clone(), Bindings::new());
+        let (mut rows, mut names) = (copy_for(domain.rows, &domain.columns)?, Bindings::new());
+        self.spend(rows.size())?;
         self.break_ties(&mut rows);
         domain.is_copied.set(true);
         rows.rename(&mut names, &mut self.types);
@@ -389,8 +416,9 @@ impl Converter {
 }
 
 impl Domain<'_> {
+    /// Whether a tree's rows may differ from one outer row to the next.
     fn is_used_by(&self, tree: &Tree) -> bool {
-        !tree.outer_references().is_disjoint(&self.columns)
+        !tree.outer_references().is_disjoint(&self.columns) || draws_at_random(tree)
     }
 
     /// The expressions of its input that a filter equates with all the outer columns.
@@ -438,17 +466,4 @@ fn counts_or_zero(op: &Op) -> Bindings {
     let Op::Aggregate { calls, .. } = op else { return Bindings::new() };
     let counts = calls.iter().filter(|(_, call)| call.function == Function::Count);
     counts.map(|&(id, _)| (id, or_else(col(id), lit(0i64)))).collect()
-}
-
-/// `rows` without the earlier subqueries that were joined to it, unless those give `columns`.
-fn narrowest<'a>(rows: &'a Tree, columns: &Ids) -> &'a Tree {
-    match &rows.op {
-        Op::Join { kind, .. }
-            if !matches!(kind, JoinKind::Inner | JoinKind::Full)
-                && columns.is_subset(&rows.inputs[0].columns()) =>
-        {
-            narrowest(&rows.inputs[0], columns)
-        }
-        _ => rows,
-    }
 }

@@ -334,8 +334,16 @@ impl Tree {
         self.inputs.iter().flat_map(Tree::outer_references).chain(own).collect()
     }
 
-    /// The number of operators.
+    /// The number of operators, with those within a query's leaves.
     pub fn size(&self) -> usize {
+        if let Op::Plan { plan, .. } = &self.op {
+            let (mut pending, mut size) = (vec![&**plan], 0);
+            while let Some(node) = pending.pop() {
+                pending.extend(node.inputs());
+                size += 1;
+            }
+            return size;
+        }
         1 + self.inputs.iter().map(Tree::size).sum::<usize>()
     }
 

@@ -24,6 +24,7 @@ use tidemark_sql::{as_subquery, canonical, error, expanded, external, ranking};
 
 use crate::convert::{Converter, Query, has_subquery};
 use crate::expr::{Bindings, col, or_else, substitute, uses_any, uses_only};
+use crate::laterals::filter_outer_rows;
 use crate::pushdown::push_filters;
 use crate::tree::{Id, JoinKind, Op, Tree};
 
@@ -32,7 +33,7 @@ use crate::tree::{Id, JoinKind, Op, Tree};
 ///
 /// A part of the plan may come to be read several times. Its copies are then equal.
 pub fn unnest(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    Converter::for_queries().unnest(plan)
+    Converter::for_queries().unnest(filter_outer_rows(plan)?)
 }
 
 /// A plan, and the column of its own that holds each column of a tree.

@@ -20,6 +20,11 @@ pub struct ByPeriod {
 }
 
 impl ByPeriod {
+    /// Whether it finds all pairs. Changes of only a period's end are taken to share their start.
+    pub fn serves(period: &Period) -> bool {
+        !period.may_have_null() && period.start.column != period.end.column
+    }
+
     /// The column by which a side's rows of one key are stored.
     pub(super) fn order_of(&self, side: usize) -> usize {
         if side == self.period.side { self.period.point } else { self.period.end.column }

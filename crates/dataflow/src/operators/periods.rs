@@ -60,6 +60,11 @@ impl Inequality {
 }
 
 impl Period {
+    /// Whether a period with no ends has even a NULL point, which no search finds.
+    pub fn may_have_null(&self) -> bool {
+        self.start.is_open_if_null && self.end.is_open_if_null
+    }
+
     /// `position` counts a column of the conditions through the left side's types and then the right's.
     pub fn among(
         conditions: &[Expr],

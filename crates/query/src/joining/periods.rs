@@ -43,7 +43,7 @@ struct Join {
     inputs: [Plan; 2],
     keys: [Vec<PhysicalExprRef>; 2],
     period: Period,
-    /// All its conditions, if it has more than those of the period.
+    /// All its conditions, unless the search alone finds just the pairs that pass.
     filter: Option<JoinFilter>,
     keeps_unmatched: bool,
     /// For each column of the result, its side and its place there.
@@ -110,7 +110,7 @@ pub(crate) fn by_search(node: &Plan, task: &Arc<TaskContext>) -> Option<Plan> {
         inputs,
         keys: <(Vec<_>, Vec<_>)>::from_iter(on.iter().cloned()).into(),
         period,
-        filter: (terms.len() > 2).then(|| filter.clone()),
+        filter: (terms.len() > 2 || period.may_have_null()).then(|| filter.clone()),
         keeps_unmatched,
         columns: columns.map(|at| at.checked_sub(width).map_or((0, at), |at| (1, at))).collect(),
         schema: node.schema(),
@@ -219,6 +219,11 @@ impl Probe {
     fn new(join: Arc<Join>, built: Arc<Built>, rows: RecordBatch) -> Result<Self> {
         let ((_, keys), points) =
             (join.keys_of(join.period.side, &rows)?, points(rows.column(join.period.point))?);
+        // A NULL is looked for before all other points, where the periods without a start are.
+        let points = match join.period.may_have_null() && points.null_count() > 0 {
+            true => Int64Array::from_iter_values(points.iter().map(|it| it.unwrap_or(i64::MIN))),
+            false => points,
+        };
         let mut last = None::<(&[u8], _)>;
         let places = points.iter().zip(keys.iter()).map(|(point, key)| {
             // A stream's rows often come sorted by their key.

@@ -55,8 +55,8 @@ async fn run(context: &Arc<Context>, query: &RecursiveQuery) -> Result<LogicalPl
             memory.try_grow(COPIES * size_bytes(&batch))?;
             all.extend((batch.num_rows() > 0).then_some(batch));
         }
-        // A plan that is only shown has no rows, and shows its second part once.
-        if all.len() == earlier && (number > 0 || !context.only_plans()) {
+        // The second part runs at least once, as it may have rows of its own.
+        if all.len() == earlier && number > 0 {
             let source = Arc::new(listed(&all, &positional(&query.schema))?);
             return super::hold_bound(context, stand_in(&query.name, source, &query.schema)?).await;
         }

@@ -18,6 +18,7 @@ use super::dml::assignments_of;
 use super::ordering::take_order;
 use super::scope::Scope;
 use super::select::first_of_each;
+use super::subquery::reads_a_row;
 use super::{Binder, Rows, Table, Typed, filter, name_parts, refuse};
 use crate::{error, identifier};
 
@@ -114,8 +115,7 @@ impl Binder<'_> {
     ) -> Result<Rows> {
         let mut rows = self.scan(table, &relation.name)?;
         for (&at, column) in table.primary_key().iter().zip(key_of(&rows, (table, relation))) {
-            let is_constant =
-                |row: &Vec<Expr>| !row[at].is_volatile() && !row[at].any_column_refs();
+            let is_constant = |row: &Vec<Expr>| !row[at].is_volatile() && !reads_a_row(&row[at]);
             if !listed.is_empty() && listed.iter().all(is_constant) {
                 let sought =
                     listed.iter().map(|row| Typed::new(row[at].clone(), column.type_or_text()));

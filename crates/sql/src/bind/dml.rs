@@ -17,6 +17,7 @@ use super::from::{Source, aliased};
 use super::query::values_width;
 use super::returning::{KeyUse, flag};
 use super::scope::{Place, Scope};
+use super::subquery::{has_subquery, reads_a_row};
 use super::{Action, Binder, Output, Rows, Table, Typed, excerpt, filter, name_parts, refuse};
 use crate::types::{Context, can_cast, type_name};
 use crate::{error, identifier};
@@ -129,7 +130,7 @@ impl Binder<'_> {
         }
         let alias = insert.table_alias.as_ref().map(|it| identifier(&it.alias));
         let name = alias.unwrap_or(own_name);
-        let (plan, mut row) = match action {
+        let (mut plan, mut row) = match action {
             None if insert.returning.is_none() => return Ok(rows),
             None => (rows.plan.clone(), rows.values().into_iter().map(|it| it.expr).collect()),
             Some(action) => {
@@ -140,14 +141,14 @@ impl Binder<'_> {
                 (plan, [row, vec![is_written, exists]].concat())
             }
         };
-        let plan = self.compute(plan, &mut row)?;
+        plan = self.compute(plan, &mut row)?;
         let (scope, flags) =
             (Scope::of_row(relation, &name, &row), row.split_off(relation.columns.len()));
         let returned = self.returning(insert.returning.as_deref(), &scope, flags.first())?;
-        self.named_rows(
-            plan,
-            named(relation, row).chain(flags.into_iter().map(flag)).chain(returned),
-        )
+        // A subquery's join would mix the rows, of which the last of each key is saved.
+        let is_mixed = action.is_none() && returned.iter().any(|(_, value)| has_subquery(value));
+        let all = named(relation, row).chain(flags.into_iter().map(flag)).chain(returned);
+        if is_mixed { self.named_rows_in_order(plan, all) } else { self.named_rows(plan, all) }
     }
 
     /// A row of defaults. Those of the `given` positions are not needed, and are NULL.
@@ -274,7 +275,7 @@ impl Binder<'_> {
         if let Some(new) =
             new.as_mut().filter(|_| returning.is_some() || self.extras.keys.is_some())
         {
-            let is_constant = |at: &usize| !new[*at].any_column_refs() && !new[*at].is_volatile();
+            let is_constant = |at: &usize| !reads_a_row(&new[*at]) && !new[*at].is_volatile();
             let constants = Vec::from_iter(
                 key.iter().copied().filter(is_constant).map(|at| (at, new[at].clone())),
             );

@@ -92,9 +92,19 @@ impl Binder<'_> {
         alias: Option<&ast::TableAlias>,
     ) -> Result<Rows> {
         refuse(&[(!is_set_function(name), &format!("the table function {name}"))])?;
-        let args = self.exprs(plain_arguments(args)?, Scope::default().at("functions in FROM"))?;
+        let mut args =
+            self.exprs(plain_arguments(args)?, Scope::default().at("functions in FROM"))?;
         let own_name = alias.map_or(name.into(), |alias| identifier(&alias.name));
-        if name == "generate_series"
+        let mut input = one_row();
+        // An argument may be read several times, as for the keys and the values of a document.
+        if !self.for_view && args.iter().any(|arg| arg.expr.is_volatile()) {
+            let varying = Vec::from_iter(
+                args.iter_mut().filter(|arg| arg.constant().is_none() && arg.data_type.is_some()),
+            );
+            let mut values = Vec::from_iter(varying.iter().map(|arg| arg.expr.clone()));
+            input = self.compute(input, &mut values)?;
+            varying.into_iter().zip(values).for_each(|(arg, value)| arg.expr = value);
+        } else if name == "generate_series"
             && !with_ordinality
             && let Some(rows) = self.counted_series(&args, &own_name)?
         {
@@ -107,7 +117,7 @@ impl Binder<'_> {
             (output(name.unwrap_or(unnamed), value.type_or_text()), value.expr)
         };
         let (mut outputs, mut values): (Vec<_>, Vec<_>) = columns.into_iter().map(column).unzip();
-        let (plan, ordinal) = self.plan_expansions(one_row(), &mut values)?;
+        let (plan, ordinal) = self.plan_expansions(input, &mut values)?;
         if with_ordinality {
             outputs.push(output("ordinality", BigInt));
             values.extend(ordinal);

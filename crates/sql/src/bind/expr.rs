@@ -98,9 +98,13 @@ impl Binder<'_> {
                 array: false,
                 format: None,
             } => {
-                let value = match &**expr {
+                let mut bare = &**expr;
+                while let (Sql::Nested(inner), false) = (bare, self.before_5) {
+                    bare = inner;
+                }
+                let value = match bare {
                     Sql::Array(array) => self.array(array, Some(column_type(data_type)?), at)?,
-                    other => self.expr(other, at)?,
+                    _ => self.expr(expr, at)?,
                 };
                 if value.data_type.is_some_and(|it| is_text(it) || it.is_nested())
                     && !column_type(data_type).is_ok_and(is_text)

@@ -213,7 +213,16 @@ impl Binder<'_> {
         }
         self.add_dependent_keys(&mut grouping, exprs, scope);
         let lifted = grouping.lifted.iter_mut().map(|(call, _)| call);
-        let input = self.plan_draws(input, exprs.iter_mut().chain(lifted), FOR_GROUPS)?;
+        let mut input = self.plan_draws(input, exprs.iter_mut().chain(lifted), FOR_GROUPS)?;
+        // Such a key is read twice: to group by, and to pick the form that is shown.
+        for key in
+            grouping.keys.iter_mut().filter(|it| has_several_forms(it) && it.expr.is_volatile())
+        {
+            let drawn = key.expr.clone();
+            input = self.compute(input, std::slice::from_mut(&mut key.expr))?;
+            let names = Vec::from_iter(key.expr.try_as_col().map(|it| (drawn, it.clone())));
+            substitute(exprs, &names, PartialEq::eq, |_| Ok(()))?;
+        }
         let keys = grouping.keys.iter().map(|key| key.expr.clone());
         let calls = collect(exprs, |expr| matches!(expr, Expr::AggregateFunction(_)));
         let plain = grouping.sets.len() == 1;

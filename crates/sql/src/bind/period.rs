@@ -56,7 +56,11 @@ impl Binder<'_> {
         let is_reversed = self.copy(&start)?.expr.gt(self.copy(&end)?.expr);
         let reversed = Code(*b"22000")
             .error("range lower bound must be less than or equal to range upper bound");
-        let end = choose(vec![is_reversed], vec![failing(&reversed, of), end.expr], of);
+        let checked = |bound: Typed| {
+            choose(vec![is_reversed.clone()], vec![failing(&reversed, of), bound.expr], of)
+        };
+        // If one test were false, AND would not ask whether the other fails.
+        let (start, end) = (if self.before_5 { start } else { checked(start) }, checked(end));
         let above = if brackets.starts_with('[') { Operator::GtEq } else { Operator::Gt };
         let below = if brackets.ends_with(']') { Operator::LtEq } else { Operator::Lt };
         // A NULL time gives NULL, even if both ends are open.

@@ -2,14 +2,17 @@
 
 use std::rc::Rc;
 
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::expr::WindowFunction;
+use datafusion::logical_expr::{Expr, LogicalPlan, Sort};
 use datafusion::sql::sqlparser::ast;
-use tidemark_base::Result;
+use tidemark_base::{Error, Result};
 use tidemark_catalog::{ColumnType, Relation};
 
 use super::conflict::case;
+use super::ordering::take_order;
 use super::scope::{Scope, ScopeColumn, Visibility};
-use super::{Binder, Output, Typed, projection};
+use super::{Binder, Output, Rows, Typed, projection};
+use crate::ranking;
 
 /// The last columns of a write's plan, in this order.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -84,6 +87,27 @@ impl Binder<'_> {
             all.push(std::mem::replace(value, column).alias(name));
         }
         projection(plan, all)
+    }
+
+    /// Computes columns for a plan's rows, and then puts those back in the order that they had.
+    pub(super) fn named_rows_in_order(
+        &mut self,
+        mut plan: LogicalPlan,
+        columns: impl Iterator<Item = (Output, Expr)>,
+    ) -> Result<Rows> {
+        self.keep_listed_order(&mut plan, true)?;
+        let row_number = ranking("row_number").ok_or_else(|| Error::internal("no row_number"))?;
+        let mut place = WindowFunction::new(row_number, Vec::new());
+        place.params.order_by = take_order(&mut plan)?;
+        let mut place = Expr::from(place);
+        plan = self.plan_windows(plan, std::slice::from_mut(&mut place))?;
+        let number = Output { name: "place".into(), data_type: ColumnType::BigInt, untyped: None };
+        let Rows { plan, mut outputs } = self.named_rows(plan, columns.chain([(number, place)]))?;
+        let mut shown = Vec::from_iter(plan.schema().iter().map(Expr::from));
+        let expr = Vec::from_iter(shown.pop().map(|place| place.sort(true, false)));
+        outputs.pop();
+        let sorted = LogicalPlan::Sort(Sort { expr, input: plan.into(), fetch: None });
+        Ok(Rows { plan: projection(sorted, shown)?, outputs })
     }
 
     /// The items of a RETURNING. They must not fail for a row that is not written.

@@ -158,9 +158,11 @@ impl Binder<'_> {
         {
             grouping = Some(Grouping::global());
         }
-        // A filter, a join or a window would lose the order of a subquery's rows.
-        let is_shuffled =
-            select.selection.is_some() || !self.for_view && exprs.iter().any(has_subquery);
+        // A filter, a join, a window or a function that gives rows would lose a subquery's order.
+        let expands = keeps_order && !self.before_5 && exprs.iter().any(gives_rows);
+        let is_shuffled = expands
+            || select.selection.is_some()
+            || !self.for_view && exprs.iter().any(has_subquery);
         let keyless_windows = only_keyless_windows(&exprs);
         let needs_keys = match distinct_on {
             _ if grouping.is_some() => false,
@@ -168,8 +170,8 @@ impl Binder<'_> {
             None => keeps_order && keyless_windows.unwrap_or(is_shuffled),
         };
         // Above these, listed rows can no longer be numbered.
-        if needs_keys && (distinct_on.is_some() || keyless_windows.is_some()) {
-            if keyless_windows.is_some() {
+        if needs_keys && (distinct_on.is_some() || keyless_windows.is_some() || expands) {
+            if keyless_windows.is_some() || expands {
                 self.keep_listed_order(&mut plan, true)?;
             } else {
                 self.keep_order_for(&mut plan, &exprs)?;
@@ -202,7 +204,7 @@ impl Binder<'_> {
         if let Some(condition) = exprs.pop_if(|_| select.having.is_some()) {
             plan = filter(plan, condition)?;
         }
-        let sorts_below_list = distinct_on.is_none() && !exprs.iter().any(has_subquery);
+        let sorts_below_list = distinct_on.is_none() && !expands && !exprs.iter().any(has_subquery);
         plan = self.plan_windows(plan, &mut exprs)?;
         // So that the list is not computed for rows beyond a LIMIT.
         if sorts_below_list && !inherited.is_empty() {
@@ -214,7 +216,8 @@ impl Binder<'_> {
         (plan, ordinal) = self.expand_list(plan, &mut exprs)?;
         // The rows that one row gives stay in their order.
         let has_ties = !order_by.is_empty() && select.distinct.is_none() && !with_ties;
-        if let Some(ordinal) = ordinal.filter(|_| has_ties && exprs.len() == own_columns) {
+        let is_sorted = has_ties && exprs.len() == own_columns || expands && !inherited.is_empty();
+        if let Some(ordinal) = ordinal.filter(|_| is_sorted) {
             inherited.push(ordinal.clone().sort(true, false));
             exprs.push(ordinal);
         }

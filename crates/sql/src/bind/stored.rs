@@ -2,11 +2,15 @@
 
 use datafusion::logical_expr::{Case, Expr, LogicalPlan};
 use tidemark_base::Result;
-use tidemark_catalog::{Fallback, Relation};
+use tidemark_catalog::{ColumnType, Fallback, Relation};
 
 use super::coerce::null_of;
 use super::declared::Modifier;
 use super::{Binder, Output, Rows, Table, Typed, projection};
+
+/// Each `CASE` within another doubles the work of planning. Views that exist have such nests, and their
+/// replacements keep their history only if they have the same.
+const MAX_NESTED_POSITIONS: usize = 8;
 
 /// A scan, with a value for each position of its table, and then a stream's hidden columns.
 pub(super) struct StoredRows {
@@ -73,6 +77,14 @@ impl Binder<'_> {
         position: usize,
         stored: &[Expr],
     ) -> Result<Expr> {
+        let before = |at: &usize| match table.design.fallbacks.get(at) {
+            Some(&Fallback::Position(earlier)) => Some(earlier),
+            _ => None,
+        };
+        let positions = Vec::from_iter(std::iter::successors(Some(position), before));
+        if positions.len() > MAX_NESTED_POSITIONS && !self.before_5 {
+            return self.first_written(table, &positions, stored);
+        }
         let earlier = match table.design.fallbacks.get(&position) {
             None => return Ok(stored[position].clone()),
             Some(Fallback::Value(text)) => Typed::untyped(Some(text.clone())),
@@ -85,5 +97,35 @@ impl Binder<'_> {
         let arm = (stored[position + 1].clone().is_null().into(), earlier.into());
         let case = Case::new(None, vec![arm], Some(stored[position].clone().into()));
         self.tell_times_apart(Expr::Case(case))
+    }
+
+    /// The same as one `CASE`, for all the positions that a column has had, from the latest on.
+    fn first_written(
+        &mut self,
+        table: &Relation,
+        positions: &[usize],
+        stored: &[Expr],
+    ) -> Result<Expr> {
+        let (mut arms, mut oldest, mut later) = (Vec::new(), None, Vec::<ColumnType>::new());
+        for &at in positions {
+            let (own, is_oldest) = (table.columns[at].data_type, positions.last() == Some(&at));
+            let value =
+                if is_oldest { self.value_at(table, at, stored)? } else { stored[at].clone() };
+            let mut value = Typed::new(value, own);
+            for &wider in later.iter().rev() {
+                value = Typed::new(self.convert(value, wider)?, wider);
+            }
+            match is_oldest {
+                true => oldest = Some(value.expr.into()),
+                false => {
+                    arms.push((stored[at + 1].clone().is_not_null().into(), value.expr.into()))
+                }
+            }
+            // Of types that differ only in their digits or length, the widest stands for all.
+            if later.last().map(std::mem::discriminant) != Some(std::mem::discriminant(&own)) {
+                later.push(own);
+            }
+        }
+        self.tell_times_apart(Expr::Case(Case::new(None, arms, oldest)))
     }
 }

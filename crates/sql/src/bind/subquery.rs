@@ -83,6 +83,14 @@ pub(super) fn has_subquery(expr: &Expr) -> bool {
     expr.exists(|part| Ok(subquery_of(part).is_some())).unwrap_or(true)
 }
 
+/// Whether an expression reads a row's columns, perhaps only in a subquery.
+pub(super) fn reads_a_row(expr: &Expr) -> bool {
+    let is_correlated = |it: &Subquery| !it.outer_ref_columns.is_empty();
+    let reads =
+        |part: &Expr| part.try_as_col().is_some() || subquery_of(part).is_some_and(is_correlated);
+    expr.exists(|part| Ok(reads(part))).unwrap_or(true)
+}
+
 /// Makes one part of an expression, and the subquery that it may be, refer to other outer columns.
 pub(super) fn rename_outer(
     mut part: Expr,

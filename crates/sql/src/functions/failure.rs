@@ -43,7 +43,9 @@ impl Function {
         use Kernel::*;
         match self.kernel {
             Now | Lower | Upper | IsFinite | Canonical | AnyScale { .. } | Scale => Never,
-            Justify | IntervalPart(_) | IntervalRank | IntervalOfRank => Never,
+            Justify | IntervalPart(_) | IntervalRank | IntervalOfRank | FirstExtreme { .. } => {
+                Never
+            }
             Extract(..) | FractionalPart(..) | ToChar(_) => OnInfiniteTimes,
             Negate | Abs | Round(_) | Difference | AddDays => ByOverflow,
             Shift { zone, .. } if zone != crate::Zone::UTC => ByOverflow,

@@ -11,6 +11,7 @@ mod cast;
 mod clock;
 mod extremes;
 mod failure;
+mod first_extreme;
 pub(crate) mod format_1;
 mod format_3;
 mod histogram;
@@ -219,14 +220,19 @@ pub(crate) enum Kernel {
     Sorting(Sorting),
     Arrays(OfArrays),
     Json(OfJson),
+    /// `least` or `greatest`. It came with format 5.
+    FirstExtreme {
+        is_least: bool,
+    },
 }
 
 impl Kernel {
-    /// False for the functions of arrays and JSON that can make something of a NULL.
+    /// False for `least`, `greatest` and the functions of arrays and JSON that can make something of a NULL.
     fn is_strict_of_nested(self) -> bool {
         match self {
             Self::Arrays(function) => function.is_strict(),
             Self::Json(function) => function.is_strict(),
+            Self::FirstExtreme { .. } => false,
             _ => true,
         }
     }
@@ -365,6 +371,7 @@ impl Function {
             Kernel::Sorting(function) => function.evaluate(args, returns),
             Kernel::Arrays(function) => function.evaluate(args),
             Kernel::Json(function) => function.evaluate(args, returns),
+            Kernel::FirstExtreme { is_least } => first_extreme::evaluate(args, is_least, returns),
             Kernel::Replace => strings::replace(args),
             Kernel::ShiftBits { left } => bits::shift(args, left, returns),
             Kernel::FitInterval { last, digits } => interval::fit(&args.array(0)?, last, digits),

@@ -53,6 +53,8 @@ impl Kernel {
             Kernel::Age => "age",
             Kernel::Each => "each",
             Kernel::Series(_) => "series",
+            Kernel::FirstExtreme { is_least: true } => "least",
+            Kernel::FirstExtreme { is_least: false } => "greatest",
             Kernel::Ordinals => "ordinals",
             Kernel::InNamedZone => "timezone",
             Kernel::DateTruncInNamedZone => "date_trunc_in_named_zone",

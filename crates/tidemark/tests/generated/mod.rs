@@ -12,6 +12,7 @@ mod joins;
 mod orders;
 mod parameters;
 mod payloads;
+mod rewrites;
 mod rollups;
 mod scripts;
 mod statements;

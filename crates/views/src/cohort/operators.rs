@@ -127,7 +127,8 @@ impl Builder<'_> {
         }
         let types =
             inputs.map(|input| Vec::from_iter(self.draft.facts(input).types.iter().cloned()));
-        let period = Period::among(&join.conditions, as_column, [&types[0], &types[1]])?;
+        let period = Period::among(&join.conditions, as_column, [&types[0], &types[1]])
+            .filter(|period| self.rules.before_5() || ByPeriod::serves(period))?;
         let end = period.end.column + if period.side == 0 { types[0].len() } else { 0 };
         let readers = join.conditions.iter().filter(|it| columns_of([*it]).contains(&end));
         // A period that is kept without a match must count all of its points when its end changes.

@@ -32,6 +32,7 @@ mod periods;
 mod postgres;
 mod random;
 mod rewiring;
+mod rewritten;
 mod schema;
 mod shapes;
 mod sliding;

@@ -11,8 +11,8 @@ use datafusion::functions_window::lead_lag::lag_udwf;
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, FetchType, Join, JoinConstraint, JoinType, LogicalPlan, Operator, SkipType,
-    SortExpr, Window, WindowFrame, binary_expr, lit,
+    BinaryExpr, Expr, ExprSchemable, FetchType, Join, JoinConstraint, JoinType, LogicalPlan,
+    Operator, SkipType, SortExpr, Window, WindowFrame, binary_expr, lit,
 };
 use datafusion::sql::sqlparser::ast;
 use tidemark_base::{Code, Result};
@@ -223,7 +223,14 @@ impl Binder<'_> {
         let first = choice.times[1].clone().sort(choice.takes_earliest(), false);
         let Choice { keys, times: [mut time, start], op, ties } = choice;
         let mut next = WindowFunction::new(lag_udwf(), vec![start.clone()]);
-        next.params.partition_by = keys.iter().map(|[_, key]| key.clone()).collect();
+        for [_, key] in &keys {
+            // A query's window compares the bits of its keys.
+            let data_type = key.get_type(right.schema()).map_err(error)?;
+            next.params.partition_by.push(match !self.for_view && data_type.is_floating() {
+                true => crate::canonical(key.clone(), &data_type),
+                false => key.clone(),
+            });
+        }
         next.params.order_by = [first].into_iter().chain(ties).collect();
         next.params.window_frame = WindowFrame::new(Some(true));
         let (name, timed) = (self.fresh_name("next"), filter(right, start.clone().is_not_null())?);

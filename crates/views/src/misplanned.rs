@@ -1,0 +1,117 @@
+//! [Recalls](crate::recall) of views that the rules before format 5 have rewritten into another query.
+
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use tidemark_base::Result;
+use tidemark_catalog::{Catalog, Cohort, Relation};
+use tidemark_dataflow::VertexId;
+use tidemark_dataflow::operators::{ByPeriod, Join};
+
+use crate::Rules;
+use crate::cohort::shares_a_choice;
+use crate::cohort::ties::order_shown_by;
+use crate::draft::{Draft, Node, Spec};
+use crate::expr::{any, as_column, col, columns_of, is_strict, is_time_bucket};
+use crate::guards::plan_has;
+use crate::normal::{bind, normal_form};
+use crate::tree::{Ids, JoinKind, Op, Tree};
+
+pub fn recall_rewritten(
+    catalog: &Catalog,
+    view: &Relation,
+    _: &Cohort,
+    draft: &Draft,
+) -> Option<&'static str> {
+    let nodes =
+        Vec::from_iter(draft.behind(view.id).into_iter().map(|it| draft.node(VertexId(it))));
+    let picks = |node: &&Node| {
+        matches!(
+            node,
+            Node::Top(_) | Node::Operator { operator: Spec::TopN(_) | Spec::Window(_), .. }
+        )
+    };
+    if nodes.iter().any(|node| misses_pairs(draft, node)) {
+        return Some("have missed pairs in its join of points to periods");
+    }
+    if bind(catalog, view, Rules::Format4).is_ok_and(|it| picks_an_interval(&it.plan)) {
+        return Some("have taken the wrong one of two equal intervals in least or greatest");
+    }
+    // A view that cannot be planned again has been judged for that by an earlier review.
+    nodes.iter().any(picks).then(|| wrong_choice(catalog, view).ok()).flatten().flatten()
+}
+
+/// Equal intervals can move a date by different numbers of days. Other equal values only look different.
+fn picks_an_interval(plan: &LogicalPlan) -> bool {
+    fn arguments<'a>(part: &'a Expr, names: &[&str]) -> &'a [Expr] {
+        match part {
+            Expr::ScalarFunction(call) if names.contains(&call.name()) => &call.args,
+            _ => &[],
+        }
+    }
+    let is_rank = |part: &Expr| !arguments(part, &["interval_rank"]).is_empty();
+    let picks = |part: &Expr| arguments(part, &["least", "greatest"]).iter().any(is_rank);
+    plan_has(plan, picks)
+}
+
+fn misses_pairs(draft: &Draft, node: &Node) -> bool {
+    let Node::Operator { inputs, operator: Spec::Join(Join { by_period: Some(it), .. }) } = node
+    else {
+        return false;
+    };
+    let ByPeriod { period, .. } = it;
+    period.start.column == period.end.column
+        || period.may_have_null() && may_be_null(draft, inputs[period.side], period.point)
+}
+
+fn may_be_null(draft: &Draft, vertex: VertexId, column: usize) -> bool {
+    let of_value = |input, filter: &[Expr], value: &Expr| {
+        let is_tested = |at| {
+            filter.iter().any(|it| *it == col(at).is_not_null() || is_strict(it, &Ids::from([at])))
+        };
+        let makes_null = |part: &Expr| match part {
+            Expr::Literal(value, _) => value.is_null(),
+            Expr::ScalarFunction(_) => !is_time_bucket(part),
+            Expr::Cast(_) | Expr::BinaryExpr(_) => false,
+            _ => as_column(part).is_none(),
+        };
+        any(value, makes_null)
+            || columns_of([value])
+                .into_iter()
+                .any(|at| !is_tested(at) && may_be_null(draft, input, at))
+    };
+    match draft.node(vertex) {
+        Node::Source(source) => source.columns[column].nullable,
+        Node::Map { input, filter, columns } => of_value(*input, filter, &columns[column]),
+        Node::Aggregate(it) => it.keys.get(column).is_none_or(|key| of_value(it.input, &[], key)),
+        Node::Operator { inputs, operator: Spec::Unexpired(_) | Spec::NowFilter(_) } => {
+            may_be_null(draft, inputs[0], column)
+        }
+        Node::Operator { inputs, operator: Spec::Join(join) } => {
+            match (column.checked_sub(draft.facts(inputs[0]).types.len()), join.kind) {
+                (None, kind) => kind == JoinKind::Full || may_be_null(draft, inputs[0], column),
+                (Some(at), kind) => kind != JoinKind::Inner || may_be_null(draft, inputs[1], at),
+            }
+        }
+        _ => true,
+    }
+}
+
+fn wrong_choice(catalog: &Catalog, view: &Relation) -> Result<Option<&'static str>> {
+    let new = normal_form(catalog, view, Rules::Current)?;
+    if shares_a_choice(view, &new)? {
+        return Ok(Some("have picked different tied rows in two parts of it"));
+    }
+    let old = normal_form(catalog, view, Rules::Format4)?;
+    let has_lost_order = keys_above_lists(&old.query.tree) != keys_above_lists(&new.query.tree);
+    Ok(has_lost_order.then_some("have lost a subquery's order at a function that gives rows"))
+}
+
+/// The lengths of the orders that decide something about unnested rows, if there are such rows.
+fn keys_above_lists(tree: &Tree) -> Option<Ids> {
+    let below = tree.inputs.iter().filter_map(keys_above_lists).reduce(|a, b| &a | &b);
+    let mut lengths = below.or(matches!(tree.op, Op::Expand { .. }).then(Ids::new))?;
+    match &tree.op {
+        Op::TopN { order, .. } => lengths.extend([order.len()]),
+        op => lengths.extend(op.exprs().into_iter().filter_map(order_shown_by).map(<[_]>::len)),
+    }
+    Some(lengths)
+}

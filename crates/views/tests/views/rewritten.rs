@@ -1,0 +1,85 @@
+//! Which views of format 4 are recalled because a rewrite of its planner has changed their meaning.
+
+use fastrand::Rng;
+use tidemark_sql::Zone;
+use tidemark_views::{Planner, columns_without_history};
+
+use crate::format_4::{with_tables, with_view};
+use crate::generator::{Generator, Table};
+
+const TABLES: &str = "
+    CREATE TABLE s (at int NOT NULL, t int, kw float8, notice interval, tags text[]);
+    CREATE TABLE p (id int PRIMARY KEY, lo int, hi int);";
+const TOP: &str = "(SELECT * FROM p ORDER BY lo LIMIT 2) top";
+const OPEN: &str =
+    "SELECT id, at FROM s JOIN p ON (lo IS NULL OR t >= lo) AND (hi IS NULL OR t < hi)";
+
+fn is_recalled(query: &str) -> bool {
+    let mut catalog = with_view(&with_tables(TABLES), "v", query, false).unwrap();
+    catalog.record(&Planner::default().report(&catalog).unwrap().unwrap());
+    catalog.fenced().count() == 1
+}
+
+#[test]
+fn a_view_that_may_be_wrong_is_recalled_and_its_sound_neighbour_is_not() {
+    let unique = ("BY lo LIMIT", "BY lo, id LIMIT");
+    for (query, (trigger, sound)) in [
+        (OPEN, ("lo IS NULL OR ", "")),
+        (OPEN, (" t ", " at ")),
+        (OPEN, ("t < hi)", "t < hi) WHERE t > 0")),
+        ("SELECT id, at FROM s JOIN p ON at >= lo AND at <= lo", ("<= lo", "<= hi")),
+        (&format!("SELECT id, hi, sum(hi) OVER () FROM {TOP}"), unique),
+        (&format!("SELECT id, hi, sum(hi) OVER () FROM {TOP}"), ("id, ", "lo, ")),
+        (&format!("SELECT id, hi, sum(hi) OVER () FROM {TOP}"), ("sum(hi)", "count(*)")),
+        (&format!("SELECT id, sum(hi) FROM {TOP} GROUP BY ROLLUP (id)"), unique),
+        (&format!("SELECT array_agg(id ORDER BY id), sum(hi) FROM {TOP}"), unique),
+        ("SELECT unnest(tags) FROM (SELECT * FROM s ORDER BY t) o LIMIT 3", (" LIMIT 3", "")),
+        (
+            "SELECT unnest(tags) FROM (SELECT * FROM s ORDER BY t) o LIMIT 3",
+            (" o ", " o ORDER BY t "),
+        ),
+        (
+            "SELECT string_agg(e, '') FROM (SELECT unnest(tags) e FROM (SELECT * FROM s ORDER BY t) o) u",
+            ("'')", "'' ORDER BY e)"),
+        ),
+        ("SELECT least(notice, '30') FROM s", ("notice", "kw")),
+    ] {
+        assert!(is_recalled(query), "{query}");
+        assert!(!is_recalled(&query.replace(trigger, sound)), "{query} with {sound}");
+    }
+}
+
+#[test]
+fn a_view_with_the_earlier_greatest_can_hand_on_its_history() {
+    let query = "SELECT t, sum(greatest(least(kw, 9), 0)) FROM s GROUP BY t";
+    let mut catalog = with_view(&with_tables(TABLES), "v", query, false).unwrap();
+    catalog.record(&Planner::default().report(&catalog).unwrap().unwrap());
+    let wider = query.replace(" FROM", ", max(at) FROM");
+    let new = Planner::default().define(&catalog, "v", &wider, Zone::UTC).unwrap();
+    let old = catalog.find("v").unwrap();
+    assert_eq!(columns_without_history(&catalog, [&new, old]).unwrap(), ["max"]);
+}
+
+/// Otherwise a view could not be backfilled again.
+#[test]
+fn every_generated_view_that_format_4_plans_is_still_planned() {
+    let mut planned = 0;
+    for seed in crate::seeds(4) {
+        let mut generator = Generator::new(Rng::with_seed(seed), true).with_payloads(seed % 2 == 1);
+        let create = |it: &Table| format!("CREATE TABLE {} ({});", it.name, it.definition());
+        let tables = with_tables(&String::from_iter(generator.tables.iter().map(create)));
+        for query in (0..100).map(|number| generator.view(number)) {
+            let Some(old) = with_view(&tables, "v", &query, false) else { continue };
+            if Planner::default().explain_cohorts(&old).is_ok() {
+                let new = Planner::default().define(&tables, "v", &query, Zone::UTC);
+                assert_eq!(
+                    new.map(|it| it.columns),
+                    Ok(old.find("v").unwrap().columns.clone()),
+                    "{query}"
+                );
+                planned += 1;
+            }
+        }
+    }
+    assert!(planned > 50, "only {planned} views were planned");
+}
