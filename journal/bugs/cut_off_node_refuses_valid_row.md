@@ -10,4 +10,4 @@
 
 **Cost.** While the meta group is away, a bad row is refused later, and with a code that has it sent again.
 
-**Test.** `no_row_is_called_bad_by_a_type_that_has_been_widened` in `tidemark/tests/crashes/missed_definitions.rs`.
+**Test.** The script, in `scripts/bugs/mended`. A test that only froze the other nodes passed without the fix, as the node then knows within 2 s that it is cut off.

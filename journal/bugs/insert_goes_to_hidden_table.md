@@ -10,4 +10,4 @@
 
 **Cost.** A definition whose name a table has in another schema logs one entry in each region, and gets `40003` if one is away. After that code, a node that missed it can still write the old table until it hears of an epoch.
 
-**Test.** `no_row_goes_to_a_table_that_has_been_hidden` in `tidemark/tests/crashes/missed_definitions.rs`.
+**Test.** `no_row_goes_to_a_table_that_has_been_hidden` in `tidemark/tests/crashes/missed_definitions.rs`. It fails on 0.3.0.

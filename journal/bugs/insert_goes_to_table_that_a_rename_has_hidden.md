@@ -10,4 +10,4 @@
 
 **Cost.** The same.
 
-**Test.** `no_row_goes_to_a_table_that_has_been_hidden` in `tidemark/tests/crashes/missed_definitions.rs`.
+**Test.** `no_row_goes_to_a_table_that_has_been_hidden` in `tidemark/tests/crashes/missed_definitions.rs`. On 0.3.0 it fails before it reaches this case, so only the script was seen to show it.

@@ -10,4 +10,4 @@
 
 **Cost.** One more question to the meta group for each Parse of a query that takes an epoch.
 
-**Test.** `a_replaced_view_is_neither_run_nor_described` in `tidemark/tests/crashes/missed_definitions.rs`.
+**Test.** `a_replaced_view_is_neither_run_nor_described` in `tidemark/tests/crashes/missed_definitions.rs`. On 0.3.0 it fails before it reaches this case, so only the script was seen to show it.

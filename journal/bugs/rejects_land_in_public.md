@@ -10,4 +10,4 @@
 
 **Cost.** Sources that exist keep their tables.
 
-**Test.** `rejects_are_found_by_the_path_and_stay_fit_and_private` in `tidemark/tests/kafka/names.rs`. It was written with the fix, so only the script was seen to fail.
+**Test.** `rejects_are_found_by_the_path_and_stay_fit_and_private` in `tidemark/tests/kafka/names.rs`. It fails on 0.3.0.

@@ -10,4 +10,4 @@
 
 **Cost.** Reading such a view needs the meta group, as other reads do.
 
-**Test.** `a_replaced_view_is_neither_run_nor_described` in `tidemark/tests/crashes/missed_definitions.rs`.
+**Test.** `a_replaced_view_is_neither_run_nor_described` in `tidemark/tests/crashes/missed_definitions.rs`. It fails on 0.3.0.

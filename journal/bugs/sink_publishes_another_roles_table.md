@@ -10,4 +10,4 @@
 
 **Cost.** Format 5 stores that owner, so the rule holds once an upgrade is finished. A name that was freed earlier is kept for administrators.
 
-**Test.** `the_name_that_a_sink_follows_is_kept_for_its_owner` in `tidemark/tests/kafka/names.rs`. It was written with the fix, so only the script was seen to fail.
+**Test.** `the_name_that_a_sink_follows_is_kept_for_its_owner` in `tidemark/tests/kafka/names.rs`. It fails on 0.3.0.

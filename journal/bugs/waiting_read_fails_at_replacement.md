@@ -10,4 +10,4 @@
 
 **Cost.** Each replacement can start the minute's wait anew, up to eight times.
 
-**Test.** `a_read_that_waits_for_a_large_statement_outlasts_its_views_replacement` in `tidemark/tests/limits/spools.rs`.
+**Test.** `a_read_that_waits_for_a_large_statement_outlasts_its_views_replacement` in `tidemark/tests/limits/spools.rs`. It fails on 0.3.0.

@@ -7,7 +7,7 @@ use futures::SinkExt;
 use nix::sys::signal::Signal;
 use tokio_postgres::{Client, Error};
 
-use crate::harness::{Cluster, Node, eventually, rows};
+use crate::harness::{Cluster, eventually, rows};
 
 /// A cluster with a node that leads nothing, so that the others go on at once without it.
 struct Scene {
@@ -28,10 +28,6 @@ impl Scene {
         let drain = format!("ALTER SYSTEM DRAIN NODE {}", cluster.nodes[away].id);
         admin.batch_execute(&drain).await.unwrap();
         Self { cluster, away, admin, client }
-    }
-
-    fn others(&self) -> impl Iterator<Item = &Node> {
-        self.cluster.nodes.iter().filter(|it| it.id != self.cluster.nodes[self.away].id)
     }
 
     /// Freezes the node, and makes a definition without it.
@@ -113,15 +109,4 @@ async fn a_replaced_view_is_neither_run_nor_described() {
         let described = unless_refused(scene.wake_with(client.prepare("SELECT * FROM v")).await);
         assert!(described.is_none_or(|it| it.columns().len() == 1 + round as usize));
     }
-}
-
-#[tokio::test]
-async fn no_row_is_called_bad_by_a_type_that_has_been_widened() {
-    let scene = Scene::start("CREATE TABLE t (n int)").await;
-    scene.miss("ALTER TABLE t ALTER COLUMN n TYPE bigint").await;
-    scene.others().for_each(|it| it.signal(Signal::SIGSTOP));
-    let insert = rows(&scene.client, "INSERT INTO t VALUES (1099511627776)");
-    let outcome = scene.wake_with(insert).await;
-    scene.others().for_each(|it| it.signal(Signal::SIGCONT));
-    assert_eq!(unless_refused(outcome), None);
 }
