@@ -10,7 +10,10 @@
 
 **Not chosen.** Letting definitions use up a waiting name, or Flight's header. A program that names its write, creates its table and then writes would lose the name, or the rows.
 
-**Cost.** One entry in a region's log. A name that definitions have used cannot be used for rows.
+**Failed attempt.** The first version saved the name itself. A tester, run by a model, then lost rows that were sent under the name of an earlier `CREATE TABLE IF NOT EXISTS`.
+So definitions without rows save a derived name. `rows_are_no_repeat_of_definitions_with_the_same_name` tests that.
+
+**Cost.** Three entries in a region's log.
 
 **Test.** `named_definitions_take_effect_once`.
 The script showed the bug on 0.3.0. The test was written with the fix, and was not run without it.

@@ -34,8 +34,11 @@ impl Connection {
     /// Saves the transaction's rows, and makes its definitions.
     pub(super) async fn commit(&mut self) -> Result<()> {
         self.name_definitions()?;
+        self.transaction.name_use.lacks_rows = self.name_of_definitions().is_some();
         if self.transaction.repeat.is_some() {
             Box::pin(self.check_repeat()).await?;
+        } else if self.transaction.name_use.lacks_rows {
+            Box::pin(self.find_first_try()).await?;
         }
         if self.may_continue_batch() {
             Box::pin(self.check_batch_is_new()).await?;
@@ -62,10 +65,11 @@ impl Connection {
         if self.has_unsaved_writes() {
             self.authorize_commit().await?;
         }
+        let name = self.name_of_definitions().or_else(|| self.write_name());
         let Some(mut unsaved) = self.transaction.unsaved.take() else { return Ok(()) };
         let is_write =
             definitions.is_none() || !unsaved.bindings.is_empty() || self.names_definitions();
-        let (mut write, name) = (unsaved.finish()?, self.write_name().filter(|_| is_write));
+        let (mut write, name) = (unsaved.finish()?, name.filter(|_| is_write));
         // Left set, a name that is saved would drop the next write, whatever brought these rows.
         self.note_write(name.is_some());
         let unsure = self.transaction.ingest.filter(|it| name.is_some() && !it.is_whole);

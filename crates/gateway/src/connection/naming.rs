@@ -25,6 +25,8 @@ pub const CARRIER: &str = "DateStyle";
 const BEFORE_MARK: &str = ", write_id ";
 /// Ends the name which records that unnamed writes have followed a named one.
 const CONTINUED: &str = "\u{1}continued";
+/// Ends the name of definitions without rows. Later rows under the same `write_id` are no repeat of those.
+const DEFINED: &str = "\u{1}defined";
 
 #[derive(Default)]
 pub struct Naming {
@@ -60,6 +62,8 @@ pub struct NameUse {
     was_refused: bool,
     /// Whether it had the name when a definition ran.
     has_defined: bool,
+    /// Whether its commit names only definitions.
+    pub lacks_rows: bool,
 }
 
 /// Whether another name may take the place of the one that waits for a write.
@@ -167,7 +171,9 @@ impl Connection {
     /// Leaves the name that a transaction has set and not used for the next, unless it is a block.
     pub(super) fn leave_name(&mut self) {
         let is_new = self.settings.write_id != self.transaction.settings_at_start.write_id;
-        let is_left = is_new && self.settings.write_id.is_some() && !self.is_writing();
+        let is_left = is_new
+            && self.settings.write_id.is_some()
+            && (!self.is_writing() || self.transaction.name_use.lacks_rows);
         match (self.transaction.is_explicit, is_left) {
             (true, true) => self.naming.ended = self.settings.write_id.take().map(Ended::WithBlock),
             (true, false) => self.naming.release(),
@@ -200,6 +206,14 @@ impl Connection {
     pub(super) fn names_definitions(&self) -> bool {
         let Transaction { name_use, is_explicit, .. } = &self.transaction;
         self.settings.write_id.is_some() && (name_use.is_local || name_use.is_own && *is_explicit)
+    }
+
+    /// The name to save if the transaction's definitions are all that it has.
+    pub(super) fn name_of_definitions(&self) -> Option<String> {
+        let lacks_rows = self.transaction.unsaved.as_ref().is_some_and(|it| it.bindings.is_empty());
+        let is_due =
+            lacks_rows && self.transaction.name_use.has_defined && self.names_definitions();
+        is_due.then(|| self.write_name()).flatten().map(|name| name + DEFINED)
     }
 
     /// Definitions that are named are a write, though it may have no rows.

@@ -47,12 +47,25 @@ impl Connection {
 
     /// What saving the transaction would return, if it is a repeat.
     fn look_up(&self) -> impl Future<Output = Result<Option<Saved>>> + use<> {
-        let (node, name) = (self.shared.node.clone(), self.write_name());
+        let (node, names) =
+            (self.shared.node.clone(), [self.write_name(), self.name_of_definitions()]);
         let bindings = self.transaction.unsaved.as_ref().map(|it| it.bindings.clone());
         async move {
-            let Some(name) = name else { return Ok(None) };
-            Box::pin(node.find_repeat(&name, &bindings.unwrap_or_default())).await
+            let bindings = bindings.unwrap_or_default();
+            for name in names.into_iter().flatten() {
+                if let Some(saved) = Box::pin(node.find_repeat(&name, &bindings)).await? {
+                    return Ok(Some(saved));
+                }
+            }
+            Ok(None)
         }
+    }
+
+    /// A transaction without rows may have had some in its first try, as by CREATE TABLE IF NOT EXISTS AS.
+    pub(super) async fn find_first_try(&mut self) -> Result<()> {
+        let excused = Code::RETRY.error("the write_id has ended during its repeat");
+        self.transaction.repeat = self.look_up().await?.map(|saved| Repeat { saved, excused });
+        Ok(())
     }
 
     /// Returns a statement's error, unless the transaction is a repeat that can go on without it.

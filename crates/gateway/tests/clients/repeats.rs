@@ -107,3 +107,16 @@ async fn a_repeat_succeeds_whatever_has_become_of_its_tables() {
     }
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_are_no_repeat_of_definitions_with_the_same_name() {
+    let (server, client) = Server::with("").await;
+    let (create, insert) = ("CREATE TABLE IF NOT EXISTS t (n int)", "INSERT INTO t VALUES (1)");
+    for sql in [create, insert, create, insert] {
+        assert_eq!(ask(&client, &format!("SET LOCAL write_id = 'job:1'; {sql}")).await, "");
+    }
+    assert_eq!(ask(&client, &format!("BEGIN; SET write_id = 'job:2'; {create}; COMMIT")).await, "");
+    assert_eq!(ask(&client, insert).await, "55000");
+    assert_eq!(ask(&client, "SELECT n FROM t").await, "1");
+    server.stop().await;
+}
