@@ -281,9 +281,9 @@ impl Connection {
             }
             _ => error,
         };
-        if saved.map_err(certain)?.is_repeat && self.last_write.is_some_and(|it| it.is_repeat) {
+        if saved.map_err(certain)?.is_repeat {
             return Err(Code::WRONG_STATE.error(
-                "write_id named only the write before this one, which was a repeat, so this one may \
+                "write_id named only the write before this one, which was sent twice, so this one may \
                  be saved already; name a batch by SET LOCAL write_id between BEGIN and COMMIT, or \
                  RESET write_id to go on without a name",
             ));

@@ -66,9 +66,12 @@ impl Prepared {
         }
     }
 
-    /// Fails if the types of its parameters are only guesses, which a driver would hold its values to.
-    pub fn check_parameters_known(&self) -> Result<()> {
-        let misfit = self.misfit.as_ref().filter(|_| self.unconfirmed.lock().is_some());
+    /// Fails if its columns or the types of its parameters are only guesses, which a driver would trust.
+    pub fn check_describable(&self) -> Result<()> {
+        let misfit = self
+            .misfit
+            .as_ref()
+            .filter(|_| !self.statement.is_write() || self.unconfirmed.lock().is_some());
         misfit.map_or(Ok(()), |why| Err(super::repeats::saved_but(why)))
     }
 

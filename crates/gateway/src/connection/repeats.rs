@@ -9,13 +9,14 @@ use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::Relation;
+use tidemark_catalog::access::AccessChange;
 use tidemark_node::Saved;
 use tidemark_query::Rows;
 use tidemark_sql::batch::size_bytes;
 
 use super::draft::Draft;
 use super::{Block, Connection, NOTICE, Output, Reply, WARNING};
-use crate::statement::Statement;
+use crate::statement::{Definition, Statement};
 use crate::value::excerpt;
 
 /// How much of a named text's query is computed before any is sent, so that it can still be passed over.
@@ -178,6 +179,16 @@ impl Connection {
             return Ok(());
         }
         let catalog = self.shared.node.catalog().await?;
+        let own = draft.over(catalog.clone());
+        for step in draft.steps() {
+            if let Definition::Access(command) = &step.definition
+                && let AccessChange::CreateSchema { name, .. } = &command.change
+                && own.access.schemas.contains_key(name)
+                && !catalog.access.schemas.contains_key(name)
+            {
+                return Err(saved_but(format!("schema \"{name}\" is gone")));
+            }
+        }
         let is_there = |own: &Relation| {
             catalog.find_even_pending(&own.name).is_ok_and(|found| {
                 own.columns.iter().all(|own| found.columns.iter().any(|it| it.name == own.name))

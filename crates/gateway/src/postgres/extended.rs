@@ -183,7 +183,7 @@ impl Client {
         let (statement, formats) = match (body.byte()?, body.string()?) {
             (b'S', name) => {
                 let statement = self.statement(&name)?;
-                let known = statement.prepared.check_parameters_known();
+                let known = statement.prepared.check_describable();
                 known.inspect_err(|_| self.connection.note_write(statement.is_write()))?;
                 self.wire.send(ParameterDescription::new(statement.parameter_oids.clone()));
                 (statement, Formats::default())

@@ -120,3 +120,18 @@ async fn rows_are_no_repeat_of_definitions_with_the_same_name() {
     assert_eq!(ask(&client, "SELECT n FROM t").await, "1");
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeat_neither_confirms_nor_describes_what_is_gone() {
+    let create = "SET LOCAL write_id = 'job:1'; CREATE SCHEMA app";
+    let (server, client) = Server::with(create).await;
+    assert_eq!(ask(&client, "DROP SCHEMA app").await, "");
+    assert_eq!(ask(&client, create).await, "55000");
+    let begin = "BEGIN; SET LOCAL write_id = 'job:2'";
+    assert_eq!(
+        ask(&client, &format!("{begin}; CREATE TABLE t AS SELECT 1; COMMIT; {begin}")).await,
+        ""
+    );
+    assert_eq!(code(client.prepare("SELECT * FROM gone").await.unwrap_err()), "55000");
+    server.stop().await;
+}
