@@ -37,7 +37,7 @@ keeps a file from counting twice, and the first that we took out failed its test
 A row's hash is of its cells in the table's order, as the table's types read them. So in 0.3.0 nearly every `ALTER TABLE` made known rows new.
 One case, an added column, had a module of its own, which knew only whole loads.
 
-Now a load records its *shape*: for each cell, the id, name and type of its column. A column that is left to its default counts as absent.
+Now a load records its *shape*: for each cell, the id, name and type of its column. A column that is left to its default has that default's value, or counts as absent if that is new each time.
 A later file is read once more under each shape that would hash it differently, and every test of a load uses that reading. The module for added columns is gone.
 A match in another shape skips rows only if that shape has all the file's values. If the file fills a further column, or has other digits for a widened one, it is refused.
 
@@ -47,7 +47,7 @@ A match in another shape skips rows only if that shape has all the file's values
 | A hash of each cell of the sampled rows | It would also serve a file that lacks a dropped column. But a hash of one small value gives the value away, to any role that may load. |
 | Refuse every file after a change | Each daily job would need `--again` for good. |
 
-It costs one more pass over each file, in the command alone, for each earlier shape. A record grows by about 35 bytes a column.
+It costs one more pass over each file, in the command alone, for each earlier shape. Each value that a default has given is a shape, but only for a file that fills its column. A record grows by about 35 bytes a column.
 
 Two cases are still open. If a load filled a column that is now dropped, a file without that field has none of its hashes.
 And a load by 0.3.0 has no shape. We take it to have come before all drops or after all of them, and to have had today's types.

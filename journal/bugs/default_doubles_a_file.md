@@ -6,8 +6,8 @@
 
 **Cause.** A defaulted cell was hashed as NULL.
 
-**Fix.** A column that a load left to its default is no part of [that load's shape](../known-files.md#tables-that-change). The second file is refused, not skipped, since its values may not be the default's.
+**Fix.** [A load's shape](../known-files.md#tables-that-change) has the value that each default gave, and in a later file that value counts as left out.
 
-**Test.** `loaded_rows_are_refused_when_they_come_with_a_further_column`. The original script fails on 0.3.0 and holds now; this test was run only with the fix.
+**Test.** `rows_that_spell_out_their_default_are_known_and_those_with_another_value_are_new`. The original script fails on 0.3.0 and holds now; this test was run only with the fix.
 
 **Cost.** None.

@@ -6,8 +6,8 @@
 
 **Cause.** Any keyed table was taken to replace the rows that it is sent again.
 
-**Fix.** A file that leaves a column of the key to a default that is no constant is loaded as into a stream.
+**Fix.** A file that leaves a column of the key to a default that is new each time is loaded as into a stream.
 
 **Test.** `rows_whose_keys_the_table_makes_up_are_saved_once`. The original script fails on 0.3.0 and holds now; this test was run only with the fix.
 
-**Cost.** With a key such as `(day DEFAULT current_date, id)`, the same rows on another day need `--again`.
+**Cost.** If a table has a default that is no literal, the command first waits for one epoch.

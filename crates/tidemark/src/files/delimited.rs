@@ -270,7 +270,7 @@ impl Width {
 /// Whether a line with a row's number of fields, all empty, is a row.
 fn is_row(choice: Option<EmptyRows>, targets: &[Target], table: &Table) -> anyhow::Result<bool> {
     let would_be_refused = table.columns.iter().enumerate().any(|(at, it)| {
-        let is_defaulted = it.has_default && !targets.contains(&Target::Column(at));
+        let is_defaulted = it.default.is_some() && !targets.contains(&Target::Column(at));
         it.is_required && it.kind != Kind::Text && !is_defaulted
     });
     match choice {

@@ -72,8 +72,8 @@ pub struct Fingerprint {
     /// The hash of the file itself, as a word of a sample that is no row's.
     of_bytes: String,
     pub text: Beginnings,
-    /// Whether any row has a value for each column.
-    pub has_values: Vec<bool>,
+    /// For each column, the first row that has a value, counted from 0.
+    pub first_values: Vec<Option<i64>>,
     pub literal: Literal,
     /// The same for the rows' values. That one has none.
     of_values: Option<Box<Self>>,
@@ -145,6 +145,11 @@ impl Fingerprint {
         }
     }
 
+    /// Says of each column whether any of the first rows has a value.
+    pub fn has_values(&self, rows: i64) -> Vec<bool> {
+        self.first_values.iter().map(|first| first.is_some_and(|row| row < rows)).collect()
+    }
+
     pub fn respellings(&self) -> usize {
         self.respelled.len()
     }
@@ -210,7 +215,7 @@ impl Fingerprint {
             let ends = of_values.ends.iter().flatten().map(|hash| format!("{END}{hash:x}"));
             words.extend(of_values.words().chain(ends).map(|word| format!("{VALUES_WORD}{word}")));
         }
-        words.extend(Shape::of(table, &self.has_values).words());
+        words.extend(Shape::of(table, &self.has_values(self.rows)).words());
         words.extend(self.literal.words());
         words.extend(unended.map(|it| it.word()));
         let firsts =

@@ -7,6 +7,7 @@ use super::beginnings;
 use super::fingerprint::{Fingerprint, is_of_first_release};
 use super::ledger::{Opening, Record};
 use super::prints::Prints;
+use super::shape::Shape;
 use super::unended::Unended;
 
 pub enum Start {
@@ -29,6 +30,8 @@ pub enum Start {
     Reread(i64),
     /// So many of its rows were saved by release 0.1.0, whose records outlived a truncation.
     MaybeTruncated(i64),
+    /// An earlier release loaded its first rows under generated keys, and kept no count of them.
+    Uncounted,
     /// A load that began while the file was read may have its first rows.
     Overtaken,
     /// Any other load has begun since then, and its large sample may have to be compared.
@@ -185,6 +188,9 @@ fn is_finished(load: &Record, finished: Option<&str>) -> bool {
 fn doubt_of(prints: &Prints, load: &Record, saved: i64) -> Option<Start> {
     if prints.rereads(load) {
         return Some(Start::Reread(saved));
+    }
+    if prints.table.columns.iter().any(|it| it.is_key) && !Shape::is_recorded_by(load) {
+        return Some(Start::Uncounted);
     }
     (is_of_first_release(load) && saved > 0).then_some(Start::MaybeTruncated(saved))
 }

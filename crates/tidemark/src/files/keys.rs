@@ -24,16 +24,7 @@ impl<'a> Keys<'a> {
     pub fn add<'b>(&mut self, row: impl Iterator<Item = &'b str>) {
         self.key.clear();
         for (column, text) in self.table.columns.iter().zip(row).filter(|(it, _)| it.is_key) {
-            if column.kind == Kind::Text {
-                self.key.extend_from_slice(text.as_bytes());
-            } else if !put_plain(column, text.as_bytes(), self.zone, &mut self.key) {
-                // The server refuses what cannot be read.
-                let mut value = as_stored(column, text, self.zone).unwrap_or_else(|| text.into());
-                if column.kind == Kind::Fraction {
-                    shorten(&mut value, 0);
-                }
-                self.key.extend_from_slice(&value);
-            }
+            put_value(column, text, self.zone, &mut self.key);
             self.key.push(0);
         }
         self.hashes.push(xxh3_128(&self.key));
@@ -42,6 +33,25 @@ impl<'a> Keys<'a> {
     pub fn replaced_rows(mut self) -> i64 {
         self.hashes.sort_unstable();
         self.hashes.windows(2).filter(|pair| pair[0] == pair[1]).count() as i64
+    }
+}
+
+pub fn are_equal(column: &Column, texts: [&str; 2], zone: Zone) -> bool {
+    let mut values = [Vec::new(), Vec::new()];
+    texts.iter().zip(&mut values).for_each(|(text, out)| put_value(column, text, zone, out));
+    values[0] == values[1]
+}
+
+fn put_value(column: &Column, text: &str, zone: Zone, out: &mut Vec<u8>) {
+    if column.kind == Kind::Text {
+        out.extend_from_slice(text.as_bytes());
+    } else if !put_plain(column, text.as_bytes(), zone, out) {
+        // The server refuses what cannot be read.
+        let mut value = as_stored(column, text, zone).unwrap_or_else(|| text.into());
+        if column.kind == Kind::Fraction {
+            shorten(&mut value, 0);
+        }
+        out.extend_from_slice(&value);
     }
 }
 

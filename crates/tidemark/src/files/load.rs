@@ -74,6 +74,7 @@ struct Checked {
     /// How many rows later ones replace.
     replaced: i64,
     unended: Option<Unended>,
+    notes: Vec<String>,
 }
 
 /// A load that has its record, and rows to save.
@@ -101,17 +102,15 @@ pub fn run(args: Args, runtime: &Runtime) -> anyhow::Result<()> {
             let input = runtime.block_on(Input::fetch(path, &args.credentials));
             inputs.push(input.with_context(|| path.display().to_string())?);
         }
-        let mut begun = Vec::new();
-        for input in &inputs {
-            let load = Load { runtime, session, table: &table, input, options: &args.options };
-            let outcome = match load.begin(args.again) {
-                Err(error) if error.is::<KeyIsGenerated>() => {
-                    Load { table: unkeyed, ..load }.begin(args.again)
-                }
-                outcome => outcome,
-            };
-            begun.push(outcome.with_context(|| input.path.display().to_string())?);
+        let options = &args.options;
+        let loads =
+            inputs.iter().map(|input| Load { runtime, session, table: &table, input, options });
+        // If one is refused, no record has been reset.
+        for load in loads.clone().skip(1) {
+            load.with_fitting_table(unkeyed, |it| it.check(&mut Fingerprint::default()))?;
         }
+        let begun = loads.map(|load| load.with_fitting_table(unkeyed, |it| it.begin(args.again)));
+        let begun: Vec<_> = begun.try_collect()?;
         let mut digests = HashSet::new();
         for (path, mut begun) in paths.iter().zip(begun) {
             let name = path.display().to_string();
@@ -159,11 +158,27 @@ impl<'a> Load<'a> {
         Ledger { client: &self.session.client, table: self.table }
     }
 
+    /// Takes a step, as for a table without a key if the file leaves the key to be generated.
+    fn with_fitting_table<T>(
+        self,
+        unkeyed: &'a Table,
+        step: impl Fn(Self) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let outcome = match step(self) {
+            Err(error) if error.is::<KeyIsGenerated>() => step(Self { table: unkeyed, ..self }),
+            outcome => outcome,
+        };
+        outcome.with_context(|| self.input.path.display().to_string())
+    }
+
     /// Checks the file, and gives it a record if it needs one. `None` if it has no rows.
     fn begin(self, again: bool) -> anyhow::Result<Option<Begun<'a>>> {
         let mut earlier = self.earlier_loads()?;
         let mut own = Fingerprint::of(self.input.open()?, &earlier)?;
         let checked = self.check(&mut own)?;
+        for note in &checked.notes {
+            warn(format_args!("{}: {note}", self.input.path.display()));
+        }
         if own.rows == 0 {
             return Ok(None);
         }
@@ -181,7 +196,7 @@ impl<'a> Load<'a> {
                 self.compare(&mut prints, &earlier, &mut compared)?;
             }
             let print = &prints.own;
-            let finished = if again { None } else { self.finished_line(print, &new, &earlier) };
+            let finished = if again { None } else { self.finished_line(&prints, &new, &earlier) };
             let of_line = finished.as_ref().map(|line| line.load.as_str());
             let is_empty = again
                 && earlier.iter().any(|it| it.file == new.file)
@@ -224,6 +239,10 @@ impl<'a> Load<'a> {
                     "release 0.1.0 loaded {saved} of its rows into {table}, and did not record whether \
                  that was truncated since. Nothing is loaded; if it was, say --again, or else put any \
                  further rows in a file of their own"
+                ),
+                Start::Uncounted => bail!(
+                    "an earlier release loaded it into {table}, and did not record how many of its \
+                 rows it saved. Nothing is loaded; leave it out, or delete them and say --again"
                 ),
                 Start::Replaced(saved) => bail!(
                     "{saved} other rows were loaded into {table} from this path, and these may be the \
@@ -317,23 +336,30 @@ impl<'a> Load<'a> {
     /// The last line of an earlier load, if it goes on in this file and has left a wrong row.
     fn finished_line(
         &self,
-        print: &Fingerprint,
+        prints: &Prints,
         new: &Record,
         earlier: &[Record],
     ) -> Option<FinishedLine> {
         // Half a row alone does not show that a file under another name is the same.
         let is_known = |it: &&Record| it.rows_in_file > 1 || it.file == new.file;
         earlier.iter().filter(is_known).filter(|it| !it.is_retired()).find_map(|load| {
-            let line = Unended::of(load).filter(|line| print.may_finish(load, line))?;
-            let mut then = Fingerprint::default().anew(std::slice::from_ref(load));
-            let mut half_row = Vec::new();
-            let recall = async |chunk: Chunk| {
-                half_row = chunk.copied_row(chunk.lines.len() - 1).unwrap_or_default();
-                self.add_rows(&chunk, &mut then)
+            let line = Unended::of(load).filter(|line| prints.like(load).may_finish(load, line))?;
+            let recall = |table: &Table| {
+                let mut then = Fingerprint::default().anew(std::slice::from_ref(load));
+                let (own, mut half_row) = (Load { table, ..*self }, Vec::new());
+                let take = async |chunk: Chunk| {
+                    half_row = chunk.copied_row(chunk.lines.len() - 1).unwrap_or_default();
+                    own.add_rows(&chunk, &mut then)
+                };
+                // A text that cannot be read up to there is not that load's.
+                own.read(Pass::Recalling(line.text_bytes), take).ok()?;
+                Some((then, half_row))
             };
-            // A text that cannot be read up to there is not that load's.
-            self.read(Pass::Recalling(line.text_bytes), recall).ok()?;
-            let whole_row = print.in_place_of_unended[&load.rows_in_file].clone();
+            let (mut then, half_row) = recall(self.table)?;
+            if let Some(shape) = prints.shape_of(load) {
+                then = recall(&shape.applied_to(self.table))?.0;
+            }
+            let whole_row = prints.own.in_place_of_unended.get(&load.rows_in_file)?.clone();
             let line = FinishedLine { load: load.digest.clone(), half_row, whole_row };
             let stays = !self.table.is_keyed || line.changes_key(self.table);
             (stays && then.is_same_as(load) && !then.rereads(load)).then_some(line)
@@ -391,7 +417,7 @@ impl<'a> Load<'a> {
         {
             *row = chunk.copied_row((length - lengths.start()) as usize).unwrap_or_default();
         }
-        print.has_values.clone_from(&chunk.has_values);
+        print.first_values.clone_from(&chunk.first_values);
         values::for_each_row(chunk, table, zone, None, |line, values| {
             if print.rows + 1 == last_row {
                 print.digest_above_last = print.digest();
@@ -419,12 +445,9 @@ impl<'a> Load<'a> {
             }
             self.session.client.batch_execute("ROLLBACK").await.map_err(explain)
         })?;
-        for note in findings.notes {
-            warn(format_args!("{}: {note}", self.input.path.display()));
-        }
         let digest_above = print.digest_above_last.clone();
         let unended = findings.unended_bytes.map(|text_bytes| Unended { text_bytes, digest_above });
-        Ok(Checked { chunks, replaced: findings.replaced_rows, unended })
+        Ok(Checked { chunks, replaced: findings.replaced_rows, unended, notes: findings.notes })
     }
 
     /// Reads the rows that were checked. Those that have been appended since are left out.

@@ -124,7 +124,11 @@ impl Location {
             _ => {}
         }
         let follow = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
-        Ok(std::iter::successors(Some(path.clone()), follow).last())
+        let mut steps = Vec::from_iter(std::iter::successors(Some(path.clone()), follow));
+        // Whoever has opened a descriptor, such as /dev/fd/1, has chosen what becomes of its file.
+        let mut folders = steps.iter().filter_map(|it| it.parent()?.canonicalize().ok());
+        let is_descriptor = folders.any(|it| it.starts_with("/proc") || it == Path::new("/dev/fd"));
+        Ok(steps.pop().filter(|_| !is_descriptor))
     }
 
     pub async fn publish(&self, mut draft: NamedTempFile) -> anyhow::Result<()> {
@@ -132,7 +136,7 @@ impl Location {
         match self {
             Self::Local(path) => {
                 let Some(path) = self.replaced_file()? else {
-                    io::copy(&mut draft, &mut File::options().write(true).open(path)?)?;
+                    io::copy(&mut draft, &mut File::options().append(true).open(path)?)?;
                     return Ok(());
                 };
                 draft.as_file().sync_all()?;

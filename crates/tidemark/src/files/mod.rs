@@ -17,12 +17,13 @@
 //! | `load` | checking a file, then saving it exactly once |
 //! | `ledger`, `fingerprint`, `overlap`, `beginnings`, `literal`, `history` | what has been loaded, and whether a file has those rows |
 //! | `shape`, `prints` | the columns that earlier loads had, and a file as it reads under those |
-//! | `session`, `table` | the connection, and the table that is loaded |
+//! | `session`, `table`, `defaults` | the connection, and the table that is loaded |
 //! | `export` | a query's result as a file |
 
 mod beginnings;
 mod columnar;
 mod decoding;
+mod defaults;
 mod delimited;
 pub mod export;
 mod fingerprint;

@@ -18,14 +18,15 @@ impl Prints<'_> {
     pub fn lacking_for(&self, load: &Record) -> anyhow::Result<Vec<Shape>> {
         let mut shapes = Shape::of_load(load, self.table)?;
         shapes.retain(|it| {
-            !it.reads_as(self.table, &self.own.has_values) && !self.former.contains_key(it)
+            !it.reads_as(self.table, &self.own.has_values(self.own.rows))
+                && !self.former.contains_key(it)
         });
         Ok(shapes)
     }
 
     /// `None` if the load is compared with the file's own fingerprint. Of the shapes that it may
     /// have had, one that shows its rows is right.
-    fn shape_of(&self, load: &Record) -> Option<Shape> {
+    pub fn shape_of(&self, load: &Record) -> Option<Shape> {
         if self.former.is_empty() {
             return None;
         }
@@ -56,7 +57,7 @@ impl Prints<'_> {
     pub fn rereads(&self, load: &Record) -> bool {
         self.like(load).rereads(load)
             || self.shape_of(load).is_some_and(|shape| {
-                shape.lacks_values(self.table, &self.own.has_values)
+                shape.lacks_values(self.table, &self.own.has_values(load.rows_in_file))
                     || shape.is_narrower_than(self.table) && !self.like(load).is_spelled_as(load)
             })
     }

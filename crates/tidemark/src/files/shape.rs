@@ -21,23 +21,25 @@ const WIDTH: char = '|';
 #[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Shape(Vec<Option<Cell>>);
 
-/// A column's id, its name, the type as which its values were read, unless that was text, and the
-/// digits of a second to which they were rounded.
+/// A column's id, its name, the type as which its values were read, unless that was text, the digits
+/// of a second to which they were rounded, and the value that its default gave all the rows.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct Cell(i32, String, Option<ColumnType>, #[serde(default)] Option<u8>);
-
-impl Cell {
-    fn of(column: &Column) -> Self {
-        Self(column.id, column.name.clone(), column.data_type, column.digits)
-    }
-}
+struct Cell(i32, String, Option<ColumnType>, Option<u8>, Option<String>);
 
 impl Shape {
-    /// `has_values` says of each column whether the file has any value for it. One that is left to
-    /// its default may have any value in the table, so it tells no rows apart.
+    /// `has_values` says of each column whether the file has any value for it. One that is left to a
+    /// default such as `now()` may have any value in the table, so it tells no rows apart.
     pub fn of(table: &Table, has_values: &[bool]) -> Self {
-        let columns = table.columns.iter().zip(has_values);
-        Self(columns.map(|(it, has)| (*has || !it.has_default).then(|| Cell::of(it))).collect())
+        let cell = |(column, has): (&Column, &bool)| {
+            let is_defaulted = !has && column.default.is_some();
+            let implied = if is_defaulted { Some(column.default_value.clone()?) } else { None };
+            Some(Cell(column.id, column.name.clone(), column.data_type, column.digits, implied))
+        };
+        Self(table.columns.iter().zip(has_values).map(cell).collect())
+    }
+
+    pub fn is_recorded_by(load: &Record) -> bool {
+        load.sample.contains(MARK)
     }
 
     pub fn words(&self) -> [String; 2] {
@@ -58,7 +60,8 @@ impl Shape {
         let width = load.words(WIDTH).find_map(|it| it.parse().ok()).unwrap_or(usize::MAX);
         let was_read =
             |it: &_| !matches!(it, ColumnType::Uuid | ColumnType::Jsonb | ColumnType::Array(_));
-        let cell = |it: &Column| Cell(it.id, it.name.clone(), it.data_type.filter(was_read), None);
+        let cell =
+            |it: &Column| Cell(it.id, it.name.clone(), it.data_type.filter(was_read), None, None);
         let ids = 1..=table.columns.last().map_or(0, |it| it.id);
         let before = ids.map(|id| table.columns.iter().find(|it| it.id == id).map(cell));
         let after = table.columns.iter().map(|it| Some(cell(it)));
@@ -69,8 +72,9 @@ impl Shape {
     /// Whether a file has the same hashes under this as under the table's own columns.
     pub fn reads_as(&self, table: &Table, has_values: &[bool]) -> bool {
         self.0.iter().zip_longest(table.columns.iter().zip(has_values)).all(|pair| match pair {
-            EitherOrBoth::Both(Some(Cell(id, _, of, digits)), (column, _)) => {
-                (*id, *of, *digits) == (column.id, column.data_type, column.digits)
+            EitherOrBoth::Both(Some(Cell(id, _, of, digits, implied)), (column, has)) => {
+                !(*has && implied.is_some())
+                    && (*id, *of, *digits) == (column.id, column.data_type, column.digits)
             }
             EitherOrBoth::Both(None, (_, has)) | EitherOrBoth::Right((_, has)) => !has,
             EitherOrBoth::Left(cell) => cell.is_none(),
@@ -85,7 +89,7 @@ impl Shape {
 
     /// Whether a column has since got a type that tells more values apart.
     pub fn is_narrower_than(&self, table: &Table) -> bool {
-        self.0.iter().flatten().any(|Cell(id, _, of, digits)| {
+        self.0.iter().flatten().any(|Cell(id, _, of, digits, _)| {
             let differs =
                 |it: &Column| it.data_type != *of || digits.is_some() && it.digits != *digits;
             of.is_some() && table.columns.iter().any(|it| it.id == *id && differs(it))
@@ -96,7 +100,7 @@ impl Shape {
     pub fn applied_to(&self, table: &Table) -> Table {
         let mut rest = table.columns.clone();
         let is_own = |column: &Column| self.0.iter().flatten().any(|it| it.0 == column.id);
-        let mut column = |Cell(id, name, data_type, digits): &Cell| {
+        let mut column = |Cell(id, name, data_type, digits, implied): &Cell| {
             // A dropped column's field may now fill a new column of its name.
             let place = rest.iter().position(|it| it.id == *id);
             let place =
@@ -106,6 +110,7 @@ impl Shape {
             Column {
                 data_type: *data_type,
                 digits: *digits,
+                implied: implied.clone(),
                 ..place.map_or_else(dropped, |at| rest.remove(at))
             }
         };

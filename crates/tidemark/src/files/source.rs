@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::decoding::Decoded;
 use super::delimited::EmptyRows;
-use super::keys::Keys;
+use super::keys::{Keys, are_equal};
 use super::local_times::{ClockChange, LocalTimes};
 use super::location::Input;
 use super::progress::Progress;
@@ -151,8 +151,8 @@ pub struct Chunk {
     padded_words: Vec<usize>,
     /// Where the cells begin that are to have their defaults. They count as NULL in a file's identity.
     defaults: Vec<usize>,
-    /// Whether any row so far has a value for each column.
-    pub has_values: Vec<bool>,
+    /// For each column, the first row so far that has a value, counted from 0.
+    pub first_values: Vec<Option<i64>>,
 }
 
 impl Chunk {
@@ -167,7 +167,7 @@ impl Chunk {
         }
         let (open_cells, spellings) = (room(&self.open_cells), room(&self.spellings));
         Self {
-            has_values: self.has_values.clone(),
+            first_values: self.first_values.clone(),
             lines: room(&self.lines),
             open_cells,
             spellings,
@@ -301,6 +301,8 @@ pub struct Source<'a> {
     /// Whether each of them has a default, and is left out.
     defaulted: Vec<bool>,
     is_compared: bool,
+    has_implied: bool,
+    rows: i64,
     unit: &'static str,
     /// Columns, each with what follows its cells and their [`two_ways`].
     local_times: Vec<(usize, [LocalTimes; 3])>,
@@ -374,10 +376,12 @@ pub fn read(
         ways: vec![None; table.columns.len()],
         defaulted: vec![false; table.columns.len()],
         is_compared: !table.is_keyed && pass != Pass::Loading,
+        has_implied: table.columns.iter().any(|it| it.implied.is_some()),
+        rows: 0,
         unit: options.unit_of(path),
         local_times: (0..table.columns.len()).filter(zoned).filter_map(follow).collect(),
         keys: (table.is_keyed && pass == Pass::Checking).then(|| Keys::new(table, zone)),
-        chunk: Chunk { has_values: vec![false; table.columns.len()], ..Chunk::default() },
+        chunk: Chunk { first_values: vec![None; table.columns.len()], ..Chunk::default() },
         take,
     };
     let (row_bytes, read, mut unended_bytes) = (Cell::new(0), Cell::default(), None);
@@ -419,7 +423,7 @@ impl Source<'_> {
     pub fn take_header(&mut self, places: &[Option<usize>]) -> anyhow::Result<()> {
         let columns = self.table.columns.iter().enumerate();
         let absent =
-            columns.filter(|(index, it)| !it.has_default && !places.contains(&Some(*index)));
+            columns.filter(|(index, it)| it.default.is_none() && !places.contains(&Some(*index)));
         let absent: Vec<_> = absent.map(|(_, column)| column.name.as_str()).collect();
         if !absent.is_empty() {
             self.notes
@@ -431,8 +435,11 @@ impl Source<'_> {
     /// The same without a note, for the rows from now on.
     pub fn take_places(&mut self, places: &[Option<usize>]) -> anyhow::Result<()> {
         for (index, column) in self.table.columns.iter().enumerate() {
-            self.defaulted[index] = column.has_default && !places.contains(&Some(index));
-            if self.table.is_keyed && column.is_key && column.is_generated && self.defaulted[index]
+            self.defaulted[index] = column.default.is_some() && !places.contains(&Some(index));
+            if self.table.is_keyed
+                && column.is_key
+                && column.default_value.is_none()
+                && self.defaulted[index]
             {
                 bail!(KeyIsGenerated);
             }
@@ -485,17 +492,25 @@ impl Source<'_> {
             keys.add(self.cells.iter().map(|(_, cell)| cell.as_str()));
         }
         let data = &mut self.chunk.data;
-        for ((content, cell), ways, column, is_defaulted, has_values) in izip!(
+        for ((content, cell), ways, column, is_defaulted, first) in izip!(
             &mut self.cells,
             &mut self.ways,
             &self.table.columns,
             &self.defaulted,
-            &mut self.chunk.has_values
+            &mut self.chunk.first_values
         ) {
             let (start, content, ways) = (data.len(), std::mem::take(content), ways.take());
+            let is_implied = |value: &String| {
+                content == Content::Value
+                    && are_equal(column, [cell, value], self.options.time_zone)
+            };
             let (content, ways) =
-                if column.is_left_out { (Content::Null, None) } else { (content, ways) };
-            *has_values |= content != Content::Null;
+                if column.is_left_out || column.implied.as_ref().is_some_and(is_implied) {
+                    (Content::Null, None)
+                } else {
+                    (content, ways)
+                };
+            *first = first.or((content != Content::Null).then_some(self.rows));
             match content {
                 Content::Value => escape(cell.as_bytes(), data),
                 Content::Null | Content::NullWord { .. } => data.extend(NULL),
@@ -524,13 +539,15 @@ impl Source<'_> {
         line: u64,
         mut write: impl FnMut(usize, &mut Vec<u8>) -> anyhow::Result<Written>,
     ) -> anyhow::Result<()> {
-        let is_followed = self.keys.is_some() || !self.local_times.is_empty();
+        let is_followed = self.keys.is_some() || !self.local_times.is_empty() || self.has_implied;
         for column in 0..self.cells.len() {
             let data = &mut self.chunk.data;
             let start = data.len();
             let is_left_out = self.table.columns[column].is_left_out;
             let written = if is_left_out { Written::Nothing } else { write(column, data)? };
-            self.chunk.has_values[column] |= !matches!(written, Written::Nothing);
+            if !is_followed && !matches!(written, Written::Nothing) {
+                self.chunk.first_values[column].get_or_insert(self.rows);
+            }
             match written {
                 Written::Nothing if is_followed => {}
                 _ if is_followed => {
@@ -557,6 +574,7 @@ impl Source<'_> {
         data.pop();
         data.push(b'\n');
         self.chunk.lines.push(line);
+        self.rows += 1;
         if data.len() >= CHUNK_BYTES { self.hand_over() } else { Ok(()) }
     }
 

@@ -10,7 +10,7 @@ use tidemark_sql::round_times;
 use tokio_postgres::Client;
 use tokio_postgres::types::Type;
 
-use super::explain;
+use super::{defaults, explain};
 
 #[derive(Clone)]
 pub struct Table {
@@ -36,11 +36,14 @@ pub struct Column {
     pub sql_type: String,
     pub is_required: bool,
     pub is_key: bool,
-    pub has_default: bool,
-    /// Its default is no constant.
-    pub is_generated: bool,
+    /// As SQL.
+    pub default: Option<String>,
+    /// What that gives, unless it is something new each time, as from `now()`.
+    pub default_value: Option<String>,
     /// It counts as NULL, whatever the file has.
     pub is_left_out: bool,
+    /// This value of it counts as NULL.
+    pub implied: Option<String>,
 }
 
 impl Column {
@@ -83,7 +86,7 @@ impl Table {
         let sql = "SELECT c.oid::bigint AS id, a.attname::text, a.atttypid::bigint, a.attnotnull, \
             c.relhasindex, a.atttypmod::int, a.attnum::int, k.conkey::text, \
             (c.relfilenode - c.oid)::bigint AS truncations, format_type(a.atttypid, a.atttypmod), \
-            a.atthasdef, d.adbin::text, n.nspname::text, c.relname::text, c.oid::regclass::text \
+            d.adbin::text, n.nspname::text, c.relname::text, c.oid::regclass::text \
             FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid \
             LEFT JOIN pg_catalog.pg_constraint k ON k.conrelid = c.oid AND k.contype = 'p' \
             JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace \
@@ -101,27 +104,28 @@ impl Table {
                 let of = Type::from_oid(row.get::<_, i64>(2) as u32).unwrap_or(Type::UNKNOWN);
                 Column {
                     id: row.get(6),
-                    is_generated: row.get::<_, Option<&str>>(11).is_some_and(|it| !is_constant(it)),
-                    is_left_out: false,
                     name: row.get(1),
                     kind: Kind::of(&of),
                     data_type: column_type(&of, row.get(5)),
                     digits: digits(&of, row.get(5)),
                     sql_type: row.get(9),
                     is_required: row.get(3),
-                    has_default: row.get(10),
+                    default: row.get(10),
                     is_key: key
                         .split(['{', ',', '}'])
                         .any(|it| it.parse() == Ok(row.get::<_, i32>(6))),
+                    ..Column::default()
                 }
             };
             let (id, is_keyed) = (id_of(first), first.get(4));
-            let (schema, name): (&str, &str) = (first.get(12), first.get(13));
+            let (schema, name): (&str, &str) = (first.get(11), first.get(12));
+            let mut columns = rows.iter().map(column).collect_vec();
+            defaults::evaluate(&mut columns, client).await?;
             return Ok(Self {
                 name: if schema == "public" { name.into() } else { format!("{schema}.{name}") },
-                sql_name: first.get(14),
+                sql_name: first.get(13),
                 id,
-                columns: rows.iter().map(column).collect(),
+                columns,
                 is_keyed,
             });
         }
@@ -150,8 +154,11 @@ impl Table {
     /// The statement that takes rows with all its columns.
     pub fn copy_statement(&self) -> String {
         let columns: Vec<_> = self.columns.iter().map(|column| quote(&column.name)).collect();
-        let with =
-            if self.columns.iter().any(|it| it.has_default) { r" (DEFAULT '\D')" } else { "" };
+        let with = if self.columns.iter().any(|it| it.default.is_some()) {
+            r" (DEFAULT '\D')"
+        } else {
+            ""
+        };
         format!("COPY {} ({}) FROM STDIN{with}", self.sql_name, columns.join(", "))
     }
 
@@ -199,13 +206,6 @@ impl Table {
 
 fn numbers_in(name: &str) -> impl Iterator<Item = &str> {
     name.split(|c: char| !c.is_numeric()).filter(|it| !it.is_empty())
-}
-
-/// Whether a default's SQL is a literal, perhaps with a cast.
-fn is_constant(sql: &str) -> bool {
-    let value = sql.rsplit_once("::").map_or(sql, |(value, _)| value).to_lowercase();
-    let outside_quotes: String = value.split('\'').step_by(2).collect();
-    ["", "true", "false"].contains(&outside_quotes.as_str()) || value.parse::<f64>().is_ok()
 }
 
 pub fn quote(name: &str) -> String {

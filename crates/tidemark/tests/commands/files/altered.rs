@@ -35,6 +35,8 @@ impl Desk {
     }
 }
 
+const FORGET_SHAPES: &str =
+    "UPDATE tidemark_loads SET sample = regexp_replace(sample, ' %[{][^ ]*', '')";
 const COUNTS: &str = "SELECT count(*), count(DISTINCT n) FROM t";
 
 #[tokio::test]
@@ -60,8 +62,7 @@ async fn after_any_change_of_its_table_a_file_adds_only_its_new_rows() {
         desk.client.batch_execute(create).await.unwrap();
         load("first.csv", 0..500).unwrap();
         if is_old {
-            let forget = "sample = regexp_replace(sample, ' %[{][^ ]*', '')";
-            desk.rows(&format!("UPDATE tidemark_loads SET {forget}")).await;
+            desk.rows(FORGET_SHAPES).await;
         }
         desk.rows(&format!("ALTER TABLE t {change}")).await;
         assert!(load("first.csv", 0..500).unwrap().contains("already"), "{change}");
@@ -75,7 +76,8 @@ async fn after_any_change_of_its_table_a_file_adds_only_its_new_rows() {
 
 #[tokio::test]
 async fn loaded_rows_are_refused_when_they_come_with_a_further_column() {
-    let desk = Desk::start("CREATE TABLE t (tag text DEFAULT 'A', n int)").await;
+    let desk =
+        Desk::start("CREATE TABLE t (tag text DEFAULT gen_random_uuid()::text, n int)").await;
     desk.load_rows("first.csv", &["n"], 0..500).unwrap();
     desk.rows("ALTER TABLE t ADD note text").await;
     for (field, numbers) in iproduct!(["tag", "note"], [0..500, 0..600, 100..600]) {
@@ -94,6 +96,7 @@ async fn rows_whose_keys_the_table_makes_up_are_saved_once() {
         ("at timestamptz DEFAULT now(), PRIMARY KEY (n, at)", " 100 rows"),
         // With a constant, rows replace themselves, so all are sent again.
         ("site text DEFAULT 'a(b)', PRIMARY KEY (n, site)", " 600 rows"),
+        ("site text DEFAULT current_user, PRIMARY KEY (n, site)", " 600 rows"),
     ];
     for (key, added) in keys {
         let create = format!("DROP TABLE t; CREATE TABLE t (n int, {key})");
@@ -154,4 +157,53 @@ async fn a_required_column_with_a_default_rules_out_no_empty_row() {
     assert!(desk.run(&["load", "t", "t.csv"]).unwrap_err().contains("--empty-rows"));
     desk.run(&["load", "t", "t.csv", "--empty-rows=keep"]).unwrap();
     assert_eq!(desk.rows(COUNTS).await, ["2 1"]);
+}
+
+#[tokio::test]
+async fn rows_that_spell_out_their_default_are_known_and_those_with_another_value_are_new() {
+    let desk = Desk::start("CREATE TABLE t (n int, rate numeric(4,2) DEFAULT 1)").await;
+    desk.load_rows("first.csv", &["n"], 1..101).unwrap();
+    for (rate, name, said) in
+        [(1, "a.csv", "already"), (1, "a.parquet", "already"), (2, "b.csv", "100 rows loaded")]
+    {
+        let query = format!("SELECT n, {rate}.0 AS rate FROM generate_series(1, 100) n ORDER BY n");
+        desk.run(&["export", &query, name]).unwrap();
+        assert!(desk.run(&["load", "t", name]).unwrap().contains(said), "{name}");
+    }
+    assert_eq!(desk.rows(COUNTS).await, ["200 100"]);
+}
+
+#[tokio::test]
+async fn a_file_may_grow_by_rows_that_fill_further_columns() {
+    let desk =
+        Desk::start("CREATE TABLE t (n int, q int DEFAULT 1, at timestamp DEFAULT now())").await;
+    let mut text = String::new();
+    for (n, more) in ["", r#","q":3"#, r#","at":"2027-01-05""#, r#","added":1"#].iter().enumerate()
+    {
+        text += &format!("{{\"n\":{n}{more}}}\n");
+        desk.write("t.jsonl", &text);
+        assert!(desk.run(&["load", "t", "t.jsonl"]).unwrap().contains(" 1 rows loaded"));
+        desk.rows("ALTER TABLE t ADD IF NOT EXISTS added int").await;
+    }
+    assert_eq!(desk.rows(COUNTS).await, ["4 4"]);
+}
+
+#[tokio::test]
+async fn an_again_that_is_refused_leaves_the_earlier_loads_known() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    desk.load_rows("a.csv", &["n"], 0..5).unwrap();
+    desk.write("bad.csv", "n\nx\n");
+    desk.run(&["load", "t", "a.csv", "bad.csv", "--again"]).unwrap_err();
+    desk.run(&["load", "t", "a.csv"]).unwrap();
+    assert_eq!(desk.rows(COUNTS).await, ["5 5"]);
+}
+
+#[tokio::test]
+async fn a_file_whose_generated_keys_an_earlier_release_did_not_count_is_refused() {
+    let desk =
+        Desk::start("CREATE TABLE t (n int, id uuid PRIMARY KEY DEFAULT gen_random_uuid())").await;
+    desk.load_rows("a.csv", &["n"], 0..5).unwrap();
+    desk.rows(&format!("{FORGET_SHAPES}, rows_saved = 0")).await;
+    assert!(desk.run(&["load", "t", "a.csv"]).unwrap_err().contains("an earlier release"));
+    assert_eq!(desk.rows(COUNTS).await, ["5 5"]);
 }

@@ -93,6 +93,11 @@ async fn export_writes_through_links_and_pipes_and_keeps_a_files_mode() {
     assert_eq!(fs::read_to_string(path("private.csv")).unwrap(), "n\n1\n");
     assert_eq!(path("private.csv").metadata().unwrap().permissions().mode() & 0o777, 0o600);
 
+    let appended = fs::File::options().append(true).open(path("private.csv")).unwrap();
+    let mut to_descriptor = desk.command(&["export", "SELECT 2 AS m", "/dev/fd/1", "--format=csv"]);
+    assert!(to_descriptor.stdout(appended).status().unwrap().success());
+    assert!(fs::read_to_string(path("private.csv")).unwrap().starts_with("n\n1\nm\n2\n"));
+
     let pipe = path("pipe.csv");
     nix::unistd::mkfifo(&pipe, Mode::S_IRWXU).unwrap();
     let reader = std::thread::spawn(move || fs::read_to_string(pipe).unwrap());

@@ -93,3 +93,12 @@ async fn a_half_row_is_put_right_beside_defaults_and_documents() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_half_row_is_put_right_though_its_load_had_other_columns() {
+    let desk = Desk::start("CREATE TABLE t (unused int, n int)").await;
+    desk.load_text("t.csv", "n\n1\n2").unwrap();
+    desk.rows("ALTER TABLE t DROP unused").await;
+    desk.load_text("t.csv", "n\n1\n23\n").unwrap();
+    assert_eq!(desk.rows("TABLE t ORDER BY n").await, ["1", "23"]);
+}
