@@ -14,12 +14,12 @@ A hold, a view's stopped clock and a leap of the clocks each delay expiry, so th
 Reads, subscriptions and sinks hide rows by the epoch's `now()`. Whatever cannot be undone keeps the delayed time: deletion, backups, and the dropping of late changes.
 `node/src/sight.rs` is the one place that chooses.
 
-[The decision on clocks](clocks.md) had refused this, because a `DELETE`, a backup or a new view would miss rows that show again. That is so only if they read as queries do.
+[The decision on clocks](clocks.md) had refused this, because a `DELETE`, a backup or a new view would miss rows that show again. Backups and new views need not read as queries do. A `DELETE` does, and so leaves the rows that wrong clocks hide.
 
 | reader | sees |
 |---|---|
-| `UPDATE`, `DELETE` and `ON CONFLICT` | In their own table, what they saw before. In any other, what a query sees. |
-| A query under `read_held` | What those see in their own table. That is how the owner finds a bad row, and just what 0.3.0 showed. |
+| A statement under `read_held` | Just what 0.3.0 showed. That is how the owner finds and corrects a bad row. |
+| `ON CONFLICT` | The same in its own table, or it would overwrite a held row that views have counted. |
 | `TRUNCATE`, and the check of a new constraint | Every held row. |
 | A new view of a stream | No held row. After a leap it goes by the trusted time, since the clocks may be wrong, and has the difference as history. |
 | A new view of a held view or keyed table | Its held rows too, since it will be given changes to them. |
@@ -29,11 +29,12 @@ Reads, subscriptions and sinks hide rows by the epoch's `now()`. Whatever cannot
 | option | why not |
 |---|---|
 | Show held rows to the table's owner | The owner's dashboards are the ones that were wrong. |
+| Let every `UPDATE` and `DELETE` reach held rows | Built first, so that 0.3.0's way to mend a view would go on working. An independent test then copied one row aside and deleted two, and saved a sum that no query gave. It also found held rows in a replaced view, which the first version allowed. |
 | Let only the owner's failing views show them | It leaves three of the four bugs. |
 | Choose by the format that a node has in force | A sink that passes the end of the upgrade would never send the loss of the rows that it had shown. So each epoch's record says which rule it has. |
 
 ## Costs
 
-- A program that looks for a held row needs `SET read_held = on`.
+- A program that looks for a held row, or corrects one, needs `SET read_held = on`.
 - If clocks leap ahead and return, subscribers lose rows and gain them again. That epoch reads the view whole.
 - The history check no longer sees a view's clock in each read. The random lives still audit it, under `read_held`.

@@ -10,4 +10,4 @@
 
 **Cost.** Finding the bad row takes `SET read_held = on`. It takes effect when the upgrade finishes.
 
-**Test.** `held_rows_are_seen_only_by_corrections_and_by_those_who_ask` (`tidemark/tests/keeping/expiry.rs`). It was written with the fix, and only the script was seen to fail.
+**Test.** `held_rows_are_seen_and_changed_only_by_those_who_ask` (`tidemark/tests/keeping/expiry.rs`). It was written with the fix, and only the script was seen to fail.

@@ -2,8 +2,8 @@
 //! stay within reach of `UPDATE` and `DELETE`.
 //!
 //! So a stream keeps its expired rows until all its views are known to have taken them without error:
-//! while one of them fails, is behind, suspended or being filled. They are *shown*, to corrections and
-//! to views that are filled again, only while one fails. A view has a [clock](crate::clocks) instead.
+//! while one of them fails, is behind, suspended or being filled. They are *shown*, to statements that ask
+//! for them, only while one fails. A view has a [clock](crate::clocks) instead.
 //! The hold of another role's view can [lapse](crate::lapsing).
 //!
 //! A transaction's view *starts* at the commit, however late its fill does. Its streams are held from
@@ -115,20 +115,15 @@ impl Catalog {
         starts.min_by_key(|it| (it.expired_at, &it.ends)).cloned()
     }
 
-    /// Has a cohort that has just begun go without the held rows that are not shown, but for those
-    /// that were held after its views' start. A view that is filled again gains none either way.
+    /// Has a cohort that has just begun go without the held rows, but for those that were held after its
+    /// views' start. Before format 5 it got those that were shown. A view that is filled again gains none.
     pub fn omit_hidden_rows(&mut self, cohort: CohortId, errors: &Errors) {
         let shown = self.shown(errors);
         let Some(mut holds) = self.cohorts.get(&cohort).map(|it| it.holds.clone()) else { return };
         holds.retain(|&stream, omitted| {
             let readers = || self.members(cohort).filter(|view| self.names(*view, stream));
-            // A new view must equal its query, which sees no expired row.
-            let is_new = |view| {
-                matches!(self.unfilled.get(&view), Some(Purpose::Create { replaces: None, .. }))
-            };
-            let are_new = readers().all(is_new) && !release::replays_before(5);
             match self.earliest_start(readers()) {
-                _ if shown.contains(&stream) && !are_new => {}
+                _ if shown.contains(&stream) && release::replays_before(5) => {}
                 Some(start) if omitted.is_within(&start) => *omitted = start,
                 _ => return false,
             }

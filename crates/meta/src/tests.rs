@@ -478,11 +478,15 @@ fn a_fill_with_a_backlog_does_not_take_over_under_a_reader_with_history() {
 }
 
 #[test]
-fn a_new_view_gets_held_rows_only_under_a_view_that_fails_or_in_an_entry_of_format_2() {
+fn a_new_view_gets_held_rows_only_in_entries_of_earlier_formats() {
     let (fails, waits) = (Code::DIVISION_BY_ZERO, Code::RETRY);
-    for (format, code, gets_them) in
-        [(None, fails, true), (None, waits, false), (Some(2), waits, true)]
-    {
+    for (format, code, gets_them) in [
+        (None, fails, false),
+        (Some(4), fails, true),
+        (Some(4), waits, false),
+        (None, waits, false),
+        (Some(2), waits, true),
+    ] {
         let mut script = Script::new(1_000_000);
         script.state.entry_format = format;
         let old = script.state.catalog().find("old").unwrap().id;

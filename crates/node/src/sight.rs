@@ -17,8 +17,9 @@ pub enum Sight {
     #[default]
     Correctable,
     Unexpired,
-    /// The correctable rows of the table that a statement changes, and the unexpired ones of others.
-    Correcting(RelationId),
+    /// The correctable rows of the table in which `ON CONFLICT` must find every key, and the unexpired
+    /// ones of others.
+    Upserting(RelationId),
     /// Every row that a later epoch could show, as a `TRUNCATE` must.
     Held,
 }
@@ -28,7 +29,7 @@ impl Snapshot {
         self.record().hides_held_rows
             && match self.sight {
                 Sight::Unexpired => true,
-                Sight::Correcting(table) => table != relation,
+                Sight::Upserting(table) => table != relation,
                 Sight::Correctable | Sight::Held => false,
             }
     }

@@ -123,7 +123,7 @@ async fn a_failing_view_changes_no_answer_of_its_table() {
 }
 
 #[tokio::test]
-async fn held_rows_are_seen_only_by_corrections_and_by_those_who_ask() {
+async fn held_rows_are_seen_and_changed_only_by_those_who_ask() {
     let keep = "WITH (time_column = 'ts', retention = '2 seconds')";
     let (_cluster, client) = start(&format!(
         "CREATE TABLE t (ts timestamptz, n int) {keep}; CREATE TABLE other (n int);
@@ -142,6 +142,7 @@ async fn held_rows_are_seen_only_by_corrections_and_by_those_who_ask() {
     assert_eq!(held, ["0", "5", "5", "5"]);
     run(&client, ["DELETE FROM other WHERE n IN (SELECT n FROM t)"]).await;
     assert_eq!(answer(&client, "TABLE other").await, ["5"]);
+    run(&client, ["DELETE FROM t", "DELETE FROM keyed", "SET read_held = on"]).await;
     run(&client, ["UPDATE keyed SET n = 50", "UPDATE t SET n = 100 WHERE n = 0"]).await;
     assert_eq!(answer(&client, "TABLE ratio").await, ["43"]);
 }

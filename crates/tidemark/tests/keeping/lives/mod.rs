@@ -595,9 +595,9 @@ impl Life {
             Ok(vec![id.to_string()])
         );
         if self.random.bool() {
-            self.run("DELETE FROM a WHERE kw = 0").await;
+            self.run("SET LOCAL read_held = on; DELETE FROM a WHERE kw = 0").await;
         } else {
-            self.run("UPDATE a SET kw = 7 WHERE kw = 0").await;
+            self.run("SET LOCAL read_held = on; UPDATE a SET kw = 7 WHERE kw = 0").await;
             self.rows("a").push(Row { id, site: 0, kw: 7, moment: id, is_expired: true });
         }
         self.run("FLUSH").await;
