@@ -79,7 +79,9 @@ enum Claim {
 
 impl Naming {
     pub fn note_statement(&mut self, statement: &Statement) {
-        self.batch.take_if(|_| !statement.is_write());
+        let goes_with_write =
+            matches!(statement, Statement::Flush | Statement::Set { is_local: true, .. });
+        self.batch.take_if(|_| !statement.is_write() && !goes_with_write);
     }
 
     pub fn release(&mut self) {

@@ -55,7 +55,10 @@ async fn the_rest_of_a_batch_is_refused_after_its_first_write_was_a_repeat() {
         let (client, mut codes) = (server.connect("").await.unwrap(), Vec::new());
         assert_eq!(ask(&client, &format!("SET write_id = '{name}'")).await, "");
         for row in rows {
-            codes.push(ask(&client, &format!("INSERT INTO t VALUES ({row})")).await);
+            codes.push(
+                ask(&client, &format!("SET LOCAL jit = off; INSERT INTO t VALUES ({row}); FLUSH"))
+                    .await,
+            );
         }
         codes
     };
