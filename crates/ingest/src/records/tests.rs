@@ -246,6 +246,9 @@ fn an_avro_update_that_lacks_a_value_or_changes_its_key_needs_the_earlier_row() 
             assert_eq!(decode(event, Aspect::Plain).rejects, [(0, needs_earlier_row())], "{of}");
         }
         assert_eq!(decode(&lacking, Aspect::Over(&earlier)).runs[0].1.column(3), &kept);
-        assert_eq!(decode(b"\0\0\0\0\x01\x02\x02\0\x02\0\x02u", Aspect::Plain).rejects, []);
+        // No column takes Avro's bytes, so this event may have another error.
+        let same_key = decode(b"\0\0\0\0\x01\x02\x02\0\x02\0\x02u", Aspect::Plain).rejects;
+        let codes = Vec::from_iter(same_key.iter().map(|it| it.1.code));
+        assert_eq!(codes, Vec::from_iter((of == "bytes").then_some(Code::NOT_SUPPORTED)));
     }
 }
