@@ -27,7 +27,7 @@ requests! {
     ReadKeys => Vec<Bytes>, 653, Bulk;
 }
 
-/// Each row's primary key, as it is stored.
+/// Each row's primary key, as it is stored. A stream's rows have none.
 pub fn keys_of(table: &Relation, rows: &RecordBatch) -> ByteRows {
     let Kind::Keyed { primary_key } = &table.kind else { return ByteRows::default() };
     let key = Vec::from_iter(primary_key.iter().map(|&at| rows.column(at).clone()));

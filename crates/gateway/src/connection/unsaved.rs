@@ -12,8 +12,8 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use tidemark_base::{Code, Error, RelationId, Reservation, Result, Timestamp};
-use tidemark_catalog::{Catalog, Kind, Op, Relation};
-use tidemark_dataflow::{ByteRows, codec};
+use tidemark_catalog::{Catalog, Op, Relation};
+pub use tidemark_node::keys_of;
 use tidemark_node::{Deletions, SpoolMark, SpoolWriter};
 use tidemark_sql::batch::size_bytes;
 use tidemark_sql::refusal;
@@ -423,13 +423,6 @@ pub fn placed_table<'a>(
         return Err(Code::RETRY.error(format!("\"{}\" has been altered", table.name)));
     }
     Ok(table)
-}
-
-/// A stream's rows have none.
-pub fn keys_of(table: &Relation, rows: &RecordBatch) -> ByteRows {
-    let Kind::Keyed { primary_key } = &table.kind else { return ByteRows::default() };
-    let key = Vec::from_iter(primary_key.iter().map(|&at| rows.column(at).clone()));
-    codec::encode_keys(&key, rows.num_rows())
 }
 
 pub fn changed_twice(table: &Relation) -> Error {
