@@ -17,3 +17,5 @@ A stop is not undone by itself, or its offsets would not be final. A broken log 
 All kinds at once would pass a `TRUNCATE` unseen, so each of those takes its own.
 
 None of these options was timed.
+
+Each test that these bugs name under `tests/kafka` was seen to fail against 0.3.0.
