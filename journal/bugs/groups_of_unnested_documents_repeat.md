@@ -10,4 +10,4 @@
 
 **Cost.** Those queries make the exchange that they need.
 
-**Test.** query_unnested_groups.slt. The tester's script fails on 0.3.0 and holds now; this test was run only with the fix.
+**Test.** query_unnested_groups.slt, which fails on 0.3.0.

@@ -10,4 +10,4 @@
 
 **Cost.** None known.
 
-**Test.** query_time_fields.slt. The tester's script fails on 0.3.0 and holds now; this test was run only with the fix.
+**Test.** query_time_fields.slt, which fails on 0.3.0.

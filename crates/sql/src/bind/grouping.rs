@@ -193,9 +193,17 @@ impl Binder<'_> {
         let keys = Vec::from_iter(grouping.keys.iter_mut().filter(|key| gives_rows(&key.expr)));
         let mut values = Vec::from_iter(keys.iter().map(|key| key.expr.clone()));
         let (plan, _) = self.expand_list(input, &mut values)?;
+        let mut expanded = Vec::new();
         for (key, value) in keys.into_iter().zip(values) {
             exprs.iter_mut().filter(|it| **it == key.expr).for_each(|it| *it = value.clone());
-            key.expr = value;
+            expanded.push((std::mem::replace(&mut key.expr, value.clone()), value));
+        }
+        for expr in exprs.iter_mut().filter(|_| !expanded.is_empty() && !self.before_5) {
+            let replaced = std::mem::take(expr).transform_down(|part| {
+                let value = expanded.iter().find(|(key, _)| *key == part).map(|it| it.1.clone());
+                Ok(value.map_or(Transformed::no(part), Transformed::yes))
+            });
+            *expr = replaced.map_err(error)?.data;
         }
         Ok(plan)
     }
