@@ -6,9 +6,9 @@
 
 **Cause.** The subquery's join stood above the function.
 
-**Fix.** [The rule for every `LATERAL`](lateral_fails_on_filtered_rows.md) moves subqueries too. A join that is written after the function still comes after it.
+**Fix.** [The rule for every `LATERAL`](lateral_fails_on_filtered_rows.md) moves subqueries too. An inner join of the outer rows that is written after the function is made before it.
 
-**Cost.** A new view of a stream with such a function and such a subquery keeps the stream's rows for that join.
+**Cost.** Such a join in a view keeps whole documents, where it kept their elements.
 
 **Test.** `no_lateral_fails_on_a_row_that_postgres_drops_first`.
 A script showed the bug before the fix. The test was written with the fix, and was not run without it.

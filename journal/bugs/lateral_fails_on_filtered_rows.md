@@ -8,6 +8,8 @@
 
 **Fix.** If a `LATERAL` may fail, the conditions on its outer rows are applied first, in the bound plan. They pass joins, lists and sorts.
 
+**Failed attempt.** At first the copied conditions counted against a view's 1,000 operators, and a generated view that format 4 accepts was refused. Views are now counted as in format 4, which `every_generated_view_that_format_4_plans_is_still_planned` checks.
+
 **Cost.** Those conditions are computed twice. A view of format 4 fails as before until it is backfilled again.
 
 **Test.** `no_lateral_fails_on_a_row_that_postgres_drops_first`.

@@ -67,7 +67,7 @@ pub fn replays_before(version: u8) -> bool {
 
 /// Proof that a version is in force. A variant or a request that came with it has this as a field,
 /// and so cannot be made while some node may not know it. It takes no bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Since<const VERSION: u8>(());
 
 impl<const VERSION: u8> Since<VERSION> {

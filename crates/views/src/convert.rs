@@ -12,7 +12,7 @@ use itertools::Itertools;
 use tidemark_base::{Code, Error, Result};
 use tidemark_dataflow::Scalar;
 use tidemark_dataflow::operators::Expand;
-use tidemark_sql::RelationSource;
+use tidemark_sql::{RelationSource, draws_in_own_clauses};
 
 use crate::Rules;
 use crate::correlation::{append_keys, draws_at_random};
@@ -60,6 +60,8 @@ pub struct Converter {
     pub last_name: usize,
     /// The inputs that the grouping sets at hand share, each with its tree and what that has cost.
     grouped: Vec<(Arc<LogicalPlan>, Query, usize)>,
+    /// Whether the operator at hand is one of a query's that are computed for each outer row.
+    is_for_each_row: bool,
     operators: usize,
     /// How many operators of the plan enclose the one at hand.
     depth: usize,
@@ -95,7 +97,8 @@ impl Converter {
             true => ("query", MAX_OPERATORS * QUERY_FACTOR),
             false => ("view", MAX_OPERATORS),
         };
-        if self.operators > most {
+        // Format 5 may add copies of conditions, for which a view has as much room as a query.
+        if self.operators > if self.before_5 { most } else { MAX_OPERATORS * QUERY_FACTOR } {
             return Err(
                 Code::TOO_COMPLEX.error(format!("the {what} needs more than {most} operators"))
             );
@@ -126,10 +129,14 @@ impl Converter {
         self.spend(1)?;
         self.depth += 1;
         self.check_depth(self.depth)?;
-        let is_leaf = self.is_query
-            && !matches!(plan, LogicalPlan::EmptyRelation(_))
-            && tidemark_sql::outer_references(plan).is_empty();
+        let is_for_each_row = self.is_query
+            && (self.is_for_each_row && draws_in_own_clauses(plan)
+                || !tidemark_sql::outer_references(plan).is_empty());
+        let is_leaf =
+            self.is_query && !is_for_each_row && !matches!(plan, LogicalPlan::EmptyRelation(_));
+        let of_parent = std::mem::replace(&mut self.is_for_each_row, is_for_each_row);
         let query = if is_leaf { self.leaf(plan)? } else { self.operator(plan)? };
+        self.is_for_each_row = of_parent;
         self.depth -= 1;
         self.check_depth(query.tree.depth()).map(|()| query)
     }
@@ -580,6 +587,15 @@ impl Converter {
         Scalar::new(&cell, &[])?
             .try_evaluate(&[], 0, 1)
             .and_then(|value| ScalarValue::try_from_array(&value, 0).map_err(tidemark_sql::error))
+    }
+}
+
+/// Refuses a new view that has too many operators. They are counted as in format 4, so that none is
+/// refused that was accepted then.
+pub fn check_size(plan: &LogicalPlan) -> Result<()> {
+    match Converter::by(Rules::Format4).query(plan) {
+        Err(error) if error.code == Code::TOO_COMPLEX => Err(error),
+        _ => Ok(()),
     }
 }
 

@@ -168,7 +168,7 @@ pub fn draws_at_random(tree: &Tree) -> bool {
     has_expr(tree, &|_, expr| any(expr, is_random))
 }
 
-fn has_expr(tree: &Tree, test: &dyn Fn(&Op, &Expr) -> bool) -> bool {
+pub fn has_expr(tree: &Tree, test: &dyn Fn(&Op, &Expr) -> bool) -> bool {
     tree.op.exprs().into_iter().any(|expr| test(&tree.op, expr))
         || tree.inputs.iter().any(|input| has_expr(input, test))
 }

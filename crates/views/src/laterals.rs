@@ -8,39 +8,35 @@ use std::sync::Arc;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema};
 use datafusion::error::Result;
-use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
-use datafusion::logical_expr::{Expr, Filter, JoinType, LogicalPlan, Projection};
+use datafusion::logical_expr::utils::conjunction;
+use datafusion::logical_expr::{Expr, Filter, Join, JoinType, LogicalPlan, Projection};
 
 use crate::convert::has_subquery;
-use crate::expr::{any, replace, size};
+use crate::expr::{any, conjuncts, replace, size};
 use crate::guards::{computes, is_random, plan_has, subquery_of};
 
 /// Each list that a condition passes may multiply its size.
 const MAX_LOWERED_PARTS: usize = 1024;
 
 pub fn filter_outer_rows(plan: LogicalPlan) -> tidemark_base::Result<LogicalPlan> {
-    let each = |mut node| {
-        let is_reached = leads_to_risk(&node);
-        match &mut node {
-            LogicalPlan::Filter(filter) if is_reached => {
-                let mut terms = split_conjunction_owned(filter.predicate.clone());
-                terms.retain(|term| !sink(Arc::make_mut(&mut filter.input), term));
-                match conjunction(terms) {
-                    Some(rest) => filter.predicate = rest,
-                    None => node = LogicalPlan::clone(&filter.input),
-                }
-            }
-            LogicalPlan::Join(join) if is_reached && join.join_type == JoinType::Inner => {
-                let mut terms = join.filter.take().map(split_conjunction_owned).unwrap_or_default();
-                terms.retain(|term| !(put(&mut join.left, term) || put(&mut join.right, term)));
-                if is_risky(&join.right) {
-                    terms.retain(|term| !apply(&mut join.left, term));
-                }
-                join.filter = conjunction(terms);
+    let each = |node| {
+        let (mut rows, condition) = match node {
+            _ if !leads_to_risk(&node) => return Ok(Transformed::no(node)),
+            LogicalPlan::Filter(it) => (Arc::unwrap_or_clone(it.input), Some(it.predicate)),
+            LogicalPlan::Join(it) if it.join_type == JoinType::Inner => {
+                (LogicalPlan::Join(Join { filter: None, ..it }), it.filter)
             }
             _ => return Ok(Transformed::no(node)),
+        };
+        let mut terms = condition.map(conjuncts).unwrap_or_default();
+        // Once a term has moved a table, those on that table alone can follow it.
+        for _ in 0..2 {
+            terms.retain(|term| !sink(&mut rows, term));
         }
-        Result::Ok(Transformed::yes(node))
+        Result::Ok(Transformed::yes(match conjunction(terms) {
+            Some(rest) => LogicalPlan::Filter(Filter::try_new(rest, Arc::new(rows))?),
+            None => rows,
+        }))
     };
     Ok(plan.transform_up_with_subqueries(each).map_err(tidemark_sql::error)?.data)
 }
@@ -75,6 +71,10 @@ fn leads_to_risk(plan: &LogicalPlan) -> bool {
 #[recursive::recursive]
 fn sink(plan: &mut LogicalPlan, term: &Expr) -> bool {
     use JoinType::{Inner, Left, Right};
+    if let Some(reordered) = joined_first(plan, term) {
+        *plan = reordered;
+        return true;
+    }
     match plan {
         LogicalPlan::Join(join) => {
             let to_left = if is_risky(&join.right) { apply } else { put };
@@ -88,6 +88,31 @@ fn sink(plan: &mut LogicalPlan, term: &Expr) -> bool {
         }
         _ => false,
     }
+}
+
+/// The same rows with a table joined before a LATERAL, if the term ties it to just the outer rows.
+fn joined_first(plan: &LogicalPlan, term: &Expr) -> Option<LogicalPlan> {
+    let LogicalPlan::Join(late @ Join { join_type: JoinType::Inner, filter: None, .. }) = plan
+    else {
+        return None;
+    };
+    let LogicalPlan::Join(lateral) = &*late.left else { return None };
+    let is_free = late.on.is_empty() && !matches!(*late.right, LogicalPlan::Subquery(_));
+    let is_of_one = fits(term, late.left.schema()) || fits(term, late.right.schema());
+    if !is_free || is_of_one || !is_risky(&lateral.right) || plan_has(&lateral.right, is_random) {
+        return None;
+    }
+    let after = |left, it: &Join| {
+        let Join { right, on, filter, join_type: kind, join_constraint, null_equality, .. } =
+            it.clone();
+        let join =
+            Join::try_new(left, right, on, filter, kind, join_constraint, null_equality, false);
+        Some(Arc::new(LogicalPlan::Join(join.ok()?)))
+    };
+    let mut outer = after(lateral.left.clone(), late)?;
+    let all = after(apply(&mut outer, term).then_some(outer)?, lateral)?;
+    let columns = plan.schema().iter().map(Expr::from).collect();
+    Projection::try_new(columns, all).ok().map(LogicalPlan::Projection)
 }
 
 /// Applies a term within an input, if it gets as far as such outer rows.

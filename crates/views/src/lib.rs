@@ -133,6 +133,7 @@ impl Planner {
         let tables = tables.filter(|source| !source.is_view());
         view.source_widths = tables.map(|table| (table.id, table.columns.len())).collect();
         // All of it is tried, so that what cannot be kept is refused and never suspended.
+        convert::check_size(&planned.plan)?;
         let normal = normalize(planned.plan, rules)?;
         let draft = cohort::plan(&[(&view, &normal)], Copies::Spared)?;
         let draft = stored::decode(&stored::encode(&draft)?, catalog, &Cohort::default(), rules)?;

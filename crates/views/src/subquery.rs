@@ -16,7 +16,7 @@ use tidemark_dataflow::Function;
 
 use crate::calls::{call, count, ignores_repeats, running_function};
 use crate::convert::{Converter, Query, Scope};
-use crate::correlation::draws_at_random;
+use crate::correlation::{draws_at_random, has_expr};
 use crate::domain::{copy_for, narrowest};
 use crate::eager::{adds_wide_decimals, can_split};
 use crate::expr::{
@@ -26,6 +26,9 @@ use crate::expr::{
 use crate::only_row::OnlyRow;
 use crate::pushdown::push_filters;
 use crate::tree::{Ids, JoinKind, Op, Tree};
+
+/// Outer rows that are copied with their earlier subqueries double with each, so that ends at this size.
+const MAX_EXACT_OPERATORS: usize = 64;
 
 /// The outer rows for which a subquery is computed, and the columns of theirs that it refers to.
 struct Domain<'a> {
@@ -149,7 +152,7 @@ impl Converter {
         }
         // The value is worked out above the join, from the totals of no rows where there is no match.
         let value = substitute(value, &counts_or_zero(&rows.op));
-        let (rows, on) = self.decorrelate(rows, (tree, false), Self::bind_unary)?;
+        let (rows, on) = self.decorrelate(rows, tree, Self::bind_unary)?;
         *tree = std::mem::replace(tree, Tree::unit()).join(JoinKind::Left, rows, on);
         Ok(value)
     }
@@ -163,7 +166,7 @@ impl Converter {
     ) -> Result<(Query, Vec<Expr>)> {
         let Query { tree, mut outputs } = self.subquery(scope, subquery)?;
         let tree = tree.compute(&mut outputs, &mut self.types)?;
-        let (tree, on) = self.decorrelate(tree, (outer, !self.before_5), Self::bind)?;
+        let (tree, on) = self.for_each_row(tree, outer)?;
         Ok((Query { tree, outputs }, on))
     }
 
@@ -194,14 +197,13 @@ impl Converter {
 
     /// `tree` for all of `outer`'s rows at once, and the terms that pair it with them.
     pub fn for_each_row(&mut self, tree: Tree, outer: &mut Tree) -> Result<(Tree, Vec<Expr>)> {
-        self.decorrelate(tree, (outer, false), Self::bind)
+        self.decorrelate(tree, outer, Self::bind)
     }
 
-    /// Unless `is_exact`, it is also computed for the outer rows that earlier subqueries have dropped.
     fn decorrelate(
         &mut self,
         mut tree: Tree,
-        (outer, is_exact): (&mut Tree, bool),
+        outer: &mut Tree,
         bind: fn(&mut Self, Tree, &Domain) -> Result<(Tree, Bindings)>,
     ) -> Result<(Tree, Vec<Expr>)> {
         let columns = self.correlate(&mut tree, outer)?;
@@ -209,6 +211,11 @@ impl Converter {
             return Ok((tree, Vec::new()));
         }
         self.keep_with_correlation(&mut tree, &columns);
+        // It must not fail for the rows that earlier subqueries drop. A query has those within a leaf.
+        let is_exact = !self.is_query
+            && !self.before_5
+            && has_expr(&tree, &|_, expr| may_fail(expr, &self.types, false))
+            && narrowest(outer, &columns, true).size() <= MAX_EXACT_OPERATORS;
         let (is_exceeded, is_copied) = Default::default();
         let domain =
             Domain { rows: narrowest(outer, &columns, is_exact), columns, is_exceeded, is_copied };

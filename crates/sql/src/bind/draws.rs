@@ -33,6 +33,25 @@ pub(super) fn draws_anew(expr: &Expr) -> bool {
     draws
 }
 
+/// Whether the input of a SELECT's list draws in that SELECT's conditions, aggregates or windows. What it
+/// has in FROM does not count.
+pub fn draws_in_own_clauses(mut plan: &LogicalPlan) -> bool {
+    use LogicalPlan::{Aggregate, Filter, Limit, Projection, Window};
+    let is_argument = |it: &Expr| is_named(it, FOR_GROUPS) || is_named(it, FOR_WINDOWS);
+    loop {
+        match plan {
+            Projection(list) if list.expr.last().is_some_and(is_argument) => {}
+            Limit(fence) if matches!(*fence.input, Aggregate(_)) => {}
+            Filter(_) | Aggregate(_) | Window(_) => {}
+            _ => return false,
+        }
+        if plan.expressions().iter().any(Expr::is_volatile) {
+            return true;
+        }
+        plan = plan.inputs()[0];
+    }
+}
+
 /// Whether two expressions that draw are written alike, as an item and a key of ORDER BY may be.
 pub(super) fn draw_alike(a: &Expr, b: &Expr) -> bool {
     b.is_volatile() && a.clone().unalias_nested().data == b.clone().unalias_nested().data

@@ -65,6 +65,7 @@ use tidemark_catalog::{Column, ColumnType, Kind, Relation};
 
 use self::coerce::Typed;
 pub use self::dml::{is_default, keeps_key};
+pub use self::draws::draws_in_own_clauses;
 pub use self::expand::{expanded, unnested};
 pub use self::expr::column_name;
 pub use self::plain_view::define_plain_view;

@@ -186,9 +186,11 @@ impl Binder<'_> {
                 let is_known =
                     if self.for_view { !self.before_5 } else { release::in_force() >= 5 };
                 let has_forms = matches!(data_type, Real | Double | AnyNumeric | Interval);
-                match is_known && (has_forms || data_type.is_nested()) {
-                    true => Typed::call(Kernel::FirstExtreme { is_least }, values, data_type),
-                    false => any_extreme(values, is_least, data_type),
+                if is_known && (has_forms || data_type.is_nested()) {
+                    let since = release::Since::require(name)?;
+                    Typed::call(Kernel::FirstExtreme { is_least, since }, values, data_type)
+                } else {
+                    any_extreme(values, is_least, data_type)
                 }
             }
             _ => return Ok(None),
@@ -483,7 +485,7 @@ pub fn call_of_format_4(call: &Expr) -> Option<Expr> {
     match (call, Function::of(call)?) {
         (
             Expr::ScalarFunction(call),
-            Function { kernel: Kernel::FirstExtreme { is_least }, returns },
+            Function { kernel: Kernel::FirstExtreme { is_least, .. }, returns },
         ) => Some(any_extreme(call.args.clone(), is_least, returns).expr),
         _ => None,
     }

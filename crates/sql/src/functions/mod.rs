@@ -51,6 +51,7 @@ use datafusion::logical_expr::{
     TypeSignature, Volatility,
 };
 use serde::{Deserialize, Serialize};
+use tidemark_base::release::Since;
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType;
 
@@ -220,9 +221,10 @@ pub(crate) enum Kernel {
     Sorting(Sorting),
     Arrays(OfArrays),
     Json(OfJson),
-    /// `least` or `greatest`. It came with format 5.
+    /// `least` or `greatest`.
     FirstExtreme {
         is_least: bool,
+        since: Since<5>,
     },
 }
 
@@ -371,7 +373,9 @@ impl Function {
             Kernel::Sorting(function) => function.evaluate(args, returns),
             Kernel::Arrays(function) => function.evaluate(args),
             Kernel::Json(function) => function.evaluate(args, returns),
-            Kernel::FirstExtreme { is_least } => first_extreme::evaluate(args, is_least, returns),
+            Kernel::FirstExtreme { is_least, .. } => {
+                first_extreme::evaluate(args, is_least, returns)
+            }
             Kernel::Replace => strings::replace(args),
             Kernel::ShiftBits { left } => bits::shift(args, left, returns),
             Kernel::FitInterval { last, digits } => interval::fit(&args.array(0)?, last, digits),

@@ -68,6 +68,9 @@ async fn no_lateral_fails_on_a_row_that_postgres_drops_first() {
         .map(|(lateral, condition)| format!("SELECT id, x FROM t {lateral} WHERE {condition}"));
     let nested =
         laterals.map(|it| format!("SELECT * FROM (SELECT id, x FROM t {it}) s WHERE id < 3"));
+    let joined = format!("SELECT id, x FROM t {} JOIN wanted ON w = id AND w = 1", laterals[0]);
+    let listed = "SELECT (SELECT min(w * 10 / n) FROM wanted) FROM t WHERE id IN (TABLE wanted)";
+    let nested = nested.into_iter().chain([joined, listed.replace("TABLE", "SELECT w FROM")]);
     let changes = "UPDATE t SET body = '[7]' WHERE id = 2";
     check("filtered_laterals", &script(setup, queries.chain(nested), changes)).await;
 }

@@ -22,6 +22,9 @@ INSERT INTO posts VALUES (201, '{z, y}');
 SELECT count(DISTINCT u) FROM posts, LATERAL (SELECT gen_random_uuid() AS u, id) s;
 SELECT count(DISTINCT x) FROM posts LEFT JOIN LATERAL (SELECT random() AS x, id % 2) s ON true;
 SELECT count(DISTINCT s.id) > 1 FROM posts, LATERAL (SELECT id FROM posts o ORDER BY random(), posts.id LIMIT 1) s;
+SELECT count(DISTINCT x) FROM posts, LATERAL (SELECT max(random()) AS x, id FROM generate_series(1, 2)) s;
+SELECT count(DISTINCT (SELECT max(random()) + id * 0 FROM generate_series(1, 2))) FROM posts;
+WITH w AS (SELECT max(random()) AS r FROM posts) SELECT count(DISTINCT (SELECT r + id * 0 FROM w)) FROM posts;
 SELECT count(DISTINCT k), count(*) FROM (SELECT round((random() * 3)::numeric) AS k FROM generate_series(1, 9000) GROUP BY 1) s;
 SELECT count(DISTINCT k), count(*) FROM (SELECT ARRAY[random() < 0.5] AS k FROM posts GROUP BY ROLLUP (1)) s;
 SELECT count(*), count(DISTINCT key) FROM posts,
@@ -35,6 +38,7 @@ INSERT INTO mixed VALUES (1, '[5, 6]', 2), (2, '[]', 5), (3, 'null', 0);
 INSERT INTO wanted VALUES (1), (2);
 SELECT id, x FROM mixed LEFT JOIN LATERAL jsonb_array_elements(body) x ON true;
 SELECT id, x FROM mixed LEFT JOIN LATERAL jsonb_array_elements(body) x ON true WHERE n > 0 AND x IS NULL;
+SELECT id, x FROM mixed LEFT JOIN LATERAL jsonb_array_elements(body) x ON true WHERE n > 0 AND x IS NULL OR n > 0 AND x = '5';
 SELECT id, s FROM mixed JOIN LATERAL (SELECT sum(10 / n + w.id) AS s FROM wanted w) l ON n <> 0;
 SELECT w.id, q FROM wanted w LEFT JOIN (mixed m LEFT JOIN LATERAL (SELECT n + 1 AS q) l ON true) ON m.id = w.id * 2
 WHERE m.n IS NULL;
