@@ -1,40 +1,33 @@
-# Hiding rows is not deleting them
+# Which held rows are hidden
 
 ## The problem
 
 A hold, a view's stopped clock and a leap of the clocks each delay expiry, so that nothing is lost. Queries went by the same delay. Independent tests, run by models, showed four results:
 
-- [An analyst's failing view](bugs/analysts_view_shows_all_expired_rows.md) changed everyone's answers.
-- [An outage](bugs/expired_rows_are_served_after_outage.md) did so for a day.
 - [A new view](bugs/new_view_lacks_held_rows.md) differed from its query.
 - [A row that was shown](bugs/longer_retention_loses_held_rows.md) vanished under a longer retention.
+- [An analyst's failing view](bugs/analysts_view_shows_all_expired_rows.md) changed everyone's answers.
+- [An outage](bugs/expired_rows_are_served_after_outage.md) did so for a day.
 
 ## The rule
 
-Reads, subscriptions and sinks hide rows by the epoch's `now()`. Whatever cannot be undone keeps the delayed time: deletion, backups, and the dropping of late changes.
-`node/src/sight.rs` is the one place that chooses.
+A stream's held rows are hidden from every statement and every fill, unless the statement runs under `read_held` (`node/src/sight.rs`). That was already so while a view was only suspended or behind.
+It mends the first two, and the third for streams. Views, keyed tables and leaps are as they were.
 
-[The decision on clocks](clocks.md) had refused this, because a `DELETE`, a backup or a new view would miss rows that show again. Backups and new views need not read as queries do. A `DELETE` does, and so leaves the rows that wrong clocks hide.
+A program that finds or corrects the expired row that fails a view now needs `SET read_held = on`.
 
-| reader | sees |
-|---|---|
-| A statement under `read_held` | Just what 0.3.0 showed. That is how the owner finds and corrects a bad row. |
-| `ON CONFLICT` | The same in its own table, or it would overwrite a held row that views have counted. |
-| `TRUNCATE`, and the check of a new constraint | Every held row. |
-| A new view of a stream | No held row. After a leap it goes by the trusted time, since the clocks may be wrong, and has the difference as history. |
-| A new view of a held view or keyed table | Its held rows too, since it will be given changes to them. |
+## What failed
 
-## Options
+We first hid the rows of every relation by the epoch's `now()`, and left the delayed time to all that cannot be undone. All four scripts held. An independent test then lost data in minutes, each time because two parts of one job went by different times:
 
-| option | why not |
-|---|---|
-| Show held rows to the table's owner | The owner's dashboards are the ones that were wrong. |
-| Let every `UPDATE` and `DELETE` reach held rows | Built first, so that 0.3.0's way to mend a view would go on working. An independent test then copied one row aside and deleted two, and saved a sum that no query gave. It also found held rows in a replaced view, which the first version allowed. |
-| Let only the owner's failing views show them | It leaves three of the four bugs. |
-| Choose by the format that a node has in force | A sink that passes the end of the upgrade would never send the loss of the rows that it had shown. So each epoch's record says which rule it has. |
+| one part | the other | result |
+|---|---|---|
+| A copy missed a held row | Its `DELETE` reached it | The row was lost. |
+| A query missed it | A subquery of a write saw it | The write saved a sum that no query gave. |
+| `NOT IN` missed a held key | The `INSERT` was accepted | It overwrote a row that views had counted. |
+| After an outage, queries hid a row | A longer retention, or a new view, took it for live | It came back. |
 
-## Costs
+[The decision on clocks](clocks.md) had warned of this. Having writes see what queries see mends the first two. The third would need hidden keys refused, which after a leap rejects sound records.
+For the fourth we found nothing that also loses no row to wrong clocks. So all but the rule above was taken back.
 
-- A program that looks for a held row, or corrects one, needs `SET read_held = on`.
-- If clocks leap ahead and return, subscribers lose rows and gain them again. That epoch reads the view whole.
-- The history check no longer sees a view's clock in each read. The random lives still audit it, under `read_held`.
+Another try must also let the history check see a view's clock, which it cannot if reads hide by `now()`.

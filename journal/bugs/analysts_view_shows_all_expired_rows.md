@@ -6,7 +6,7 @@
 
 **Cause.** Queries went by the stream's hold, and by the view's stopped clock.
 
-**Fix.** [Ordinary reads hide held rows](../hidden-rows.md).
+**Fix, in part.** A stream hides its held rows. **The view still shows them:** [hiding those was built, and taken back](../hidden-rows.md#what-failed).
 
 **Cost.** Finding the bad row takes `SET read_held = on`. It takes effect when the upgrade finishes.
 

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `a_leap_takes_no_history_through_a_condition_on_now_and_refuses_no_fresh_key` (`tidemark/tests/crashes/clocks.rs`). It failed without the fix.
+**Test.** `a_leap_refuses_no_fresh_key` (`tidemark/tests/crashes/clocks.rs`). It failed without the fix.

@@ -6,8 +6,6 @@
 
 **Cause.** An outage counts as a leap of the clocks, which delayed hiding rows as well as deleting them.
 
-**Fix.** [Ordinary reads go by `now()`](../hidden-rows.md).
+**Still open.** Hiding rows by `now()` [was built, and taken back](../hidden-rows.md#what-failed), since it lost data.
 
-**Cost.** While most clocks are ahead, reads hide rows that will show again. It takes effect when the upgrade finishes.
-
-**Test.** `clocks_that_were_a_month_ahead_lose_no_row_of_a_table_or_view` (`tidemark/tests/crashes/clocks.rs`), which demanded the opposite before.
+**Test.** [Its script](../../scripts/bugs/open/expired_rows_are_served_after_outage.py), which is expected to fail.

@@ -6,10 +6,10 @@
 
 **Cause.** The row had expired under the hour, but queries showed it as if it had not.
 
-**Fix.** [Ordinary reads hide held rows](../hidden-rows.md). The row goes from sight when it passes the hour, and a longer retention brings no expired row back.
+**Fix.** [Ordinary statements see none of a stream's held rows](../hidden-rows.md). The row goes from sight when it passes the hour, and a longer retention brings no expired row back.
 
 **Other ways and wrong guesses.** Ending the old retention at the start of the hold would keep the row. But views that were filled during the hold name the rows that they lack by a time, and would then be taken to have it.
 
-**Cost.** Finding the bad row takes `SET read_held = on`. It takes effect when the upgrade finishes.
+**Cost.** Finding and correcting the bad row takes `SET read_held = on`. It takes effect when the upgrade finishes.
 
 **Test.** `a_suspended_view_changes_no_answer_of_its_table` and its twin with a failing view (`tidemark/tests/keeping/expiry.rs`) take a hold, a longer retention, a new view and a migration in every order, and then restore in every way. They were written with the fix, and only the script was seen to fail.

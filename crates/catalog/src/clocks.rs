@@ -8,7 +8,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{RelationId, Timestamp};
@@ -79,22 +78,6 @@ impl Catalog {
         let waiting = self.unfilled.iter().flat_map(|(id, it)| [Some(*id), it.replaces()]);
         let filled = self.with_sources(self.being_filled().chain(waiting.flatten()));
         &(&filled | &self.stilled_by_spools()) | &self.held_by(self.stopped(errors))
-    }
-
-    /// The views in which a leap of the clocks lets a condition on `now()` drop rows before they expire.
-    /// Their clocks must stand still, or their readers would keep those rows' absence for good.
-    pub fn outrun_by(&self, leap: Duration) -> BTreeSet<RelationId> {
-        let is_outrun = |view: &&Arc<Relation>| {
-            let kept = view.retention.map(|it| it.length()).unwrap_or_default();
-            let under = self.with_sources([view.id]);
-            let lineages = self.cohorts.values().flat_map(|it| &it.lineage);
-            lineages
-                .flat_map(|it| &it.windows)
-                .any(|(id, window)| under.contains(id) && kept < *window && *window - kept < leap)
-                && self.defined().any(|reader| self.names(reader.id, view.id))
-        };
-        let views = self.expiring_views().filter(|_| !leap.is_zero());
-        views.filter(is_outrun).map(|it| it.id).collect()
     }
 
     /// Whether some clock that stands still waits only for more epochs.

@@ -59,8 +59,6 @@ pub struct Cohort {
 pub struct Lineage {
     /// Those that have the operators of other members in place of reading those views.
     pub inlining: BTreeSet<RelationId>,
-    /// Each with how far back from `now()` one of its conditions reaches.
-    pub windows: BTreeSet<(RelationId, Duration)>,
 }
 
 /// The rows that had been saved, and had expired, at some moment.

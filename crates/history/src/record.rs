@@ -121,6 +121,8 @@ pub enum Action {
     Pins(Vec<[i64; 4]>),
     /// Rows of `system.epochs`: epoch, and `pinned_at` and `trusted_at` in microseconds.
     Epochs(Vec<[i64; 3]>),
+    /// The epochs that left the view with a retention, or its reader, behind.
+    FadingBehind(Vec<i64>),
     /// The last scan of the streams, and its epoch.
     Census(i64, Vec<Placed>),
     /// At least this many more rows have moved to their homes.

@@ -49,11 +49,13 @@ pub fn insert_sql(id: u64, at_us: i64, value: i64) -> String {
     )
 }
 
-/// An epoch's `now()`, by which its rows are hidden, and the time by which they are deleted.
+/// An epoch's `now()`, and the time by which its rows expire.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Times {
     pub pinned_us: i64,
     pub trusted_us: i64,
+    /// The clock of the view with a retention.
+    pub fading_us: i64,
 }
 
 impl Times {
@@ -88,7 +90,7 @@ impl Stamps {
         times: Times,
         groups: &BTreeMap<i64, i64>,
     ) -> Option<Answer> {
-        let ago_us = |seconds| times.pinned_us - seconds * SECOND_US;
+        let ago_us = |seconds| times.trusted_us - seconds * SECOND_US;
         Some(match shape {
             Shape::Stamps => {
                 let live = self.0.iter().filter(|(at_us, _)| *at_us >= ago_us(RETENTION_S));
@@ -112,7 +114,8 @@ impl Stamps {
                 self.totals(|at_us| (at_us > times.pinned_us - RECENT_S * SECOND_US).then_some(0))
             }
             Shape::Fading => self.totals(|at_us| {
-                Some(at_us - at_us % SECOND_US).filter(|&tick_us| tick_us >= ago_us(FADING_S))
+                let cutoff_us = times.fading_us - FADING_S * SECOND_US;
+                Some(at_us - at_us % SECOND_US).filter(|&tick_us| tick_us >= cutoff_us)
             }),
             _ => return None,
         })

@@ -553,5 +553,12 @@ pub async fn list_epochs(connection: &Connection, first: i64) -> Result<i64, Fai
         Ok(Action::Pins(rows))
     };
     connection.observe(&pins, describe).await?;
+    let fading = Shape::Fading.view();
+    let behind = format!(
+        "SELECT epoch FROM system.epoch_errors \
+         WHERE epoch >= {first} AND name IN ('{fading}', '{fading}_rows') AND code = '40001'"
+    );
+    let describe = |rows: Vec<[i64; 1]>| Ok(Action::FadingBehind(rows.concat()));
+    connection.observe(&behind, describe).await?;
     Ok(last)
 }

@@ -67,7 +67,7 @@ pub struct EpochRecord {
     pub splits: Vec<Split>,
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub splitting: Option<Splitting>,
-    /// Whether ordinary reads hide the rows that only a hold or a leap keeps. Format 4 showed them.
+    /// Whether ordinary reads hide a stream's held rows while a view fails. Format 4 showed them.
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
     pub hides_held_rows: bool,
 }

@@ -231,14 +231,6 @@ impl MetaState {
         }
     }
 
-    /// The tables and views whose clocks stand still for a writer, or for the last epoch's leap.
-    pub(crate) fn held_clocks(&self) -> BTreeSet<RelationId> {
-        let last = self.epochs.current();
-        let mut held = self.catalog().outrun_by(last.now().since(last.pinned_at));
-        held.extend(self.clock_holds.keys());
-        held
-    }
-
     /// Stops and starts the clocks of views, for an attempt that is about to begin.
     pub(crate) fn revise_clocks(&mut self, now: Timestamp) {
         if self.replays_before(4) {
@@ -248,7 +240,7 @@ impl MetaState {
         let (last, catalog) = (self.epochs.current(), self.catalog());
         let ran = self.catalog_at(last.catalog).unwrap_or_else(|| catalog.clone());
         let mut clocks = catalog.clock_changes((&ran, &last.view_errors), [last.pinned_at, now]);
-        for table in self.held_clocks().into_iter().filter_map(|id| catalog.get(id).ok()) {
+        for table in self.clock_holds.keys().filter_map(|id| catalog.get(*id).ok()) {
             match table.clock.stopped_at() {
                 Some(_) => clocks.remove(&table.id),
                 None => clocks.insert(table.id, RetentionClock::Stopped(last.pinned_at)),

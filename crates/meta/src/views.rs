@@ -98,7 +98,7 @@ impl MetaState {
     pub fn has_fill_work(&self) -> bool {
         let can_advance = self.views.fills.keys().any(|id| Some(*id) != self.views.stalled);
         (can_advance || self.catalog().can_start_fill()) && !self.fill_pauses.is_wanted()
-            || self.held_clocks().is_empty()
+            || self.clock_holds.is_empty()
                 && self.catalog().has_clock_to_start(&self.epochs.current().view_errors)
             || self.has_view_behind()
     }

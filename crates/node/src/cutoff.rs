@@ -29,7 +29,7 @@ pub struct Cutoff {
 impl Cutoff {
     /// The rows that a snapshot's table does not show.
     pub fn at(stream: &Relation, snapshot: &Snapshot) -> Option<Self> {
-        Self::under(stream, snapshot.seen_hold(stream), snapshot.expiry_time(stream))
+        Self::under(stream, snapshot.seen_hold(stream), snapshot.pinned_at)
     }
 
     /// The rows that a stream need not keep at an epoch that was pinned at `now`.
@@ -90,7 +90,7 @@ impl Cutoff {
             let Some(expiry) = Expiry::of(table, time) else { return Ok(0) };
             Ok(expiry.expired(rows.column(expiry.column))?.count_set_bits())
         };
-        let expired = count(epoch.now())?;
+        let expired = count(epoch.pinned_at)?;
         match epoch.skew {
             Some(Skew::Behind(clocks)) if count(clocks)? < expired => {
                 Err(Code::WRONG_STATE.error(format!(

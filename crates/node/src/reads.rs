@@ -27,7 +27,7 @@ const CATCH_UP_WITHIN: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub struct Snapshot {
     pub epoch: Epoch,
-    /// The time by which its rows have expired for good, unless they are held.
+    /// The time by which its rows have expired.
     pub pinned_at: Timestamp,
     pub catalog: Arc<Catalog>,
     pub sight: Sight,

@@ -251,12 +251,12 @@ pub(crate) fn plan_read(
 ) -> Result<Read> {
     let node = &context.engine.node;
     let snapshot = context.snapshot()?;
-    let read = node.plan(snapshot)?.read_by(
+    let read = node.plan(snapshot)?.read(
         relation.id,
         projection,
         filters,
         snapshot.partitions(),
-        |it| snapshot.expiry_time(it),
+        snapshot.pinned_at,
     );
     Ok(read?.within(node.query_budget().clone()).with_sketches(node.sketches().clone()))
 }

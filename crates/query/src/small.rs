@@ -99,12 +99,12 @@ impl SmallRead {
         snapshot: &Snapshot,
     ) -> Option<Opened> {
         let condition = self.condition.clone().map(|it| arguments.apply_to(it)).transpose().ok()?;
-        let read = node.known_plan(snapshot)?.read_by(
+        let read = node.known_plan(snapshot)?.read(
             self.relation,
             &self.projection,
             condition.as_slice(),
             snapshot.partitions(),
-            |it| snapshot.expiry_time(it),
+            snapshot.pinned_at,
         );
         let (read, is_tiny) =
             (read.ok()?, snapshot.estimated_rows(self.relation) <= MAX_ENTRIES as u64);

@@ -1,20 +1,15 @@
 //! What a view is made from, by ids. Names, columns and plans can be alike where that is not.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
-use tidemark_base::{RelationId, Timestamp, env};
+use tidemark_base::{RelationId, env};
 use tidemark_catalog::{Catalog, Cohort, Lineage, Relation};
-use tidemark_dataflow::{Expiry, Scalar};
 use tidemark_sql::RelationSource;
 
-use crate::draft::{Draft, Node, Spec};
+use crate::draft::{Draft, Node};
 use crate::{Rules, stored};
-
-/// The start of 2024, a Monday. A bound that truncates `now()` reaches back least then.
-const NEW_YEAR: Timestamp = Timestamp(1_704_067_200_000_000);
 
 /// Whether two plans compute the same from the same relations.
 pub fn mean_the_same(one: &LogicalPlan, other: &LogicalPlan) -> bool {
@@ -41,7 +36,6 @@ pub fn trace(catalog: &Catalog, cohort: &Cohort, graph: &[u8]) -> Lineage {
         let mut lineage = Lineage::default();
         for view in cohort.views.iter().map(|id| &catalog.relations[id]) {
             lineage.inlining.extend(is_inlining(view, cohort, &draft).then_some(view.id));
-            lineage.windows.extend(windows(view, &draft).map(|it| (view.id, it)));
         }
         Ok(lineage)
     });
@@ -59,19 +53,6 @@ fn vertices_of<'a>(view: &Relation, draft: &'a Draft) -> BTreeMap<usize, &'a Nod
         }
     }
     reached
-}
-
-/// How far before `now()` the times are with which a view's conditions compare their rows.
-fn windows(view: &Relation, draft: &Draft) -> impl Iterator<Item = Duration> {
-    let bounds = vertices_of(view, draft).into_values().flat_map(|node| match node {
-        Node::Operator { operator: Spec::NowFilter(filter), .. } => &filter.bounds[..],
-        _ => &[],
-    });
-    bounds.filter_map(|bound| {
-        let value = Scalar::at(bound, &[], NEW_YEAR).ok()?.evaluate(&[], 1).values;
-        let time = Expiry::oldest(&value).ok()?.filter(|_| value.data_type().is_temporal())?;
-        Some(NEW_YEAR.since(time))
-    })
 }
 
 /// Whether a view's graph has the operators of the earlier members that it names, in place of reading

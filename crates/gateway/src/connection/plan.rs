@@ -627,13 +627,9 @@ impl Connection {
         }
         let fixed = self.fixed_snapshot().await?.filter(|_| !is_truncation);
         let snapshot = self.choose_snapshot(fixed, Some(plan)).await?;
-        use tidemark_node::Sight::{Correctable, Upserting};
         Ok(match &plan.action {
             _ if is_truncation => snapshot.with_held_rows(),
-            _ if self.settings.read_held => snapshot.with_sight(Correctable),
-            Action::Insert(table) if meets_conflicts(plan) => {
-                snapshot.with_sight(Upserting(table.id))
-            }
+            _ if self.settings.read_held => snapshot.with_sight(tidemark_node::Sight::Correctable),
             _ => snapshot,
         })
     }

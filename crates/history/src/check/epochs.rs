@@ -1,6 +1,6 @@
 //! Epochs are numbered without gaps, each starts where the last ended, and none ever changes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use super::{Promise, Verdict};
@@ -21,7 +21,7 @@ impl Pins {
     pub fn check(events: &[Event], epochs: RangeInclusive<i64>, verdict: &mut Verdict) -> Self {
         let mut broken = |detail| verdict.broken(Promise::PinsWithoutGaps, detail);
         let mut regions = BTreeMap::<i64, BTreeMap<i64, (i64, i64)>>::new();
-        let mut times = BTreeMap::new();
+        let (mut times, mut behind) = (BTreeMap::new(), BTreeSet::<i64>::new());
         for event in events {
             if let Action::Pins(rows) = &event.action {
                 for &[epoch, region, start, end] in rows {
@@ -34,9 +34,12 @@ impl Pins {
                     }
                 }
             }
+            if let Action::FadingBehind(epochs) = &event.action {
+                behind.extend(epochs);
+            }
             if let Action::Epochs(rows) = &event.action {
                 for &[epoch, pinned_us, trusted_us] in rows {
-                    let time = Times { pinned_us, trusted_us };
+                    let time = Times { pinned_us, trusted_us, fading_us: trusted_us };
                     if *times.entry(epoch).or_insert(time) != time {
                         broken(format!("epoch {epoch} has two values of pinned_at"));
                     }
@@ -49,6 +52,11 @@ impl Pins {
             } else if times.get(&(epoch - 1)).is_some_and(|last| !times[&epoch].may_follow(*last)) {
                 broken(format!("pinned_at goes back in epoch {epoch}"));
             }
+        }
+        // A view's clock moves exactly after the epochs that leave it and its readers caught up.
+        for epoch in behind {
+            let Some(&Times { fading_us, .. }) = times.get(&epoch) else { continue };
+            times.entry(epoch + 1).and_modify(|next| next.fading_us = fading_us);
         }
         for (region, pins) in &regions {
             // A region that is added begins later, at the start of its log.

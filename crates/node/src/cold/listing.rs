@@ -60,7 +60,7 @@ impl Node {
             let lists =
                 Vec::from_iter(namings.iter().map(|naming| naming.select_list(stream, elements)));
             select_lists.extend(objects.iter().map(|object| Some(&lists[object.naming])));
-            let cutoffs = Vec::from_iter(stream.cutoffs(snapshot.expiry_time(stream)));
+            let cutoffs = Vec::from_iter(stream.cutoffs(snapshot.pinned_at));
             let generation = |position| stream.generation_of(WriteAt { region: *region, position });
             for object in objects {
                 let own = object.writes.map(|writes| writes.map(generation));

@@ -124,27 +124,20 @@ async fn a_failing_view_changes_no_answer_of_its_table() {
 
 #[tokio::test]
 async fn held_rows_are_seen_and_changed_only_by_those_who_ask() {
-    let keep = "WITH (time_column = 'ts', retention = '2 seconds')";
+    let total = "MATERIALIZED VIEW total WITH (forget_expired) AS SELECT sum(n) FROM t";
     let (_cluster, client) = start(&format!(
-        "CREATE TABLE t (ts timestamptz, n int) {keep}; CREATE TABLE other (n int);
-         CREATE TABLE keyed (ts timestamptz PRIMARY KEY, n int) {keep};
-         CREATE MATERIALIZED VIEW v {keep} AS SELECT ts, sum(n)::int AS n FROM t GROUP BY ts;
-         CREATE MATERIALIZED VIEW ratio AS
-           SELECT sum(100 / n) FROM (TABLE t UNION ALL TABLE keyed UNION ALL TABLE v) u;
-         INSERT INTO t VALUES ('2001-01-01', 0); FLUSH; INSERT INTO other VALUES (5);
-         INSERT INTO t VALUES (now(), 5); INSERT INTO keyed VALUES (now(), 5)"
+        "CREATE TABLE t (ts timestamptz, n int) WITH (time_column = 'ts', retention = '1 day');
+         CREATE MATERIALIZED VIEW ratio AS SELECT sum(100 / n) FROM t; CREATE OR REPLACE {total};
+         INSERT INTO t VALUES ('2001-01-01', 0), ('2001-01-01', 50), (now(), 1), (now(), 4); FLUSH;
+         DELETE FROM t WHERE n <> 4; UPDATE t SET n = (SELECT sum(n) + 1 FROM t)"
     ))
     .await;
-    let all = "SELECT n FROM t; SELECT n FROM keyed; SELECT n FROM v";
-    eventually("rows are hidden", async || answer(&client, all).await.is_empty().then_some(()))
-        .await;
-    let held = answer(&client, &format!("SET LOCAL read_held = on; {all}")).await;
-    assert_eq!(held, ["0", "5", "5", "5"]);
-    run(&client, ["DELETE FROM other WHERE n IN (SELECT n FROM t)"]).await;
-    assert_eq!(answer(&client, "TABLE other").await, ["5"]);
-    run(&client, ["DELETE FROM t", "DELETE FROM keyed", "SET read_held = on"]).await;
-    run(&client, ["UPDATE keyed SET n = 50", "UPDATE t SET n = 100 WHERE n = 0"]).await;
-    assert_eq!(answer(&client, "TABLE ratio").await, ["43"]);
+    assert_eq!(answer(&client, "SELECT n, (TABLE total) FROM t").await, ["5 55"]);
+    run(&client, [&format!("CREATE OR REPLACE {total}"), "SET read_held = on"]).await;
+    assert_eq!(answer(&client, "SELECT n FROM t").await, ["0", "5", "50"]);
+    assert_eq!(answer(&client, "TABLE total").await, ["5"]);
+    run(&client, ["DELETE FROM t WHERE n = 0"]).await;
+    assert_eq!(answer(&client, "SELECT * FROM ratio, total").await, ["22 5"]);
 }
 
 #[tokio::test]

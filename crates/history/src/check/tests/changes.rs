@@ -232,22 +232,28 @@ fn an_expired_row_that_shows_or_leaves_its_view() {
 }
 
 #[test]
-fn a_view_that_hides_a_row_early_or_late() {
-    // The row expires between the second epoch and the third.
-    let found = |epoch, rows: &[Row]| {
+fn a_clock_that_stands_still_for_no_reason_or_moves_under_a_view_that_is_behind() {
+    // The row expires between the second epoch and the third, and is looked for in the fourth.
+    let found = |behind: &[i64], rows: &[Row]| {
         let mut script = Script::new();
         script.write(10, None, NOTE, Some(Change::Stamp { at_us: 0, value: 70 }));
         (11..13).for_each(|id| script.write(id, None, NOTE, None));
         let answer = rows.iter().copied().collect();
-        add_read(&mut script, When::Chosen(epoch), epoch, Source::view(Shape::Fading), answer);
+        add_read(&mut script, When::Latest, 4, Source::view(Shape::Fading), answer);
+        script.push(3, Action::FadingBehind(behind.to_vec()));
         let mut events = script.finish();
         let times = (1..5).map(|epoch| [epoch, epoch * 2_000_000, epoch * 2_000_000]);
         events.last_mut().unwrap().action = Action::Epochs(times.collect());
         Vec::from_iter(check(&events).iter().map(|it| it.promise))
     };
     let (shown, expired): (&[Row], &[Row]) = (&[[0, 1, 70]], &[]);
-    for (epoch, right, wrong) in [(2, shown, expired), (3, expired, shown), (4, expired, shown)] {
-        assert_eq!(found(epoch, right), []);
-        assert_eq!(found(epoch, wrong), [Retention]);
+    for (behind, right, wrong) in [
+        (&[2, 3][..], shown, expired),
+        (&[], expired, shown),
+        (&[2], expired, shown),
+        (&[3], expired, shown),
+    ] {
+        assert_eq!(found(behind, right), []);
+        assert_eq!(found(behind, wrong), [Retention]);
     }
 }
