@@ -23,13 +23,16 @@ impl Premises {
     /// Fails if a relation has another name in the catalog before the change. The code is the one that
     /// has its statement look again.
     pub fn check_names(&self, before: &Catalog) -> Result<()> {
-        let is_renamed = |(id, name): &(_, &String)| {
-            before.relations.get(*id).is_some_and(|it| it.name != **name)
+        let is_renamed = |&(id, name): &(&RelationId, &String)| {
+            match before.relations.get(id).filter(|it| !it.dropped) {
+                Some(own) => own.name != *name,
+                // Only a view's replacement, which has its grants, may stand in for it.
+                None => before.is_taken(name) && before.grants_on(name, *id).is_err(),
+            }
         };
         match self.names.iter().find(is_renamed) {
-            Some((_, name)) => {
-                Err(Code::UNDEFINED_TABLE.error(format!("relation \"{name}\" has been renamed")))
-            }
+            Some((_, name)) => Err(Code::UNDEFINED_TABLE
+                .error(format!("relation \"{name}\" has been renamed or dropped"))),
             None => Ok(()),
         }
     }

@@ -14,7 +14,7 @@ use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 use tidemark_base::{Code, Epoch, Error, Reservation, Result};
 use tidemark_catalog::access::{Reads, Rights, User};
-use tidemark_catalog::{Column, ColumnType, Relation};
+use tidemark_catalog::{Catalog, Column, ColumnType, Relation};
 use tidemark_ingest::copy::{Encoder, Options};
 use tidemark_node::{Changes, Node, Snapshot};
 use tokio::sync::OnceCell;
@@ -49,7 +49,7 @@ type Slot = Arc<OnceCell<Arc<Delta>>>;
 struct Delta {
     /// The view before and after it.
     views: [Arc<Relation>; 2],
-    reads: [Arc<Reads>; 2],
+    catalogs: [Arc<Catalog>; 2],
     /// The losses, the gains, and the row that closes the epoch.
     rows: Vec<RecordBatch>,
     /// The rows as messages, in each form that a subscriber has asked for.
@@ -80,7 +80,7 @@ impl Subscription {
         name: &str,
     ) -> Result<Self> {
         let view = snapshot.catalog.find(name)?;
-        let reads = Arc::new(snapshot.catalog.reads(vec![view.clone()])?);
+        let reads = Arc::new(snapshot.catalog.reads(vec![view.clone()], user.role)?);
         shared.authorize(&user, |rights| rights.check_reads(&reads)).await?;
         shared.authorize(&user, |rights| rights.check_all_rows(view)).await?;
         let view = snapshot.followable(name)?;
@@ -152,9 +152,12 @@ impl Subscription {
         let delta = cell
             .get_or_try_init(|| gather(&self.shared.node, &self.view.name, epoch, self.least_time))
             .await;
+        let sides = delta.iter().flat_map(|delta| delta.catalogs.iter().zip(&delta.views));
+        let sides = sides.map(|(catalog, view)| catalog.reads(vec![view.clone()], self.user.role));
+        let sides = sides.map(|reads| reads.map(Arc::new)).collect::<Result<Vec<_>>>()?;
         // An error can quote values too, so it is not told before the right to read is checked.
         let check = |rights: &Rights| {
-            let mut reads = delta.iter().flat_map(|delta| &delta.reads).chain([&self.reads]);
+            let mut reads = sides.iter().chain([&self.reads]);
             rights.check_all_rows(&self.view)?;
             reads.try_for_each(|reads| rights.check_reads(reads))
         };
@@ -162,7 +165,7 @@ impl Subscription {
         let delta = delta?;
         delta.views.iter().try_for_each(|view| check_columns(&self.view, &view.columns))?;
         (self.last, self.least_time) = (epoch, delta.least_time);
-        (self.view, self.reads) = (delta.views[1].clone(), delta.reads[1].clone());
+        (self.view, self.reads) = (delta.views[1].clone(), sides[1].clone());
         Ok(delta.clone())
     }
 }
@@ -205,8 +208,7 @@ async fn gather(node: &Node, name: &str, epoch: Epoch, least_time: i64) -> Resul
     rows.push(closing(epoch, &new.columns)?);
     memory.resize(rows.iter().map(RecordBatch::get_array_memory_size).sum());
     Ok(Arc::new(Delta {
-        reads: [before.catalog.reads(vec![old.clone()])?, after.catalog.reads(vec![new.clone()])?]
-            .map(Arc::new),
+        catalogs: [before.catalog.clone(), after.catalog.clone()],
         views: [old, new],
         rows,
         messages: Default::default(),

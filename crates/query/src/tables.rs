@@ -149,7 +149,8 @@ impl<'a> Names<'a> {
         let is_own =
             |id| !self.by_owners.contains(&id) || self.by_user.iter().any(|it| it.id == id);
         let views = self.by_user.iter().filter(|it| it.is_plain_view());
-        self.catalog.reads(reads.iter().filter(|it| is_own(it.id)).chain(views).cloned().collect())
+        let named = reads.iter().filter(|it| is_own(it.id)).chain(views);
+        self.catalog.reads(named.cloned().collect(), self.user.role)
     }
 
     /// Whether the statement names a view. One that reads no table leaves no trace in the plan.

@@ -1,6 +1,6 @@
 //! Roles, and what each may do. `docs/security.md` describes the model.
 //!
-//! Rights are always those of the newest catalog, even for a read of an older epoch.
+//! Rights are always those of the newest catalog, even for [a read](reads) of an older epoch.
 
 mod change;
 mod comments;

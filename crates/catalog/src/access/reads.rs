@@ -4,7 +4,7 @@
 //! Otherwise whoever once made a view of a table would be beyond the reach of `REVOKE`.
 //!
 //! The views are those of the catalog that the read is bound by, which may be an old epoch's or have a
-//! transaction's own definitions. The grants are always today's.
+//! transaction's own definitions. The grants are today's, but open no query that was replaced before them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,6 +20,8 @@ use crate::{Catalog, Relation};
 pub struct Reads {
     named: Vec<Arc<Relation>>,
     views: Vec<Reached>,
+    /// Whether the grants of that catalog refused the reader.
+    was_refused: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -33,7 +35,13 @@ struct Reached {
 impl Catalog {
     /// What reading these relations takes, by this catalog's definitions. Those that a transaction has
     /// yet to create take nothing, so the caller must name their sources too.
-    pub fn reads(&self, mut named: Vec<Arc<Relation>>) -> Result<Reads> {
+    pub fn reads(&self, named: Vec<Arc<Relation>>, reader: RoleId) -> Result<Reads> {
+        let (reads, stored) = (self.reach(named)?, self.transactions.stored.as_deref());
+        let was_refused = Rights::of(stored.unwrap_or(self), reader).check_reads(&reads).is_err();
+        Ok(Reads { was_refused, ..reads })
+    }
+
+    fn reach(&self, mut named: Vec<Arc<Relation>>) -> Result<Reads> {
         let is_stored =
             |id| self.transactions.stored.as_ref().is_none_or(|it| id <= it.last_relation);
         named.retain(|it| is_stored(it.id));
@@ -50,7 +58,7 @@ impl Catalog {
                 self.grants_on(&view.name, view.id).map_or(view.creator, |it| it.owner);
             views.push(Reached { view, last_owner, sources });
         }
-        Ok(Reads { named, views })
+        Ok(Reads { named, views, was_refused: false })
     }
 }
 
@@ -60,6 +68,13 @@ impl Rights<'_> {
             return Ok(());
         }
         reads.named.iter().try_for_each(|it| self.check_grant(it, Privilege::Select))?;
+        let is_replaced =
+            |view: &&Arc<Relation>| !self.catalog.get(view.id).is_ok_and(|it| it.kind == view.kind);
+        if reads.was_refused
+            && let Some(view) = reads.views.iter().map(|it| &it.view).find(is_replaced)
+        {
+            return Err(denied(&format!(" for the query that {} had at that epoch", title(view))));
+        }
         self.check_owners(reads)
     }
 
@@ -70,7 +85,7 @@ impl Rights<'_> {
         }
         let own = self.catalog.relations.get(&relation.id).cloned();
         self.check_owners(
-            &self.catalog.reads(vec![own.unwrap_or_else(|| relation.clone().into())])?,
+            &self.catalog.reach(vec![own.unwrap_or_else(|| relation.clone().into())])?,
         )
     }
 

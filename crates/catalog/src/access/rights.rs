@@ -102,7 +102,7 @@ impl Catalog {
         grants.and_then(|it| Rights::of(self, it.owner).check_owner(other)).is_ok()
     }
 
-    pub(super) fn grants_on(&self, name: &str, id: RelationId) -> Result<&Grants> {
+    pub(crate) fn grants_on(&self, name: &str, id: RelationId) -> Result<&Grants> {
         let name = self.relations.get(&id).filter(|it| !it.dropped).map_or(name, |it| &it.name);
         let grants =
             self.access.grants.get(name).filter(|it| it.since <= id || it.renamed == Some(id));

@@ -11,6 +11,7 @@ use tidemark_catalog::access::{self, Privilege, RoleId};
 use tidemark_catalog::{Catalog, Change, Definitions, Expired, Premises, Relation, overtaken};
 use tidemark_sql::Writer;
 
+use super::names::existing_names;
 use super::{Connection, alter, kafka, offload};
 use crate::statement::Definition::{self, *};
 
@@ -393,7 +394,7 @@ impl Connection {
             let message = format!("a transaction can have at most {MAX_DEFINITIONS} definitions");
             return Err(Code::LIMIT_EXCEEDED.error(message));
         }
-        let premises = self.find_targets(definition).await?;
+        let mut premises = self.find_targets(definition).await?;
         let targets = Vec::from_iter(premises.names.keys().copied());
         if is_tentative && !definition.can_wait() && Box::pin(self.is_needless(definition)).await? {
             return Ok(());
@@ -404,6 +405,10 @@ impl Connection {
         let mut own = definition.clone();
         if let Access(command) = &mut own {
             (command.change, command.password) = (self.access_change(command).await?, None);
+            let catalog = self.catalog().await?;
+            let named =
+                existing_names(&mut own).iter().flat_map(|it| catalog.find_even_pending(it));
+            premises.names.extend(named.map(|it| (it.id, it.name.clone())));
         }
         let (author, writer) = (self.user.role, self.writer());
         let step = Step {

@@ -203,7 +203,7 @@ pub(super) fn new_name(definition: &Definition) -> Option<&str> {
     }
 }
 
-fn existing_names(definition: &mut Definition) -> &mut [String] {
+pub(super) fn existing_names(definition: &mut Definition) -> &mut [String] {
     use {AccessChange::*, Definition::*};
     std::slice::from_mut(match definition {
         Drop { names, .. } => return names,

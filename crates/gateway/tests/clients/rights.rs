@@ -96,6 +96,7 @@ async fn no_chain_of_views_outlasts_a_revoke_at_any_epoch() {
         )
         .await;
         assert_eq!(ask(&ann, "SELECT n FROM b").await, "1", "{case}");
+        let allowed = ask(&admin, "SELECT current_epoch()").await;
         run_each(&admin, &["REVOKE readers FROM ann"]).await;
         assert_eq!(ask(&ann, "SELECT n FROM b").await, "42501", "{case}");
 
@@ -104,10 +105,10 @@ async fn no_chain_of_views_outlasts_a_revoke_at_any_epoch() {
         run_each(&ann, &["CREATE TABLE own AS SELECT 0 AS n"]).await;
         run_each(&admin, &[&harmless]).await;
         assert_eq!(ask(&ann, "SELECT n FROM b").await, "0", "{case}");
-        let old = format!("SET LOCAL read_epoch = {epoch}; SELECT n FROM b");
-        assert_eq!(ask(&ann, &old).await, "42501", "{case}");
+        let at = async |epoch| ask(&ann, &format!("SET LOCAL read_epoch = {epoch}; TABLE b")).await;
+        assert_eq!([at(&allowed).await, at(&epoch).await], ["42501"; 2], "{case}");
         run_each(&admin, &["GRANT readers TO ann"]).await;
-        assert_eq!(ask(&ann, &old).await, "1", "{case}");
+        assert_eq!([at(&allowed).await, at(&epoch).await], ["1", "42501"], "{case}");
         run_each(&admin, &["DROP TABLE own CASCADE"]).await;
     }
     server.stop().await;
@@ -197,6 +198,54 @@ async fn an_update_needs_select_only_if_it_reads_a_value() {
     }
     for value in ["-n", "n::int", r#""default""#, "-(SELECT max(n) FROM pay)"] {
         assert_eq!(ask(&ann, &format!("UPDATE t SET n = {value}")).await, "42501", "{value}");
+    }
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_blocks_grant_goes_to_no_other_relation_than_it_named() {
+    let (server, [admin, ann, _]) = with_analysts().await;
+    let other = server.connect("").await.unwrap();
+    for (rest, away) in itertools::iproduct!(
+        ["", "GRANT SELECT ON t TO olga"],
+        ["ALTER TABLE t RENAME TO old", "DROP TABLE t"]
+    ) {
+        let setup = "CREATE TABLE t (n int); CREATE TABLE private (n int)";
+        run_each(&admin, &[setup, "BEGIN; GRANT SELECT ON t TO ann", rest]).await;
+        run_each(&other, &[away, "ALTER TABLE private RENAME TO t"]).await;
+        assert_eq!(ask(&admin, "COMMIT").await, "40001", "{rest} / {away}");
+        assert_eq!(ask(&ann, "TABLE t").await, "42501");
+        run_each(&admin, &["DROP TABLE IF EXISTS t, old"]).await;
+    }
+    let view = |n| format!("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT n * {n} FROM pay");
+    run_each(&admin, &[&view(1), "BEGIN; GRANT SELECT ON v TO ann; GRANT SELECT ON v TO olga"])
+        .await;
+    run_each(&other, &[&view(2)]).await;
+    run_each(&admin, &["COMMIT"]).await;
+    assert_eq!(ask(&ann, "TABLE v").await, "2");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_grant_opens_no_query_that_was_replaced_before_it() {
+    let (server, [admin, ann, olga]) = with_analysts().await;
+    for kind in KINDS {
+        let view = format!("CREATE OR REPLACE {kind} a AS SELECT count(*) FROM pay");
+        run_each(&admin, &[&view, "CREATE VIEW b AS TABLE a"]).await;
+        let epoch = ask(&admin, "SELECT current_epoch()").await;
+        run_each(&admin, &[&format!("{view} WHERE n > 1"), "GRANT SELECT ON a, b TO ann"]).await;
+        assert_eq!(ask(&ann, "TABLE b").await, "0");
+        for read in ["TABLE a", "TABLE b", "CREATE TEMP TABLE t (n int); TABLE a; DROP TABLE t"] {
+            let old = format!("SET LOCAL read_epoch = {epoch}; {read}");
+            assert_eq!(
+                [ask(&ann, &old).await, ask(&olga, &old).await],
+                ["42501", "1"],
+                "{kind}: {read}"
+            );
+        }
+        let feed = format!("COPY (SUBSCRIBE a AFTER EPOCH {epoch}) TO STDOUT");
+        assert_eq!(ann.copy_out(&feed).await.err().map(code).unwrap(), "42501");
+        run_each(&admin, &[&format!("DROP {kind} a CASCADE")]).await;
     }
     server.stop().await;
 }
