@@ -40,7 +40,7 @@ pub fn trace(catalog: &Catalog, cohort: &Cohort, graph: &[u8]) -> Lineage {
         Ok(lineage)
     });
     let inlining = cohort.views.iter().copied().collect();
-    traced.unwrap_or(Lineage { inlining, ..Lineage::default() })
+    traced.unwrap_or(Lineage { inlining })
 }
 
 /// The vertices that a view rests on, by their places.
