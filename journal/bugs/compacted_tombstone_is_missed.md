@@ -6,10 +6,10 @@
 
 **Cause.** Every gap in the offsets passed.
 
-**Fix.** A keyed table's source stops at a gap in a compacted topic, if what is unread may be older than that time. It goes by when it last saw the end, its mark, and its last record's timestamp.
+**Fix.** A keyed table's source stops at a gap in a compacted topic, if what is unread may be older than that time. It goes by when it last saw the end, and its last record's timestamp.
 
 **Other ways.** The last record's timestamp alone would stop every first reading of an old topic.
 
-**Cost.** A transaction's marker is a gap too, so after such an outage it may stop needlessly. It cannot tell without the right `DescribeConfigs`. A reader that is behind, and restarts just after a new mark, takes its place for too young.
+**Cost.** A transaction's marker is a gap too, so after such an outage it may stop needlessly. It cannot tell without the right `DescribeConfigs`.
 
 **Test.** `a_source_stops_if_a_tombstone_may_have_gone_unread` (`tests/kafka/stops.rs`).

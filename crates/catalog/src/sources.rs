@@ -36,6 +36,17 @@ pub struct LastRecord {
     /// The first records that were read of its leader epoch. A restore that repeats the epoch has lost them.
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
     pub opening: Option<RecordRun>,
+    /// When a reader last saw the end of the compacted partition, or else began to read it.
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub caught_up_at: Option<Timestamp>,
+}
+
+impl LastRecord {
+    /// `caught_up_at`, for which the first mark's time stands in. Format 4 cannot keep it.
+    pub fn read_until(&self) -> Option<Timestamp> {
+        let known = self.caught_up_at.or(self.mark.map(|it| it.made_at));
+        known.filter(|_| tidemark_base::release::in_force() >= 5)
+    }
 }
 
 /// The committed records from one offset up to another.
@@ -78,7 +89,7 @@ pub struct Source {
     /// Its table, or else that of its rejects, if a recovery could not return it to an epoch. The
     /// offsets then no longer tell which records that table has, so the source stops for good.
     pub stuck_table: Option<RelationId>,
-    /// While it has one, no write of it is saved. Any `ALTER SOURCE` has it try again.
+    /// While it has one, no write of it is saved. Only `ACCEPT` ends it.
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
     pub stop: Option<SourceStop>,
     /// The stops that `ACCEPT` has ended, by the codes of their errors.

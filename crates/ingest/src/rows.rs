@@ -118,7 +118,7 @@ pub fn is_of_expired_key(error: &Error) -> bool {
 }
 
 /// A key that has expired may be forgotten, so views could not tell it from one that they have counted.
-fn refuse_expired_keys(table: &Relation, rows: &RecordBatch, clock: Timestamp) -> Result<()> {
+pub fn refuse_expired_keys(table: &Relation, rows: &RecordBatch, clock: Timestamp) -> Result<()> {
     let cutoff = table.has_clock().then(|| table.cutoff(clock)).flatten();
     let Some((column, cutoff)) = table.time_column.zip(cutoff) else { return Ok(()) };
     let times = cast(rows.column(column), &DataType::Int64).map_err(Error::internal)?;

@@ -228,9 +228,8 @@ impl Command {
         self.change_options(&mut new.options);
         let topic = try_options(&new.options, catalog.get(new.table)?).await?;
         let partitions = topic.partitions(new.topic_id).await?;
-        let stop = new.stop.take();
         if let Action::Accept = self.action {
-            match stop {
+            match new.stop.take() {
                 Some(stop) if stop.error.code == LOST_MARK => {
                     new.skip_to(&marked_anew(node, &old, &topic).await?);
                 }

@@ -3,9 +3,8 @@
 //! Kafka keeps a tombstone for at least `delete.retention.ms`. So offsets without a record are
 //! harmless if they were written more recently than that. What is unread is younger than the time
 //! at which the reader last saw the partition's end, and than the last record that it has read.
-//! A reader that starts takes its mark's time for the former.
+//! Both times are saved with its place.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_base::{Code, Timestamp};
@@ -17,11 +16,12 @@ use crate::topic::{Cleanup, Cursor, Record};
 
 const MISSED_TOMBSTONE: Code = Code(*b"55K02");
 const ASK_EVERY: Duration = Duration::from_secs(60);
+/// An idle reader saves that it is at the end this often within the time for which tombstones are kept.
+const NOTES_PER_RETENTION: u32 = 8;
+const LEAST_NOTE_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Gaps {
-    /// By partition, a time before which no unread record was written.
-    read_until: BTreeMap<u32, Timestamp>,
     cleanup: Option<(Instant, Cleanup)>,
 }
 
@@ -29,31 +29,31 @@ impl Gaps {
     /// Judges the fetch that began at `now`, and has moved a cursor from `before`.
     pub async fn check(
         &mut self,
-        (source, cursor): (&Source, &Cursor),
+        (source, cursor): (&Source, &mut Cursor),
         (before, records): (&Offsets, &[Record]),
         now: Timestamp,
     ) -> Result<(), Failure> {
-        for (&partition, from) in before {
-            let Some(last) = from.last else { continue };
-            let marked_at = last.mark.map_or(now, |it| it.made_at);
-            let until = self.read_until.entry(partition).or_insert(marked_at);
+        if self.cleanup.is_none_or(|(asked_at, _)| asked_at.elapsed() > ASK_EVERY) {
+            self.cleanup = Some((Instant::now(), cursor.topic.cleanup().await?));
+        }
+        let Some((_, Cleanup::Compaction { keeps_tombstones })) = self.cleanup else {
+            return Ok(());
+        };
+        let pause = LEAST_NOTE_PAUSE.max(keeps_tombstones / NOTES_PER_RETENTION);
+        for ((&partition, from), to) in before.iter().zip(cursor.positions.values_mut()) {
+            let (Some(last), Some(new)) = (from.last, &mut to.last) else { continue };
+            let until = last.read_until().unwrap_or(now);
             let sent_at = Timestamp(last.max_timestamp_ms.saturating_mul(1000));
-            let age = now.since(if sent_at <= now { sent_at.max(*until) } else { *until });
-            if cursor.at_end.contains(&partition) {
-                *until = now;
-            }
-            let to = cursor.positions[&partition].next;
-            let count = records.iter().filter(|it| it.partition as u32 == partition).count();
-            if from.next + count as u64 == to
-                || source.accepts(MISSED_TOMBSTONE, partition, from.next)
+            let age = now.since(if sent_at <= now { sent_at.max(until) } else { until });
+            if cursor.at_end.contains(&partition)
+                && (from.next < to.next || now.since(until) > pause)
             {
-                continue;
+                new.caught_up_at = Some(now.max(until));
             }
-            if self.cleanup.is_none_or(|(asked_at, _)| asked_at.elapsed() > ASK_EVERY) {
-                self.cleanup = Some((Instant::now(), cursor.topic.cleanup().await?));
-            }
-            if let Some((_, Cleanup::Compaction { keeps_tombstones })) = self.cleanup
-                && age > keeps_tombstones
+            let count = records.iter().filter(|it| it.partition as u32 == partition).count();
+            if age > keeps_tombstones
+                && from.next + (count as u64) < to.next
+                && !source.accepts(MISSED_TOMBSTONE, partition, from.next)
             {
                 let error = MISSED_TOMBSTONE.error(format!(
                     "Kafka may have dropped tombstones from offset {} of partition {partition} on, \

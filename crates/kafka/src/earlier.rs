@@ -11,10 +11,10 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use itertools::Itertools;
-use tidemark_base::{Code, Error, Reservation, Result};
+use tidemark_base::{Code, Epoch, Error, Reservation, Result, Timestamp};
 use tidemark_catalog::{Op, Relation};
 use tidemark_ingest::records::{Aspect, Decoded, Record, needs_earlier_row};
-use tidemark_ingest::rows::is_of_expired_key;
+use tidemark_ingest::rows::{is_of_expired_key, refuse_expired_keys};
 use tidemark_node::{Node, Snapshot, keys_of};
 use tidemark_sql::Zone;
 use tidemark_sql::batch::size_bytes;
@@ -29,23 +29,30 @@ type Key = Vec<u8>;
 
 /// The rows of some keys, each with its values by column, or nothing if the table lacks it.
 #[derive(Clone, Default)]
-pub struct Earlier(HashMap<Key, Option<Vec<Option<ArrayRef>>>>);
+pub struct Earlier {
+    rows: HashMap<Key, Option<Vec<Option<ArrayRef>>>>,
+    /// The write is rejected if another has changed one of its rows since.
+    read_at: Option<Epoch>,
+}
 
 /// A record that depends on an earlier row.
 pub struct Dependent {
     index: usize,
     /// The keys that this row may have, the likeliest first.
     keys: Vec<Key>,
+    /// Whether the table still takes the first of those, and the last.
+    are_live: [Result<()>; 2],
 }
 
 pub trait Decode: Fn(&[Record]) -> Result<Decoded> {}
 impl<F: Fn(&[Record]) -> Result<Decoded>> Decode for F {}
 
-/// `plain` is what the records give by themselves.
+/// `plain` is what the records give by themselves, and `clock` is the table's.
 pub fn dependents(
     (table, decode): (&Relation, &impl Decode),
     records: &[Record],
     plain: &Decoded,
+    clock: Timestamp,
 ) -> Result<Vec<Dependent>> {
     let (needy, mut found) = (needs_earlier_row(), Vec::new());
     let events = plain.rejects.iter().filter(|it| it.1 == needy);
@@ -53,14 +60,16 @@ pub fn dependents(
     let quoted = records.iter().positions(|it| it.has_quoted_key() && !table.is_stream());
     let quoted = quoted.map(|index| (index, [Aspect::Verbatim; 2]));
     for (index, aspects) in events.chain(quoted).sorted_by_key(|it| it.0) {
-        let mut keys = Vec::new();
+        let (mut keys, mut ages) = (Vec::new(), Vec::new());
         for aspect in aspects.into_iter().dedup() {
             for (_, rows) in decode(&[records[index].as_to(aspect)])?.runs {
+                ages.push(refuse_expired_keys(table, &rows, clock));
                 keys.extend(keys_of(table, &rows).iter().map(Vec::from));
             }
         }
         keys.dedup();
-        found.push(Dependent { index, keys });
+        let are_live = [ages.first(), ages.last()].map(|it| it.cloned().unwrap_or(Ok(())));
+        found.push(Dependent { index, keys, are_live });
     }
     Ok(found)
 }
@@ -76,9 +85,13 @@ impl Earlier {
         let keys = dependents.iter().flat_map(|it| it.keys.clone()).unique().collect_vec();
         if !can_stop() {
             // Nodes of the earlier release cannot be asked.
-            return Ok(Self(keys.into_iter().map(|key| (key, None)).collect()));
+            return Ok(Self {
+                rows: keys.into_iter().map(|key| (key, None)).collect(),
+                read_at: None,
+            });
         }
-        let (mut known, mut bytes) = (Self::default(), 0);
+        let (mut known, mut bytes) =
+            (Self { rows: HashMap::new(), read_at: Some(snapshot.epoch) }, 0);
         if snapshot.catalog.get(table.id)?.columns != table.columns {
             return Err(
                 Code::RETRY.error(format!("\"{}\" was altered during the write", table.name))
@@ -91,7 +104,7 @@ impl Earlier {
             let shown = node.writer(Zone::UTC, "").shown(table, &stored, rows.num_rows())?;
             let mut columns = vec![None; stored.len()];
             table.visible().into_iter().zip(shown).for_each(|(at, it)| columns[at] = Some(it));
-            known.0.extend(keys.iter().map(|key| (key.clone(), None)));
+            known.rows.extend(keys.iter().map(|key| (key.clone(), None)));
             known.note(table, &rows, Some(&columns));
             memory.resize(memory.bytes() + size_bytes(&rows));
             bytes += size_bytes(&rows);
@@ -105,7 +118,7 @@ impl Earlier {
     /// Takes up that some rows now have these values, or are gone.
     fn note(&mut self, table: &Relation, rows: &RecordBatch, columns: Option<&[Option<ArrayRef>]>) {
         for (row, key) in keys_of(table, rows).iter().enumerate() {
-            if let Some(known) = self.0.get_mut(key) {
+            if let Some(known) = self.rows.get_mut(key) {
                 *known = columns
                     .map(|all| all.iter().map(|it| Some(it.as_ref()?.slice(row, 1))).collect());
             }
@@ -120,30 +133,43 @@ impl Earlier {
         dependents: &[Dependent],
     ) -> Result<(Decoded, usize)> {
         let (mut all, mut done, mut bytes) = (Decoded::default(), 0, 0);
+        let (read_at, stored) = (self.read_at, self.clone());
         let mut add = |known: &mut Self, first: usize, Decoded { runs, rejects }| {
             for (op, rows) in &runs {
                 let columns = rows.columns().iter().cloned().map(Some).collect_vec();
                 known.note(table, rows, (*op != Op::Remove).then_some(&columns));
             }
-            all.runs.extend(runs);
+            let guarded = |op| {
+                if op == Op::Insert && read_at.is_some() { Op::Upsert { read_at } } else { op }
+            };
+            all.runs.extend(runs.into_iter().map(|(op, rows)| (guarded(op), rows)));
             all.rejects.extend(rejects.into_iter().map(|(at, error)| (first + at, error)));
         };
-        for &Dependent { index, ref keys } in
+        for &Dependent { index, ref keys, ref are_live } in
             dependents.iter().filter(|it| it.index < records.len())
         {
             add(&mut self, done, decode(&records[done..index])?);
-            if bytes > MAX_BYTES || keys.iter().any(|key| !self.0.contains_key(key)) {
+            if bytes > MAX_BYTES || keys.iter().any(|key| !self.rows.contains_key(key)) {
                 return Ok((all, index));
             }
             let (record, row) =
-                (records[index], keys.iter().find_map(|key| self.0[key].as_deref()));
+                (records[index], keys.iter().find_map(|key| self.rows[key].as_deref()));
             let mut own = decode(&[record.as_to(match row {
                 _ if !record.has_quoted_key() => Aspect::Over(row.unwrap_or_default()),
                 Some(_) => Aspect::Verbatim,
                 None => Aspect::Plain,
             })])?;
+            // An expired row needs none of the values that it lacks.
+            if let ([(_, cause)], Err(expired)) = (&mut own.rejects[..], &are_live[1]) {
+                *cause = expired.clone();
+            }
             if keys.len() > 1 && own.rejects.iter().all(|it| is_of_expired_key(&it.1)) {
-                own.runs.extend(decode(&[record.as_to(Aspect::KeyIn("before"))])?.runs);
+                let was_read = stored.rows[&keys[0]].is_some() && are_live[0].is_ok();
+                let op = read_at
+                    .filter(|_| was_read)
+                    .map_or(Op::Remove, |read_at| Op::Delete { read_at });
+                let old = decode(&[record.as_to(Aspect::KeyIn("before"))])?.runs;
+                own.runs.extend(old.into_iter().map(|(_, rows)| (op, rows)));
             }
             bytes += own.runs.iter().map(|(_, rows)| size_bytes(rows)).sum::<usize>();
             add(&mut self, index, own);

@@ -68,7 +68,8 @@ impl Encoder {
         let decode = move || {
             let records = same[first..].iter().map(bytes_of).collect_vec();
             let plain = own.decoder()(&records)?;
-            Ok((dependents((&own.table, &own.decoder()), &records, &plain)?, plain))
+            let clock = own.ahead.clock.at(own.writer.trusted_at);
+            Ok((dependents((&own.table, &own.decoder()), &records, &plain, clock)?, plain))
         };
         let (dependents, plain) = env::blocking(|| env::contain(decode)).await?;
         let earlier = match dependents.is_empty() {

@@ -71,10 +71,12 @@ pub async fn run(
 ) -> Result<()> {
     let (mut margin, mut doubts) = (Margin::default(), (0, Instant::now()));
     let found = loop {
+        let began = Instant::now();
         match read(&context, (region, &partitions), &health, &margin).await {
             Ok(()) => return Ok(()),
             Err(Failure::Passing(error)) if error == Node::rejection() => {
-                *margin.get_mut() = LEAST_MARGIN.max(*margin.get_mut() * 2);
+                // The cause may be another writer, against whom no margin helps.
+                *margin.get_mut() = LEAST_MARGIN.max(began.elapsed().min(*margin.get_mut()) * 2);
             }
             Err(Failure::Passing(error)) => return Err(error),
             Err(Failure::Broken(error)) => {
@@ -247,7 +249,7 @@ impl Fetcher {
             _ => Failure::Passing(error),
         })?;
         if can_stop() && !node.known_catalog().get(source.table)?.is_stream() {
-            self.gaps.check((source, &self.cursor), (before, &records), now).await?;
+            self.gaps.check((source, &mut self.cursor), (before, &records), now).await?;
         }
         if !source.unwanted.0.is_empty() {
             records.sort_by_key(|it| self.wants(it));

@@ -87,11 +87,14 @@ fn unframed(bytes: &[u8]) -> Result<&str> {
 }
 
 pub fn is_event(record: &Record) -> bool {
-    let whole = unframed(record.bytes).ok().and_then(|it| serde_json::from_str(it).ok());
-    whole.is_some_and(|whole: serde_json::Value| {
-        let kind = whole["op"].as_str().or(whole["payload"]["op"].as_str());
-        matches!(kind, Some("c" | "r" | "u" | "d" | "t"))
-    })
+    // Values are left unread, since one of them may be why it has failed.
+    let mut members = Members::default();
+    _ = members.read(unframed(record.bytes).unwrap_or_default());
+    if let (None, Some(payload)) = (members.get("op"), members.get("payload")) {
+        _ = members.read(payload);
+    }
+    let kind = members.get("op").and_then(|it| unquote(it).ok());
+    matches!(kind.as_deref(), Some("c" | "r" | "u" | "d" | "t"))
 }
 
 impl Filling {

@@ -28,7 +28,15 @@ pub(super) fn remember(record: &Record, max_timestamp_ms: i64) -> LastRecord {
     let hashes = parts.map(|it| it.map_or(0, stable_hash)).chain([record.timestamp as u64]);
     let digest = stable_hash(&Vec::from_iter(hashes.flat_map(u64::to_le_bytes)));
     let (offset, leader_epoch) = (record.offset as u64, record.leader_epoch);
-    LastRecord { offset, leader_epoch, digest, max_timestamp_ms, mark: None, opening: None }
+    LastRecord {
+        offset,
+        leader_epoch,
+        digest,
+        max_timestamp_ms,
+        mark: None,
+        opening: None,
+        caught_up_at: None,
+    }
 }
 
 /// A leader epoch's opening with one more record, unless it is long enough.
@@ -90,7 +98,7 @@ impl Topic {
             }
             None => Ok(()),
         };
-        let unmarked = LastRecord { mark: None, opening: None, ..last };
+        let unmarked = LastRecord { mark: None, opening: None, caught_up_at: None, ..last };
         if found.as_ref().is_some_and(|it| remember(it, last.max_timestamp_ms) == unmarked)
             && cut.is_none()
         {

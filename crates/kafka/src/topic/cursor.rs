@@ -14,7 +14,7 @@ use tidemark_catalog::{LastRecord, Offset, Offsets};
 use tokio::time::Instant;
 
 use super::continuity::{extended, remember, was_cut};
-use super::marks::{RENEW_AFTER, RENEW_BEHIND_AFTER};
+use super::marks::RENEW_AFTER;
 use super::{PATIENCE, Record, Right, Topic, failure, unlisted};
 
 /// A fetch waits this long for records.
@@ -171,9 +171,8 @@ impl Cursor {
             }
             let (before, mut fetched) = (self.positions.clone(), self.poll().await);
             if fetched.is_ok() {
-                let is_behind = self.at_end.len() < self.positions.len();
-                let age = if is_behind { RENEW_BEHIND_AFTER } else { RENEW_AFTER };
-                fetched = self.topic.mark(&mut self.positions, now, Some(age)).await.and(fetched);
+                fetched =
+                    self.topic.mark(&mut self.positions, now, Some(RENEW_AFTER)).await.and(fetched);
             }
             if self.connections == self.topic.connections() {
                 return fetched;
@@ -281,12 +280,13 @@ fn pass<'a>(positions: &'a mut Offsets, run: &[Record]) -> Result<&'a mut LastRe
     let before = advance(positions, partition, run[0].offset)?.last;
     let newest = before.map_or(last.timestamp, |it| it.max_timestamp_ms);
     let newest = run.iter().map(|it| it.timestamp).fold(newest, i64::max);
+    let caught_up_at = before.and_then(|it| it.read_until());
     let before = before.filter(|it| it.leader_epoch == last.leader_epoch);
     let (mark, opening) = before.map(|it| (it.mark, it.opening)).unwrap_or_default();
     let own = run.iter().filter(|it| it.leader_epoch == last.leader_epoch);
     let opening = own.fold(opening, extended).filter(|_| release::in_force() >= 5);
     let position = advance(positions, partition, last.offset + 1)?;
-    Ok(position.last.insert(LastRecord { mark, opening, ..remember(last, newest) }))
+    Ok(position.last.insert(LastRecord { mark, opening, caught_up_at, ..remember(last, newest) }))
 }
 
 fn advance(positions: &mut Offsets, partition: u32, to: i64) -> Result<&mut Offset> {

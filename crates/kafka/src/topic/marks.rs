@@ -20,8 +20,6 @@ use super::{PATIENCE, Topic, failure, unlisted};
 
 /// By default Kafka forgets a group after seven days.
 pub(super) const RENEW_AFTER: Duration = Duration::from_secs(12 * 3600);
-/// A reader that is behind waits longer, since a mark's age also tells how long it has been so.
-pub(super) const RENEW_BEHIND_AFTER: Duration = Duration::from_secs(72 * 3600);
 
 /// The code of the error that Kafka no longer has a mark.
 pub const LOST_MARK: Code = Code(*b"55K01");
@@ -56,7 +54,9 @@ impl Topic {
         let after_each = due.iter().filter_map(|it| Some(Timestamp(it.1.mark?.made_at.0 + 1)));
         let mark = KafkaMark { made_at: after_each.fold(now, Ord::max), id: env::random() };
         self.leave(mark, partition).await?;
-        due.into_iter().for_each(|(_, last)| last.mark = Some(mark));
+        for (_, last) in due {
+            (last.caught_up_at, last.mark) = (last.read_until(), Some(mark));
+        }
         Ok(())
     }
 

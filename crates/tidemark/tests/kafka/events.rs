@@ -126,3 +126,42 @@ async fn a_table_with_a_wider_key_equals_its_origin() {
         );
     }
 }
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_kept_value_undoes_no_clients_update() {
+    let _broker = BROKER.read().await;
+    let (cluster, topic) = (one_node().await, Topic::new(1).await);
+    let table = "CREATE TABLE t (id int PRIMARY KEY, n int, note text)";
+    let source = topic.source("format = 'json', envelope = 'debezium'");
+    run(&cluster, &[table, "INSERT INTO t VALUES (1, 0, '')", &source]).await;
+    for n in 1..=40 {
+        send(&topic, &[json!({"op": "u", "after": {"id": 1, "n": n, "note": MARK}})]).await;
+        run(&cluster, &["UPDATE t SET note = note || 'x'"]).await;
+    }
+    catch_up(&cluster).await;
+    assert_eq!(answer(&cluster, "SELECT n, length(note) FROM t").await, ["40 40"]);
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn only_accept_ends_a_stop_and_an_expired_row_causes_none() {
+    let _broker = BROKER.read().await;
+    let (cluster, topic) = (one_node().await, Topic::new(1).await);
+    let table = "CREATE TABLE t (ts timestamptz PRIMARY KEY, x float8, note text) \
+                 WITH (time_column = 'ts', retention = '30000 days')";
+    let expired = json!({"op": "u", "after": {"ts": "1900-01-01", "note": MARK}});
+    send(&topic, &[expired, json!({"op": "c", "after": {"ts": "2020-01-01", "x": "2.5"}})]).await;
+    topic.send([topic.record(r#"{"after":{"ts":"2020-01-01","x":1E+400},"op":"u"}"#)]).await;
+    run(&cluster, &[table, &topic.source("format = 'json', envelope = 'debezium'")]).await;
+    let first = "failed the change event at offset 1";
+    await_text(&cluster, STATE, first).await;
+    run(&cluster, &["ALTER SOURCE s SET (decimals = 'string')"]).await;
+    assert!(answer(&cluster, STATE).await[0].starts_with(first));
+    run(&cluster, &["ALTER SOURCE s ACCEPT"]).await;
+    await_text(&cluster, STATE, "failed the change event at offset 2").await;
+    assert_eq!(
+        answer(&cluster, "FLUSH; SELECT x, kafka_offset FROM t, s_rejects").await,
+        ["2.5 0"]
+    );
+}

@@ -9,7 +9,7 @@ use nix::sys::signal::Signal;
 use crate::broker::{BROKER, Topic, client, control, variable};
 use crate::*;
 
-async fn commit(topic: &Topic, records: impl Iterator<Item = krafka::Record>) {
+pub async fn commit(topic: &Topic, records: impl Iterator<Item = krafka::Record>) {
     let producer = client().await.producer().build_transactional(&topic.name).await.unwrap();
     producer.begin().unwrap();
     for record in records {

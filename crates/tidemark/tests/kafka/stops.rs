@@ -1,5 +1,7 @@
 //! A source that cannot go on stops as a whole, and its offsets can be trusted.
 
+use std::time::Duration;
+
 use krafka::Record;
 use nix::sys::signal::Signal;
 
@@ -15,8 +17,7 @@ async fn offsets(cluster: &Cluster) -> String {
     .await
 }
 
-/// Only the reader that gains a partition starts afresh, and so can notice.
-async fn forget_marks(cluster: &Cluster, topic: &mut Topic) {
+async fn delete_groups() {
     let admin = client().await.admin();
     let groups = admin
         .list_consumer_groups(Default::default())
@@ -26,6 +27,11 @@ async fn forget_marks(cluster: &Cluster, topic: &mut Topic) {
         .flatten()
         .flatten();
     admin.delete_consumer_groups(groups.map(|it| it.group_id), Default::default()).await.unwrap();
+}
+
+/// Only the reader that gains a partition starts afresh, and so can notice.
+async fn forget_marks(cluster: &Cluster, topic: &mut Topic) {
+    delete_groups().await;
     topic.grow(topic.partitions + 1).await;
     await_text(cluster, STATE, "failed Kafka may have been restored").await;
 }
@@ -102,4 +108,36 @@ async fn a_source_stops_if_a_tombstone_may_have_gone_unread() {
     run(&cluster, &["ALTER SOURCE s ACCEPT"]).await;
     catch_up(&cluster).await;
     assert_eq!(answer(&cluster, "TABLE t ORDER BY 1").await, ["0", "1", "6"]);
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn the_time_for_which_a_topic_went_unread_outlasts_a_restart_and_a_new_mark() {
+    const KEPT: Duration = Duration::from_secs(40);
+    const SETTINGS: &[(&str, &str)] =
+        &[("cleanup.policy", "compact"), ("delete.retention.ms", "40000")];
+    let _broker = BROKER.write().await;
+    let (mut idle, mut away, topic) =
+        (one_node().await, one_node().await, Topic::with(1, SETTINGS).await);
+    topic.send_numbers(0..1).await;
+    let start = async |cluster: &Cluster| {
+        run(cluster, &["CREATE TABLE t (n int PRIMARY KEY)", &topic.source("format = 'json'")])
+            .await;
+        catch_up(cluster).await;
+    };
+    start(&away).await;
+    away.kill(&[0]).await;
+    delete_groups().await;
+    start(&idle).await;
+    tokio::time::sleep(KEPT).await;
+    idle.kill(&[0]).await;
+    // Its marker is a gap, which no source can tell from a tombstone's.
+    snapshots::commit(&topic, [topic.number(1)].into_iter()).await;
+    idle.restart(0);
+    catch_up(&idle).await;
+    assert_eq!(answer(&idle, "TABLE t ORDER BY 1").await, ["0", "1"]);
+    away.restart(0);
+    await_text(&away, STATE, "failed Kafka may have been restored").await;
+    run(&away, &["ALTER SOURCE s ACCEPT"]).await;
+    await_text(&away, STATE, "failed Kafka may have dropped tombstones").await;
 }
