@@ -6,7 +6,7 @@
 
 **Cause.** They compared bits or ranks, by which no two forms are equal.
 
-**Fix.** A new function, for the types that have several forms, keeps the first unless a later one is beyond it. It is used once format 5 is in force. A view of format 4 is recalled if it does this with intervals. When history is handed on, the old and the new call count as the same.
+**Fix.** A new function, for the types that have several forms, keeps the first unless a later one is beyond it. It is used once format 5 is in force. A view of format 4 is recalled if it does this with intervals. A replacement that takes over such a view's history is planned by that format's rules, and so keeps the old call.
 
 **Not chosen.** A `CASE` would copy the arguments, which `random()` forbids. Recalling floats and numerics would fence every `sum(greatest(kw, 0))`, whose value is equal either way.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Both bounds carry it, and the cast looks through them.
 
-**Cost.** Views of format 4 are not recalled, and compute as before until they are backfilled again. One with such an expression in its groups or aggregates cannot hand its history to a replacement.
+**Cost.** Views of format 4 are not recalled, and compute as before until they are backfilled again.
 
 **Test.** `orders_draws_and_signs_match_postgres`.
 A script showed the bug before the fix. The test was written with the fix, and was not run without it.

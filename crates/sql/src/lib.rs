@@ -23,8 +23,8 @@ mod wide;
 
 pub use bind::{
     Action, Bound, Extras, KeyUse, MergeStep, Table, Tables, WorkTable, Writer, as_subquery, bind,
-    call_of_format_4, column_name, constant_as_sql, define_plain_view, draws_in_own_clauses,
-    expanded, is_default, keeps_key, outer_references, undefined_table, unnested,
+    column_name, constant_as_sql, define_plain_view, draws_in_own_clauses, expanded, is_default,
+    keeps_key, outer_references, undefined_table, unnested,
 };
 pub use datafusion::sql::sqlparser;
 pub use error::{error, external, refusal, too_many_rows};

@@ -72,7 +72,6 @@ pub use self::plain_view::define_plain_view;
 pub use self::recursion::WorkTable;
 pub use self::returning::{Extras, KeyUse, MergeStep};
 pub use self::rules::{Writer, constant_as_sql};
-pub use self::scalar::call_of_format_4;
 use self::subquery::Enclosing;
 pub use self::subquery::{as_subquery, outer_references};
 use crate::parse::too_deep;

@@ -15,7 +15,7 @@ use super::call::no_function;
 use super::coerce::{null_of, picked};
 use super::expr::{choose, rounded_time};
 use super::{Binder, Typed, refuse};
-use crate::functions::{Former, Function, IntervalPart, Kernel, Unit, check_template};
+use crate::functions::{Former, IntervalPart, Kernel, Unit, check_template};
 use crate::types::{Context, can_cast, is_exact, is_float, is_integer, is_time, numeric};
 use crate::value::MICROS_PER_DAY;
 use crate::{Zone, error};
@@ -190,7 +190,8 @@ impl Binder<'_> {
                     let since = release::Since::require(name)?;
                     Typed::call(Kernel::FirstExtreme { is_least, since }, values, data_type)
                 } else {
-                    any_extreme(values, is_least, data_type)
+                    let function = if is_least { core::least() } else { core::greatest() };
+                    picked(values, data_type, |values| function.call(values))
                 }
             }
             _ => return Ok(None),
@@ -471,22 +472,5 @@ impl Binder<'_> {
     fn constant_zone(&self, zone: &Typed) -> Result<Option<Zone>> {
         refuse(&[(zone.data_type == Some(Interval), "a time zone that is an interval")])?;
         zone.constant_text().map(|name| Zone::of_argument(name, self.format_1)).transpose()
-    }
-}
-
-/// `least` or `greatest`, which gives any of some equal values.
-fn any_extreme(values: Vec<Expr>, is_least: bool, data_type: ColumnType) -> Typed {
-    let function = if is_least { core::least() } else { core::greatest() };
-    picked(values, data_type, |values| function.call(values))
-}
-
-/// What stands for a call in the views of format 4, if that is another with an equal value.
-pub fn call_of_format_4(call: &Expr) -> Option<Expr> {
-    match (call, Function::of(call)?) {
-        (
-            Expr::ScalarFunction(call),
-            Function { kernel: Kernel::FirstExtreme { is_least, .. }, returns },
-        ) => Some(any_extreme(call.args.clone(), is_least, returns).expr),
-        _ => None,
     }
 }

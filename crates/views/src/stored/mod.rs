@@ -208,13 +208,7 @@ pub fn are_alike(drafts: [&Draft; 2], view: RelationId) -> Result<bool> {
 
 pub fn are_same(a: &[Expr], b: &[Expr]) -> bool {
     let mut writer = Writer::default();
-    // A view keeps its history though a later format has mended a function that it calls.
-    fn as_of_format_4(expr: &Expr) -> Expr {
-        let older = |part: &Expr| tidemark_sql::call_of_format_4(part).as_ref().map(as_of_format_4);
-        crate::expr::replace(expr.clone(), older)
-    }
-    let [a, b] = [a, b].map(|it| Vec::from_iter(it.iter().map(as_of_format_4)));
-    let [a, b] = [a, b].map(|it| writer.exprs(&it).map(|it| codec::to_vec(&it)));
+    let [a, b] = [a, b].map(|it| writer.exprs(it).map(|it| codec::to_vec(&it)));
     a.is_ok() && a == b
 }
 
