@@ -6,9 +6,9 @@
 
 **Cause.** An operator that read no outer column was computed once, and joined to the outer values, even if it drew.
 
-**Fix.** An operator that draws counts as depending on the outer row. A nested subquery, or a branch of a `UNION`, that names no outer column still runs once.
+**Fix.** An operator that draws counts as depending on the outer row. A nested subquery that names no outer column still runs once.
 
-**Failed attempt.** The first fix missed draws in an aggregate's argument, which a comparison with PostgreSQL then showed.
+**Failed attempt.** The first fix missed draws in an aggregate's argument, which a comparison with PostgreSQL then showed. An independent test of the fix, run by a model, found those in a branch of a `UNION` or a row of `VALUES`.
 
 **Cost.** `ORDER BY random()` there sorts its rows for each outer row, as it must.
 

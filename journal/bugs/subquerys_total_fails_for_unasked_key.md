@@ -10,6 +10,8 @@
 
 **Not chosen.** The same in a view of a stream whose aggregate cannot be split, as beside `stddev`. It would keep every row of the stream, so it still fails.
 
+**Failed attempt.** At first each such subquery copied all earlier ones, so 20 in one `WHERE` were refused. An independent test of the fix, run by a model, found that. Outer rows of over 64 operators are now not copied for this, and there the total still overflows.
+
 **Cost.** Such a subquery reads its outer rows twice, and has one more join. That was not measured.
 
 **Test.** `orders_draws_and_signs_match_postgres`.

@@ -477,12 +477,37 @@ impl Converter {
         if !self.is_query && !self.before_5 {
             self.convert_grouped_rows(node)?;
         }
-        let inputs: Vec<_> = node.inputs.iter().map(|input| self.query(input)).try_collect()?;
+        let inputs: Vec<_> = node
+            .inputs
+            .iter()
+            .enumerate()
+            .map(|(at, input)| self.branch(input, at > 0))
+            .try_collect()?;
         self.grouped.truncate(of_others);
         let (inputs, branches) = inputs.into_iter().map(|q| (q.tree, q.outputs)).unzip();
         let columns = self.columns_for(&node.schema);
         let outputs = columns.iter().copied().map(col).collect();
         Ok(Query { tree: Tree { op: Op::Union { columns, branches }, inputs }, outputs })
+    }
+
+    /// A branch of a correlated union draws for each outer row, even if it names none.
+    fn branch(&mut self, plan: &LogicalPlan, may_be_renamed: bool) -> Result<Query> {
+        let only_renames = |list: &df::Projection| {
+            let values = list.expr.iter().map(|it| it.clone().unalias());
+            values.eq(list.input.schema().iter().map(Expr::from))
+        };
+        match plan {
+            _ if !self.is_for_each_row => self.query(plan),
+            LogicalPlan::Projection(list) if may_be_renamed && only_renames(list) => {
+                self.branch(&list.input, false)
+            }
+            LogicalPlan::Projection(list)
+                if list.expr.iter().any(Expr::is_volatile) || draws_in_own_clauses(&list.input) =>
+            {
+                self.operator(plan)
+            }
+            _ => self.query(plan),
+        }
     }
 
     /// Gives all grouping sets copies of one tree, so that they pick the same [tied](crate::cohort::ties) rows.

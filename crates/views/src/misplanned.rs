@@ -113,5 +113,6 @@ fn keys_above_lists(tree: &Tree) -> Option<Ids> {
         Op::TopN { order, .. } => lengths.extend([order.len()]),
         op => lengths.extend(op.exprs().into_iter().filter_map(order_shown_by).map(<[_]>::len)),
     }
+    lengths.remove(&0);
     Some(lengths)
 }

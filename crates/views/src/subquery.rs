@@ -274,7 +274,7 @@ impl Converter {
         let is_filter = matches!(tree.op, Op::Filter(_));
         let may_fail =
             tree.op.exprs().into_iter().any(|expr| self.may_fail_unasked(expr, is_filter));
-        if (may_fail || self.may_overflow(&tree.op, &input)) && domain.is_exceeded.take() {
+        if (may_fail || self.may_overflow(&tree.op, &input, domain)) && domain.is_exceeded.take() {
             let (values, asked) = self.values_of(domain)?;
             let on = bound.values().cloned().zip(asked.into_values()).map(|(a, b)| same(a, b));
             let on: Vec<_> = on.collect();
@@ -301,11 +301,12 @@ impl Converter {
     }
 
     /// Whether an aggregate's totals can overflow, and so must be of only the keys that are asked for.
-    fn may_overflow(&self, op: &Op, input: &Tree) -> bool {
+    fn may_overflow(&self, op: &Op, input: &Tree, domain: &Domain) -> bool {
         let grows = |function: Function, argument: Option<&Expr>| {
             let of = argument.and_then(|it| self.types.of(it).ok());
             function != Function::Count
                 && !ignores_repeats(function)
+                && domain.rows.size() <= MAX_EXACT_OPERATORS
                 && of.is_some_and(|it| it.is_floating() || it == DataType::Binary)
         };
         match op {

@@ -123,6 +123,13 @@ pub(super) fn place_in_window(keys: &[SortExpr], exprs: &[Expr]) -> Option<SortE
     Some(Expr::from(place).sort(true, false))
 }
 
+/// A further key that tells apart the rows which tie on these, so that what each gives stays together.
+pub(super) fn place_among_ties(keys: &[SortExpr]) -> Option<SortExpr> {
+    let mut place = WindowFunction::new(ranking("row_number")?, Vec::new());
+    place.params.partition_by = keys.iter().map(|key| key.expr.clone()).collect();
+    Some(Expr::from(place).sort(true, false))
+}
+
 /// Whether no window sorts the rows by keys of its own. Absent if there is no window.
 pub(super) fn only_keyless_windows(exprs: &[Expr]) -> Option<bool> {
     let is_keyless = |call: &Expr| {

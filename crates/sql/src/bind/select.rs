@@ -16,7 +16,9 @@ use super::draws::draw_alike;
 use super::expand::gives_rows;
 use super::expr::column_name;
 use super::grouping::{Grouping, collect, columns_of, has_computed_key};
-use super::ordering::{inherit_order, only_keyless_windows, place_in_window, take_order};
+use super::ordering::{
+    inherit_order, only_keyless_windows, place_among_ties, place_in_window, take_order,
+};
 use super::scope::{Place, Scope, ScopeColumn, ambiguous};
 use super::subquery::has_subquery;
 use super::window::{check_window_names, has_aggregate_key, sort_key};
@@ -186,6 +188,8 @@ impl Binder<'_> {
             && let Some(place) = place_in_window(&inherited, &exprs)
         {
             inherited = vec![place];
+        } else if expands && !inherited.is_empty() {
+            inherited.extend(place_among_ties(&inherited));
         }
         exprs.extend(inherited.iter().map(|key| key.expr.clone()));
         if let Some(mut grouping) = grouping {

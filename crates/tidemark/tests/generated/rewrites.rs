@@ -85,12 +85,16 @@ async fn long_chains_of_laterals_and_widenings_match_postgres() {
         "LEFT JOIN LATERAL (SELECT sum(o.x0) FROM t o WHERE o.x0 < t.x0 + #) l# ON true",
         "CROSS JOIN LATERAL (SELECT count(*) FROM t o WHERE o.x0 < t.x0 + #) l#",
         "LEFT JOIN LATERAL (SELECT e FROM jsonb_array_elements(body) e WHERE e = '#') l# ON true",
+        ", LATERAL (SELECT sum(n::float8) FROM t o WHERE o.x0 = t.x0 GROUP BY o.x0) l#",
         "CROSS JOIN LATERAL (SELECT x@ + 1 AS x#) l#",
     ] {
         let link =
             |at: usize| link.replace('#', &at.to_string()).replace('@', &(at - 1).to_string());
         script += &format!("SELECT * FROM t {};\n", (1..=20).map(link).join(" "));
     }
+    let total =
+        |at| format!("(SELECT sum(n::float8) FROM t o WHERE o.x0 = t.x0 AND n > -{at}) > 0");
+    script += &format!("SELECT x0 FROM t WHERE {};\n", (1..=30).map(total).join(" AND "));
     for digits in 6..=36 {
         script += &format!("ALTER TABLE t ALTER n TYPE numeric({digits},{});\n", digits / 4);
         script += &format!("INSERT INTO t (n) VALUES ({digits} / 7.0), (NULL);\n");

@@ -17,6 +17,13 @@ FROM (SELECT unnest(tags) AS tag FROM (SELECT * FROM posts ORDER BY id DESC) s) 
 CREATE MATERIALIZED VIEW listed AS SELECT id, unnest(ARRAY[2, 1]) FROM generate_series(3, 1, -1) id LIMIT 3;
 CREATE MATERIALIZED VIEW valued AS SELECT unnest(a) FROM (VALUES (ARRAY[9, 8]), (ARRAY[2, 1])) v (a) LIMIT 3;
 INSERT INTO posts VALUES (201, '{z, y}');
+CREATE TABLE twins (g int, tags int[]);
+INSERT INTO twins VALUES (1, '{3, 1, 2}'), (1, '{3, 1, 2}'), (0, '{9}');
+-- ordered
+SELECT unnest(tags) FROM (SELECT * FROM twins ORDER BY g) s;
+CREATE MATERIALIZED VIEW apart AS SELECT array_agg(e) FROM (SELECT unnest(tags) AS e FROM (SELECT * FROM twins ORDER BY g) s) t;
+CREATE MATERIALIZED VIEW firsts AS SELECT unnest(tags) FROM (SELECT * FROM twins ORDER BY g) s LIMIT 3;
+INSERT INTO twins VALUES (1, '{3, 1, 2}');
 
 -- Each outer row has a draw of its own, and no more than one.
 SELECT count(DISTINCT u) FROM posts, LATERAL (SELECT gen_random_uuid() AS u, id) s;
@@ -24,6 +31,8 @@ SELECT count(DISTINCT x) FROM posts LEFT JOIN LATERAL (SELECT random() AS x, id 
 SELECT count(DISTINCT s.id) > 1 FROM posts, LATERAL (SELECT id FROM posts o ORDER BY random(), posts.id LIMIT 1) s;
 SELECT count(DISTINCT x) FROM posts, LATERAL (SELECT max(random()) AS x, id FROM generate_series(1, 2)) s;
 SELECT count(DISTINCT (SELECT max(random()) + id * 0 FROM generate_series(1, 2))) FROM posts;
+SELECT count(DISTINCT x) FROM posts, LATERAL (VALUES (random(), 0), (random(), id), (random(), 0)) v (x);
+WITH w AS (SELECT random() AS r) SELECT count(DISTINCT r) FROM posts, LATERAL (SELECT id * 0 AS r UNION ALL SELECT r FROM w) s;
 WITH w AS (SELECT max(random()) AS r FROM posts) SELECT count(DISTINCT (SELECT r + id * 0 FROM w)) FROM posts;
 SELECT count(DISTINCT k), count(*) FROM (SELECT round((random() * 3)::numeric) AS k FROM generate_series(1, 9000) GROUP BY 1) s;
 SELECT count(DISTINCT k), count(*) FROM (SELECT ARRAY[random() < 0.5] AS k FROM posts GROUP BY ROLLUP (1)) s;
