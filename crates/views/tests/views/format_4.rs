@@ -142,3 +142,23 @@ fn a_view_of_format_4_can_gain_a_column_though_the_new_rules_make_other_groups()
     let heir = [&new, catalog.find("v").unwrap()];
     assert_eq!(tidemark_views::columns_without_history(&catalog, heir).unwrap(), ["max"]);
 }
+
+#[test]
+fn a_fill_of_format_4_that_ends_after_the_recall_is_recalled_too() {
+    let name = "v";
+    let query = "SELECT kwh, y FROM sites JOIN rates
+                 ON (lo IS NULL OR lo <= n) AND (hi IS NULL OR n < hi)";
+    let mut catalog = with_view(&with_tables(CORNERS), name, query, false).unwrap();
+    let (home, cohort) = catalog.cohorts.last_key_value().unwrap();
+    let (merge, mut cohort) = (home.next(), cohort.clone());
+    cohort.filling = Some(Default::default());
+    catalog.cohorts.insert(merge, cohort);
+    let recall = |catalog: &mut Catalog| {
+        catalog.record(&Planner::default().report(catalog).unwrap().unwrap_or_default());
+        assert_eq!(catalog.fenced().map(|view| &view.name).join(" "), name);
+    };
+    recall(&mut catalog);
+    catalog.finish_fill(merge, Default::default());
+    recall(&mut catalog);
+    assert_eq!(catalog.renewable(&Expired::default()), [catalog.find(name).unwrap().id].into());
+}
