@@ -9,8 +9,9 @@ Control: no reader is suspended.
 import sys
 import time
 
-import lab
 from _keep import CONTROL, ask, run, verdict
+
+import lab
 
 with lab.Cluster(sys.argv[1], nodes=1) as cluster:
     run(

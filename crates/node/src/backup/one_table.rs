@@ -94,18 +94,12 @@ impl Node {
         }
         let fence = Some(fence_for(outline.id, old));
         if let Ok(found) = now.catalog.find(&name) {
-            let views = views_over(&outline.catalog, table);
-            let is_own = |id: &RelationId| {
-                *id == found.id || views.iter().any(|it| it.name == now.catalog.relations[id].name)
-            };
-            if !(found.fence.as_ref().is_some_and(|reason| reason.ends_with(UNWRITTEN))
-                && now.catalog.with_dependents([found.id].into()).iter().all(is_own))
-            {
+            if !found.fence.as_ref().is_some_and(|reason| reason.ends_with(UNWRITTEN)) {
                 return Err(Code::DUPLICATE_TABLE.error(format!(
                     "relation \"{name}\" already exists; drop it, or give another name with --as"
                 )));
             }
-            self.drop_relations(vec![found.id], true, &Default::default()).await?;
+            self.drop_relations(vec![found.id], false, &Default::default()).await?;
         }
         self.create_table(Relation {
             name: name.clone(),

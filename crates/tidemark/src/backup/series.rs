@@ -45,6 +45,14 @@ impl<'a> Series<'a> {
             let manifest = format!("{folder}{NAME}");
             // Some stores list a new object late.
             if sizes.contains_key(&manifest) || place.get(&manifest).await?.is_some() {
+                // A killed backup's manifest can arrive after the next has taken its number.
+                let epoch_in =
+                    async |it| Manifest::read(place, it).await.map(|it| it.outline.epoch);
+                if let Some(rival) = folders.get(&number).map(String::as_str)
+                    && epoch_in(rival).await? > epoch_in(folder).await?
+                {
+                    continue;
+                }
                 folders.insert(number, folder.to_owned());
             }
         }
@@ -123,7 +131,9 @@ impl<'a> Series<'a> {
             if kept < keep {
                 kept += usize::from(self.read_if_sound(number).await?.is_some());
             } else if let Some(folder) = self.folders.remove(&number) {
-                self.place.delete(&format!("{folder}{NAME}")).await?;
+                let manifest = format!("{folder}{NAME}");
+                self.sizes.remove(&manifest);
+                self.place.delete(&manifest).await?;
             }
         }
         self.tidy().await
@@ -135,7 +145,7 @@ impl<'a> Series<'a> {
         let may_be_dead = |path: &&String| {
             let (_, folder, rest) = split(path);
             let is_ours = ["tables/", "views/", "names/"].iter().any(|it| rest.starts_with(it));
-            is_ours && rest.contains(".parquet") && !finished.contains(folder)
+            (is_ours && rest.contains(".parquet") || rest == NAME) && !finished.contains(folder)
         };
         let mut dead: BTreeSet<_> = self.sizes.keys().filter(may_be_dead).cloned().collect();
         for number in self.numbers() {

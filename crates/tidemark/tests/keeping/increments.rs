@@ -104,6 +104,27 @@ async fn a_killed_backups_files_go_before_the_next_needs_their_room() {
 }
 
 #[tokio::test]
+async fn a_manifest_that_arrives_late_hides_no_later_backup() {
+    let (source, place) = (Cluster::start(&SMALL).await, TempDir::new().unwrap());
+    let folder = text(place.path());
+    back_up(&source, &place);
+    back_up(&source, &place);
+    let mut entries = place.path().read_dir().unwrap().map(|it| it.unwrap().path());
+    let killed = entries.find(|it| it.join("manifest.json").exists()).unwrap();
+    let manifest = fs::read(killed.join("manifest.json")).unwrap();
+    fs::remove_dir_all(killed).unwrap();
+    run(&source.connect(0).await, ["CREATE TABLE t AS SELECT 1 AS n"]).await;
+    back_up(&source, &place);
+    for late in ["backup-0002-00000000", "backup-0002-ffffffff"].map(|it| place.path().join(it)) {
+        fs::create_dir(&late).unwrap();
+        fs::write(late.join("manifest.json"), &manifest).unwrap();
+        succeeds(source.command(&["backup", folder, "--full"]));
+    }
+    let target = restored(&place, 2).await;
+    assert_eq!(rows(&target.connect(0).await, "TABLE t").await.unwrap(), ["1"]);
+}
+
+#[tokio::test]
 async fn a_backup_writes_only_what_has_changed_though_the_rows_have_gone_cold() {
     let (source, [place, store]) =
         (Cluster::start(&SMALL).await, [(); 2].map(|()| TempDir::new().unwrap()));
@@ -252,6 +273,9 @@ async fn an_unfinished_table_takes_no_write_and_a_rerun_makes_it_whole_whatever_
             refusal(&client, &step).await.as_deref(),
             (step == "TRUNCATE k").then_some("55000")
         );
+        run(&client, [format!("CREATE VIEW added AS TABLE {name}")]).await;
+        fails_with(restore(), "added");
+        run(&client, ["DROP VIEW added"]).await;
         succeeds(restore());
         run(&client, [insert.as_str(), "FLUSH"]).await;
         let all = format!("SELECT count(*), sum(n) FROM {name}; TABLE {name}_sum");
