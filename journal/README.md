@@ -24,9 +24,14 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [increments](increments.md) | Knowing what a backup already has by counting rows; restoring one table |
 | [cold-tier](cold-tier.md) | Sharing objects among replicas that share no files; what may be deleted |
 | [format](format.md) | Holding the stored format still |
+| [format-5](format-5.md) | Fixing entries and plans while serving beside 0.3.0, and recalling its wrong views |
 | [stored-graphs](stored-graphs.md) | Format 2, and storing each cohort's graph |
 | [fences](fences.md) | Refusing doubtful rows, and proving an earlier release's views sound |
 | [upgrade-review](upgrade-review.md) | Finding the stored views that an upgrade changes, or that an earlier fault may have spoiled |
+| [one-door](one-door.md) | One place that ends a transaction and says whether it is saved |
+| [names-at-commit](names-at-commit.md) | Acting on what names mean at the commit, and checking rights on what is read |
+| [hidden-rows](hidden-rows.md) | Hiding a stream's held rows, and why views still show theirs |
+| [stopping-a-source](stopping-a-source.md) | Having connectors prove their definition and place at each write |
 | [transactions](transactions.md) | Definitions and rows in one step; stale gateways; names |
 | [alter](alter.md) | Changing a table without touching its rows |
 | [role-limits](role-limits.md) | Limits that an analyst cannot lift |

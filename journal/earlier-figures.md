@@ -375,7 +375,7 @@ One run of a release build of `315140e1`, with `--scale 10 --jobs 3 --short-hist
 
 | outcome | cases |
 |---|---|
-| **A node was killed** | `slow-readers`, with 2,000 clients, at 293 MiB of 256. That is [a known issue](../docs/known-issues.md). |
+| **A node was killed** | `slow-readers`, with 2,000 clients, at 293 MiB of 256. That is [a known issue](../README.md#known-issues). |
 | Right and within the cap, but **stalled** | `median-group` for 6.8 s, and `lost-extreme` for 9.1 s |
 | **Failed** on a refusal that the case does not expect | `replaced-view`, whose 9M rows are [too many to exchange](../docs/view-history.md#replacing) |
 | Passed with the right answer | `chained-ctes`, `pattern-per-row`, `wide-query`, `wide-fill`, `wide-restart`, `wide-update`, `slow-expression`, `slow-aggregate`, and `wide-value` after a `RESUME` |

@@ -384,7 +384,7 @@ A release build of `6c5dd71c`, on 32 cores at a load of about 100. The clusters'
 
 | error | what happened | state then |
 |---|---|---|
-| `53100` | A large query failed while one node's disk was full. A sort that spills does so every time. | A [known issue](../docs/known-issues.md#disks) |
+| `53100` | A large query failed while one node's disk was full. A sort that spills does so every time. | A [known issue](../README.md#known-issues) |
 | `53200` | A query with a join of two streams found its node's memory for queries taken. The check allows that only to the three largest queries. | Open. The manual allows it. |
 | `55000` | While all clocks were wrong, an insert was refused whose rows would have expired at once. | The [manual](../docs/operations.md#clocks) says so, and the check does not yet allow it. |
 

@@ -7,8 +7,8 @@ if no bug shows, or if over a tenth of the scripts give no verdict: then the lab
 The scripts in mended/ test fixes that need the lab's faults. Each of those must hold.
 
 Needs root, iproute2, nftables, e2fsprogs, openssl, faketime, strace, PgBouncer, PostgreSQL's JDBC
-driver, a JDK, Maven, and SeaweedFS or micromamba. A script that upgrades from 0.1.0 or 0.2.0 is
-skipped unless BINARY_0_1 or BINARY_0_2 names a build of that.
+driver, a JDK, Maven, and SeaweedFS or micromamba. A script that upgrades from an earlier release is
+skipped unless a variable such as BINARY_0_3 names a build of that.
 """
 
 import argparse
