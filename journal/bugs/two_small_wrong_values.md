@@ -8,7 +8,7 @@
 
 **Fix.** Both bounds carry it, and the cast looks through them.
 
-**Cost.** Views of format 4 are not recalled, and compute as before until they are backfilled again.
+**Cost.** A view of format 4 is recalled for such a cast of floats, unless all are constants. One with a reversed range gives false until it is backfilled again.
 
 **Test.** `orders_draws_and_signs_match_postgres`.
 A script showed the bug before the fix. The test was written with the fix, and was not run without it.

@@ -1,5 +1,6 @@
 //! [Recalls](crate::recall) of views that the rules before format 5 have rewritten into another query.
 
+use arrow::datatypes::DataType;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use tidemark_base::Result;
 use tidemark_catalog::{Catalog, Cohort, Relation};
@@ -10,7 +11,7 @@ use crate::Rules;
 use crate::cohort::shares_a_choice;
 use crate::cohort::ties::order_shown_by;
 use crate::draft::{Draft, Node, Spec};
-use crate::expr::{any, as_column, col, columns_of, is_strict, is_time_bucket};
+use crate::expr::{any, as_column, col, columns_of, is_strict, is_time_bucket, returns};
 use crate::guards::plan_has;
 use crate::normal::{bind, normal_form};
 use crate::tree::{Ids, JoinKind, Op, Tree};
@@ -32,21 +33,37 @@ pub fn recall_rewritten(
     if nodes.iter().any(|node| misses_pairs(draft, node)) {
         return Some("have missed pairs in its join of points to periods");
     }
-    if bind(catalog, view, Rules::Format4).is_ok_and(|it| picks_an_interval(&it.plan)) {
+    let has = |rules, test: fn(&LogicalPlan) -> bool| {
+        bind(catalog, view, rules).is_ok_and(|it| test(&it.plan))
+    };
+    if has(Rules::Format4, casts_array_of_floats) && !has(Rules::Current, casts_array_of_floats) {
+        return Some("have rounded the elements of a cast array as floats");
+    }
+    if has(Rules::Format4, picks_an_interval) {
         return Some("have taken the wrong one of two equal intervals in least or greatest");
     }
     // A view that cannot be planned again has been judged for that by an earlier review.
     nodes.iter().any(picks).then(|| wrong_choice(catalog, view).ok()).flatten().flatten()
 }
 
+/// Those of a call of one of these functions.
+fn arguments<'a>(part: &'a Expr, names: &[&str]) -> &'a [Expr] {
+    match part {
+        Expr::ScalarFunction(call) if names.contains(&call.name()) => &call.args,
+        _ => &[],
+    }
+}
+
+fn casts_array_of_floats(plan: &LogicalPlan) -> bool {
+    let has_floats = |value: &Expr| {
+        matches!(value, Expr::ScalarFunction(call)
+            if matches!(returns(call), Some(DataType::List(of)) if of.data_type().is_floating()))
+    };
+    plan_has(plan, |part| arguments(part, &["cast"]).iter().any(has_floats))
+}
+
 /// Equal intervals can move a date by different numbers of days. Other equal values only look different.
 fn picks_an_interval(plan: &LogicalPlan) -> bool {
-    fn arguments<'a>(part: &'a Expr, names: &[&str]) -> &'a [Expr] {
-        match part {
-            Expr::ScalarFunction(call) if names.contains(&call.name()) => &call.args,
-            _ => &[],
-        }
-    }
     let is_rank = |part: &Expr| !arguments(part, &["interval_rank"]).is_empty();
     let picks = |part: &Expr| arguments(part, &["least", "greatest"]).iter().any(is_rank);
     plan_has(plan, picks)

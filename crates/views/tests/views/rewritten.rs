@@ -42,6 +42,7 @@ fn a_view_that_may_be_wrong_is_recalled_and_its_sound_neighbour_is_not() {
             "SELECT string_agg(e, '') FROM (SELECT unnest(tags) e FROM (SELECT * FROM s ORDER BY t) o) u",
             ("'')", "'' ORDER BY e)"),
         ),
+        ("SELECT (ARRAY[kw, 2.5])::int[] FROM s", ("(ARRAY[kw, 2.5])", "ARRAY[kw, 2.5]")),
         ("SELECT least(notice, '30') FROM s", ("notice", "kw")),
     ] {
         assert!(is_recalled(query), "{query}");
