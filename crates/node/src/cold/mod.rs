@@ -23,8 +23,8 @@ use self::listing::{ListObjects, Listings};
 pub(crate) use self::tending::keep_tending;
 use crate::Node;
 
-/// The object by which a store is known. A node that lacks it writes nothing there, for its folder
-/// may be a mount that is missing.
+/// The object by which a store is known. A node that lacks it, or sees another than its peers,
+/// moves no rows there, for its folder may be a mount that is missing.
 const MARKER: &str = "tidemark-cold-store";
 const CATCH_UP_WITHIN: Duration = Duration::from_secs(1);
 
@@ -45,6 +45,11 @@ requests! {
     ReadMarker => Bytes, 580, Control;
     HoldsAny => bool, 581, Bulk;
     ListObjects => Listings, 582, Bulk;
+}
+
+/// The store of something within a cluster's [own folder](Node::own_folder).
+fn store_of(url: &str) -> &str {
+    url.rsplit_once("/cluster-").map_or(url, |(store, _)| store)
 }
 
 impl Node {

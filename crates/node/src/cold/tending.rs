@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidemark_base::{Code, Epoch, Error, GroupId, Position, RegionId, RelationId, Result, env};
@@ -19,7 +20,7 @@ use tidemark_replication::Refusal;
 use tidemark_storage::{Goal, Moment, Outcome, Plan, Region, Sweep};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::HoldsAny;
+use super::{HoldsAny, ReadMarker, store_of};
 use crate::Node;
 use crate::corrections::Expirer;
 use crate::replicas::{Machine, Replica};
@@ -226,17 +227,18 @@ impl Visit {
             return Ok(false);
         };
         let (id, region) = (stream.id, self.id);
-        let mut folder = None;
-        if let Some(store) = store {
-            if self.current.catalog.cold.owned.contains(store) && !self.node.claims.is_saved(store)
-            {
-                return Ok(false);
+        let owned = &self.current.catalog.cold.owned;
+        let folder = match store {
+            Some(store) if owned.contains(store) && !self.node.claims.is_saved(store) => None,
+            Some(store) => {
+                Some(format!("{}table-{id}/region-{region}", self.node.own_folder(store)?))
             }
-            let marker = self.node.read_marker(store).await;
-            marker.map_err(|error| Code::IO_ERROR.error(error.message))?;
-            folder = Some(format!("{}table-{id}/region-{region}", self.node.own_folder(store)?));
-        }
-        let begin = move |it: Self| Ok(it.region.begin_entry(id, (folder, count), &it.moment));
+            None => self.region.last_cold_folder(id),
+        };
+        let Some(folder) = folder else { return Ok(false) };
+        self.check_shared(store_of(&folder)).await?;
+        let begin =
+            move |it: Self| Ok(it.region.begin_entry(id, (Some(folder), count), &it.moment));
         let Some(begin) = self.off_thread(begin).await? else { return Ok(false) };
         let begun_at = self.log(begin).await?;
         let plan = self.plan(goal, stream).await?.filter(|plan| plan.is_begun_at(begun_at));
@@ -248,6 +250,27 @@ impl Visit {
             self.node.replicas.cache.stores.delete(written).await?;
         }
         outcome.map(|_| true)
+    }
+
+    /// Fails unless most of the region's nodes see the marker that this one does. A folder under a
+    /// missing mount has none, or one of its own from a setting that was refused.
+    async fn check_shared(&self, store: &str) -> Result<()> {
+        let own = self.node.read_marker(store).await;
+        let own = own.map_err(|error| Code::IO_ERROR.error(error.message))?;
+        let mut others = self.tender.cluster.topology().replicas(GroupId::Region(self.id)).to_vec();
+        let mut wanted = others.len() / 2;
+        others.retain(|node| *node != self.node.id());
+        let ask = |node| timeout(ANSWER_WITHIN, self.node.net.call(node, ReadMarker(store.into())));
+        let mut answers = FuturesUnordered::from_iter(others.into_iter().map(ask));
+        while wanted > 0 {
+            let Some(answer) = answers.next().await else {
+                return Err(Code::IO_ERROR.error(format!(
+                    "other nodes do not see what this one does at {store}; is it mounted on all?"
+                )));
+            };
+            wanted -= usize::from(matches!(answer, Ok(Ok(seen)) if seen == own));
+        }
+        Ok(())
     }
 
     async fn carry_out(&self, mut plan: Plan, written: &mut Vec<String>) -> Result<Position> {
@@ -278,7 +301,7 @@ impl Visit {
                 if self.is_held(asked).await? {
                     continue;
                 }
-                self.node.read_marker(store).await?;
+                self.check_shared(store).await?;
                 self.node.replicas.cache.stores.delete(urls).await?;
             }
             return self.log(entry).await.map(|_| true);

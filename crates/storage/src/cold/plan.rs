@@ -95,6 +95,13 @@ fn due_through(segments: &[Arc<Segment>], stream: &Relation, now: Timestamp) -> 
 }
 
 impl Region {
+    /// Where a stream's objects were last written.
+    pub fn last_cold_folder(&self, stream: RelationId) -> Option<String> {
+        let contents = self.contents.lock();
+        let cold = contents.tail.cold.get(&stream)?;
+        cold.list.folders.get(cold.folder as usize).cloned()
+    }
+
     /// The entry that names `count` new objects, in a folder or else the stream's last. With none, it
     /// only lets the replicas forget more tombstones, and is absent if there are no more.
     pub fn begin_entry(
@@ -103,9 +110,9 @@ impl Region {
         (folder, count): (Option<String>, usize),
         moment: &Moment,
     ) -> Option<Bytes> {
+        let folder = folder.or_else(|| self.last_cold_folder(stream))?;
         let contents = self.contents.lock();
         let cold = contents.tail.cold.get(&stream);
-        let folder = folder.or_else(|| cold?.list.folders.get(cold?.folder as usize).cloned())?;
         let (version, before) = cold.map(|it| (it.version, it.promised)).unwrap_or_default();
         let buried = Buried::of(self.id, &contents.tail, stream);
         drop(contents);

@@ -94,8 +94,12 @@ impl Tiered {
     }
 
     fn knows_it_is_a_copy(&self) -> bool {
+        self.has_logged("this cluster is a copy")
+    }
+
+    fn has_logged(&self, words: &str) -> bool {
         let mut logs = self.cluster.nodes.iter().map(|it| fs::read_to_string(&it.log).unwrap());
-        logs.any(|log| log.contains("this cluster is a copy"))
+        logs.any(|log| log.contains(words))
     }
 
     /// Drops the table, and checks that the cluster gives up deleting before any object goes.
@@ -450,4 +454,61 @@ async fn objects_are_listed_by_their_times_and_a_replica_with_a_damaged_list_is_
         pages().iter().all(|it| fs::read(it).is_ok_and(|it| it != b"damaged")).then_some(())
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_reset_no_object_is_rewritten_in_a_store_without_its_marker() {
+    let it = Tiered::start("1").await;
+    let (before, marker) = (it.stored(), it.store.path().join("tidemark-cold-store"));
+    it.ask("ALTER SYSTEM RESET cold_store").await;
+    fs::rename(&marker, marker.with_extension("away")).unwrap();
+    it.ask("DELETE FROM t WHERE n = 1").await;
+    eventually("the rewrite is put off", async || {
+        let is_put_off = it.has_logged("cannot keep the cold tier up");
+        assert_eq!(it.stored(), before);
+        is_put_off.then_some(())
+    })
+    .await;
+    fs::rename(marker.with_extension("away"), &marker).unwrap();
+    it.await_only(2999).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_marker_of_a_refused_setting_does_not_pass_for_the_store() {
+    /// A node's working folder stands for what it has at a mount point.
+    async fn mount(cluster: &mut Cluster, folders: [&TempDir; 3]) -> Client {
+        cluster.kill(&[0, 1, 2]).await;
+        for (index, folder) in folders.iter().enumerate() {
+            let enter = ["env", "-C", text(folder.path())].map(String::from);
+            cluster.nodes[index].argv.splice(..0, enter);
+            cluster.restart(index);
+            cluster.nodes[index].argv.drain(..3);
+        }
+        cluster.await_ready().await;
+        cluster.connect(0).await
+    }
+    let set = "ALTER SYSTEM SET cold_store = 'file:///proc/self/cwd/cold'";
+    let mut cluster = Cluster::start(&["--regions", "1", "--partitions", "1"]).await;
+    let [store, own @ ..] = [(); 4].map(|()| TempDir::new().unwrap());
+    mount(&mut cluster, own.each_ref()).await;
+    for index in 0..3 {
+        let error = cluster.connect(index).await.batch_execute(set).await.unwrap_err();
+        assert_eq!(error.code().unwrap().code(), "22023");
+    }
+    let client = mount(&mut cluster, [&store; 3]).await;
+    run(&client, set).await;
+    run(&client, "ALTER SYSTEM SET epoch_history = '1s'").await;
+    run(&client, "CREATE TABLE t (n int) WITH (cold_after = '1 second')").await;
+    let client = mount(&mut cluster, own.each_ref()).await;
+    let mut it = Tiered { cluster, client, store };
+    it.ask("INSERT INTO t SELECT generate_series(1, 100)").await;
+    eventually("the upload is put off", async || {
+        let is_put_off = it.has_logged("is it mounted on all?");
+        assert!(own.iter().all(|folder| segments(folder.path()).is_empty()));
+        is_put_off.then_some(())
+    })
+    .await;
+    it.client = mount(&mut it.cluster, [&it.store; 3]).await;
+    await_cold(&it.cluster, &it.client, 100).await;
+    assert_eq!(it.ask("SELECT sum(n) FROM t").await, ["5050"]);
 }
