@@ -150,7 +150,7 @@ pub trait Fragment: Send + 'static {
 
 #[derive(Debug, Default)]
 pub struct Finished {
-    /// The remaining entries that stage the changes in the partition's log. None if nothing changed.
+    /// The remaining entries that stage the changes in the partition's log. There may be none.
     pub entries: Vec<Bytes>,
     /// The protocol fills in `consumed` and `staged_at`.
     pub report: OwnerReport,

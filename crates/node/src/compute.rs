@@ -195,6 +195,7 @@ impl Dataflow {
                 attempt,
                 committed: job.previous.attempt,
                 staging: Staging::new(attempt, base.version),
+                base: phase.is_none().then_some(base.version),
                 stages,
                 owner,
                 start,
@@ -253,6 +254,8 @@ struct Partition {
     attempt: Attempt,
     committed: Attempt,
     staging: Staging,
+    /// The version that it builds on, unless the partition is being split.
+    base: Option<Attempt>,
     stages: usize,
     owner: Owner,
     /// Present until the first stage, so that an attempt which fails before that forgets nothing.
@@ -294,7 +297,10 @@ impl Fragment for Partition {
         let Outcome { changes, rejected, effects, views, errors, queues, resident, split, .. } =
             outcome?;
         self.residents.put(self.id, [self.committed, self.attempt], resident);
-        let entries = match changes.is_empty() && !self.staging.has_begun() {
+        // Only a next version, even an empty one, tells the replicas that a drop has committed.
+        let store = self.replicas.store(self.id)?;
+        let frees_room = || self.base.is_some_and(|base| store.has_pending_drops(base));
+        let entries = match changes.is_empty() && !self.staging.has_begun() && !frees_room() {
             true => Vec::new(),
             false => self.staging.finish(&changes),
         };

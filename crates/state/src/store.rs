@@ -108,6 +108,7 @@ fn read_manifest(dir: &Path) -> Result<Option<Bytes>> {
 
 /// How far the log had come at some time.
 struct Mark {
+    has_history: bool,
     at: Instant,
     applied: Position,
     logged_bytes: usize,
@@ -120,7 +121,14 @@ impl Mark {
     fn of(ledger: &Ledger) -> Self {
         let patience = 0.75 + (env::random() % 500) as f64 / 1000.0;
         let (logged_bytes, attempts) = (ledger.logged_bytes, ledger.attempts);
-        Self { at: Instant::now(), applied: ledger.applied(), logged_bytes, attempts, patience }
+        Self {
+            at: Instant::now(),
+            applied: ledger.applied(),
+            has_history: ledger.has_history(),
+            logged_bytes,
+            attempts,
+            patience,
+        }
     }
 
     fn is_checkpoint_due(&self, ledger: &Ledger) -> bool {
@@ -128,11 +136,12 @@ impl Mark {
         let (bytes, entries) =
             (ledger.logged_bytes - self.logged_bytes, ledger.applied().0 - self.applied.0);
         let wanted_bytes = CHECKPOINT_LOG_BYTES as f64 * CONGESTION.patience(Instant::now());
+        let is_outdated = entries > 0 || self.has_history && !ledger.has_history();
         (passes(bytes, wanted_bytes as usize)
             && passes(ledger.attempts - self.attempts, CHECKPOINT_ATTEMPTS))
             || bytes >= MAX_LOG_BYTES
             || entries >= MAX_LOG_ENTRIES
-            || (entries > 0 && self.at.elapsed() >= MAX_CHECKPOINT_AGE.mul_f64(self.patience))
+            || (is_outdated && self.at.elapsed() >= MAX_CHECKPOINT_AGE.mul_f64(self.patience))
     }
 }
 
@@ -256,6 +265,15 @@ impl Store {
     /// Whether the last checkpoint failed for want of room, and would have freed more than it took.
     pub fn has_files_to_free(&self) -> bool {
         self.upkeep.lock().lacks_room_to_free
+    }
+
+    /// Whether this version is pending and has dropped arrangements. Those keep their room until
+    /// another version is staged on it.
+    pub fn has_pending_drops(&self, version: Attempt) -> bool {
+        let newest = self.ledger.lock().newest();
+        newest.values().next().zip(newest.get(&version)).is_some_and(|(committed, pending)| {
+            committed.stacks.keys().any(|id| !pending.stacks.contains_key(id))
+        })
     }
 
     pub fn tip(&self) -> Tip {
@@ -432,5 +450,32 @@ impl StateMachine for Store {
             Default::default();
         let _replaced = std::mem::replace(&mut *self.ledger.lock(), ledger);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::RunBuilder;
+
+    #[test]
+    fn a_checkpoint_whose_history_has_passed_is_replaced_without_a_further_entry() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Budget::new("state", 1 << 30)).unwrap();
+        let (id, mut run) = (ArrangementId(1), RunBuilder::new());
+        run.push(b"key", Some(b"value"));
+        let filled = Changes { runs: [(id, run.finish())].into(), ..Changes::default() };
+        let dropped = Changes { dropped: vec![id..id.next()], ..Changes::default() };
+        for (n, changes) in (1..).zip([filled, dropped, Changes::default()]) {
+            store.apply(Position(n), changes.entries(Attempt(n), Attempt(n - 1)).remove(0));
+            assert_eq!(store.has_pending_drops(Attempt(n)), n == 2);
+        }
+        store.save_checkpoint().unwrap();
+        for (oldest, has_runs) in [(1, true), (3, false)] {
+            store.upkeep.lock().last_checkpoint.patience = 0.01;
+            store.upkeep.lock().last_checkpoint.at -= Duration::from_secs(1);
+            store.maintain(Attempt(oldest)).unwrap();
+            assert_eq!(!store.upkeep.lock().saved_runs().unwrap().is_empty(), has_runs);
+        }
     }
 }

@@ -5,6 +5,7 @@ mod archive;
 mod backups;
 mod buckets;
 mod cold;
+mod dropping;
 mod erasing;
 mod expiry;
 mod fences;
