@@ -2,6 +2,7 @@
 //!
 //! A change to the catalog is logged in the meta group, and takes effect with the next epoch.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -324,6 +325,24 @@ impl Node {
             let why = "rows may have expired in a view that fails, or that has yet to catch up";
             refusal.code.error(format!("{why}, so {refusal}"))
         })
+    }
+
+    /// The views that `forget_expired` may cost what other tables than these gave them. Rows that
+    /// have yet to expire count too, since they may do so before the commit.
+    pub async fn forgetful_views(
+        &self,
+        tables: &BTreeSet<RelationId>,
+    ) -> Result<Vec<Arc<Relation>>> {
+        self.flush().await?;
+        let (epoch, stats) = self.cluster()?.census().await?;
+        let snapshot = self.snapshot_held(epoch).await?;
+        let catalog = &snapshot.catalog;
+        let mut expired = expired(catalog, &stats, snapshot.pinned_at);
+        for source in catalog.live().filter(|it| it.retention.is_some()) {
+            expired.sources.extend(catalog.cohorts.keys().map(|cohort| (*cohort, source.id)));
+        }
+        let losses = catalog.losses(&catalog.refilled_by(tables, &expired), tables, &expired);
+        Ok(losses.iter().map(|loss| catalog.relations[&loss.view].clone()).collect())
     }
 
     /// Makes the change that goes with a `TRUNCATE` whose rows were deleted one by one.

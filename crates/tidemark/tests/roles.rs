@@ -366,3 +366,30 @@ async fn http_takes_the_same_logins_and_shows_strangers_no_data() {
         assert!(!page.starts_with("HTTP/1.1 40") && !page.contains("hush"), "{page}");
     }
 }
+
+#[tokio::test]
+async fn only_a_views_owner_may_truncate_away_its_history_from_other_tables() {
+    let (cluster, admin) = with_ann("1").await;
+    let ann = ann(&cluster.nodes[0]).await;
+    for sql in [
+        "CREATE TABLE s (ts timestamptz, a int) WITH (time_column = 'ts', retention = '1 day')",
+        "CREATE MATERIALIZED VIEW joint AS
+            SELECT sum(a) FROM (SELECT a FROM s UNION ALL SELECT a FROM t) x",
+        "GRANT TRUNCATE ON s, t TO ann",
+    ] {
+        admin.batch_execute(sql).await.unwrap();
+    }
+    let truncate = "TRUNCATE t WITH (forget_expired)";
+    ann.batch_execute("TRUNCATE s WITH (forget_expired)").await.unwrap();
+    assert_denied(ann.batch_execute(truncate).await);
+    let fill = "INSERT INTO s VALUES ('2001-01-01', 100), (now(), 2); INSERT INTO t VALUES (30)";
+    admin.batch_execute(fill).await.unwrap();
+    assert_denied(ann.batch_execute(truncate).await);
+    assert_eq!(rows(&admin, "FLUSH; TABLE joint").await.unwrap(), ["132"]);
+    ann.batch_execute("TRUNCATE t").await.unwrap();
+    assert_eq!(rows(&admin, "FLUSH; TABLE joint").await.unwrap(), ["102"]);
+    let give = "GRANT SELECT ON s TO ann; ALTER MATERIALIZED VIEW joint OWNER TO ann";
+    admin.batch_execute(give).await.unwrap();
+    ann.batch_execute(truncate).await.unwrap();
+    assert_eq!(rows(&admin, "FLUSH; TABLE joint").await.unwrap(), ["2"]);
+}

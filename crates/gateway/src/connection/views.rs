@@ -108,6 +108,9 @@ impl Connection {
             streams.extend(table.is_stream().then_some(table.id));
         }
         let names = &names[..];
+        if forgets_expired {
+            self.authorize_forgetting(catalog, names).await?;
+        }
         if !streams.is_empty() && self.settings.write_id.is_some() {
             // No write carries the name, so a repeat would empty the stream again.
             return Err(Error::unsupported("a write_id for TRUNCATE of a stream"));
@@ -135,6 +138,23 @@ impl Connection {
             self.draft(&Definition::EndTruncation(Change::CountTruncation(streams).into())).await?;
         }
         Ok(())
+    }
+
+    /// The right to truncate a table covers what it gave a view. Other history is the view's owner's.
+    async fn authorize_forgetting(&self, catalog: &Catalog, names: &[String]) -> Result<()> {
+        if self.user.is_tidemark() {
+            return Ok(());
+        }
+        let tables = names.iter().map(|name| Ok(catalog.find(name)?.id));
+        let mut tables = tables.collect::<Result<BTreeSet<_>>>()?;
+        tables.retain(|table| !is_provisional(*table));
+        let views = self.shared.node.forgetful_views(&tables).await?;
+        let why = "since forget_expired would take what other tables' expired rows gave it";
+        self.authorize(|rights| {
+            let owned = views.iter().try_for_each(|view| rights.check_owner(view));
+            owned.map_err(|error| error.code.error(format!("{}, {why}", error.message)))
+        })
+        .await
     }
 
     async fn truncate_keyed(
