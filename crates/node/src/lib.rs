@@ -75,7 +75,7 @@ pub use keyed::keys_of;
 pub use memory::resident_bytes;
 pub use paces::Periods;
 pub use reads::{Placement, Snapshot};
-pub use recovery::{Recoveries, recover};
+pub use recovery::{Recoveries, recover, running_nodes};
 pub use sight::Sight;
 pub use spools::{SpoolMark, SpoolWriter};
 pub use status::{NodeStatus, Status, status};

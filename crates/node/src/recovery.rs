@@ -23,8 +23,9 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use tidemark_base::release::Since;
 use tidemark_base::{
-    Code, Decision, GroupId, Homes, Position, RegionId, RelationId, Result, WriteAt, env,
+    Code, Decision, GroupId, Homes, NodeId, Position, RegionId, RelationId, Result, WriteAt, env,
 };
 use tidemark_cluster::{Need, requests};
 use tidemark_meta::{Command, EpochRecord, Recover as Step, Recovering, Recovery, RecoveryPlan};
@@ -35,6 +36,7 @@ use tokio::time::{sleep, timeout};
 
 pub(crate) use self::stalls::keep_noting_stalls;
 use self::survey::Survey;
+pub use self::survey::running_nodes;
 use crate::Node;
 
 const MAX_TRIES: u32 = 10;
@@ -60,6 +62,10 @@ pub struct Recoveries {
 #[derive(Serialize, Deserialize)]
 struct Recover;
 
+/// With the nodes that have answered the command itself, and so are not lost.
+#[derive(Serialize, Deserialize)]
+struct RecoverWith(BTreeSet<NodeId>, Since<5>);
+
 #[derive(Serialize, Deserialize)]
 struct GoOnAlone(GroupId, Revival);
 
@@ -77,14 +83,24 @@ struct FetchSequel(GroupId, Extent);
 requests! {
     FetchSequel => Vec<Bytes>, 537, Bulk;
     Recover => Recoveries, 502, Control;
+    RecoverWith => Recoveries, 529, Control;
     GoOnAlone => (), 504, Bulk;
     Append => Position, 530, Control;
     FetchRecovering => (Recovering, Terms), 531, Bulk;
 }
 
 /// Has the node at `address` revive every group that has no leader. Saved writes may be lost.
-pub async fn recover(address: &str, secret: &[u8]) -> Result<Recoveries> {
-    Net::client(secret).call_address(address, Recover).await
+/// It refuses if it is cut off from one of the [`running_nodes`].
+pub async fn recover(
+    address: &str,
+    secret: &[u8],
+    running: BTreeSet<NodeId>,
+) -> Result<Recoveries> {
+    let net = Net::client(secret);
+    match Since::require("a check for a split network") {
+        Ok(since) => net.call_address(address, RecoverWith(running, since)).await,
+        Err(_) => net.call_address(address, Recover).await,
+    }
 }
 
 fn refused(group: GroupId) -> impl Fn(Refusal) -> tidemark_base::Error {
@@ -98,9 +114,11 @@ impl Node {
         self.serve_later_writes();
         self.serve_keyed_tables();
         // It goes on if the operator's connection is lost.
-        self.net.serve_with(self, |node, _, _: Recover| async move {
-            tokio::spawn(node.recover()).await.map_err(tidemark_base::Error::internal)?
-        });
+        let recover = |node: Arc<Self>, running| async move {
+            tokio::spawn(node.recover(running)).await.map_err(tidemark_base::Error::internal)?
+        };
+        self.net.serve_with(self, move |node, _, _: Recover| recover(node, BTreeSet::new()));
+        self.net.serve_with(self, move |node, _, RecoverWith(running, _)| recover(node, running));
         self.net.serve_with(self, |node, _, GoOnAlone(group, revival)| async move {
             let host = node.cluster()?.host();
             host.accept_risk(group, revival).await?;
@@ -127,10 +145,11 @@ impl Node {
         });
     }
 
-    async fn recover(self: Arc<Self>) -> Result<Recoveries> {
+    async fn recover(self: Arc<Self>, running: BTreeSet<NodeId>) -> Result<Recoveries> {
         let (mut recoveries, mut tries) = (Recoveries::default(), 1);
         loop {
             let survey = self.survey_all().await?;
+            self.check_none_is_missed(&survey, &running)?;
             match self.try_to_recover(survey, &mut recoveries).await {
                 Ok(()) => return Ok(recoveries),
                 Err(error) if tries == MAX_TRIES => return Err(error),

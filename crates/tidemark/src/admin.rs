@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::credentials::{SecretArgs, read_secret};
 use crate::node::DEFAULT_ADDRESS;
-use crate::process::{say, warn};
+use crate::process::say;
 use crate::up::Layout;
 
 /// How long `init` waits for nodes that are still starting.
@@ -58,7 +58,7 @@ pub struct InitArgs {
     /// How many shares the state of views is kept in at first [default: four a node, from 12 to 24]
     #[arg(long, value_name = "N")]
     partitions: Option<u32>,
-    /// Waits until this many nodes have found each other
+    /// Waits until this many nodes have found each other. A cluster of one needs 1 [default: 2]
     #[arg(long, value_name = "N")]
     nodes: Option<usize>,
     #[command(flatten)]
@@ -74,28 +74,28 @@ pub async fn init(args: InitArgs) -> anyhow::Result<()> {
     let founding = Founding {
         regions: args.regions,
         partitions: args.partitions,
-        nodes: args.nodes,
+        // A node that finds no other may be cut off from the cluster that it belongs to.
+        nodes: args.nodes.or(Some(2)),
         is_private: false,
     };
     // Only one node is asked: two founders would reserve nodes against each other.
-    let nodes = found(&addresses[0], &secret, founding, INIT_PATIENCE).await?;
-    say("founded the cluster");
-    if nodes == 1 && args.nodes.is_none() {
-        warn(
-            "the new cluster has one node. If that belongs to a cluster which it cannot reach, stop \
-             it before any client writes, and empty its folder. --nodes N founds none of fewer than N",
-        );
+    match found(&addresses[0], &secret, founding, INIT_PATIENCE).await {
+        Err(error) if error.code == Code::NOT_READY && args.nodes.is_none() => {
+            bail!("{error}; to found a cluster of one node, give --nodes 1")
+        }
+        founded => founded?,
     }
+    say("founded the cluster");
     Ok(())
 }
 
-/// Founds a cluster, trying again while its nodes are starting. Returns how many it has.
+/// Founds a cluster, trying again while its nodes are starting.
 pub async fn found(
     address: &str,
     secret: &[u8],
     founding: Founding,
     patience: Duration,
-) -> tidemark_base::Result<usize> {
+) -> tidemark_base::Result<()> {
     let deadline = Instant::now() + patience;
     loop {
         match tidemark_node::found(address, secret, founding.clone()).await {
@@ -105,7 +105,7 @@ pub async fn found(
             {
                 sleep(Duration::from_millis(50)).await
             }
-            outcome => return outcome,
+            outcome => return outcome.map(drop),
         }
     }
 }
@@ -199,8 +199,9 @@ pub struct RecoverArgs {
 
 pub async fn recover(args: RecoverArgs) -> anyhow::Result<()> {
     let (addresses, secret) = args.target.resolve()?;
-    let asked =
-        first_answer(&addresses, RECOVERY_PATIENCE, |node| tidemark_node::recover(node, &secret));
+    let running = tidemark_node::running_nodes(&addresses, &secret).await;
+    let recover = |node| tidemark_node::recover(node, &secret, running.clone());
+    let asked = first_answer(&addresses, RECOVERY_PATIENCE, recover);
     let Recoveries { earlier, own } = asked.await.context("no node could recover the cluster")?;
     if let Some(earlier) = &earlier {
         let age_s = Timestamp::now().since(earlier.at).as_secs();

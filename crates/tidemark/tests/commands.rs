@@ -150,10 +150,14 @@ async fn a_node_waits_for_init_and_checks_the_secret_and_the_password() {
     assert_eq!(lent.get("/readyz").await, Some(503));
 
     let init = |secret| {
-        let arguments = ["init", "--regions", "2", "--connect", value("--listen")];
+        let arguments = ["init", "--nodes", "1", "--regions", "2", "--connect", value("--listen")];
         tidemark().args(arguments).env("TIDEMARK_SECRET", secret).output().unwrap()
     };
     assert_refused(init("not the secret of this cluster"), "secret");
+    let mut unasked = tidemark();
+    unasked.args(["init", "--connect", value("--listen")]).env("TIDEMARK_SECRET", SECRET);
+    assert_refused(unasked.output().unwrap(), "to found a cluster of one node, give --nodes 1");
+    assert_eq!(lent.get("/readyz").await, Some(503));
     assert!(init(SECRET).status.success());
     lender.await_ready().await;
     let refusal = connect(&lent.url_for("tidemark", "wrong")).await.unwrap_err();

@@ -234,6 +234,37 @@ async fn a_lone_survivor_waits_until_an_operator_accepts_the_risk() {
     await_answer(&cluster, AGREE, "4 4").await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn recover_gives_up_no_node_that_it_can_reach() {
+    let mut cluster = Cluster::start(&["--regions", "2", "--partitions", "1"]).await;
+    let create = "CREATE TABLE t (x int); INSERT INTO t VALUES (7)";
+    cluster.connect(0).await.batch_execute(create).await.unwrap();
+    cluster.kill(&[0, 1, 2]).await;
+    // Each listens where only the command looks for it.
+    let (before, mut moved) = (cluster.nodes.clone(), Vec::new());
+    let value = |index: usize, flag| {
+        &**before[index].argv.iter().skip_while(|word| *word != flag).nth(1).unwrap()
+    };
+    for index in 0..3 {
+        moved.push(value(index, "--flight"));
+        cluster.set_flag(index, "--advertise", value(index, "--listen"));
+        cluster.set_flag(index, "--listen", moved[index]);
+        cluster.set_flag(index, "--flight", "127.0.0.1:0");
+    }
+    cluster.restart_survivors(&[0, 1, 2]).await;
+    let mut command = harness::tidemark();
+    command.args(["recover", "--accept-data-loss", "--connect", &moved.join(",")]);
+    let output = command.args(["--secret-file", value(0, "--secret-file")]).output().unwrap();
+    let refusals = String::from_utf8_lossy(&output.stderr).matches("is not lost").count();
+    assert_eq!((output.status.success(), refusals), (false, 3), "{output:?}");
+
+    cluster.kill(&[0, 1, 2]).await;
+    cluster.nodes = before;
+    cluster.restart_survivors(&[0, 1, 2]).await;
+    cluster.await_ready().await;
+    await_answer(&cluster, "FLUSH; SELECT x, current_epoch() < 1e12 FROM t", "7 t").await;
+}
+
 /// Runs `recover`, and returns what it prints.
 fn recover(cluster: &Cluster) -> String {
     let recovery = cluster.command(&["recover", "--accept-data-loss"]);

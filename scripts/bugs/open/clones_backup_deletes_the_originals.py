@@ -30,7 +30,10 @@ with Cluster(sys.argv[1], nodes=1) as cluster:
         node.data = node.folder / "new"
         shutil.rmtree(node.data, ignore_errors=True)
         cluster.start(1)
-        assert any(cluster.command("init").returncode == 0 or time.sleep(0.3) for _ in range(100))
+        assert any(
+            cluster.command("init", "--nodes=1").returncode == 0 or time.sleep(0.3)
+            for _ in range(100)
+        )
         cluster.wait_whole()
 
     run("CREATE TABLE readings (id int); INSERT INTO readings VALUES (1)")

@@ -56,7 +56,10 @@ with Cluster(sys.argv[1], nodes=1) as cluster:
     else:
         cluster.swap_disk(1)
         cluster.start(1)
-        assert any(cluster.command("init").returncode == 0 or time.sleep(0.3) for _ in range(100))
+        assert any(
+            cluster.command("init", "--nodes=1").returncode == 0 or time.sleep(0.3)
+            for _ in range(100)
+        )
         cluster.wait_whole()
         assert cluster.command("restore", place).returncode == 0
     while insert(3) <= last:

@@ -79,6 +79,6 @@ export async function lockedNode(password) {
     "started",
     env,
   );
-  execFileSync(BINARY, ["init", "--connect", listen], { env });
+  execFileSync(BINARY, ["init", "--nodes", "1", "--connect", listen], { env });
   return { url: `http://${http}`, stop };
 }

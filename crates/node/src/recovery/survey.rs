@@ -1,6 +1,6 @@
 //! Finding the surviving replicas, without the meta group.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,13 +10,15 @@ use tidemark_base::{Code, Epoch, GroupId, NodeId, Position, Result, Timestamp};
 use tidemark_catalog::Catalog;
 use tidemark_cluster::requests;
 use tidemark_meta::{EpochRecord, Settings, Topology};
+use tidemark_net::Net;
 use tidemark_replication::{Extent, Health, Status};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Node;
 
 /// A group counts as stranded only if it has no leader for this long.
 const ELECTION_WITHIN: Duration = Duration::from_secs(5);
+const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(100);
 
 /// An epoch and its catalog.
@@ -104,7 +106,50 @@ impl Survey {
     }
 }
 
+/// The nodes with replicas that answer a command, at these addresses or at any that they know of.
+pub async fn running_nodes(addresses: &[String], secret: &[u8]) -> BTreeSet<NodeId> {
+    let (net, mut known) = (&Net::client(secret), BTreeSet::from_iter(addresses.iter().cloned()));
+    let (mut asked, mut running, mut newest) = (BTreeSet::new(), BTreeSet::new(), 0);
+    while asked != known {
+        let ask = |address: String| async move {
+            let call = net.call_address(&address, Inventory { topology_version: newest });
+            timeout(ANSWER_WITHIN, call).await.ok()?.ok()
+        };
+        let stocks = join_all((&known - &asked).into_iter().map(ask)).await;
+        asked.clone_from(&known);
+        for Stock { holdings, topology, .. } in stocks.into_iter().flatten() {
+            running.extend(holdings.first().map(|(_, holding)| holding.node));
+            if let Some(topology) = topology {
+                newest = newest.max(topology.version);
+                known.extend(topology.nodes.values().map(|node| node.address.clone()));
+            }
+        }
+    }
+    running
+}
+
 impl Node {
+    /// A group only looks stranded from one side of a split network. The other may confirm writes.
+    pub(super) fn check_none_is_missed(
+        &self,
+        survey: &Survey,
+        running: &BTreeSet<NodeId>,
+    ) -> Result<()> {
+        let topology = self.cluster()?.topology();
+        let is_missed = |id| running.contains(id) && !survey.nodes.contains_key(id);
+        match topology.nodes.iter().find(|(id, _)| is_missed(*id)) {
+            Some((id, node)) if survey.stranded().next().is_some() => {
+                Err(Code::WRONG_STATE.error(format!(
+                    "node {id} ({}) is not lost: it answers this command, but not node {}; \
+                     mend the network between them, or stop the nodes that are to be given up",
+                    node.address,
+                    self.id()
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub(super) fn serve_surveys(self: &Arc<Self>) {
         self.net.serve_with(self, |node, _, Inventory { topology_version }| async move {
             node.stock(topology_version).await

@@ -114,7 +114,7 @@ async fn start(layout: &mut Layout, fleet: &RefCell<Fleet>) -> anyhow::Result<()
         match admin::found(&addresses[0], &secret, founding, FOUNDING_PATIENCE).await {
             // An earlier run was stopped between founding and noting it.
             Err(error) if error.code == Code::WRONG_STATE => {}
-            founded => _ = founded.context("cannot found the cluster")?,
+            founded => founded.context("cannot found the cluster")?,
         }
         layout.is_founded = true;
         layout.save()?;

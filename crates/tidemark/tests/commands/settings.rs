@@ -56,7 +56,15 @@ impl Lone {
             events(&dir).into_iter().find(|event| event["message"] == "started")
         });
         let started = started.await;
-        let init = ["init", "--regions", "2", "--connect", started["listen"].as_str().unwrap()];
+        let init = [
+            "init",
+            "--nodes",
+            "1",
+            "--regions",
+            "2",
+            "--connect",
+            started["listen"].as_str().unwrap(),
+        ];
         let output = command(&dir, &init).output().unwrap();
         assert!(output.status.success(), "{output:?}");
         let node = Self { _process: process, dir, started };

@@ -37,7 +37,7 @@ async fn run(cluster: &Cluster, index: usize, sql: &str) -> Vec<String> {
 }
 
 fn init(cluster: &Cluster) -> Result<(), String> {
-    let output = cluster.command(&["init", "--regions", "2", "--partitions", "1"]);
+    let output = cluster.command(&["init", "--nodes=1", "--regions", "2", "--partitions", "1"]);
     let said = String::from_utf8(output.stderr).unwrap();
     output.status.success().then_some(()).ok_or(said)
 }
