@@ -11,4 +11,4 @@
 **Cost.** None beyond that check's.
 
 **Test.** `after_a_reset_no_object_is_rewritten_in_a_store_without_its_marker`.
-A script showed the bug before the fix. The test was written with the fix, and was not run without it.
+It fails against the program of 0.3.0.

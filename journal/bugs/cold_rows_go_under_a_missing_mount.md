@@ -11,4 +11,4 @@
 **Cost.** One small read on each replica's node for each upload or sweep. Rows stay local while most of those nodes cannot read the store. A mount that goes between the check and the write is not noticed.
 
 **Test.** `the_marker_of_a_refused_setting_does_not_pass_for_the_store`.
-A script showed the bug before the fix. The test was written with the fix, and was not run without it.
+It fails against the program of 0.3.0.

@@ -11,4 +11,4 @@
 **Cost.** One small entry for each partition after a drop, and one more checkpoint when a partition falls quiet. Rows that a partition's last `DELETE` took still wait for its next change.
 
 **Test.** `a_keyed_table_and_its_view_give_their_room_back_though_nothing_changes_afterwards` and `a_checkpoint_whose_history_has_passed_is_replaced_without_a_further_entry`.
-A script showed the bug before the fix. The test was written with the fix, and was not run without it.
+The first fails against the program of 0.3.0. The second was not run without the fix.

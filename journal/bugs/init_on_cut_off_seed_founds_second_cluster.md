@@ -11,4 +11,4 @@
 **Cost.** Scripts that found a cluster of one need `--nodes 1`; without it they fail after 30 s. Two emptied nodes that are cut off together can still found a cluster, unless `--nodes` or `--join` names more.
 
 **Test.** `a_node_waits_for_init_and_checks_the_secret_and_the_password`.
-A script showed the bug before the fix. The test was written with the fix, and was not run without it.
+It fails against the program of 0.3.0.

@@ -11,4 +11,4 @@
 **Cost.** Up to 5 s for each round of calls with a silent node. The request is new, so the check is made only once format 5 is in force. A majority that the command cannot reach either is still given up, on the operator's word.
 
 **Test.** `recover_gives_up_no_node_that_it_can_reach`.
-A script showed the bug before the fix. The test was written with the fix, and was not run without it.
+It fails against the program of 0.3.0.

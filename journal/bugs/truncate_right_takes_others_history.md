@@ -11,4 +11,4 @@
 **Cost.** Such a statement gets `42501` even if nothing has expired yet, and even from the table's owner. A plain `TRUNCATE` or `DELETE` works as before. A view that is created between the check and the commit is not covered.
 
 **Test.** `only_a_views_owner_may_truncate_away_its_history_from_other_tables`.
-A script showed the bug before the fix. The test was written with the fix, and was not run without it.
+It fails against the program of 0.3.0.
