@@ -77,7 +77,7 @@ mod tests {
         }
         await_both_regions(survivor, true).await;
 
-        crate::recover(survivor.net().address(), SECRET).await.unwrap();
+        crate::recover(survivor.net().address(), SECRET, [survivor.id()].into()).await.unwrap();
         await_both_regions(survivor, false).await;
         survivor.shutdown().await;
     }
