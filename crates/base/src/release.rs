@@ -20,8 +20,11 @@ use crate::{Code, Result};
 
 /// The first version whose release can serve beside the next.
 const FIRST_ROLLING: u8 = 4;
-/// The earliest version that this release can write, and so that its peers may have.
+/// The earliest version that this release can write.
 pub const OLDEST_WRITTEN: u8 = FORMAT_VERSION - (FORMAT_VERSION > FIRST_ROLLING) as u8;
+/// The earliest that its peers may write. An empty node or a command of the release before
+/// [holds back](hold_back) one version further, until it has heard from the cluster.
+pub const OLDEST_HEARD: u8 = OLDEST_WRITTEN - (OLDEST_WRITTEN > FIRST_ROLLING) as u8;
 
 static IN_FORCE: AtomicU8 = AtomicU8::new(FORMAT_VERSION);
 

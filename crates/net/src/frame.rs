@@ -9,7 +9,7 @@ use std::io::IoSlice;
 
 use bytes::{Buf, BufMut, Bytes};
 use tidemark_base::codec::FORMAT_VERSION;
-use tidemark_base::release::{self, OLDEST_WRITTEN};
+use tidemark_base::release::{self, OLDEST_HEARD};
 use tidemark_base::{Code, Error, Result};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -94,7 +94,7 @@ impl Header {
             return Err(violation("a frame's header does not match its checksum"));
         }
         let version = fields.get_u8();
-        if !(OLDEST_WRITTEN..=FORMAT_VERSION).contains(&version) {
+        if !(OLDEST_HEARD..=FORMAT_VERSION).contains(&version) {
             return Err(Code::NOT_SUPPORTED.error(format!(
                 "the peer speaks protocol version {version}, and this release speaks version {FORMAT_VERSION}"
             )));

@@ -13,7 +13,7 @@ const SHAPES: &str = concat!(
 );
 /// These fail, which a split would wait for. Or release 0.3.0 refuses them, or has them wrong for any rows.
 const LEFT_OUT: &str = "sometimes_failing sometimes_failing_call sometimes_failing_join over_failing \
-    grouped_sets two_fields newest_tags joined_tags listed_pairs";
+    sometimes_failing_total sometimes_failing_shares grouped_sets two_fields newest_tags joined_tags listed_pairs";
 pub const ROUNDS: usize = 3;
 
 /// `$` stands for the round's schema. The rows of the year 2000 live on only as history.
