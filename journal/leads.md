@@ -11,6 +11,7 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 | Views | The check of a swap runs before its commit, so a view's first rows can expire in between. The review of formats 1 to 3 takes readers to be younger than their sources. A true outage may take history through a condition on `now()`, as a hold does. |
 | Sources | They take `PM1.0` for `pm10`. Debezium's days land in 1970 after `date` is widened to `timestamp`. A binary key of a tombstone may delete the wrong row, and a malformed one is only rejected. |
 | Files | A load by 0.3.0 has no record of its columns, so one between two drops, or before a widening, is not known in another spelling. DuckDB's infinity in nanoseconds loads as a date in 2262 (seen). The end of a period such as `00:15-00:30` is taken for an offset. |
+| Operating | `recover` gives up a majority that the command cannot reach either, or any during an upgrade. A bare `init` can found a second cluster on two emptied nodes that are cut off together. A cold store's mount may go between its check and a write, and a stray marker can stop deletions. A view that is created during a `TRUNCATE ... WITH (forget_expired)` escapes its check of owners. |
 | Backups | `restore --table` leaves out comments and plain views (seen). `--keep` can delete a backup that is being restored. The manual's query of a backup's files counts only part of the rows after `--keep`. |
 
 ## May crash, stall or refuse

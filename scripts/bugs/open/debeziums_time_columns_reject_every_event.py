@@ -9,8 +9,8 @@ Control: a finite timestamp, and a `numeric(38,0)`.
 import sys
 from decimal import Decimal
 
-from _kafka import Kafka, Registry, caught_up
-from _keep import CONTROL, ask, run, verdict
+from _kafka import Kafka, Registry
+from _keep import CONTROL, ask, run, until, verdict
 
 import lab
 
@@ -61,7 +61,11 @@ with Kafka() as kafka, lab.Cluster(sys.argv[1], nodes=1) as cluster:
             f"CREATE TABLE {name} (id int PRIMARY KEY, v {column})",
             f"CREATE SOURCE {name} INTO {name} FROM " + kafka.options(name, **options),
         )
-        assert caught_up(db, name)
+        state = (
+            f"SELECT state = 'failed' OR lag_records = 0 FROM system.sources WHERE name = '{name}'"
+        )
+        until(lambda: ask(db, state) == "t")
+        run(db, "FLUSH")
         got = ask(db, f"SELECT v FROM {name}") or ask(db, f"SELECT error FROM {name}_rejects")
         wrong += [f"{right} gives '{got}'"] * (got != right)
 
