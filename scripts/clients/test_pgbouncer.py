@@ -100,6 +100,20 @@ def test_a_name_that_is_set_apart_reaches_no_other_write(pool: str) -> None:
     assert saved(pool) == sorted(set(confirmed))
 
 
+def test_a_name_does_not_replace_another_clients(pool: str) -> None:
+    with connect(pool, "one") as a, connect(pool, "one") as b:
+        a.execute("SET write_id = 'a:1'")
+        for _ in range(2):
+            b.execute("SET write_id = 'b:1'; INSERT INTO readings VALUES ('b')")
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="SET LOCAL"):
+            a.execute("INSERT INTO readings VALUES ('a')")
+        assert saved(pool) == ["b"]
+        for client, row in [(a, "a"), (b, "b")] * 2:
+            client.execute(f"SET write_id = '{row}:1'".encode())
+            client.execute(f"INSERT INTO readings VALUES ('{row}')".encode())
+    assert saved(pool) == ["a", "b"]
+
+
 def test_a_write_is_refused_on_another_connection_than_its_name(pool: str) -> None:
     with connect(pool, "three") as a, connect(pool, "three") as b:
         a.execute("SET write_id = 'a:1'")

@@ -718,10 +718,25 @@ async fn a_header_overrules_a_name_that_earlier_calls_have_left() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_header_outlasts_the_writes_that_are_rolled_back() {
+    roll_back_under_headers("INSERT INTO t VALUES (", None).await;
+    roll_back_under_headers(UNBOUND_WRITE, Some(4)).await;
+}
+
+/// A known bug. The repeat's excused write uses up the name, so the write after `COMMIT` is saved again.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "0,1,2,3,4,4,5,6,7,8")]
+async fn a_header_outlasts_a_write_that_its_repeat_excuses() {
+    roll_back_under_headers(UNBOUND_WRITE, None).await;
+}
+
+/// It fails at binding, which a repeat excuses.
+const UNBOUND_WRITE: &str = "INSERT INTO missing VALUES (1)";
+
+async fn roll_back_under_headers(failing: &str, unrepeated: Option<usize>) {
     let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
     let mut client = connect(&server).await;
     client.handshake("tidemark", "tide").await.unwrap();
-    let (undone, failing) = ("INSERT INTO t VALUES (99)", "INSERT INTO t VALUES (");
+    let undone = "INSERT INTO t VALUES (99)";
     let tries: [&[&str]; 8] = [
         &[&format!("{undone}; ROLLBACK TO a; $; COMMIT")],
         &[&format!("{undone}; ROLLBACK; $")],
@@ -732,14 +747,19 @@ async fn a_header_outlasts_the_writes_that_are_rolled_back() {
         &[undone, "ROLLBACK TO a", "COMMIT; $"],
         &[&format!("{undone}; ROLLBACK TO a; COMMIT; $")],
     ];
-    for (n, calls) in tries.into_iter().enumerate().flat_map(|it| [it; 2]) {
+    let tries = tries.into_iter().enumerate();
+    for ((n, calls), is_repeat) in tries.flat_map(|it| [(it, false), (it, true)]) {
+        if is_repeat && unrepeated == Some(n) {
+            continue;
+        }
+        let fails = !is_repeat || failing != UNBOUND_WRITE;
         client.execute_update("BEGIN; SAVEPOINT a".into(), None).await.unwrap();
         let mut caller = client.clone();
         caller.set_header("write_id", format!("p:{n}"));
         for &call in calls {
             let text = call.replace('$', &format!("INSERT INTO t VALUES ({n})"));
             let outcome = caller.execute_update(text, None).await;
-            assert_eq!(outcome.is_err(), call == failing, "{n}: {call}: {outcome:?}");
+            assert_eq!(outcome.is_err(), fails && call == failing, "{n}: {call}: {outcome:?}");
         }
     }
     // A header comes too late for a write that stays, also where its block has failed.

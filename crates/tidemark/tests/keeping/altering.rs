@@ -116,7 +116,7 @@ async fn a_first_retention_leaves_views_their_history_and_their_bad_rows() {
          CREATE MATERIALIZED VIEW ratio AS SELECT sum(100 / n) FROM t;
          INSERT INTO t VALUES ('2001-01-01', 0), ('2001-01-01', 1), (now(), 10); FLUSH;
          ALTER TABLE t SET (retention = '1 year'); FLUSH;
-         SET read_held = on; DELETE FROM t WHERE n = 0",
+         SET read_held = on; DELETE FROM t WHERE n = 0; RESET read_held",
     )
     .await;
     assert_eq!(answer(&client, "SELECT *, (SELECT sum(n) FROM t) FROM ratio").await, ["110 10"]);

@@ -74,6 +74,10 @@ SELECT id, (SELECT sum(kw) FROM readings WHERE meter = id), (SELECT stddev(kw) F
 CREATE MATERIALIZED VIEW totals AS SELECT id, (SELECT sum(kw) FROM readings WHERE meter = id) FROM floats;
 CREATE MATERIALIZED VIEW filtered AS
 SELECT max((SELECT n FROM mixed WHERE id = 2 / meter)) FILTER (WHERE ts > now()) FROM readings;
+CREATE MATERIALIZED VIEW filtered_list AS
+SELECT string_agg(DISTINCT (SELECT n::text FROM mixed WHERE id = 2 / meter), ',') FILTER (WHERE ts > now()) FROM readings;
+CREATE MATERIALIZED VIEW most_chosen AS
+SELECT max(CASE WHEN ts > now() THEN (SELECT n FROM mixed WHERE id = 2 / meter) END) FROM readings;
 CREATE MATERIALIZED VIEW chosen AS
 SELECT CASE WHEN ts > now() - interval '1 day' THEN (SELECT n FROM mixed WHERE id = 2 / meter) END FROM readings;
 INSERT INTO readings VALUES (2, 3, '2999-01-01');
