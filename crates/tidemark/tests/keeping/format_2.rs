@@ -129,7 +129,9 @@ pub async fn go_on(client: &Client) {
     check_against_queries(client, &RENEWED).await;
     assert_eq!(answer(client, "SELECT * FROM ratio").await, ["ERROR 22012"]);
 
+    run(client, ["SET read_held = on"]).await;
     run(client, statements(3)).await;
+    run(client, ["RESET read_held"]).await;
     check_against_queries(client, &[&RENEWED[..], &["backlogged"]].concat()).await;
     let with_history = "SELECT * FROM ratio, aging_total, billed, spare_total";
     assert_eq!(rows(client, with_history).await.unwrap(), ["102 3 1003 1000 1073 2"]);

@@ -103,7 +103,7 @@ pub async fn answer(client: &Client, sql: &str) -> Vec<String> {
     answer
 }
 
-/// Includes held rows, which the connection then goes on seeing.
+/// Includes held rows.
 pub async fn contents(client: &Client) -> Contents {
     // The releases that lack this setting show them anyway.
     answer(client, "SET read_held = on").await;
@@ -119,6 +119,7 @@ pub async fn contents(client: &Client) -> Contents {
         found.sort();
         contents.insert(sql.into(), found);
     }
+    answer(client, "RESET read_held").await;
     contents
 }
 
