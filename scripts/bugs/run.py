@@ -105,12 +105,15 @@ def main() -> None:
     with ThreadPoolExecutor(args.jobs) as pool:
         verdicts = list(pool.map(lambda script: (script, judge(script, arguments)), scripts))
     outcomes = Counter(outcome for _, outcome in verdicts)
+    open_ones = [
+        it for it, outcome in verdicts if it.parent.name != "mended" and outcome != SKIPPED
+    ]
     print(", ".join(f"{outcomes[it]} {it}" for it in (SHOWN, HIDDEN, UNCLEAR, SKIPPED)))
     for script, outcome in verdicts:
         if (args.control or script.parent.name == "mended") and outcome in (SHOWN, UNCLEAR):
             sys.exit(f"{script.stem} must hold")
     sys.exit(
-        outcomes[UNCLEAR] > len(scripts) / 10
+        outcomes[UNCLEAR] > len(open_ones) / 10
         or not (outcomes[SHOWN] or args.control or args.scripts)
     )
 

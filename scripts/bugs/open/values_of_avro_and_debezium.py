@@ -114,7 +114,8 @@ with Kafka() as kafka, lab.Cluster(sys.argv[1], nodes=1) as cluster:
             f"CREATE SOURCE {name} INTO {name} FROM "
             + kafka.options(name, format, time_zone="Europe/Oslo", time_unit="ms", **more)
         )
-        assert caught_up(db, name)
+        # A change event that cannot be read stops its source.
+        caught_up(db, name, 10)
         (got,) = db.execute(f"SELECT max(v::text) FROM {name}").fetchone()
         wrong += [f"{what} is {got or 'rejected'}, not {right[0]}"] * (got not in right)
 
