@@ -10,7 +10,7 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 | Names | A feed that began before its table was hidden, and resumes after, may follow the other table. An erasure resolves its name twice. `SET search_path = "a,b"` splits at the comma. |
 | Views | The check of a swap runs before its commit, so a view's first rows can expire in between. The review of formats 1 to 3 takes readers to be younger than their sources. A true outage may take history through a condition on `now()`, as a hold does. |
 | Sources | They take `PM1.0` for `pm10`. Debezium's days land in 1970 after `date` is widened to `timestamp`. A binary key of a tombstone may delete the wrong row, and a malformed one is only rejected. |
-| Files | A load by 0.3.0 has no record of its columns, so one between two drops, or before a widening, is not known in another spelling. DuckDB's infinity in nanoseconds loads as a date in 2262 (seen). The end of a period such as `00:15-00:30` is taken for an offset. |
+| Files | `load` takes a default that changes slowly, such as `current_date`, for a constant, so a file that leaves its key to one is saved under new keys the next day. It also computes the defaults that a file does not need, and may fail on one. A load by 0.3.0 has no record of its columns, so one between two drops, or before a widening, is not known in another spelling. DuckDB's infinity in nanoseconds loads as a date in 2262 (seen). The end of a period such as `00:15-00:30` is taken for an offset. |
 | Operating | `recover` gives up a majority that the command cannot reach either, or any during an upgrade. A bare `init` can found a second cluster on two emptied nodes that are cut off together. A cold store's mount may go between its check and a write, and a stray marker can stop deletions. A view that is created during a `TRUNCATE ... WITH (forget_expired)` escapes its check of owners. |
 | Backups | `restore --table` leaves out comments and plain views (seen). `--keep` can delete a backup that is being restored. The manual's query of a backup's files counts only part of the rows after `--keep`. |
 
@@ -34,6 +34,7 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 
 ## Not tried
 
+- By an independent test: the fixes to `recover`, `init`, missing mounts, dropped keyed tables and `TRUNCATE`'s rights; turns, late names and `ON CONFLICT`; and the second fixes to held rows, write names, grants, sources, `unnest`, backups and `load`.
 - Runs of over a quarter of an hour under faults; pages of a failed sync that are evicted before the restart; repair on a nearly full disk.
 - Zones with clock skew, and a lease under a stopped clock.
 - Fan-in from 500 senders in a real query; merges of large cohorts.
@@ -52,4 +53,5 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 - The rolling upgrade compares replicas' states only for the meta group, and the others by their answers.
 - No test runs every function on every type's edge values.
 - `a_cluster_of_format_3_loses_no_change_that_waited` failed once under load, for no known cause, and passed 16 reruns.
+- `a_cluster_of_format_1_opens_whole_and_goes_on` got `72000` for a plain query once, on an overloaded machine, and passed 14 reruns. Its `epoch_history` is 1 s, and a read holds its epoch only from its node's next heartbeat, which may be the cause.
 - With PostgreSQL and its default seeds, `generated_views_match_their_queries` finds too many of its views empty. CI's seeds pass.
