@@ -455,6 +455,9 @@ async fn a_hold_that_ends_fails_only_a_correction_that_takes_an_expired_row() {
         client.batch_execute("INSERT INTO s VALUES ('1970-01-01', 2)").await.unwrap();
         client.batch_execute("FLUSH").await.unwrap();
         let other = cluster.connect(0).await;
+        for connection in [&client, &other] {
+            connection.batch_execute("SET read_held = on").await.unwrap();
+        }
         other.batch_execute("BEGIN").await.unwrap();
         assert_eq!(other.execute(&format!("DELETE FROM s WHERE n = {n}"), &[]).await.unwrap(), 1);
         // The hold outlasts the failure, and ends with the suspension.
