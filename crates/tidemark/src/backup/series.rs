@@ -41,7 +41,8 @@ impl<'a> Series<'a> {
     pub async fn list(place: &'a Place) -> anyhow::Result<Self> {
         let sizes = place.sizes().await?;
         let mut folders = BTreeMap::new();
-        for (number, folder) in sizes.keys().map(|it| split(it)).map(|it| (it.0, it.1)).unique() {
+        let files = sizes.keys().filter(|path| !path.starts_with(claim::PREFIX));
+        for (number, folder) in files.map(|it| split(it)).map(|it| (it.0, it.1)).unique() {
             let manifest = format!("{folder}{NAME}");
             // Some stores list a new object late.
             if sizes.contains_key(&manifest) || place.get(&manifest).await?.is_some() {
