@@ -78,6 +78,17 @@ macro_rules! eras {
 
 eras!(Epoch, Attempt, CatalogVersion);
 
+impl Epoch {
+    /// Where a cluster that has gone back counts on, within this epoch's era: at the milliseconds
+    /// since 2026. Epochs are slower than those, so no history that it has left has come so far.
+    #[must_use]
+    pub fn leap(self, now: crate::Timestamp) -> Self {
+        const START_MS: i64 = 1_767_225_600_000;
+        let passed = u64::try_from(now.0 / 1000 - START_MS).unwrap_or(0).min(ERA / 10 * 9);
+        self.next().max(Self(self.era() * ERA + passed))
+    }
+}
+
 /// A Raft group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum GroupId {

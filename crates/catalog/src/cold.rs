@@ -13,6 +13,9 @@ pub struct ColdSettings {
     /// The stores from which this cluster may delete its objects.
     pub owned: BTreeSet<String>,
     cache_bytes: Option<u64>,
+    /// Those that it has given up. An operator who hands one back says that the original is gone.
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    disowned: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,11 +35,17 @@ impl ColdSettings {
     pub(crate) fn change(&mut self, change: ColdChange) {
         match change {
             ColdChange::Store(store) => {
+                if store.as_ref().is_some_and(|it| self.disowned.contains(it)) {
+                    self.owned.append(&mut self.disowned);
+                }
                 self.owned.extend(store.clone());
                 self.store = store;
             }
             ColdChange::CacheBytes(bytes) => self.cache_bytes = bytes,
-            ColdChange::Disown => self.owned.clear(),
+            ColdChange::Disown if tidemark_base::release::replays_before(5) => self.owned.clear(),
+            ColdChange::Disown if self.owned.is_empty() => {}
+            // What an earlier copy gave up is not this one's original's to hand on.
+            ColdChange::Disown => self.disowned = std::mem::take(&mut self.owned),
         }
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{ClusterId, Code, GroupId, Result, Shelf, codec};
+use tidemark_base::{ClusterId, Code, GroupId, Lineage, Result, Shelf, codec};
 use tidemark_meta::Topology;
 use tidemark_net::Net;
 use tidemark_replication::{Log, Pedigree};
@@ -46,6 +46,8 @@ struct Folder {
     is_copy: bool,
     /// The addresses in its saved topology.
     nodes: Vec<String>,
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    lineage: Lineage,
 }
 
 requests! {
@@ -60,10 +62,12 @@ fn saved_addresses(identity: &Shelf) -> Option<Vec<String>> {
 pub(crate) fn serve_pedigree(net: &Net, log: &Arc<dyn Log>, identity: Shelf, is_copy: bool) {
     // The log must close with its host, and the network may outlive that.
     let (address, log) = (net.address().to_owned(), Arc::downgrade(log));
+    let lineage = net.lineage_reader();
     net.serve(move |_, FetchPedigree| {
+        let lineage = lineage();
         let pedigree = log.upgrade().map(|log| Pedigree::of(&*log));
         let (address, nodes) = (address.clone(), saved_addresses(&identity).unwrap_or_default());
-        let answer = pedigree.map(|pedigree| Folder { address, pedigree, is_copy, nodes });
+        let answer = pedigree.map(|pedigree| Folder { address, pedigree, is_copy, nodes, lineage });
         ready(answer.ok_or_else(|| Code::SHUTTING_DOWN.error("this node is stopping")))
     });
 }
@@ -132,6 +136,11 @@ pub(crate) async fn await_originals(
             if !folder.is_copy && folder.pedigree.has_replicas_of(identity.cluster) {
                 let shared = folder.pedigree.groups().filter(|group| awaited.remove(group)).count();
                 originals.extend((shared > 0).then_some(name));
+                // One that follows an accepted copy is such a copy too.
+                net.change_lineage(|own| {
+                    own.must_fork |=
+                        folder.lineage.must_fork && folder.lineage.copied_at == own.copied_at
+                });
                 // Its groups may have moved to nodes that have joined since.
                 known.extend(folder.nodes);
             }

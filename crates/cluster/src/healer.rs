@@ -59,7 +59,10 @@ impl Cluster {
         }
         let look = |state: &MetaState, roster: &mut Roster| {
             let (topology, patience) = (&state.topology, state.settings.get(Setting::ReplaceAfter));
-            (topology.clone(), roster.health(topology, patience), have_left(topology, roster))
+            let mut health = roster.health(topology, patience);
+            // An operator has said that these will not be back.
+            health.lost.extend(&state.recovering.given_up);
+            (topology.clone(), health, have_left(topology, roster))
         };
         let (topology, health, forget) = self.as_leader(look).ok()?;
         let version = topology.version;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Attempt, Epoch, GroupId, NodeId, PartitionId, Result, Timestamp, codec, release,
+    Attempt, Epoch, GroupId, Lineage, NodeId, PartitionId, Result, Timestamp, codec, release,
 };
 use tidemark_meta::{NodeRecord, Setting, Settings, Topology};
 use tidemark_net::Liveness;
@@ -95,6 +95,15 @@ impl Known {
         self.heard_at = Some(Instant::now());
     }
 
+    /// Whether a group that this node lacks is still placed on one of its predecessors.
+    fn may_inherit(&self, node: NodeId) -> bool {
+        self.news.predecessors.iter().any(|lost| {
+            self.topology.placement.iter().any(|(group, nodes)| {
+                nodes.contains(lost) && !nodes.contains(&node) && !self.topology.is_unused(*group)
+            })
+        })
+    }
+
     pub(crate) fn is_in_touch(&self) -> bool {
         self.has_heard_within(IN_TOUCH_FOR)
     }
@@ -162,6 +171,11 @@ pub struct News {
     /// They were found slow, and lead nothing for a while. Others are asked first.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub resting: BTreeSet<NodeId>,
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub lineage: Lineage,
+    /// The nodes that a recovery gave up before this one joined, and whose replicas it may get.
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub predecessors: Vec<NodeId>,
 }
 
 /// What a coordinator has learned from its epochs, and its successor starts with.
@@ -243,6 +257,7 @@ impl Cluster {
             && known.settling_reports == 0
             && self.host.is_caught_up()
             && known.placed.iter().all(|group| self.host.status(*group).is_some())
+            && !known.may_inherit(self.id())
     }
 
     /// Whether it lacks entries because it was away, or has no room. A node that only trails
@@ -357,6 +372,7 @@ impl Cluster {
                 tracing::warn!("this node is cut off from the cluster, and turns clients away");
                 self.net.probe_connections();
             }
+            self.stop_if_given_up();
             self.uploads.drop_abandoned();
             // Patience grows with the silence, or a leader that is overloaded would get ever more.
             let patience = (answered_at.elapsed() / 2).clamp(REPORT_PATIENCE, IN_TOUCH_FOR);
@@ -408,6 +424,7 @@ impl Cluster {
         let Ok((news, topology)) = self.ask_by(search, report).await else { return false };
         let (answered, round_trip) = (Timestamp::now(), asked.elapsed());
         news.down.difference(&self.news().down).for_each(|node| self.net.suspect(*node));
+        self.net.change_lineage(|own| own.follow(&news.lineage));
         topology.inspect(|topology| self.adopt(topology));
         self.known.send_modify(|known| {
             known.note_answer(self.host.lacks_entries());

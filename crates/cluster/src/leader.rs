@@ -245,6 +245,11 @@ impl Cluster {
                 slow_disks: roster.slow_disks.clone(),
                 resting: roster.resting.clone(),
                 horizon,
+                lineage: state.lineage(),
+                predecessors: match (NodeId(1)..from).contains(&state.recovering.newest_node) {
+                    true => state.recovering.given_up.clone(),
+                    false => Vec::new(),
+                },
                 wall_clock: Timestamp::now(),
                 tuning: roster.tuning.as_ref().filter(|_| may_succeed).cloned(),
             };

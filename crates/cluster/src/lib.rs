@@ -10,6 +10,7 @@ mod clocks;
 mod draining;
 mod fills;
 mod folder;
+mod forking;
 mod founding;
 mod growing;
 mod healer;
@@ -132,7 +133,9 @@ impl Cluster {
         folder::check_cluster(&*log, identity.cluster)?;
         release::adopt(topology.format);
         // Whoever founds a cluster on copies has accepted them.
-        if config.is_copy && admission.founding.is_none() {
+        if config.is_copy && admission.founding.is_some() {
+            net.change_lineage(|own| own.must_fork = true);
+        } else if config.is_copy {
             seeds.extend(folder::await_originals(&net, &*log, identity, &topology, &seeds).await);
         }
         folder::serve_pedigree(&net, &log, shelf.clone(), false);
@@ -152,6 +155,9 @@ impl Cluster {
         let was_removed = |node| node < identity.node && !topology.nodes.contains_key(&node);
         Host::clear_removed(&*log, replicas.clone(), was_removed).await?;
         Host::clear_outgrown(&*log, replicas.clone(), &outgrown).await?;
+        if net.lineage().must_fork {
+            Host::skip_terms(&*log).await?;
+        }
         let host =
             Host::open(net.clone(), log.clone(), replicas.clone(), config.scratch_dir).await?;
         if is_founder {

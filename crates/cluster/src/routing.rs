@@ -241,7 +241,7 @@ impl Cluster {
 
     /// Says why a group has no leader, as far as this node can tell.
     pub fn leaderless(&self, group: GroupId) -> Error {
-        let why = self.host.status(group).and_then(|status| status.waiting);
+        let why = self.describe_rivals().or_else(|| self.host.status(group)?.waiting);
         let why = why.unwrap_or_else(|| {
             "a majority of its replicas cannot be reached, or has lost its data".into()
         });

@@ -89,6 +89,7 @@ impl Sending {
 
     /// Fails if a statement that has returned has altered or dropped the sink.
     async fn check_in_force(&self) -> Result<()> {
+        self.node.check_own_history()?;
         let is_same = self.node.catalog().await?.sinks.get(&self.sink.name) == Some(&self.sink);
         is_same.then_some(()).ok_or_else(|| Code::RETRY.error("the sink has been altered"))
     }
@@ -98,7 +99,9 @@ impl Sending {
             writer.last_record().await?.filter(|it| it.key_str() == Some(&key_of(&self.sink)));
         let last = last.filter(|_| !self.owes_reset.load(Relaxed));
         let closing = last.and_then(|it| serde_json::from_slice::<Value>(&it.value?).ok());
-        Ok(closing.and_then(|it| it["epoch"].as_u64()).map(Epoch))
+        // One that has yet to come here is of another history.
+        let current = self.node.snapshot(&[]).await?.epoch;
+        Ok(closing.and_then(|it| it["epoch"].as_u64()).map(Epoch).filter(|it| *it <= current))
     }
 
     /// The next epoch's changes, unless it has left the history, or the view could not be read in it.

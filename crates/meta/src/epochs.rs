@@ -1,6 +1,6 @@
 //! Attempts, epoch records, and the commit rule.
 //!
-//! Invariants, between recoveries: epochs are numbered without gaps; each region's ranges follow each other without
+//! Invariants, until the cluster goes back: epochs are numbered without gaps; each region's ranges follow each other without
 //! gap or overlap; at most one attempt is open, and only a newer one aborts it; `pinned_at` and
 //! `clock` never go back.
 
@@ -525,6 +525,14 @@ impl Epochs {
             record.staged[partition.index()] = *staged;
         }
         self.start_over(record);
+    }
+
+    /// Repeats the current epoch under a [number](Epoch::leap) that no other history has used, and
+    /// forgets the earlier ones. So nobody can go on from an epoch of such a history.
+    pub(crate) fn leap(&mut self, now: Timestamp) {
+        let last = EpochRecord::clone(self.current());
+        let (epoch, attempt) = (last.epoch.leap(now), self.last_attempt.next());
+        self.start_over(EpochRecord { epoch, attempt, input_rows: 0, ..last });
     }
 
     /// Makes a record the only listed one.

@@ -9,6 +9,7 @@ mod epochs;
 mod expiring;
 mod fill_pauses;
 mod fills;
+mod forking;
 mod growing;
 mod lapsing;
 mod leaps;
@@ -37,6 +38,7 @@ pub use epochs::{
 pub use expiring::expired;
 pub use fill_pauses::{FILL_PAUSE_LEASE, PausedFills};
 pub use fills::{Fed, Progress};
+pub use forking::AcceptCopy;
 pub use growing::{GROUPS_PER_NODE, Grow, Growth};
 pub use leaps::{Skew, Tenure};
 pub use machine::MetaMachine;

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Attempt, Code, Epoch, Error, GroupId, NodeId, Position, RegionId, RelationId, Timestamp,
-    WriteAt,
+    Attempt, Code, Epoch, Error, Fork, GroupId, Lineage, NodeId, Position, RegionId, RelationId,
+    Timestamp, WriteAt, release,
 };
 use tidemark_catalog::{Catalog, Change, EarlierOffsets};
 
@@ -27,7 +27,14 @@ const DOUBTED: &str = "`tidemark recover` has kept changes to it that may rest o
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Recover {
     /// `id` is random. The rest is the newest that any node has: the settings are those of an epoch.
-    Halt { id: u64, topology: Arc<Topology>, settings: (Epoch, Settings) },
+    Halt {
+        id: u64,
+        topology: Arc<Topology>,
+        settings: (Epoch, Settings),
+        /// Its time is that of the survey, until which the missing nodes' writes are given up.
+        #[serde(default, with = "tidemark_base::release::Added::<5>")]
+        lineage: Lineage,
+    },
     /// The first plan stands.
     Choose(u64, Arc<RecoveryPlan>),
     /// Says where each region has logged its rewind, and what the operator is to be told.
@@ -48,6 +55,11 @@ pub struct Recovering {
     pub last: Option<Arc<Recovery>>,
     /// The nodes that it went on without, and that have not been heard since.
     pub given_up: Vec<NodeId>,
+    /// The nodes with higher ids have joined since.
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub newest_node: NodeId,
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub(crate) lineage: Lineage,
 }
 
 /// What a recovery did.
@@ -144,11 +156,14 @@ impl MetaState {
         let is_running = |id| self.recovering.is_halted && self.recovering.id == id;
         match step {
             Recover::Halt { id, .. } if id == self.recovering.id => {}
-            Recover::Halt { id, topology, settings: (epoch, settings) } => {
+            Recover::Halt { id, topology, settings: (epoch, settings), lineage } => {
                 if !self.recovering.is_halted {
                     (self.recovering.id, self.recovering.is_halted) = (id, true);
                     if epoch > self.epochs.current().epoch {
                         self.settings = settings;
+                    }
+                    if !release::replays_before(5) {
+                        self.fork_for_recovery(id, &lineage);
                     }
                 }
                 if topology.version > self.topology.version {
@@ -167,12 +182,24 @@ impl MetaState {
                     (self.recovering.is_halted, self.recovering.resumed_at) = (false, plan.now);
                     (self.epochs.rewound_at, self.recovering.last) = (rewound_at, Some(report));
                     self.recovering.given_up.clone_from(&plan.given_up);
+                    if !release::replays_before(5) {
+                        let newest = self.topology.nodes.keys().max();
+                        self.recovering.newest_node = newest.copied().unwrap_or_default();
+                    }
                     self.resume(&plan);
                 }
             }
             Recover::Returned(node) => self.recovering.given_up.retain(|it| *it != node),
             Recover::Choose(..) | Recover::Resume(..) => {}
         }
+    }
+
+    fn fork_for_recovery(&mut self, id: u64, surveyed: &Lineage) {
+        let mut lineage = self.lineage();
+        let until = lineage.reached.1.max(surveyed.reached.1);
+        lineage.follow(surveyed);
+        lineage.fork(id, Fork::Recovery(until));
+        self.recovering.lineage = lineage;
     }
 
     fn resume(&mut self, plan: &RecoveryPlan) {
@@ -278,7 +305,8 @@ mod tests {
         lost.apply(Command::Set(Setting::EpochHistory, Duration::from_secs(77))).unwrap();
 
         let (topology, settings) = (lost.topology.clone(), (Epoch(9), lost.settings));
-        let halt = Command::Recover(Recover::Halt { id: 1, topology, settings });
+        let halt =
+            Command::Recover(Recover::Halt { id: 1, topology, settings, lineage: lost.lineage() });
         let begin = Command::Begin { now: at, setback: None, tenure: None };
         state.apply(halt.clone()).unwrap();
         assert_eq!(state.apply(begin.clone()), Err(halted()));

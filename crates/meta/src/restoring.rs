@@ -40,6 +40,9 @@ impl MetaState {
             Restore::Begin { catalog, origin, stats, partitions } => {
                 self.adopt(old.begin_restore(&catalog, origin)?);
                 self.stats = stats;
+                if !tidemark_base::release::replays_before(5) {
+                    self.epochs.leap(self.epochs.current().committed_at);
+                }
                 if let Some(count) = partitions.filter(|it| *it != self.topology.partitions) {
                     let topology = self.reshape();
                     topology.partitions = count;

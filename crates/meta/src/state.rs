@@ -82,6 +82,7 @@ pub enum Command {
     /// Asks for a pause of the fills on behalf of this correction, or renews that.
     PauseFills(u64),
     ResumeFills(u64),
+    AcceptCopy(crate::AcceptCopy, release::Since<5>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -218,6 +219,7 @@ impl MetaState {
             | Command::Place { .. }
             | Command::Grow(_)
             | Command::Restore(_)
+            | Command::AcceptCopy(..)
                 if self.recovering.is_halted =>
             {
                 return Err(halted());
@@ -279,6 +281,7 @@ impl MetaState {
                 self.commit(&commit)?;
             }
             Command::Fenced(tables) => self.unfenced.retain(|_, id| !tables.contains(id)),
+            Command::AcceptCopy(copy, _) => self.accept_copy(copy),
             Command::Rebase(rebase) => self.rebase(&rebase),
             Command::Restore(step) => return self.restore(step),
         }

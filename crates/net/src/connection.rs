@@ -129,7 +129,7 @@ impl Outgoing {
         }
         let mut stream = dialed.map_err(frame::broken)?;
         let hello = Hello::new(&self.router, wanted, self.lane);
-        handshake::dial(&self.router, &mut stream, hello, on_answer).await?;
+        handshake::dial(&self.router, &mut stream, (address, hello), on_answer).await?;
         Ok(stream)
     }
 

@@ -154,7 +154,7 @@ async fn dial_directly(router: &Router, hello: Hello) -> Result<Stream> {
     let node = hello.wanted().ok_or_else(|| violation("a detour leads to no node"))?;
     let address = router.peer_address(node)?;
     let mut stream = router.dialer.dial(&router.address, &address, || ()).await.map_err(broken)?;
-    handshake::dial(router, &mut stream, hello, || ()).await?;
+    handshake::dial(router, &mut stream, (&address, hello), || ()).await?;
     Ok(stream)
 }
 

@@ -9,12 +9,14 @@
 //! Fresh nonces rule out replays and the labels rule out reflection. The listener says nothing of
 //! itself before the dialer's proof.
 //!
+//! Each proof is followed by its sender's [`Lineage`]. Version 4 sends none, and reads past it.
+//!
 //! A hello may name a node to be [passed on](crate::detour) to.
 
 use bytes::Bytes;
 use ring::hmac;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidemark_base::{ClusterId, Code, Error, NodeId, Result, codec};
+use tidemark_base::{ClusterId, Code, Error, Lineage, NodeId, Result, codec};
 
 use crate::Lane;
 use crate::frame::{self, Frame, Kind};
@@ -43,17 +45,19 @@ pub struct Hello {
 pub async fn dial(
     router: &Router,
     stream: &mut Stream,
-    hello: Hello,
+    (address, hello): (&str, Hello),
     mut on_answer: impl FnMut(),
 ) -> Result<()> {
     let hello = Hello { nonce: nonce()?, ..hello };
     send(stream, &hello).await?;
     let challenge = (receive(stream).await?, stream.binding()?);
     on_answer();
-    send(stream, &prove(router, "dialer", &hello, challenge)).await?;
-    let proof = receive::<Result<Bytes>>(stream).await??;
+    send(stream, &(prove(router, "dialer", &hello, challenge), router.lineage())).await?;
+    let (verdict, lineage) = receive_with_lineage::<Result<Bytes>>(stream).await?;
+    let proof = verdict?;
     on_answer();
-    verify(router, "listener", &hello, challenge, &proof)
+    verify(router, "listener", &hello, challenge, &proof)?;
+    router.meet(address, lineage)
 }
 
 pub async fn accept(router: &Router, stream: &mut Stream) -> Result<Hello> {
@@ -65,13 +69,15 @@ pub async fn accept(router: &Router, stream: &mut Stream) -> Result<Hello> {
     let hello = hello?;
     let challenge = (nonce()?, stream.binding()?);
     send(stream, &challenge.0).await?;
-    let proof: Bytes = receive(stream).await?;
+    let (proof, lineage) = receive_with_lineage::<Bytes>(stream).await?;
     let verdict = verify(router, "dialer", &hello, challenge, &proof)
         .inspect(|()| hello.wanted.iter().for_each(|_| router.note_seeker(&hello.address)))
         .and_then(|()| hello.check(router.identity()))
         .map(|()| prove(router, "listener", &hello, challenge));
-    send(stream, &verdict).await?;
-    verdict.map(|_| hello)
+    let own = verdict.as_ref().map(|_| router.lineage()).unwrap_or_default();
+    send(stream, &(&verdict, own)).await?;
+    verdict?;
+    router.meet(&hello.address, lineage).map(|()| hello)
 }
 
 impl Hello {
@@ -139,8 +145,19 @@ pub async fn send(stream: &mut Stream, value: &impl Serialize) -> Result<()> {
 }
 
 pub async fn receive<T: DeserializeOwned>(stream: &mut Stream) -> Result<T> {
+    codec::from_slice(&receive_bytes(stream).await?)
+}
+
+async fn receive_with_lineage<T: DeserializeOwned>(stream: &mut Stream) -> Result<(T, Lineage)> {
+    match codec::split(&receive_bytes(stream).await?)? {
+        (value, []) => Ok((value, Lineage::default())),
+        (value, rest) => Ok((value, codec::from_slice(rest)?)),
+    }
+}
+
+async fn receive_bytes(stream: &mut Stream) -> Result<Bytes> {
     match frame::read(&mut stream.halves().0, MAX_HANDSHAKE_BYTES, || ()).await? {
-        frame if frame.kind == Kind::Handshake => codec::from_slice(&frame.into_payload()),
+        frame if frame.kind == Kind::Handshake => Ok(frame.into_payload()),
         _ => Err(frame::violation("a frame came before the handshake ended")),
     }
 }

@@ -11,6 +11,7 @@
 //!   call fails with `08006` when its connection breaks or the peer falls silent. A peer that is
 //!   already in doubt ([`Liveness`]) has less time to give a sign of life.
 //! - A peer that cannot be reached is reached through a third node, if one can do that.
+//! - Nodes with different [histories](Lineage) get no connection.
 //! - Both ends prove the cluster's secret. Traffic is checksummed, and encrypted off loopback.
 
 mod connection;
@@ -26,13 +27,14 @@ mod tls;
 mod traffic;
 mod transport;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidemark_base::codec::Payload;
-use tidemark_base::{ClusterId, NodeId, Result, codec};
+use tidemark_base::{ClusterId, Lineage, NodeId, Result, codec};
 use tokio::runtime::Handle;
 
 use frame::{Frame, Kind};
@@ -116,6 +118,26 @@ impl Net {
 
     pub fn set_identity(&self, cluster: ClusterId, node: NodeId) {
         self.router().set_identity(cluster, node);
+    }
+
+    /// The history that this node shows in its handshakes.
+    pub fn lineage(&self) -> Lineage {
+        self.router().lineage()
+    }
+
+    /// The same for a handler, which must not keep its network alive.
+    pub fn lineage_reader(&self) -> impl Fn() -> Lineage + use<> {
+        let router = Arc::downgrade(self.router());
+        move || router.upgrade().map(|it| it.lineage()).unwrap_or_default()
+    }
+
+    pub fn change_lineage(&self, change: impl FnOnce(&mut Lineage)) {
+        self.router().change_lineage(change);
+    }
+
+    /// The addresses at which the last handshake met another history, each with that.
+    pub fn rivals(&self) -> BTreeMap<String, Lineage> {
+        self.router().rivals()
     }
 
     /// This node, or `NodeId(0)` before it has an identity.

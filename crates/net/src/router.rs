@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use ring::hmac;
-use tidemark_base::{ClusterId, Code, Error, NodeId, Result};
+use tidemark_base::{ClusterId, Code, Error, Lineage, NodeId, Result};
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -66,6 +66,9 @@ pub struct Router {
 #[derive(Default)]
 struct Routes {
     identity: Option<(ClusterId, NodeId)>,
+    lineage: Lineage,
+    /// The addresses at which the last handshake met another history.
+    rivals: BTreeMap<String, Lineage>,
     /// Who last dialed a node at this address while it had no identity, and when.
     seeker: Option<(String, Instant)>,
     peers: BTreeMap<NodeId, String>,
@@ -127,6 +130,32 @@ impl Router {
             routes.links.clear();
             routes.shared.clear();
         }
+    }
+
+    pub fn lineage(&self) -> Lineage {
+        self.routes.read().lineage.clone()
+    }
+
+    pub fn change_lineage(&self, change: impl FnOnce(&mut Lineage)) {
+        change(&mut self.routes.write().lineage);
+    }
+
+    pub fn rivals(&self) -> BTreeMap<String, Lineage> {
+        self.routes.read().rivals.clone()
+    }
+
+    /// Fails if a peer that has proven the secret has another history than this node.
+    pub fn meet(&self, address: &str, other: Lineage) -> Result<()> {
+        let mut routes = self.routes.write();
+        if routes.lineage.agrees_with(&other) {
+            routes.rivals.remove(address);
+            return Ok(());
+        }
+        let why = format!("the cluster has two histories, and {address} has the other one");
+        if routes.rivals.insert(address.to_owned(), other).is_none() {
+            tracing::error!("{why}");
+        }
+        Err(Code::CONNECTION_FAILURE.error(why))
     }
 
     pub fn note_seeker(&self, address: &str) {

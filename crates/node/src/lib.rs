@@ -93,6 +93,7 @@ use crate::compute::Dataflow;
 use crate::memory::Budgets;
 use crate::paces::Paces;
 use crate::plans::Plans;
+use crate::recovery::remembered;
 use crate::replicas::Replicas;
 use crate::writes::Tokens;
 
@@ -155,6 +156,8 @@ pub struct Node {
     claims: cold::Claims,
     /// Its folder was a copy when it started.
     is_copy: bool,
+    stamp: Arc<stamp::Keeper>,
+    remembered: Arc<parking_lot::Mutex<Option<remembered::Remembered>>>,
     cluster: OnceLock<Arc<Cluster>>,
     participant: OnceLock<Arc<tidemark_epoch::Participant>>,
     phase: watch::Sender<Phase>,
@@ -200,7 +203,10 @@ impl Node {
         empty_but_for(&scratch_dir, &scratch_dir.join(ARRIVING).join(STOCK_FOLDER))?;
         let budgets = Budgets::within(memory_bytes);
         let log = open_log(&dir, &budgets).await?;
+        let remembered = remembered::recall(Shelf::File(dir.join(remembered::FILE))).await;
+        let lineage = stamp::lineage(&dir);
         let net = Net::bind(&listen, advertise, &secret).await?;
+        net.change_lineage(|own| *own = lineage);
         net.set_raft_runtime(raft);
         let stores = Stores::new(config.instance_credentials);
         let cache = Cache::new(
@@ -226,6 +232,8 @@ impl Node {
             holds: Default::default(),
             claims: cold::Claims::new(dir.clone()),
             is_copy: stamp::is_copy(&dir),
+            stamp: Arc::new(stamp::Keeper::new(dir.clone())),
+            remembered: Arc::new(remembered.into()),
             cluster: OnceLock::new(),
             participant: OnceLock::new(),
             phase: watch::Sender::new(Phase::Starting),
@@ -291,12 +299,24 @@ impl Node {
                 cold::forget_claims(&dir)?;
             }
             node.claims.judge_folder()?;
-            stamp::renew(&dir)
+            node.stamp.renew(&node.net)
         };
         if let Err(error) = env::blocking(renew).await {
             tracing::warn!(%error, "cannot stamp the folder");
         }
         self.cluster.get_or_init(|| cluster.clone());
+        tokio::spawn(stamp::keep_renewing(Arc::downgrade(&self)));
+        let shelf = Shelf::File(folder.join(remembered::FILE));
+        tokio::spawn(remembered::keep_remembering(cluster.known(), shelf, self.remembered.clone()));
+        if self.net.lineage().must_fork {
+            let cluster = cluster.clone();
+            let forking = tokio::spawn(async move { cluster.fork_if_copied().await });
+            // No epoch may commit under a number of the original's. But an upgrade needs epochs.
+            if tidemark_base::release::in_force() >= 5 {
+                self.phase.send_replace(Phase::Open);
+                _ = forking.await;
+            }
+        }
         let (replicas, budgets) = (self.replicas.clone(), self.budgets.clone());
         let dataflow = Dataflow::new(
             cluster.clone(),
@@ -358,6 +378,8 @@ impl Node {
                 let _ = tokio::time::timeout_at(deadline, participant.retire()).await;
             }
             cluster.host().shutdown().await;
+            let (stamp, net) = (self.stamp.clone(), self.net.clone());
+            env::blocking(move || stamp.close(&net)).await;
         }
         self.net.shutdown();
     }

@@ -11,6 +11,7 @@
 mod keyed;
 mod later;
 mod plan;
+pub(crate) mod remembered;
 mod sifting;
 mod stalls;
 mod survey;
@@ -172,6 +173,7 @@ impl Node {
             id: env::random(),
             topology: cluster.topology(),
             settings: survey.settings,
+            lineage: survey.lineage_until_now(),
         };
         let halt = Command::Recover(halt).entries();
         if survey.is_stranded(GroupId::Meta) {

@@ -1,26 +1,42 @@
-//! How a node's folder knows that it is a copy.
+//! How a node's folder knows that it is a copy, and which history it has.
 //!
 //! The file `stamp` holds the time at which the file system created it. No copy of files can keep
 //! that time, whereas a rename, a new owner or another mount does. A folder without a readable
 //! stamp, or on a file system without such times, counts as an original.
+//!
+//! The file is made anew every few seconds and at a stop, so that an older one which is written over
+//! it does not match. After the time it has the node's [`Lineage`].
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Weak;
 use std::time::{Duration, UNIX_EPOCH};
 
-use tidemark_base::{codec, fs};
+use parking_lot::Mutex;
+use tidemark_base::{ClusterId, Code, Lineage, Result, codec, env, fs};
+use tidemark_net::Net;
+use tokio::time::{Instant, sleep};
+
+use crate::Node;
 
 const FILE: &str = "stamp";
 /// There from when a copy is accepted, or found out by its claims, until its cluster has been told.
 const ACCEPTED: &str = "accepted";
+const RENEW_EVERY: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(100);
 
 fn birth_time(path: &Path) -> Option<Duration> {
     path.metadata().ok()?.created().ok()?.duration_since(UNIX_EPOCH).ok()
 }
 
 fn read(path: &Path) -> Option<Duration> {
-    codec::decode(&std::fs::read(path).ok()?).ok()
+    codec::decode(&std::fs::read(path).ok()?).ok().filter(|born| *born != Duration::ZERO)
+}
+
+pub(crate) fn lineage(dir: &Path) -> Lineage {
+    let stamp = std::fs::read(dir.join(FILE)).unwrap_or_default();
+    codec::decode::<(Duration, Lineage)>(&stamp).unwrap_or_default().1
 }
 
 /// Whether a folder's files were copied since a node last served from it.
@@ -35,14 +51,14 @@ pub(crate) fn is_missing(dir: &Path) -> bool {
     !path.exists() || read(&path) != birth_time(&path)
 }
 
-/// Makes a folder an original. The file is new each time, so that an older stamp which is written
-/// over it does not match.
-pub fn renew(dir: &Path) -> io::Result<()> {
+/// Makes a folder an original.
+fn renew(dir: &Path, lineage: &Lineage) -> io::Result<()> {
     let path = dir.join(FILE);
     let draft = path.with_added_extension("draft");
     let mut file = File::create(&draft)?;
-    if let Some(born) = birth_time(&draft) {
-        file.write_all(&codec::encode(&born))?;
+    let born = birth_time(&draft);
+    if born.is_some() || *lineage != Lineage::default() {
+        file.write_all(&codec::encode(&(born.unwrap_or_default(), lineage)))?;
     }
     file.sync_all()?;
     std::fs::rename(&draft, &path)?;
@@ -51,8 +67,15 @@ pub fn renew(dir: &Path) -> io::Result<()> {
 
 /// Makes a copy an original, though the original may still be in use.
 pub fn accept(dir: &Path) -> io::Result<()> {
-    fs::write_atomically(&dir.join(ACCEPTED), &[])?;
-    renew(dir)
+    let mut lineage = lineage(dir);
+    lineage.must_fork = true;
+    suspect(dir)?;
+    renew(dir, &lineage)
+}
+
+/// Notes that the cluster may share its cold objects with another.
+pub(crate) fn suspect(dir: &Path) -> io::Result<()> {
+    fs::write_atomically(&dir.join(ACCEPTED), &[])
 }
 
 pub(crate) fn was_accepted(dir: &Path) -> bool {
@@ -61,4 +84,58 @@ pub(crate) fn was_accepted(dir: &Path) -> bool {
 
 pub(crate) fn forget_acceptance(dir: &Path) -> io::Result<()> {
     std::fs::remove_file(dir.join(ACCEPTED))
+}
+
+/// Renews a running node's stamp. It has no folder once the node has stopped.
+pub(crate) struct Keeper(Mutex<Option<PathBuf>>);
+
+impl Keeper {
+    pub fn new(dir: PathBuf) -> Self {
+        Self(Mutex::new(Some(dir)))
+    }
+
+    pub fn renew(&self, net: &Net) -> io::Result<()> {
+        self.0.lock().as_ref().map_or(Ok(()), |dir| renew(dir, &net.lineage()))
+    }
+
+    pub fn close(&self, net: &Net) {
+        if let Some(Err(error)) = self.0.lock().take().map(|dir| renew(&dir, &net.lineage())) {
+            tracing::warn!(%error, "cannot stamp the folder");
+        }
+    }
+}
+
+pub(crate) async fn keep_renewing(node: Weak<Node>) {
+    let (mut saved, mut tried_at) = (Lineage::default(), Instant::now());
+    while let Some((stamp, net)) = node.upgrade().map(|it| (it.stamp.clone(), it.net.clone())) {
+        let heard = net.lineage();
+        // A fork does not wait, nor does the first epoch after an outage.
+        let is_far = heard.id() != saved.id() || heard.reached.1 > saved.reached.1 + RENEW_EVERY;
+        if is_far || tried_at.elapsed() >= RENEW_EVERY {
+            if let Err(error) = env::blocking(move || stamp.renew(&net)).await {
+                tracing::debug!(%error, "cannot stamp the folder");
+            }
+            (saved, tried_at) = (heard, Instant::now());
+        }
+        sleep(POLL).await;
+    }
+}
+
+impl Node {
+    /// What backups know this cluster by. A copy has another name than its original.
+    pub(crate) fn name_in_backups(&self) -> Result<ClusterId> {
+        let Lineage { copied_at, must_fork, .. } = self.net.lineage();
+        Ok(ClusterId(self.cluster()?.cluster_id().0 ^ (copied_at.0 + u64::from(must_fork))))
+    }
+
+    /// Fails while the current epoch is still a copy of the original's, in whose catalog sinks run.
+    pub fn check_own_history(&self) -> Result<()> {
+        let Lineage { copied_at, must_fork, .. } = self.net.lineage();
+        match must_fork || self.known_epoch() <= Some(copied_at) {
+            true => {
+                Err(Code::RETRY.error("this cluster is a copy, and its sinks will be suspended"))
+            }
+            false => Ok(()),
+        }
+    }
 }

@@ -113,6 +113,8 @@ impl Node {
         let overdue = cluster.news().settings.longest_interval() + LATE_AFTER;
         if overview.coordinator.is_none() {
             problems.insert(0, cluster.leaderless(GroupId::Meta).message);
+        } else if let Some(rivals) = cluster.describe_rivals() {
+            problems.insert(0, rivals);
         } else if let Some(age) = age.filter(|age| *age > overdue) {
             let why =
                 overview.trouble.as_ref().map(|error| format!(": {error}")).unwrap_or_default();
@@ -252,7 +254,10 @@ fn catalog_problems(catalog: &Catalog) -> impl Iterator<Item = String> {
     let restore = catalog.is_restoring().then(|| restore.into());
     let suspended = (suspended > 0).then(|| format!("suspended views: {suspended}"));
     let fences = catalog.fenced().filter_map(|it| Some(it.fence_error()?.message));
-    restore.into_iter().chain(suspended).chain(fences)
+    let shared = catalog.cold.store.iter().filter(|it| !catalog.cold.owned.contains(*it));
+    let shared = shared
+        .map(|_| "no rows go cold until cold_store is set again, as this cluster is a copy".into());
+    restore.into_iter().chain(suspended).chain(shared).chain(fences)
 }
 
 #[cfg(test)]

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use crate::core::Core;
 use crate::courier::Courier;
 use crate::driver::{Board, Driver, Inbox, TICK};
-use crate::lifecycle::Done;
+use crate::lifecycle::{Done, FORCED_LEAP};
 use crate::log::{Log, Stored, Write};
 use crate::membership::Membership;
 use crate::stock::Stocks;
@@ -141,6 +141,19 @@ impl Host {
             }
         }
         Ok(())
+    }
+
+    /// Has the replicas of a copied log skip the terms that their originals may have used since. No
+    /// entry of one can then pass for the other's. Call this before the host opens.
+    pub async fn skip_terms(log: &dyn Log) -> Result<()> {
+        // A forced membership must still leap further.
+        let least = u64::from(FORCED_LEAP / 4);
+        let skip = |Stored { group, record, .. }| {
+            let mut record = codec::decode::<Record>(&record).ok().filter(|it| !it.is_removed)?;
+            (record.term, record.vote) = (record.term + least + env::random() % least, 0);
+            Some(record.to_write(group))
+        };
+        log.write(Arc::new(log.stored().into_iter().filter_map(skip).collect())).await.map(drop)
     }
 
     /// Makes this node's replicas of new groups, and passes over the groups that it is not in.

@@ -283,6 +283,10 @@ fn print_recovery(recovery: &Recovery) {
             redefined_tables.join(", ")
         ));
     }
+    if groups.contains(&tidemark_base::GroupId::Meta) {
+        say("a definition, role or right that was changed while no survivor was running is as it \
+             was before; repeat any such ALTER, DROP or REVOKE");
+    }
     if *rebuilds_views {
         say("the survivors lack some of the last epochs; the views are being rebuilt");
     }

@@ -178,7 +178,7 @@ impl Node {
             epoch: snapshot.epoch,
             pinned_at: snapshot.pinned_at,
             now: Some(snapshot.now()),
-            cluster: Some(self.cluster()?.cluster_id()),
+            cluster: Some(self.name_in_backups()?),
             partitions: snapshot.partitions(),
             settings: Setting::ALL.map(|it| (it.name().to_owned(), settings.get(it))).into(),
             view_rows: views.map(|(id, it)| (*id, it.view_rows)).collect(),

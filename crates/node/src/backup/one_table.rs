@@ -140,7 +140,7 @@ impl Node {
         let mut views = views_over(&outline.catalog, old);
         views.retain(|_| with_views);
         let mut successors = Successors {
-            is_same_cluster: outline.cluster == Some(self.cluster()?.cluster_id()),
+            is_same_cluster: outline.cluster == Some(self.name_in_backups()?),
             backup: outline.catalog,
             restored: views.iter().map(|view| (view.id, None)).chain([(old, Some(new))]).collect(),
         };

@@ -164,7 +164,7 @@ impl Claimant {
 
     async fn take_place(&mut self, node: &Node) -> Result<()> {
         if node.is_cluster_displaced().await? {
-            return self.on_disk(stamp::accept).await;
+            return self.on_disk(stamp::suspect).await;
         }
         // A displaced node answers as a new one once it has had the cluster give up deleting.
         let current = node.cluster()?.current().await?;
@@ -194,7 +194,7 @@ impl Claimant {
                     || is_owned && !node.claims.is_proven(store) && node.has_running_twin().await?
                 {
                     set_rounds(0);
-                    return self.on_disk(stamp::accept).await;
+                    return self.on_disk(stamp::suspect).await;
                 }
                 if !is_owned {
                     return Ok(());
@@ -241,7 +241,7 @@ impl Claimant {
         if !node.flush().await?.catalog.cold.owned.is_empty() {
             node.change_cold(ColdChange::Disown).await?;
             tracing::warn!(
-                "this cluster is a copy, and deletes no object until cold_store is set again"
+                "this cluster is a copy, and writes or deletes no object until cold_store is set again"
             );
         }
         self.on_disk(|dir| forget_claims(dir).and_then(|()| stamp::forget_acceptance(dir))).await?;

@@ -235,7 +235,9 @@ impl Visit {
             }
             None => self.region.last_cold_folder(id),
         };
-        let Some(folder) = folder else { return Ok(false) };
+        let Some(folder) = folder.filter(|it| owned.contains(store_of(it))) else {
+            return Ok(false);
+        };
         self.check_shared(store_of(&folder)).await?;
         let begin =
             move |it: Self| Ok(it.region.begin_entry(id, (Some(folder), count), &it.moment));

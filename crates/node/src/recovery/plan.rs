@@ -17,7 +17,7 @@ use tidemark_base::{
     Attempt, Code, Epoch, GroupId, NodeId, PartitionId, Position, RegionId, RelationId, Result, env,
 };
 use tidemark_catalog::{Catalog, Kind, Relation};
-use tidemark_cluster::{median_time, requests};
+use tidemark_cluster::requests;
 use tidemark_dataflow::codec::partition_of;
 use tidemark_dataflow::join_keyed_row;
 use tidemark_meta::{EpochRecord, RecoveryPlan, Staged};
@@ -409,12 +409,17 @@ impl Node {
             && catalog.is_blank()
             && sought.lost.is_empty()
             && replicas().all(has_no_table);
+        let now = survey.now();
         let is_silent = |node: &NodeId| !survey.nodes.contains_key(node);
         Ok(RecoveryPlan {
-            epoch: replicas().map(|it| it.resumed_at).fold(newest.epoch, Epoch::max).next_era(),
+            epoch: replicas()
+                .map(|it| it.resumed_at)
+                .fold(newest.epoch, Epoch::max)
+                .next_era()
+                .leap(now),
             attempt: attempt.next(),
             redefined,
-            now: median_time(survey.clocks.iter().copied()).unwrap_or_default(),
+            now,
             dropped: dropped.copied().collect(),
             rebuilds_views: !is_whole || catalog.is_restoring(),
             rejected: later.rejected.clone(),

@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Epoch, GroupId, NodeId, Position, Result, Timestamp};
+use tidemark_base::{Code, Epoch, GroupId, Lineage, NodeId, Position, Result, Timestamp};
 use tidemark_catalog::Catalog;
-use tidemark_cluster::requests;
+use tidemark_cluster::{median_time, requests};
 use tidemark_meta::{EpochRecord, Settings, Topology};
 use tidemark_net::Net;
 use tidemark_replication::{Extent, Health, Status};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::remembered::Remembered;
 use crate::Node;
 
 /// A group counts as stranded only if it has no leader for this long.
@@ -56,6 +57,8 @@ struct Stock {
     knows_definitions: bool,
     /// Present if it is newer than the caller's.
     topology: Option<Arc<Topology>>,
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    lineage: Lineage,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -81,12 +84,25 @@ pub(super) struct Survey {
     stopped: BTreeMap<GroupId, Holding>,
     /// The latest that any node has heard, with their epoch.
     pub settings: (Epoch, Settings),
-    pub clocks: Vec<Timestamp>,
+    clocks: Vec<Timestamp>,
+    /// The furthest that any node has come.
+    lineage: Lineage,
     /// Whether some node's catalog is not blank.
     pub knows_definitions: bool,
 }
 
 impl Survey {
+    /// The time of day, as most survivors have it.
+    pub fn now(&self) -> Timestamp {
+        median_time(self.clocks.iter().copied()).unwrap_or_default()
+    }
+
+    pub fn lineage_until_now(&self) -> Lineage {
+        let mut lineage = self.lineage.clone();
+        lineage.reached.1 = lineage.reached.1.max(self.now());
+        lineage
+    }
+
     pub fn best(&self, group: GroupId) -> &Holding {
         &self.groups[&group]
     }
@@ -155,8 +171,17 @@ impl Node {
             node.stock(topology_version).await
         });
         self.net.serve_with(self, |node, _, _: FetchKnown| async move {
-            Ok(node.cluster()?.newest_known().map(|it| (it.record.clone(), it.catalog.clone())))
+            Ok(node.newest_heard()?.map(|(known, _)| known))
         });
+    }
+
+    /// What this node has last heard, before its restart if need be.
+    fn newest_heard(&self) -> Result<Option<Remembered>> {
+        let (cluster, earlier) = (self.cluster()?, self.remembered.lock().clone());
+        let news = cluster.news();
+        let known = cluster.newest_known().map(|it| (it.record.clone(), it.catalog.clone()));
+        let heard = known.map(|known| (known, (news.epoch, news.settings)));
+        Ok(earlier.into_iter().chain(heard).max_by_key(|((record, _), _)| record.epoch))
     }
 
     async fn stock(&self, topology_version: u64) -> Result<Stock> {
@@ -170,12 +195,16 @@ impl Node {
         };
         let holdings = Vec::from_iter(cluster.host().statuses().into_iter().map(holding));
         let news = cluster.news();
+        let (known, settings) = self.newest_heard()?.unzip();
         Ok(Stock {
-            settings: (news.epoch, news.settings),
+            lineage: self.net.lineage(),
+            settings: settings
+                .filter(|it| it.0 > news.epoch)
+                .unwrap_or((news.epoch, news.settings)),
             clock: Timestamp::now(),
-            knows_definitions: !self.known_catalog().is_blank(),
+            knows_definitions: known.as_ref().is_some_and(|(_, catalog)| !catalog.is_blank()),
             holdings: join_all(holdings).await.into_iter().flatten().collect(),
-            epoch: cluster.newest_known().map(|it| it.record.epoch).unwrap_or_default(),
+            epoch: known.map(|(record, _)| record.epoch).unwrap_or_default(),
             topology: Some(cluster.topology()).filter(|it| it.version > topology_version),
         })
     }
@@ -227,6 +256,7 @@ impl Node {
                 stock.topology.inspect(|newer| cluster.adopt(newer));
                 survey.nodes.insert(node, stock.epoch);
                 holdings.extend(stock.holdings);
+                survey.lineage.follow(&stock.lineage);
                 survey.clocks.push(stock.clock);
                 survey.knows_definitions |= stock.knows_definitions;
                 if stock.settings.0 > survey.settings.0 {

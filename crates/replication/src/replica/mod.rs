@@ -55,6 +55,8 @@ const CAUGHT_UP_ENTRIES: u64 = 256;
 const HANDOVER_TICKS: u32 = 10;
 /// Word of a commit can overtake its entries by this long.
 const OVERTAKING_TICKS: u32 = 3;
+/// One that lacks committed entries, and gets none of them for this long, is not merely trailing.
+const STARVED_TICKS: u32 = 50;
 
 pub(crate) struct Replica {
     group: GroupId,
@@ -82,6 +84,8 @@ pub(crate) struct Replica {
     heard_commit: (u64, u64),
     /// Since it last had all that it had heard to be committed.
     lacking_ticks: u32,
+    /// Its commit position at the last tick, and for how long that has stood though it lacks entries.
+    starving: (u64, u32),
     proposals: VecDeque<Proposal>,
     proposed_bytes: usize,
     /// How far every member's log reaches, as a leader last said.
@@ -159,6 +163,7 @@ impl Replica {
             leaderless_ticks: u32::MAX,
             heard_commit: (0, 0),
             lacking_ticks: 0,
+            starving: (0, 0),
             proposals: VecDeque::new(),
             proposed_bytes: 0,
             floor: 0,
@@ -242,6 +247,7 @@ impl Replica {
             && (self.health().applies() || self.health() == Health::Witness && !is_placed)
             && (self.known_leader().is_some() || self.leaderless_ticks <= HANDOVER_TICKS)
             && self.committed() - self.applied() <= CAUGHT_UP_ENTRIES
+            && self.starving.1 <= STARVED_TICKS
             && (self.membership.has_full_vote(self.id) || !is_placed)
     }
 
@@ -337,6 +343,12 @@ impl Replica {
             self.known_leader().map_or(self.leaderless_ticks.saturating_add(1), |_| 0);
         self.lacking_ticks =
             if self.has_reached_heard_commit() { 0 } else { self.lacking_ticks.saturating_add(1) };
+        // A full machine turns entries away itself, as all may in a busy cluster.
+        let starves = self.lacking_ticks > 0
+            && self.committed() == self.starving.0
+            && !self.machine.is_full();
+        self.starving =
+            (self.committed(), if starves { self.starving.1.saturating_add(1) } else { 0 });
         if self.applied() < self.committed().min(self.raft().raft_log.persisted) {
             context.caught_up_ticks = 0;
         }

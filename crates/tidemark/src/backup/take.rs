@@ -167,7 +167,9 @@ async fn copy_epoch(
     let (place, number) = (to.place, to.number);
     if to.earlier.as_ref().is_some_and(|earlier| earlier.outline.cluster != outline.cluster) {
         tell(net, &nodes, Release(outline.id)).await;
-        bail!("{place} is not empty: it has backups of another cluster, or of an earlier release");
+        bail!(
+            "{place} is not empty: it has backups of another cluster, of the one that this was copied from, or of an earlier release"
+        );
     }
     say(format_args!("backing up epoch {} to {place}", outline.epoch));
     let copying = async {

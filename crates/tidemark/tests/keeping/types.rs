@@ -21,7 +21,7 @@ const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/keeping");
 /// What these serialize is neither kept by a cluster nor sent between its nodes.
 const OUTSIDE: [&str; 3] = ["bench", "history", "simulator"];
 /// What goes through `codec::to_vec`, as a crate and a type, or as all of a crate.
-const BARE: &str = "base:Error base:Pin dataflow net node:Envelope node:Spared query:Operator \
+const BARE: &str = "base:Error base:Lineage base:Pin dataflow net node:Envelope node:Spared query:Operator \
     query:Sieve replication:Membership sql state:Outline state:Shape storage:Bounds storage:Head \
     storage:Info storage:KeyFilter storage:NameRecord storage:WriteSpan";
 

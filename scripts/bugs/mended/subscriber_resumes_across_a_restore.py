@@ -6,8 +6,6 @@ Trigger: a cluster is lost, and a backup is restored at the same address. A subs
 last epoch that it had, once the new cluster has counted that far. Before then it gets 22023.
 Right: an error, so that it starts again, as the manual says of a restore.
 Control: the node is only restarted.
-Cause: a restore keeps the new cluster's epoch numbers (crates/meta/src/restoring.rs:40), and begins no
-new era, as `recover` does (crates/node/src/recovery/plan.rs:414).
 """
 
 import sys

@@ -2,7 +2,7 @@
 
 Trigger: a cluster is cloned from copied folders with `--accept-copy` (docs/operations.md), and the
 clone is tried out while the original is stopped. Then the clone is thrown away and the original starts.
-Right: the clone's sink is suspended, as a restored cluster's is, or the original sends a reset.
+Right: the clone's sink is suspended. If an operator resumes it, the original later sends a reset.
 Control: the clone is never started.
 """
 
@@ -21,7 +21,6 @@ with Kafka() as kafka, lab.Cluster(sys.argv[1], nodes=1) as cluster:
     db.execute("CREATE SINK s FROM t INTO " + kafka.options("out"))
     db.execute("INSERT INTO t VALUES (1)")
     assert until(lambda: len(replay(kafka.read("out"))) == 1, 40)
-    (reached,) = db.execute("SELECT current_epoch()").fetchone()
     cluster.kill(1, how=signal.SIGTERM)
 
     if "--control" not in sys.argv:
@@ -33,8 +32,11 @@ with Kafka() as kafka, lab.Cluster(sys.argv[1], nodes=1) as cluster:
         db = cluster.connect()
         db.execute("DELETE FROM t")
         db.execute("INSERT INTO t VALUES (666)")
-        until(lambda: '{"id": 666}' in replay(kafka.read("out")), 15)
-        (reached,) = db.execute("SELECT current_epoch()").fetchone()
+        db.execute("FLUSH")
+        assert db.execute("SELECT state FROM system.sinks").fetchone() == ("suspended",)
+        assert replay(kafka.read("out")) == {'{"id": 1}': 1}
+        db.execute("ALTER SINK s RESUME")
+        assert until(lambda: replay(kafka.read("out")) == {'{"id": 666}': 1}, 60)
         cluster.kill(1, how=signal.SIGTERM)
         shutil.rmtree(node.data)
         node.data = original
@@ -43,10 +45,8 @@ with Kafka() as kafka, lab.Cluster(sys.argv[1], nodes=1) as cluster:
     cluster.start(1)
     cluster.wait_whole()
     db = cluster.connect()
-    while db.execute("SELECT current_epoch()").fetchone()[0] < reached + 10:
-        db.execute("FLUSH")
     db.execute("INSERT INTO t VALUES (2)")
-    until(lambda: '{"id": 2}' in replay(kafka.read("out")), 30)
+    until(lambda: '{"id": 2}' in replay(kafka.read("out")), 60)
     table = {f'{{"id": {id}}}': 1 for (id,) in db.execute("SELECT id FROM t ORDER BY 1")}
     topic = replay(kafka.read("out"))
     state = db.execute("SELECT state, lag_epochs, error FROM system.sinks").fetchone()

@@ -4,11 +4,8 @@ Promise: a destination must be empty or have backups of the same cluster, and a 
 that was saved before it.
 Trigger: a cluster is cloned by copying its folders, as the manual says. The original takes more rows, and
 is backed up. The clone has its table emptied, and runs the same nightly `backup --keep 1`.
-Right: the clone is refused, or the original's backup can still be restored.
+Right: the clone is refused there but not in a new place, and the original's backup can still be restored.
 Control: the second cluster was founded by itself.
-Cause: a place is matched by the cluster's id alone (crates/tidemark/src/backup/take.rs:155), which
---accept-copy keeps (crates/node/src/stamp.rs:53). The regions know that they do not follow the place's
-newest backup (crates/node/src/backup/stretches.rs:134), but that only makes the new one whole.
 """
 
 import shutil
@@ -56,6 +53,9 @@ with Cluster(sys.argv[1], nodes=1) as cluster:
         cluster.wait_whole()
     run("TRUNCATE readings")
     second = cluster.command("backup", place, "--keep", 1)
+    assert "another cluster" in second.stderr, second.stderr
+    for _ in range(2):
+        cluster.command("backup", cluster.folder / "own", "--keep", 1).check_returncode()
     cluster.kill(1)
 
     found_anew()

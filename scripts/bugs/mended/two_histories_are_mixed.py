@@ -4,7 +4,8 @@ Promise: If old copies went on and a node with later writes returns, the group
 stops with `its replicas have two histories`, and either side can be kept.
 Trigger: a stopped cluster is copied, started, and takes 30 rows. It is put back on the copies with
 `--accept-copy`, and takes 10 others. At the next start, node 3 has its own folder again.
-Right: every answer is one history, whole and the same on all nodes, or else an error.
+Right: every answer is one history, whole and the same on all nodes, or else an error. `status` says why,
+and the cluster goes on once that node has an empty folder.
 Control: node 3 stays on its copy.
 """
 
@@ -12,7 +13,7 @@ import sys
 import time
 
 import psycopg
-from _change import CONTROL, ask, copy_stopped, go_back, verdict
+from _change import CONTROL, ask, copy_stopped, go_back, until, verdict
 
 from lab import Cluster
 
@@ -53,7 +54,13 @@ with Cluster(sys.argv[1]) as cluster:
             print(f"node {n}: {sql}: {found}")
             if not isinstance(found, str):
                 answers.add(tuple(found))
-    print("status:", cluster.command("status").stdout.split(":")[0])
+    if not CONTROL:
+        assert until(lambda: "two histories" in cluster.command("status").stdout), answers
+        cluster.kill(3)
+        cluster.swap_disk(3)
+        cluster.start(3)
+        cluster.wait_whole()
+        assert ask(cluster.connect(3), "TABLE v") == [("copy", 10)]
 is_one = answers <= {(("original", 30),)} or answers <= {(("copy", 10),)}
 fault = f"expected 30 original rows, 10 of the copy, or errors; got {sorted(answers)}"
 verdict([] if is_one else [fault], f"one history: {sorted(answers)}")

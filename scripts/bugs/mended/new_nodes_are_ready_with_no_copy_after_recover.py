@@ -3,7 +3,7 @@
 Promise: A second or third node passes `/readyz` only once it has a copy of everything,
 and then the next node may be restarted.
 Trigger: two of three nodes are lost, `recover` runs, and two nodes start at new addresses.
-Right: they are not ready yet, or the cluster serves when the survivor then gets SIGTERM.
+Right: they become ready, and the cluster serves when the survivor then gets SIGTERM.
 Control: they start at the lost addresses.
 """
 
@@ -39,4 +39,6 @@ with Cluster(sys.argv[1], memory="512MiB") as cluster:
             faults.append(
                 f"expected 1000 rows from two ready nodes, got {found}; they had {held} replicas"
             )
+    else:
+        faults.append("the new nodes never became ready")
 verdict(faults, "no node was ready before it had its copies")

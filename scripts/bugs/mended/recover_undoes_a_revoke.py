@@ -3,7 +3,7 @@ knew stay. Known from journal/bugs/recover_leads.md.
 
 Trigger: one node of the meta group is down. A REVOKE and a DROP ROLE return, and a node outside the meta
 group enforces them. That node restarts, the meta group's other two are lost, and `recover` is run.
-Right: both changes still hold, or `recover` says that roles and rights may have gone back.
+Right: both changes still hold. `recover` also says what to do if no survivor had heard of them.
 Control: the node outside the meta group does not restart.
 """
 
@@ -54,6 +54,6 @@ with Cluster(sys.argv[1], nodes=4, memory="512MiB") as cluster:
         )
 is_told = re.search(r"\b(roles?|rights|grants?|REVOKE)\b", done.stdout + done.stderr)
 verdict(
-    [*bugs, "recover said nothing of roles"] if bugs and not is_told else [],
-    "the changes stayed, or recover warned",
+    bugs + ["recover said nothing of roles"] * (not is_told),
+    "the changes stayed",
 )

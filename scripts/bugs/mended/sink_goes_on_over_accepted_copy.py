@@ -1,8 +1,8 @@
 """Promise: a sink's topic has whole epochs, in order and once, so it adds up to the view.
 
 Trigger: the cluster is stopped and its folders are copied. It runs on, and is later put back to the
-copies with `--accept-copy`, as docs/operations.md describes. Its epochs' numbers are used again.
-Right: the sink sends a reset, or is suspended or failed as after a restore.
+copies with `--accept-copy`, as docs/operations.md describes.
+Right: the sink is suspended, and sends a reset once it is resumed.
 Control: the cluster is only restarted, and not put back.
 """
 
@@ -54,14 +54,16 @@ with Kafka() as kafka, lab.Cluster(sys.argv[1]) as cluster:
     while db.execute("SELECT current_epoch()").fetchone()[0] < reached + 10:
         db.execute("FLUSH")
     db.execute("INSERT INTO t VALUES (4)")
-    until(lambda: '{"id": 4}' in replay(kafka.read("out")), 30)
+    if not CONTROL:
+        assert db.execute("SELECT state FROM system.sinks").fetchone() == ("suspended",)
+        db.execute("ALTER SINK s RESUME")
+    until(lambda: '{"id": 4}' in replay(kafka.read("out")), 60)
     table = {f'{{"id": {id}}}': 1 for (id,) in db.execute("SELECT id FROM t ORDER BY 1")}
     topic = replay(kafka.read("out"))
     state = db.execute("SELECT state, lag_epochs, error FROM system.sinks").fetchone()
 
 verdict(
     topic != table
-    and state[0] == "running"
     and f"the table has {list(table)}, its topic adds up to {list(topic)}, and the sink is {state}",
-    "the topic adds up to the table, or the sink says that it has stopped",
+    "the topic adds up to the table",
 )

@@ -4,10 +4,8 @@ Promise: a write is saved once it is acknowledged, and a group that has two hist
 Trigger: two nodes of three go away while the third is down. They are taken for lost, and `recover` goes on
 with the third. Their machines come back, and start them on their own folders, while the third is down
 again. A client writes through them, and then the third starts.
-Right: those writes are refused, or kept, or the cluster stops so that the operator can choose a side.
-Control: the third node is up when the two come back.
-Cause: nothing keeps the two from being a majority of the old members. The revived replica's history then
-simply wins (`GoOnAlone`, crates/node/src/recovery.rs:104), though theirs has writes from after the recovery.
+Right: the two stop when they meet the third, `status` says why, and either side can be kept.
+Control: the third node is up when the two come back, one after the other. They then join it.
 """
 
 import json
@@ -15,6 +13,7 @@ import sys
 import time
 
 import psycopg
+from _change import until, verdict
 
 from lab import Cluster
 
@@ -47,21 +46,28 @@ with Cluster(sys.argv[1], init=("--regions", "3", "--partitions", "3")) as clust
     assert (
         ask(1, "ALTER TABLE meters ACCEPT", 20) == ask(1, "INSERT INTO meters VALUES (2)", 20) == []
     )
+    read = "SELECT id FROM meters ORDER BY id"
     if "--control" not in sys.argv:
         cluster.kill(1)
-    cluster.start(2)
-    cluster.start(3)
-    time.sleep(5)
-    is_confirmed = ask(2, "INSERT INTO meters VALUES (3)", 20) == []
-    if not cluster.alive(1):
+        cluster.start(2)
+        cluster.start(3)
+        assert ask(2, "INSERT INTO meters VALUES (3)", 60) == []
         cluster.start(1)
-    time.sleep(12)
-    found = ask(2, "SELECT id FROM meters ORDER BY id", 20)
-    problems = json.loads(cluster.command("status", "--json").stdout)["problems"]
-wanted = [1, 2, 3] if is_confirmed else [1, 2]
-if found != wanted and not (found is None and "histories" in str(problems)):
-    print(
-        f"BUG: {wanted} were confirmed, but the table has {found}, and status names the problems {problems}"
-    )
-    sys.exit(1)
-print("HOLDS: no confirmed write has vanished")
+        if not until(lambda: not cluster.alive(2) and not cluster.alive(3)):
+            verdict([f"3 was confirmed, but the table has {ask(2, read, 20)}"], "")
+        assert "two histories" in str(json.loads(cluster.command("status", "--json").stdout))
+        assert ask(1, read, 60) == [1, 2]
+        cluster.kill(1)
+        cluster.start(2)
+        cluster.start(3)
+        assert ask(2, read, 60) == [1, 3]
+        cluster.kill(2, 3)
+        cluster.swap_disk(2)
+        cluster.swap_disk(3)
+        cluster.start(1)
+    for n in (2, 3):
+        cluster.start(n)
+        assert until(lambda n=n: cluster.ready(n))
+    found = [ask(n, read, 60) for n in cluster.nodes]
+    assert "histories" not in cluster.command("status").stdout
+verdict([f"the nodes have {found}"] * (found != [[1, 2]] * 3), "either history can be kept")

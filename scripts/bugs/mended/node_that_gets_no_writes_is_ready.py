@@ -5,9 +5,6 @@ Trigger: one node's link drops large packets, as with a wrong MTU. Its pulses ar
 the next node once all pass /readyz.
 Right: that node fails /readyz, or writes go on without the next one.
 Control: the link is sound.
-Cause: lacking committed entries counts only for a node that has been out of touch (crates/cluster/src/heartbeat.rs:246).
-Otherwise a replica compares what it has applied only with its own commit position
-(crates/replication/src/replica/mod.rs:244), though its leader knows better, and `status` says so.
 """
 
 import os

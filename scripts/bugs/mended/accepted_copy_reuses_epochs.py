@@ -3,7 +3,7 @@
 Promise: A feed adds up to exactly the view, or ends with an error.
 Trigger: a subscriber has the view at epoch n. The cluster goes back to earlier copies of its
 folders. The subscriber keeps trying `AFTER EPOCH n`, until the copy has counted up to n again.
-Right: it gets an error, as after `recover`, or rows that bring it to the view.
+Right: it gets an error, as after `recover`.
 Control: the cluster restarts on its own folders.
 """
 
@@ -52,7 +52,7 @@ with Cluster(sys.argv[1]) as cluster:
     view = {str(total): 1 for (total,) in ask(db, "TABLE v")}
     _, code = follow(f"AFTER EPOCH {seen}")
 found = {total: copies for total, copies in mirror.items() if copies}
-is_wrong = code == "57014" and found != view
+is_wrong = found != view if CONTROL else code != "72000"
 verdict(
     [f"expected {view} or an error, but the feed adds up to {found}"] * is_wrong, f"{found}, {code}"
 )
