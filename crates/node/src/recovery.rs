@@ -100,7 +100,14 @@ pub async fn recover(
     let net = Net::client(secret);
     match Since::require("a check for a split network") {
         Ok(since) => net.call_address(address, RecoverWith(running, since)).await,
-        Err(_) => net.call_address(address, Recover).await,
+        Err(_) => {
+            // The node may be of a release that does not check, but it can say whom it misses.
+            let status = crate::status(address, secret).await?;
+            match status.nodes.iter().find(|it| it.state == "down" && running.contains(&it.id)) {
+                Some(node) => Err(survey::not_lost((node.id, &node.address), status.node_id)),
+                None => net.call_address(address, Recover).await,
+            }
+        }
     }
 }
 

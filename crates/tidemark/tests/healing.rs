@@ -764,11 +764,48 @@ async fn doom_a_region(before: &[&str]) -> (Cluster, String) {
     (cluster, doomed)
 }
 
+/// Leaves stopped nodes as if the outage had come before they could save the newest catalog.
+fn forget_catalogs(cluster: &Cluster, indexes: &[usize]) {
+    for index in indexes {
+        std::fs::write(cluster.nodes[*index].dir.join("catalog"), []).unwrap();
+    }
+}
+
 /// Stops all seven nodes, so that none remembers the last epochs, and recovers without the second and third.
 async fn recover_after_an_outage(cluster: &mut Cluster) -> String {
     cluster.kill(&[1, 2, 3, 4, 5, 6]).await;
+    forget_catalogs(cluster, &[0, 3, 4, 5, 6]);
     cluster.restart_survivors(&[0, 3, 4, 5, 6]).await;
     recover(cluster)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_table_is_fenced_if_only_its_regions_know_that_it_was_altered() {
+    let changes = [
+        "DROP COLUMN v",
+        "ADD COLUMN w int",
+        "RENAME TO other",
+        "RENAME COLUMN v TO w",
+        "ALTER COLUMN v TYPE varchar(9)",
+        "ALTER COLUMN v DROP NOT NULL",
+        "ALTER COLUMN v SET DEFAULT 'x'",
+        "DROP CONSTRAINT filled",
+    ];
+    let creations = Vec::from_iter((0..=changes.len()).map(|n| {
+        format!(
+            "CREATE TABLE t{n} (ts timestamptz, v varchar(3) NOT NULL CONSTRAINT filled CHECK (v > ''))
+             WITH (time_column = 'ts', retention = '1 day')"
+        )
+    }));
+    let creations = Vec::from_iter(creations.iter().map(String::as_str));
+    let mut cluster = leave_first_behind(&SEVEN_NODES, &creations).await;
+    let (client, mut altered) = (cluster.connect(4).await, Vec::new());
+    for (n, change) in changes.iter().enumerate() {
+        client.batch_execute(&format!("ALTER TABLE t{n} {change}")).await.unwrap();
+        altered.push(format!("t{n}"));
+    }
+    let said = recover_after_an_outage(&mut cluster).await;
+    assert_eq!(accept_fenced(&cluster, &said).await, altered);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -827,7 +864,7 @@ async fn after_an_outage_the_writes_beyond_every_known_epoch_stay_in_order_or_go
     send(&cluster).await;
     let sent = contents(&cluster).await;
     let said = recover_after_an_outage(&mut cluster).await;
-    assert_eq!(accept_fenced(&cluster, &said).await, ["accounts", "readings"]);
+    assert_eq!(accept_fenced(&cluster, &said).await, ["accounts", "meters", "readings"]);
     assert_eq!(contents(&cluster).await, ["1 12, 2 11, 4 2", "3", "1", "1"], "{said}");
     await_answer(&cluster, "SELECT * FROM total", "3").await;
     let told = ["6 later writes", "to: readings, bills, meters\n", "1 tables", "later: meters\n"];

@@ -261,12 +261,12 @@ async fn contest(node: Weak<Node>, url: String) {
     }
 }
 
-/// A missing object reads as empty, unless the whole store is missing.
+/// A missing object reads as empty, unless the whole store is missing, or is not the other nodes'.
 async fn read_token(node: &Node, store: &str, url: &str) -> Result<Vec<u8>> {
     node.read_marker(store).await?;
     match node.replicas.cache.stores.get(url).await {
         Err(error) if error.code == Code::LOST_OBJECT => {
-            node.read_marker(store).await.map(|_| Vec::new())
+            node.check_all_see(store, &node.read_marker(store).await?).await.map(|()| Vec::new())
         }
         token => Ok(token?.into()),
     }

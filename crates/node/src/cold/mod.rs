@@ -97,13 +97,25 @@ impl Node {
     }
 
     async fn mark_store(&self, store: &str) -> Result<()> {
-        let marker = &match self.read_marker(store).await {
+        let (marker, is_new) = match self.read_marker(store).await {
             Err(error) if error.code == Code::LOST_OBJECT => {
-                format!("{:016x}\n", env::random()).into()
+                (format!("{:016x}\n", env::random()).into(), true)
             }
-            marker => marker?,
+            marker => (marker?, false),
         };
-        self.replicas.cache.stores.put(&format!("{store}/{MARKER}"), marker.clone()).await?;
+        let (stores, url) = (&self.replicas.cache.stores, format!("{store}/{MARKER}"));
+        stores.put(&url, marker.clone()).await?;
+        let checked = self.check_all_see(store, &marker).await;
+        if is_new
+            && checked.as_ref().is_err_and(|error| error.code == Code::INVALID_PARAMETER)
+            && self.read_marker(store).await == Ok(marker)
+        {
+            _ = stores.delete(vec![url]).await;
+        }
+        checked
+    }
+
+    async fn check_all_see(&self, store: &str, marker: &Bytes) -> Result<()> {
         let check = |node: NodeId| async move {
             match self.net.call(node, ReadMarker(store.into())).await {
                 Ok(seen) if seen == *marker => Ok(()),

@@ -124,7 +124,8 @@ impl Survivors {
     /// The tables that the regions alone show to rest on what may be lost.
     fn doubted_after(&self, common: Epoch, catalog: &Catalog) -> BTreeSet<RelationId> {
         let mut doubted = BTreeSet::new();
-        for Salvage { misses, companions, truncations, .. } in self.replicas() {
+        for Salvage { misses, companions, truncations, altered_in, .. } in self.replicas() {
+            doubted.extend(altered_in.iter().filter(|it| *it.1 > catalog.version).map(|it| it.0));
             doubted.extend(misses.iter().filter(|it| *it.1 > common).map(|it| it.0));
             // The newest may have been dropped again, and hide an older one that is lost.
             let is_later = |id: RelationId| catalog.get(id).is_err() && !catalog.was_dropped(id);

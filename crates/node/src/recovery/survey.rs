@@ -144,6 +144,13 @@ pub async fn running_nodes(addresses: &[String], secret: &[u8]) -> BTreeSet<Node
     running
 }
 
+pub(super) fn not_lost((id, address): (NodeId, &str), asked: NodeId) -> tidemark_base::Error {
+    Code::WRONG_STATE.error(format!(
+        "node {id} ({address}) is not lost: it answers this command, but not node {asked}; mend the \
+         network between them, or stop the nodes that are to be given up"
+    ))
+}
+
 impl Node {
     /// A group only looks stranded from one side of a split network. The other may confirm writes.
     pub(super) fn check_none_is_missed(
@@ -155,12 +162,7 @@ impl Node {
         let is_missed = |id| running.contains(id) && !survey.nodes.contains_key(id);
         match topology.nodes.iter().find(|(id, _)| is_missed(*id)) {
             Some((id, node)) if survey.stranded().next().is_some() => {
-                Err(Code::WRONG_STATE.error(format!(
-                    "node {id} ({}) is not lost: it answers this command, but not node {}; \
-                     mend the network between them, or stop the nodes that are to be given up",
-                    node.address,
-                    self.id()
-                )))
+                Err(not_lost((*id, &node.address), self.id()))
             }
             _ => Ok(()),
         }

@@ -100,6 +100,9 @@ pub struct Salvage {
     pub misses: BTreeMap<RelationId, Epoch>,
     /// How often each stream had been truncated when this replica last deleted segments for that.
     pub truncations: BTreeMap<RelationId, u32>,
+    /// The catalog of each table's last `ALTER`.
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub altered_in: BTreeMap<RelationId, CatalogVersion>,
 }
 
 impl Salvage {
@@ -416,6 +419,7 @@ impl Region {
             final_epochs: intents.final_epochs.clone(),
             misses: undo.misses.clone(),
             truncations: undo.truncations.clone(),
+            altered_in: contents.tail.oldest_catalogs.clone(),
         }
     }
 }

@@ -242,6 +242,47 @@ async fn up_opens_a_copy_of_all_its_nodes_and_they_restart_as_originals() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_that_is_written_over_a_killed_nodes_folder_waits() {
+    let mut cluster = Cluster::start(&["--nodes", "1"]).await;
+    let stamp = cluster.nodes[0].dir.join("stamp");
+    let old = fs::read(&stamp).unwrap();
+    eventually("a new stamp", async || (fs::read(&stamp).unwrap() != old).then_some(())).await;
+    cluster.kill(&[0]).await;
+    fs::write(stamp, old).unwrap();
+    cluster.restart(0);
+    await_log(&cluster, 0, "--accept-copy").await;
+}
+
+/// As one of an earlier release, it cannot say which history it has. Its terms must tell.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_original_without_a_stamp_is_not_mixed_with_accepted_copies() {
+    let mut cluster = Cluster::start(&[]).await;
+    run(&cluster, 0, CREATE).await;
+    cluster.stop(Signal::SIGINT);
+    let copies = ALL.map(|index| copy_of(&cluster, index));
+    let write = async |cluster: &mut Cluster, count: u32| {
+        cluster.reopen().await;
+        for _ in 0..count {
+            run(cluster, 0, &format!("INSERT INTO t VALUES ({count})")).await;
+            run(cluster, 0, "FLUSH").await;
+        }
+        cluster.stop(Signal::SIGINT);
+    };
+    write(&mut cluster, 30).await;
+    let original = cluster.dir.path().join("original");
+    for (node, copy) in cluster.nodes.iter().zip(copies) {
+        _ = fs::remove_dir_all(&original);
+        fs::rename(&node.dir, &original).unwrap();
+        fs::rename(copy, &node.dir).unwrap();
+    }
+    write(&mut cluster, 10).await;
+    fs::remove_file(original.join("stamp")).unwrap();
+    start_on(&mut cluster, 2, Some(&original));
+    [0, 1].into_iter().for_each(|index| cluster.restart(index));
+    await_log(&cluster, 2, "its replicas have two histories").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_removed_node_honours_a_revoke_and_turns_clients_away() {
     let mut cluster =
         Cluster::start(&["--nodes", "4", "--regions", "4", "--partitions", "4"]).await;

@@ -102,6 +102,21 @@ impl Tiered {
         logs.any(|log| log.contains(words))
     }
 
+    /// Deletes rows, whose objects are written again only once the copy has a store of its own.
+    async fn correct_as_a_copy(&self) -> TempDir {
+        self.ask("DELETE FROM t WHERE n > 40").await;
+        let says = async || self.cluster.status().await.to_string().contains("no rows go cold");
+        eventually("status names the setting", async || says().await.then_some(())).await;
+        tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+        let other = TempDir::new().unwrap();
+        self.ask(&set_store(&other)).await;
+        for count in [30, 20, 10] {
+            self.ask(&format!("DELETE FROM t WHERE n > {count}")).await;
+            await_cold(&self.cluster, &self.client, count).await;
+        }
+        other
+    }
+
     /// Drops the table, and checks that the cluster gives up deleting before any object goes.
     async fn drop_as_a_copy(&self) {
         let (objects, url) = (self.stored(), &self.cluster.nodes[0].sql);
@@ -275,13 +290,11 @@ async fn a_restored_cluster_and_a_clone_leave_the_objects_of_their_original_alon
     fs::rename(stamp.with_extension("copy"), stamp).unwrap();
     it.cluster.reopen().await;
     it.client = it.cluster.connect(0).await;
-    for count in [30, 20, 10] {
-        it.ask(&format!("DELETE FROM t WHERE n > {count}")).await;
-        await_cold(&it.cluster, &it.client, count).await;
-    }
-    assert!(it.stored().is_superset(&original));
+    let _other = it.correct_as_a_copy().await;
+    assert_eq!(it.stored(), original);
     it.ask(&set_store(&it.store)).await;
-    it.await_only(10).await;
+    it.ask("DELETE FROM t WHERE n > 5").await;
+    it.await_only(5).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -301,12 +314,9 @@ async fn a_snapshot_leaves_the_objects_of_its_original_alone() {
 
     it.cluster.stop(Signal::SIGTERM);
     it.swap_folder(&original, &snapshot).await;
-    for count in [30, 20, 10] {
-        it.ask(&format!("DELETE FROM t WHERE n > {count}")).await;
-        await_cold(&it.cluster, &it.client, count).await;
-    }
+    let _other = it.correct_as_a_copy().await;
     it.drop_as_a_copy().await;
-    assert!(it.stored().is_superset(&objects), "the original's objects are gone");
+    assert_eq!(it.stored(), objects);
 
     it.cluster.stop(Signal::SIGTERM);
     it.swap_folder(&snapshot, &original).await;

@@ -179,6 +179,14 @@ async fn a_cluster_that_has_gone_back_to_an_older_copy_trusts_no_later_backup() 
 
     source.stop(Signal::SIGTERM);
     fs::remove_dir_all(&folder).unwrap();
+    assert!(Command::new("cp").arg("-a").args([&copy, &folder]).status().unwrap().success());
+    source.reopen().await;
+    fails_with(source.command(&["backup", text(place.path())]), "was copied from");
+
+    // Without its stamp it cannot tell, as on a snapshot of its disk.
+    source.stop(Signal::SIGTERM);
+    fs::remove_dir_all(&folder).unwrap();
+    fs::remove_file(copy.join("stamp")).unwrap();
     fs::rename(copy, folder).unwrap();
     source.reopen().await;
     run(&source.connect(0).await, ["INSERT INTO t VALUES (2)"]).await;
