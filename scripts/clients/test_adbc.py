@@ -241,3 +241,56 @@ def test_a_decimal_with_over_38_places_is_ingested_but_no_parameter(cursor: dbap
     assert rows(cursor, "SELECT kw FROM tiny") == [(1e-40,)]
     with pytest.raises(dbapi.Error, match="0A000"):
         cursor.execute("SELECT $1::float8", tiny)
+
+
+NOON = datetime(2027, 1, 5, 12, tzinfo=UTC)
+
+
+@pytest.mark.parametrize(
+    ("of", "values", "text"),
+    [
+        ("time", pa.array([36000_999999600], pa.time64("ns")), "10:00:01"),
+        ("timestamptz", pa.array([NOON]), "2027-01-05 12:00Z"),
+        ("timestamptz", pa.array([600], pa.timestamp("ns", "UTC")), "1970-01-01 0:0:0.000001Z"),
+        ("numeric", pa.array([Decimal("1.50")]), "1.50"),
+        ("float8", pa.array([123456792.0], pa.float32()), "123456792"),
+        ("bigint", pa.array([123456792.0], pa.float32()), "123456792"),
+        ("float8", pa.array([0.1], pa.float32()), "0.1"),
+        ("jsonb", pa.array([True]), "true"),
+        ("jsonb", pa.array(['{"a":1}']), '{"a":1}'),
+    ],
+)
+def test_a_value_is_ingested_as_its_text_alone_and_in_a_list(
+    cursor: dbapi.Cursor, of: str, values: pa.Array, text: str
+) -> None:
+    cursor.execute(f"CREATE TABLE t (one {of}, list {of}[], empty {of}[], document jsonb)")
+    lists = pa.ListArray.from_arrays([0, 1], values)
+    sent = pa.table({"one": values, "list": lists, "empty": [[]], "document": [[]]})
+    cursor.adbc_ingest("t", sent, mode="append")
+    expected = f"SELECT '{text}'::{of}::text, ARRAY['{text}'::{of}]::text, '{{}}', '[]'"
+    found = "SELECT one::text, list::text, empty::text, document::text FROM t"
+    assert rows(cursor, found) == rows(cursor, expected)
+
+
+@pytest.mark.parametrize(
+    ("sql", "values", "expected"),
+    [
+        ("SELECT round(1.234, $1)::text", (2,), "1.23"),
+        ("SELECT left('abc', $1) || ($2 + 1)", (2, 2**40), f"ab{2**40 + 1}"),
+        ("SELECT ntile($1) OVER ()", (2,), 1),
+        ("SELECT 1 = ANY($1)", ([1, 2**40],), True),
+        ("SELECT 1 = ANY($1)", ([1.4],), False),
+        ("SELECT 1 = ANY($1)", ([],), False),
+        ("SELECT 1.5 = ANY($1)", ([Decimal("1.51"), Decimal("1.49")],), False),
+        ("SELECT 'a' = ANY($1)", (["b", None],), None),
+        ("SELECT DATE '2027-01-05' = ANY($1)", (["2027-01-05"],), True),
+        ("INSERT INTO t VALUES ($1) RETURNING v->>'a'", ('{"a":1}',), "1"),
+    ],
+)
+def test_a_parameter_fits_where_a_literal_would(
+    cursor: dbapi.Cursor, sql: str, values: tuple[object, ...], expected: object
+) -> None:
+    cursor.execute("CREATE TABLE t (v jsonb)")
+    for _ in range(2):
+        cursor.execute(sql, values)
+        assert cursor.fetchall() == [(expected,)]

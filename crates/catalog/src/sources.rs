@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::env::Timestamp;
 use tidemark_base::{Code, Error, RegionId, RelationId, Result};
 
-use crate::Catalog;
+use crate::{Catalog, Habits};
 
 /// How far each of a topic's partitions has been read.
 pub type Offsets = BTreeMap<u32, Offset>;
@@ -39,6 +39,8 @@ pub struct LastRecord {
     /// When a reader last saw the end of the compacted partition, or else began to read it.
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
     pub caught_up_at: Option<Timestamp>,
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub habits: Habits,
 }
 
 impl LastRecord {
@@ -54,6 +56,7 @@ impl LastRecord {
 pub struct RecordRun {
     pub start: u64,
     pub end: u64,
+    pub count: u32,
     pub digest: u64,
 }
 
@@ -98,6 +101,12 @@ pub struct Source {
     /// Where the topic ended for `start = 'latest'`, if an open transaction kept `starts` before that.
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
     pub unwanted: OffsetBounds,
+    /// What the topic had at its creation, where its `start` was older than the oldest tombstones.
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub overdue: OffsetBounds,
+    /// Whether it refuses `PM1.0` for `pm10`. One of format 4 goes on taking what it took.
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub doubts_numbers: bool,
 }
 
 /// The records before an offset, in each of some partitions.

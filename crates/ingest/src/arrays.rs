@@ -9,17 +9,18 @@ use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{
     DECIMAL128_MAX_PRECISION, DECIMAL128_MAX_SCALE, DataType, Decimal128Type,
-    DurationMicrosecondType, DurationNanosecondType, Field, IntervalMonthDayNano,
-    IntervalMonthDayNanoType, IntervalUnit, Schema, TimeUnit, TimestampMicrosecondType,
-    TimestampNanosecondType,
+    DurationMicrosecondType, DurationNanosecondType, Field, Float32Type, IntervalMonthDayNano,
+    IntervalMonthDayNanoType, IntervalUnit, Schema, Time64MicrosecondType, Time64NanosecondType,
+    TimeUnit, TimestampMicrosecondType, TimestampNanosecondType,
 };
 use bytes::BytesMut;
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::{Column, ColumnType, Relation};
+use tidemark_catalog::{ColumnType, Relation};
 use tidemark_sql::Writer;
 use tidemark_sql::batch::{batch_of, nulls};
 use tidemark_sql::value::{
-    ColumnReader, ColumnWriter, Format, MICROS_PER_SECOND, Zone, is_as_if_read, micros_of,
+    ColumnReader, ColumnWriter, Format, MICROS_PER_SECOND, Zone, array, is_as_if_read, micros_of,
+    put_real,
 };
 
 use crate::rows::{complete, find_columns, may_omit};
@@ -47,14 +48,9 @@ pub fn holding(field: &Field) -> Result<ColumnType> {
     }
 }
 
-/// Whether Arrow's cast to the type of an array would change no element.
+/// Whether a column could hold each of its elements.
 fn is_plain_list(data_type: &DataType) -> bool {
-    let (DataType::List(item) | DataType::LargeList(item)) = data_type else { return false };
-    let sent = item.data_type();
-    sent.is_integer()
-        || sent.is_string()
-        || holding(item)
-            .is_ok_and(|it| it.arrow() == *sent && !matches!(it, ColumnType::Numeric { .. }))
+    matches!(data_type, DataType::List(item) | DataType::LargeList(item) if holding(item).is_ok())
 }
 
 /// Gives each array the Arrow type of the column type that holds it. The null type stays.
@@ -89,12 +85,21 @@ pub fn check_parameters(batch: &RecordBatch) -> Result<()> {
 
 /// Arrow's types have more NaNs and more years than the column types do.
 fn hold(array: &ArrayRef, of: ColumnType, name: &str) -> Result<ArrayRef> {
+    let locate = |(_, error): (_, Error)| error.code.error(format!("column {name}: {error}"));
+    if let (DataType::List(item) | DataType::LargeList(item), ColumnType::Array(element)) =
+        (array.data_type(), of)
+    {
+        let lists = cast(array, &DataType::List(item.clone()), name)?;
+        let (_, ends, elements, nulls) = lists.as_list::<i32>().clone().into_parts();
+        let elements = hold(&elements, holding(item)?, name)?;
+        let elements = through_text(&elements, element.column_type(), Zone::UTC).map_err(locate)?;
+        return Ok(array::column(ends, elements, nulls));
+    }
     let array = cast(&rounded(array, name)?, &of.arrow(), name)?;
     if is_as_if_read(&array) {
         return Ok(array);
     }
-    through_text(&array, of, Zone::UTC)
-        .map_err(|(_, error)| error.code.error(format!("column {name}: {error}")))
+    through_text(&array, of, Zone::UTC).map_err(locate)
 }
 
 /// Rounds nanoseconds as those of a text are. Arrow's cast would cut them off.
@@ -115,6 +120,10 @@ fn rounded(array: &ArrayRef, name: &str) -> Result<ArrayRef> {
             let times = times.unary::<_, TimestampMicrosecondType>(of_time);
             Arc::new(times.with_timezone_opt(zone.clone()))
         }
+        DataType::Time64(TimeUnit::Nanosecond) => {
+            let times = array.as_primitive::<Time64NanosecondType>();
+            Arc::new(times.unary::<_, Time64MicrosecondType>(of_time))
+        }
         DataType::Duration(TimeUnit::Nanosecond) => {
             let spans = array.as_primitive::<DurationNanosecondType>();
             Arc::new(spans.unary::<_, DurationMicrosecondType>(of_span))
@@ -130,7 +139,7 @@ fn rounded(array: &ArrayRef, name: &str) -> Result<ArrayRef> {
     })
 }
 
-pub(crate) fn cast(array: &ArrayRef, to: &DataType, name: &str) -> Result<ArrayRef> {
+fn cast(array: &ArrayRef, to: &DataType, name: &str) -> Result<ArrayRef> {
     if array.data_type() == to {
         return Ok(array.clone());
     }
@@ -194,14 +203,9 @@ pub fn conform(
     RecordBatch::try_new(table.schema(), arrays).map_err(Error::internal)
 }
 
-/// One array as the values of a column.
-pub(crate) fn converted(array: &ArrayRef, column: &Column, zone: Zone) -> Result<ArrayRef> {
-    let Column { name, data_type, .. } = column;
-    let array = hold(array, holding(&Field::new(name, array.data_type().clone(), true))?, name)?;
-    match fits(&array, *data_type) {
-        true => cast(&array, &data_type.arrow(), name),
-        false => through_text(&array, *data_type, zone).map_err(|(_, error)| error),
-    }
+/// An array that [`normalize`] has given, as values of a type.
+pub fn converted(array: &ArrayRef, to: ColumnType, zone: Zone) -> Result<ArrayRef> {
+    through_text(array, to, zone).map_err(|(_, error)| error)
 }
 
 /// Whether Arrow's own cast, if one is needed at all, checks all that the column demands.
@@ -232,20 +236,40 @@ fn is_plain_text(array: &ArrayRef, max_bytes: usize) -> bool {
     })
 }
 
+/// The shortest digits of a float, or all of them if those would be another whole number.
+pub(crate) fn put_exact_real(out: &mut BytesMut, value: f32) {
+    match value.is_finite() && value.abs() > (1 << f32::MANTISSA_DIGITS) as f32 {
+        true => out.extend_from_slice(format!("{value:.0}").as_bytes()),
+        false => put_real(out, value),
+    }
+}
+
 fn through_text(array: &ArrayRef, to: ColumnType, zone: Zone) -> Result<ArrayRef, (usize, Error)> {
+    if let (Some(lists), ColumnType::Array(element)) = (array.as_list_opt::<i32>(), to) {
+        let (_, ends, elements, nulls) = lists.clone().into_parts();
+        let row_of = |at| ends[1..].partition_point(|end| *end as usize <= at);
+        let elements = through_text(&elements, element.column_type(), zone);
+        let elements = elements.map_err(|(at, error)| (row_of(at), error))?;
+        return Ok(array::column(ends, elements, nulls));
+    }
     let writer = ColumnWriter::new(array, Format::Text, zone).map_err(|error| (0, error))?;
     let (mut reader, mut text) = (ColumnReader::new(to, zone), BytesMut::new());
+    // A string is a document's text, and any other value is the document.
+    let is_document = to.is_json() && !array.data_type().is_string();
+    let reals = array.as_primitive_opt::<Float32Type>();
     reader.reserve(array.len());
     for row in 0..array.len() {
         if writer.is_null(row) {
             reader.push_null();
-        } else {
-            text.clear();
-            writer
-                .put(row, &mut text)
-                .and_then(|()| reader.push_text_or_json(&text))
-                .map_err(|error| (row, error))?;
+            continue;
         }
+        text.clear();
+        match reals {
+            Some(reals) => put_exact_real(&mut text, reals.value(row)),
+            None if is_document => writer.put_json(row, &mut text).map_err(|error| (row, error))?,
+            None => writer.put(row, &mut text).map_err(|error| (row, error))?,
+        }
+        reader.push_text_or_json(&text).map_err(|error| (row, error))?;
     }
     Ok(reader.finish())
 }

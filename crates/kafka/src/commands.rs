@@ -17,12 +17,12 @@ use tokio::time::timeout;
 
 use crate::options::{SourceOptions, Start, invalid, sink_address};
 use crate::progress::{PATIENCE, Reports};
-use crate::registry::Registry;
-use crate::rejects;
+use crate::registry::{NO_SCHEMA, Registry};
 use crate::running::cluster_time;
 use crate::sink::take_over;
-use crate::stopped::check_not_stopped;
+use crate::stopped::{can_stop, check_not_stopped};
 use crate::topic::{Cleanup, Description, LOST_MARK, Right, Topic};
+use crate::{compaction, rejects};
 
 #[derive(Clone, Debug)]
 pub struct Command {
@@ -112,7 +112,7 @@ impl Command {
                 return Ok(());
             }
             let Action::CreateSource { table, rejects, options } = &self.action else {
-                return node.change_source(self.alter(node, &catalog).await?).await;
+                return node.change_source(self.alter(node, &catalog, zone).await?).await;
             };
             let mut source = self
                 .create(catalog.find(table)?, options.clone(), zone, cluster_time(node))
@@ -149,7 +149,13 @@ impl Command {
 
     fn change_options(&self, KafkaOptions(options): &mut KafkaOptions) {
         match &self.action {
-            Action::Set(given) => options.extend(given.0.clone()),
+            Action::Set(given) => {
+                // RESET would only give CSV its default list again.
+                if given.0.get("format").is_some_and(|it| !it.eq_ignore_ascii_case("csv")) {
+                    options.remove("columns");
+                }
+                options.extend(given.0.clone())
+            }
             Action::Reset(names) => options.retain(|name, _| !names.contains(name)),
             _ => {}
         }
@@ -167,19 +173,12 @@ impl Command {
             return Err(Code::WRONG_OBJECT_TYPE.error(message));
         }
         let start = Start::new(options.0.remove("start").as_deref())?;
-        if zone != Zone::UTC {
-            options.0.entry("time_zone".into()).or_insert(zone.into());
-        }
-        if let Format::Csv { .. } = SourceOptions::new(&options)?.reading.format {
-            // The records gain no field when the table gains a column.
-            let names = table.declared_columns().map(|(_, column)| quote(&column.name)).join(", ");
-            options.0.entry("columns".into()).or_insert(names);
-        }
+        add_defaults(&mut options, table, zone)?;
         let topic = try_options(&options, table).await?;
         let found @ Description { id: topic_id, partitions, .. } = topic.describe().await?;
         found.check_allows(Right::Read)?;
         topic.check_may_mark().await?;
-        let mut unwanted = Offsets::new();
+        let (mut unwanted, mut overdue) = (Offsets::new(), Offsets::new());
         let earliest = topic.starts(0..partitions).await?;
         let mut starts = match start {
             Start::Latest => {
@@ -193,6 +192,7 @@ impl Command {
             }
             Start::At(given) => {
                 topic.check_has(&given).await?;
+                overdue = compaction::overdue((&topic, topic_id), &given, now).await?;
                 earliest.clone().into_iter().chain(given).collect()
             }
         };
@@ -215,10 +215,12 @@ impl Command {
             stop,
             accepted,
             unwanted,
+            overdue: overdue.into(),
+            doubts_numbers: can_stop(),
         })
     }
 
-    async fn alter(&self, node: &Node, catalog: &Catalog) -> Result<SourceChange> {
+    async fn alter(&self, node: &Node, catalog: &Catalog, zone: Zone) -> Result<SourceChange> {
         let old = catalog.find_source(&self.name)?.clone();
         let mut new = Source::clone(&old);
         if let Action::Drop = self.action {
@@ -226,6 +228,13 @@ impl Command {
         }
         check_not_stopped(catalog, &old)?;
         self.change_options(&mut new.options);
+        // Without that option, its zone is UTC.
+        let has_lost_zone = old.options.0.contains_key("time_zone");
+        add_defaults(
+            &mut new.options,
+            catalog.get(old.table)?,
+            if has_lost_zone { zone } else { Zone::UTC },
+        )?;
         let topic = try_options(&new.options, catalog.get(new.table)?).await?;
         let partitions = topic.partitions(new.topic_id).await?;
         if let Action::Accept = self.action {
@@ -236,11 +245,20 @@ impl Command {
                 Some(SourceStop { error, covers }) if !covers.0.is_empty() => {
                     new.accepted.entry(error.code.as_str().into()).or_default().0.extend(covers.0);
                 }
+                None if awaits_schema(node, &old).await => {
+                    let ends = topic.log_ends(0..partitions).await?;
+                    new.accepted.insert(NO_SCHEMA.as_str().into(), ends.into());
+                }
                 _ => new.skip_to(&topic.starts(0..partitions).await?),
             }
         }
         Ok(SourceChange::Replace { old, new: Arc::new(new) })
     }
+}
+
+async fn awaits_schema(node: &Node, source: &Source) -> bool {
+    let nodes = Reports::of_live_nodes(node).await.nodes;
+    nodes.iter().filter_map(|it| it.errors.get(&source.id)).any(|it| it.code == NO_SCHEMA)
 }
 
 /// The places of a stopped source, with a mark that Kafka has.
@@ -252,6 +270,19 @@ async fn marked_anew(node: &Node, source: &Source, topic: &Topic) -> Result<Offs
     }
     let mut places = reports.offsets(source);
     topic.mark(&mut places, cluster_time(node), None).await.map(|()| places)
+}
+
+/// Writes out the options whose defaults would not last.
+fn add_defaults(options: &mut KafkaOptions, table: &Relation, zone: Zone) -> Result<()> {
+    if zone != Zone::UTC {
+        options.0.entry("time_zone".into()).or_insert(zone.into());
+    }
+    if let Format::Csv { .. } = SourceOptions::new(options)?.reading.format {
+        // The records gain no field when the table gains a column.
+        let names = table.declared_columns().map(|(_, column)| quote(&column.name)).join(", ");
+        options.0.entry("columns".into()).or_insert(names);
+    }
+    Ok(())
 }
 
 async fn try_options(options: &KafkaOptions, table: &Relation) -> Result<Topic> {

@@ -7,12 +7,12 @@
 
 use std::time::Duration;
 
-use tidemark_base::{Code, Timestamp};
+use tidemark_base::{Code, Result, Timestamp};
 use tidemark_catalog::{Offsets, Source};
 use tokio::time::Instant;
 
-use crate::stopped::Failure;
-use crate::topic::{Cleanup, Cursor, Record};
+use crate::stopped::{Failure, can_stop};
+use crate::topic::{Cleanup, Cursor, Record, Topic};
 
 const MISSED_TOMBSTONE: Code = Code(*b"55K02");
 const ASK_EVERY: Duration = Duration::from_secs(60);
@@ -23,6 +23,25 @@ const LEAST_NOTE_PAUSE: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Gaps {
     cleanup: Option<(Instant, Cleanup)>,
+}
+
+/// The ends of the partitions in which a tombstone after a new source's start may be gone already.
+pub async fn overdue(
+    (topic, topic_id): (&Topic, [u8; 16]),
+    starts: &Offsets,
+    now: Timestamp,
+) -> Result<Offsets> {
+    let mut found = Vec::new();
+    if let (true, Cleanup::Compaction { keeps_tombstones }) = (can_stop(), topic.cleanup().await?) {
+        for (&partition, at) in starts.iter().filter(|it| it.1.next > 0) {
+            let last = topic.last_before(topic_id, (partition, at.next), u64::MAX).await?;
+            let sent_at = last.map(|it| Timestamp(it.timestamp.saturating_mul(1000)));
+            if sent_at.is_none_or(|it| now.since(it) > keeps_tombstones) {
+                found.push(partition);
+            }
+        }
+    }
+    if found.is_empty() { Ok(Offsets::new()) } else { topic.log_ends(found).await }
 }
 
 impl Gaps {
@@ -41,17 +60,19 @@ impl Gaps {
         };
         let pause = LEAST_NOTE_PAUSE.max(keeps_tombstones / NOTES_PER_RETENTION);
         for ((&partition, from), to) in before.iter().zip(cursor.positions.values_mut()) {
-            let (Some(last), Some(new)) = (from.last, &mut to.last) else { continue };
-            let until = last.read_until().unwrap_or(now);
-            let sent_at = Timestamp(last.max_timestamp_ms.saturating_mul(1000));
-            let age = now.since(if sent_at <= now { sent_at.max(until) } else { until });
-            if cursor.at_end.contains(&partition)
-                && (from.next < to.next || now.since(until) > pause)
-            {
-                new.caught_up_at = Some(now.max(until));
+            let mut age = Duration::ZERO;
+            if let (Some(last), Some(new)) = (from.last, &mut to.last) {
+                let until = last.read_until().unwrap_or(now);
+                let sent_at = Timestamp(last.max_timestamp_ms.saturating_mul(1000));
+                age = now.since(if sent_at <= now { sent_at.max(until) } else { until });
+                if cursor.at_end.contains(&partition)
+                    && (from.next < to.next || now.since(until) > pause)
+                {
+                    new.caught_up_at = Some(now.max(until));
+                }
             }
             let count = records.iter().filter(|it| it.partition as u32 == partition).count();
-            if age > keeps_tombstones
+            if (age > keeps_tombstones || source.overdue.contains(partition, from.next))
                 && from.next + (count as u64) < to.next
                 && !source.accepts(MISSED_TOMBSTONE, partition, from.next)
             {

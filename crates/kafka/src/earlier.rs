@@ -2,7 +2,9 @@
 //!
 //! - An update that has Debezium's placeholder for a long value keeps that value.
 //! - One that changes the table's key, which may be wider than its origin's, removes the old row.
-//! - A tombstone's key in quotes means the row with the quotes if there is one, and else a JSON string.
+//! - One that may have done either without saying so is refused, unless that row shows that it has not.
+//! - A tombstone's key in quotes means what its partition's keys have. If none has told, it means the
+//!   row with the quotes if there is one, and else a JSON string.
 //!
 //! Such a row is either stored, or comes from an earlier record of the same write.
 
@@ -13,7 +15,7 @@ use arrow::array::{ArrayRef, RecordBatch};
 use itertools::Itertools;
 use tidemark_base::{Code, Epoch, Error, Reservation, Result, Timestamp};
 use tidemark_catalog::{Op, Relation};
-use tidemark_ingest::records::{Aspect, Decoded, Record, needs_earlier_row};
+use tidemark_ingest::records::{Aspect, Decoded, Record, lacks_old_key, needs_earlier_row};
 use tidemark_ingest::rows::{is_of_expired_key, refuse_expired_keys};
 use tidemark_node::{Node, Snapshot, keys_of};
 use tidemark_sql::Zone;
@@ -23,6 +25,7 @@ use crate::stopped::can_stop;
 
 /// A write ends once this much has been read back for it, or copied into it.
 const MAX_BYTES: usize = 4 << 20;
+const MAX_KEYS: usize = 2048;
 const KEYS_AT_ONCE: usize = 8;
 
 type Key = Vec<u8>;
@@ -42,6 +45,7 @@ pub struct Dependent {
     keys: Vec<Key>,
     /// Whether the table still takes the first of those, and the last.
     are_live: [Result<()>; 2],
+    has_new_row: bool,
 }
 
 pub trait Decode: Fn(&[Record]) -> Result<Decoded> {}
@@ -60,16 +64,17 @@ pub fn dependents(
     let quoted = records.iter().positions(|it| it.has_quoted_key() && !table.is_stream());
     let quoted = quoted.map(|index| (index, [Aspect::Verbatim; 2]));
     for (index, aspects) in events.chain(quoted).sorted_by_key(|it| it.0) {
-        let (mut keys, mut ages) = (Vec::new(), Vec::new());
+        let (mut keys, mut ages, mut has_new_row) = (Vec::new(), Vec::new(), false);
         for aspect in aspects.into_iter().dedup() {
             for (_, rows) in decode(&[records[index].as_to(aspect)])?.runs {
+                has_new_row = aspect == Aspect::KeyIn("after");
                 ages.push(refuse_expired_keys(table, &rows, clock));
                 keys.extend(keys_of(table, &rows).iter().map(Vec::from));
             }
         }
         keys.dedup();
         let are_live = [ages.first(), ages.last()].map(|it| it.cloned().unwrap_or(Ok(())));
-        found.push(Dependent { index, keys, are_live });
+        found.push(Dependent { index, keys, are_live, has_new_row });
     }
     Ok(found)
 }
@@ -82,7 +87,8 @@ impl Earlier {
         dependents: &[Dependent],
         memory: &mut Reservation,
     ) -> Result<Self> {
-        let keys = dependents.iter().flat_map(|it| it.keys.clone()).unique().collect_vec();
+        let keys =
+            dependents.iter().flat_map(|it| it.keys.clone()).unique().take(MAX_KEYS).collect_vec();
         if !can_stop() {
             // Nodes of the earlier release cannot be asked.
             return Ok(Self {
@@ -125,42 +131,45 @@ impl Earlier {
         }
     }
 
-    /// Decodes as many of the records as suit one write, and at least one. Returns how many.
+    /// Decodes as many of the records as suit one write, and at least one.
+    /// `keep_quotes` says for each what is known of its key.
     pub fn decode(
         mut self,
         (table, decode): (&Relation, &impl Decode),
         records: &[Record],
-        dependents: &[Dependent],
-    ) -> Result<(Decoded, usize)> {
+        (dependents, keep_quotes): (&[Dependent], &[Option<bool>]),
+    ) -> Result<Decoded> {
         let (mut all, mut done, mut bytes) = (Decoded::default(), 0, 0);
         let (read_at, stored) = (self.read_at, self.clone());
-        let mut add = |known: &mut Self, first: usize, Decoded { runs, rejects }| {
-            for (op, rows) in &runs {
+        let mut add = |known: &mut Self, mut more: Decoded| {
+            for (op, rows) in &mut more.runs {
                 let columns = rows.columns().iter().cloned().map(Some).collect_vec();
                 known.note(table, rows, (*op != Op::Remove).then_some(&columns));
+                if *op == Op::Insert && read_at.is_some() {
+                    *op = Op::Upsert { read_at };
+                }
             }
-            let guarded = |op| {
-                if op == Op::Insert && read_at.is_some() { Op::Upsert { read_at } } else { op }
-            };
-            all.runs.extend(runs.into_iter().map(|(op, rows)| (guarded(op), rows)));
-            all.rejects.extend(rejects.into_iter().map(|(at, error)| (first + at, error)));
+            all.append(more);
         };
-        for &Dependent { index, ref keys, ref are_live } in
+        for &Dependent { index, ref keys, ref are_live, has_new_row } in
             dependents.iter().filter(|it| it.index < records.len())
         {
-            add(&mut self, done, decode(&records[done..index])?);
+            add(&mut self, decode(&records[done..index])?);
             if bytes > MAX_BYTES || keys.iter().any(|key| !self.rows.contains_key(key)) {
-                return Ok((all, index));
+                return Ok(all);
             }
             let (record, row) =
                 (records[index], keys.iter().find_map(|key| self.rows[key].as_deref()));
-            let mut own = decode(&[record.as_to(match row {
-                _ if !record.has_quoted_key() => Aspect::Over(row.unwrap_or_default()),
-                Some(_) => Aspect::Verbatim,
-                None => Aspect::Plain,
-            })])?;
-            // An expired row needs none of the values that it lacks.
-            if let ([(_, cause)], Err(expired)) = (&mut own.rejects[..], &are_live[1]) {
+            let mut own =
+                decode(&[record.as_to(match keep_quotes[index].unwrap_or(row.is_some()) {
+                    _ if !record.has_quoted_key() => Aspect::Over(row.unwrap_or_default()),
+                    true => Aspect::Verbatim,
+                    false => Aspect::Plain,
+                })])?;
+            // An expired row needs none of the values that it lacks. A deleted one may only look expired.
+            if let ([(_, cause)], Err(expired)) = (&mut own.rejects[..], &are_live[1])
+                && (has_new_row || *cause != lacks_old_key())
+            {
                 *cause = expired.clone();
             }
             if keys.len() > 1 && own.rejects.iter().all(|it| is_of_expired_key(&it.1)) {
@@ -171,11 +180,11 @@ impl Earlier {
                 let old = decode(&[record.as_to(Aspect::KeyIn("before"))])?.runs;
                 own.runs.extend(old.into_iter().map(|(_, rows)| (op, rows)));
             }
-            bytes += own.runs.iter().map(|(_, rows)| size_bytes(rows)).sum::<usize>();
-            add(&mut self, index, own);
+            bytes += own.bytes;
+            add(&mut self, own);
             done = index + 1;
         }
-        add(&mut self, done, decode(&records[done..])?);
-        Ok((all, records.len()))
+        add(&mut self, decode(&records[done..])?);
+        Ok(all)
     }
 }

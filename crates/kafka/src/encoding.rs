@@ -12,6 +12,7 @@ use tidemark_sql::Writer;
 use tidemark_storage::{Binding, Write, WriteBuilder};
 
 use crate::earlier::{Decode, Dependent, Earlier, dependents};
+use crate::habits::{AllHabits, Signs};
 use crate::reader::{bytes_of, check_unfenced};
 use crate::running::Context;
 use crate::topic::Record;
@@ -25,8 +26,14 @@ pub struct Batch {
     pub _memory: Reservation,
 }
 
-/// A write for the first of some records, and why the next cannot be applied, if that has ended it.
-type Encoded = (Batch, Option<Error>);
+/// A write for the first of some records.
+pub struct Encoded {
+    pub batch: Batch,
+    /// Why the next cannot be applied, if that has ended it.
+    pub obstacle: Option<Error>,
+    /// As they are after it.
+    pub habits: AllHabits,
+}
 
 pub struct Encoder {
     context: Arc<Context>,
@@ -36,14 +43,18 @@ pub struct Encoder {
     /// The same, with its clock ahead by a margin.
     ahead: Arc<Relation>,
     writer: Writer,
+    max_bytes: usize,
+    habits: AllHabits,
 }
 
 impl Encoder {
-    /// A keyed row that would expire within `margin` is a reject at once.
+    /// A keyed row that would expire within `margin` is a reject at once. A write ends once its rows
+    /// take about `max_bytes`.
     pub fn new(
         context: Arc<Context>,
         (reading, schemas): (Arc<Reading>, AvroSchemas),
-        margin: Duration,
+        (margin, max_bytes): (Duration, usize),
+        habits: AllHabits,
     ) -> Result<Arc<Self>> {
         check_unfenced(&context)?;
         let node = &context.node;
@@ -54,7 +65,7 @@ impl Encoder {
             Arc::make_mut(&mut ahead).clock =
                 RetentionClock::Stopped(table.clock.at(writer.trusted_at + margin));
         }
-        Ok(Arc::new(Self { context, reading, schemas, table, ahead, writer }))
+        Ok(Arc::new(Self { context, reading, schemas, table, ahead, writer, max_bytes, habits }))
     }
 
     /// Begins at the record with the index `first`. `saved` gives an epoch with all earlier writes.
@@ -67,9 +78,13 @@ impl Encoder {
         let (own, same) = (self.clone(), records.clone());
         let decode = move || {
             let records = same[first..].iter().map(bytes_of).collect_vec();
-            let plain = own.decoder()(&records)?;
+            let target = (&own.ahead, &own.writer);
+            let plain = own.reading.decode(target, &own.schemas, &records, own.max_bytes)?;
             let clock = own.ahead.clock.at(own.writer.trusted_at);
-            Ok((dependents((&own.table, &own.decoder()), &records, &plain, clock)?, plain))
+            Ok((
+                dependents((&own.table, &own.decoder()), &records[..plain.count], &plain, clock)?,
+                plain,
+            ))
         };
         let (dependents, plain) = env::blocking(|| env::contain(decode)).await?;
         let earlier = match dependents.is_empty() {
@@ -90,7 +105,7 @@ impl Encoder {
 
     fn decoder(&self) -> impl Decode {
         |records: &[records::Record]| {
-            self.reading.decode((&self.ahead, &self.writer), &self.schemas, records)
+            self.reading.decode((&self.ahead, &self.writer), &self.schemas, records, usize::MAX)
         }
     }
 
@@ -101,29 +116,35 @@ impl Encoder {
         (earlier, dependents): (Earlier, &[Dependent]),
         memory: Reservation,
     ) -> Result<Encoded> {
+        let (signs, source) = (Signs::new(&self.table, records, &plain), &self.context.source);
+        let mut found = signs.follow(records, self.habits.clone(), source);
         let again = |so_far: Decoded, end: usize| {
             drop(so_far);
             let records = records[..end].iter().map(bytes_of).collect_vec();
-            earlier.clone().decode((&self.table, &self.decoder()), &records, dependents)
-        };
-        let (mut decoded, mut end) = (plain, records.len());
-        if !dependents.is_empty() {
-            (decoded, end) = again(decoded, end)?;
-        }
-        let stops = |(at, cause): &&(usize, Error)| {
-            events::stops(
-                &self.context.source,
-                (&self.reading, &self.schemas),
-                &records[*at],
-                cause,
+            earlier.clone().decode(
+                (&self.table, &self.decoder()),
+                &records,
+                (dependents, &found.keep_quotes),
             )
         };
-        let obstacle = decoded.rejects.iter().find(stops).cloned();
-        if let Some((index, _)) = obstacle {
-            (decoded, end) = again(decoded, index)?;
+        let (count, mut decoded) = (plain.count, plain);
+        if !dependents.is_empty() {
+            decoded = again(decoded, count)?;
         }
-        let cause = obstacle.filter(|it| it.0 == end).map(|it| it.1);
-        Ok((self.batch(&records[..end], decoded, memory)?, cause))
+        let stops = |(at, cause): &&(usize, Error)| {
+            events::stops(source, (&self.reading, &self.schemas), &records[*at], cause)
+        };
+        let obstacle = decoded.rejects.iter().find(stops).cloned();
+        let obstacle = found.obstacle.iter().cloned().chain(obstacle).min_by_key(|it| it.0);
+        if let Some((index, _)) = obstacle {
+            decoded = again(decoded, index)?;
+        }
+        let records = &records[..decoded.count];
+        if records.len() < count {
+            found = signs.follow(records, self.habits.clone(), source);
+        }
+        let obstacle = obstacle.filter(|it| it.0 == records.len()).map(|it| it.1);
+        Ok(Encoded { batch: self.batch(records, decoded, memory)?, obstacle, habits: found.habits })
     }
 
     fn batch(

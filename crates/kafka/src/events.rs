@@ -5,6 +5,7 @@ use tidemark_catalog::{OffsetBounds, Source, SourceStop};
 use tidemark_ingest::records::{AvroSchemas, Reading, truncation};
 use tidemark_ingest::rows::is_of_expired_key;
 
+use crate::habits::RENAMED;
 use crate::reader::bytes_of;
 use crate::stopped::{Failure, can_stop};
 use crate::topic::{Record, Topic};
@@ -33,7 +34,13 @@ pub async fn stop_at(
     topic: &Topic,
 ) -> Result<Failure> {
     let place = format!("offset {} of partition {}", event.offset, event.partition);
-    if cause != truncation() {
+    if cause.code == RENAMED {
+        let error = RENAMED.error(format!(
+            "the record at {place} seems to have a renamed field, since {cause}. Rename the column \
+             too, or give it a default if it is optional, and ALTER SOURCE ... ACCEPT goes on"
+        ));
+        return Failure::for_all_so_far(error, source, topic).await;
+    } else if cause != truncation() {
         let error = cause.code.error(format!(
             "the change event at {place} cannot be applied: {cause}. Once that is mended, ALTER \
              SOURCE ... ACCEPT goes on; events so far that still fail in this way go to the rejects"

@@ -16,6 +16,7 @@
 //! | `encoding` | from fetched records to one write |
 //! | `earlier` | records that depend on the row before them |
 //! | `events` | change events that cannot be applied |
+//! | `habits` | what a partition's earlier records tell of one |
 //! | `stopped` | sources that wait for an operator |
 //! | `progress` | how far all nodes have come |
 //! | `sink` | from a view's epochs to a topic's transactions |
@@ -26,6 +27,7 @@ mod compaction;
 mod earlier;
 mod encoding;
 mod events;
+mod habits;
 mod options;
 mod progress;
 mod reader;

@@ -173,13 +173,7 @@ impl SourceOptions {
             _ => return Err(invalid("format is 'json', 'csv' or 'avro'")),
         };
         let zone = unread.parse("time_zone", "a zone's name", |name| Zone::parse(name).ok())?;
-        let mut reading = Reading {
-            format,
-            is_debezium: false,
-            has_plain_decimals: false,
-            time_unit: None,
-            zone: zone.unwrap_or(Zone::UTC),
-        };
+        let mut reading = Reading { zone: zone.unwrap_or(Zone::UTC), ..Reading::new(format) };
         if !matches!(reading.format, Format::Csv { .. }) {
             let units =
                 [("s", Second), ("ms", Millisecond), ("us", Microsecond), ("ns", Nanosecond)];

@@ -17,8 +17,9 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::compaction::Gaps;
-use crate::encoding::{Batch, Encoder};
+use crate::encoding::{Batch, Encoded, Encoder};
 use crate::events;
+use crate::habits::{self, habits_in};
 use crate::options::SourceOptions;
 use crate::registry::Registry;
 use crate::running::{Context, cluster_time};
@@ -29,6 +30,8 @@ use crate::topic::{Cursor, LOST_MARK, Record, Topic, size_bytes};
 /// A fetch takes this share of the memory for writes, within these bounds.
 const FETCHES_PER_BUDGET: usize = 128;
 const FETCH_BYTES: (usize, usize) = (128 << 10, 2 << 20);
+/// A write ends once its rows take about so many times that, as those of a wide table soon do.
+const DECODED_PER_FETCHED: usize = 8;
 /// A reader that has caught up writes twice in an epoch, within these bounds.
 const PERIOD: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(500));
 /// After so many records, a reader waits until an epoch has the ones before those. So a long topic
@@ -107,7 +110,9 @@ async fn read(
     check_not_stopped(&node.known_catalog(), source)?;
     source.stop.as_ref().map_or(Ok(()), |it| Err(it.error.clone()))?;
     check_unfenced(context)?;
-    let SourceOptions { address, reading, registry } = SourceOptions::new(&source.options)?;
+    let SourceOptions { address, mut reading, registry } = SourceOptions::new(&source.options)?;
+    reading.doubts_numbers = source.doubts_numbers;
+    reading.max_row_bytes = reading.max_row_bytes.min(node.max_row_bytes());
     let (topic, registry) = (Topic::connect(&address).await?, registry.as_ref().map(Registry::new));
     // After an outage, the cluster's time is stale until the next epoch.
     if Timestamp::now().since(cluster_time(node)) > STALE_TIME {
@@ -200,24 +205,30 @@ impl Fetcher {
         margin: Duration,
     ) -> Result<Option<Batch>, Failure> {
         self.ending.take().map_or(Ok(()), Err)?;
+        let is_rest = self.left.is_some();
         let (before, context) = (self.cursor.positions.clone(), self.context.clone());
         let (Context { node, source, .. }, records) = (&*context, self.fetch(&before).await?);
         if self.steps().is_empty() {
             return Ok(None);
         }
         let bytes = size_bytes(&records);
-        if bytes < self.fetch_bytes / 2 {
+        if bytes < self.fetch_bytes / 2 && !is_rest {
             *due = Instant::now() + period(node);
         }
         if let Some(registry) = &mut self.registry {
-            registry.learn(&records, &self.cursor).await?;
+            registry.learn(&records, (source, &self.reading, &self.cursor)).await?;
         }
         let (budget, held_bytes) = (node.write_budget(), 2 * bytes);
         let memory = budget.reserve(held_bytes.min(budget.limit_bytes() / 4)).await?;
         let schemas = self.registry.as_ref().map(|it| it.schemas.clone()).unwrap_or_default();
-        let encoder = Encoder::new(context.clone(), (self.reading.clone(), schemas), margin)?;
+        let encoder = Encoder::new(
+            context.clone(),
+            (self.reading.clone(), schemas),
+            (margin, DECODED_PER_FETCHED * self.fetch_bytes),
+            habits_in(&before),
+        )?;
         let (first, records) = (records.partition_point(|it| !self.wants(it)), Arc::new(records));
-        let (mut batch, obstacle) =
+        let Encoded { mut batch, obstacle, habits } =
             encoder.encode((records.clone(), first), memory, self.await_saved()).await?;
         let end = first + batch.records as usize;
         if end < records.len() {
@@ -225,6 +236,7 @@ impl Fetcher {
             self.cursor.take_back(before, &records, end)?;
             *due = Instant::now();
         }
+        habits::keep(&habits, &mut self.cursor.positions);
         if let Some(cause) = obstacle {
             self.ending =
                 Some(events::stop_at(&records[end], cause, source, &self.cursor.topic).await?);

@@ -1,18 +1,20 @@
 //! The client of a schema registry that speaks Confluent's protocol.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use itertools::Itertools;
 use reqwest::{Certificate, Client, redirect};
 use serde_json::Value;
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::OffsetBounds;
-use tidemark_ingest::records::{AvroSchemas, schema_id};
+use tidemark_catalog::{OffsetBounds, Source};
+use tidemark_ingest::records::{AvroSchemas, Reading, schema_id};
 use tokio::time::{Instant, sleep};
 
 use crate::options::RegistryAddress;
-use crate::reader::bytes_of;
+use crate::stopped::can_stop;
 use crate::topic::{Cursor, Record};
 
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -20,7 +22,12 @@ const MAX_REPLY_BYTES: usize = 4 << 20;
 const MAX_REFERENCES: usize = 256;
 /// The registry's code for an id that it does not have.
 const SCHEMA_NOT_FOUND: u32 = 40403;
-/// A node of the registry that is behind, or starting, denies schemas that exist. It gets this long.
+/// The code of the error while a source waits for one.
+pub const NO_SCHEMA: Code = Code(*b"55K05");
+/// A node of the registry that is behind, or starting, denies schemas that exist. Since it counts its
+/// ids up, one of these is waited for without end.
+const LIKELY_IDS: Range<u32> = 1..1 << 20;
+/// Any other is probably some other format's bytes, and gets this long.
 const MAY_BE_BEHIND: Duration = Duration::from_secs(30);
 const LEAST_PAUSE: Duration = Duration::from_millis(200);
 
@@ -63,25 +70,45 @@ impl Registry {
         self.get(&["schemas", "types"]).await.map(drop)
     }
 
-    /// Fetches the new schemas of a cursor's records. One that the registry keeps denying is left out,
-    /// which rejects its records. Any other failure is an error, so that they are read again.
-    pub async fn learn(&mut self, records: &[Record], cursor: &Cursor) -> Result<()> {
-        let mut is_awaited = BTreeMap::<u32, bool>::new();
+    /// Fetches the new schemas of a cursor's records. After an error they are read again. Only an
+    /// unlikely id, or one that `ACCEPT` has given up, is left out, which rejects its records.
+    pub async fn learn(
+        &mut self,
+        records: &[Record],
+        (source, reading, cursor): (&Source, &Reading, &Cursor),
+    ) -> Result<()> {
+        // A registry's ids are signed.
+        let new_id = |bytes: Option<&Bytes>| {
+            schema_id(bytes?).filter(|id| i32::try_from(*id).is_ok() && !self.schemas.has(*id))
+        };
+        let (mut is_awaited, mut needed) = (BTreeMap::<u32, bool>::new(), BTreeMap::new());
         for record in records {
-            // A registry's ids are signed.
-            let id = schema_id(&bytes_of(record)).filter(|id| i32::try_from(*id).is_ok());
-            if let Some(id) = id.filter(|id| !self.schemas.has(*id)) {
-                *is_awaited.entry(id).or_default() |= !self.denied.contains(&id)
-                    && !self.awaited.contains(record.partition as u32, record.offset as u64);
+            // An event's key shows its origin's, but it can do without.
+            if let Some(id) = new_id(record.key.as_ref()).filter(|_| reading.is_debezium) {
+                is_awaited.entry(id).or_default();
+            }
+            let Some(id) = new_id(record.value.as_ref().or(record.key.as_ref())) else { continue };
+            let (partition, offset) = (record.partition as u32, record.offset as u64);
+            let is_given_up = source.accepts(NO_SCHEMA, partition, offset);
+            *is_awaited.entry(id).or_default() |= !is_given_up
+                && !self.denied.contains(&id)
+                && !self.awaited.contains(partition, offset);
+            if !is_given_up && can_stop() && LIKELY_IDS.contains(&id) {
+                needed.entry(id).or_insert((partition, offset));
             }
         }
-        let mut lacking = self.fetch(is_awaited.keys().copied().collect()).await?;
-        if lacking.iter().any(|id| is_awaited[id]) {
+        let mut lacking = self.fetch(is_awaited.keys().copied().collect(), reading).await?;
+        if let Some((id, (partition, offset))) = needed.iter().find(|it| lacking.contains(it.0)) {
+            return Err(NO_SCHEMA.error(format!(
+                "the schema registry denies having the schema {id}, of offset {offset} of partition \
+                 {partition}, and is asked again; ALTER SOURCE ... ACCEPT rejects such records so far"
+            )));
+        } else if lacking.iter().any(|id| is_awaited[id]) {
             let ends = cursor.topic.ends(Vec::from_iter(cursor.positions.keys().copied())).await?;
             let began = Instant::now();
             while !lacking.is_empty() && began.elapsed() < MAY_BE_BEHIND {
                 sleep(LEAST_PAUSE.max(began.elapsed() / 4)).await;
-                lacking = self.fetch(lacking).await?;
+                lacking = self.fetch(lacking, reading).await?;
             }
             if !lacking.is_empty() {
                 (self.awaited, self.denied) = (ends.into(), lacking.clone());
@@ -97,17 +124,17 @@ impl Registry {
     }
 
     /// Returns those that the registry denies having.
-    async fn fetch(&mut self, ids: BTreeSet<u32>) -> Result<BTreeSet<u32>> {
+    async fn fetch(&mut self, ids: BTreeSet<u32>, reading: &Reading) -> Result<BTreeSet<u32>> {
         let mut lacking = BTreeSet::new();
         for id in ids {
             match self.get(&["schemas", "ids", &id.to_string()]).await? {
                 None => _ = lacking.insert(id),
                 Some(reply) if reply["schemaType"].as_str().is_none_or(|kind| kind == "AVRO") => {
-                    let mut schema = schema_in(&reply)?;
-                    inline(&mut schema, &mut self.references(reply).await?);
-                    self.schemas.add(id, schema);
+                    let schema = schema_in(&reply)?;
+                    let references = Vec::from_iter(self.references(reply).await?);
+                    self.schemas.add((id, &schema), &references, reading);
                 }
-                Some(_) => {}
+                Some(_) => self.schemas.add((id, &Value::Null), &[], reading),
             }
         }
         Ok(lacking)
@@ -157,19 +184,4 @@ impl Registry {
 
 fn schema_in(reply: &Value) -> Result<Value> {
     serde_json::from_str(reply["schema"].as_str().unwrap_or_default()).map_err(failure)
-}
-
-/// Puts each named schema in the place where a type first names it.
-fn inline(of: &mut Value, named: &mut BTreeMap<String, Value>) {
-    if let Value::String(name) = of {
-        let is_meant = |full: &&String| *full == name || full.rsplit('.').next() == Some(name);
-        let full = named.keys().find(is_meant).cloned();
-        full.and_then(|it| named.remove(&it)).into_iter().for_each(|schema| *of = schema);
-    }
-    if let Value::Array(items) = of {
-        return items.iter_mut().for_each(|item| inline(item, named));
-    }
-    for key in ["type", "fields", "items", "values"] {
-        of.get_mut(key).into_iter().for_each(|inner| inline(inner, named));
-    }
 }

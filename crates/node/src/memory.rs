@@ -168,6 +168,11 @@ impl Node {
         }
     }
 
+    /// The longest row that this node has room for.
+    pub fn max_row_bytes(&self) -> usize {
+        self.budgets.row_bytes
+    }
+
     /// Fails with `53200` if this node cannot list more segments of a table than it has.
     pub fn check_room_for_segments(&self, table: &Relation) -> Result<()> {
         if table.is_stream() { self.budgets.segments.check_room_for(table.id) } else { Ok(()) }

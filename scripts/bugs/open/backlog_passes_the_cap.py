@@ -61,7 +61,11 @@ with Kafka() as kafka:
             db.execute(f"CREATE TABLE t ({table})")
             db.execute("CREATE SOURCE s INTO t FROM " + kafka.options(name))
             until(lambda: status(db, "s")[1] == 0, 10)
-            assert until(lambda: peak() > 512 or status(db, "s")[1] == 0, 90)
+            assert until(lambda: peak() > 512 or status(db, "s")[1] == 0, 90), (
+                name,
+                status(db, "s")[:3],
+                peak(),
+            )
             peaks[name] = peak()
             if peaks[name] <= 512:
                 db.execute("FLUSH")

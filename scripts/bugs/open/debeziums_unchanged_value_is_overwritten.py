@@ -1,10 +1,9 @@
 """An unchanged long value is overwritten, if Debezium does not send its default placeholder.
 
 Promise: a table that is fed by change events has its origin's rows.
-Trigger: the origin updates another column. For a long array of floats, Debezium 3.2.0 then sends
-NULL. For a long text it sends its `unavailable.value.placeholder`, which is not the default here.
-The events are written as it sends them. The first looks just like an update to NULL.
-Right: both values stay, or the source fails.
+Trigger: the origin updates another column. For a long text, Debezium 3.2.0 then sends its
+`unavailable.value.placeholder`, which is not the default here. That looks just like a true update.
+Right: the value stays, or the source fails.
 Control: the events have the values, as under REPLICA IDENTITY FULL.
 """
 
@@ -16,7 +15,7 @@ from _keep import CONTROL, ask, run, verdict
 from lab import Cluster
 
 events = []
-for key, unsent in enumerate([{"curve": None}, {"note": "(unchanged)"}]):
+for key, unsent in enumerate([{"note": "(unchanged)"}]):
     old = {"id": key, "version": 1, "curve": [n / 7 for n in range(2000)], "note": "x" * 9000}
     new = old | {"version": 2}
     update = {"before": old, "after": new} if CONTROL else {"before": None, "after": new | unsent}

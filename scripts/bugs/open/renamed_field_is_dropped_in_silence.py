@@ -1,6 +1,6 @@
 """Promise: a source saves each record, as a row or a reject, and loses no value unasked.
 
-Trigger: the producer renames its field `kwh` to `energy`, so the record has a field without a column and lacks that column's.
+Trigger: after only one record, where a source needs 100 to notice, the producer renames its field `kwh` to `energy`, so the record has a field without a column and lacks that column's.
 Right: the record is rejected, or the source fails, as `load` refuses such a file. docs/kafka.md admits that other fields are left out.
 Control: the field keeps its name.
 """

@@ -96,7 +96,7 @@ impl Connection {
                 node.truncate(targets, *forgets_expired, premises).await
             }
             EndTruncation(change) => node.end_truncation((**change).clone()).await,
-            AddColumn { column, .. } => node.add_column(targets[0], column.clone()).await,
+            AddColumn { column, .. } => super::kafka::add_column(node, targets[0], column).await,
             SuspendView(_) => node.suspend_view(targets[0]).await,
             ResumeView(_) => node.resume_view(targets[0]).await,
             Accept { .. } => node.accept(targets[0]).await,

@@ -279,8 +279,8 @@ impl Draft {
         let altered = catalog.altered_keeping_id(change, &Expired::default())?;
         step.premises.check_schemas(&altered)?;
         let is_alter = matches!(step.definition, Alter(_));
-        if is_alter {
-            kafka::check_rejects_still_fit(&catalog, &altered)?;
+        if is_alter || matches!(step.definition, AddColumn { .. }) {
+            kafka::check_sources_still_fit(&catalog, &altered)?;
         }
         for old in catalog.defined() {
             let new = match altered.relations.get(&old.id).filter(|new| !new.dropped) {

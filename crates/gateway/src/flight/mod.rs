@@ -11,6 +11,7 @@ mod guard;
 mod ingest;
 mod metadata;
 mod metering;
+mod parameters;
 mod receipt;
 mod server;
 mod session;

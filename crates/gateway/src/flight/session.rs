@@ -22,8 +22,8 @@ use tonic::{Request, Status};
 use super::batches::Incoming;
 use super::receipt::Receipt;
 use super::socket::Peer;
-use super::status;
 use super::transaction::Transaction;
+use super::{parameters, status};
 use crate::connection::{Block, Connection, MAX_PREPARED, Output, Prepared, Reply, Stage};
 use crate::interrupt::Interrupt;
 use crate::statement::{Statement, attempts_write};
@@ -578,31 +578,27 @@ impl Call {
             ));
         }
         stored.awaits_name = false;
-        let (sql, batches) = (stored.sql.clone(), stored.parameters.clone());
-        let (mut prepared, first) = match (stored.prepared.clone(), batches.first()) {
+        let (sql, mut batches) = (stored.sql.clone(), stored.parameters.clone());
+        let (prepared, first) = match (stored.prepared.clone(), batches.first()) {
             (Some(prepared), Some(first)) => (prepared, first),
             (Some(prepared), None) => return self.run(&prepared, Vec::new(), true).await,
             (None, _) => return self.run_text(&sql).await,
         };
-        // A column of Arrow's null type says nothing about the parameter's type.
-        let type_of = |array: &arrow::array::ArrayRef| {
-            ColumnType::holding(array.data_type()).filter(|_| !array.data_type().is_null())
+        let (open, lists) = (stored.open_types.clone(), prepared.list_parameters.clone());
+        let prepared = match self.prepare_for(handle, first, &prepared).await {
+            Err(error) if error.code.0.starts_with(b"42") => {
+                let zone = self.connection().settings().zone;
+                batches = parameters::as_literals(&batches, (&open, &lists), zone)?;
+                self.prepare_for(handle, &batches[0], &prepared).await?
+            }
+            outcome => outcome?,
         };
-        let mut hints: Vec<_> = first.columns().iter().map(type_of).collect();
-        if hints.iter().zip(&stored.open_types).all(|(hint, &of)| hint.is_none_or(|it| it == of)) {
-            hints.clear();
-        }
-        if hints != stored.hints {
-            prepared = self.prepare_single(&sql, &hints).await?.unwrap_or(prepared);
-            let stored = self.session.stored(handle)?;
-            (stored.prepared, stored.hints) = (Some(prepared.clone()), hints);
-        }
         let (mut left, mut count) = (batches.iter().map(RecordBatch::num_rows).sum::<usize>(), 0);
         for (batch, row) in
             batches.iter().flat_map(|batch| (0..batch.num_rows()).map(move |row| (batch, row)))
         {
             left -= 1;
-            let values = parameter_row(batch, row, &prepared.parameters)?;
+            let values = parameters::row(batch, row, &prepared.parameters)?;
             match self.run(&prepared, values, left == 0).await? {
                 Outcome::Count(rows) => count += rows,
                 rows if left == 0 => return Ok(rows),
@@ -610,6 +606,25 @@ impl Call {
             }
         }
         Ok(Outcome::Count(count))
+    }
+
+    /// A statement as it is prepared for the types of these parameters. `last` is how it was before.
+    async fn prepare_for(
+        &mut self,
+        handle: &Bytes,
+        batch: &RecordBatch,
+        last: &Arc<Prepared>,
+    ) -> Result<Arc<Prepared>> {
+        let stored = self.session.stored(handle)?;
+        let hints = parameters::hints(batch, &stored.open_types, &last.list_parameters);
+        if hints == stored.hints {
+            return Ok(last.clone());
+        }
+        let sql = stored.sql.clone();
+        let prepared = self.prepare_single(&sql, &hints).await?.unwrap_or(last.clone());
+        let stored = self.session.stored(handle)?;
+        (stored.prepared, stored.hints) = (Some(prepared.clone()), hints);
+        Ok(prepared)
     }
 
     /// Keeps a result until it is fetched, and returns its handle.
@@ -650,22 +665,4 @@ pub fn name_in<T>(request: &Request<T>) -> Result<Option<String>> {
         ));
     }
     crate::value::utf8(first.as_bytes()).map(|name| Some(name.into()))
-}
-
-fn parameter_row(
-    batch: &RecordBatch,
-    row: usize,
-    types: &[ColumnType],
-) -> Result<Vec<ScalarValue>> {
-    let value = |(index, array): (usize, &arrow::array::ArrayRef)| match types.get(index) {
-        Some(of) if array.data_type().is_null() => ScalarValue::try_from(of.arrow()),
-        _ => ScalarValue::try_from_array(array, row),
-    };
-    batch
-        .columns()
-        .iter()
-        .enumerate()
-        .map(value)
-        .collect::<Result<_, _>>()
-        .map_err(tidemark_sql::error)
 }

@@ -1,47 +1,49 @@
-//! The types that Kafka Connect and Debezium name in their schemas.
+//! The types that Kafka Connect and Debezium name in their schemas, and Debezium's special values.
 
 use std::collections::HashMap;
 use std::sync::LazyLock;
 
-use arrow::datatypes::TimeUnit;
+use arrow::datatypes::TimeUnit::*;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use num_bigint::BigInt;
+use num_bigint::{BigInt, Sign};
 use serde_json::Value;
 use tidemark_base::Result;
 
 use super::malformed;
+use super::values::{Clock, Sent};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Logical {
-    /// These two count from 1970.
-    Days,
-    Instant(TimeUnit),
+    Time(Clock),
     /// The bytes of an integer, with this scale.
-    Decimal(i16),
+    Decimal(i64),
     /// The same, with the scale beside each value.
     VariableDecimal,
+    /// A document in a string.
+    Json,
 }
 
 impl Logical {
-    pub fn of_time(name: &str) -> Option<Self> {
-        let short = name.strip_prefix("io.debezium.time.");
-        Some(match short.or_else(|| name.strip_prefix("org.apache.kafka.connect.data."))? {
-            "Date" => Self::Days,
-            "Timestamp" => Self::Instant(TimeUnit::Millisecond),
-            "MicroTimestamp" => Self::Instant(TimeUnit::Microsecond),
-            "NanoTimestamp" => Self::Instant(TimeUnit::Nanosecond),
+    /// `scale` is the type's parameter of that name.
+    pub fn named(name: &str, scale: &Value, is_debezium: bool) -> Option<Self> {
+        let name = name
+            .strip_prefix("io.debezium.")
+            .or_else(|| name.strip_prefix("org.apache.kafka.connect."));
+        Some(Self::Time(match name? {
+            "data.Decimal" => return scale.as_str()?.parse().ok().map(Self::Decimal),
+            "data.VariableScaleDecimal" => return Some(Self::VariableDecimal),
+            "data.Json" => return Some(Self::Json),
+            "data.Date" | "time.Date" => Clock::Days,
+            // Debezium sends each time that has a zone as text.
+            "data.Timestamp" if !is_debezium => Clock::Instant(Millisecond),
+            "data.Timestamp" | "time.Timestamp" => Clock::Local(Millisecond),
+            "time.MicroTimestamp" => Clock::Local(Microsecond),
+            "time.NanoTimestamp" => Clock::Local(Nanosecond),
+            "data.Time" | "time.Time" => Clock::Span(Millisecond),
+            "time.MicroTime" | "time.MicroDuration" => Clock::Span(Microsecond),
+            "time.NanoTime" | "time.NanoDuration" => Clock::Span(Nanosecond),
             _ => return None,
-        })
-    }
-
-    fn of_field(field: &Value) -> Option<Self> {
-        match field["name"].as_str()? {
-            "org.apache.kafka.connect.data.Decimal" => {
-                field["parameters"]["scale"].as_str()?.parse().ok().map(Self::Decimal)
-            }
-            "io.debezium.data.VariableScaleDecimal" => Some(Self::VariableDecimal),
-            name => Self::of_time(name),
-        }
+        }))
     }
 }
 
@@ -49,16 +51,23 @@ pub fn fields(schema: &Value) -> impl Iterator<Item = &Value> {
     schema["fields"].as_array().into_iter().flatten()
 }
 
-/// The types of a row's fields, by the schema that a JSON record has beside its payload.
-pub fn logical_types(schema: &str, is_event: bool) -> Result<HashMap<String, Logical>> {
+/// The types of a row's fields, or of their elements, by the schema that a JSON record has beside its payload.
+pub fn logical_types(
+    schema: &str,
+    (is_debezium, is_event): (bool, bool),
+) -> Result<HashMap<String, Logical>> {
     let schema: Value = serde_json::from_str(schema).map_err(malformed)?;
     let row = fields(&schema).find(|it| is_event && it["field"] == "after").unwrap_or(&schema);
-    let typed = |it: &Value| Some((it["field"].as_str()?.into(), Logical::of_field(it)?));
+    let typed = |field: &Value| {
+        let of = field.get("items").unwrap_or(field);
+        let logical = Logical::named(of["name"].as_str()?, &of["parameters"]["scale"], is_debezium);
+        Some((field["field"].as_str()?.into(), logical?))
+    };
     Ok(fields(row).filter_map(typed).collect())
 }
 
-/// The text of a decimal, given the Base64 of its unscaled value.
-pub fn decimal(base64: &str, scale: i64) -> Result<String> {
+/// A decimal, given the Base64 of its unscaled value.
+pub fn decimal(base64: &str, scale: i64) -> Result<Sent<'static>> {
     match BASE64_STANDARD.decode(base64) {
         Ok(bytes) => scaled(&bytes, scale),
         Err(_) => Err(malformed("the schema says that it is a decimal in Base64, and it is not")),
@@ -66,22 +75,63 @@ pub fn decimal(base64: &str, scale: i64) -> Result<String> {
 }
 
 /// The same, given its bytes.
-pub fn scaled(bytes: &[u8], scale: i64) -> Result<String> {
+pub fn scaled(bytes: &[u8], scale: i64) -> Result<Sent<'static>> {
     /// More digits than any column holds, and few enough to print at once.
     const MAX_BYTES: usize = 1024;
-    match bytes.len() {
-        1..=MAX_BYTES => {
-            Ok(format!("{}e{}", BigInt::from_signed_bytes_be(bytes), scale.saturating_neg()))
-        }
-        length => Err(malformed(format!("a decimal has {length} bytes"))),
+    const MAX_PLACES: usize = 4096;
+    let (length, places) = (bytes.len(), scale.unsigned_abs() as usize);
+    if !(1..=MAX_BYTES).contains(&length) || places > MAX_PLACES {
+        return Err(malformed(format!("a decimal has {length} bytes, and the scale {scale}")));
     }
+    let (sign, digits) = BigInt::from_signed_bytes_be(bytes).into_parts();
+    let mut text = format!("{digits:0>width$}", width = scale.max(0) as usize + 1);
+    match scale {
+        1.. => text.insert(text.len() - places, '.'),
+        _ if sign == Sign::NoSign => {}
+        _ => text.push_str(&"0".repeat(places)),
+    }
+    if sign == Sign::Minus {
+        text.insert(0, '-');
+    }
+    Ok(Sent::Number(text.into()))
 }
 
-pub fn variable_decimal(object: &str) -> Result<String> {
+pub fn variable_decimal(object: &str) -> Result<Sent<'static>> {
     let object: Value = serde_json::from_str(object).map_err(malformed)?;
     let both = object["value"].as_str().zip(object["scale"].as_i64());
     let (value, scale) = both.ok_or_else(|| malformed("a decimal needs a scale and a value"))?;
     decimal(value, scale)
+}
+
+/// The infinite time that Debezium sends as this number. For a date, its snapshot and its log differ.
+pub fn infinity(clock: Clock, count: i64) -> Option<&'static str> {
+    match (clock, count) {
+        (Clock::Days, -622_191_234 | -2_147_472_692)
+        | (Clock::Local(Millisecond), 9_223_372_036_825_200)
+        | (Clock::Local(Millisecond | Microsecond), 9_223_372_036_825_200_000) => Some("infinity"),
+        (Clock::Days, -625_821_272 | -2_147_472_691)
+        | (Clock::Local(Millisecond), -9_223_372_036_832_400)
+        | (Clock::Local(Millisecond | Microsecond), -9_223_372_036_832_400_000) => {
+            Some("-infinity")
+        }
+        _ => None,
+    }
+}
+
+/// Whether Debezium sends this for a required field of a deleted row that its origin has not logged.
+pub fn is_filler(sent: &Sent) -> bool {
+    match sent {
+        Sent::Null | Sent::Json(_) => false,
+        Sent::Boolean(own) => !own,
+        Sent::Integer(own) | Sent::Time(_, own) => *own == 0,
+        Sent::Real(own) => *own == 0.0,
+        Sent::Double(own) => *own == 0.0,
+        Sent::Number(digits) => digits.parse() == Ok(0.0),
+        Sent::Text(own) => {
+            let rest = own.strip_prefix("1970-01-01T").unwrap_or(own);
+            own == "false" || rest.bytes().all(|it| b"0:.Z-".contains(&it))
+        }
+    }
 }
 
 /// Whether Debezium has sent this in place of a long value that an UPDATE has left as it was.

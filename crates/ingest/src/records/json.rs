@@ -3,80 +3,29 @@
 use std::borrow::Cow;
 use std::collections::HashMap;
 
+use bytes::BytesMut;
+use serde_json::value::RawValue;
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::{ColumnType, Op, Relation};
-use tidemark_sql::value::{
-    BINARY_ORIGIN_DAYS, BINARY_ORIGIN_MICROS, ColumnReader, MICROS_PER_DAY, timestamp_out_of_range,
-    utf8,
-};
+use tidemark_catalog::{ColumnType, Relation};
+use tidemark_sql::value::{MICROS_PER_DAY, MICROS_PER_SECOND, utf8};
 
 use super::connect::{self, Logical};
-use super::*;
+use super::named::{Fields, Syntax};
+use super::places::Places;
+use super::values::{Clock, Sent, is_number, micros};
+use super::{Reading, Record, malformed};
 use crate::json::{Members, unquote, whole};
 
-struct Rows<'a> {
+/// Those from 1970 to after the year 9999.
+const MOST_DAYS: u64 = 3_000_000;
+
+pub struct Json<'a> {
     reading: &'a Reading,
     table: &'a Relation,
-    columns: Vec<Filling>,
-    /// What each row does.
-    removes: Vec<bool>,
-    /// The last row's keys, each with its column. Most rows have the same, in the same order.
-    places: Vec<(Cow<'a, str>, Option<usize>)>,
-    known: HashMap<Cow<'a, str>, Option<usize>>,
+    places: Places<'a>,
     /// The schema that the last record had beside its payload, and what that says.
     schema: Option<&'a str>,
     logical: HashMap<String, Logical>,
-}
-
-struct Filling {
-    reader: ColumnReader,
-    /// How many values it has.
-    count: usize,
-    /// The rows that have left it out.
-    absent: Vec<usize>,
-    /// The value that the only row keeps.
-    kept: Option<ArrayRef>,
-}
-
-pub fn decode(
-    reading: &Reading,
-    (table, writer): Target,
-    records: &[Record],
-    out: &mut Decoded,
-) -> Result<()> {
-    let filling = |column: &Column| {
-        let mut reader = ColumnReader::new(column.data_type, reading.zone);
-        reader.reserve(records.len());
-        Filling { reader, count: 0, absent: Vec::new(), kept: None }
-    };
-    let (removes, places, known, schema, logical, mut members) = Default::default();
-    let columns = table.columns.iter().map(filling).collect();
-    let mut rows = Rows { reading, table, columns, removes, places, known, schema, logical };
-    for (index, record) in records.iter().enumerate() {
-        if let Err(error) = rows.push(record, &mut members) {
-            rows.columns.iter_mut().for_each(|column| column.truncate(rows.removes.len()));
-            out.rejects.push((index, error));
-        }
-    }
-    let arrays = rows.columns.into_iter().enumerate().map(|(index, mut own)| {
-        rows::with_defaults(
-            (table, index),
-            own.kept.unwrap_or_else(|| own.reader.finish()),
-            &own.absent,
-            writer,
-        )
-    });
-    let (arrays, mut first) = (arrays.collect::<Result<Vec<_>>>()?, 0);
-    for run in rows.removes.chunk_by(bool::eq) {
-        let op = if run[0] { Op::Remove } else { Op::Insert };
-        out.push(
-            (table, writer),
-            op,
-            arrays.iter().map(|it| it.slice(first, run.len())).collect(),
-        )?;
-        first += run.len();
-    }
-    Ok(())
 }
 
 fn unframed(bytes: &[u8]) -> Result<&str> {
@@ -97,171 +46,166 @@ pub fn is_event(record: &Record) -> bool {
     matches!(kind.as_deref(), Some("c" | "r" | "u" | "d" | "t"))
 }
 
-impl Filling {
-    fn truncate(&mut self, count: usize) {
-        self.reader.truncate(count);
-        self.absent.pop_if(|row| *row == count);
-        (self.count, self.kept) = (count, None);
+fn read<'a>(object: &'a str, fields: &mut Fields<'a, &'a str>) -> Result<()> {
+    let mut members = Members(std::mem::take(fields));
+    let outcome = members.read(object).map_err(invalid);
+    *fields = members.0;
+    outcome
+}
+
+/// The schema and the payload, if these are the fields of Kafka Connect's wrapping.
+fn wrapping<'a>(fields: &Fields<'a, &'a str>) -> Option<(&'a str, &'a str)> {
+    let both: &[_; 2] = fields[..].try_into().ok()?;
+    let get = |name| both.iter().find(|it| it.0 == name).map(|it| it.1);
+    get("schema").zip(get("payload"))
+}
+
+impl<'a> Json<'a> {
+    pub fn new(reading: &'a Reading, table: &'a Relation) -> Self {
+        let places = Places::new(table, false);
+        Self { reading, table, places, schema: None, logical: HashMap::new() }
+    }
+
+    /// Whether a column is for the payload as a whole, and none for a field that the schema gives it.
+    fn wants_whole(&mut self, (schema, payload): (&'a str, &'a str)) -> bool {
+        let Some(&own) = self.places.meant("payload".into()).first() else { return false };
+        let mut members = Members::default();
+        let is_connects = schema == "null"
+            || members.read(schema).is_ok() && members.get("type") == Some("\"struct\"");
+        let is_for_other = |(name, _)| self.places.meant(name).iter().any(|at| *at != own);
+        !(is_connects && members.read(payload).is_ok() && members.0.into_iter().any(is_for_other))
+    }
+
+    /// A value for the type `of`, which its column had first as `first`.
+    fn scalar(
+        &self,
+        value: &'a str,
+        logical: Option<Logical>,
+        (of, first): (ColumnType, ColumnType),
+    ) -> Result<Sent<'a>> {
+        let reading = self.reading;
+        let is_untyped_event = reading.is_debezium && self.schema.is_none();
+        let text = || unquote(value).map_err(invalid);
+        Ok(match (value.as_bytes()[0], logical) {
+            (b'n', _) => Sent::Null,
+            (b'"', Some(Logical::Decimal(scale))) => connect::decimal(&text()?, scale)?,
+            (b'{', Some(Logical::VariableDecimal)) => connect::variable_decimal(value)?,
+            (b'-' | b'0'..=b'9', Some(Logical::Time(clock))) if !is_number(of) => {
+                Sent::Time(clock, whole(value).parse().map_err(malformed)?)
+            }
+            // Debezium sends a document as a string.
+            (b'"', _)
+                if of.is_json() && (reading.is_debezium || logical == Some(Logical::Json)) =>
+            {
+                Sent::Json(text()?)
+            }
+            _ if of.is_json() => Sent::Json(value.into()),
+            (b'"', _) if is_untyped_event && is_number(of) && !reading.has_plain_decimals => {
+                // Base64 has no such words, but for one that no decimal is likely to be.
+                let is_word = |it: &Cow<str>| matches!(&**it, "NaN" | "Infinity" | "-Infinity");
+                let is_float = matches!(of, ColumnType::Real | ColumnType::Double);
+                Sent::Text(text().ok().filter(|it| is_float && is_word(it)).ok_or_else(|| {
+                    malformed(
+                        "without a schema a decimal may be Base64; give Debezium \
+                         decimal.handling.mode=string, and the source decimals = 'string'",
+                    )
+                })?)
+            }
+            (b'"', _) => Sent::Text(text()?),
+            (b'{' | b'[', _) => Sent::Json(value.into()),
+            (b't' | b'f', _) => Sent::Text(value.into()),
+            _ if is_untyped_event
+                && let Ok(count) = value.parse()
+                && let Some(clock) = self.clock_of(count, (of, first))? =>
+            {
+                Sent::Time(clock, count)
+            }
+            _ => Sent::Number(value.into()),
+        })
+    }
+
+    /// What a number of an event without a schema counts. Debezium chooses that for each column.
+    fn clock_of(&self, count: i64, types: (ColumnType, ColumnType)) -> Result<Option<Clock>> {
+        use ColumnType::{Date, Timestamp, TimestampTz};
+        let is_days =
+            count.unsigned_abs() < MOST_DAYS || connect::infinity(Clock::Days, count).is_some();
+        let (of, unit) = match (types, self.reading.time_unit) {
+            ((Date, _), _) => return Ok(Some(Clock::Days)),
+            ((_, Date), _) if is_days => return Ok(Some(Clock::Days)),
+            ((of @ (Timestamp | TimestampTz), _), Some(unit)) => (of, unit),
+            _ => return Ok(None),
+        };
+        // A coarser unit gives an odd time around 1970. Those that stand for "never" are round.
+        let is_odd = |it: i64| it.abs() < 366 * MICROS_PER_DAY && it % MICROS_PER_SECOND != 0;
+        if micros(count, unit).is_ok_and(is_odd) {
+            return Err(Code::INVALID_DATETIME.error(format!(
+                "{count} seems to count another unit than the source's time_unit; have Debezium \
+                 send schemas, or give it time.precision.mode=connect and the source time_unit = 'ms'"
+            )));
+        }
+        Ok(Some(if of == Timestamp { Clock::Local(unit) } else { Clock::Instant(unit) }))
     }
 }
 
-impl<'a> Rows<'a> {
-    fn push(&mut self, record: &Record<'a>, members: &mut Members<'a>) -> Result<()> {
-        let op = self.unwrap(record, members)?;
-        let (table, row, mut filled) = (self.table, self.removes.len(), 0);
-        self.place(members);
-        for (index, (key, value)) in members.0.iter().enumerate() {
-            let Some(place) = self.places[index].1.filter(|it| is_needed(table, op, *it)) else {
-                continue;
-            };
-            let pushed = match std::mem::replace(&mut self.columns[place].count, row + 1) == row {
-                true if self.reading.is_debezium && connect::is_placeholder(value) => {
-                    self.columns[place].kept = Some(record.kept(place)?);
-                    Ok(())
-                }
-                true => self.push_value(place, key, value),
-                false => Err(given_twice()),
-            };
-            pushed.map_err(|error| in_column(&table.columns[place], error))?;
-            filled += 1;
+impl<'a> Syntax<'a> for Json<'a> {
+    type Value = &'a str;
+
+    fn open(&mut self, record: &Record<'a>, fields: &mut Fields<'a, &'a str>) -> Result<()> {
+        let is_debezium = self.reading.is_debezium;
+        read(unframed(record.bytes)?, fields)?;
+        let wrapped = wrapping(fields).filter(|it| is_debezium || !self.wants_whole(*it));
+        wrapped.map(|(_, payload)| read(payload, fields)).transpose()?;
+        let schema = wrapped.map(|it| it.0).filter(|it| *it != "null");
+        if schema != self.schema {
+            let kind = (is_debezium, is_debezium && !record.is_tombstone);
+            let logical = schema.map(|it| connect::logical_types(it, kind)).transpose()?;
+            (self.schema, self.logical) = (schema, logical.unwrap_or_default());
         }
-        if filled == 0 {
-            return Err(lacks_columns(table));
-        }
-        for column in self.columns.iter_mut().filter(|column| column.count == row) {
-            column.reader.push_null();
-            column.absent.push(row);
-            column.count += 1;
-        }
-        self.removes.push(op == Op::Remove);
         Ok(())
     }
 
-    fn place(&mut self, members: &Members<'a>) {
-        let keys = members.0.iter().map(|(key, _)| key);
-        if keys.clone().ne(self.places.iter().map(|(key, _)| key)) {
-            let mut find =
-                |key| *self.known.entry(key).or_insert_with_key(|key| column_for(self.table, key));
-            self.places = keys.map(|key| (key.clone(), find(key.clone()))).collect();
-            prefer_exact(self.table, &mut self.places);
-        }
+    fn open_key(&self, key: &'a [u8], fields: &mut Fields<'a, &'a str>) -> bool {
+        unframed(key).is_ok_and(|it| self.enter(it, fields))
+            && wrapping(fields).is_none_or(|(_, payload)| self.enter(payload, fields))
     }
 
-    /// Leaves the fields of the record's row in `members`, and says what is to be done with it.
-    fn unwrap(&mut self, record: &Record<'a>, members: &mut Members<'a>) -> Result<Op> {
-        let text = unframed(record.bytes_for(self.table)?)?;
-        members.read(text).map_err(invalid)?;
-        let mut schema = None;
-        if members.0.len() == 2
-            && let Some((own, payload)) = members.get("schema").zip(members.get("payload"))
-            && (self.reading.is_debezium || column_for(self.table, "payload").is_none())
-        {
-            members.read(payload).map_err(invalid)?;
-            schema = Some(own).filter(|it| *it != "null");
-        }
-        let is_event = self.reading.is_debezium && !record.is_tombstone;
-        if schema != self.schema {
-            let logical = schema.map(|it| connect::logical_types(it, is_event)).transpose()?;
-            (self.schema, self.logical) = (schema, logical.unwrap_or_default());
-        }
-        if !is_event {
-            return Ok(if record.is_tombstone { Op::Remove } else { Op::Insert });
-        }
-        let (op, field) = record
-            .meaning_of_event(members.get("op").and_then(|it| unquote(it).ok()).as_deref())?;
-        let before = members.get("before").filter(|it| op == Op::Insert && it.starts_with('{'));
-        members.read(members.get(field).unwrap_or_default()).map_err(|_| lacks_row(field))?;
-        match record.aspect == Aspect::Plain
-            && before.is_some_and(|it| self.changes_key(it, members))
-        {
-            true => Err(needs_earlier_row()),
-            false => Ok(op),
-        }
+    fn enter(&self, value: &'a str, fields: &mut Fields<'a, &'a str>) -> bool {
+        value != "null" && read(value, fields).is_ok()
     }
 
-    fn changes_key(&mut self, before: &'a str, after: &Members<'a>) -> bool {
-        let mut earlier = Members::default();
-        self.place(after);
-        earlier.read(before).is_ok()
-            && after.0.iter().zip(&self.places).any(|((name, value), (_, place))| {
-                place.is_some_and(|it| is_needed(self.table, Op::Remove, it))
-                    && earlier.get(name).is_some_and(|old| old != *value)
-            })
+    fn string(&self, value: &'a str) -> Option<Cow<'a, str>> {
+        unquote(value).ok()
     }
 
-    fn push_value(&mut self, place: usize, key: &str, value: &str) -> Result<()> {
-        use ColumnType::*;
-        let (reader, reading) = (&mut self.columns[place].reader, self.reading);
-        let logical = self.schema.and_then(|_| self.logical.get(key).copied());
-        let is_untyped_event = reading.is_debezium && self.schema.is_none();
-        let text: Cow<str> =
-            match (value.as_bytes()[0], self.table.columns[place].data_type, logical) {
-                (b'n', ..) => {
-                    reader.push_null();
-                    return Ok(());
-                }
-                // Debezium sends a document as a string.
-                (_, Json | Jsonb, _) if !reading.is_debezium => value.into(),
-                (b'"', _, Some(Logical::Decimal(scale))) => {
-                    connect::decimal(&unquote(value).map_err(invalid)?, scale.into())?.into()
-                }
-                (b'{', _, Some(Logical::VariableDecimal)) => {
-                    connect::variable_decimal(value)?.into()
-                }
-                (
-                    b'"',
-                    SmallInt | Int | BigInt | Real | Double | Numeric { .. } | AnyNumeric,
-                    _,
-                ) if is_untyped_event && !reading.has_plain_decimals => {
-                    return Err(malformed(
-                        "without a schema a decimal may be Base64; give Debezium \
-                     decimal.handling.mode=string, and the source decimals = 'string'",
-                    ));
-                }
-                (b'"', ..) => unquote(value).map_err(invalid)?,
-                (b'-' | b'0'..=b'9', Date, _)
-                    if is_untyped_event || logical == Some(Logical::Days) =>
-                {
-                    let days =
-                        value.parse().ok().and_then(|it: i32| it.checked_sub(BINARY_ORIGIN_DAYS));
-                    let days = days.filter(|&days| days != i32::MIN);
-                    return reader
-                        .push_binary(&days.ok_or_else(timestamp_out_of_range)?.to_be_bytes());
-                }
-                (b'-' | b'0'..=b'9', Timestamp | TimestampTz, _) => {
-                    let micros =
-                        micros(value, logical.or(reading.time_unit.map(Logical::Instant)))?;
-                    // No number stands for an infinite time.
-                    let since = micros.saturating_sub(BINARY_ORIGIN_MICROS).max(i64::MIN + 1);
-                    return reader.push_binary(&since.to_be_bytes());
-                }
-                (b'-' | b'0'..=b'9', Interval, _) => return Err(lacks_interval_unit()),
-                (_, SmallInt | Int | BigInt, _) => whole(value).into(),
-                _ => value.into(),
-            };
-        reader.push_text_or_json(text.as_bytes())
+    fn is_placeholder(&self, value: &'a str) -> bool {
+        connect::is_placeholder(value)
     }
-}
 
-/// A count of some unit, to the nearest microsecond.
-fn micros(number: &str, unit: Option<Logical>) -> Result<i64> {
-    let unit_nanos: i64 = match unit {
-        Some(Logical::Days) => MICROS_PER_DAY * 1000,
-        Some(Logical::Instant(TimeUnit::Second)) => 1_000_000_000,
-        Some(Logical::Instant(TimeUnit::Millisecond)) => 1_000_000,
-        Some(Logical::Instant(TimeUnit::Microsecond)) => 1000,
-        Some(Logical::Instant(TimeUnit::Nanosecond)) => 1,
-        _ => return Err(lacks_time_unit()),
-    };
-    let nanos = match number.parse::<i64>() {
-        Ok(count) => i128::from(count) * i128::from(unit_nanos),
-        Err(_) => {
-            let count = number.parse::<f64>().map_err(malformed)?;
-            let fraction = (count.fract() * unit_nanos as f64) as i128;
-            (count as i128).saturating_mul(unit_nanos.into()).saturating_add(fraction)
+    fn sent(&self, name: &str, value: &'a str, place: usize) -> Result<Sent<'a>> {
+        let Relation { columns, design, .. } = self.table;
+        let logical = self.schema.and_then(|_| self.logical.get(name).copied());
+        let of = columns[place].data_type;
+        let element = match of {
+            _ if !value.starts_with('[') => None,
+            ColumnType::Array(element) if self.reading.is_debezium || logical.is_some() => {
+                Some(element.column_type())
+            }
+            _ => logical.map(|_| of),
+        };
+        let Some(of) = element else {
+            return self.scalar(value, logical, (of, columns[design.id_at(place)].data_type));
+        };
+        let items: Vec<&RawValue> = serde_json::from_str(value).map_err(invalid)?;
+        let mut array = BytesMut::from("[");
+        for (index, item) in items.into_iter().enumerate() {
+            self.scalar(item.get(), logical, (of, of))?.put_element(
+                (index, of),
+                self.reading,
+                &mut array,
+            )?;
         }
-    };
-    nanos.saturating_add(500).div_euclid(1000).try_into().map_err(|_| timestamp_out_of_range())
+        Ok(Sent::Json(format!("{}]", utf8(&array)?).into()))
+    }
 }
 
 #[cold]

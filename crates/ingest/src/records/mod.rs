@@ -2,26 +2,45 @@
 //!
 //! Each record gives one row, removes one, or is rejected with its cause. Which others it is
 //! decoded with makes no difference: a step that can only fail for many is repeated on halves.
+//!
+//! | module | job |
+//! |---|---|
+//! | `json`, `avro` | finding a record's fields, and the types that its schema gives them |
+//! | `named` | from those to rows |
+//! | `places` | which column a field fills |
+//! | `values` | what it puts there |
+//! | `events`, `connect` | Debezium's envelope, and its types |
 
 mod avro;
 mod connect;
+mod events;
 mod json;
+mod named;
+mod places;
 #[cfg(test)]
 mod tests;
+mod values;
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, make_array, new_null_array};
 pub use arrow::datatypes::TimeUnit;
 use tidemark_base::{Code, Error, Result, env};
-use tidemark_catalog::{Column, Kind, Op, Relation};
+use tidemark_catalog::{Column, Kind, Op, Relation, Shape};
 use tidemark_sql::batch::size_bytes;
 use tidemark_sql::value::{ColumnReader, utf8};
 use tidemark_sql::{Writer, Zone};
 use tidemark_storage::{MAX_ROW_BYTES, WriteBuilder};
 
 pub use self::avro::{AvroSchemas, schema_id};
-use crate::{copy, names, rows};
+pub use self::events::{lacks_old_key, needs_earlier_row, truncation};
+pub use self::places::check_fields_stay;
+use crate::{copy, rows};
+
+/// About what each value of a row takes while it is decoded, even if the record lacks it.
+const CELL_BYTES: usize = 32;
+/// And what each array of a run takes besides its values.
+const ARRAY_BYTES: usize = 400;
 
 type Target<'a> = (&'a Relation, &'a Writer);
 
@@ -45,6 +64,9 @@ pub struct Reading {
     /// What a bare number counts, from 1970, if it is for a timestamp.
     pub time_unit: Option<TimeUnit>,
     pub zone: Zone,
+    /// Whether a field is refused that has a column's letters and digits, but other numbers.
+    pub doubts_numbers: bool,
+    pub max_row_bytes: usize,
 }
 
 /// The bytes that count of a record: its value, or else the key of the row that it removes.
@@ -52,7 +74,7 @@ pub struct Reading {
 pub struct Record<'a> {
     bytes: &'a [u8],
     is_tombstone: bool,
-    has_key: bool,
+    key: Option<&'a [u8]>,
     aspect: Aspect<'a>,
 }
 
@@ -75,6 +97,11 @@ pub struct Decoded {
     pub runs: Vec<(Op, RecordBatch)>,
     /// The index of each rejected record, and why.
     pub rejects: Vec<(usize, Error)>,
+    /// The index of each record with the named fields of a row, and which those are.
+    pub shapes: Vec<(usize, Shape)>,
+    /// How many of the records it covers, and about what their runs take.
+    pub count: usize,
+    pub bytes: usize,
 }
 
 impl<'a> Record<'a> {
@@ -82,7 +109,7 @@ impl<'a> Record<'a> {
         Self {
             bytes: value.or(key).unwrap_or_default(),
             is_tombstone: value.is_none(),
-            has_key: key.is_some(),
+            key,
             aspect: Aspect::Plain,
         }
     }
@@ -98,6 +125,19 @@ impl<'a> Record<'a> {
 }
 
 impl Reading {
+    /// With no envelope, and times in UTC.
+    pub fn new(format: Format) -> Self {
+        Self {
+            format,
+            is_debezium: false,
+            has_plain_decimals: false,
+            time_unit: None,
+            zone: Zone::UTC,
+            doubts_numbers: true,
+            max_row_bytes: MAX_ROW_BYTES / 2,
+        }
+    }
+
     /// Fails if no record could be read into the table.
     pub fn check(&self, table: &Relation) -> Result<()> {
         if self.is_debezium && table.is_stream() {
@@ -114,50 +154,50 @@ impl Reading {
     pub fn is_event(&self, schemas: &AvroSchemas, record: &Record) -> bool {
         match self.format {
             _ if !self.is_debezium || record.is_tombstone => false,
-            Format::Avro => schema_id(record).is_some_and(|id| schemas.may_be_of_events(id)),
+            Format::Avro => schema_id(record.bytes).is_some_and(|id| schemas.may_be_of_events(id)),
             _ => json::is_event(record),
         }
     }
 
-    /// `schemas` has those that the records name, if they are Avro.
+    /// `schemas` has those that the records name, if they are Avro. It decodes the first record,
+    /// and as many more as take about `max_bytes`.
     pub fn decode(
         &self,
         (table, writer): (&Arc<Relation>, &Writer),
         schemas: &AvroSchemas,
         records: &[Record],
+        max_bytes: usize,
     ) -> Result<Decoded> {
         self.check(table)?;
-        let is_avro = matches!(self.format, Format::Avro);
-        let is_json = matches!(self.format, Format::Json);
-        let kind = |it: &Record| {
-            (it.is_bare_key(), !is_json && it.is_tombstone, schema_id(it).filter(|_| is_avro))
-        };
+        let is_csv = matches!(self.format, Format::Csv { .. });
+        let kind = |it: &Record| (it.is_bare_key(), is_csv && it.is_tombstone);
         let decode = |records: &[Record]| {
-            let mut decoded = Decoded::default();
+            let mut decoded = Decoded { count: records.len(), ..Decoded::default() };
+            let (target, some, out) = ((&**table, writer), (records, max_bytes), &mut decoded);
             env::contain(|| match &self.format {
-                _ if records[0].is_bare_key() => {
-                    self.remove_keys((table, writer), records, &mut decoded)
-                }
-                Format::Json => json::decode(self, (table, writer), records, &mut decoded),
-                Format::Avro => avro::decode(self, (table, writer), schemas, records, &mut decoded),
-                Format::Csv { .. } if records[0].is_tombstone => {
-                    json::decode(self, (table, writer), records, &mut decoded)
-                }
-                Format::Csv { options, columns } => {
+                _ if records[0].is_bare_key() => self.remove_keys(target, records, out),
+                Format::Avro => named::decode(
+                    (self, avro::Avro { reading: self, table, schemas }),
+                    target,
+                    some,
+                    out,
+                ),
+                Format::Csv { options, columns } if !records[0].is_tombstone => {
                     let lines =
                         copy::Decoder::new(table.clone(), columns, options.clone(), writer.clone());
                     let values = records.iter().map(|it| it.value());
-                    let rows = lines?.decode_each(values, &mut decoded.rejects)?;
-                    decoded.push((table, writer), Op::Insert, rows.columns().into())
+                    let rows = lines?.decode_each(values, &mut out.rejects)?;
+                    out.push(self, target, Op::Insert, rows.columns().into())
                 }
+                _ => named::decode((self, json::Json::new(self, table)), target, some, out),
             })?;
             Ok(decoded)
         };
-        let (mut all, mut first) = (Decoded::default(), 0);
-        for run in records.chunk_by(|one, other| kind(one) == kind(other)) {
-            all.sift(first, run, &decode);
-            first += run.len();
-        }
+        let defaults: usize = table.design.defaults.values().map(String::len).sum();
+        let at_once = (max_bytes / (table.columns.len() * CELL_BYTES + defaults)).max(1);
+        let runs = records.chunk_by(|one, other| kind(one) == kind(other));
+        let mut all = Decoded::default();
+        runs.flat_map(|run| run.chunks(at_once)).all(|some| all.sift(some, max_bytes, &decode));
         Ok(all)
     }
 
@@ -181,7 +221,7 @@ impl Reading {
         let nulls = |column: &Column| new_null_array(&column.data_type.arrow(), records.len());
         let mut arrays = Vec::from_iter(table.columns.iter().map(nulls));
         arrays[key] = keys.finish();
-        out.push(target, Op::Remove, arrays)
+        out.push(self, target, Op::Remove, arrays)
     }
 }
 
@@ -197,60 +237,49 @@ impl<'a> Record<'a> {
             [b'{', rest @ ..] => rest.trim_ascii_start().starts_with(b"\""),
             other => other.starts_with(&[0]),
         };
-        self.is_tombstone && self.has_key && !is_framed
-    }
-
-    /// What it does as a change event of this kind, and which of its fields has the row.
-    fn meaning_of_event(&self, kind: Option<&str>) -> Result<(Op, &'static str)> {
-        match kind {
-            _ if let Aspect::KeyIn(field) = self.aspect => Ok((Op::Remove, field)),
-            Some("c" | "r" | "u") => Ok((Op::Insert, "after")),
-            Some("d") => Ok((Op::Remove, "before")),
-            Some("t") => Err(truncation()),
-            _ => Err(malformed("a change event needs an \"op\" of c, r, u or d")),
-        }
-    }
-
-    /// The value that a column keeps, since the event has Debezium's placeholder for it.
-    fn kept(&self, column: usize) -> Result<ArrayRef> {
-        let Aspect::Over(earlier) = self.aspect else { return Err(needs_earlier_row()) };
-        earlier.get(column).cloned().flatten().ok_or_else(|| {
-            malformed(
-                "the event lacks a long value, and no row has it; give its table REPLICA IDENTITY FULL",
-            )
-        })
-    }
-
-    /// Only a keyed table has a use for a tombstone.
-    fn bytes_for(&self, table: &Relation) -> Result<&'a [u8]> {
-        if table.is_stream() { self.value() } else { Ok(self.bytes) }
+        self.is_tombstone && self.key.is_some() && !is_framed
     }
 }
 
 impl Decoded {
-    /// Adds records, of which `first` is the first one's index.
+    /// Adds what the next records give.
+    pub fn append(&mut self, Self { runs, rejects, shapes, count, bytes }: Self) {
+        let first = self.count;
+        self.runs.extend(runs);
+        self.rejects.extend(rejects.into_iter().map(|(at, error)| (first + at, error)));
+        self.shapes.extend(shapes.into_iter().map(|(at, shape)| (first + at, shape)));
+        (self.count, self.bytes) = (first + count, self.bytes + bytes);
+    }
+
+    /// Adds the next records, or the first of them. Says whether it has all, and room for more.
     fn sift(
         &mut self,
-        first: usize,
         records: &[Record],
+        max_bytes: usize,
         decode: &impl Fn(&[Record]) -> Result<Self>,
-    ) {
+    ) -> bool {
+        let end = self.count + records.len();
         match decode(records) {
-            Ok(Self { runs, rejects }) => {
-                self.runs.extend(runs);
-                self.rejects.extend(rejects.into_iter().map(|(at, error)| (first + at, error)));
+            Ok(more) => self.append(more),
+            Err(error) if records.len() == 1 => {
+                self.append(Self { rejects: vec![(0, error)], count: 1, ..Self::default() })
             }
-            Err(error) if records.len() == 1 => self.rejects.push((first, error)),
             Err(_) => {
                 let (front, back) = records.split_at(records.len() / 2);
-                self.sift(first, front, decode);
-                self.sift(first + front.len(), back, decode);
+                return self.sift(front, max_bytes, decode) && self.sift(back, max_bytes, decode);
             }
         }
+        self.count == end && self.bytes <= max_bytes
     }
 
     /// Adds rows that have all the table's columns. Of those that are removed, only the key counts.
-    fn push(&mut self, (table, writer): Target, op: Op, mut arrays: Vec<ArrayRef>) -> Result<()> {
+    fn push(
+        &mut self,
+        reading: &Reading,
+        (table, writer): Target,
+        op: Op,
+        mut arrays: Vec<ArrayRef>,
+    ) -> Result<()> {
         for (_, array) in arrays.iter_mut().enumerate().filter(|it| !is_needed(table, op, it.0)) {
             let zeros = new_null_array(array.data_type(), array.len()).to_data().into_builder();
             *array = make_array(zeros.nulls(None).build().map_err(Error::internal)?);
@@ -260,9 +289,11 @@ impl Decoded {
             Op::Remove => WriteBuilder::check(table, &rows)?,
             _ => rows::check(table, &rows, writer)?,
         }
-        if size_bytes(&rows) > MAX_ROW_BYTES / 2 {
-            return Err(Code::LIMIT_EXCEEDED.error("the row is too long"));
+        let bytes = size_bytes(&rows);
+        if bytes > reading.max_row_bytes {
+            return Err(too_long(reading.max_row_bytes));
         }
+        self.bytes += bytes + rows.num_columns() * ARRAY_BYTES;
         self.runs.extend((rows.num_rows() > 0).then_some((op, rows)));
         Ok(())
     }
@@ -274,61 +305,13 @@ fn is_needed(table: &Relation, op: Op, column: usize) -> bool {
         || matches!(&table.kind, Kind::Keyed { primary_key } if primary_key.contains(&column))
 }
 
-/// The column that a record's field fills. Other fields are left out.
-fn column_for(table: &Relation, field: &str) -> Option<usize> {
-    let (visible, former) = (table.visible(), &table.design.former_names);
-    let own = names::find_alike(visible.iter().map(|at| &*table.columns[*at].name), field);
-    own.map(|index| visible[index]).or_else(|| {
-        let index = names::find_alike(former.keys().map(String::as_str), field)?;
-        former.values().nth(index).map(|id| table.position_of_id(*id))
-    })
-}
-
-/// Leaves out each field that only looks like a column's name, if another has that very name.
-fn prefer_exact<K: AsRef<str>>(table: &Relation, places: &mut [(K, Option<usize>)]) {
-    let is_exact = |(field, place): &(K, Option<usize>)| {
-        place.is_some_and(|it| table.columns[it].name == field.as_ref())
-    };
-    let taken = Vec::from_iter(places.iter().filter(|it| is_exact(it)).map(|it| it.1));
-    places
-        .iter_mut()
-        .filter(|it| !is_exact(it) && taken.contains(&it.1))
-        .for_each(|it| it.1 = None);
-}
-
-/// Why an update gives no rows by itself: it lacks a long value, or changes its row's key.
-pub fn needs_earlier_row() -> Error {
-    malformed("the event can be applied only to the row before it")
-}
-
-/// Why the event that its origin was truncated gives no rows.
-pub fn truncation() -> Error {
-    Error::unsupported("a change event for TRUNCATE")
-}
-
 #[cold]
 fn malformed(message: impl ToString) -> Error {
     Code::DATA_EXCEPTION.error(message.to_string())
 }
 
-fn lacks_row(field: &str) -> Error {
-    malformed(format_args!("the change event has no row in \"{field}\""))
-}
-
-fn lacks_columns(table: &Relation) -> Error {
-    Code::UNDEFINED_COLUMN.error(format!("no field is a column of \"{}\"", table.name))
-}
-
-fn given_twice() -> Error {
-    Code::DUPLICATE_COLUMN.error("it is given twice")
-}
-
-fn lacks_time_unit() -> Error {
-    Code::INVALID_DATETIME.error("a time that is a number needs the source's time_unit")
-}
-
-fn lacks_interval_unit() -> Error {
-    Code::INVALID_DATETIME.error("an interval that is a number has no unit; send it as text")
+fn too_long(max_bytes: usize) -> Error {
+    Code::LIMIT_EXCEEDED.error(format!("the row is too long, with over {max_bytes} bytes"))
 }
 
 #[cold]

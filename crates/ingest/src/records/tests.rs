@@ -1,3 +1,5 @@
+mod crossed;
+
 use arrow::util::display::array_value_to_string;
 use serde_json::json;
 use tidemark_catalog::ColumnType;
@@ -14,14 +16,10 @@ fn table(kind: Kind) -> Arc<Relation> {
     Arc::new(Relation::new("t", columns, kind))
 }
 
-fn plain(format: Format) -> Reading {
-    Reading {
-        format,
-        is_debezium: false,
-        has_plain_decimals: false,
-        time_unit: None,
-        zone: Zone::UTC,
-    }
+fn schemas_of(all: impl IntoIterator<Item = serde_json::Value>) -> AvroSchemas {
+    let mut schemas = AvroSchemas::default();
+    (1..).zip(all).for_each(|(id, it)| schemas.add((id, &it), &[], &Reading::new(Format::Avro)));
+    schemas
 }
 
 fn value(bytes: &(impl AsRef<[u8]> + ?Sized)) -> Record<'_> {
@@ -37,8 +35,8 @@ fn check(reading: &Reading, schemas: &AvroSchemas, cases: &[(Record, &str)]) {
     for some in (1..=cases.len()).flat_map(|count| cases.windows(count)) {
         let (records, expected): (Vec<_>, Vec<_>) = some.iter().copied().unzip();
         let writer = Writer::new(Default::default(), reading.zone, "");
-        let Decoded { runs, rejects } =
-            reading.decode((&table, &writer), schemas, &records).unwrap();
+        let Decoded { runs, rejects, .. } =
+            reading.decode((&table, &writer), schemas, &records, usize::MAX).unwrap();
         let mut found = Vec::new();
         for (op, rows) in runs {
             WriteBuilder::new().push(&table, op, &rows).unwrap();
@@ -77,9 +75,9 @@ fn json_is_read_as_copy_would_read_its_values() {
     ];
     let mut cases = Vec::from(cases.map(|(text, row)| (value(text), row)));
     cases.insert(3, (Record::new(Some(br#"{"meter_id":1}"#), None), "22000"));
-    check(&plain(Format::Json), &AvroSchemas::default(), &cases);
+    check(&Reading::new(Format::Json), &AvroSchemas::default(), &cases);
 
-    let seconds = Reading { time_unit: Some(TimeUnit::Second), ..plain(Format::Json) };
+    let seconds = Reading { time_unit: Some(TimeUnit::Second), ..Reading::new(Format::Json) };
     let cases = [
         (value(r#"{"meter_id":1,"ts":1800000000.000001}"#), "1|2027-01-15T08:00:00.000001Z||"),
         (value(r#"{"meter_id":1,"ts":-1}"#), "1|1969-12-31T23:59:59Z||"),
@@ -102,7 +100,8 @@ fn a_csv_record_is_exactly_one_row() {
         ("a,", "23502"),
         (",6\n", "6|||"),
     ];
-    let reading = plain(Format::Csv { options, columns: vec!["note".into(), "meter_id".into()] });
+    let reading =
+        Reading::new(Format::Csv { options, columns: vec!["note".into(), "meter_id".into()] });
     check(&reading, &AvroSchemas::default(), &cases.map(|(text, row)| (value(text), row)));
 }
 
@@ -133,7 +132,11 @@ fn change_events_keep_their_order_and_their_types() {
         ),
         (value(r#"{"op":"c","after":{"meter_id":1}}"#), "1|||"),
     ];
-    check(&Reading { is_debezium: true, ..plain(Format::Json) }, &AvroSchemas::default(), &cases);
+    check(
+        &Reading { is_debezium: true, ..Reading::new(Format::Json) },
+        &AvroSchemas::default(),
+        &cases,
+    );
 }
 
 #[test]
@@ -153,10 +156,7 @@ fn avro_follows_each_records_schema_and_never_joins_two() {
         {"name": "after", "type": ["null", "Narrow"]},
         {"name": "op", "type": "string"},
     ]);
-    let mut schemas = AvroSchemas::default();
-    schemas.add(1, narrow);
-    schemas.add(2, record("Wide", wide));
-    schemas.add(3, record("Event", event));
+    let schemas = schemas_of([narrow, record("Wide", wide), record("Event", event)]);
     let cases = [
         (value(b"\0\0\0\0\x01\x02\x02a"), "1|||a"),
         (value(b"\0\0\0\0\x01\x02\x10a"), "22000"),
@@ -171,14 +171,14 @@ fn avro_follows_each_records_schema_and_never_joins_two() {
         (value(b"\0\0\0\0\x09\x02"), "22000"),
         (value("{}"), "22000"),
     ];
-    check(&plain(Format::Avro), &schemas, &cases);
+    check(&Reading::new(Format::Avro), &schemas, &cases);
     let events = [
         (value(b"\0\0\0\0\x03\0\x02\x02\x02a\x02c"), "1|||a"),
         (value(b"\0\0\0\0\x03\x02\x02\x02a\0\x02d"), "-1"),
         (value(b"\0\0\0\0\x03\0\0\x02u"), "22000"),
         (Record::new(Some(b"\0\0\0\0\x01\x04\0"), None), "-2"),
     ];
-    check(&Reading { is_debezium: true, ..plain(Format::Avro) }, &schemas, &events);
+    check(&Reading { is_debezium: true, ..Reading::new(Format::Avro) }, &schemas, &events);
 }
 
 #[test]
@@ -192,8 +192,7 @@ fn avro_keeps_unions_unscaled_decimals_and_nested_infinities() {
         field("kwh", json!(["null", unscaled, wide])),
         field("note", json!({"type": "array", "items": "float"})),
     ];
-    let mut schemas = AvroSchemas::default();
-    schemas.add(1, record("R", &fields));
+    let schemas = schemas_of([record("R", &fields)]);
     let cases = [
         (value(b"\0\0\0\0\x01\0\x02\0\0"), "1|||[]"),
         (value(b"\0\0\0\0\x01\x02\x022\x02\x02\x02\x0f\0"), "2||1.50|[]"),
@@ -203,7 +202,7 @@ fn avro_keeps_unions_unscaled_decimals_and_nested_infinities() {
             r#"3||-0.01|[1.0,"Infinity"]"#,
         ),
     ];
-    check(&plain(Format::Avro), &schemas, &cases);
+    check(&Reading::new(Format::Avro), &schemas, &cases);
 }
 
 #[test]
@@ -221,7 +220,7 @@ fn an_avro_update_that_lacks_a_value_or_changes_its_key_needs_the_earlier_row() 
         ),
         (json!({"type": "map", "values": "string"}), [&[2][..], mark, mark, &[0]].concat()),
     ];
-    let reading = Reading { is_debezium: true, ..plain(Format::Avro) };
+    let reading = Reading { is_debezium: true, ..Reading::new(Format::Avro) };
     let (table, writer) = (
         table(Kind::Keyed { primary_key: vec![0] }),
         Writer::new(Default::default(), Zone::UTC, ""),
@@ -236,19 +235,18 @@ fn an_avro_update_that_lacks_a_value_or_changes_its_key_needs_the_earlier_row() 
             {"name": "after", "type": "R"},
             {"name": "op", "type": "string"},
         ]);
-        let mut schemas = AvroSchemas::default();
-        schemas.add(1, json!({"type": "record", "name": "E", "fields": fields}));
+        let schemas = schemas_of([json!({"type": "record", "name": "E", "fields": fields})]);
         let decode = |bytes: &[u8], aspect| {
-            reading.decode((&table, &writer), &schemas, &[value(bytes).as_to(aspect)]).unwrap()
+            reading
+                .decode((&table, &writer), &schemas, &[value(bytes).as_to(aspect)], usize::MAX)
+                .unwrap()
         };
         let lacking = [&b"\0\0\0\0\x01\0\x02\x02"[..], &placeholder, b"\x02u"].concat();
         for event in [&lacking[..], b"\0\0\0\0\x01\x02\x04\0\x02\0\x02u"] {
             assert_eq!(decode(event, Aspect::Plain).rejects, [(0, needs_earlier_row())], "{of}");
         }
         assert_eq!(decode(&lacking, Aspect::Over(&earlier)).runs[0].1.column(3), &kept);
-        // No column takes Avro's bytes, so this event may have another error.
         let same_key = decode(b"\0\0\0\0\x01\x02\x02\0\x02\0\x02u", Aspect::Plain).rejects;
-        let codes = Vec::from_iter(same_key.iter().map(|it| it.1.code));
-        assert_eq!(codes, Vec::from_iter((of == "bytes").then_some(Code::NOT_SUPPORTED)));
+        assert_eq!(same_key, []);
     }
 }

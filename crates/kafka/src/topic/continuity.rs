@@ -13,7 +13,7 @@ use krafka::admin::{ListOffsetsOptions, ListedOffset, OffsetSpec};
 use krafka::error::ErrorCode;
 use krafka::{KrafkaError, TimestampType};
 use tidemark_base::{Code, Error, Result, stable_hash};
-use tidemark_catalog::{LastRecord, Offset, RecordRun};
+use tidemark_catalog::{Habits, LastRecord, Offset, RecordRun};
 
 use super::{Cleanup, Record, Topic, failure, unlisted};
 
@@ -36,19 +36,25 @@ pub(super) fn remember(record: &Record, max_timestamp_ms: i64) -> LastRecord {
         mark: None,
         opening: None,
         caught_up_at: None,
+        habits: Habits::default(),
     }
 }
 
 /// A leader epoch's opening with one more record, unless it is long enough.
 pub(super) fn extended(opening: Option<RecordRun>, record: &Record) -> Option<RecordRun> {
     let offset = record.offset as u64;
-    let RecordRun { start, digest, .. } =
-        opening.unwrap_or(RecordRun { start: offset, end: offset, digest: 0 });
+    let RecordRun { start, count, digest, .. } =
+        opening.unwrap_or(RecordRun { start: offset, end: offset, count: 0, digest: 0 });
     if offset >= start + OPENING_OFFSETS {
         return opening;
     }
     let parts = [digest, offset, remember(record, 0).digest].map(u64::to_le_bytes);
-    Some(RecordRun { start, end: offset + 1, digest: stable_hash(parts.as_flattened()) })
+    Some(RecordRun {
+        start,
+        end: offset + 1,
+        count: count + 1,
+        digest: stable_hash(parts.as_flattened()),
+    })
 }
 
 /// `to` is the first offset that is known to be lost.
@@ -98,7 +104,13 @@ impl Topic {
             }
             None => Ok(()),
         };
-        let unmarked = LastRecord { mark: None, opening: None, caught_up_at: None, ..last };
+        let unmarked = LastRecord {
+            mark: None,
+            opening: None,
+            caught_up_at: None,
+            habits: Habits::default(),
+            ..last
+        };
         if found.as_ref().is_some_and(|it| remember(it, last.max_timestamp_ms) == unmarked)
             && cut.is_none()
         {
@@ -142,13 +154,16 @@ impl Topic {
         opening: Option<RecordRun>,
     ) -> Result<()> {
         let Some(read) = opening.filter(|it| start <= it.start) else { return Ok(()) };
-        let mut found = None;
+        let (mut found, mut is_restamped) = (None, false);
         let take = |record: &Record| {
             found = extended(found, record);
+            is_restamped |= record.timestamp_type == TimestampType::LogAppendTime;
             false
         };
         self.find(topic_id, (partition, read.start..read.end), take).await?;
-        match found != opening && self.cleanup().await? == Cleanup::FromItsStart {
+        // Compaction only takes records away, and may give the others the broker's time.
+        let has_all = !is_restamped && found.is_some_and(|it| it.count >= read.count);
+        match found != opening && (has_all || self.cleanup().await? == Cleanup::FromItsStart) {
             true => Err(was_cut(partition, None)),
             false => Ok(()),
         }

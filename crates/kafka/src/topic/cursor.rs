@@ -15,14 +15,11 @@ use tokio::time::Instant;
 
 use super::continuity::{extended, remember, was_cut};
 use super::marks::RENEW_AFTER;
+use super::pace::{Limits, Pace, is_too_large};
 use super::{PATIENCE, Record, Right, Topic, failure, unlisted};
 
 /// A fetch waits this long for records.
 const FETCH_WAIT: Duration = Duration::from_millis(500);
-/// How long a record is taken to be until some have been seen.
-const FIRST_RECORD_BYTES: usize = 16 << 10;
-/// The most that one of a producer's batches may hold once it is decompressed.
-const MAX_BATCH_BYTES: usize = 64 << 20;
 /// What a search for one record fetches at a time.
 const SEARCH_BYTES: usize = 128 << 10;
 /// How long a fetch waits that is only to show that the brokers answer.
@@ -33,10 +30,9 @@ pub struct Cursor {
     pub topic: Topic,
     topic_id: [u8; 16],
     consumer: Consumer,
-    fetch_bytes: usize,
-    /// The size for which the consumer was made, and that of the last records. The library bounds
-    /// what it decompresses only by a count of records.
-    record_bytes: [usize; 2],
+    /// Those that it was made with.
+    limits: Limits,
+    pace: Pace,
     /// How many the client had made when the positions were last checked against the log.
     connections: u64,
     /// When the brokers were last asked for the ends, and the positions that were before theirs.
@@ -58,12 +54,13 @@ impl Topic {
         let found = self.describe().await?;
         self.check_id(found.id, topic_id)?;
         found.check_allows(Right::Read)?;
+        let pace = Pace::new(fetch_bytes);
         Ok(Cursor {
-            consumer: self.consumer(&positions, fetch_bytes, FIRST_RECORD_BYTES).await?,
+            consumer: self.consumer(&positions, pace.limits()).await?,
             topic: self,
             topic_id,
-            fetch_bytes,
-            record_bytes: [FIRST_RECORD_BYTES; 2],
+            limits: pace.limits(),
+            pace,
             connections: 0,
             behind: (Instant::now(), Offsets::new()),
             at_end: Vec::new(),
@@ -105,11 +102,14 @@ impl Topic {
 
     /// Fails unless the brokers serve a fetch at a position. The library hides why they do not.
     async fn check_serves(&self, partition: u32, at: Offset) -> Result<()> {
-        let consumer = self.consumer(&[(partition, at)].into(), SEARCH_BYTES, SEARCH_BYTES).await?;
+        let consumer =
+            self.consumer(&[(partition, at)].into(), Pace::new(SEARCH_BYTES).limits()).await?;
         let (began, mut is_served) = (Instant::now(), false);
         while !is_served && began.elapsed() < PATIENCE {
-            consumer.poll(TRIAL_WAIT).await.map_err(failure)?;
-            check_reaches(&consumer)?;
+            match consumer.poll(TRIAL_WAIT).await {
+                Err(error) if is_too_large(&error, &self.name, partition) => {}
+                polled => polled.map_err(failure).and_then(|_| check_reaches(&consumer))?,
+            }
             is_served = consumer.lag().await.values().any(|it| it.high_watermark.is_some());
         }
         _ = consumer.close().await;
@@ -125,29 +125,26 @@ impl Topic {
         self.kafka.metrics().connections.connections_created
     }
 
-    async fn consumer(
-        &self,
-        positions: &Offsets,
-        fetch_bytes: usize,
-        record_bytes: usize,
-    ) -> Result<Consumer> {
+    async fn consumer(&self, positions: &Offsets, limits: Limits) -> Result<Consumer> {
         let starts =
             Vec::from_iter(positions.iter().map(|(it, at)| (self.partition(*it), at.next as i64)));
-        let records = (2 * fetch_bytes).div_ceil(record_bytes) as i32;
+        // It decodes what one poll gives, and what it buffers.
+        let records = limits.records.div_ceil(2) as i32;
         let consumer = (self.kafka.consumer_without_group())
             .enable_auto_commit(false)
             .metrics_push(false)
             .auto_offset_reset(AutoOffsetReset::None)
             .isolation_level(IsolationLevel::ReadCommitted)
             .fetch_max_wait(FETCH_WAIT)
-            .fetch_max_bytes(fetch_bytes as i32)
-            .max_partition_fetch_bytes(fetch_bytes as i32)
-            .max_decompressed_size(MAX_BATCH_BYTES)
+            .fetch_max_bytes(limits.sent_bytes as i32)
+            .max_partition_fetch_bytes(limits.sent_bytes as i32)
+            .max_decompressed_size(limits.batch_bytes)
             .max_poll_records(records)
             .max_buffered_records(records)
             .initial_offsets(starts);
         let consumer = consumer.build().await.map_err(failure)?;
-        let partitions = positions.keys().map(|it| *it as i32).collect();
+        let partitions =
+            positions.keys().filter(|it| limits.covers(**it)).map(|it| *it as i32).collect();
         consumer.assign(&self.name, partitions).await.map_err(failure)?;
         Ok(consumer)
     }
@@ -164,12 +161,13 @@ impl Cursor {
     /// The next records, if some come soon. The positions may move even if none does.
     /// `now` is the cluster's time.
     pub async fn fetch(&mut self, now: Timestamp) -> Result<Vec<Record>> {
-        self.check_moves().await?;
         loop {
+            self.pace.end_turn();
+            self.check_moves().await?;
             if self.connections != self.topic.connections() {
                 self.resume().await?;
             }
-            let (before, mut fetched) = (self.positions.clone(), self.poll().await);
+            let (before, mut fetched) = (self.positions.clone(), self.poll_enough().await);
             if fetched.is_ok() {
                 fetched =
                     self.topic.mark(&mut self.positions, now, Some(RENEW_AFTER)).await.and(fetched);
@@ -211,7 +209,7 @@ impl Cursor {
 
     /// Checks the positions against the log, and drops what the library has fetched past them.
     async fn resume(&mut self) -> Result<()> {
-        let Self { topic, topic_id, positions, record_bytes: [expected, _], .. } = self;
+        let Self { topic, topic_id, positions, .. } = self;
         let connections = topic.connections();
         topic.partitions(*topic_id).await?;
         for (partition, at) in positions.clone() {
@@ -221,21 +219,43 @@ impl Cursor {
         for (partition, at) in positions.clone() {
             topic.check_serves(partition, at).await?;
         }
-        let fresh = topic.consumer(positions, self.fetch_bytes, *expected).await?;
+        let fresh = topic.consumer(positions, self.limits).await?;
         _ = std::mem::replace(&mut self.consumer, fresh).close().await;
         self.connections = connections;
         Ok(())
     }
 
-    async fn poll(&mut self) -> Result<Vec<Record>> {
-        let Self { topic, topic_id, consumer, positions, record_bytes: [expected, seen], .. } =
-            self;
-        if !(*expected / 2..=*expected * 2).contains(seen) {
-            let suited = topic.consumer(positions, self.fetch_bytes, *seen).await?;
-            _ = std::mem::replace(consumer, suited).close().await;
-            *expected = *seen;
+    /// Polls until it has a fetch's bytes, or all that there is.
+    async fn poll_enough(&mut self) -> Result<Vec<Record>> {
+        let (mut records, mut bytes, began) = (Vec::new(), 0, Instant::now());
+        loop {
+            let more = self.poll().await?;
+            let is_all = more.is_empty() || self.at_end.len() == self.positions.len();
+            bytes += size_bytes(&more);
+            records.extend(more);
+            if is_all || bytes >= self.pace.fetch_bytes || began.elapsed() > FETCH_WAIT {
+                return Ok(records);
+            }
         }
-        let fetched = consumer.poll(FETCH_WAIT).await;
+    }
+
+    async fn poll(&mut self) -> Result<Vec<Record>> {
+        let Self { topic, topic_id, consumer, positions, limits, pace, .. } = self;
+        let fetched = loop {
+            if *limits != pace.limits() {
+                let suited = topic.consumer(positions, pace.limits()).await?;
+                *limits = pace.limits();
+                _ = std::mem::replace(consumer, suited).close().await;
+            }
+            let fetched = consumer.poll(FETCH_WAIT).await;
+            let is_stuck = |it: &&u32| {
+                fetched.as_ref().is_err_and(|error| is_too_large(error, &topic.name, **it))
+            };
+            match positions.keys().find(is_stuck) {
+                Some(partition) if pace.widen(*partition).await => {}
+                _ => break fetched,
+            }
+        };
         // This is the library's own copy, by whose id it has fetched.
         let known = consumer.fetch_metadata(Some(&topic.name)).await.map_err(failure)?;
         topic.check_id(known.topics.first().ok_or_else(unlisted)?.topic_id, *topic_id)?;
@@ -244,7 +264,7 @@ impl Cursor {
         }
         let records = fetched.map_err(failure)?;
         check_reaches(consumer)?;
-        *seen = size_bytes(&records).checked_div(records.len()).unwrap_or(*seen);
+        pace.note(&records);
         for run in records.chunk_by(is_sequel) {
             let partition = run[0].partition as u32;
             let before = positions.get(&partition).and_then(|it| it.last);
@@ -255,7 +275,7 @@ impl Cursor {
             }
             pass(positions, run)?;
         }
-        for partition in Vec::from_iter(positions.keys().copied()) {
+        for partition in Vec::from_iter(positions.keys().copied().filter(|it| limits.covers(*it))) {
             let position = consumer.position(&topic.name, partition as i32).await;
             advance(positions, partition, position.ok_or_else(unlisted)?)?;
         }
@@ -281,12 +301,19 @@ fn pass<'a>(positions: &'a mut Offsets, run: &[Record]) -> Result<&'a mut LastRe
     let newest = before.map_or(last.timestamp, |it| it.max_timestamp_ms);
     let newest = run.iter().map(|it| it.timestamp).fold(newest, i64::max);
     let caught_up_at = before.and_then(|it| it.read_until());
+    let habits = before.map(|it| it.habits).unwrap_or_default();
     let before = before.filter(|it| it.leader_epoch == last.leader_epoch);
     let (mark, opening) = before.map(|it| (it.mark, it.opening)).unwrap_or_default();
     let own = run.iter().filter(|it| it.leader_epoch == last.leader_epoch);
     let opening = own.fold(opening, extended).filter(|_| release::in_force() >= 5);
     let position = advance(positions, partition, last.offset + 1)?;
-    Ok(position.last.insert(LastRecord { mark, opening, caught_up_at, ..remember(last, newest) }))
+    Ok(position.last.insert(LastRecord {
+        mark,
+        opening,
+        caught_up_at,
+        habits,
+        ..remember(last, newest)
+    }))
 }
 
 fn advance(positions: &mut Offsets, partition: u32, to: i64) -> Result<&mut Offset> {

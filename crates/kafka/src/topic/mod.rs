@@ -3,6 +3,7 @@
 mod continuity;
 mod cursor;
 mod marks;
+mod pace;
 mod writer;
 
 use std::time::Duration;
@@ -70,7 +71,11 @@ fn failure(error: KrafkaError) -> Error {
         // Not class 08, which would have a driver give up its own connection.
         _ => Code::IO_ERROR,
     };
-    code.error(format!("Kafka: {error}"))
+    let remedy = match error.to_string().contains("MessageTooLarge") {
+        true => "; raise the topic's max.message.bytes above the longest row, and the sink goes on",
+        false => "",
+    };
+    code.error(format!("Kafka: {error}{remedy}"))
 }
 
 fn unlisted() -> Error {
@@ -222,7 +227,7 @@ impl Topic {
     }
 
     /// The last committed record before an offset, if it is within so many of that.
-    async fn last_before(
+    pub async fn last_before(
         &self,
         topic_id: [u8; 16],
         (partition, end): (u32, u64),

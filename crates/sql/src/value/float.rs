@@ -51,6 +51,14 @@ pub fn short_decimal(value: f64, buffer: &mut [u8; 20]) -> Option<&[u8]> {
     Some(&buffer[start..])
 }
 
+pub fn put_real(out: &mut BytesMut, value: f32) {
+    put_text(out, value, false)
+}
+
+pub fn put_double(out: &mut BytesMut, value: f64) {
+    put_text(out, value, false)
+}
+
 pub(super) fn put_text<T: Float>(out: &mut BytesMut, value: T, format_1: bool) {
     if T::BITS == f64::MANTISSA_DIGITS
         && let Some(digits) = short_decimal(value.into(), &mut [0; _])

@@ -20,7 +20,7 @@ mod zone;
 
 use tidemark_base::{Code, Error, Result};
 
-pub use float::short_decimal;
+pub use float::{put_double, put_real, short_decimal};
 pub(crate) use interval::{ALL_FIELDS, parse_fields as parse_interval};
 pub use interval::{parse_duration, parse_retention, parse_zone_minutes};
 pub(crate) use numeric::{NEGATIVE as NUMERIC_NEGATIVE, read_numeric};
@@ -29,7 +29,7 @@ pub use read::{ColumnReader, is_as_if_read, read_parameter};
 pub use time::{
     BINARY_ORIGIN_DAYS, BINARY_ORIGIN_MICROS, DAYS, JULIAN_DAY_OF_1970, MICROS, MICROS_PER_DAY,
     MICROS_PER_SECOND, SECONDS_PER_DAY, is_infinite, is_infinite_date, micros_of,
-    out_of_range as timestamp_out_of_range,
+    out_of_range as timestamp_out_of_range, put_clock, put_date, put_timestamp,
 };
 pub(crate) use time_words::refusal_of_time;
 pub use write::ColumnWriter;

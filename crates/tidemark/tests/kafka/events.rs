@@ -165,3 +165,49 @@ async fn only_accept_ends_a_stop_and_an_expired_row_causes_none() {
         ["2.5 0"]
     );
 }
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn an_event_that_lacks_the_old_values_of_a_wider_key_stops_the_source_if_they_matter() {
+    let _broker = BROKER.read().await;
+    let (cluster, topic) = (one_node().await, Topic::new(1).await);
+    let table = "CREATE TABLE t (id int, ts timestamptz, n int, PRIMARY KEY (id, ts)) \
+                 WITH (time_column = 'ts', retention = '1 day')";
+    let row = |ts, n| json!({"id": 1, "ts": ts, "n": n});
+    let events = [
+        json!({"op": "c", "after": row("2200-01-01", 1)}),
+        json!({"op": "u", "before": null, "after": row("2200-01-01", 2)}),
+        json!({"op": "d", "before": row("2200-01-03", 0)}),
+        json!({"op": "u", "before": null, "after": row("2200-01-02", 3)}),
+        json!({"op": "d", "before": row("1970-01-01T00:00:00Z", 0)}),
+    ];
+    run(&cluster, &[table, &topic.source("format = 'json', envelope = 'debezium'")]).await;
+    for some in [0..4, 4..5] {
+        let error =
+            format!("offset {} of partition 0 cannot be applied: the table's key", some.end - 1);
+        topic
+            .send(events[some].iter().map(|it| topic.record(it.to_string()).key(r#"{"id":1}"#)))
+            .await;
+        await_text(&cluster, STATE, &error).await;
+        assert_eq!(answer(&cluster, "FLUSH; SELECT n FROM t").await, ["2"]);
+        run(&cluster, &["ALTER SOURCE s ACCEPT"]).await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn null_for_a_long_array_stops_the_source_unless_the_event_has_the_old_row() {
+    let _broker = BROKER.read().await;
+    let (cluster, topic) = (one_node().await, Topic::new(1).await);
+    let row = |id, curve| json!({"id": id, "curve": curve, "note": "x".repeat(9000)});
+    let created = |id, length| json!({"op": "c", "after": row(id, json!(vec![0.5; length]))});
+    let emptied = |id, before| json!({"op": "u", "before": before, "after": row(id, Value::Null)});
+    send(&topic, &[created(1, 3), created(2, 2000), created(3, 2000)]).await;
+    let whole = created(2, 2000)["after"].take();
+    send(&topic, &[emptied(1, Value::Null), emptied(2, whole), emptied(3, Value::Null)]).await;
+    let table = "CREATE TABLE t (id int PRIMARY KEY, curve float8[], note text)";
+    run(&cluster, &[table, &topic.source("format = 'json', envelope = 'debezium'")]).await;
+    await_text(&cluster, STATE, "failed the change event at offset 5").await;
+    let sql = "FLUSH; SELECT cardinality(curve) FROM t ORDER BY id";
+    assert_eq!(answer(&cluster, sql).await, ["NULL", "NULL", "2000"]);
+}

@@ -126,6 +126,7 @@ async fn registry(is_down: Arc<AtomicBool>) -> String {
             "/schemas/ids/3" if denials.fetch_add(1, SeqCst) >= 3 => {
                 json!({"schema": record(json!([n]))})
             }
+            "/schemas/ids/4" => json!({"schemaType": "PROTOBUF", "schema": ""}),
             "/subjects/phase/versions/3" => {
                 json!({"schema": r#"{"type": "enum", "name": "grid.Phase", "symbols": ["A", "B"]}"#})
             }
@@ -156,6 +157,8 @@ async fn avro_follows_new_schemas_and_waits_for_a_registry_that_is_away() {
     let listed = "SELECT state, lag_records, error FROM system.sources";
     await_text(&cluster, listed, "failed 3 the schema registry").await;
     is_down.store(false, SeqCst);
+    await_text(&cluster, listed, "failed 3 the schema registry denies having the schema 7").await;
+    run(&cluster, &["ALTER SOURCE s ACCEPT"]).await;
     catch_up(&cluster).await;
     assert_eq!(answer(&cluster, "SELECT * FROM t ORDER BY 1").await, ["1 NULL", "2 B"]);
     assert_eq!(
@@ -218,4 +221,45 @@ async fn a_tombstone_removes_just_its_own_row() {
     run(&cluster, &[tables, &texts.source("format = 'json'"), &csv]).await;
     catch_up(&cluster).await;
     assert_eq!(answer(&cluster, "SELECT * FROM t, p").await, ["north 1 3"]);
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn avro_waits_for_no_schema_of_another_kind_and_not_for_ever_for_an_unlikely_id() {
+    let _broker = BROKER.read().await;
+    let (cluster, topic, url) =
+        (one_node().await, Topic::new(1).await, registry(Arc::default()).await);
+    let options = format!(
+        "format = 'avro', registry = '{url}', registry_user = 'u', registry_password = 'p'"
+    );
+    topic
+        .send([b"\0\0\0\0\x04\x02", b"\0junk!", b"\0\0\0\0\x01\x02"].map(|it| topic.record(it)))
+        .await;
+    run(&cluster, &["CREATE TABLE t (n int)", &topic.source(&options)]).await;
+    catch_up(&cluster).await;
+    assert_eq!(
+        answer(&cluster, "SELECT n, kafka_offset FROM t, s_rejects ORDER BY 2").await,
+        ["1 0", "1 1"]
+    );
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_key_in_quotes_means_what_it_did_in_earlier_records() {
+    let _broker = BROKER.read().await;
+    let (mut cluster, topic) = (one_node().await, Topic::new(2).await);
+    // One producer sends its keys as they are, and one as JSON.
+    let key = |partition, id: &str| if partition == 0 { id.into() } else { json!(id).to_string() };
+    let row = |(at, id)| topic.record(json!({"id": id}).to_string()).key(key(at, id)).partition(at);
+    let tombstone = |(at, id)| Record::tombstone(&topic.name, key(at, id)).partition(at);
+    let ids = [(0, r#""north""#), (0, "north"), (1, r#""south""#), (1, "south")];
+    topic.send(ids.map(row).into_iter().chain([ids[0], ids[0], ids[3]].map(tombstone))).await;
+    run(&cluster, &["CREATE TABLE t (id text PRIMARY KEY)", &topic.source("format = 'json'")])
+        .await;
+    catch_up(&cluster).await;
+    cluster.kill(&[0]).await;
+    topic.send([ids[0], ids[3]].map(tombstone)).await;
+    cluster.restart(0);
+    catch_up(&cluster).await;
+    assert_eq!(answer(&cluster, "TABLE t ORDER BY 1").await, [r#""south""#, "north"]);
 }

@@ -9,10 +9,12 @@ mod elections;
 mod events;
 mod expiry;
 mod faults;
+mod fields;
 mod formats;
 mod guide;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod memory;
 mod names;
 mod rights;
 mod security;

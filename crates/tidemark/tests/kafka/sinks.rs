@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use krafka::admin::{ConfigOp, ConfigResource};
 use krafka::consumer::{Consumer, IsolationLevel};
 use serde_json::{Value, json};
 
@@ -232,4 +233,23 @@ async fn a_sink_follows_its_name_to_a_table_whose_older_rows_have_another_defaul
     mirror.await_rows(&[1, 2].map(|id| json!({"id": id, "unit": "NOK"}))).await;
     run(&cluster, &["ALTER TABLE v RENAME TO old; ALTER TABLE next RENAME TO v"]).await;
     mirror.await_rows(&[1, 3].map(|id| json!({"id": id, "unit": "EUR"}))).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_row_over_the_topics_limit_waits_until_that_is_raised() {
+    let _broker = BROKER.read().await;
+    let (cluster, topic) =
+        (one_node().await, Topic::with(1, &[("max.message.bytes", "5000")]).await);
+    let mut random = fastrand::Rng::with_seed(1);
+    let note = String::from_iter((0..50_000).map(|_| random.alphanumeric()));
+    let insert = format!("INSERT INTO v VALUES (1, '{note}')");
+    run(&cluster, &["CREATE TABLE v (id int PRIMARY KEY, note text)", &insert, &topic.sink()])
+        .await;
+    await_text(&cluster, "SELECT error FROM system.sinks", "raise the topic's max.message.bytes")
+        .await;
+    let raised =
+        [(ConfigResource::topic(&topic.name), vec![ConfigOp::delete("max.message.bytes")])];
+    client().await.admin().incremental_alter_configs(raised, Default::default()).await.unwrap();
+    Mirror::of(&topic).await.await_row(json!({"id": 1, "note": note})).await;
 }

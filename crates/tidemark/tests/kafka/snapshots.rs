@@ -207,8 +207,13 @@ async fn a_source_goes_on_when_its_last_record_expires_or_gets_another_timestamp
 #[tokio::test]
 #[ignore = "needs Kafka"]
 async fn a_restore_that_leaves_the_marks_and_the_last_record_is_an_error() {
+    restore_all_but_the_marks(&[("retention.ms", "-1")]).await;
+    restore_all_but_the_marks(&[("cleanup.policy", "compact")]).await;
+}
+
+async fn restore_all_but_the_marks(settings: &'static [(&str, &str)]) {
     let _broker = BROKER.write().await;
-    let (mut cluster, topic) = (one_node().await, Topic::with(1, &[("retention.ms", "-1")]).await);
+    let (mut cluster, topic) = (one_node().await, Topic::with(1, settings).await);
     let send = async |numbers: &[i32]| {
         topic.send(numbers.iter().map(|n| topic.number(*n).timestamp(1))).await
     };

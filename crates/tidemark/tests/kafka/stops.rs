@@ -9,6 +9,9 @@ use crate::broker::{BROKER, Topic, client};
 use crate::snapshots::{EAGER_COMPACTION, await_compaction};
 use crate::*;
 
+const BRIEF: &[(&str, &str)] =
+    &[EAGER_COMPACTION[0], EAGER_COMPACTION[1], EAGER_COMPACTION[2], ("delete.retention.ms", "1")];
+
 async fn offsets(cluster: &Cluster) -> String {
     let sql = "SELECT offsets FROM system.sources WHERE offsets IS NOT NULL";
     eventually("the offsets are known", async || {
@@ -88,12 +91,6 @@ async fn no_offsets_are_listed_that_a_silent_node_may_be_past() {
 #[tokio::test]
 #[ignore = "needs Kafka"]
 async fn a_source_stops_if_a_tombstone_may_have_gone_unread() {
-    const BRIEF: &[(&str, &str)] = &[
-        EAGER_COMPACTION[0],
-        EAGER_COMPACTION[1],
-        EAGER_COMPACTION[2],
-        ("delete.retention.ms", "1"),
-    ];
     let _broker = BROKER.read().await;
     let (mut cluster, topic) = (one_node().await, Topic::with(1, BRIEF).await);
     topic.send_numbers(0..2).await;
@@ -140,4 +137,23 @@ async fn the_time_for_which_a_topic_went_unread_outlasts_a_restart_and_a_new_mar
     await_text(&away, STATE, "failed Kafka may have been restored").await;
     run(&away, &["ALTER SOURCE s ACCEPT"]).await;
     await_text(&away, STATE, "failed Kafka may have dropped tombstones").await;
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_new_source_at_old_offsets_stops_if_a_tombstone_may_be_gone() {
+    let _broker = BROKER.read().await;
+    // Compaction leaves a record before those offsets, or none.
+    for count in [2, 1] {
+        let (cluster, topic) = (one_node().await, Topic::with(1, BRIEF).await);
+        topic.send_numbers(0..count).await;
+        topic.send([Record::tombstone(&topic.name, "0").partition(0)]).await;
+        await_compaction(&topic, count.into()).await;
+        let source = topic.source(&format!("format = 'json', start = '0:{count}'"));
+        run(&cluster, &["CREATE TABLE t (n int PRIMARY KEY)", &source]).await;
+        await_text(&cluster, STATE, "failed Kafka may have dropped tombstones").await;
+        run(&cluster, &["ALTER SOURCE s ACCEPT"]).await;
+        catch_up(&cluster).await;
+        assert_eq!(answer(&cluster, "TABLE t").await, ["6"]);
+    }
 }

@@ -1,0 +1,149 @@
+//! Avro records, each after a zero byte and the id of its schema in a registry.
+//!
+//! Only the fields that fill a column are read. `journal/reading-records.md` says why no library does it.
+
+mod input;
+mod schema;
+
+use std::borrow::Cow;
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use tidemark_base::Result;
+use tidemark_catalog::{ColumnType, Relation};
+
+use self::input::{Input, misfit};
+use self::schema::{Form, Schema};
+use super::named::{Fields, Syntax};
+use super::values::Sent;
+use super::{Reading, Record, connect, malformed};
+
+/// No form of Debezium's placeholder is longer.
+const PLACEHOLDER_BYTES: usize = 256;
+
+/// The schemas that have been fetched, by their ids, with nothing for one that is not valid Avro.
+#[derive(Clone, Default)]
+pub struct AvroSchemas(HashMap<u32, Option<Arc<Schema>>>);
+
+/// That of a record's key or value.
+pub fn schema_id(bytes: &[u8]) -> Option<u32> {
+    bytes.strip_prefix(&[0])?.first_chunk().copied().map(u32::from_be_bytes)
+}
+
+impl AvroSchemas {
+    pub fn has(&self, id: u32) -> bool {
+        self.0.contains_key(&id)
+    }
+
+    /// Also if it is not known.
+    pub(super) fn may_be_of_events(&self, id: u32) -> bool {
+        let Some(Some(schema)) = self.0.get(&id) else { return true };
+        matches!(&schema[schema.root].form, Form::Record(all) if all.iter().any(|it| it.0 == "op"))
+    }
+
+    /// `references` has the schemas that it refers to, with their full names.
+    pub fn add(
+        &mut self,
+        (id, schema): (u32, &serde_json::Value),
+        references: &[(String, serde_json::Value)],
+        reading: &Reading,
+    ) {
+        self.0.insert(id, Schema::new(schema, references, reading.is_debezium).map(Arc::new));
+    }
+}
+
+pub struct Avro<'a> {
+    pub reading: &'a Reading,
+    pub table: &'a Relation,
+    pub schemas: &'a AvroSchemas,
+}
+
+#[derive(Clone, Copy)]
+pub struct Value<'a> {
+    schema: &'a Schema,
+    of: usize,
+    bytes: &'a [u8],
+}
+
+impl PartialEq for Value<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.bytes == other.bytes
+    }
+}
+
+impl<'a> Value<'a> {
+    fn input(self) -> Input<'a> {
+        Input::new(self.schema, self.bytes)
+    }
+
+    fn split(self, fields: &mut Fields<'a, Self>) -> Result<()> {
+        let (schema, mut input) = (self.schema, self.input());
+        let Form::Record(all) = &schema[input.branch(self.of)?].form else {
+            return Err(malformed("its Avro type is not a record"));
+        };
+        fields.clear();
+        for (name, of) in all {
+            let (of, start) = (input.branch(*of)?, input.rest);
+            input.pass(of, 0)?;
+            let bytes = &start[..start.len() - input.rest.len()];
+            fields.push((name.into(), Self { schema, of, bytes }));
+        }
+        input.rest.is_empty().then_some(()).ok_or_else(misfit)
+    }
+}
+
+impl<'a> Avro<'a> {
+    fn unframed(&self, bytes: &'a [u8]) -> Result<Value<'a>> {
+        let id = schema_id(bytes);
+        let id = id.ok_or_else(|| malformed("the record does not begin with a schema's id"))?;
+        match self.schemas.0.get(&id) {
+            Some(Some(schema)) => Ok(Value { schema, of: schema.root, bytes: &bytes[5..] }),
+            Some(None) => Err(malformed(format!("the registry's schema {id} is not valid Avro"))),
+            None => Err(malformed(format!("the registry has no Avro schema {id}"))),
+        }
+    }
+}
+
+impl<'a> Syntax<'a> for Avro<'a> {
+    type Value = Value<'a>;
+
+    fn open(&mut self, record: &Record<'a>, fields: &mut Fields<'a, Value<'a>>) -> Result<()> {
+        self.unframed(record.bytes)?.split(fields)
+    }
+
+    fn open_key(&self, key: &'a [u8], fields: &mut Fields<'a, Value<'a>>) -> bool {
+        self.unframed(key).is_ok_and(|it| self.enter(it, fields))
+    }
+
+    fn enter(&self, value: Value<'a>, fields: &mut Fields<'a, Value<'a>>) -> bool {
+        matches!(value.schema[value.of].form, Form::Record(_)) && value.split(fields).is_ok()
+    }
+
+    fn string(&self, value: Value<'a>) -> Option<Cow<'a, str>> {
+        match value.input().read(value.of, 0) {
+            Ok(Sent::Text(text)) => Some(text),
+            _ => None,
+        }
+    }
+
+    fn is_placeholder(&self, value: Value<'a>) -> bool {
+        match value.schema[value.of].form {
+            _ if value.bytes.len() > PLACEHOLDER_BYTES => false,
+            Form::String | Form::Bytes => value.input().string().is_ok_and(connect::is_placeholder),
+            Form::Array(_) | Form::Map(_) => matches!(
+                value.input().untyped().read(value.of, PLACEHOLDER_BYTES),
+                Ok(Sent::Json(text)) if connect::is_placeholder(&text)
+            ),
+            _ => false,
+        }
+    }
+
+    fn sent(&self, _: &str, value: Value<'a>, place: usize) -> Result<Sent<'a>> {
+        match (&value.schema[value.of].form, self.table.columns[place].data_type) {
+            (Form::Array(item), ColumnType::Array(element)) => {
+                value.input().read_elements(*item, element.column_type(), self.reading)
+            }
+            _ => value.input().read(value.of, self.reading.max_row_bytes),
+        }
+    }
+}

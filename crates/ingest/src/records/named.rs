@@ -1,0 +1,157 @@
+//! Records whose fields have names, in any syntax.
+
+use std::borrow::Cow;
+
+use bytes::BytesMut;
+use tidemark_catalog::ColumnType;
+
+use super::places::Places;
+use super::values::Sent;
+use super::*;
+
+pub type Fields<'a, V> = Vec<(Cow<'a, str>, V)>;
+
+pub trait Syntax<'a> {
+    /// One that has been found, and not read.
+    type Value: Copy + PartialEq;
+
+    /// Gives a record's fields.
+    fn open(&mut self, record: &Record<'a>, fields: &mut Fields<'a, Self::Value>) -> Result<()>;
+    /// Gives those of its key, and says whether that has any.
+    fn open_key(&self, key: &'a [u8], fields: &mut Fields<'a, Self::Value>) -> bool;
+    /// The same for a nested value.
+    fn enter(&self, value: Self::Value, fields: &mut Fields<'a, Self::Value>) -> bool;
+    fn string(&self, value: Self::Value) -> Option<Cow<'a, str>>;
+    /// Whether it is Debezium's for a long value that has not changed.
+    fn is_placeholder(&self, value: Self::Value) -> bool;
+    /// Reads a field of the last record, for the column at a position.
+    fn sent(&self, name: &str, value: Self::Value, place: usize) -> Result<Sent<'a>>;
+}
+
+pub(super) struct Rows<'a, S: Syntax<'a>> {
+    reading: &'a Reading,
+    pub table: &'a Relation,
+    pub syntax: S,
+    /// Those of the last record's row.
+    pub fields: Fields<'a, S::Value>,
+    pub places: Places<'a>,
+    columns: Vec<Filling>,
+    /// What each row does.
+    removes: Vec<bool>,
+    text: BytesMut,
+    /// What they take that the count of their cells does not tell.
+    bytes: usize,
+}
+
+struct Filling {
+    reader: ColumnReader,
+    /// How many values it has.
+    count: usize,
+    /// The rows that have left it out.
+    absent: Vec<usize>,
+    /// The value that the only row keeps.
+    kept: Option<ArrayRef>,
+}
+
+/// Ends early once the rows take more than `max_bytes`.
+pub fn decode<'a>(
+    (reading, syntax): (&'a Reading, impl Syntax<'a>),
+    target @ (table, writer): Target<'a>,
+    (records, max_bytes): (&[Record<'a>], usize),
+    out: &mut Decoded,
+) -> Result<()> {
+    let filling = |column: &Column| {
+        let mut reader = ColumnReader::new(column.data_type, reading.zone);
+        reader.reserve(records.len());
+        Filling { reader, count: 0, absent: Vec::new(), kept: None }
+    };
+    let (fields, removes, text, bytes) = Default::default();
+    let columns = table.columns.iter().map(filling).collect();
+    let places = Places::new(table, reading.doubts_numbers);
+    let mut rows = Rows { reading, table, syntax, fields, places, columns, removes, text, bytes };
+    for (index, record) in records.iter().enumerate() {
+        let outcome = rows.push(record);
+        if outcome.as_ref().map_or_else(|it| *it == needs_earlier_row(), |op| *op == Op::Insert) {
+            out.shapes.push((index, rows.places.shape));
+        }
+        if let Err(error) = outcome {
+            rows.columns.iter_mut().for_each(|column| column.truncate(rows.removes.len()));
+            out.rejects.push((index, error));
+        }
+        if rows.bytes > max_bytes {
+            out.count = index + 1;
+            break;
+        }
+    }
+    let arrays = rows.columns.into_iter().enumerate().map(|(index, mut own)| {
+        let sent = own.kept.unwrap_or_else(|| own.reader.finish());
+        rows::with_defaults((table, index), sent, &own.absent, writer)
+    });
+    let (arrays, mut first) = (arrays.collect::<Result<Vec<_>>>()?, 0);
+    for run in rows.removes.chunk_by(bool::eq) {
+        let op = if run[0] { Op::Remove } else { Op::Insert };
+        let arrays = arrays.iter().map(|it| it.slice(first, run.len())).collect();
+        out.push(reading, target, op, arrays)?;
+        first += run.len();
+    }
+    Ok(())
+}
+
+impl Filling {
+    fn truncate(&mut self, count: usize) {
+        self.reader.truncate(count);
+        self.absent.pop_if(|row| *row == count);
+        (self.count, self.kept) = (count, None);
+    }
+}
+
+impl<'a, S: Syntax<'a>> Rows<'a, S> {
+    fn push(&mut self, record: &Record<'a>) -> Result<Op> {
+        // Only a keyed table has a use for a tombstone.
+        self.table.is_stream().then(|| record.value()).transpose()?;
+        self.syntax.open(record, &mut self.fields)?;
+        let (op, lacks_old_row) = match record.is_tombstone {
+            true => (Op::Remove, false),
+            false if self.reading.is_debezium => self.enter_event(record)?,
+            false => (Op::Insert, false),
+        };
+        self.places.find(&self.fields)?;
+        let (table, row, mut filled) = (self.table, self.removes.len(), 0);
+        for ((name, value), place) in self.fields.iter().zip(&self.places.columns) {
+            let Some(place) = place.filter(|it| is_needed(table, op, *it)) else { continue };
+            let (own, column) = (&mut self.columns[place], &table.columns[place]);
+            (own.count, filled) = (row + 1, filled + 1);
+            if self.reading.is_debezium && self.syntax.is_placeholder(*value) {
+                own.kept = Some(record.kept(place)?);
+                continue;
+            }
+            let locate = |error| in_column(column, error);
+            let sent = self.syntax.sent(name, *value, place).map_err(locate)?;
+            match (&sent, column.data_type) {
+                (Sent::Null, ColumnType::Array(of)) if lacks_old_row => {
+                    record.check_null_is_meant(table, place, of)?
+                }
+                (Sent::Json(text) | Sent::Number(text) | Sent::Text(text), _) => {
+                    self.bytes += text.len()
+                }
+                _ => {}
+            }
+            sent.push((&mut own.reader, column.data_type), self.reading, &mut self.text)
+                .map_err(locate)?;
+        }
+        if filled == 0 {
+            let message = format!("no field is a column of \"{}\"", table.name);
+            return Err(Code::UNDEFINED_COLUMN.error(message));
+        }
+        for column in self.columns.iter_mut().filter(|column| column.count == row) {
+            column.reader.push_null();
+            column.absent.push(row);
+            column.count += 1;
+        }
+        if self.removes.last() == Some(&(op != Op::Remove)) {
+            self.bytes += table.columns.len() * ARRAY_BYTES;
+        }
+        self.removes.push(op == Op::Remove);
+        Ok(op)
+    }
+}

@@ -1,0 +1,346 @@
+//! Each type in each format, under each spelling of its field and after each `ALTER`.
+//!
+//! Debezium's forms are those that its connector 3.2.0 for PostgreSQL sent.
+
+use bytes::BytesMut;
+use itertools::{Itertools, iproduct};
+use serde_json::Value;
+use tidemark_catalog::ColumnType::*;
+use tidemark_catalog::{Alteration, Element};
+use tidemark_sql::value::{ColumnWriter, Format::Text as AsText};
+
+use super::*;
+
+fn long(value: i64) -> Vec<u8> {
+    let bits = (value << 1 ^ value >> 63) as u64;
+    let parts = std::iter::successors(Some(bits), |it| Some(it >> 7).filter(|it| *it > 0));
+    parts.map(|it| if it < 0x80 { it as u8 } else { it as u8 | 0x80 }).collect()
+}
+
+fn counted(bytes: &[u8]) -> Vec<u8> {
+    [&long(bytes.len() as i64), bytes].concat()
+}
+
+fn record(name: &str, fields: &[(&str, Value)]) -> Value {
+    let fields = fields.iter().map(|(name, of)| json!({"name": name, "type": of}));
+    json!({"type": "record", "name": name, "fields": fields.collect_vec()})
+}
+
+/// A value with its type: in Kafka Connect's JSON if it has such a form, and in Avro.
+#[derive(Clone)]
+struct Forms(Option<(Value, Value)>, (Value, Vec<u8>));
+
+fn avro(of: Value, bytes: &[u8]) -> Forms {
+    Forms(None, (of, bytes.into()))
+}
+
+fn time(name: &str, count: i64) -> Forms {
+    let name = format!("io.debezium.time.{name}");
+    let of = json!({"type": "long", "connect.name": name});
+    Forms(Some((json!({"name": name}), count.into())), (of, long(count)))
+}
+
+fn logical(name: &str, count: i64) -> Forms {
+    avro(json!({"type": "long", "logicalType": name}), &long(count))
+}
+
+fn decimal(unscaled: i16, scale: i32) -> Forms {
+    use base64::prelude::*;
+    let (name, bytes) = ("org.apache.kafka.connect.data.Decimal", unscaled.to_be_bytes());
+    let connects = json!({"name": name, "parameters": {"scale": scale.to_string()}});
+    let of = json!({"type": "bytes", "logicalType": "decimal", "precision": 78, "scale": scale});
+    Forms(Some((connects, BASE64_STANDARD.encode(bytes).into())), (of, counted(&bytes)))
+}
+
+fn document(text: &str) -> Forms {
+    let name = "io.debezium.data.Json";
+    let of = json!({"type": "string", "connect.name": name});
+    Forms(Some((json!({"name": name}), text.into())), (of, counted(text.as_bytes())))
+}
+
+fn array(Forms(connects, (of, bytes)): Forms) -> Forms {
+    let array = |of| json!({"type": "array", "items": of});
+    let connects = connects.map(|(of, value)| (array(of), json!([value])));
+    Forms(connects, (array(of), [&[2], &bytes[..], &[0]].concat()))
+}
+
+/// Each with a type, and its text there in Oslo.
+fn scalars() -> Vec<(Forms, ColumnType, &'static str)> {
+    const LATE: i64 = 1_798_846_200_000_000;
+    let real = |it: f32| avro(json!("float"), &it.to_le_bytes());
+    vec![
+        (time("Date", 20819), Date, "2027-01-01"),
+        (time("Date", 20819), TimestampTz, "2027-01-01 00:00:00+01"),
+        (time("Date", -735_160), Date, "0044-03-15 BC"),
+        (time("Date", -622_191_234), Date, "infinity"),
+        (time("Date", -2_147_472_692), Date, "infinity"),
+        (time("Date", -625_821_272), Date, "-infinity"),
+        (time("Date", -2_147_472_691), Date, "-infinity"),
+        (time("Time", 52_200_123), Time, "14:30:00.123"),
+        (time("MicroTime", 86_400_000_000), Time, "24:00:00"),
+        (time("NanoTime", 999_999_600), Time, "00:00:01"),
+        (time("MicroDuration", 86_405_500_000), Interval, "24:00:05.5"),
+        (time("MicroDuration", -1_000_000), Interval, "-00:00:01"),
+        (time("Timestamp", LATE / 1000), Timestamp, "2027-01-01 23:30:00"),
+        (time("Timestamp", -63_517_824_000_000), Timestamp, "0044-03-15 00:00:00 BC"),
+        (time("Timestamp", 9_223_372_036_825_200), Timestamp, "infinity"),
+        (time("MicroTimestamp", LATE), TimestampTz, "2027-01-01 23:30:00+01"),
+        (time("MicroTimestamp", LATE), Date, "2027-01-01"),
+        (time("MicroTimestamp", -9_223_372_036_832_400_000), Timestamp, "-infinity"),
+        (time("NanoTimestamp", LATE * 1000 + 600), Timestamp, "2027-01-01 23:30:00.000001"),
+        (logical("timestamp-micros", LATE), TimestampTz, "2027-01-02 00:30:00+01"),
+        (logical("timestamp-micros", LATE), Timestamp, "2027-01-01 23:30:00"),
+        (logical("local-timestamp-micros", LATE), TimestampTz, "2027-01-01 23:30:00+01"),
+        (decimal(1234, 2), Text, "12.34"),
+        (decimal(1200, 2), Int, "12"),
+        (decimal(1234, 0), BigInt, "1234"),
+        (decimal(-5, 3), AnyNumeric, "-0.005"),
+        (decimal(123, -2), AnyNumeric, "12300"),
+        (decimal(1234, 2), Jsonb, "12.34"),
+        (document(r#"{"a":1}"#), Jsonb, r#"{"a": 1}"#),
+        (real(123_456_792.0), Double, "123456792"),
+        (real(123_456_792.0), BigInt, "123456792"),
+        (real(0.1), Double, "0.1"),
+        (real(f32::NAN), Real, "NaN"),
+        (
+            avro(json!("double"), &(LATE as f64 / 1e3).to_le_bytes()),
+            Timestamp,
+            "2027-01-01 23:30:00",
+        ),
+        (avro(json!("boolean"), &[1]), Jsonb, "true"),
+        (avro(json!(["null", "int", "string"]), b"\x04\x027"), Int, "7"),
+        (avro(record("I", &[("a", json!("null"))]), &[]), Jsonb, r#"{"a": null}"#),
+        (avro(record("I", &[]), &[]), Jsonb, "{}"),
+        (
+            avro(record("I", &[("i", json!(["null", "I"]))]), &[2, 0]),
+            Jsonb,
+            r#"{"i": {"i": null}}"#,
+        ),
+        (
+            avro(json!({"type": "map", "values": "int"}), b"\x01\x06\x02a\x02\0"),
+            Jsonb,
+            r#"{"a": 1}"#,
+        ),
+        (
+            avro(
+                json!({"type": "fixed", "name": "U", "size": 16, "logicalType": "uuid"}),
+                &[17; 16],
+            ),
+            Uuid,
+            "11111111-1111-1111-1111-111111111111",
+        ),
+        (
+            avro(
+                json!({"type": "fixed", "name": "D", "size": 12, "logicalType": "duration"}),
+                [1u32, 2, 3004].map(u32::to_le_bytes).as_flattened(),
+            ),
+            Interval,
+            "1 mon 2 days 00:00:03.004",
+        ),
+    ]
+}
+
+fn oslo() -> Zone {
+    Zone::parse("Europe/Oslo").unwrap()
+}
+
+fn text_of(array: &ArrayRef) -> String {
+    let mut text = BytesMut::new();
+    if array.is_valid(0) {
+        ColumnWriter::new(array, AsText, oslo()).unwrap().put(0, &mut text).unwrap();
+    }
+    utf8(&text).unwrap().into()
+}
+
+/// The texts of a record's row, by the ids of their columns.
+fn row_of(
+    table: &Relation,
+    how: (&Reading, &AvroSchemas),
+    bytes: &[u8],
+) -> Result<Vec<(usize, String)>> {
+    let target = (&Arc::new(table.clone()), &Writer::new(Default::default(), oslo(), ""));
+    let mut decoded = how.0.decode(target, how.1, &[value(bytes)], usize::MAX)?;
+    decoded.rejects.pop().map_or(Ok(()), |it| Err(it.1))?;
+    let text = |at| (table.design.id_at(at), text_of(decoded.runs[0].1.column(at)));
+    Ok(table.visible().into_iter().map(text).filter(|it| !it.1.is_empty()).collect())
+}
+
+fn json_row(table: &Relation, record: &Value) -> Result<Vec<(usize, String)>> {
+    row_of(
+        table,
+        (&Reading::new(Format::Json), &AvroSchemas::default()),
+        record.to_string().as_bytes(),
+    )
+}
+
+fn stream(names: &[&str], of: ColumnType) -> Relation {
+    let columns = names.iter().map(|it| Column::new(*it, of, true));
+    Relation::new("t", columns.collect(), Kind::Stream { shard_by: None })
+}
+
+/// The value as a field beside an `id`, in each format.
+fn encodings(forms: &Forms, name: &str, is_event: bool) -> Vec<(Format, AvroSchemas, Vec<u8>)> {
+    let Forms(connects, (of, bytes)) = forms.clone();
+    let mut schema = record("Row", &[("id", json!("int")), (name, of)]);
+    let mut bytes = [&b"\0\0\0\0\x01\x02"[..], &bytes].concat();
+    if is_event {
+        schema = record("Event", &[("after", schema), ("op", json!("string"))]);
+        bytes.extend(b"\x02c");
+    }
+    let in_json = connects.map(|(mut of, value)| {
+        of["field"] = name.into();
+        let mut schema = json!({"type": "struct", "field": "after", "fields": [of]});
+        let mut payload = json!({"id": 1, name: value});
+        if is_event {
+            (schema, payload) = (json!({"fields": [schema]}), json!({"op": "c", "after": payload}));
+        }
+        let record = json!({"schema": schema, "payload": payload});
+        (Format::Json, AvroSchemas::default(), record.to_string().into_bytes())
+    });
+    in_json.into_iter().chain([(Format::Avro, schemas_of([schema]), bytes)]).collect()
+}
+
+#[test]
+fn a_value_is_what_copy_gives_for_its_text_however_it_comes() {
+    use Alteration::*;
+    let scalars = scalars().into_iter().map(|(forms, of, text)| (forms, of, text.to_owned()));
+    let arrays = scalars.clone().map(|(forms, of, text)| {
+        (array(forms), Array(Element::of(of).unwrap()), format!("{{{}}}", Value::from(text)))
+    });
+    let mut wrong = Vec::new();
+    for (forms, of, text) in scalars.chain(arrays) {
+        let mut copied = ColumnReader::new(of, oslo());
+        copied.push_text(text.as_bytes()).unwrap();
+        let expected = Ok(vec![(0, "1".into()), (1, text_of(&copied.finish()))]);
+        let alters = [
+            vec![],
+            vec![RenameColumn(1, "payload".into()), RenameColumn(1, "other".into())],
+            vec![SetRequired(1, false), RenameColumn(2, "other".into())],
+            vec![AddColumn(Column::new("_pay_load", of, true), None)],
+        ];
+        for (name, is_debezium, steps) in iproduct!(["pay_load", "PayLoad"], [false, true], alters)
+        {
+            let columns = vec![Column::new("id", Int, false), Column::new("pay_load", of, false)];
+            let table = Relation::new("t", columns, Kind::Keyed { primary_key: vec![0] });
+            let table = steps.into_iter().fold(table, |table, it| table.altered(it).unwrap());
+            for (format, schemas, bytes) in encodings(&forms, name, is_debezium) {
+                let (zone, time_unit) = (oslo(), Some(TimeUnit::Millisecond));
+                let reading = Reading { is_debezium, zone, time_unit, ..Reading::new(format) };
+                let found = row_of(&table, (&reading, &schemas), &bytes);
+                wrong.extend((found != expected).then(|| format!("{text} as {of}: {found:?}")));
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.iter().unique().join("\n"));
+}
+
+#[test]
+fn no_alter_that_is_allowed_takes_a_field_from_its_column() {
+    const NAMES: [&str; 5] = ["meter_id", "meterid", "_meter_id", "kwh", "net"];
+    fn walk(table: &Relation, record: &Value, depth: u32) -> usize {
+        let (before, mut count) = (json_row(table, record).unwrap(), 0);
+        let renames =
+            iproduct!(table.visible(), NAMES).map(|it| Alteration::RenameColumn(it.0, it.1.into()));
+        let adds = NAMES.map(|it| Alteration::AddColumn(Column::new(it, Int, true), None));
+        let drops = table.visible().into_iter().skip(1).map(Alteration::DropColumn);
+        for step in renames.skip(NAMES.len()).chain(adds).chain(drops) {
+            let altered = table.altered(step.clone());
+            let Ok(new) = altered.and_then(|it| check_fields_stay(table, &it).map(|()| it)) else {
+                continue;
+            };
+            let what = || format!("{step:?} of {:?} for {record}", (&table.columns, &table.design));
+            let after = json_row(&new, record).unwrap_or_else(|it| panic!("{it}: {}", what()));
+            // Neither a column that was added for a field counts, nor one that took a spare field's name.
+            if after.iter().any(|new| before.iter().all(|old| old.1 != new.1)) {
+                assert!(!matches!(step, Alteration::DropColumn(_)), "{}", what());
+                continue;
+            }
+            let is_own = |it: &&(usize, String)| {
+                it.0 < 3
+                    && new.visible().contains(&it.0)
+                    && !before.iter().chain(&after).any(|other| other.0 >= 3 && other.1 == it.1)
+            };
+            assert!(before.iter().filter(is_own).eq(after.iter().filter(is_own)), "{}", what());
+            count += 1 + if depth > 1 { walk(&new, record, depth - 1) } else { 0 };
+        }
+        count
+    }
+    for (one, other) in [("kwh", "net"), ("meter_id", "kwh"), ("meter_id", "_meter_id")] {
+        for spell in [str::to_owned, |it: &str| it.replace("_id", "Id").to_uppercase()] {
+            let record = json!({"n": 0, spell(one): 1, spell(other): 2});
+            assert!(walk(&stream(&["n", one, other], Int), &record, 3) > 100);
+        }
+    }
+}
+
+#[test]
+fn a_field_fills_the_closest_column_or_is_refused() {
+    let whole = json!({"schema": {"type": "struct"}, "payload": {"id": 1}});
+    for (columns, record, expected) in [
+        (&["id", "_id"][..], json!({"ID": 1, "_Id": 2}), "1 2"),
+        (&["timestamp"], json!({"@timestamp": 1}), "1"),
+        (&["pm10", "pm2_5"], json!({"PM1.0": 1, "PM2.5": 2, "PM10": 3}), "3 2"),
+        (&["pm10"], json!({"PM1.0": 1}), "42702"),
+        (&["a_b", "ab"], json!({"aB": 1}), "42702"),
+        (&["a_b", "ab"], json!({"aB": 1, "ab": 2, "a_b": 3}), "3 2"),
+        (&["id", "payload"], whole.clone(), "1"),
+        (&["other", "payload"], whole, r#"{"id":1}"#),
+        (&["id", "payload"], json!({"schema": "v1", "payload": {"id": 1}}), r#"{"id":1}"#),
+    ] {
+        let found = json_row(&stream(columns, Text), &record);
+        let found = found
+            .map_or_else(|it| it.code.as_str().into(), |it| it.iter().map(|it| &it.1).join(" "));
+        assert_eq!(found, expected, "{record}");
+    }
+}
+
+#[test]
+fn an_event_without_a_schema_puts_no_time_into_1970_by_mistake() {
+    let time_unit = Some(TimeUnit::Microsecond);
+    let reading = Reading { is_debezium: true, time_unit, ..Reading::new(Format::Json) };
+    for (first, sent, expected) in [
+        (Date, json!(20819), Ok("2027-01-01 00:00:00")),
+        (Date, json!(1_798_846_200_000_000i64), Ok("2027-01-01 23:30:00")),
+        (Timestamp, json!(1_798_846_200_000i64), Err(Code::INVALID_DATETIME)),
+        (Timestamp, json!(20819), Err(Code::INVALID_DATETIME)),
+        (Timestamp, json!(1_000_000), Ok("1970-01-01 00:00:01")),
+        (Timestamp, json!(9_223_372_036_825_200_000i64), Ok("infinity")),
+        (Double, json!("NaN"), Ok("NaN")),
+        (Array(Element::Date), json!([20819]), Ok("{2027-01-01}")),
+        (Array(Element::Numeric), json!(["1234"]), Err(Code::DATA_EXCEPTION)),
+        (Array(Element::Interval), json!([5_000_000]), Err(Code::INVALID_DATETIME)),
+    ] {
+        let columns = vec![Column::new("id", Int, false), Column::new("v", first, true)];
+        let table = Relation::new("t", columns, Kind::Keyed { primary_key: vec![0] });
+        let table = table.altered(Alteration::Widen(1, Timestamp)).unwrap_or(table);
+        let event = json!({"op": "c", "after": {"id": 1, "v": sent}}).to_string();
+        let found = row_of(&table, (&reading, &AvroSchemas::default()), event.as_bytes());
+        assert_eq!(found.as_ref().map(|it| &*it[1].1).map_err(|it| it.code), expected, "{event}");
+    }
+}
+
+#[test]
+fn avro_resolves_a_name_in_its_namespace_and_refuses_what_no_schema_allows() {
+    let place = |name: &str, [one, other]: [&str; 2]| {
+        (name.to_owned(), record(name, &[(one, json!("int")), (other, json!("int"))]))
+    };
+    let references = [place("a.Pos", ["lat", "lon"]), place("b.Pos", ["lon", "lat"])];
+    let (endless, deep) = ([long(1 << 60), vec![0]].concat(), [2; 10_000]);
+    for (of, bytes, expected) in [
+        (json!("Pos"), &[2, 4][..], Ok(r#"{"lon":1,"lat":2}"#)),
+        (json!("a.Pos"), &[2, 4], Ok(r#"{"lat":1,"lon":2}"#)),
+        (json!("Other"), &[2], Err(Code::DATA_EXCEPTION)),
+        (json!(["null", "int"]), &[14, 10], Err(Code::DATA_EXCEPTION)),
+        (json!("boolean"), &[7], Err(Code::DATA_EXCEPTION)),
+        (json!("string"), &[1], Err(Code::DATA_EXCEPTION)),
+        (json!("long"), &[255; 11], Err(Code::DATA_EXCEPTION)),
+        (json!({"type": "array", "items": "null"}), &endless, Err(Code::LIMIT_EXCEEDED)),
+        (json!(["null", "R"]), &deep, Err(Code::LIMIT_EXCEEDED)),
+    ] {
+        let (mut schemas, reading) = (AvroSchemas::default(), Reading::new(Format::Avro));
+        schemas.add((1, &record("b.R", &[("v", of.clone())])), &references, &reading);
+        let found =
+            row_of(&stream(&["v"], Text), (&reading, &schemas), &[b"\0\0\0\0\x01", bytes].concat());
+        assert_eq!(found.as_ref().map(|it| &*it[0].1).map_err(|it| it.code), expected, "{of}");
+    }
+}
