@@ -247,6 +247,7 @@ impl Node {
         node.serve_offsets();
         node.serve_whole_reads();
         node.serve_sizes();
+        node.serve_room();
         node.serve_splits();
         node.serve_backups();
         node.serve_cold();

@@ -209,6 +209,9 @@ fn maintain(
         }
         Machine::State(id, store) => {
             let oldest = horizon.and_then(|horizon| horizon.versions.get(id.index()));
+            if cluster.host().is_short_of_space() {
+                store.hasten_checkpoint();
+            }
             store.maintain(oldest.copied().unwrap_or(Attempt(0)))
         }
     }

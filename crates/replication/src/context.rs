@@ -4,13 +4,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidemark_base::machine::StateMachine;
+use tidemark_base::room::Room;
 use tidemark_base::{GroupId, NodeId, Position};
 use tidemark_net::Pace;
 use tokio::sync::oneshot;
 
 use crate::lifecycle::Change;
 use crate::links::Links;
-use crate::log::{Limits, Write};
+use crate::log::{Limits, Space, Write, spare_bytes};
 use crate::membership::ReplicaId;
 use crate::writer::Ticket;
 use crate::{Applied, Refusal};
@@ -24,6 +25,8 @@ pub(crate) struct Context {
     pub cached_bytes: usize,
     pub proposed_bytes: usize,
     pub unsynced_bytes: usize,
+    /// What the disk had at the last look, less what has been drawn since.
+    pub room: Room,
     /// Checkpoints on their way out.
     pub transfers: usize,
     /// How many more groups may begin a move toward their targets in this tick.
@@ -68,6 +71,7 @@ impl Context {
             cached_bytes: 0,
             proposed_bytes: 0,
             unsynced_bytes: 0,
+            room: Room { free_bytes: u64::MAX, slack_bytes: 0 },
             transfers: 0,
             moves_left: 0,
             caught_up_ticks: 0,
@@ -90,11 +94,28 @@ impl Context {
         self.write_pace = if self.writes.is_empty() { pace } else { pace.min(self.write_pace) };
         self.last_number += 1;
         self.unsynced_bytes += write.bytes();
+        self.draw(room_for(write.group, write.bytes()), self.room);
         self.writes.push((write, Ticket(self.last_number)));
         Ticket(self.last_number)
+    }
+
+    /// Notes what is left of `room` after so many more bytes. Peers hear of it with the next frame.
+    pub fn draw(&mut self, bytes: u64, room: Room) {
+        self.room = Room { free_bytes: room.free_bytes.saturating_sub(bytes), ..room };
+        let (own, space) = (&mut self.links.own, Space::of(self.room));
+        own.spare_bytes = Some(spare_bytes(self.room));
+        if std::mem::replace(&mut own.space, space) != space {
+            tracing::warn!(?space, "the room on this node's disk has changed");
+        }
     }
 
     pub fn is_alive(&self, node: NodeId) -> bool {
         node == self.node || self.links.is_alive(node)
     }
+}
+
+/// The room that some entries take. Those of a partition cannot leave the log until a checkpoint has
+/// copied them, so they count twice.
+pub(crate) fn room_for(group: GroupId, bytes: usize) -> u64 {
+    bytes as u64 * if matches!(group, GroupId::State(_)) { 2 } else { 1 }
 }

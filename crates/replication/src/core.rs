@@ -15,6 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use raft::eraftpb::Entry;
 use tidemark_base::machine::{Checkpoint, StateMachine};
+use tidemark_base::room::Room;
 use tidemark_base::{Code, Error, GroupId, NodeId, Position, Result};
 use tidemark_net::Pace;
 
@@ -288,6 +289,16 @@ impl Core {
                 replica.on_synced(ticket, places, context);
             }
         }
+    }
+
+    /// Of the room that the disk has, some is owed to writes on their way and to checkpoints.
+    pub fn on_room(&mut self, room: Room) {
+        let partitions = self.slots.iter_mut().filter(|it| matches!(it.0, GroupId::State(_)));
+        let unsaved = partitions.map(|(_, slot)| match slot {
+            Slot::Running(replica) => replica.unsaved_bytes(),
+            _ => 0,
+        });
+        self.context.draw(unsaved.sum::<u64>() + self.context.unsynced_bytes as u64, room);
     }
 
     pub fn on_read(&mut self, group: GroupId, life: u64, at: Range<u64>, read: Result<Vec<Entry>>) {

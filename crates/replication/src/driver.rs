@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
+use tidemark_base::room::Room;
 use tidemark_base::{GroupId, NodeId, env};
 use tidemark_net::{Gather, Lane, Net, Pace};
 use tokio::sync::{mpsc, watch};
@@ -24,7 +25,7 @@ use crate::context::Job;
 use crate::core::Core;
 use crate::lifecycle::Lifecycle;
 use crate::links::{DISK_STUCK_TICKS, PROBE_TICKS};
-use crate::log::{Log, Space};
+use crate::log::Log;
 use crate::syncs::DiskSpeed;
 use crate::transfer::Transfers;
 use crate::writer::Writer;
@@ -78,7 +79,7 @@ pub(crate) struct Board {
     pub is_disk_stuck: AtomicBool,
     pub is_disk_slow: AtomicBool,
     pub is_limping: AtomicBool,
-    pub is_short_of_space: AtomicBool,
+    pub room: RwLock<Option<Room>>,
     queued_frame_bytes: AtomicUsize,
 }
 
@@ -303,11 +304,9 @@ impl Driver {
             sleep(delay).await;
             log.reclaim().await
         };
-        self.spawn(work, |driver, space| {
-            if std::mem::replace(&mut driver.core.context.links.own.space, space) != space {
-                tracing::warn!(?space, "the room on this node's disk has changed");
-            }
-            driver.board.is_short_of_space.store(space != Space::Plenty, Relaxed);
+        self.spawn(work, |driver, room| {
+            driver.core.on_room(room);
+            *driver.board.room.write() = Some(driver.core.context.room);
             for (group, position, error) in driver.log.take_unreadable() {
                 driver.core.on_unreadable(group, position..position + 1, error);
             }

@@ -321,7 +321,12 @@ impl Host {
     }
 
     pub fn is_short_of_space(&self) -> bool {
-        self.0.board.is_short_of_space.load(Relaxed)
+        !self.has_room_for(0)
+    }
+
+    /// Whether this node's disk would still have plenty of space after so many more bytes.
+    pub fn has_room_for(&self, bytes: u64) -> bool {
+        self.0.board.room.read().is_none_or(|it| it.free_bytes >= it.slack_bytes + bytes)
     }
 
     /// The `DISK_FULL` with which this node's replica would refuse a proposal of this size.

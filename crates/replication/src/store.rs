@@ -267,13 +267,28 @@ impl Store {
         self.shape.truncate_through(position);
     }
 
-    /// The last position that has roughly `bytes` or more of the log after it, or zero.
-    pub fn position_before_last(&mut self, bytes: usize) -> u64 {
+    /// Returns how much has ever been appended.
+    fn note_size(&mut self) -> u64 {
         let Shape { last, appended_bytes, .. } = self.shape;
         if self.sizes.back().is_none_or(|&(_, then)| then != appended_bytes) {
             self.sizes.push_back((last, appended_bytes));
         }
-        while self.sizes.pop_front_if(|(last, _)| *last < self.shape.start.position).is_some() {}
+        while self.sizes.get(1).is_some_and(|(last, _)| *last <= self.shape.start.position) {
+            self.sizes.pop_front();
+        }
+        appended_bytes
+    }
+
+    /// Roughly how much of the log follows a position.
+    pub fn bytes_after(&mut self, position: u64) -> u64 {
+        let appended_bytes = self.note_size();
+        let before = self.sizes.iter().rfind(|size| size.0 <= position).or(self.sizes.front());
+        before.map_or(0, |size| appended_bytes - size.1)
+    }
+
+    /// The last position that has roughly `bytes` or more of the log after it, or zero.
+    pub fn position_before_last(&mut self, bytes: usize) -> u64 {
+        let appended_bytes = self.note_size();
         let old = self.sizes.iter().take_while(|size| appended_bytes - size.1 > bytes as u64);
         old.last().map_or(0, |&(position, _)| position)
     }

@@ -52,9 +52,16 @@ pub(crate) struct Condition {
     /// Its shortest round trip with a live peer, and whether that is far longer than theirs.
     pub round_trip_us: u32,
     pub is_limping: bool,
+    /// How much it can write before its space is exhausted, if it has said.
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub spare_bytes: Option<u64>,
 }
 
 impl Condition {
+    pub fn can_spare(&self, bytes: u64) -> bool {
+        self.spare_bytes.is_none_or(|spare| bytes <= spare)
+    }
+
     /// Whether the node leads only if no other will.
     pub fn shuns_leads(&self) -> bool {
         self.is_draining || self.disk == DiskSpeed::Slow

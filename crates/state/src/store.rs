@@ -37,6 +37,8 @@ const CHECKPOINT_LOG_BYTES: usize = if cfg!(test) { 1000 } else { 128 << 20 };
 const MAX_LOG_BYTES: usize = 512 << 20;
 const MAX_LOG_ENTRIES: u64 = 4096;
 const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(60);
+/// A node that is short of space saves after this much log.
+const HASTY_LOG_BYTES: usize = 256 << 10;
 /// History is looked over for what can leave memory after this much log, and after a checkpoint.
 const EVICT_EVERY_BYTES: usize = if cfg!(test) { 700 } else { 32 << 20 };
 /// A link also keeps other groups' dead entries, so history that lasts longer than this is copied out.
@@ -115,6 +117,7 @@ struct Mark {
     attempts: usize,
     /// From 0.75 to 1.25. It keeps a cluster's replicas from all saving in the same second.
     patience: f64,
+    is_hastened: bool,
 }
 
 impl Mark {
@@ -128,6 +131,7 @@ impl Mark {
             logged_bytes,
             attempts,
             patience,
+            is_hastened: false,
         }
     }
 
@@ -139,6 +143,7 @@ impl Mark {
         let is_outdated = entries > 0 || self.has_history && !ledger.has_history();
         (passes(bytes, wanted_bytes as usize)
             && passes(ledger.attempts - self.attempts, CHECKPOINT_ATTEMPTS))
+            || self.is_hastened
             || bytes >= MAX_LOG_BYTES
             || entries >= MAX_LOG_ENTRIES
             || (is_outdated && self.at.elapsed() >= MAX_CHECKPOINT_AGE.mul_f64(self.patience))
@@ -260,6 +265,12 @@ impl Store {
         let runs = saved.into_iter().filter(|it| is_thorough || it.0.file.age() >= SCRUBBED_FROM);
         let runs = runs.chain(lasting.filter(|it| !it.0.file.is_link));
         Scrub::new(runs.chain(all.into_iter().filter_map(placed))).run(pace)
+    }
+
+    /// Has the next [`Self::maintain`] save a checkpoint, if that would let a good part of the log go.
+    pub fn hasten_checkpoint(&self) {
+        let (mark, ledger) = (&mut self.upkeep.lock().last_checkpoint, self.ledger.lock());
+        mark.is_hastened = ledger.logged_bytes - mark.logged_bytes >= HASTY_LOG_BYTES;
     }
 
     /// Whether the last checkpoint failed for want of room, and would have freed more than it took.

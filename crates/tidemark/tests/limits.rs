@@ -7,6 +7,8 @@ mod full_disks;
 mod harness;
 #[path = "limits/history.rs"]
 mod history;
+#[path = "limits/last_room.rs"]
+mod last_room;
 #[path = "limits/spools.rs"]
 mod spools;
 #[path = "limits/statements.rs"]
@@ -372,14 +374,15 @@ impl Disk {
         while ballast.write_all(&[0; 1 << 16]).is_ok() {}
     }
 
+    fn free_mib(&self) -> u64 {
+        let room = nix::sys::statvfs::statvfs(&self.0).unwrap();
+        (room.blocks_available() * room.fragment_size()) >> 20
+    }
+
     fn fill_but_for(&self, mib: u64) {
-        let free_mib = || {
-            let room = nix::sys::statvfs::statvfs(&self.0).unwrap();
-            (room.blocks_available() * room.fragment_size()) >> 20
-        };
         let ballast = File::options().create(true).append(true).open(self.0.join("ballast"));
         let (mut ballast, zeros) = (ballast.unwrap(), vec![0; 1 << 20]);
-        while free_mib() > mib && ballast.write_all(&zeros).is_ok() {}
+        while self.free_mib() > mib && ballast.write_all(&zeros).is_ok() {}
     }
 
     fn free(&self) {

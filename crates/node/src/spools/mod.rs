@@ -6,6 +6,7 @@
 mod applying;
 mod checks;
 mod pacing;
+mod room;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -66,6 +67,9 @@ pub struct SpoolMark {
     tables: BTreeMap<u32, Spooled>,
     pieces: BTreeMap<RegionId, Vec<Range<u64>>>,
     rows: u64,
+    /// The size of each region's pieces, and of those that are for keyed tables.
+    bytes: BTreeMap<RegionId, u64>,
+    keyed_bytes: u64,
 }
 
 #[derive(Clone)]
@@ -205,6 +209,8 @@ impl SpoolWriter {
         ranges.push(first..*next);
         let mut parts = builder.swap_bytes(Vec::new());
         parts.shrink_to_fit();
+        *self.contents.bytes.entry(*region).or_default() += parts.len() as u64;
+        self.contents.keyed_bytes += if is_keyed { parts.len() as u64 } else { 0 };
         let memory = self.budget.charge(parts.len());
         self.unsent.push_back((*region, SpoolPiece { number, label, parts }, memory));
     }
@@ -223,10 +229,11 @@ impl SpoolWriter {
         self.send_until(node, MAX_IN_FLIGHT).await
     }
 
-    /// Returns once all its rows are saved.
+    /// Returns once all its rows are saved, and there is room to apply them.
     pub async fn flush(&mut self, node: &Arc<Node>) -> Result<()> {
         self.end_piece();
-        self.send_until(node, 0).await
+        self.send_until(node, 0).await?;
+        self.draw_room(node).await
     }
 
     async fn send_until(&mut self, node: &Arc<Node>, left_in_flight: usize) -> Result<()> {

@@ -36,7 +36,7 @@ use super::cache::PageCache;
 use super::files::{Files, LastAppend};
 use super::reserve::Reserve;
 use super::tail::Keys;
-use super::{Limits, Log, Placed, Space, Stored, Write, tail};
+use super::{Limits, Log, Placed, Stored, Write, tail};
 
 const FILE_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 32 << 20 };
 /// Appends are cut into batches of about this size. Each thread keeps the last batch that it read.
@@ -452,7 +452,7 @@ impl Inner {
         }
     }
 
-    fn reclaim(&self) -> Space {
+    fn reclaim(&self) -> Room {
         // The engine panics on a failed read or write here. It has then deleted nothing.
         let purge = || {
             self.purge(Room::at(&self.dir).free_bytes);
@@ -468,11 +468,7 @@ impl Inner {
             self.reserve().set_aside(slack / 2);
             self.reserve_for_deletions().set_aside(slack / 4);
         }
-        match slack {
-            slack if free_bytes >= slack => Space::Plenty,
-            slack if free_bytes >= slack / 4 => Space::Low,
-            _ => Space::Exhausted,
-        }
+        Room::at(&self.dir)
     }
 }
 
@@ -526,7 +522,7 @@ impl Log for DiskLog {
         self.run(move |inner| inner.read(group, positions, max_bytes))
     }
 
-    fn reclaim(&self) -> BoxFuture<'static, Space> {
+    fn reclaim(&self) -> BoxFuture<'static, Room> {
         self.run(Inner::reclaim)
     }
 

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use raft::eraftpb::Entry;
+use tidemark_base::room::{MAX_SLACK_BYTES, Room};
 use tidemark_base::{ClusterId, Code, GroupId, Result, env};
 
 use super::{Limits, Log, Placed, Space, Stored, Write};
@@ -31,7 +32,8 @@ struct Disk {
     max_latency: Duration,
     sync_delay: Duration,
     is_hung: bool,
-    space: Space,
+    /// None if it has no end.
+    free_bytes: Option<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -49,7 +51,7 @@ impl MemoryLog {
 
     /// A backup of everything that is saved.
     pub fn copy(&self) -> Self {
-        let disk = Disk { is_hung: false, space: Space::Plenty, ..self.0.lock().clone() };
+        let disk = Disk { is_hung: false, free_bytes: None, ..self.0.lock().clone() };
         Self(Arc::new(Mutex::new(disk)))
     }
 
@@ -64,7 +66,16 @@ impl MemoryLog {
     }
 
     pub fn set_space(&self, space: Space) {
-        self.0.lock().space = space;
+        self.0.lock().free_bytes = match space {
+            Space::Plenty => None,
+            Space::Low => Some(MAX_SLACK_BYTES / 2),
+            Space::Exhausted => Some(0),
+        };
+    }
+
+    /// Has it report that so much more can be written before space is exhausted.
+    pub fn set_spare_bytes(&self, bytes: u64) {
+        self.0.lock().free_bytes = Some(MAX_SLACK_BYTES / 4 + bytes);
     }
 
     /// Makes reads of a group's entries fail their checksum, until they are wiped.
@@ -170,7 +181,8 @@ impl Log for MemoryLog {
         })
     }
 
-    fn reclaim(&self) -> BoxFuture<'static, Space> {
-        Box::pin(std::future::ready(self.0.lock().space))
+    fn reclaim(&self) -> BoxFuture<'static, Room> {
+        let free_bytes = self.0.lock().free_bytes.unwrap_or(u64::MAX);
+        Box::pin(std::future::ready(Room { free_bytes, slack_bytes: MAX_SLACK_BYTES }))
     }
 }

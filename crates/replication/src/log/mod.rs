@@ -22,6 +22,7 @@ use raft::eraftpb::Entry;
 pub use reserve::Reserve;
 use serde::{Deserialize, Serialize};
 use tidemark_base::machine::Logged;
+use tidemark_base::room::Room;
 use tidemark_base::{ClusterId, Error, GroupId, Result};
 
 pub trait Log: Send + Sync + 'static {
@@ -49,7 +50,7 @@ pub trait Log: Send + Sync + 'static {
     ) -> BoxFuture<'static, Result<Vec<Entry>>>;
 
     /// Gives back the room of truncated entries, and tells how much is left.
-    fn reclaim(&self) -> BoxFuture<'static, Space>;
+    fn reclaim(&self) -> BoxFuture<'static, Room>;
 
     /// The damaged entries that have kept room from being given back since the last call, at most
     /// one of each group. Their replicas must drop them.
@@ -113,6 +114,21 @@ pub enum Space {
     Low,
     /// Only elections, changes of membership and the smallest entries are written.
     Exhausted,
+}
+
+impl Space {
+    pub(crate) fn of(room: Room) -> Self {
+        match spare_bytes(room) {
+            _ if room.free_bytes >= room.slack_bytes => Self::Plenty,
+            1.. => Self::Low,
+            0 => Self::Exhausted,
+        }
+    }
+}
+
+/// How much can be written before space is exhausted.
+pub(crate) fn spare_bytes(room: Room) -> u64 {
+    room.free_bytes.saturating_sub(room.slack_bytes / 4)
 }
 
 /// Bounds on memory and on the log.

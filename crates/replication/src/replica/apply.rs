@@ -13,11 +13,11 @@ use tidemark_net::Pace;
 use super::Replica;
 use super::messages::ESSENTIAL_APPEND_BYTES;
 use super::transfers::Transfer;
-use crate::context::{Answer, Context};
+use crate::context::{Answer, Context, room_for};
 use crate::log::Space;
 use crate::membership::{Membership, ReplicaId};
 use crate::store::weight;
-use crate::wire::{Mark, is_membership, new_entry};
+use crate::wire::{Condition, Mark, is_membership, new_entry};
 use crate::{Applied, Health, Refusal, Timing};
 
 /// How long a proposal outlives its leadership, in case the next leader commits it.
@@ -33,6 +33,19 @@ pub(super) struct Proposal {
     queued: Duration,
     orphaned_ticks: u32,
     answer: Answer<Applied>,
+}
+
+/// What a proposal demands of a disk.
+#[derive(Clone, Copy)]
+pub(super) struct Need {
+    space: Space,
+    bytes: u64,
+}
+
+impl Need {
+    fn is_met_by(self, node: Condition) -> bool {
+        node.space <= self.space && node.can_spare(self.bytes)
+    }
 }
 
 impl Replica {
@@ -102,28 +115,50 @@ impl Replica {
         payloads.filter(|it| !self.machine.is_essential(it)).map(Bytes::len).sum()
     }
 
-    pub(super) fn check_space(&self, payload_bytes: usize, context: &Context) -> Result<(), Error> {
-        let tolerated = match self.group {
+    /// What a checkpoint of the machine may have to copy out of the log.
+    pub fn unsaved_bytes(&mut self) -> u64 {
+        match self.health().applies() {
+            true => self.node.mut_store().bytes_after(self.machine.durable_position().0),
+            false => 0,
+        }
+    }
+
+    fn check_space(&self, payload_bytes: usize, context: &Context) -> Result<(), Error> {
+        let (group, need) = (self.group, self.need(payload_bytes, context));
+        match self.majority_meets(need, context) {
+            true if need.is_met_by(context.links.own) => Ok(()),
+            true if context.links.own.space > need.space => Err(Code::RETRY.error(format!(
+                "the leader of {group} is short of disk space, and is handing over"
+            ))),
+            _ => Err(Code::DISK_FULL.error(format!("the disks that hold {group} are nearly full"))),
+        }
+    }
+
+    pub(super) fn need(&self, payload_bytes: usize, context: &Context) -> Need {
+        let is_small = payload_bytes <= ESSENTIAL_APPEND_BYTES;
+        let space = match self.group {
             GroupId::Region(_) if payload_bytes > BOOKKEEPING_BYTES => Space::Plenty,
             // Flushes can exhaust a disk after writes are refused. Only a DROP, the epoch that commits
             // it and its fences in the regions can then make room. The log's reserve is kept for them.
-            _ if payload_bytes <= ESSENTIAL_APPEND_BYTES => Space::Exhausted,
+            _ if is_small => Space::Exhausted,
             _ => Space::Low,
         };
+        // The other voters lead groups too, and spend the same room at the same time.
+        let spenders = self.membership.voters.len();
+        let bytes = if is_small { 0 } else { (context.proposed_bytes + payload_bytes) * spenders };
+        Need { space, bytes: room_for(self.group, bytes) }
+    }
+
+    /// The room of a node that is away cannot make up for a full one: the entries would wait for
+    /// its return, and so would every small one after them.
+    pub(super) fn majority_meets(&self, need: Need, context: &Context) -> bool {
         let has_room = |id: ReplicaId| match id == self.id {
-            true => context.links.own.space <= tolerated,
-            false => context.links.condition(id.node).space <= tolerated,
+            true => need.is_met_by(context.links.own),
+            false => need.is_met_by(context.links.condition(id.node)),
         };
-        let group = self.group;
-        match (self.membership.agrees(|id| (has_room(id), true)), has_room(self.id)) {
-            (true, true) => Ok(()),
-            (true, false) => Err(Code::RETRY.error(format!(
-                "the leader of {group} is short of disk space, and is handing over"
-            ))),
-            (false, _) => {
-                Err(Code::DISK_FULL.error(format!("the disks that hold {group} are nearly full")))
-            }
-        }
+        let is_alive = |id: ReplicaId| context.is_alive(id.node);
+        let is_one_full = self.membership.all_voters().any(|id| is_alive(id) && !has_room(id));
+        self.membership.agrees(|id| (has_room(id) && (is_alive(id) || !is_one_full), true))
     }
 
     pub(super) fn expire_proposals(&mut self, context: &mut Context) {

@@ -5,11 +5,9 @@ use raft::eraftpb::MessageType::{
     MsgAppend, MsgAppendResponse, MsgHeartbeat, MsgHeartbeatResponse, MsgRequestPreVote,
     MsgRequestPreVoteResponse, MsgRequestVote, MsgRequestVoteResponse, MsgTimeoutNow,
 };
-use tidemark_base::Code;
 
 use super::Replica;
-use crate::context::Context;
-use crate::log::Space;
+use crate::context::{Context, room_for};
 use crate::membership::ReplicaId;
 use crate::wire::{Body, Envelope, Mark, WireEntry};
 
@@ -96,13 +94,15 @@ impl Replica {
     fn has_room_for(&self, append: &Envelope, context: &Context) -> bool {
         let is_busy = context.unsynced_bytes > context.limits.unsynced_bytes
             || self.health().applies() && self.machine.is_full();
-        if !is_busy && context.links.own.space != Space::Exhausted {
+        let payloads = || append.entries().iter().map(|entry| &entry.payload);
+        let room = room_for(self.group, payloads().map(|it| it.len()).sum());
+        if !is_busy && context.links.own.can_spare(room) {
             return true;
         }
-        let bytes = self.inessential_bytes(append.entries().iter().map(|entry| &entry.payload));
+        let bytes = self.inessential_bytes(payloads());
         // The leader takes no more of such entries, and nothing can commit before those in flight.
         let is_in_flight = self.last_position() >= self.heard_commit.1
-            && self.check_space(bytes, context).is_err_and(|it| it.code == Code::DISK_FULL);
+            && !self.majority_meets(self.need(bytes, context), context);
         bytes <= ESSENTIAL_APPEND_BYTES || is_in_flight && !is_busy
     }
 

@@ -261,6 +261,39 @@ async fn entries_in_flight_as_the_disks_fill_do_not_block_the_small_ones() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_proposal_is_refused_if_it_is_larger_than_the_room_of_a_majority() {
+    use tidemark_base::{GroupId, NodeId, PartitionId};
+    let (rig, group) = (Rig::found(3).await, GroupId::State(PartitionId(0)));
+    for host in rig.hosts.values() {
+        host.found(vec![(group, (1..=3).map(NodeId).collect())]).await.unwrap();
+    }
+    for tight in [&[1, 2][..], &[1, 3], &[2, 3], &[1, 2, 3]] {
+        for (node, disk) in &rig.disks {
+            disk.log.set_spare_bytes(if tight.contains(node) { 40_000 } else { 1 << 20 });
+        }
+        pass(5.0).await;
+        let leader = rig.hosts.values().find(|host| host.status(group).unwrap().leads).unwrap();
+        let propose = |bytes| leader.propose(group, vec![vec![1; bytes].into()]);
+        assert_eq!(busy_code(propose(30_000).await), Code::DISK_FULL);
+        propose(5000).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_full_node_and_one_that_is_away_do_not_block_small_entries() {
+    let rig = Rig::found(3).await;
+    rig.disks[&2].log.set_space(Space::Exhausted);
+    rig.disks[&3].log.set_hung(true);
+    pass(10.0).await;
+    let propose = |bytes| {
+        let proposal = rig.hosts[&1].propose(GROUP, vec![vec![1; bytes].into()]);
+        tokio::time::timeout(std::time::Duration::from_secs(30), proposal)
+    };
+    assert_eq!(busy_code(propose(8192).await.unwrap()), Code::DISK_FULL);
+    propose(64).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn full_disks_are_named_when_they_leave_no_leader() {
     let mut rig = Rig::found(3).await;
     rig.disks.values().for_each(|disk| disk.log.set_space(Space::Exhausted));
