@@ -2,6 +2,7 @@
 //!
 //! A part of it is kept for the small operators of cheap queries, so that no join can fail a dashboard.
 //! Tiny operators of any query may overdraw it a little, so that it is the large ones that fail.
+//! A refusal says if its query holds little, since that one is worth trying again.
 
 use std::fmt;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservation};
 use datafusion::execution::runtime_env::RuntimeEnv;
 use parking_lot::Mutex;
-use tidemark_base::{Budget, Reservation};
+use tidemark_base::{Budget, Code, Error, Reservation};
 
 /// One part in this many of the budget is kept.
 const KEPT_DIVISOR: usize = 5;
@@ -19,6 +20,10 @@ const KEPT_DIVISOR: usize = 5;
 const SMALL_OPERATORS: usize = 4;
 /// A large merge leaves one part in this many.
 const READER_DIVISOR: usize = 6;
+/// A query is modest if its operators on a node want at most one part in this many.
+const MODEST_DIVISOR: usize = 4;
+/// Ends the refusal of a modest query. Only a code and a message reach the gateway.
+const CROWDED_OUT: &str = ", of which this query's operators hold little";
 
 /// The gateway's merge of its tasks' rows. It may use what is kept: its own tasks can fill the rest,
 /// and a query that has sent rows cannot be tried again.
@@ -38,8 +43,12 @@ pub(crate) fn within(task: &TaskContext, own: &Budget) -> Arc<TaskContext> {
     let memory_pool =
         Arc::new(Pool { outer: Some(task.memory_pool().clone()), ..Pool::new(own, false) });
     let runtime = RuntimeEnv { memory_pool, ..RuntimeEnv::clone(&task.runtime_env()) };
-    let config = task.session_config().clone();
-    Arc::new(TaskContext::default().with_session_config(config).with_runtime(runtime.into()))
+    crate::batching::context(task, task.session_config().clone(), runtime.into())
+}
+
+/// Whether a query lacked memory that others will give back.
+pub(crate) fn was_crowded_out(error: &Error) -> bool {
+    error.code == Code::OUT_OF_MEMORY && error.message.ends_with(CROWDED_OUT)
 }
 
 impl Pool {
@@ -109,7 +118,16 @@ impl MemoryPool for Pool {
 
     fn try_grow(&self, reservation: &MemoryReservation, bytes: usize) -> Result<()> {
         let Some(outer) = &self.outer else { return self.try_reserve(reservation, bytes) };
-        outer.try_grow(reservation, bytes)?;
+        outer.try_grow(reservation, bytes).map_err(|error| {
+            match (error, outer.memory_limit()) {
+                (DataFusionError::ResourcesExhausted(why), MemoryLimit::Finite(all))
+                    if self.budget.used_bytes() + bytes <= all / MODEST_DIVISOR =>
+                {
+                    DataFusionError::ResourcesExhausted(why + CROWDED_OUT)
+                }
+                (error, _) => error,
+            }
+        })?;
         self.try_reserve(reservation, bytes).map_err(|_| {
             outer.shrink(reservation, bytes);
             let name = reservation.consumer().name();
@@ -161,6 +179,19 @@ mod tests {
         sort().try_grow(1).unwrap_err();
         drop((join, sorts));
         assert_eq!(budget.used_bytes(), 0);
+    }
+
+    #[test]
+    fn only_a_query_that_holds_little_in_all_is_crowded_out() {
+        let budget = Budget::new("tests", 1000);
+        let outer = Some(Arc::new(Pool::new(&budget, false)) as Arc<dyn MemoryPool>);
+        let query: Arc<dyn MemoryPool> =
+            Arc::new(Pool { outer, ..Pool::new(&Budget::new("a query", 1 << 30), false) });
+        let [first, second] = [(); 2].map(|()| MemoryConsumer::new("a join").register(&query));
+        first.try_grow(150).unwrap();
+        let _others = budget.charge(600);
+        let refusal = |bytes| tidemark_sql::error(second.try_grow(bytes).unwrap_err());
+        assert!(was_crowded_out(&refusal(100)) && !was_crowded_out(&refusal(101)));
     }
 
     #[test]

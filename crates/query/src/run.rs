@@ -36,6 +36,8 @@ const WIDEST_ROW_BYTES: usize = 64 << 20;
 /// A query that ran out of memory is planned again as if it had this many times less.
 const FRUGALITY: usize = 8;
 const PAUSE_BETWEEN_ATTEMPTS: Duration = Duration::from_millis(20);
+/// For this long a query is tried again while others have the memory that it needs.
+const MEMORY_PATIENCE: Duration = Duration::from_secs(10);
 /// How far a query runs ahead of its client.
 const RESULT_BATCHES: usize = 4;
 /// A query whose client reads nothing for this long gives its turn to another.
@@ -82,9 +84,8 @@ impl Context {
     ) -> Arc<Self> {
         let (stages, tally, shuns_own_replicas, is_frugal, is_on_trial) = Default::default();
         let (workspace, task) = (engine.workspaces.of(id), &engine.lanes.of(class).task);
-        let limited = |bytes| memory::within(task, workspace.allowance(bytes));
         Arc::new(Self {
-            task: most_bytes.map_or_else(|| task.clone(), limited),
+            task: memory::within(task, workspace.allowance(most_bytes)),
             most_bytes,
             workspace,
             engine,
@@ -297,6 +298,7 @@ struct Run {
     sender: mpsc::Sender<(RecordBatch, Kept)>,
     turn: Option<Turn>,
     has_sent: bool,
+    crowded_out_since: Option<Instant>,
 }
 
 impl Run {
@@ -320,8 +322,18 @@ impl Run {
         };
         let means = (class, prepared.session.limits().memory_bytes);
         let context = Context::new(engine, entry.id, means, snapshot, prepared.explain);
-        let (turn, has_sent) = (None, false);
-        Ok(Self { context, prepared, plan, is_direct, confinement, entry, sender, turn, has_sent })
+        Ok(Self {
+            context,
+            prepared,
+            plan,
+            is_direct,
+            confinement,
+            entry,
+            sender,
+            turn: None,
+            has_sent: false,
+            crowded_out_since: None,
+        })
     }
 
     /// It is called on the threads of cheap queries.
@@ -339,8 +351,9 @@ impl Run {
         }
         self.entry.admit(&self.context);
         for attempt in 1.. {
-            match self.attempt_in_turn().await {
+            match self.attempt_until_there_is_room().await {
                 Err(error) if error.code == Code::OUT_OF_MEMORY && self.may_try_again(attempt) => {}
+                Err(error) if error.code == Code::DISK_FULL && self.may_try_elsewhere() => {}
                 Err(error) if !is_transient(&error) => return Err(error),
                 Err(error)
                     if self.has_sent || is_last_attempt(&error, attempt, began.elapsed()) =>
@@ -371,6 +384,23 @@ impl Run {
         *turn = if is_on_trial { &context.engine.lanes.trials } else { turns }.wait().await;
     }
 
+    /// The query holds no memory while it waits, so no two wait for each other.
+    async fn attempt_until_there_is_room(&mut self) -> Result<()> {
+        loop {
+            let error = match self.attempt_in_turn().await {
+                Err(error) if memory::was_crowded_out(&error) && !self.has_sent => error,
+                outcome => return outcome,
+            };
+            let waited = self.crowded_out_since.get_or_insert_with(Instant::now).elapsed();
+            let Some(left) = MEMORY_PATIENCE.checked_sub(waited) else { return Err(error) };
+            self.context.is_frugal.store(true, Relaxed);
+            self.context.stages.lock().clear();
+            self.entry.requeue();
+            tokio::time::sleep((PAUSE_BETWEEN_ATTEMPTS + waited / 2).min(left)).await;
+            self.entry.admit(&self.context);
+        }
+    }
+
     /// A query that fails its trial keeps nothing while it waits, as hundreds may be waiting.
     async fn attempt_in_turn(&mut self) -> Result<()> {
         match self.attempt().await {
@@ -393,6 +423,12 @@ impl Run {
         let was_frugal = self.context.is_frugal.swap(true, Relaxed);
         let may_wait = self.context.class == Class::Cheap && attempt < MAX_ATTEMPTS;
         !self.has_sent && !self.is_direct && (!was_frugal || may_wait)
+    }
+
+    /// After a disk was full. What the gateway did by itself it then gives to tasks, which can move.
+    fn may_try_elsewhere(&self) -> bool {
+        self.context.is_frugal.store(true, Relaxed);
+        !self.has_sent && !self.context.shuns_own_replicas.swap(true, Relaxed)
     }
 
     async fn attempt(&mut self) -> Result<()> {

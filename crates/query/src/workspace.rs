@@ -73,9 +73,9 @@ pub(crate) fn batch_bytes(rows: usize, bytes: usize, all_rows: usize) -> usize {
 }
 
 impl Workspace {
-    /// The budget of the query's operators on this node, if its role has a limit.
-    pub(crate) fn allowance(&self, bytes: usize) -> &Budget {
-        self.allowance.get_or_init(|| Budget::new("a query", bytes))
+    /// The budget of the query's operators on this node. It only counts, unless its role has a limit.
+    pub(crate) fn allowance(&self, most_bytes: Option<usize>) -> &Budget {
+        self.allowance.get_or_init(|| Budget::new("a query", most_bytes.unwrap_or(usize::MAX)))
     }
 
     /// Waits for room for batches of this size. The query has `held_bytes` meanwhile.

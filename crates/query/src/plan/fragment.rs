@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
+use tidemark_base::room::Room;
 use tidemark_base::{NodeId, Result, env};
 use tidemark_catalog::{Kind, Relation};
 use tidemark_dataflow::codec::key_is_lossless;
@@ -290,13 +291,20 @@ impl Fragment {
 
 /// This node, which has some of the rows if any node has, and others from a random place onwards.
 /// That is the same for all stages of a query, so that they share their connections.
+/// This node is left out if it could not spill, since it would be its own only stand-in.
 fn pick_workers(context: &Context, count: usize) -> Vec<NodeId> {
     let (own, suspects) = (context.engine.node.id(), context.engine.suspects.list());
     let mut others = context.engine.node.live_nodes();
     others.retain(|node| *node != own && !suspects.contains(node));
     let start = context.id as usize % others.len().max(1);
     others.rotate_left(start);
-    [own].into_iter().chain(others).take(count.max(1)).collect()
+    let has_room = || Room::at(context.engine.node.scratch_dir()).check(1).is_ok();
+    (others.is_empty() || has_room())
+        .then_some(own)
+        .into_iter()
+        .chain(others)
+        .take(count.max(1))
+        .collect()
 }
 
 /// Ranges of buckets that weigh about `each`. A bucket that weighs several is cut into stripes.

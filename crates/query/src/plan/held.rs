@@ -22,6 +22,7 @@ use crate::task::codec::StageSource;
 use crate::task::dispatch::Finished;
 use crate::task::hash::BUCKETS;
 use crate::task::holdings::{Contents, Owner, Sift};
+use crate::task::runs::Origin;
 use crate::task::sieve::Words;
 use crate::task::{Done, Holding, Lease, Share, Sink, blocks, worker};
 
@@ -82,7 +83,7 @@ impl Part {
             }
             Place::Gateway(_) => {
                 let (stage, rows) = super::start(context, &plan, "for a later stage").await?;
-                (stage, vec![held.keep_here(context, rows, context.small_bytes()).await?])
+                (stage, vec![held.keep_here(context, rows, Origin::Plan).await?])
             }
         };
         held.stage = stage.number;
@@ -128,10 +129,12 @@ impl Context {
 
 impl Held {
     /// Makes a holding of some rows on this node, unless they are few.
-    async fn keep_here(&self, context: &Context, rows: Rows, few_bytes: usize) -> Result<Finished> {
+    async fn keep_here(&self, context: &Context, rows: Rows, origin: Origin) -> Result<Finished> {
+        let few_bytes = if origin == Origin::Plan { context.small_bytes() } else { 0 };
         let columns = self.columns.clone();
         let rows = rows.map(move |batch| crate::leaf::relabel(batch?, &columns)).boxed();
-        let (few, rest) = worker::hold(context, vec![rows], self.keys.clone(), few_bytes).await?;
+        let (few, rest) =
+            worker::hold(context, vec![rows], origin, self.keys.clone(), few_bytes).await?;
         let mut done = Done { blocks: blocks::encode_all(&few)?, ..Done::default() };
         let runs = match rest {
             Some(Contents::Complete(runs)) if !runs.is_empty() => runs,
@@ -174,7 +177,7 @@ impl Held {
     }
 
     async fn keep_all_here(&mut self, context: &Context, rows: Rows) -> Result<()> {
-        let kept = self.keep_here(context, rows, 0).await?;
+        let kept = self.keep_here(context, rows, Origin::Replies).await?;
         self.add(kept);
         Ok(())
     }

@@ -303,7 +303,11 @@ impl Dispatch {
                 error
             }
         };
-        if !is_transient(&error) || has_instead_failed {
+        let has_no_room = error.code == Code::DISK_FULL;
+        if has_no_room {
+            self.engine.suspects.add(node);
+        }
+        if !(is_transient(&error) || has_no_room) || has_instead_failed {
             return Err(error);
         }
         instead.await.map_err(|later| if is_transient(&later) { error } else { later })

@@ -10,7 +10,7 @@ use tidemark_base::{Code, Error, GroupId, NodeId, PartitionId, RegionId, Result,
 use super::Over;
 use crate::Engine;
 
-/// For this long after a node was silent or late, others are given its work.
+/// For this long after a node was silent, late or out of disk, others are given its work.
 const SUSPECTED_FOR: Duration = Duration::from_secs(10);
 
 /// Units by node.

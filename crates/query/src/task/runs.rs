@@ -83,10 +83,19 @@ pub(crate) fn pieces(
     })
 }
 
+/// Where a writer's rows come from.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Origin {
+    Plan,
+    /// They are few and in memory already, so they can stay there if the disk is full.
+    Replies,
+}
+
 /// Makes one thread's rows into runs.
 pub(crate) struct Writer {
     engine: Arc<Engine>,
     keys: Vec<usize>,
+    origin: Origin,
     run_bytes: usize,
     pending: Vec<RecordBatch>,
     pending_rows: usize,
@@ -97,13 +106,14 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    pub(crate) fn new(engine: Arc<Engine>, keys: Vec<usize>) -> Self {
+    pub(crate) fn new(engine: Arc<Engine>, keys: Vec<usize>, origin: Origin) -> Self {
         let budget = engine.node.query_budget();
         Self {
             run_bytes: (budget.limit_bytes() / 32).clamp(RUN_BYTES.start, RUN_BYTES.end),
             pending_memory: budget.charge(0),
             engine,
             keys,
+            origin,
             pending: Vec::new(),
             pending_rows: 0,
             runs: Vec::new(),
@@ -141,11 +151,17 @@ impl Writer {
         (self.pending, self.pending_rows) = (Vec::new(), 0);
         self.pending_memory.resize(0);
         let (budget, bytes) = (self.engine.node.query_budget(), size_bytes(&rows));
-        let (body, _room) =
-            match budget.used_bytes() + bytes <= budget.limit_bytes() / MEMORY_DIVISOR {
-                true => (Body::Memory(rows), budget.charge(bytes)),
-                false => self.spill(&rows, &starts)?,
-            };
+        let (body, _room) = match budget.used_bytes() + bytes
+            <= budget.limit_bytes() / MEMORY_DIVISOR
+        {
+            true => (Body::Memory(rows), budget.charge(bytes)),
+            false => match self.spill(&rows, &starts) {
+                Err(error) if error.code == Code::DISK_FULL && self.origin == Origin::Replies => {
+                    (Body::Memory(rows), self.engine.node.query_budget().charge(bytes))
+                }
+                spilled => spilled?,
+            },
+        };
         self.runs.push(Run { starts, body, bytes, _room });
         Ok(())
     }

@@ -22,7 +22,7 @@ use super::codec::{self, StageSource};
 use super::hash::BUCKETS;
 use super::holdings::{Contents, Owner};
 use super::pile::{Ledger, Pile};
-use super::runs::{Run, Writer};
+use super::runs::{Origin, Run, Writer};
 use super::{Done, Holding, Input, Job, Method, Over, Share, Sink, Stripe, blocks};
 use crate::leaf::{Collected, Leaf};
 use crate::run::Context;
@@ -88,7 +88,7 @@ async fn run(engine: Arc<Engine>, RunTask { job, id, units }: RunTask) -> Result
     let streams = Task::load(context.clone(), job, pile.clone()).await?.start(&units).await?;
     let (first, rest) = match sink {
         Sink::Gather { tasks } => gather(context.lane().merge(streams), reply_bytes, tasks).await?,
-        Sink::Hold { keys } => hold(&context, streams, keys, reply_bytes).await?,
+        Sink::Hold { keys } => hold(&context, streams, Origin::Plan, keys, reply_bytes).await?,
     };
     let ran = arrived.elapsed() - queued;
     let mut done = Done {
@@ -136,11 +136,12 @@ async fn gather(mut rows: Rows, reply_bytes: usize, tasks: usize) -> Result<Outp
 pub(crate) async fn hold(
     context: &Context,
     streams: Vec<Rows>,
+    origin: Origin,
     keys: Vec<usize>,
     reply_bytes: usize,
 ) -> Result<Output> {
     let write = |mut rows: Rows| {
-        let mut writer = Writer::new(context.engine.clone(), keys.clone());
+        let mut writer = Writer::new(context.engine.clone(), keys.clone(), origin);
         context.lane().spawn(async move {
             while let Some(batch) = rows.try_next().await? {
                 writer.push(batch)?;

@@ -269,12 +269,12 @@ async fn a_proposal_is_refused_if_it_is_larger_than_the_room_of_a_majority() {
     }
     for tight in [&[1, 2][..], &[1, 3], &[2, 3], &[1, 2, 3]] {
         for (node, disk) in &rig.disks {
-            disk.log.set_spare_bytes(if tight.contains(node) { 40_000 } else { 1 << 20 });
+            disk.log.set_spare_bytes(if tight.contains(node) { 60_000 } else { 1 << 20 });
         }
         pass(5.0).await;
         let leader = rig.hosts.values().find(|host| host.status(group).unwrap().leads).unwrap();
         let propose = |bytes| leader.propose(group, vec![vec![1; bytes].into()]);
-        assert_eq!(busy_code(propose(30_000).await), Code::DISK_FULL);
+        assert_eq!(busy_code(propose(40_000).await), Code::DISK_FULL);
         propose(5000).await.unwrap();
     }
 }

@@ -144,3 +144,21 @@ async fn a_drop_commits_in_a_cluster_of_a_thousand_regions() {
     client.batch_execute("DROP TABLE old").await.unwrap();
     assert_eq!(code(&client.batch_execute("SELECT * FROM old").await.unwrap_err()), "42P01");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "it mounts small disks, which takes root"]
+async fn a_query_spills_on_the_nodes_that_have_room() {
+    let (cluster, disks) = start_on_small_disks_with(&["--memory", "256MiB"]).await;
+    let create = "CREATE TABLE t AS SELECT generate_series(1, 200000) AS n";
+    for sql in [create, "FLUSH"] {
+        cluster.connect(0).await.batch_execute(sql).await.unwrap();
+    }
+    let sort = "SELECT count(*) FILTER (WHERE text > ''), sum(place) FROM (
+        SELECT text, row_number() OVER (ORDER BY text) AS place
+        FROM (SELECT repeat(md5(n::text), 16) AS text FROM t) wide) ranked";
+    for gateway in [0, 1] {
+        disks[0].fill();
+        let client = cluster.connect(gateway).await;
+        assert_eq!(rows(&client, sort).await.unwrap(), ["200000 20000100000"]);
+    }
+}

@@ -2,7 +2,7 @@
 
 use tokio_postgres::Client;
 
-use crate::harness::{Cluster, eventually, rows};
+use crate::harness::{Cluster, connect, eventually, rows};
 use crate::{DISK_MIB, Disk, code, start_on_small_disks_with};
 
 async fn start() -> (Cluster, Vec<Disk>, Client) {
@@ -45,14 +45,15 @@ async fn assert_room_returns(disks: &[Disk], mib: u64, client: &Client) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "it mounts small disks, which takes root"]
 async fn an_administrator_drops_the_views_with_which_a_reader_has_filled_the_disks() {
-    let (_cluster, disks, client) = start().await;
+    let (cluster, disks, client) = start().await;
     let grants = "GRANT SELECT ON ids TO ann; GRANT CREATE ON SCHEMA public TO ann";
-    run(&client, &["CREATE TABLE ids (n int)", "CREATE ROLE ann", grants, "SET ROLE ann"]).await;
-    for (view, parts) in [(0, 1), (1, 5), (2, 5), (3, 5)] {
-        let query = format!("SELECT n, {} AS tag FROM ids", noise(view, parts));
-        run(&client, &[&format!("CREATE MATERIALIZED VIEW wide{view} AS {query}")]).await;
+    let role = "CREATE ROLE ann LOGIN PASSWORD 'a-long-password'";
+    run(&client, &["CREATE TABLE ids (n int)", role, grants]).await;
+    let ann = connect(&cluster.nodes[0].url_for("ann", "a-long-password")).await.unwrap();
+    for (view, last) in (0..).zip([200_000, i32::MAX, i32::MAX, i32::MAX]) {
+        let query = format!("SELECT n, {} AS tag FROM ids WHERE n <= {last}", noise(view, 4));
+        run(&ann, &[&format!("CREATE MATERIALIZED VIEW wide{view} AS {query}")]).await;
     }
-    run(&client, &["RESET ROLE"]).await;
     let mut saved = 0;
     let refusal = loop {
         let insert = format!("INSERT INTO ids SELECT {saved} + generate_series(1, 10000)");
@@ -65,7 +66,8 @@ async fn an_administrator_drops_the_views_with_which_a_reader_has_filled_the_dis
     assert_eq!(code(&refusal), "53100", "{refusal:?}");
     run(&client, &["DROP MATERIALIZED VIEW wide1, wide2, wide3"]).await;
     assert_room_returns(&disks, DISK_MIB / 3, &client).await;
-    assert_eq!(rows(&client, "SELECT count(*) FROM wide0").await.unwrap(), [saved.to_string()]);
+    let counts = rows(&client, "SELECT count(*), (SELECT count(*) FROM ids) FROM wide0").await;
+    assert_eq!(counts.unwrap(), [format!("{} {saved}", saved.min(200_000))]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -534,3 +534,21 @@ async fn a_spooled_update_ends_though_its_rows_keep_expiring() {
     }
     assert_eq!(rows(&client, "SELECT min(kwh) FROM t").await.unwrap(), ["2"]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_modest_query_waits_for_the_memory_that_others_hold() {
+    let cluster = Cluster::start(&["--nodes", "1", "--memory", "256MiB"]).await;
+    // An open cursor keeps one side of its join, and there is room for only one such.
+    let open = "BEGIN; DECLARE c CURSOR FOR SELECT a < b
+        FROM generate_series(1::bigint, 1000000) a, generate_series(1::bigint, 1000000) b;
+        FETCH 1 FROM c";
+    let (first, second) = (cluster.connect(0).await, cluster.connect(0).await);
+    run(&first, &[open]).await;
+    let make_room = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        run(&first, &["ROLLBACK"]).await;
+    };
+    let (answer, ()) = tokio::join!(rows(&second, open), make_room);
+    assert_eq!(answer.unwrap().len(), 1);
+    assert_eq!(refusal(&first, open).await, "53200", "nor does it wait for ever");
+}
