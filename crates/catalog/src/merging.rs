@@ -75,7 +75,7 @@ impl Catalog {
     }
 
     /// Whether views can be filled again without anyone having asked for it.
-    pub(crate) fn can_regroup(&self, views: &BTreeSet<RelationId>, expired: &Expired) -> bool {
+    pub fn can_regroup(&self, views: &BTreeSet<RelationId>, expired: &Expired) -> bool {
         let is_current = |view: &RelationId| {
             matches!(self.relations[view].standing, Standing::Current | Standing::Doubted)
         };

@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidemark_base::release::Since;
 use tidemark_base::{
     CatalogVersion, Code, CohortId, Error, Position, RegionId, RelationId, Result, Timestamp,
     WriteAt,
@@ -43,6 +44,9 @@ pub enum TransactionStep {
     Apply(Spool),
     /// An epoch has all that a region had of this spool.
     Applied(RelationId, RegionId),
+    /// The lock of a transaction that will write and truncate nothing else. It then waits for no
+    /// other lock, so it may be held beside those of other tables.
+    LockApart(TransactionId, BTreeSet<RelationId>, Since<5>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -126,6 +130,9 @@ impl Transaction {
             Change::Transaction(TransactionStep::Lock(id, _)) if *id != own => {
                 has_lock || self.truncates().next().is_some()
             }
+            Change::Transaction(TransactionStep::LockApart(id, tables, _)) if *id != own => {
+                !self.locked.is_disjoint(tables) || self.truncates().next().is_some()
+            }
             Change::Transaction(TransactionStep::Prepare(id, definitions)) if *id != own => {
                 has_lock && definitions.changes.iter().any(|it| !it.truncates().is_empty())
             }
@@ -187,7 +194,7 @@ impl Catalog {
             TransactionStep::Renew(id) => {
                 self.transactions.open.get_mut(&id).ok_or_else(aborted)?.renewals += 1;
             }
-            TransactionStep::Lock(id, tables) => {
+            TransactionStep::Lock(id, tables) | TransactionStep::LockApart(id, tables, _) => {
                 self.transactions.open.get_mut(&id).ok_or_else(aborted)?.locked = tables;
             }
         }

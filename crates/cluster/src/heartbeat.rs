@@ -176,6 +176,9 @@ pub struct News {
     /// The nodes that a recovery gave up before this one joined, and whose replicas it may get.
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
     pub predecessors: Vec<NodeId>,
+    /// They are drained, or rest for a slow link. Other nodes' queries go without them if they can.
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub shunned: BTreeSet<NodeId>,
 }
 
 /// What a coordinator has learned from its epochs, and its successor starts with.

@@ -244,6 +244,7 @@ impl Cluster {
                 down,
                 slow_disks: roster.slow_disks.clone(),
                 resting: roster.resting.clone(),
+                shunned: roster.shunned.clone(),
                 horizon,
                 lineage: state.lineage(),
                 predecessors: match (NodeId(1)..from).contains(&state.recovering.newest_node) {

@@ -124,6 +124,7 @@ pub(crate) struct Roster {
     /// The nodes whose last reports said so.
     pub slow_disks: BTreeSet<NodeId>,
     pub resting: BTreeSet<NodeId>,
+    pub shunned: BTreeSet<NodeId>,
     /// The time of day as last agreed, and when that was.
     agreed: Option<(Timestamp, Instant)>,
     /// The nodes that are down and the horizon, as last worked out.
@@ -152,6 +153,7 @@ impl Roster {
             sent_to_rest,
             slow_disks: BTreeSet::new(),
             resting: BTreeSet::new(),
+            shunned: BTreeSet::new(),
             agreed,
             digest,
             upgraded_since: None,
@@ -177,6 +179,8 @@ impl Roster {
         self.absent.remove(&node);
         self.resting.remove(&node);
         self.resting.extend(report.resting.then_some(node));
+        self.shunned.remove(&node);
+        self.shunned.extend((report.draining || report.resting && report.limping).then_some(node));
         self.slow_disks.remove(&node);
         self.slow_disks.extend(report.is_disk_slow.then_some(node));
         if let Some((_, last)) = self.reports.remove(&node) {

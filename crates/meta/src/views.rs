@@ -240,7 +240,8 @@ impl MetaState {
         let started = if catalog.can_start_fill() {
             // After a false start the new views go alone, in case the fault was another's.
             let is_alone = self.views.false_starts > 0
-                || !self.replays_before(3) && self.is_newest_cohort_costly();
+                || !self.replays_before(3) && self.is_newest_cohort_costly()
+                || !self.replays_before(5) && self.may_newest_cohort_read_cold_rows();
             self.amend(|next, state| {
                 let cost = |ids: &[_]| match state.cost(ids, now) {
                     Refill::Cheap if is_alone => Refill::Dear,
@@ -295,6 +296,18 @@ impl MetaState {
                 self.epochs.current().backlogs.contains_key(&view)
                     || self.stats.get(&view).is_some_and(|stats| stats.cpu > CHEAP_CPU)
             })
+        })
+    }
+
+    /// Nor does a statement wait for a cold store on behalf of others' views. Rows stay cold after
+    /// their stream has lost its `cold_after`, so any stream with rows counts.
+    fn may_newest_cohort_read_cold_rows(&self) -> bool {
+        let catalog = self.catalog();
+        let has_had_store = catalog.cold.store.is_some() || !catalog.cold.owned.is_empty();
+        let has_rows = |id: &RelationId| catalog.relations[id].is_stream() && self.rows_of(*id) > 0;
+        let newest = catalog.cohorts.keys().next_back().filter(|_| has_had_store);
+        newest.is_some_and(|it| {
+            catalog.sources_of(&catalog.members(*it).collect()).iter().any(has_rows)
         })
     }
 
@@ -355,12 +368,31 @@ impl MetaState {
         for &(&ViewReport { id, cohort, .. }, bug) in &damaged {
             if self.catalog().filling(cohort).is_some() {
                 self.discard(cohort, Some(bug));
-            } else if self.catalog().home(id) == Some(cohort) {
+            } else if self.catalog().home(id) == Some(cohort) && !self.discard_damaged(id, bug) {
                 culprits.insert(id, bug.clone());
             }
         }
+        culprits.retain(|id, _| self.catalog().home(*id).is_some());
         self.amend(|catalog, _| catalog.quarantine(culprits));
         Err(Code::RETRY.error(format!("attempt {} cannot commit: {bug}", commit.attempt)))
+    }
+
+    /// Suspends a view without its state, if that is damaged and a fill would give all of it back.
+    /// Returns whether it has.
+    fn discard_damaged(&mut self, view: RelationId, why: &Error) -> bool {
+        if why.code != Code::CORRUPTED || self.replays_before(5) {
+            return false;
+        }
+        let catalog = self.catalog();
+        let views = catalog.with_dependents([view].into());
+        // Rows may expire before it is resumed.
+        let may_expire = |id: &RelationId| catalog.relations[id].retention.is_some();
+        let can_refill = !catalog.with_sources(views.clone()).iter().any(may_expire)
+            && catalog.can_regroup(&views, &self.expired(self.epochs.current().pinned_at));
+        if can_refill {
+            self.amend(|catalog, _| catalog.suspend(view, why.clone()));
+        }
+        can_refill
     }
 
     /// Takes in what the epoch that has just committed did to the views of its catalog.
@@ -516,6 +548,9 @@ impl MetaState {
                 continue;
             }
             if catalog.filling(cohort).is_none() || catalog.needs_fill(cohort, id) {
+                if self.discard_damaged(id, &error) {
+                    continue;
+                }
                 let stop = if keeps_state { Catalog::pause } else { Catalog::suspend };
                 self.amend(|catalog, _| stop(catalog, id, error));
             } else {

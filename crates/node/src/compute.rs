@@ -73,6 +73,13 @@ impl Dataflow {
         job.owners.iter().filter(|node| **node == self.cluster.id()).count().max(1)
     }
 
+    /// Whether this node leads a partition that no replica can mend.
+    fn leads_beyond_repair(&self, job: &Job) -> bool {
+        let groups = (0..job.partitions()).map(|id| GroupId::State(PartitionId(id)));
+        let mut statuses = groups.filter_map(|group| self.cluster.host().status(group));
+        statuses.any(|it| it.leads && it.members.iter().all(|member| member.is_damaged))
+    }
+
     pub async fn plan(&self, job: &Job) -> Result<Planned> {
         let mut last = self.last_step.lock().await;
         if let Some((_, planned)) = last.as_ref().filter(|(attempt, _)| *attempt == job.attempt()) {
@@ -90,6 +97,8 @@ impl Dataflow {
             spare_memory: self.budgets.corrections.clone(),
             ..Limits::within(self.budgets.changes.clone(), self.owned(&job))
         };
+        let isolates_bugs = attempt.0 - job.previous.attempt.0 > BUGS_ISOLATED_AFTER;
+        let isolates_damage = isolates_bugs && self.leads_beyond_repair(&job);
         let planned = compute_off_thread(move || {
             let (now, plan) = (job.open.pinned_at, plans.of(&catalog)?);
             let mut queues = job.queues.clone();
@@ -106,7 +115,6 @@ impl Dataflow {
                 }
                 _ => (plans.of(&previous)?, job.previous.pinned_at, job.previous.now()),
             };
-            let failed = job.attempt().0 - job.previous.attempt.0 - 1;
             let (witness, fatal) = crashes.for_epoch(|queue| plan.is_running(queue));
             let mut failing = job.failing.clone();
             failing.retain(|id| {
@@ -116,7 +124,8 @@ impl Dataflow {
             });
             let duties = Duties {
                 slice: job.open.slice,
-                isolates_bugs: failed >= BUGS_ISOLATED_AFTER,
+                isolates_bugs,
+                isolates_damage,
                 limits,
                 queues,
                 witness,

@@ -119,6 +119,10 @@ impl Placement {
         self.news.down.contains(&node)
     }
 
+    pub fn is_shunned(&self, node: NodeId) -> bool {
+        self.news.shunned.contains(&node)
+    }
+
     pub fn has_slow_disk(&self, node: NodeId) -> bool {
         self.news.slow_disks.contains(&node)
     }

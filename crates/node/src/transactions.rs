@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidemark_base::release::Since;
 use tidemark_base::{CatalogVersion, Code, Epoch, Error, RelationId, Result, env};
 use tidemark_catalog::{
     Catalog, Change, Definitions, Spool, Transaction, TransactionId, TransactionStep, aborted,
@@ -185,10 +186,18 @@ impl OpenTransaction {
     }
 
     /// Has others' writes to these tables wait for the outcome, and returns an epoch with all earlier ones.
-    pub async fn lock(&mut self, tables: BTreeSet<RelationId>) -> Result<Arc<Snapshot>> {
+    /// The transaction `keeps_to_them` if it will change no other table that others can see.
+    pub async fn lock(
+        &mut self,
+        tables: BTreeSet<RelationId>,
+        keeps_to_them: bool,
+    ) -> Result<Arc<Snapshot>> {
         let (node, listed) = (self.node.clone(), Vec::from_iter(tables.iter().copied()));
         let locking = async {
-            let lock = Change::Transaction(TransactionStep::Lock(self.id, tables));
+            let lock = Change::Transaction(match Since::require("locks side by side") {
+                Ok(since) if keeps_to_them => TransactionStep::LockApart(self.id, tables, since),
+                _ => TransactionStep::Lock(self.id, tables),
+            });
             let need = Need { catalog: node.alter(lock).await?, ..Need::default() };
             self.has_lock = true;
             self.renew_every(RENEW_LOCK_EVERY);

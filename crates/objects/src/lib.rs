@@ -6,4 +6,4 @@ mod stores;
 
 pub use bucket::{bucket, explain};
 pub use cache::Cache;
-pub use stores::{Stores, normalize};
+pub use stores::{MARKER, Stores, normalize, store_of};

@@ -24,6 +24,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::bucket::{bucket, explain, invalid};
 
+/// The object by which a store is known. A node that lacks it, or sees another than its peers,
+/// moves no rows there, for its folder may be a mount that is missing.
+pub const MARKER: &str = "tidemark-cold-store";
 /// A request is given up after this long, and as long again as its bytes take at this rate.
 const PATIENCE: Duration = Duration::from_secs(10);
 const LEAST_BYTES_PER_S: u64 = 256 << 10;
@@ -66,6 +69,11 @@ pub fn normalize(url: &str) -> Result<String> {
     let (bucket, path) = split(url)?;
     let url = bucket.map_or_else(|| format!("file:///{path}"), |it| format!("s3://{it}/{path}"));
     Ok(url.trim_end_matches('/').into())
+}
+
+/// The store of something within a cluster's own folder.
+pub fn store_of(url: &str) -> &str {
+    url.rsplit_once("/cluster-").map_or(url, |(store, _)| store)
 }
 
 pub(crate) fn lost(url: &str, how: &str) -> Error {
@@ -132,8 +140,22 @@ impl Stores {
         .await
     }
 
-    /// A range that the object should have.
+    /// A range that the object should have. The object counts as lost only if its store is there.
     pub(crate) async fn get_range(&self, url: &str, range: Range<u64>) -> Result<Bytes> {
+        match self.read_range(url, range.clone()).await {
+            Err(error) if error.code == Code::LOST_OBJECT && store_of(url) != url => {}
+            outcome => return outcome,
+        }
+        match self.get(&format!("{}/{MARKER}", store_of(url))).await {
+            Err(error) if error.code == Code::LOST_OBJECT => {
+                Err(unreachable(url, format_args!("it has no {MARKER}; is it mounted?")))
+            }
+            // It may have been mounted just now.
+            marker => marker.and(self.read_range(url, range).await),
+        }
+    }
+
+    async fn read_range(&self, url: &str, range: Range<u64>) -> Result<Bytes> {
         let bytes = range.end - range.start;
         let read = self.request((url, bytes), |store, path, url| async move {
             match store.get_range(&path, range.clone()).await {
@@ -192,6 +214,16 @@ impl Stores {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_object_is_lost_only_if_its_store_is_there() {
+        let (dir, stores) = (tempfile::tempdir().unwrap(), Stores::default());
+        let url = format!("file://{}/cluster-1/object", dir.path().display());
+        let code = || THREADS.block_on(stores.get_range(&url, 0..1)).unwrap_err().code;
+        assert_eq!(code(), Code::IO_ERROR);
+        std::fs::write(dir.path().join(MARKER), "").unwrap();
+        assert_eq!(code(), Code::LOST_OBJECT);
+    }
 
     #[test]
     fn an_address_has_one_spelling() {

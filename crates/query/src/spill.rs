@@ -1,8 +1,8 @@
-//! Queries' spill files, whose unwritten pages are kept few.
+//! Queries' spill files, whose unwritten pages are kept few, and which leave the log its room.
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::pin::Pin;
 use std::sync::Arc;
 
@@ -13,11 +13,12 @@ use datafusion::execution::spill_file::{SpillFile, SpillWriter, TempFileFactory}
 use futures::Stream;
 use tidemark_base::Budget;
 use tidemark_base::fs::PacedFile;
+use tidemark_base::room::Room;
 
 /// Makes DataFusion's own files, and paces their writers.
 pub(crate) struct Factory(Arc<DiskManager>, Budget);
 struct Spill(Arc<dyn SpillFile>, Arc<PacedFile>);
-struct Writer(Box<dyn SpillWriter>, Arc<PacedFile>);
+struct Writer(Box<dyn SpillWriter>, Arc<PacedFile>, PathBuf);
 
 impl Factory {
     pub fn new(dir: &Path, budget: &Budget) -> Result<Self> {
@@ -48,12 +49,14 @@ impl SpillFile for Spill {
     }
 
     fn open_writer(&self) -> Result<Box<dyn SpillWriter>> {
-        Ok(Box::new(Writer(self.0.open_writer()?, self.1.clone())))
+        let path = self.path().map(Path::to_owned).unwrap_or_default();
+        Ok(Box::new(Writer(self.0.open_writer()?, self.1.clone(), path)))
     }
 }
 
 impl Write for Writer {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        Room::at(&self.2).check(bytes.len() as u64)?;
         let written = self.0.write(bytes)?;
         self.1.wrote(written, false).map(|()| written)
     }

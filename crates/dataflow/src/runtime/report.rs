@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidemark_base::{CohortId, Error, RelationId, Result, Set, Timestamp};
+use tidemark_base::{Code, CohortId, Error, RelationId, Result, Set, Timestamp};
 use tidemark_catalog::{Backlog, SUSPENDED, ViewReport};
 use tidemark_state::KeyRange;
 
@@ -129,7 +129,7 @@ impl Tally {
                 |task: &TaskId| sites.get(&(plan.tasks[*task].cohort, plan.tasks[*task].site));
             let suspects = if has_errors { &tasks[..] } else { &[] };
             let errors = || suspects.iter().filter_map(|it| self.faults.get(it).or(raised(it)));
-            let suspension = errors().find(|error| error.code == SUSPENDED);
+            let suspension = errors().find(|it| [SUSPENDED, Code::CORRUPTED].contains(&it.code));
             let is_served = plan.relations.get(&id).is_some_and(|(served, _)| *served == last);
             let may_count_late = is_served
                 && !plan.retentions.fenced.contains(&id)

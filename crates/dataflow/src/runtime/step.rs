@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_base::{
-    ArrangementId, CohortId, Epoch, PartitionId, PartitionSplit, RelationId, SplitPhase, Timestamp,
+    ArrangementId, Code, CohortId, Epoch, Error, PartitionId, PartitionSplit, RelationId, Result,
+    SplitPhase, Timestamp,
 };
-use tidemark_catalog::Slice;
+use tidemark_catalog::{SUSPENDED, Slice};
 
 use crate::operators::ids::{TABLE_BIT, VERTEX_ARRANGEMENTS, cohort_of, errors_of};
 use crate::operators::stored::Stored;
@@ -27,6 +28,8 @@ pub struct Duties {
     pub slice: Option<Slice>,
     /// Whether a bug in an owner's task suspends the views that rest on it, and spares the attempt.
     pub isolates_bugs: bool,
+    /// The same for damaged state, of which no replica has a sound copy.
+    pub isolates_damage: bool,
     pub limits: Limits,
     /// The last epoch's [`Outcome::queues`](crate::Outcome::queues), of all partitions.
     pub queues: BTreeSet<ArrangementId>,
@@ -44,6 +47,18 @@ pub struct Duties {
     pub leaps: [Duration; 2],
     /// Then every child has an owner. If it is ready, they begin on their promoted state.
     pub split: Option<PartitionSplit>,
+}
+
+impl Duties {
+    /// Why a task's views are suspended for its error, if that is not to fail the attempt.
+    pub(crate) fn isolate(&self, error: Error) -> Result<Error> {
+        match error.code {
+            SUSPENDED => Ok(error),
+            Code::INTERNAL if self.isolates_bugs => Ok(SUSPENDED.error(error.message)),
+            Code::CORRUPTED if self.isolates_damage => Ok(error),
+            _ => Err(error),
+        }
+    }
 }
 
 /// One epoch's work.

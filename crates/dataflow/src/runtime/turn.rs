@@ -5,9 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_base::{
-    ArrangementId, Code, Error, PartitionId, Result, WriteAt, codec as stored, env,
-};
+use tidemark_base::{ArrangementId, Error, PartitionId, Result, WriteAt, codec as stored, env};
 use tidemark_catalog::SUSPENDED;
 
 use crate::operators::arrangement::Overlay;
@@ -145,10 +143,8 @@ impl Tasks<'_> {
     ) -> Result<Result<Output>> {
         let isolates_bugs = self.step.duties.isolates_bugs && task.cohort.is_some();
         match if isolates_bugs { env::contain(work) } else { work() } {
-            Err(error)
-                if error.code == SUSPENDED || isolates_bugs && error.code == Code::INTERNAL =>
-            {
-                Ok(Err(SUSPENDED.error(error.message)))
+            Err(error) if error.code == SUSPENDED || task.cohort.is_some() => {
+                self.step.duties.isolate(error).map(Err)
             }
             outcome => outcome.map(Ok),
         }

@@ -60,7 +60,15 @@ impl Connection {
         {
             return Ok(None);
         }
-        let snapshot = open.lock(&(&at_commit | &deleted) | &tested).await?.with_held_rows();
+        let locked = &(&at_commit | &deleted) | &tested;
+        let written = self.transaction.unsaved.iter().flat_map(|it| it.bindings.keys().copied());
+        let mut changed = BTreeSet::from_iter(written.chain(self.transaction.draft.altered()));
+        changed.extend(self.spool().into_iter().flat_map(|it| it.tables()).map(|it| it.id));
+        let keeps_to_them = !refills
+            && deleted.is_empty()
+            && at_commit.is_empty()
+            && changed.difference(&locked).all(|id| is_provisional(*id));
+        let snapshot = open.lock(locked, keeps_to_them).await?.with_held_rows();
         self.check_spool(&snapshot).await?;
         self.test_the_rest(&mut constraints, &snapshot).await?;
         let mut emptied = BTreeSet::new();

@@ -16,16 +16,13 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, GroupId, NodeId, Position, RegionId, Result, env};
 use tidemark_catalog::{Change, ColdChange};
 use tidemark_cluster::requests;
-use tidemark_objects::Stores;
+use tidemark_objects::{MARKER, Stores, store_of};
 
 pub(crate) use self::claims::{Claims, forget_claims, keep_claiming};
 use self::listing::{ListObjects, Listings};
 pub(crate) use self::tending::keep_tending;
 use crate::Node;
 
-/// The object by which a store is known. A node that lacks it, or sees another than its peers,
-/// moves no rows there, for its folder may be a mount that is missing.
-const MARKER: &str = "tidemark-cold-store";
 const CATCH_UP_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
@@ -45,11 +42,6 @@ requests! {
     ReadMarker => Bytes, 580, Control;
     HoldsAny => bool, 581, Bulk;
     ListObjects => Listings, 582, Bulk;
-}
-
-/// The store of something within a cluster's [own folder](Node::own_folder).
-fn store_of(url: &str) -> &str {
-    url.rsplit_once("/cluster-").map_or(url, |(store, _)| store)
 }
 
 impl Node {

@@ -296,6 +296,9 @@ fn pick_workers(context: &Context, count: usize) -> Vec<NodeId> {
     let (own, suspects) = (context.engine.node.id(), context.engine.suspects.list());
     let mut others = context.engine.node.live_nodes();
     others.retain(|node| *node != own && !suspects.contains(node));
+    if let Ok(placement) = context.engine.node.placement() {
+        others.retain(|node| !placement.is_shunned(*node));
+    }
     let start = context.id as usize % others.len().max(1);
     others.rotate_left(start);
     let has_room = || Room::at(context.engine.node.scratch_dir()).check(1).is_ok();

@@ -78,8 +78,13 @@ impl Engine {
                     _ => usize::from(load == 0 && *node != own),
                 };
                 let is_suspect = suspects.contains(node) || is_unfit;
-                let trouble =
-                    (placement.is_down(*node), is_suspect, placement.has_slow_disk(*node));
+                let is_shunned = *node != own && placement.is_shunned(*node);
+                let trouble = (
+                    placement.is_down(*node),
+                    is_shunned,
+                    is_suspect,
+                    placement.has_slow_disk(*node),
+                );
                 (trouble, work, (rank + turn) % replicas.len())
             };
             let untried = replicas.iter().enumerate().filter(|(_, node)| !tried.contains(node));

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::take_arrays;
+use tidemark_base::room::Room;
 use tidemark_base::{Code, Error, Reservation, Result, codec, env};
 use tidemark_sql::batch::{batch_of, size_bytes};
 
@@ -209,6 +210,7 @@ impl Writer {
             let gibibytes = self.engine.spill_budget.limit_bytes() >> 30;
             Code::LIMIT_EXCEEDED.error(format!("queries may spill {gibibytes} GiB on a node"))
         })?;
+        Room::at(self.engine.node.scratch_dir()).check(bytes.len() as u64)?;
         file.file.write_all_at(&bytes, *length)?;
         file.wrote(bytes.len(), false)?;
         *length += bytes.len() as u64;

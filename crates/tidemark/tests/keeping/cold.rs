@@ -522,3 +522,18 @@ async fn the_marker_of_a_refused_setting_does_not_pass_for_the_store() {
     await_cold(&it.cluster, &it.client, 100).await;
     assert_eq!(it.ask("SELECT sum(n) FROM t").await, ["5050"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_missing_object_fails_no_statement_on_another_table() {
+    let it = Tiered::start("1").await;
+    run(&it.client, "CREATE TABLE hot (n int); INSERT INTO hot VALUES (1), (2)").await;
+    run(&it.client, "CREATE MATERIALIZED VIEW hot_count AS SELECT count(*) FROM hot").await;
+    run(&it.client, "CREATE MATERIALIZED VIEW cold_sum AS SELECT sum(n) FROM t").await;
+    run(&it.client, "ALTER SYSTEM SET cold_cache = '0'").await;
+    it.stored().iter().for_each(|path| fs::remove_file(path).unwrap());
+    eventually("the cache has let go", async || refusal(&it.client, TOTALS).await).await;
+    run(&it.client, "CREATE MATERIALIZED VIEW hot_sum AS SELECT sum(n) FROM hot").await;
+    assert_eq!(it.ask("TABLE hot_sum").await, ["3"]);
+    run(&it.client, "TRUNCATE hot").await;
+    assert_eq!(it.ask("SELECT * FROM hot_count, cold_sum").await, ["0 4501500"]);
+}

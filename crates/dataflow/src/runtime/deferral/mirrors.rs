@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_base::{ArrangementId, Code, Error, Result, env};
+use tidemark_base::{ArrangementId, Error, Result, env};
 use tidemark_catalog::SUSPENDED;
 use tidemark_state::{KeyRange, Next, StateRead, Visit};
 
@@ -65,8 +65,8 @@ pub(super) fn install(step: &Step, workspace: &mut Workspace, threads: usize) ->
         });
         for (it, mirror) in made.into_iter().flatten() {
             match mirror {
-                Err(bug) if step.duties.isolates_bugs && bug.code == Code::INTERNAL => {
-                    deferrals.losses.push((it.task, SUSPENDED.error(bug.message)));
+                Err(error) if error.code != SUSPENDED => {
+                    deferrals.losses.push((it.task, step.duties.isolate(error)?));
                 }
                 mirror => _ = known.insert(it.state, Arc::new(mirror?)),
             }

@@ -7,8 +7,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tidemark_base::{
-    ArrangementId, Code, Error, PartitionId, RelationId, Result, Timestamp, WriteAt,
-    codec as stored,
+    ArrangementId, Error, PartitionId, RelationId, Result, Timestamp, WriteAt, codec as stored,
 };
 use tidemark_catalog::SUSPENDED;
 
@@ -197,8 +196,8 @@ impl Deferring {
         let queue = self.queues.iter_mut().find(|it| it.deferral.task == drain.task());
         let (queue, Stripe { rows, since, .. }) = (queue.expect("it gave the drain"), drain.stripe);
         match outcome {
-            Err(bug) if step.duties.isolates_bugs && bug.code == Code::INTERNAL => {
-                queue.fault = Some(SUSPENDED.error(bug.message));
+            Err(error) if error.code != SUSPENDED => {
+                queue.fault = Some(step.duties.isolate(error)?)
             }
             outcome => {
                 let Drained { keys, groups } = outcome?;
