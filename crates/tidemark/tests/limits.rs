@@ -317,6 +317,44 @@ async fn damaged_view_state_is_never_served_and_is_replaced() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damage_to_the_only_copy_of_a_view_suspends_only_that_view() {
+    let mut cluster = Cluster::start(&["--nodes", "1"]).await;
+    let client = cluster.connect(0).await;
+    let fill =
+        |note| format!("INSERT INTO notes SELECT g, {note} FROM generate_series(1, 200000) g");
+    for sql in [
+        "CREATE TABLE notes (id int, note text); CREATE TABLE alarms (id int)",
+        "CREATE MATERIALIZED VIEW big AS SELECT id, max(note) FROM notes GROUP BY 1",
+        "CREATE MATERIALIZED VIEW alarm_count AS SELECT count(*) FROM alarms",
+        &fill("md5(g::text)"),
+        "SELECT count(*) FROM big",
+    ] {
+        client.batch_execute(sql).await.unwrap();
+    }
+    // The first start saves what it replays, and after the second only the files have that.
+    cluster.kill(&[0]).await;
+    cluster.restart(0);
+    let runs = checkpointed_runs(&cluster.nodes[0].dir).await;
+    cluster.kill(&[0]).await;
+    cluster.restart(0);
+    cluster.await_ready().await;
+    runs.into_iter().filter(|path| path.exists()).for_each(|path| drop(damage_largest(vec![path])));
+    let client = cluster.connect(0).await;
+    for sql in ["SET statement_timeout = '2min'", &fill("'z'"), "INSERT INTO alarms VALUES (1)"] {
+        client.batch_execute(sql).await.unwrap();
+    }
+    assert_eq!(rows(&client, "TABLE alarm_count").await.unwrap(), ["1"]);
+    let count = "SELECT count(*) FROM big WHERE max = 'z'";
+    eventually("the view says why it is suspended", async || {
+        let said = format!("{:?}", rows(&client, count).await.unwrap_err());
+        (said.contains("is suspended") && said.contains(".runs")).then_some(())
+    })
+    .await;
+    client.batch_execute("ALTER MATERIALIZED VIEW big RESUME").await.unwrap();
+    assert_eq!(rows(&client, count).await.unwrap(), ["200000"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_damaged_log_is_never_served_and_is_replaced() {
     let mut cluster = Cluster::start(&[]).await;
     let mut noise = Noise::create(&cluster).await;
