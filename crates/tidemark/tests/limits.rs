@@ -347,7 +347,7 @@ async fn damage_to_the_only_copy_of_a_view_suspends_only_that_view() {
     let count = "SELECT count(*) FROM big WHERE max = 'z'";
     eventually("the view says why it is suspended", async || {
         let said = format!("{:?}", rows(&client, count).await.unwrap_err());
-        (said.contains("is suspended") && said.contains(".runs")).then_some(())
+        (said.contains("is suspended") && said.contains("is damaged")).then_some(())
     })
     .await;
     client.batch_execute("ALTER MATERIALIZED VIEW big RESUME").await.unwrap();
