@@ -87,6 +87,15 @@ impl Relation {
         positions
     }
 
+    /// The positions that no column takes its values from, as theirs has been dropped.
+    pub fn dropped_positions(&self) -> impl Iterator<Item = usize> {
+        let Design { hidden, fallbacks, .. } = &*self.design;
+        hidden.iter().copied().filter(|&at| {
+            let is_marker = at > 0 && fallbacks.contains_key(&(at - 1));
+            !is_marker && hidden.contains(&self.position_of_id(self.design.id_at(at)))
+        })
+    }
+
     /// The column at a visible position, as SQL sees it.
     pub fn declared(&self, position: usize) -> Column {
         Column { nullable: !self.is_required(position), ..self.columns[position].clone() }

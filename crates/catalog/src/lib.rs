@@ -221,6 +221,9 @@ pub struct Relation {
     /// Of a view that is being created: what it is to take over from the one that it replaces.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub inherits: Option<Inheritance>,
+    /// Of a table that was restored by itself: the backup, and its id there.
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub restored_from: Option<(tidemark_base::BackupId, RelationId)>,
 }
 
 /// What a stream's last `TRUNCATE` removed.
@@ -378,6 +381,7 @@ impl Relation {
             source_versions: BTreeMap::new(),
             seen_columns: BTreeMap::new(),
             inherits: None,
+            restored_from: None,
         }
     }
 

@@ -63,10 +63,7 @@ impl Relation {
 
 impl Catalog {
     /// These relations, and all that [need](Relation::needs) them, however indirectly.
-    pub(crate) fn with_all_dependents(
-        &self,
-        mut reached: BTreeSet<RelationId>,
-    ) -> BTreeSet<RelationId> {
+    pub fn with_all_dependents(&self, mut reached: BTreeSet<RelationId>) -> BTreeSet<RelationId> {
         loop {
             let known = reached.len();
             for view in self.defined() {

@@ -29,6 +29,8 @@ const MAX_FILE_BYTES: usize = 16 << 20;
 const FILES_PER_BUDGET: usize = 16;
 /// One is being encoded, one waits, and one is being sent.
 const FILES_IN_MEMORY: usize = 3;
+/// Each column has its own pages and compressors, for reading and for writing.
+const COLUMN_BYTES: usize = 128 << 10;
 /// On average, a keyed table's rows are encoded so many at a time, and a file ends after so many.
 const KEYED_BATCH_ROWS: u64 = 1 << 11;
 const KEYED_FILE_ROWS: u64 = 1 << 16;
@@ -100,21 +102,20 @@ impl Node {
     async fn start_dump(&self, held: &Held, share: Share, unchanged: Vec<Stretch>) -> Result<Dump> {
         let (rows, budget) = (self.rows_of(held, share)?, &self.budgets.queries);
         let file_bytes = MAX_FILE_BYTES.min(budget.limit_bytes() / FILES_PER_BUDGET);
-        let memory = budget.reserve(file_bytes * FILES_IN_MEMORY).await?;
-        let names = match held.sources[&share] {
-            Source::Stream(id, _) | Source::Keyed(id, _) => {
-                let table = held.catalog.get(id)?;
-                (0..table.columns.len()).map(|at| table.name_in_files(at)).collect()
-            }
-            _ => Vec::new(),
+        let table = match held.sources[&share] {
+            Source::Stream(id, _) | Source::Keyed(id, _) => Some(held.catalog.get(id)?.clone()),
+            _ => None,
         };
+        let columns = table.as_ref().map_or(0, |it| it.columns.len());
+        let bytes = file_bytes * FILES_IN_MEMORY + columns * COLUMN_BYTES;
+        let memory = budget.reserve(bytes.min(budget.limit_bytes() * 3 / 4)).await?;
         let (sender, files) = mpsc::channel(1);
         tokio::task::spawn_blocking(move || {
             let unwanted = |_| Code::CANCELED.error("the backup has gone");
             let send = |file| sender.blocking_send(Ok(Some(file))).map_err(unwanted);
             let outcome = env::contain(|| {
                 let mut encoder = Encoder::new(file_bytes, rows.measure(), &send);
-                encoder.names = names;
+                encoder.table = table;
                 rows.read(&unchanged, &mut encoder)?;
                 encoder.finish()
             });

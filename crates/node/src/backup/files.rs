@@ -7,11 +7,11 @@ use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayRef, AsArray, BinaryBuilder, Int32Array, Int64Array, IntervalMonthDayNanoArray,
-    RecordBatch, StructArray, UInt64Builder,
+    RecordBatch, StructArray, UInt64Builder, new_null_array,
 };
 use arrow::datatypes::{
     DataType, Decimal128Type, Field, Int32Type, Int64Type, IntervalMonthDayNano,
-    IntervalMonthDayNanoType, Schema, UInt64Type,
+    IntervalMonthDayNanoType, UInt64Type,
 };
 use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
@@ -22,6 +22,7 @@ use parquet::schema::types::ColumnPath;
 use tidemark_base::{ArrangementId, Code, Error, Result};
 use tidemark_catalog::{ColumnType, Relation};
 use tidemark_sql::value::array::map_elements;
+use tidemark_sql::{Writer, Zone};
 use tidemark_storage::SavedNames;
 
 use super::{File, Stretch};
@@ -31,6 +32,8 @@ pub const BATCH_BYTES: usize = 1 << 20;
 /// A row group is closed once its rows measure this much. A restore saves it whole, so it must fit
 /// the smallest node's memory for writes.
 pub const GROUP_BYTES: usize = 4 << 20;
+/// Each takes memory before it has a value, and a wider row group has too few rows to gain by one.
+const MAX_DICTIONARIES: usize = 200;
 
 fn malformed(error: impl std::fmt::Display) -> Error {
     Code::CORRUPTED.error(format!("the file is not as a backup writes it: {error}"))
@@ -46,8 +49,8 @@ pub struct Encoder<'a> {
     send: &'a dyn Fn(File) -> Result<()>,
     /// The stretch that the open file is of.
     pub stretch: Option<Stretch>,
-    /// The names of the columns, if they are a table's.
-    pub names: Vec<String>,
+    /// The table, if the rows are one's.
+    pub table: Option<Arc<Relation>>,
     writer: Option<ArrowWriter<Vec<u8>>>,
     rows: u64,
     group_bytes: usize,
@@ -55,8 +58,8 @@ pub struct Encoder<'a> {
 
 impl<'a> Encoder<'a> {
     pub fn new(file_bytes: usize, measure: Measure, send: &'a dyn Fn(File) -> Result<()>) -> Self {
-        let (stretch, names, writer) = Default::default();
-        Self { file_bytes, measure, send, stretch, names, writer, rows: 0, group_bytes: 0 }
+        let (stretch, table, writer) = Default::default();
+        Self { file_bytes, measure, send, stretch, table, writer, rows: 0, group_bytes: 0 }
     }
 
     pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
@@ -68,7 +71,11 @@ impl<'a> Encoder<'a> {
             self.push(&batch.slice(0, rows / 2))?;
             return self.push(&batch.slice(rows / 2, rows - rows / 2));
         }
-        let stored = to_stored(batch, &self.names).map_err(Error::internal)?;
+        if bytes > GROUP_BYTES {
+            // A long row may need all of a message.
+            self.finish()?;
+        }
+        let stored = self.table.as_ref().map_or(Ok(batch.clone()), |it| to_stored(batch, it))?;
         let writer = match &mut self.writer {
             Some(writer) => writer,
             none => none.insert(start_file(&stored)?),
@@ -97,6 +104,7 @@ impl<'a> Encoder<'a> {
 fn start_file(rows: &RecordBatch) -> Result<ArrowWriter<Vec<u8>>> {
     let mut properties = WriterProperties::builder()
         .set_compression(Compression::ZSTD(Default::default()))
+        .set_dictionary_enabled(rows.num_columns() <= MAX_DICTIONARIES)
         .set_statistics_enabled(EnabledStatistics::Chunk);
     for field in rows.schema_ref().fields() {
         let path = || ColumnPath::from(field.name().as_str());
@@ -112,12 +120,18 @@ fn start_file(rows: &RecordBatch) -> Result<ArrowWriter<Vec<u8>>> {
         .map_err(Error::internal)
 }
 
-fn to_stored(batch: &RecordBatch, names: &[String]) -> arrow::error::Result<RecordBatch> {
-    let columns = batch.columns().iter().map(stored_column).collect::<Vec<_>>();
-    let own = batch.schema_ref().fields().iter().map(|it| it.name()).skip(names.len());
-    let fields = names.iter().chain(own).zip(&columns);
-    let fields = fields.map(|(name, column)| Field::new(name, column.data_type().clone(), true));
-    RecordBatch::try_new(Arc::new(Schema::new(fields.collect::<Vec<_>>())), columns)
+/// A dropped column has only what a new row would.
+fn to_stored(batch: &RecordBatch, table: &Relation) -> Result<RecordBatch> {
+    let (mut columns, rows) = (batch.columns().to_vec(), batch.num_rows());
+    for at in table.dropped_positions() {
+        columns[at] = match table.default_at(at) {
+            Some(_) => Writer::new(Default::default(), Zone::UTC, "").defaults(table, at, rows)?,
+            None => new_null_array(columns[at].data_type(), rows),
+        };
+    }
+    let named = |(at, column)| (table.name_in_files(at), stored_column(column), true);
+    RecordBatch::try_from_iter_with_nullable(columns.iter().enumerate().map(named))
+        .map_err(Error::internal)
 }
 
 fn stored_column(column: &ArrayRef) -> ArrayRef {

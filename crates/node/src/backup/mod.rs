@@ -12,14 +12,17 @@
 //! | `restoring` | saving each file's rows exactly once, then opening the cluster |
 //! | `stretches` | telling which rows an earlier backup has |
 //! | `one_table` | restoring a table into a running cluster |
+//! | `views`, `loads` | that table's views, and the records of its loads |
 
 mod dumping;
 mod files;
 mod holding;
+mod loads;
 mod names;
 mod one_table;
 mod restoring;
 mod stretches;
+mod views;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,19 +30,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidemark_base::release::Since;
 use tidemark_base::{
     BackupId, ClusterId, CohortId, Epoch, Error, GroupId, PartitionId, RegionId, RelationId,
     Timestamp,
 };
-use tidemark_catalog::Catalog;
+use tidemark_catalog::{Catalog, Relation};
 use tidemark_cluster::requests;
 
 pub(crate) use holding::Holds;
 pub use holding::LEASE;
 pub(crate) use one_table::check_writable;
-pub use one_table::views_over;
 pub(crate) use restoring::keep_founding;
 pub use stretches::Stretch;
+pub use views::views_over;
 
 use crate::Node;
 
@@ -227,6 +231,30 @@ pub struct FinishTable {
     /// How many the backup has.
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
     pub rows: Option<u64>,
+    /// As in [`BeginTable`].
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub keeps_history: bool,
+}
+
+/// Replies as [`BeginTable`] does if an earlier run has restored the table, and it lacks some views.
+#[derive(Serialize, Deserialize)]
+pub struct FindRestored {
+    pub outline: Outline,
+    pub table: RelationId,
+    pub since: Since<5>,
+}
+
+/// Gives a table of [`BeginTable`] its records in one file of the backup's `tidemark_loads`.
+#[derive(Serialize, Deserialize)]
+pub struct AdoptLoads {
+    pub backup: BackupId,
+    pub number: u32,
+    pub ledger: Relation,
+    /// What those records call the table.
+    pub load_id: String,
+    pub table: RelationId,
+    pub parquet: Bytes,
+    pub since: Since<5>,
 }
 
 requests! {
@@ -244,6 +272,8 @@ requests! {
     Compare => Vec<Stretch>, 583, Bulk;
     BeginTable => (RelationId, Vec<String>), 584, Bulk;
     FinishTable => Vec<Error>, 585, Bulk;
+    FindRestored => Option<(RelationId, Vec<String>)>, 596, Bulk;
+    AdoptLoads => (), 597, Bulk;
 }
 
 impl Node {
@@ -271,6 +301,8 @@ impl Node {
         self.serve(Self::finish_restore);
         self.serve(Self::begin_table);
         self.serve(Self::finish_table);
+        self.serve(Self::find_restored);
+        self.serve(Self::adopt_loads);
     }
 
     fn serve<R: tidemark_net::Request, F>(self: &Arc<Self>, answer: fn(Arc<Self>, R) -> F)

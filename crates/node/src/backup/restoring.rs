@@ -42,7 +42,7 @@ const WRITES_AT_ONCE: usize = 32;
 const BUSY_PAUSE: Duration = Duration::from_millis(100);
 const BUSY_PATIENCE: Duration = Duration::from_secs(30);
 /// A row group's columns, their copies by home, and the writes made of those.
-const GROUP_MEMORY_BYTES: usize = 16 << 20;
+pub(super) const GROUP_MEMORY_BYTES: usize = 16 << 20;
 /// How often a node looks for the groups that a restore has placed, and not founded.
 const FOUND_EVERY: Duration = Duration::from_secs(2);
 /// A refusal names at most this many views.
@@ -324,7 +324,12 @@ impl Node {
         groups.try_for_each_concurrent(GROUPS_AT_ONCE, load_group).await
     }
 
-    async fn save_restored(&self, region: RegionId, write: Write, name: &str) -> Result<()> {
+    pub(super) async fn save_restored(
+        &self,
+        region: RegionId,
+        write: Write,
+        name: &str,
+    ) -> Result<()> {
         let started = Instant::now();
         loop {
             match self.save_for(region, write.clone(), Some(name.into()), "", NAME_RETENTION).await
@@ -388,7 +393,7 @@ pub(super) fn check_count(
 }
 
 /// One write for each home that the rows have. Rows without a home go `anywhere`.
-fn writes_of(
+pub(super) fn writes_of(
     table: &Relation,
     rows: &RecordBatch,
     regions: &tidemark_base::Homes,

@@ -8,12 +8,14 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use tidemark_base::{Code, release};
+use tidemark_base::release::{self, Since};
+use tidemark_base::{Code, RelationId};
 use tidemark_catalog::Relation;
+use tidemark_catalog::access::load_id;
 use tidemark_net::{Net, Request};
 use tidemark_node::backup::{
-    BeginRestore, BeginTable, Contents, EndTier, FinishRestore, FinishTable, LoadFile, Restoring,
-    RoomForFiles, views_over,
+    AdoptLoads, BeginRestore, BeginTable, Contents, EndTier, FindRestored, FinishRestore,
+    FinishTable, LoadFile, Restoring, RoomForFiles, views_over,
 };
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 use tokio::time::sleep;
@@ -84,7 +86,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (outline, may_forget) = (&manifest.outline, args.forget_expired);
     let mut nodes =
         Nodes { net: Net::client(&secret), addresses, rooms: Vec::new(), turn: 0.into() };
-    if manifest.format > release::in_force() {
+    if manifest.format > release::in_force() || table.is_some() {
         // Any answer tells the cluster's version.
         nodes.call(Duration::ZERO, || RoomForFiles).await.context("cannot restore")?;
         release::require(manifest.format, "this backup")?;
@@ -119,7 +121,7 @@ fn parse_name(name: &str) -> anyhow::Result<String> {
     Ok(name.into())
 }
 
-/// Leaves a backup only the files of one table, and returns that.
+/// Leaves a backup only the files of one table and of the loads, and returns that table.
 fn narrow(manifest: &mut Manifest, name: &str) -> anyhow::Result<Arc<Relation>> {
     ensure!(
         manifest.outline.cluster.is_some(),
@@ -127,14 +129,16 @@ fn narrow(manifest: &mut Manifest, name: &str) -> anyhow::Result<Arc<Relation>> 
     );
     let table = manifest.outline.catalog.find(name).context("it is not in the backup")?.clone();
     ensure!(!table.is_view(), "{name} is a view; name its table, with --with-views");
+    let ledgers = manifest.outline.catalog.live().filter(|it| it.is_sound_load_ledger());
+    let wanted = Vec::from_iter(ledgers.chain([&table]).map(|it| Contents::Table(it.id)));
     // Its tiers have only expired rows, which the new table would not know for such.
-    manifest.files.retain(|file| file.contents == Contents::Table(table.id));
+    manifest.files.retain(|file| wanted.contains(&file.contents));
     Ok(table)
 }
 
 async fn restore_table(
     mut nodes: Nodes,
-    (place, Manifest { outline, files, .. }): (&Place, &Manifest),
+    (place, manifest @ Manifest { outline, .. }): (&Place, &Manifest),
     old: &Relation,
     args: &Args,
 ) -> anyhow::Result<()> {
@@ -146,26 +150,35 @@ async fn restore_table(
         name: name.clone(),
         keeps_history,
     };
-    let (table, addresses) = nodes.call(Duration::ZERO, begin).await.context("cannot restore")?;
-    nodes.turn_to(addresses);
-    say(format_args!("restoring {name} as of epoch {} from {place}", outline.epoch));
-    let (backup, contents, progress) = (outline.id, Contents::Table(table), Progress::start());
-    let load_file = async |(number, file): (u32, &Entry)| {
-        let request = |parquet| LoadFile { backup, number, contents, is_alone: true, parquet };
-        nodes.load((place, file), request).await.map(|()| progress.add(file))
+    let mut found = None;
+    if let (true, Ok(since)) = (args.with_views, Since::require("a rerun")) {
+        let find = || FindRestored { outline: outline.clone(), table: old.id, since };
+        found = nodes.call(Duration::ZERO, find).await.context("cannot restore")?;
+    }
+    let is_loaded = found.is_some();
+    let (table, addresses) = match found {
+        Some(found) => found,
+        None => nodes.call(Duration::ZERO, begin).await.context("cannot restore")?,
     };
-    let (all, jobs) = (stream::iter((0..).zip(files)), args.jobs.in_all(nodes.addresses.len()));
-    let loaded = all.map(Ok).try_for_each_concurrent(jobs, &load_file).await;
-    loaded.context("the restore is unfinished; run it again, or drop the table")?;
-    drop(progress);
+    nodes.turn_to(addresses);
+    if is_loaded {
+        say(format_args!(
+            "{name} was restored from this backup before; only its views are created"
+        ));
+    } else {
+        say(format_args!("restoring {name} as of epoch {} from {place}", outline.epoch));
+        let loaded = load_table(&nodes, (place, manifest), (old, table), &args.jobs).await;
+        loaded.context("the restore is unfinished; run it again, or drop the table")?;
+    }
     let views = if args.with_views { views_over(&outline.catalog, old.id) } else { Vec::new() };
-    let rows: u64 = files.iter().map(|file| file.rows).sum();
+    let rows = manifest.table_rows().get(&old.id).copied().unwrap_or(0);
     let finish = || FinishTable {
         rows: Some(rows),
         outline: outline.clone(),
         old: old.id,
         new: table,
         with_views: args.with_views,
+        keeps_history,
     };
     let failures = nodes.call(PATIENCE, finish).await.context("cannot finish the restore")?;
     say(format_args!(
@@ -174,6 +187,32 @@ async fn restore_table(
     ));
     ensure!(failures.is_empty(), "{}", failures.iter().join("\n"));
     Ok(())
+}
+
+async fn load_table(
+    nodes: &Nodes,
+    (place, Manifest { outline, files, .. }): (&Place, &Manifest),
+    (old, table): (&Relation, RelationId),
+    jobs: &Jobs,
+) -> anyhow::Result<()> {
+    let (backup, contents, progress) = (outline.id, Contents::Table(table), Progress::start());
+    let load_file = async |(number, file): (u32, &Entry)| {
+        let of = outline.catalog.get(file.table().unwrap_or(old.id))?;
+        if of.id == old.id {
+            let request = |parquet| LoadFile { backup, number, contents, is_alone: true, parquet };
+            nodes.load((place, file), request).await?;
+        } else if let Ok(since) = Since::require("restoring a table's loads") {
+            let request = |parquet| {
+                let (ledger, load_id) = (Relation::clone(of), load_id(old.oid(), old.truncations));
+                AdoptLoads { backup, number, ledger, load_id, table, parquet, since }
+            };
+            nodes.load((place, file), request).await?;
+        }
+        progress.add(file);
+        anyhow::Ok(())
+    };
+    let all = stream::iter((0..).zip(files)).map(Ok);
+    all.try_for_each_concurrent(jobs.in_all(nodes.addresses.len()), &load_file).await
 }
 
 async fn load(
@@ -236,10 +275,10 @@ impl Nodes {
         self.addresses = addresses;
     }
 
-    async fn load(
+    async fn load<R: Request<Reply = ()>>(
         &self,
         (place, file): (&Place, &Entry),
-        request: impl Fn(Bytes) -> LoadFile,
+        request: impl Fn(Bytes) -> R,
     ) -> anyhow::Result<()> {
         let parquet = file.read(place).await?;
         let loaded = self.send(PATIENCE, file.bytes, || request(parquet.clone())).await;

@@ -26,6 +26,7 @@ mod large_catalog;
 mod late;
 mod lineage;
 mod lives;
+mod one_table;
 mod payloads;
 mod retention;
 mod sampler;
