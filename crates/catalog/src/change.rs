@@ -77,6 +77,8 @@ pub enum Change {
         erasure: crate::Erasure,
         author: RoleId,
     },
+    /// Gives a table's fence another reason.
+    Refence(RelationId, String, tidemark_base::release::Since<5>),
 }
 
 impl Change {
@@ -184,6 +186,10 @@ impl Catalog {
             Change::Resume(view) => next.resume(self.get(view)?.id, expired)?,
             Change::Sink(change) => next.change_sink(change)?,
             Change::Source(change) => next.change_source(change)?,
+            Change::Refence(table, reason, _) => {
+                next.lift_fence(self.get(table)?.id);
+                next.fence(table, reason);
+            }
             Change::Accept(relation) => next.lift_fence(self.get(relation)?.id),
         }
         next.forget_unused();

@@ -60,6 +60,11 @@ pub fn written(schema: Option<&str>, own: &str) -> String {
     schema.map_or_else(|| own.into(), |schema| format!("{schema}{AFTER_SCHEMA}{own}"))
 }
 
+/// What a materialized view calls a name in the query of a plain view that it reads.
+pub fn written_in(view: tidemark_base::RelationId, name: &str) -> String {
+    written(Some(&format!("{view}.")), name)
+}
+
 /// The inverse of [`written`].
 pub fn parts_of(written: &str) -> (Option<&str>, &str) {
     written.split_once(AFTER_SCHEMA).map_or((None, written), |(schema, own)| (Some(schema), own))

@@ -225,7 +225,7 @@ impl Tables for Sources<'_> {
 
     fn table_in(&mut self, view: &Relation, name: &str, id: RelationId) -> Result<Table> {
         // No schema's name has a dot.
-        let key = written(Some(&format!("{}.", view.id)), name);
+        let key = tidemark_catalog::names::written_in(view.id, name);
         let relation = match self.fixed {
             None => self.catalog.get(id)?,
             Some(_) => self.meant(&key).ok_or_else(|| undefined_table(&shown(name)))?,

@@ -61,7 +61,9 @@ impl Node {
         if self.catalog().await?.find(&old.name).is_err() {
             let new = Relation::new(&old.name, old.columns.clone(), old.kind.clone());
             match self.create_table(Relation { design: old.design.clone(), ..new }).await {
-                Err(error) if error.code == Code::DUPLICATE_TABLE => {}
+                Err(error) if error.code == Code::DUPLICATE_TABLE => {
+                    self.await_definitions().await.map(drop)?
+                }
                 outcome => outcome?,
             }
         }

@@ -5,10 +5,11 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use tidemark_base::{BackupId, Code, Error, RelationId, Result, Timestamp, release};
+use tidemark_base::release::Since;
+use tidemark_base::{BackupId, Code, Epoch, Error, RelationId, Result, Timestamp, release};
 use tidemark_catalog::access::{AccessChange, Commented, RoleId};
 use tidemark_catalog::names::{PUBLIC, undefined_schema};
-use tidemark_catalog::{Catalog, Relation};
+use tidemark_catalog::{Catalog, Change, Relation};
 use tidemark_storage::Bindings;
 
 use super::restoring::check_count;
@@ -16,13 +17,16 @@ use super::{BeginTable, FindRestored, FinishTable, views_over};
 use crate::Node;
 
 const RESTORING: &str = "it is being restored from";
-/// Only a fence that has kept out every node's writes says so. Nodes of 0.3.0 let them in.
+/// The fences of 0.3.0 lack this, and let writes in.
 const UNWRITTEN: &str = ", and takes no writes";
 
-fn fence_for(backup: BackupId, table: &Relation) -> String {
-    let own = table.fence.as_ref().map(|reason| format!(", where {reason}")).unwrap_or_default();
-    let unwritten = if release::in_force() >= 5 { UNWRITTEN } else { "" };
-    format!("{RESTORING} {} in backup {backup}{own}{unwritten}", table.name)
+/// It names the era, since a recovery may lose rows that have been counted.
+fn fence_for(backup: BackupId, table: &Relation, epoch: Epoch) -> Option<String> {
+    Some(format!(
+        "{RESTORING} {} in backup {backup}, in era {}{UNWRITTEN}",
+        table.name,
+        epoch.era()
+    ))
 }
 
 pub(crate) fn check_writable(table: &Relation) -> Result<()> {
@@ -58,6 +62,7 @@ impl Node {
     ) -> Result<(RelationId, Vec<String>)> {
         let BeginTable { outline, table, name, keeps_history } = asked;
         let now = self.snapshot(&[]).await?;
+        release::require(5, "restoring one table")?;
         if keeps_history {
             let successors = self.successors(&outline, table)?;
             successors.check_history(&views_over(&outline.catalog, table), &now)?;
@@ -70,7 +75,7 @@ impl Node {
             }
             _ => {}
         }
-        let fence = Some(fence_for(outline.id, old));
+        let fence = fence_for(outline.id, old, now.epoch);
         if let Ok(found) = now.catalog.find(&name) {
             if !found.fence.as_ref().is_some_and(|reason| reason.ends_with(UNWRITTEN)) {
                 return Err(Code::DUPLICATE_TABLE.error(format!(
@@ -108,14 +113,25 @@ impl Node {
 
     pub(super) async fn finish_table(self: Arc<Self>, asked: FinishTable) -> Result<Vec<Error>> {
         let FinishTable { outline, old, new, with_views, rows, keeps_history } = asked;
-        let (was, table) =
-            (outline.catalog.get(old)?, self.flush().await?.catalog.get(new)?.clone());
+        let now = self.flush().await?;
+        let (was, table) = (outline.catalog.get(old)?, now.catalog.get(new)?.clone());
+        let fence = fence_for(outline.id, was, now.epoch);
+        drop(now);
         // Otherwise this is a repeat, and the table may have taken writes.
         if is_being_restored(&table) {
+            if table.fence != fence {
+                let why =
+                    "the cluster was recovered meanwhile, and may have lost rows; run it again";
+                return Err(Code::WRONG_STATE.error(why));
+            }
             self.check_table(was, &table, rows).await?;
             self.copy_comments(&outline.catalog, was, &table.name).await?;
-            if was.fence.is_none() {
-                self.accept(new).await?;
+            match &was.fence {
+                None => self.accept(new).await?,
+                Some(reason) => {
+                    let reason = format!("it was so in its backup ({reason})");
+                    self.define(Change::Refence(new, reason, Since::require("a restore")?)).await?
+                }
             }
         }
         match with_views {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use tidemark_base::{Code, Error, RelationId, Result, Timestamp};
+use tidemark_catalog::names::written_in;
 use tidemark_catalog::{Catalog, Change, Kind, Relation, RetentionClock};
 use tidemark_cluster::Need;
 use tidemark_meta::expired;
@@ -161,6 +162,13 @@ impl Successors<'_> {
         let backup = &self.outline.catalog;
         check_schema(&view.name, backup, catalog)?;
         backup.refusal_to_fill(view.id).map_or(Ok(()), Err)?;
+        if view.is_materialized()
+            && view.is_of_earlier_release()
+            && view.query().is_some_and(tidemark_sql::was_parsed_otherwise)
+        {
+            return Err(Code::WRONG_STATE
+                .error("its SQL is an earlier release's, and means something else now"));
+        }
         let mut copy = Relation {
             time_column: view.time_column,
             retention: view.retention,
@@ -169,14 +177,26 @@ impl Successors<'_> {
             design: view.design.clone(),
             ..Relation::new(&view.name, view.columns.clone(), self.kind_of(view, catalog)?)
         };
+        let key = |old: &String| {
+            for plain in view.inlined.values() {
+                if let Some(name) = old.strip_prefix(&written_in(plain.id, "")) {
+                    return Ok(written_in(self.of(plain.id, catalog)?.id, name));
+                }
+            }
+            Ok::<_, Error>(old.clone())
+        };
         for (name, plain) in &view.inlined {
             let new = self.of(plain.id, catalog)?;
             let own = Relation { id: new.id, kind: new.kind.clone(), ..Relation::clone(plain) };
-            copy.inlined.insert(name.clone(), own.into());
+            copy.inlined.insert(key(name)?, own.into());
+        }
+        if let Kind::View { sources, .. } = &mut copy.kind {
+            *sources =
+                sources.iter().map(|(name, id)| Ok((key(name)?, *id))).collect::<Result<_>>()?;
         }
         for (_, id) in view.named() {
             let new = self.of(id, catalog)?;
-            // Without any, its SQL is read as by the release that defined it.
+            // Without any, it is planned as the release that defined it did.
             if !view.is_of_earlier_release() {
                 copy.source_versions.insert(new.id, new.schema_version);
             }

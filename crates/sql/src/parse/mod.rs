@@ -58,6 +58,11 @@ pub(crate) fn parse_lax(sql: &str) -> Result<Vec<Statement>> {
     Parser { is_lax: true, ..Parser::new(sql)? }.whole(Parser::statements)
 }
 
+/// Whether releases before 0.3.0 took it for something else, as with the alias `asof`.
+pub fn was_parsed_otherwise(sql: &str) -> bool {
+    matches!((parse(sql), parse_lax(sql)), (Ok(now), Ok(then)) if now != then)
+}
+
 pub fn parse_expr(sql: &str) -> Result<Expr> {
     parse_rest_as_expr(Lexer::new(sql))
 }

@@ -150,8 +150,9 @@ async fn restore_table(
         name: name.clone(),
         keeps_history,
     };
-    let mut found = None;
-    if let (true, Ok(since)) = (args.with_views, Since::require("a rerun")) {
+    // A node of 0.3.0 would let writes into the unfinished table.
+    let (since, mut found) = (Since::require("restoring one table")?, None);
+    if args.with_views {
         let find = || FindRestored { outline: outline.clone(), table: old.id, since };
         found = nodes.call(Duration::ZERO, find).await.context("cannot restore")?;
     }
@@ -201,7 +202,8 @@ async fn load_table(
         if of.id == old.id {
             let request = |parquet| LoadFile { backup, number, contents, is_alone: true, parquet };
             nodes.load((place, file), request).await?;
-        } else if let Ok(since) = Since::require("restoring a table's loads") {
+        } else {
+            let since = Since::require("restoring one table")?;
             let request = |parquet| {
                 let (ledger, load_id) = (Relation::clone(of), load_id(old.oid(), old.truncations));
                 AdoptLoads { backup, number, ledger, load_id, table, parquet, since }

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use tidemark_base::ClusterId;
 
 use super::claim;
 use super::manifest::{Damaged, Entry, Manifest, NAME};
@@ -113,6 +114,19 @@ impl<'a> Series<'a> {
             }
         }
         Ok(None)
+    }
+
+    /// Whether each manifest still names this cluster, however damaged it is. Other programs write
+    /// files of that name too.
+    pub async fn all_name(&self, cluster: Option<ClusterId>) -> anyhow::Result<bool> {
+        let field = format!("\"cluster\": {}", serde_json::to_string(&cluster)?);
+        for folder in self.folders.values() {
+            let text = self.place.get(&format!("{folder}{NAME}")).await?.unwrap_or_default();
+            if memchr::memmem::find(&text, field.as_bytes()).is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Fails unless a file is there, with its size.

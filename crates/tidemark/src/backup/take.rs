@@ -116,15 +116,18 @@ async fn take(
     let mut series = Series::list(place).await?;
     let ((number, folder), (written, tries)) = (series.next()?, <_>::default());
     claim.renew().await?;
-    series.tidy().await?;
+    let newest = series.newest_sound().await?;
+    if newest.is_some() {
+        series.tidy().await?;
+    }
     let mut to = Destination { place, number, folder, earlier: None, written, tries };
-    if let Some(mut newest) = series.newest_sound().await? {
+    if let Some(mut newest) = newest {
         newest.files.retain(|_| !args.full);
         to.earlier = Some(Earlier::new(newest, place, args.jobs.in_all(addresses.len())).await);
     }
     let mut tries = 1;
     let manifest = loop {
-        match copy_epoch(&to, &args.jobs, (&mut addresses, &net)).await {
+        match copy_epoch((&to, &series), &args.jobs, (&mut addresses, &net)).await {
             Err(error) if is_epoch_lost(&error) && tries < MAX_EPOCHS_TRIED => {
                 warn(format_args!("beginning again with a new epoch: {}", error.root_cause()))
             }
@@ -155,7 +158,7 @@ fn is_epoch_lost(error: &anyhow::Error) -> bool {
 
 /// Adds the nodes that it learns of to `addresses`.
 async fn copy_epoch(
-    to: &Destination<'_>,
+    (to, series): (&Destination<'_>, &Series<'_>),
     jobs: &Jobs,
     (addresses, net): (&mut Vec<String>, &Net),
 ) -> anyhow::Result<Manifest> {
@@ -165,10 +168,14 @@ async fn copy_epoch(
     let others = Vec::from_iter(nodes.iter().filter(|it| !addresses.contains(it)).cloned());
     addresses.extend(others);
     let (place, number) = (to.place, to.number);
-    if to.earlier.as_ref().is_some_and(|earlier| earlier.outline.cluster != outline.cluster) {
+    let is_own = match &to.earlier {
+        Some(earlier) => earlier.outline.cluster == outline.cluster,
+        None => series.all_name(outline.cluster).await?,
+    };
+    if !is_own {
         tell(net, &nodes, Release(outline.id)).await;
         bail!(
-            "{place} is not empty: it has backups of another cluster, of the one that this was copied from, or of an earlier release"
+            "{place} is not empty: it has backups of another cluster, of the one that this was copied from, or of an earlier release, or an unknown manifest.json"
         );
     }
     say(format_args!("backing up epoch {} to {place}", outline.epoch));

@@ -90,6 +90,21 @@ async fn a_later_backup_is_whole_whichever_file_of_the_earlier_one_is_damaged() 
 }
 
 #[tokio::test]
+async fn a_place_with_another_programs_manifest_is_left_as_it_is() {
+    let (source, place) = (Cluster::start(&SMALL).await, TempDir::new().unwrap());
+    let files = ["manifest.json", "tables/bills/1.parquet", "backup-2026-01/tables/1.parquet"];
+    let files = files.map(|name| place.path().join(name));
+    for contents in ["{\"entries\": []}", "{\"format\": 4}", ""] {
+        for file in &files {
+            fs::create_dir_all(file.parent().unwrap()).unwrap();
+            fs::write(file, contents).unwrap();
+        }
+        fails_with(source.command(&["backup", text(place.path()), "--keep", "1"]), "is not empty");
+        assert!(files.iter().all(|file| file.exists()));
+    }
+}
+
+#[tokio::test]
 async fn a_killed_backups_files_go_before_the_next_needs_their_room() {
     let (source, place) = (Cluster::start(&SMALL).await, TempDir::new().unwrap());
     back_up(&source, &place);

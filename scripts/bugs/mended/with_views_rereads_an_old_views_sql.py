@@ -5,8 +5,6 @@ Trigger: a view of 0.2.0 calls a table `asof`, just before JOIN. The upgrade kee
 is then backed up, dropped, and restored with its views. It needs BINARY_0_2.
 Right: the view has 111, as before, or the command names it and fails.
 Control: the alias is `cutoff`.
-Cause: only its empty `source_versions` marks a view as an earlier release's (crates/catalog/src/lib.rs:411),
-and its copy is given some (`Successors::copy` in crates/node/src/backup/one_table.rs).
 """
 
 import os
