@@ -272,8 +272,8 @@ requests! {
     Compare => Vec<Stretch>, 583, Bulk;
     BeginTable => (RelationId, Vec<String>), 584, Bulk;
     FinishTable => Vec<Error>, 585, Bulk;
-    FindRestored => Option<(RelationId, Vec<String>)>, 596, Bulk;
-    AdoptLoads => (), 597, Bulk;
+    FindRestored => Option<(RelationId, Vec<String>)>, 696, Bulk;
+    AdoptLoads => (), 697, Bulk;
 }
 
 impl Node {
