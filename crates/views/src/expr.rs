@@ -186,9 +186,9 @@ pub fn is_time_bucket(expr: &Expr) -> bool {
     })
 }
 
-/// The result type of one of our own functions, which does not depend on its arguments.
+/// The result type of a function whose arguments do not decide it, as with all of our own.
 pub fn returns(call: &ScalarFunction) -> Option<DataType> {
-    call.func.return_type(&[]).ok()
+    call.func.return_type(&vec![DataType::Null; call.args.len()]).ok()
 }
 
 /// How an expression can fail, from harmless to worst.

@@ -1,6 +1,7 @@
 //! Finds the views whose stored graphs have a fault that format 5 has mended, as the upgrade finishes.
 //!
-//! Such a view is fenced, and is filled again if that loses no history. The others stay as they are.
+//! Such a view is fenced with its readers, whose history is made of its rows. Each is filled again if
+//! that loses no history. The others stay as they are.
 
 use tidemark_base::env;
 use tidemark_catalog::{Catalog, Cohort, PlanReport, Relation, Standing};
@@ -19,6 +20,7 @@ pub fn recall(catalog: &Catalog, graphs: &Graphs, report: &mut PlanReport) {
     if report.reviewed_in < 5 {
         return;
     }
+    let mut faulty = Vec::new();
     for view in catalog.unreviewed() {
         let standing = report.standings.entry(view.id).or_insert_with(|| view.standing.clone());
         let Some(home) = catalog.home(view.id).filter(|_| view.reviewed_in < 5) else { continue };
@@ -35,6 +37,15 @@ pub fn recall(catalog: &Catalog, graphs: &Graphs, report: &mut PlanReport) {
         });
         if let Some(what) = fault.unwrap_or(Some("have given it a graph that cannot be checked")) {
             report.fences.entry(view.id).or_insert(format!("an earlier release may {what}"));
+            faulty.push(view);
+        }
+    }
+    for view in faulty {
+        for id in catalog.with_dependents([view.id].into()) {
+            let Some(standing) = report.standings.get_mut(&id) else { continue };
+            let why =
+                format!("it has read {}, which an earlier release may have left wrong", view.name);
+            report.fences.entry(id).or_insert(why);
             if *standing == Standing::Current {
                 *standing = Standing::Doubted;
             }

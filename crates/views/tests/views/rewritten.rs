@@ -51,6 +51,30 @@ fn a_view_that_may_be_wrong_is_recalled_and_its_sound_neighbour_is_not() {
 }
 
 #[test]
+fn no_view_is_recalled_for_casting_what_a_function_gives() {
+    let texts = ["trim(#)", "length(#)", "substr(#, 2)", "replace(#, 'a', '')", "left(#, 1)"];
+    let calls = ["greatest(t, 0)", "least(t, 0)", "abs(t)", "split_part(#, '-', 1)"];
+    for call in calls.iter().chain(&texts).map(|it| it.replace('#', "tags[1]")) {
+        assert!(!is_recalled(&format!("SELECT sum({call}::numeric(9)) FROM s")), "{call}");
+    }
+}
+
+#[test]
+fn the_readers_of_a_recalled_view_are_recalled() {
+    let mut catalog = with_tables(TABLES);
+    for (name, query) in [
+        ("v", OPEN),
+        ("reader", "SELECT id, count(*) AS n FROM v GROUP BY 1"),
+        ("total", "SELECT sum(n) FROM reader"),
+        ("neighbour", "SELECT count(*) FROM s"),
+    ] {
+        catalog = with_view(&catalog, name, query, false).unwrap();
+    }
+    catalog.record(&Planner::default().report(&catalog).unwrap().unwrap());
+    assert_eq!(Vec::from_iter(catalog.fenced().map(|it| &*it.name)), ["v", "reader", "total"]);
+}
+
+#[test]
 fn a_view_with_the_earlier_greatest_can_hand_on_its_history() {
     let query = "SELECT t, sum(greatest(least(kw, 9), 0)) FROM s GROUP BY t";
     let mut catalog = with_view(&with_tables(TABLES), "v", query, false).unwrap();
