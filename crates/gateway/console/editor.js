@@ -1,5 +1,5 @@
 // The SQL editor. Its text and its last answer outlive a visit to another page. Its text also
-// outlives a reload, for the same role.
+// outlives a reload or a change of password, for the same role.
 
 import { card, fill, h } from "./dom.js";
 import { counted, duration } from "./format.js";
@@ -17,7 +17,10 @@ import {
 import { resultTable, table } from "./table.js";
 
 const MAX_ROWS = 1000;
-const WRITE = /^(INSERT|UPDATE|DELETE) /;
+/** A text that may give a role or a connector a password is stored nowhere. */
+const SECRET = /\b(create|alter)\s+(role|user|group|source|sink)\b.*password|password\W*'/is;
+const SETTINGS_END = "A setting lasts only for this run. Send it again with the next.";
+const NOT_SENT = { code: "57014", message: "the statement was cancelled before it was sent" };
 const FATES = { saved: "", undone: ": rolled back, and not saved", unknown: ": may yet be saved" };
 const CANCEL_AGAIN_MS = 200;
 const DOUBLE_PRESS_MS = 500;
@@ -44,10 +47,13 @@ export function resumeDraft(role) {
   sessionStorage.clear();
 }
 
-addEventListener("pagehide", () => {
-  const isKept = text.value !== FIRST_TEXT && !/password/i.test(text.value);
+function keepDraft() {
+  const isKept = text.value !== FIRST_TEXT && !SECRET.test(text.value);
   if (author && isKept) sessionStorage.setItem(author, text.value);
-});
+}
+
+addEventListener("pagehide", keepDraft);
+events.addEventListener("refused", keepDraft);
 
 /** Leaves nothing of one role's work for the next. */
 function clear() {
@@ -94,14 +100,17 @@ function shown(result) {
   if (!result.columns.length) return h("p", { class: "card" }, result.tag + fate);
   const rows = counted(result.rows.length, "row");
   const why = result.is_cut && result.rows.length < MAX_ROWS && "The answer has reached 8 MiB.";
-  return card(result.is_cut ? `The first ${rows}` : rows, why, resultTable(result));
+  return card((result.is_cut ? `The first ${rows}` : rows) + fate, why, resultTable(result));
 }
+
+/** Of the changes, only writes have a count in their tag, or rows. @param {import("./session.js").Result} result */
+const wroteRows = ({ change, tag, columns }) => !!change && (/ \d+$/.test(tag) || !!columns[0]);
 
 /** @param {string} message */
 const failure = (message) => h("p", { class: "error", role: "alert" }, message);
 
 /**
- * The line that a syntax error is in, with a mark under it.
+ * The line that a syntax error is in, with that marked.
  * @param {string} sql
  * @param {number} position In characters, from 1.
  */
@@ -111,12 +120,14 @@ function place(sql, position) {
     .join("")
     .split("\n");
   const lead = before.at(-1) ?? "";
-  const marked = `${sql.split("\n")[before.length - 1]}\n${lead.replace(/[^\t]/gu, " ")}^`;
-  return card(`Line ${before.length}, column ${[...lead].length + 1}`, null, h("pre", {}, marked));
+  const [at = " ", ...after] = sql.split("\n")[before.length - 1]?.slice(lead.length) ?? "";
+  const line = h("pre", {}, lead, h("mark", {}, at), after.join(""));
+  return card(`Line ${before.length}, column ${[...lead].length + 1}`, null, line);
 }
 
 async function run() {
-  const sql = chosen();
+  const [all, sql] = [text.value, chosen()];
+  const skipped = sql === all ? 0 : [...all.slice(0, all.indexOf(sql, text.selectionStart))].length;
   const began = performance.now();
   const own = { name: newName(), request: new AbortController(), isCancelled: false };
   /** @param {string} sql */
@@ -129,26 +140,29 @@ async function run() {
   try {
     const flushed = hasWritten ? await ask("FLUSH") : undefined;
     hasWritten = Boolean(flushed?.error);
-    answer = flushed?.error ? flushed : await ask(sql);
+    if (flushed && own.isCancelled) answer = { ...flushed, results: [], error: NOT_SENT };
+    else answer = flushed?.error ? flushed : await ask(sql);
   } catch {}
   if (running !== own) return;
   running = undefined;
   fill(button, "Run");
   fill(status, `Took ${duration((performance.now() - began) / 1000)}.`);
-  hasWritten ||=
-    !answer || answer.error?.code === "40003" || answer.results.some(({ tag }) => WRITE.test(tag));
+  hasWritten ||= !answer || answer.error?.code === "40003" || answer.results.some(wroteRows);
   if (!answer) {
     const what = own.isCancelled ? "The cancel was not confirmed." : "The node did not answer.";
     return fill(output, failure(`${what} The statement may yet take effect.`));
   }
   const { notices, error } = answer;
   const late = own.isCancelled && !error ? ["It ended before it could be cancelled."] : [];
-  const remarks = [...late, ...notices].map((notice) => h("p", { class: "card" }, notice));
+  const ended = answer.results.some(({ tag }) => tag === "SET") ? [SETTINGS_END] : [];
+  const remarks = [...late, ...ended, ...notices].map((notice) =>
+    h("p", { class: "card" }, notice),
+  );
   const problem = error && failure(`${error.code}: ${error.message}`);
   fill(
     output,
     problem,
-    !!error?.position && place(sql, error.position),
+    !!error?.position && place(all, skipped + error.position),
     ...remarks,
     ...answer.results.map(shown),
   );

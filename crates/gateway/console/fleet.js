@@ -30,7 +30,8 @@ export async function readFleet(signal) {
   const nodes = listed.map((node) => {
     const role = node.id === coordinator ? "coordinator" : "";
     const none = hasMajority ? 0 : Number.NaN;
-    return { ...node, memory: node.memory_bytes, role, leads: none, holds: none };
+    const memory = node.state === "down" ? Number.NaN : node.memory_bytes;
+    return { ...node, memory, role, leads: none, holds: none };
   });
   const byId = new Map(nodes.map((node) => [node.id, node]));
   for (const { leader, replicas } of regions) {

@@ -1,7 +1,7 @@
 // The sources and sinks, and how far behind each is.
 
-import { badge, card } from "./dom.js";
-import { poll, select } from "./session.js";
+import { badge, card, h } from "./dom.js";
+import { poll, select, unlessDenied } from "./session.js";
 import { table } from "./table.js";
 
 /** @typedef {{ name: string, of: string, state: string, lag: number, error: string }} Row */
@@ -26,8 +26,14 @@ function listing(signal, noun, relation, unit) {
   const empty = `There are none yet. CREATE ${noun.toUpperCase()} makes one.`;
   const list = table(columns, { empty, by: noun });
   const sql = `SELECT name, ${relation}_name, state, lag_${unit}, error FROM system.${noun}s`;
-  poll(signal, async () => list.show(await select(sql, SHAPE, signal)), 2000);
-  return card(`${noun}s`, list.filter, list.element);
+  const denied = h("p", { class: "empty", hidden: true }, "Only an administrator may see these.");
+  const refresh = async () => {
+    const rows = await select(sql, SHAPE, signal).catch(unlessDenied);
+    [list.element.hidden, denied.hidden] = [!rows, !!rows];
+    list.show(rows ?? []);
+  };
+  poll(signal, refresh, 2000);
+  return card(`${noun}s`, list.filter, list.element, denied);
 }
 
 /** @param {AbortSignal} signal */

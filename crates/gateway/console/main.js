@@ -8,7 +8,7 @@ import { kafkaPage } from "./kafka.js";
 import { nodesPage } from "./nodes.js";
 import { overview } from "./overview.js";
 import { queriesPage } from "./queries.js";
-import { events, logIn, logOut, poll, readStatus, select, trouble } from "./session.js";
+import { events, logIn, logOut, NO_ANSWER, poll, readStatus, select, trouble } from "./session.js";
 import { viewPage } from "./view.js";
 import { viewsPage } from "./views.js";
 
@@ -117,6 +117,7 @@ events.addEventListener("trouble", () => {
   banner.hidden = message === undefined;
   epoch.classList.toggle("bad", !banner.hidden);
   page.classList.toggle("old", !banner.hidden);
+  page.classList.toggle("unreached", message === NO_ANSWER);
   fill(banner, `${message?.replace(/\.?$/, ".")} What is shown may be old.`);
 });
 addEventListener("hashchange", show);

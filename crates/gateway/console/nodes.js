@@ -70,7 +70,7 @@ export function nodesPage(signal, chosen) {
       ["Coordinator", `Node ${coordinator?.id ?? "–"}`, coordinator?.address ?? "", !coordinator],
       ["Regions", count(regions.length), `${count(leaderless)} without a leader`, leaderless > 0],
       ["Short of a replica", count(short.length), "regions", short.length > 0],
-      ["Memory", bytes(sum(nodes.map((node) => node.memory))), "on all nodes"],
+      ["Memory", bytes(sum(nodes.map((node) => node.memory || 0))), "on all nodes"],
     ];
     totals.show([nodeCount(nodes), ...(hasMajority ? details : [NO_REGIONS])]);
     map.show(nodes, id);

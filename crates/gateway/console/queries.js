@@ -209,13 +209,14 @@ export function queriesPage(signal) {
     const { pid, began } = connection;
     // By the time of the click, the connection may be running another statement.
     const same = verb === "cancel" ? `AND query_start = '${began}'` : "";
+    const done = `Connection ${pid} was told to stop. What it had committed stays: ${connection.sql}`;
     /** @param {Event} event */
     const click = async (event) => {
       if (event instanceof MouseEvent && event.detail > 1) return;
       if (verb === "terminate" && !(await agreesToEnd(connection))) return;
       const sql = `SELECT pg_${verb}_backend(pid) FROM pg_stat_activity WHERE pid = ${pid} ${same}`;
       await result(sql, signal).then(
-        ({ rows }) => tell(rows[0] ? "Stopped." : "It had already ended.", "card"),
+        ({ rows }) => tell(rows[0] ? done : "It had already ended.", "card"),
         (error) => tell(error.message, "error"),
       );
     };
@@ -230,8 +231,8 @@ export function queriesPage(signal) {
     const queries = statementsOf(connected, await readQueries(signal));
     const nodes = await readExchange(signal);
     const queued = queries.filter((query) => query.state === "queued").length;
-    statements.show(queries);
     // A row must not move from under the pointer.
+    if (!statements.element.querySelector(".stopper:hover:not(:focus)")) statements.show(queries);
     if (!connections.element.querySelector(".stopper:hover")) connections.show(connected);
     exchanges.show(nodes);
     totals.show([

@@ -24,7 +24,7 @@ const MAX_REST_MS = 15_000;
 /** The page's own requests can fill a role's connection limit, so a refused one is sent again. */
 const CROWDED_TRIES = 20;
 const CROWDED_REST_MS = 200;
-const NO_ANSWER = "The node does not answer.";
+export const NO_ANSWER = "The node does not answer.";
 
 /** A name by which this page finds a request of its own in `pg_stat_activity`. */
 export const newName = () =>
@@ -37,7 +37,10 @@ let clockAheadS = 0;
 /** The last failure of each poll that is failing. @type {Map<object, string>} */
 const troubles = new Map();
 
-/** Says `locked` when the node wants a password, and `trouble` when {@link trouble} may differ. */
+/**
+ * Says `refused` when the node no longer takes the login, `locked` when a password is wanted, and
+ * `trouble` when {@link trouble} may differ.
+ */
 export const events = new EventTarget();
 
 export const trouble = () => troubles.get(readStatus) ?? troubles.values().next().value;
@@ -65,6 +68,11 @@ export async function logIn(user, password) {
   }
   authorization = offered;
   return undefined;
+}
+
+function loseLogin() {
+  events.dispatchEvent(new Event("refused"));
+  logOut();
 }
 
 export function logOut() {
@@ -96,7 +104,7 @@ export async function send(sql, signal, maxRows, name = POLLING) {
   const question = { sql, max_rows: maxRows, application_name: name, splits: true };
   for (let tries = 1; ; tries++) {
     const response = await ask("sql", authorization, signal, question);
-    if (response.status === 401) logOut();
+    if (response.status === 401) loseLogin();
     /** @type {Answer} */
     const answer = await response.json();
     clockAheadS = answer.unix_s - Date.now() / 1000;
@@ -127,7 +135,7 @@ const withinLimit = (signal, request) =>
 export async function readStatus(signal) {
   const asked = withinLimit(signal, (limited) => ask("status", authorization, limited));
   const response = await asked.finally(() => troubles.delete(readStatus));
-  if (response.status === 401) logOut();
+  if (response.status === 401) loseLogin();
   const status = await response.json();
   if (!response.ok) throw new Error(status.error);
   if (status.coordinator === null)
@@ -160,6 +168,9 @@ export async function select(sql, shape, signal) {
   const objects = rows.map((row) => fields.map(([name, make], at) => [name, make(row[at] ?? "")]));
   return objects.map(Object.fromEntries);
 }
+
+/** Turns a query's lack of a right into `null`. @param {Error} error */
+export const unlessDenied = (error) => (error.cause === "42501" ? null : Promise.reject(error));
 
 /** @param {string} name */
 export const quoted = (name) => `"${name.replaceAll('"', '""')}"`;

@@ -14,7 +14,8 @@ import { count } from "./format.js";
 const PAGE_ROWS = 50;
 
 /** @param {string} type */
-export const isNumeric = (type) => /^(smallint|integer|bigint|real|double|numeric)/.test(type);
+export const isNumeric = (type) =>
+  /^(smallint|integer|bigint|real|double|numeric)[^[]*$/.test(type);
 
 /**
  * A table that keeps its order, filter and page while its rows change.

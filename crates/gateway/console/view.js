@@ -3,7 +3,7 @@
 import { chart } from "./chart.js";
 import { card, choice, figures, fill, h } from "./dom.js";
 import { bytes, compact, count, duration } from "./format.js";
-import { fullName, now, poll, quoted, relation, result, select } from "./session.js";
+import { fullName, now, poll, quoted, relation, result, select, unlessDenied } from "./session.js";
 import { isNumeric, resultTable } from "./table.js";
 import { readViews, viewLink } from "./views.js";
 
@@ -31,16 +31,31 @@ function sampler(picture) {
 /**
  * The tree of what the view reads, the view, and the tree of what reads it.
  * @param {string} name
- * @param {{ view: string, source: string }[]} uses
- * @param {string[]} views
+ * @param {{ view: string, source: string }[]} all
+ * @param {string[]} views The materialized ones.
+ * @param {Set<string>} plain
  */
-function lineage(name, uses, views) {
+function lineage(name, all, views, plain) {
   let boxesLeft = MAX_LINEAGE_BOXES;
   /** @param {string} other */
   const box = (other) =>
-    views.includes(other) || uses.some((use) => use.view === other)
+    views.includes(other)
       ? h("span", { class: "box" }, viewLink(other))
-      : h("span", { class: "box" }, other, h("small", {}, "table"));
+      : h("span", { class: "box" }, other, h("small", {}, plain.has(other) ? "view" : "table"));
+  const sources = Map.groupBy(all, (use) => use.view);
+  /** A view also lists what it reads through plain views. @param {string} view */
+  const readThroughPlain = (view) => {
+    const own = sources.get(view)?.map((use) => use.source) ?? [];
+    const [ahead, reached] = [new Set(own), new Set()];
+    for (const next of ahead) {
+      for (const { source } of (plain.has(next) && sources.get(next)) || []) {
+        ahead.add(source);
+        reached.add(source);
+      }
+    }
+    return reached;
+  };
+  const uses = all.filter((use) => !readThroughPlain(use.view).has(use.source));
   /**
    * @param {string} of
    * @param {"view" | "source"} side
@@ -87,7 +102,7 @@ function liveChart(name, { columns, rows }, signal) {
       const view = await relation(name, own);
       const sql = time
         ? `SELECT ${value}, extract(epoch FROM ${quoted(time.name)}) FROM ${view}
-           WHERE ${quoted(time.name)} IS NOT NULL GROUP BY 2 ORDER BY 2 DESC LIMIT ${SHOWN_TIMES}`
+           WHERE isfinite(${quoted(time.name)}) GROUP BY 2 ORDER BY 2 DESC LIMIT ${SHOWN_TIMES}`
         : `SELECT ${value} FROM ${view}`;
       const points = await select(sql, { value: parseFloat, time: Number }, own);
       if (time) picture.show(points.reverse());
@@ -106,7 +121,7 @@ function liveChart(name, { columns, rows }, signal) {
  */
 const someRows = async (name, signal) =>
   result(`SELECT * FROM ${await relation(name, signal)} LIMIT ${SHOWN_ROWS}`, signal).catch(
-    (error) => (error.cause === "42501" ? null : Promise.reject(error)),
+    unlessDenied,
   );
 
 /**
@@ -174,7 +189,9 @@ export function viewPage(signal, name) {
     const sql = `SELECT ${fullName("schemaname", "matviewname")}, definition FROM pg_matviews`;
     const all = await select(sql, { name: String, text: String }, signal);
     const views = all.map((view) => view.name);
-    fill(flow, ...lineage(name, uses, views));
+    const plainNames = `SELECT ${fullName("schemaname", "viewname")} FROM pg_views`;
+    const plain = await select(plainNames, { name: String }, signal);
+    fill(flow, ...lineage(name, uses, views, new Set(plain.map((view) => view.name))));
     const text = all.find((view) => view.name === name)?.text ?? "";
     if (query.textContent !== text) fill(query, text);
   };

@@ -434,7 +434,7 @@ test("on a phone Stop is in sight, and a double click on it is one", async (cont
   const box = await card(page, "Statements").getByText("Stop", { exact: true }).boundingBox();
   assert.ok(box && box.x + box.width <= 375);
   await page.mouse.dblclick(box.x + 5, box.y + 5);
-  await page.getByText("Stopped.").waitFor();
+  await page.getByText(/was told to stop.*c\.i < -2$/).waitFor();
   assert.deepEqual([(await answer).error.code, cancels], ["57014", 1]);
 });
 
@@ -478,6 +478,153 @@ test("a view in error comes first, and then those that the role may read", async
   await follow(admin, "Overview");
   await follow(admin, "1 in error");
   assert.equal(await card(admin, "Views").locator("tbody a").first().innerText(), "zzz");
+});
+
+test("a stopped text shows every change that it saved", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  await run(page, "CREATE TABLE cut (id int PRIMARY KEY); INSERT INTO cut VALUES (1), (2)");
+  const slow = "CREATE MATERIALIZED VIEW long AS SELECT max(a.i + b.i + c.i) FROM n a, n b, n c";
+  await page.getByRole("textbox", { name: "SQL" }).fill(`${slow}; DELETE FROM cut WHERE id = 2`);
+  await page.getByRole("button", { name: "Run" }).click();
+  while ((await post(page, "TABLE cut")).results[0]?.rows.length !== 1)
+    await page.waitForTimeout(50);
+  await page.getByRole("button", { name: "Cancel" }).click();
+  assert.match(await page.locator("main").getByRole("alert").innerText(), /^40003: /);
+  const cards = await page.locator("main p.card").allTextContents();
+  assert.equal((await post(page, "DROP MATERIALIZED VIEW long")).error, null);
+  assert.deepEqual(cards, ["CREATE MATERIALIZED VIEW", "DELETE"]);
+});
+
+test("Stop stays with its statement when that ends under the pointer", async (context) => {
+  const page = await open(context, `${url}/#/queries`);
+  const statements = card(page, "Statements");
+  const answers = [];
+  for (const bound of [-3, -4]) {
+    answers.push(post(page, `SELECT count(*) FROM n a, n b, n c WHERE a.i + b.i + c.i < ${bound}`));
+    await statements.getByText(`< ${bound}`).waitFor();
+  }
+  await statements.getByRole("row", { name: /< -3/ }).getByText("Stop").hover();
+  const cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE query LIKE";
+  await post(page, `${cancel} '%< -3'`);
+  await answers[0];
+  for (const _ of [1, 2]) await page.waitForRequest((it) => !!it.postData()?.includes("usename"));
+  await page.mouse.down();
+  await page.mouse.up();
+  const told = await page.locator("main").getByRole("alert").innerText();
+  const { results } = await post(page, `${cancel} '%< -4'`);
+  await answers[1];
+  assert.deepEqual([told, results[0].rows], ["It had already ended.", [["t"]]]);
+});
+
+test("rows that a write returned say if it was rolled back", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  await run(page, "INSERT INTO cut VALUES (3) RETURNING id; SELECT 1 / 0");
+  assert.equal(await card(page, "1 row: rolled back, and not saved").count(), 1);
+});
+
+test("a statement that is cancelled before it is sent stays unsent", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  await run(page, "INSERT INTO cut VALUES (4)");
+  const flush = await holdBack(page, "FLUSH");
+  await holdBack(page, "pg_cancel");
+  await page.getByRole("textbox", { name: "SQL" }).fill("INSERT INTO cut VALUES (5)");
+  await page.getByRole("button", { name: "Run" }).click();
+  await flush.arrived;
+  await page.getByRole("button", { name: "Cancel" }).click();
+  flush.release();
+  await page.getByRole("status").getByText("Took").waitFor();
+  assert.deepEqual((await post(page, "FLUSH; SELECT max(id) FROM cut")).results[1].rows, [["4"]]);
+  assert.match(await page.locator("main").getByRole("alert").innerText(), /^57014: /);
+});
+
+test("a setting is said to end with its run", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  await run(page, "SET search_path = sales");
+  assert.equal(await page.getByText("lasts only for this run").count(), 1);
+});
+
+test("a view over a plain one has its lineage, and a chart of finite numbers", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  await run(
+    page,
+    `CREATE TABLE rates (until date, steps int[], price int);
+    INSERT INTO rates VALUES ('2026-01-01', '{1}', 2), ('infinity', '{3}', 4);
+    CREATE VIEW plain AS TABLE rates; CREATE MATERIALIZED VIEW priced AS TABLE plain`,
+  );
+  await page.goto(`${url}/#/views/priced`);
+  const lineage = card(page, "Lineage");
+  await lineage.getByText("priced").waitFor();
+  assert.deepEqual(await lineage.locator(".box").allTextContents(), [
+    "plainview",
+    "ratestable",
+    "priced",
+  ]);
+  assert.equal(await lineage.getByRole("link").count(), 0);
+  await card(page, "Live, by until").locator("circle").waitFor();
+  assert.equal(await page.getByLabel("Column").inputValue(), "price");
+});
+
+test("only a text with a password is hidden among the statements", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  const own = "SELECT query FROM pg_stat_activity WHERE pid = pg_backend_pid()";
+  const grant = `GRANT SELECT ON cut TO bo; ${own}`;
+  await run(page, grant);
+  assert.equal(await card(page, "1 row").locator("td").innerText(), grant);
+  await run(page, `ALTER ROLE bo PASSWORD 'for a test'; ${own}`);
+  assert.equal(await card(page, "1 row").locator("td").innerText(), "ALTER ROLE");
+});
+
+test("a draft outlives a new password and a reload, unless it sets a password", async (context) => {
+  const admin = await open(context, `${url}/#/sql`);
+  await run(admin, "CREATE USER cy PASSWORD 'old'");
+  const page = await open(context, `${url}/#/sql`, "old", "cy");
+  const [text, role] = [
+    page.getByRole("textbox", { name: "SQL" }),
+    page.getByText("cy", { exact: true }),
+  ];
+  const afterLogin = async () => {
+    await page.getByLabel("User").fill("cy");
+    await page.getByLabel("Password").fill("new");
+    await page.keyboard.press("Enter");
+    await role.waitFor();
+    return text.inputValue();
+  };
+  await role.waitFor();
+  const draft = "SELECT password_changed_at FROM staff";
+  await text.fill(draft);
+  await post(page, "ALTER ROLE cy PASSWORD 'new'");
+  assert.equal(await afterLogin(), draft);
+  await page.reload();
+  assert.equal(await afterLogin(), draft);
+  await text.fill("ALTER ROLE cy PASSWORD $$third$$");
+  await page.reload();
+  assert.doesNotMatch(await afterLogin(), /third/);
+});
+
+test("a mistake in a selection is marked where it is in the whole text", async (context) => {
+  const page = await open(context, `${url}/#/sql`);
+  await page.getByRole("textbox", { name: "SQL" }).fill("SELECT 1;\n\nSELECT 3,) 4");
+  await page.keyboard.press("Shift+Home");
+  await page.keyboard.press("Control+Enter");
+  await page.getByRole("status").getByText("Took").waitFor();
+  assert.deepEqual(await card(page, "Line 3, column 10").locator("mark").allTextContents(), [")"]);
+});
+
+test("the Kafka page tells other roles that it is for administrators", async (context) => {
+  const page = await open(context, `${url}/#/kafka`, "for a test", "bo");
+  for (const name of ["Sources", "Sinks"])
+    await card(page, name).getByText("Only an administrator").waitFor();
+});
+
+test("on a phone every tab is in sight, and a statement has room", async (context) => {
+  const page = await open(context, `${url}/#/queries`);
+  await page.setViewportSize({ width: 320, height: 1200 });
+  const answer = post(page, "SELECT count(*) FROM n a, n b, n c WHERE a.i + b.i + c.i < -5");
+  const code = await card(page, "Statements").getByText("< -5").boundingBox();
+  const tab = await page.getByRole("link", { name: "SQL" }).boundingBox();
+  await card(page, "Statements").getByText("Stop", { exact: true }).click();
+  await answer;
+  assert.ok(tab && tab.x + tab.width <= 320 && code && code.width > 200);
 });
 
 test("an address that names no node says so", async (context) => {
@@ -592,7 +739,8 @@ test("a dead node shows as down, and a console without its node says so", async 
   assert.ok(own && second && other);
   await page.getByText("are up").waitFor();
   process.kill(other.pid, "SIGKILL");
-  await card(page, "Nodes").getByText("down").waitFor();
+  const dead = card(page, "Nodes").getByRole("row", { name: /down/ });
+  assert.doesNotMatch(await dead.innerText(), /\d (B|.iB)/);
   const overview = await open(context, url);
   await overview.getByText("2 of 3", { exact: true }).waitFor();
   process.kill(second.pid, "SIGKILL");
@@ -612,4 +760,9 @@ test("a dead node shows as down, and a console without its node says so", async 
     .waitFor();
   process.kill(own.pid, "SIGKILL");
   await page.getByText("The node does not answer.").waitFor();
+  await page.waitForFunction(() =>
+    [...document.querySelectorAll(".figures .card")].every(
+      (it) => getComputedStyle(it).opacity !== "1",
+    ),
+  );
 });

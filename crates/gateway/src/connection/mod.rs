@@ -78,6 +78,7 @@ pub use settings::{ISOLATION_LEVELS, Settings, duration_text, set_timeout};
 pub use stage::Stage;
 pub use transaction::Block;
 use transaction::Transaction;
+pub use write::tag_of;
 
 /// Longer SQL is parsed off the threads that serve sockets.
 const MAX_INLINE_SQL_BYTES: usize = 4096;

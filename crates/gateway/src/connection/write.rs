@@ -382,6 +382,8 @@ impl Connection {
         on: Option<&ast::OnInsert>,
     ) -> Op {
         if self.only_adds_to(table) {
+            // ON CONFLICT has left out the keys that it saw, so any other is a rival's.
+            self.transaction.may_conflict |= on.is_some() && read_at.is_some();
             // Every row that exists is newer than this.
             return Op::Upsert { read_at: Some(Epoch(0)) };
         }
@@ -459,7 +461,7 @@ impl Connection {
     }
 }
 
-fn tag_of(write: &Statement) -> &'static str {
+pub fn tag_of(write: &Statement) -> &'static str {
     match write.query() {
         Some(ast::Statement::Update(_)) => "UPDATE",
         Some(ast::Statement::Delete(_)) => "DELETE",

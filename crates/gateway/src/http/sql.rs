@@ -22,7 +22,7 @@ use super::Peer;
 use super::fates::{Fate, Fates};
 use super::guard::{self, Refusal};
 use crate::Shared;
-use crate::connection::{Block, Connection, Output, Prepared, Reply, Stage};
+use crate::connection::{Block, Connection, Output, Prepared, Reply, Stage, tag_of};
 use crate::places::SMALL_BYTES;
 use crate::statement::Statement;
 use crate::value::{ColumnWriter, Format};
@@ -226,7 +226,7 @@ impl Run {
     async fn statement(
         &mut self,
         statement: Statement,
-        is_last: bool,
+        mut is_last: bool,
         results: &mut Vec<Outcome>,
     ) -> Result<()> {
         if matches!(statement, Statement::CopyFrom { .. } | Statement::CopyTo { .. }) {
@@ -240,13 +240,37 @@ impl Run {
             Err(error) if self.must_split(&prepared.statement, &error) => {
                 self.connection.sync().await?;
                 self.fates.end_transaction(Fate::Saved);
-                let outcome = Box::pin(self.execute(&prepared, true)).await?;
-                outcome.map(|it| Outcome { change: Some(Fate::Saved), ..it })
+                is_last = true;
+                Box::pin(self.execute(&prepared, true)).await
             }
-            outcome => outcome?.inspect(|_| self.fates.note(&prepared.statement, results.len())),
+            outcome => outcome,
         };
-        results.extend(outcome);
+        let (shown, ended) = match outcome {
+            Ok(shown) => (shown, Ok(())),
+            Err(error) => (self.saved_before_failing(&prepared.statement), Err(error)),
+        };
+        if let Some(shown) = shown {
+            self.fates.note(&prepared.statement, results.len());
+            results.push(shown);
+        }
+        ended?;
+        if is_last && self.connection.block() == Block::None {
+            self.connection.sync().await?;
+            self.fates.end_transaction(Fate::Saved);
+        }
         Ok(())
+    }
+
+    /// A change can commit, and fail as it waits for new views. Its count of rows is then lost.
+    fn saved_before_failing(&self, statement: &Statement) -> Option<Outcome> {
+        let tag = match statement {
+            _ if !statement.is_change() || self.connection.stage() != Stage::Committed => None?,
+            Statement::Define(it) => it.tag(),
+            Statement::CreateTableAs(_) => "CREATE TABLE AS",
+            Statement::DropSchemas { .. } => "DROP SCHEMA",
+            write => tag_of(write).trim_end_matches(" 0"),
+        };
+        Some(Outcome { tag: tag.into(), ..Outcome::default() })
     }
 
     /// A block, a name or a SET LOCAL asks for one transaction, so those are never split.
@@ -261,16 +285,12 @@ impl Run {
 
     async fn execute(&mut self, prepared: &Prepared, is_last: bool) -> Result<Option<Outcome>> {
         let done = |tag: String| Some(Outcome { tag, ..Outcome::default() });
-        let outcome = match self.connection.execute(prepared, Vec::new(), is_last).await? {
+        Ok(match self.connection.execute(prepared, Vec::new(), is_last).await? {
             Reply::Done(tag) | Reply::Forget(_, tag) => done(tag.into()),
             Reply::Wrote(tag, rows) => done(format!("{tag} {rows}")),
             Reply::Rows(output) => Some(self.rows(output).await?),
             Reply::Empty | Reply::CopyIn(_) | Reply::SkipCopyIn(_) | Reply::CopyOut(..) => None,
-        };
-        if is_last {
-            self.connection.sync().await?;
-        }
-        Ok(outcome)
+        })
     }
 
     async fn rows(&mut self, Output { columns, mut rows, tag }: Output) -> Result<Outcome> {
