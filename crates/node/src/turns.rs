@@ -26,7 +26,7 @@ const ASK_EVERY: Duration = Duration::from_millis(250);
 /// A writer goes ahead if the queue's node is silent for this long.
 const ANSWER_WITHIN: Duration = Duration::from_millis(500);
 /// A holder keeps the others waiting for at most this long, and then queues again.
-const LONGEST_TURN: Duration = Duration::from_secs(30);
+pub const LONGEST_TURN: Duration = Duration::from_secs(30);
 
 /// Takes or renews a place, and says whether no holder is ahead of it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -111,15 +111,12 @@ impl Turn {
         }
     }
 
-    /// Renews it whenever the writer is at work. One that is idle soon loses its turn.
-    pub fn keep(&self, is_at_work: impl Fn() -> bool + Send + 'static) -> Renewal {
+    pub fn keep(&self) -> Renewal {
         let (net, keeper, ask, began) = (self.net.clone(), self.keeper, self.ask, Instant::now());
         Renewal(tokio::spawn(async move {
             while began.elapsed() < LONGEST_TURN {
                 sleep(ASK_EVERY).await;
-                if is_at_work() {
-                    let _ = net.call(keeper, ask).await;
-                }
+                let _ = net.call(keeper, ask).await;
             }
         }))
     }

@@ -52,7 +52,7 @@ impl Connection {
             let may_have_lost = self.transaction.may_conflict && self.stage() == Stage::Open;
             let has_lost =
                 may_have_lost && outcome.as_ref().is_err_and(|it| it.code == Code::RETRY);
-            self.note_verdict(stake, has_lost).await;
+            self.note_verdict(stake, has_lost);
         }
         outcome
     }

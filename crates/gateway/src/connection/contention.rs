@@ -8,7 +8,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_base::{RelationId, Result};
 use tidemark_catalog::access::RoleId;
-use tidemark_node::{Node, Renewal, Turn};
+use tidemark_node::{LONGEST_TURN, Node, Renewal, Turn};
+use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, timeout};
 
 use super::Connection;
@@ -16,15 +17,13 @@ use super::draft::is_provisional;
 
 /// A single conflict is usually chance, and is not worth holding up a table's writers for.
 const CONFLICTS_BEFORE_TURN: u32 = 2;
-/// A hold lasts for this many tries and the slack. The first may read an epoch from before the hold.
+/// A hold lasts this many times as long as the last try took, and the slack.
 const TRIES_PER_HOLD: u32 = 3;
 const HOLD_SLACK: Duration = Duration::from_secs(1);
 const HOLD_PATIENCE: Duration = Duration::from_secs(5);
 /// A clock that a failed spool has stopped runs again within so many epochs.
 const EPOCHS_TO_RESTART: usize = 4;
-/// A transaction stops renewing its turns while its client has been silent for this long.
-const MAX_REST: Duration = Duration::from_secs(1);
-/// For so long a lost transaction is expected back on another connection.
+/// For so long a lost transaction is expected back, perhaps on another connection.
 const RETRY_WITHIN: Duration = Duration::from_secs(10);
 
 /// It outlasts a transaction, because it is the client that repeats one.
@@ -37,17 +36,30 @@ pub struct Contention {
     /// One for each of those. All connections take them in the order of the tables' ids, and then
     /// wait for no other, so there is no deadlock.
     turns: Vec<Arc<Turn>>,
+    /// Rivals of the loser may inherit its turns too, so they are used by one transaction at a time.
+    seat: Arc<tokio::sync::Mutex<()>>,
+    /// For how long the next try keeps rows from expiring.
+    hold: Option<(Stake, Duration)>,
 }
 
 /// The part of that which ends with a transaction.
 #[derive(Default)]
 pub struct Attempt {
+    began: Option<Instant>,
+    seat: Option<OwnedMutexGuard<()>>,
     renewals: Vec<Renewal>,
     /// When it first read rows to change them, if only its client can run it again.
     exposed_since: Option<Instant>,
 }
 
+impl Attempt {
+    pub fn release(&mut self) {
+        (self.seat, self.renewals) = Default::default();
+    }
+}
+
 /// What a commit could lose at.
+#[derive(Clone)]
 pub struct Stake {
     tables: Vec<RelationId>,
     exposed_for: Option<Duration>,
@@ -92,6 +104,10 @@ impl Losses {
 
 /// A hold begins only while the clock runs, and a spool that has just failed has stopped it.
 async fn hold_clocks(node: &Node, stake: &Stake, length: Duration) -> Result<()> {
+    let catalog = node.known_catalog();
+    if !stake.tables.iter().any(|id| catalog.get(*id).is_ok_and(|it| it.has_clock())) {
+        return Ok(());
+    }
     for _ in 0..if stake.is_spooled { EPOCHS_TO_RESTART } else { 0 } {
         let catalog = node.flush().await?.catalog.clone();
         let mut tables = stake.tables.iter().filter_map(|id| catalog.get(*id).ok());
@@ -99,7 +115,9 @@ async fn hold_clocks(node: &Node, stake: &Stake, length: Duration) -> Result<()>
             break;
         }
     }
-    node.hold_clocks(&stake.tables, length).await
+    node.hold_clocks(&stake.tables, length).await?;
+    // The try must not read an epoch from before the hold.
+    node.flush().await.map(drop)
 }
 
 impl Connection {
@@ -108,25 +126,47 @@ impl Connection {
     }
 
     /// Waits for its turns, if it has lost often enough to have any. The transaction keeps them.
-    pub(super) async fn take_turns(&mut self) {
-        self.transaction.attempt.renewals.clear();
-        let (Contention { conflicts, tables, turns, .. }, node) =
-            (&mut self.contention, &self.shared.node);
-        if *conflicts >= CONFLICTS_BEFORE_TURN && turns.len() < tables.len() {
-            *turns = tables.iter().map(|table| node.turn(*table, true).into()).collect();
+    async fn take_turns(&mut self) {
+        let (own, attempt) = (&mut self.contention, &mut self.transaction.attempt);
+        let node = &self.shared.node;
+        attempt.renewals.clear();
+        if own.conflicts >= CONFLICTS_BEFORE_TURN && own.turns.len() < own.tables.len() {
+            own.turns = own.tables.iter().map(|table| node.turn(*table, true).into()).collect();
+            (own.seat, attempt.seat) = Default::default();
+        }
+        if !own.turns.is_empty() && attempt.seat.is_none() {
+            attempt.seat = timeout(LONGEST_TURN, own.seat.clone().lock_owned()).await.ok();
         }
         let mut renewals = Vec::new();
-        for turn in turns {
+        for turn in &own.turns {
             turn.wait().await;
-            let session = tidemark_query::Session::clone(&self.admitted.session);
-            renewals.push(turn.keep(move || session.rest().is_none_or(|it| it.lasted < MAX_REST)));
+            renewals.push(turn.keep());
         }
-        self.transaction.attempt.renewals = renewals;
+        attempt.renewals = renewals;
+        if let Some((stake, length)) = own.hold.take() {
+            // Without the hold, the try at worst conflicts too.
+            _ = timeout(HOLD_PATIENCE, Box::pin(hold_clocks(node, &stake, length))).await;
+        }
+        attempt.began.get_or_insert_with(Instant::now);
+    }
+
+    /// The epoch that a transaction holds decides what it conflicts with, so turns come before that.
+    pub(super) async fn await_turns_to_hold_epoch(&mut self) {
+        if self.transaction.read_only {
+            return;
+        }
+        let is_late =
+            self.contention.last_conflict_at.is_some_and(|it| it.elapsed() > RETRY_WITHIN);
+        Box::pin(self.take_turns()).await;
+        if is_late {
+            // It may be no repeat, so its turns lapse unless it soon writes.
+            self.transaction.attempt.release();
+        }
     }
 
     /// Waits until a table may be written.
     async fn await_turn(&mut self, table: RelationId) {
-        self.take_turns().await;
+        Box::pin(self.take_turns()).await;
         if !self.has_turn() {
             self.shared.node.turn(table, false).wait().await;
         }
@@ -161,21 +201,18 @@ impl Connection {
         Some(Stake { tables, exposed_for, is_spooled: self.spool().is_some() })
     }
 
-    pub(super) async fn note_verdict(&mut self, stake: Stake, has_lost: bool) {
+    pub(super) fn note_verdict(&mut self, stake: Stake, has_lost: bool) {
         if !has_lost {
             self.shared.losses.note(self.user.role, &stake, None);
             return self.forget_conflicts();
         }
-        let (own, node) = (&mut self.contention, &self.shared.node);
+        let own = &mut self.contention;
         own.conflicts += 1;
         own.tables.extend(&stake.tables);
-        let last = own.last_conflict_at.replace(Instant::now());
+        let is_again = own.last_conflict_at.replace(Instant::now()).is_some();
+        let took = self.transaction.attempt.began.take().map_or(Duration::ZERO, |it| it.elapsed());
+        own.hold = is_again.then(|| (stake.clone(), took * TRIES_PER_HOLD + HOLD_SLACK));
         self.shared.losses.note(self.user.role, &stake, Some(own));
-        if let Some(last) = last {
-            let length = last.elapsed() * TRIES_PER_HOLD + HOLD_SLACK;
-            // Without the hold, the next try at worst conflicts too.
-            _ = timeout(HOLD_PATIENCE, Box::pin(hold_clocks(node, &stake, length))).await;
-        }
     }
 
     /// Its client has succeeded, or has gone on to something else.

@@ -650,9 +650,8 @@ impl Connection {
         fixed: Option<Arc<Snapshot>>,
         plan: Option<&Plan>,
     ) -> Result<Arc<Snapshot>> {
-        // Its epoch decides what it conflicts with, so a writer that keeps losing takes its turns first.
         if fixed.is_none() && self.transaction.holds_epoch() {
-            self.take_turns().await;
+            self.await_turns_to_hold_epoch().await;
         }
         let is_fixed = fixed.is_some();
         let mut snapshot = match fixed {

@@ -57,7 +57,7 @@ impl Connection {
         privilege: Privilege,
     ) -> Result<()> {
         self.use_privilege(table, privilege).await?;
-        if privilege != Privilege::Insert || table.is_stream() || self.only_adds_to(table) {
+        if privilege != Privilege::Insert || table.is_stream() || self.lacks_update(table) {
             return Ok(());
         }
         match self.use_privilege(table, Privilege::Update).await {
@@ -70,7 +70,14 @@ impl Connection {
     }
 
     /// Whether the transaction's rows must all have new keys, as replacing a row takes `UPDATE`.
+    /// One that removes rows may replace any.
     pub(super) fn only_adds_to(&self, table: &Relation) -> bool {
+        let mut used = self.transaction.used_privileges.iter().filter(|it| it.0.id == table.id);
+        self.lacks_update(table)
+            && !used.any(|it| matches!(it.1, Privilege::Delete | Privilege::Truncate))
+    }
+
+    fn lacks_update(&self, table: &Relation) -> bool {
         self.transaction.only_adds_to.iter().any(|it| it.id == table.id)
     }
 

@@ -254,6 +254,7 @@ impl Connection {
         transaction.block = Block::Failed;
         if transaction.savepoints.is_empty() {
             (transaction.unsaved, transaction.held) = (None, None);
+            transaction.attempt.release();
         }
         self.close_undone_cursors();
     }

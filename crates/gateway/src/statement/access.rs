@@ -239,8 +239,13 @@ fn grant(lexer: &mut Lexer, preposition: &str) -> Result<(Grantable, Vec<RoleNam
     }
     let what = match lexer.words("on") {
         true => privileges_on(lexer, &words)?,
-        false => Grantable::Membership(words.into_iter().map(RoleName::Named).collect()),
+        false => Grantable::Membership(words.iter().cloned().map(RoleName::Named).collect()),
     };
+    // These cannot be revoked, whatever is named beside them.
+    let has_usage = words.iter().any(|word| word == "usage" || word == "connect");
+    if preposition == "from" && has_usage && !is_membership(&what) {
+        return Err(Error::unsupported("revoking USAGE or CONNECT"));
+    }
     lexer.expect_words(preposition)?;
     let roles = final_roles(lexer)?;
     if lexer.words("with") || lexer.words("granted by") {

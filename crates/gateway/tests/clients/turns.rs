@@ -65,3 +65,57 @@ async fn a_transaction_gets_its_turn_though_each_try_has_another_connection() {
     }
     server.stop().await;
 }
+
+async fn lose_twice(client: &Client, rival: &Client) {
+    for _ in 0..2 {
+        client.batch_execute("BEGIN; UPDATE busy SET n = n + 1").await.unwrap();
+        rival.batch_execute("UPDATE busy SET n = 0").await.unwrap();
+        assert_eq!(ask(client, "COMMIT").await, "40001");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_turn_is_kept_while_its_client_thinks() {
+    let (server, rival) = Server::with(SETUP).await;
+    let client = Arc::new(server.connect("").await.unwrap());
+    let think = async |_: &Client| tokio::time::sleep(Duration::from_millis(3000)).await;
+    outlast((&rival, "INSERT INTO busy VALUES (1, 5)"), async || client.clone(), think).await;
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_report_holds_no_turn_of_a_write_that_was_given_up() {
+    let (server, rival) = Server::with(SETUP).await;
+    let client = server.connect("").await.unwrap();
+    lose_twice(&client, &rival).await;
+    let report = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT * FROM other";
+    client.batch_execute(report).await.unwrap();
+    let reading = async {
+        loop {
+            client.batch_execute("SELECT * FROM other").await.unwrap();
+        }
+    };
+    tokio::select! {
+        () = reading => {}
+        answer = ask(&rival, "SET statement_timeout = '20s'; UPDATE busy SET n = 7") => {
+            assert_eq!(answer, "")
+        }
+    }
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn inserts_that_skip_present_keys_may_race_without_the_right_to_update() {
+    let grant = "CREATE USER loader PASSWORD 'p'; GRANT SELECT, INSERT ON busy TO loader";
+    let (server, owner) = Server::with(&format!("{SETUP}; {grant}")).await;
+    let load = async || {
+        let client = server.connect("user=loader password=p").await.unwrap();
+        for key in 2..12 {
+            let insert = format!("INSERT INTO busy VALUES ({key}, 1) ON CONFLICT DO NOTHING");
+            assert_eq!(ask(&client, &insert).await, "");
+        }
+    };
+    tokio::join!(load(), load(), load());
+    assert_eq!(ask(&owner, "SELECT sum(n) FROM busy").await, "10");
+    server.stop().await;
+}
