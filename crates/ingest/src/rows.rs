@@ -109,7 +109,8 @@ pub fn check_at(
     writer.check(table, rows)
 }
 
-const EXPIRED_KEY: &str =
+/// How the refusal of an expired key ends.
+pub const EXPIRED_KEY: &str =
     "is older than its retention, so nothing tells whether it was sent before";
 
 /// Whether a row was refused only because the table would not show it any more.

@@ -95,6 +95,12 @@ impl OwnedFile {
         written.and_then(|at| at.elapsed().ok()).unwrap_or_default()
     }
 
+    /// For a new file with the same rows. If this fails, they only go cold later.
+    pub fn take_age_of(&self, older: &Self) {
+        let written = SystemTime::now() - older.age();
+        _ = std::fs::File::open(&self.path).and_then(|file| file.set_modified(written));
+    }
+
     pub fn name(&self) -> String {
         self.path.file_name().unwrap_or_default().to_string_lossy().into_owned()
     }

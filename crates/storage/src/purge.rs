@@ -157,6 +157,7 @@ impl Region {
                 Some(kept) if kept.true_count() == 0 => drop(own.remove(index)),
                 Some(kept) => {
                     own[index] = self.write_segment(table, &Survivors { all: read()?, kept })?.0;
+                    own[index].file.take_age_of(&segment.file);
                 }
             }
         }

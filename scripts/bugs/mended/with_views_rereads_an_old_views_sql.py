@@ -12,6 +12,8 @@ import signal
 import sys
 from pathlib import Path
 
+from _upgrade import finish_upgrade
+
 from lab import Cluster
 
 ALIAS = "cutoff" if "--control" in sys.argv else "asof"
@@ -29,6 +31,7 @@ with Cluster(os.environ["BINARY_0_2"], nodes=1) as cluster:
     cluster.binary = str(Path(sys.argv[1]).resolve())
     cluster.start(1)
     cluster.wait_whole()
+    finish_upgrade(cluster)
     place = cluster.folder / "backup"
     with cluster.connect() as db:
         assert db.execute("SELECT * FROM billed").fetchone() == (111,)

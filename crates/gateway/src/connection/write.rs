@@ -92,7 +92,10 @@ impl Connection {
         let (rows, mut decoder) = if is_small { decode() } else { offload(decode).await }?;
         self.notices.extend(decoder.take_warning().map(|warning| WARNING.error(warning)));
         let inserted = match rows {
-            Ok(rows) => self.insert(decoder.table(), rows).await,
+            Ok(rows) => {
+                let inserted = self.insert(decoder.table(), rows.clone()).await;
+                inserted.map_err(|error| decoder.locate_refusal(&rows, error))
+            }
             Err(error) => Err(error),
         };
         match inserted {

@@ -91,6 +91,7 @@ pub fn decode(
                 return Err(target.malformed(message));
             } else {
                 record.push(target)?;
+                target.note_start();
                 target.end_row(end - start)?;
             }
         } else {

@@ -18,7 +18,7 @@ use tidemark_sql::Writer;
 use tidemark_sql::value::ColumnReader;
 
 use crate::records::in_column;
-use crate::rows::{complete, find_columns, may_omit, with_defaults};
+use crate::rows::{check, complete, find_columns, may_omit, rounded, with_defaults};
 use delimited::LineEnd;
 pub use encode::Encoder;
 pub use options::{Columns, Header, Layout, Options, is_utf8};
@@ -64,6 +64,8 @@ struct Target {
     rows: usize,
     /// Where the current row starts. In the binary format each row counts as a line.
     line: u64,
+    /// A row of the batch and its line, for the first and for each that follows one of several lines.
+    starts: Vec<(usize, u64)>,
     has_lines: bool,
     /// How the first line of delimited data ended.
     line_end: Option<LineEnd>,
@@ -109,6 +111,7 @@ impl Decoder {
             writer,
             rows: 0,
             line: 1,
+            starts: Vec::new(),
             has_lines: true,
             line_end: None,
             blank_line: None,
@@ -220,6 +223,28 @@ impl Decoder {
         target.finish()
     }
 
+    /// Names the line, if the table's checks are why it has refused the rows that were last decoded.
+    pub fn locate_refusal(&mut self, rows: &RecordBatch, error: Error) -> Error {
+        let Target { table, writer, starts, line, .. } = &mut self.target;
+        let refusal = |from: usize, end: usize| {
+            check(table, &rounded(table, rows.slice(from, end - from)).ok()?, writer).err()
+        };
+        let (mut bad, mut end) = (0, rows.num_rows());
+        if error.code != Code::CHECK_VIOLATION {
+            return error;
+        }
+        while end - bad > 1 {
+            let middle = bad.midpoint(end);
+            if refusal(bad, middle).is_some() { end = middle } else { bad = middle }
+        }
+        let Some(error) = refusal(bad, end) else { return error };
+        *line = match starts.iter().rfind(|(row, _)| *row <= bad) {
+            Some((row, line)) => line + (bad - row) as u64,
+            None => line.saturating_sub((rows.num_rows() - bad) as u64),
+        };
+        self.target.locate(error, None)
+    }
+
     /// The rows of records that each have exactly one. Any other is added to `rejects`, by its index.
     pub(crate) fn decode_each<'a>(
         mut self,
@@ -264,6 +289,17 @@ impl Target {
         let mut columns = self.table.columns.iter().enumerate();
         let required = columns.find(|&(index, _)| !may_omit(&self.table, index) && !is_sent(index));
         required.map_or(Ok(()), |(_, column)| Err(self.null_violation(column)))
+    }
+
+    #[inline]
+    fn note_start(&mut self) {
+        if self.rows == 0 {
+            self.starts.clear();
+        }
+        if self.starts.last().is_none_or(|(row, line)| line + (self.rows - row) as u64 != self.line)
+        {
+            self.starts.push((self.rows, self.line));
+        }
     }
 
     #[inline]

@@ -30,6 +30,7 @@ use super::source::{Source, Written};
 use super::table::Kind;
 
 pub const NANOS_PER_SECOND: i64 = 1000 * MICROS_PER_SECOND;
+const NO_DATE: &str = "the date is out of range, or stands for infinity";
 const STRICT: CastOptions = CastOptions { safe: false, format_options: FormatOptions::new() };
 
 /// How a column's values become text.
@@ -322,6 +323,7 @@ impl Form {
                 out.push_str(era);
             }
             Self::Timestamp { units_per_second, zone } => {
+                anyhow::ensure!(number().unsigned_abs() < i64::MAX as u64, NO_DATE);
                 let nanos = number().rem_euclid(units_per_second);
                 let nanos = nanos * (NANOS_PER_SECOND / units_per_second);
                 write_time(time_at(number().div_euclid(units_per_second), nanos)?, zone, out)?;
@@ -355,7 +357,7 @@ fn infinity(number: i64, greatest: i64) -> Option<&'static str> {
 
 fn time_at(seconds: i64, nanos: i64) -> anyhow::Result<NaiveDateTime> {
     let time = DateTime::from_timestamp(seconds, nanos as u32);
-    Ok(time.context("the date is out of range, or stands for infinity")?.naive_utc())
+    Ok(time.context(NO_DATE)?.naive_utc())
 }
 
 /// Fills a text with a number's last digits. `write!` takes several times as long.

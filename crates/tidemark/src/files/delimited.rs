@@ -156,8 +156,7 @@ fn read_header(
         let name = &source.table.columns[column].name;
         source.notes.push(format!("the first field has no name, and its times fill {name}"));
     }
-    let place = |it: &Target| if let Target::Column(column) = it { Some(*column) } else { None };
-    source.take_header(&targets.iter().map(place).collect::<Vec<_>>())?;
+    source.take_header(&targets.iter().map(Target::column).collect::<Vec<_>>())?;
     Ok(targets)
 }
 
@@ -176,6 +175,12 @@ enum Target {
     Column(usize),
     Skipped,
     Unnamed,
+}
+
+impl Target {
+    fn column(&self) -> Option<usize> {
+        if let Self::Column(column) = self { Some(*column) } else { None }
+    }
 }
 
 pub fn read(mut text: Text, source: &mut Source) -> anyhow::Result<()> {
@@ -232,6 +237,7 @@ pub fn read(mut text: Text, source: &mut Source) -> anyhow::Result<()> {
         read_row(record, &targets, &mut spelling, source).with_context(at)?;
         width.check(record.len(), options.skip_extra_columns).with_context(at)?;
         source.end_row(record.line)?;
+        source.last_column = targets.get(record.len() - 1).and_then(Target::column);
     }
     spelling.finish()
 }
@@ -328,6 +334,12 @@ fn check_joined(
     Ok(())
 }
 
+/// Whether its writer quotes everything, so that quotes do not tell a text from NULL.
+fn quotes_numbers(record: &Record, targets: &[Target], table: &Table) -> bool {
+    let is_number = |at: usize| matches!(table.columns[at].kind, Kind::Integer | Kind::Fraction);
+    record.fields().zip(targets).any(|(it, of)| it.is_quoted && of.column().is_some_and(is_number))
+}
+
 fn read_row(
     record: &Record,
     targets: &[Target],
@@ -369,7 +381,13 @@ fn read_row(
                 return Ok(());
             }
             let is_null_word = |word| word == value || column.kind != Kind::Text && word == trimmed;
-            if source.options.null.as_deref().is_some_and(is_null_word) {
+            let is_text = || {
+                is_quoted
+                    && !value.is_empty()
+                    && column.kind == Kind::Text
+                    && !quotes_numbers(record, targets, source.table)
+            };
+            if source.options.null.as_deref().is_some_and(is_null_word) && !is_text() {
                 let is_padded = source.options.null.as_deref() != Some(value);
                 source.set_null_word(place, &spelling.peek(column, value), is_padded);
             } else if column.kind == Kind::Text || column.sql_type == "json" {

@@ -17,7 +17,9 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use super::beginnings::Beginnings;
 use super::ledger::Record;
 use super::literal::Literal;
+use super::opening::Opening;
 use super::overlap::{BEYOND_CHANCE, Overlap};
+use super::runs::Runs;
 use super::shape::Shape;
 use super::source::Chunk;
 use super::table::Table;
@@ -75,6 +77,8 @@ pub struct Fingerprint {
     /// For each column, the first row that has a value, counted from 0.
     pub first_values: Vec<Option<i64>>,
     pub literal: Literal,
+    runs: Runs,
+    pub first_rows: Opening,
     /// The same for the rows' values. That one has none.
     of_values: Option<Box<Self>>,
     /// The same as each format of `export` spells them, if some earlier load has recorded no values.
@@ -119,6 +123,7 @@ impl Fingerprint {
         Self {
             of_bytes,
             literal,
+            runs: Runs::new(earlier),
             of_values,
             respelled,
             as_first_read,
@@ -142,6 +147,8 @@ impl Fingerprint {
         self.add_line(line);
         if let Some(of_values) = &mut self.of_values {
             of_values.add_line(values);
+            self.runs.add(of_values.ends.unwrap_or_default()[1], self.rows);
+            self.first_rows.add(values);
         }
     }
 
@@ -217,6 +224,9 @@ impl Fingerprint {
         }
         words.extend(Shape::of(table, &self.has_values(self.rows)).words());
         words.extend(self.literal.words());
+        if !table.is_keyed {
+            words.extend(self.runs.word().into_iter().chain(self.first_rows.word()));
+        }
         words.extend(unended.map(|it| it.word()));
         let firsts =
             self.first_row_hashes().chain(self.text.heads.iter().flat_map(|it| it.last().copied()));
@@ -345,6 +355,7 @@ impl Fingerprint {
     /// Whether a load's large sample has shown its rows among these, behind the first `rows`.
     pub fn repeats(&self, earlier: &Record, rows: i64) -> bool {
         self.overlaps.get(&earlier.digest).is_some_and(|it| it.is_shown_behind(rows))
+            || self.runs.repeat(earlier, rows)
     }
 
     fn hashes(&self, count: usize) -> impl Iterator<Item = String> {

@@ -2,7 +2,7 @@
 
 use std::io::{BufRead, BufReader};
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use tidemark_ingest::json::{Members, unquote, whole};
 
 use super::source::{Source, Text, utf8};
@@ -12,22 +12,25 @@ use super::table::Kind;
 pub fn read(text: Text, source: &mut Source) -> anyhow::Result<()> {
     let row_bytes = text.row_bytes;
     let mut spelling = Spelling::new(source.options, false);
+    let mut are_strings = vec![None; source.table.columns.len()];
     for (line, bytes) in (1..).zip(BufReader::new(text).split(b'\n')) {
         row_bytes.set(0);
         let at = || format!("line {line}");
         let bytes = bytes.with_context(at)?;
         if !bytes.trim_ascii().is_empty() {
-            read_object(&bytes, line, &mut spelling, source).with_context(at)?;
+            read_object(&bytes, line, (&mut spelling, &mut are_strings), source)
+                .with_context(at)?;
             source.end_row(line)?;
         }
     }
     Ok(())
 }
 
+/// `are_strings` says of each column whether its documents come as strings, as from `export`.
 fn read_object(
     line: &[u8],
     number: u64,
-    spelling: &mut Spelling,
+    (spelling, are_strings): (&mut Spelling, &mut [Option<bool>]),
     source: &mut Source,
 ) -> anyhow::Result<()> {
     let mut members = Members::default();
@@ -44,6 +47,16 @@ fn read_object(
         let Some(place) = place else { continue };
         let column = &source.table.columns[place];
         let at = || format!("column {}", column.name);
+        let is_clear = value == "null" || value.starts_with("\"{") || value.starts_with("\"[");
+        if matches!(&*column.sql_type, "json" | "jsonb") && !is_clear {
+            let is_string = value.starts_with('"');
+            ensure!(
+                *are_strings[place].get_or_insert(is_string) == is_string,
+                "{}: it has both strings and other values, so a string may be a document or its \
+                 text; write every document as a string of JSON",
+                at()
+            );
+        }
         match value {
             "null" => {}
             quoted if quoted.starts_with('"') => {

@@ -30,6 +30,10 @@ impl<'a> Keys<'a> {
         self.hashes.push(xxh3_128(&self.key));
     }
 
+    pub fn repeats_last(&self) -> bool {
+        self.hashes.split_last().is_some_and(|(last, above)| above.contains(last))
+    }
+
     pub fn replaced_rows(mut self) -> i64 {
         self.hashes.sort_unstable();
         self.hashes.windows(2).filter(|pair| pair[0] == pair[1]).count() as i64

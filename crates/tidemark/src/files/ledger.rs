@@ -157,6 +157,18 @@ impl Ledger<'_> {
         .await
     }
 
+    /// Notes that a load into a keyed table has sent all its rows.
+    pub async fn complete(&self, digest: &str) -> anyhow::Result<()> {
+        let sql = "UPDATE public.tidemark_loads SET rows_saved = rows_in_file \
+            WHERE table_id = $1 AND digest = $2 AND rows_saved < rows_in_file";
+        self.until_committed(async || {
+            self.client.batch_execute("BEGIN").await?;
+            self.client.execute(sql, &[&self.table.id, &digest]).await?;
+            Ok(Some(()))
+        })
+        .await
+    }
+
     fn values_id(&self) -> String {
         format!("{} values", self.table.id)
     }

@@ -1,5 +1,5 @@
 //! Which earlier loads a file begins with, if neither is read with `--null`, and both with the same
-//! `--date-order` and `--decimal`. A file that was saved anew, with another delimiter or in another
+//! `--date-order` and `--decimal`, or both in UTC. A file that was saved anew, with another delimiter or in another
 //! format, has no text to show that.
 //!
 //! A reading is compared only with the same reading of a load. So the files of `01/02` and of `02/01`
@@ -16,18 +16,21 @@ use super::source::Chunk;
 use super::spelling::DateOrder::{Dmy, Mdy};
 use super::spelling::DecimalMark::{Comma, Point};
 use super::spelling::Reading;
-use super::table::Table;
+use super::table::{Column, Table};
 use super::values;
 
 /// Each with what stands before the word of a sample that is the digest of its values, if those
 /// are not the load's own. The first differs from that only by `--null`.
-const READINGS: [(&str, Option<Reading>); 5] = [
+const READINGS: [(&str, Option<Reading>); 6] = [
     ("@", None),
+    ("?z:", None),
     ("?dp:", Some((Dmy, Point))),
     ("?dc:", Some((Dmy, Comma))),
     ("?mp:", Some((Mdy, Point))),
     ("?mc:", Some((Mdy, Comma))),
 ];
+/// The one of those that is without `--time-zone` too.
+const IN_UTC: usize = 1;
 
 #[derive(Default)]
 pub struct Literal {
@@ -78,7 +81,11 @@ impl Literal {
 
     /// Takes a chunk in the readings that change it. The others get its rows from [`Self::add`].
     pub fn begin_chunk(&mut self, chunk: &Chunk, table: &Table, zone: Zone) -> anyhow::Result<()> {
-        let mut texts = READINGS.map(|(_, reading)| chunk.read_as(reading));
+        let mut texts = READINGS.map(|(_, reading)| chunk.read_as(reading).map(|it| (it, zone)));
+        let is_zoned = |it: &Column| it.sql_type.contains("with time zone");
+        if zone != Zone::UTC && table.columns.iter().any(is_zoned) {
+            texts[IN_UTC].get_or_insert_with(|| (chunk.data.clone(), zone)).1 = Zone::UTC;
+        }
         for (own, text) in self.readings.iter_mut().zip(&texts) {
             if text.is_some() && !own.has_differed {
                 own.clone_from(&self.loaded);
@@ -88,10 +95,10 @@ impl Literal {
         }
         while let Some(first) = texts.iter().flatten().next() {
             let is_alike = texts.each_ref().map(|text| text.as_ref() == Some(first));
-            let (mut data, mut alike) = (Vec::new(), Vec::new());
+            let (mut data, mut alike, zone) = (Vec::new(), Vec::new(), first.1);
             for (own, text, _) in izip!(&mut self.readings, &mut texts, is_alike).filter(|it| it.2)
             {
-                data = text.take().unwrap_or_default();
+                data = text.take().map(|it| it.0).unwrap_or_default();
                 alike.push(own);
             }
             values::for_each_row(&Chunk::of(data), table, zone, None, |_, values| {
@@ -116,11 +123,11 @@ impl Literal {
     }
 
     pub fn has(&self, earlier: &Record) -> bool {
-        READINGS.iter().zip(self.readings()).any(|(&(mark, reading), own)| {
+        READINGS.iter().zip(self.readings()).any(|(&(mark, _), own)| {
             let Some(own) = own.digest_of_first(earlier.rows_in_file) else { return false };
             let theirs = earlier.sample.split(' ').find_map(|word| word.strip_prefix(mark));
             let loaded =
-                digest_of_values(earlier).filter(|_| theirs.is_none() || reading.is_none());
+                digest_of_values(earlier).filter(|_| theirs.is_none() || mark == READINGS[0].0);
             let copies = earlier.words_of_copies().filter_map(|word| word.strip_prefix(mark));
             copies.chain(theirs).chain(loaded).any(|digest| digest == own)
         })

@@ -17,10 +17,12 @@ use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use futures::SinkExt;
 use itertools::Itertools;
+use tidemark_ingest::rows::EXPIRED_KEY;
 use tokio::runtime::Runtime;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::beginnings::Beginnings;
+use super::expiry::copy_unexpired;
 use super::fingerprint::Fingerprint;
 use super::history::{self, Start};
 use super::ledger::{self, Ledger, Record};
@@ -30,8 +32,9 @@ use super::progress::Progress;
 use super::session::{Server, Session};
 use super::source::{self, Chunk, Findings, Format, KeyIsGenerated, Options, Pass};
 use super::table::Table;
-use super::unended::{FinishedLine, Unended};
+use super::unended::{FinishedLine, Risk, Unended};
 use super::values::Export;
+use super::writers::FINISHED_AFTER;
 use super::{explain, values};
 use crate::process::{say, warn};
 
@@ -74,6 +77,8 @@ struct Checked {
     /// How many rows later ones replace.
     replaced: i64,
     unended: Option<Unended>,
+    /// The number, counted from 0, and the line of the last row whose key has expired.
+    last_expired: Option<(i64, u64)>,
     notes: Vec<String>,
 }
 
@@ -84,6 +89,8 @@ struct Begun<'a> {
     digest: String,
     rows_saved: i64,
     rows_in_file: i64,
+    /// A keyed table has had so many of the first rows, and does without those that have expired.
+    known_rows: i64,
     remark: &'static str,
 }
 
@@ -107,7 +114,7 @@ pub fn run(args: Args, runtime: &Runtime) -> anyhow::Result<()> {
             inputs.iter().map(|input| Load { runtime, session, table: &table, input, options });
         // If one is refused, no record has been reset.
         for load in loads.clone().skip(1) {
-            load.with_fitting_table(unkeyed, |it| it.check(&mut Fingerprint::default()))?;
+            load.with_fitting_table(unkeyed, |it| it.check(&mut Fingerprint::default(), 0))?;
         }
         let begun = loads.map(|load| load.with_fitting_table(unkeyed, |it| it.begin(args.again)));
         let begun: Vec<_> = begun.try_collect()?;
@@ -127,7 +134,7 @@ pub fn run(args: Args, runtime: &Runtime) -> anyhow::Result<()> {
 
 impl Begun<'_> {
     fn finish(self) -> anyhow::Result<String> {
-        let Self { load, checked, digest, rows_saved, rows_in_file, remark } = self;
+        let Self { load, checked, digest, rows_saved, rows_in_file, known_rows, remark } = self;
         let (table, replaced) = (&load.table.name, checked.replaced);
         if rows_saved == rows_in_file && remark.is_empty() {
             return Ok(format!(
@@ -135,7 +142,7 @@ impl Begun<'_> {
                  have expired; --again adds them again"
             ));
         }
-        let loaded = load.save(&digest, rows_saved, &checked.chunks);
+        let loaded = load.save(&digest, (rows_saved, known_rows), &checked.chunks);
         let (loaded, expired) =
             loaded.context("stopped; run it again, without --again, to go on")?;
         let mut outcome = format!("{} rows loaded into {table}", loaded - replaced - expired);
@@ -175,7 +182,8 @@ impl<'a> Load<'a> {
     fn begin(self, again: bool) -> anyhow::Result<Option<Begun<'a>>> {
         let mut earlier = self.earlier_loads()?;
         let mut own = Fingerprint::of(self.input.open()?, &earlier)?;
-        let checked = self.check(&mut own)?;
+        let longest = earlier.iter().map(|it| it.rows_saved).max().filter(|_| !again);
+        let checked = self.check(&mut own, longest.unwrap_or(0))?;
         for note in &checked.notes {
             warn(format_args!("{}: {note}", self.input.path.display()));
         }
@@ -191,6 +199,15 @@ impl<'a> Load<'a> {
         let mut prints = Prints { table: self.table, own, former: HashMap::new() };
         let (table, may_double) = (&self.table.name, !again && !self.table.is_keyed);
         let (mut compared, ledger) = (HashSet::new(), self.ledger());
+        if let Some((row, line)) = checked.last_expired {
+            self.compare(&mut prints, &earlier, &mut compared)?;
+            let unit = self.options.unit_of(self.input.path);
+            ensure!(
+                row < prints.saved_rows(&earlier),
+                "{unit} {line}: a row for \"{table}\" {EXPIRED_KEY}"
+            );
+        }
+        let known_rows = if again { 0 } else { prints.saved_rows(&earlier) };
         let (rows_saved, remark) = loop {
             if may_double {
                 self.compare(&mut prints, &earlier, &mut compared)?;
@@ -286,7 +303,15 @@ impl<'a> Load<'a> {
             self.runtime.block_on(ledger.forget_values(shorter))?;
         }
         let digest = new.digest;
-        Ok(Some(Begun { load: self, checked, digest, rows_saved, rows_in_file, remark }))
+        Ok(Some(Begun {
+            load: self,
+            checked,
+            digest,
+            rows_saved,
+            rows_in_file,
+            known_rows,
+            remark,
+        }))
     }
 
     /// Reads the file under the columns of the loads that are not yet `compared`, and compares it
@@ -431,23 +456,44 @@ impl<'a> Load<'a> {
         })
     }
 
-    fn check(&self, print: &mut Fingerprint) -> anyhow::Result<Checked> {
-        let mut chunks = Vec::new();
+    /// Among the first `known` rows, an expired key is only noted.
+    fn check(&self, print: &mut Fingerprint, known: i64) -> anyhow::Result<Checked> {
+        let (mut chunks, mut last_expired, mut last_row) = (Vec::new(), None, Vec::new());
         let findings = self.read(Pass::Checking, async |mut chunk| {
+            let start = print.rows;
             self.add_rows(&chunk, print)?;
             chunks.push((chunk.data.len(), xxh3_128(&chunk.data)));
-            self.session.client.batch_execute("BEGIN").await.map_err(explain)?;
-            let lines = std::mem::take(&mut chunk.lines);
-            if let Err(error) = self.copy(chunk.into_copied().into()).await.map_err(explain) {
-                return Err(self
-                    .locate(&error.to_string(), &lines)
-                    .map_or(error, anyhow::Error::msg));
+            let (lines, data) = (std::mem::take(&mut chunk.lines), chunk.into_copied());
+            last_row =
+                data.split_inclusive(|it| *it == b'\n').next_back().unwrap_or_default().into();
+            let (expired, copied) = self.begin_copy(data.into(), known - start).await?;
+            last_expired =
+                expired.last().map(|&at| (start + at as i64, lines[at])).or(last_expired);
+            if let Err(error) = copied.map_err(explain) {
+                let sent = (0..lines.len()).filter(|at| expired.binary_search(at).is_err());
+                let located =
+                    self.locate(&error.to_string(), &sent.map(|at| lines[at]).collect_vec());
+                return Err(located.map_or(error, anyhow::Error::msg));
             }
             self.session.client.batch_execute("ROLLBACK").await.map_err(explain)
         })?;
         let digest_above = print.digest_above_last.clone();
-        let unended = findings.unended_bytes.map(|text_bytes| Unended { text_bytes, digest_above });
-        Ok(Checked { chunks, replaced: findings.replaced_rows, unended, notes: findings.notes })
+        let mut unended =
+            findings.unended_bytes.map(|text_bytes| Unended { text_bytes, digest_above });
+        if let Some(column) = findings.open_column.filter(|_| unended.is_some()) {
+            let target = (self.table, &self.session.client, self.options.time_zone);
+            match self.runtime.block_on(Risk::of((&last_row, column), target))? {
+                Risk::IsThere => unended = None,
+                Risk::Lasting(harm) if findings.may_grow => bail!(
+                    "its last line has no end, and may be incomplete. That row {harm}. Nothing is \
+                     loaded; end the line, or run it again once the file has not changed for {} minutes",
+                    FINISHED_AFTER.as_secs() / 60
+                ),
+                Risk::Lasting(_) | Risk::None => {}
+            }
+        }
+        let (replaced, notes) = (findings.replaced_rows, findings.notes);
+        Ok(Checked { chunks, replaced, unended, last_expired, notes })
     }
 
     /// Reads the rows that were checked. Those that have been appended since are left out.
@@ -474,7 +520,7 @@ impl<'a> Load<'a> {
     fn save(
         &self,
         digest: &str,
-        mut saved: i64,
+        (mut saved, known): (i64, i64),
         checked: &[(usize, u128)],
     ) -> anyhow::Result<(i64, i64)> {
         let (mut start, mut loaded, mut expired) = (0, 0, 0);
@@ -483,9 +529,9 @@ impl<'a> Load<'a> {
             let row_ends = || memchr::memchr_iter(b'\n', &data);
             let end = start + row_ends().count() as i64;
             if self.table.is_keyed {
-                // COPY is prepared first, and a pooler must leave it on one connection.
-                self.session.client.batch_execute("BEGIN").await.map_err(explain)?;
-                self.copy(data.clone()).await.map_err(explain)?;
+                let (left_out, copied) = self.begin_copy(data.clone(), known - start).await?;
+                copied.map_err(explain)?;
+                expired += left_out.len() as i64;
                 let is_unchanged = self.table.is_unchanged(&self.session.client).await;
                 ensure!(is_unchanged.map_err(explain)?, self.table.overtaken());
                 self.session.client.batch_execute("COMMIT").await.map_err(explain)?;
@@ -504,7 +550,19 @@ impl<'a> Load<'a> {
             start = end;
             Ok(())
         })?;
+        if self.table.is_keyed {
+            self.runtime.block_on(self.ledger().complete(digest))?;
+        }
         Ok((loaded, expired))
+    }
+
+    async fn begin_copy(
+        &self,
+        data: Bytes,
+        known: i64,
+    ) -> anyhow::Result<(Vec<usize>, Result<(), tokio_postgres::Error>)> {
+        let target = (self.table, &self.session.client, self.options.time_zone);
+        copy_unexpired(target, (data, known), async |data| self.copy(data).await).await
     }
 
     async fn copy(&self, data: Bytes) -> Result<(), tokio_postgres::Error> {

@@ -6,6 +6,7 @@ use arrow::datatypes::TimestampMicrosecondType;
 use chrono::{DateTime, SecondsFormat};
 use tidemark_catalog::ColumnType;
 use tidemark_sql::Zone;
+use tidemark_sql::value::array::split_text;
 use tidemark_sql::value::{ColumnReader, MICROS_PER_SECOND, SECONDS_PER_DAY};
 
 use super::in_order::{Order, Place};
@@ -41,6 +42,9 @@ impl LocalTimes {
         value: &mut String,
         cells: impl Fn() -> Vec<u64>,
     ) -> anyhow::Result<()> {
+        if value.trim_start().starts_with('{') {
+            return self.settle_elements(value);
+        }
         // What cannot be read is left for the server to refuse.
         let Some(local) = instant(value, Zone::UTC) else { return Ok(()) };
         let (zone, seconds) = (self.zone, local.div_euclid(MICROS_PER_SECOND));
@@ -85,13 +89,29 @@ impl LocalTimes {
         Ok(())
     }
 
+    /// The times in an array are in no order of rows.
+    fn settle_elements(&self, array: &mut String) -> anyhow::Result<()> {
+        let choice = self.choice.filter(|it| *it != ClockChange::InOrder);
+        let mut each = Self { zone: self.zone, choice, order: Order::default() };
+        let elements = split_text(array).unwrap_or_default().into_iter();
+        let texts =
+            Vec::from_iter(elements.map(|it| Some(String::from_utf8_lossy(&it?).into_owned())));
+        let mut settled = texts.clone();
+        settled.iter_mut().flatten().try_for_each(|time| each.settle(time, Vec::new))?;
+        if settled != texts {
+            let quoted = |it: Option<String>| it.map_or("NULL".into(), |it| format!("{it:?}"));
+            *array = format!("{{{}}}", Vec::from_iter(settled.into_iter().map(quoted)).join(","));
+        }
+        Ok(())
+    }
+
     /// Fails if the file's end leaves its order in doubt.
     pub fn finish(&mut self) -> anyhow::Result<()> {
         self.order.finish()
     }
 }
 
-fn instant(text: &str, zone: Zone) -> Option<i64> {
+pub fn instant(text: &str, zone: Zone) -> Option<i64> {
     let mut reader = ColumnReader::new(ColumnType::TimestampTz, zone);
     reader.push_text(text.as_bytes()).ok()?;
     Some(reader.finish().as_primitive::<TimestampMicrosecondType>().value(0))

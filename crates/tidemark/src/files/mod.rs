@@ -15,9 +15,9 @@
 //! | `spelling` | numbers and dates as spreadsheets write them |
 //! | `values` | rows with one spelling for each value |
 //! | `load` | checking a file, then saving it exactly once |
-//! | `ledger`, `fingerprint`, `overlap`, `beginnings`, `literal`, `history` | what has been loaded, and whether a file has those rows |
-//! | `shape`, `prints` | the columns that earlier loads had, and a file as it reads under those |
-//! | `session`, `table`, `defaults` | the connection, and the table that is loaded |
+//! | `ledger`, `fingerprint`, `overlap`, `runs`, `beginnings`, `literal`, `history` | what has been loaded, and whether a file has those rows |
+//! | `shape`, `prints`, `opening` | the columns that earlier loads had, and a file as it reads under those |
+//! | `session`, `table`, `defaults`, `expiry` | the connection, and the table that is loaded |
 //! | `export` | a query's result as a file |
 
 mod beginnings;
@@ -25,6 +25,7 @@ mod columnar;
 mod decoding;
 mod defaults;
 mod delimited;
+mod expiry;
 pub mod export;
 mod fingerprint;
 mod history;
@@ -37,10 +38,12 @@ mod literal;
 pub mod load;
 mod local_times;
 mod location;
+mod opening;
 mod overlap;
 mod prints;
 mod progress;
 mod records;
+mod runs;
 mod session;
 mod shape;
 mod shown;

@@ -48,6 +48,19 @@ impl Prints<'_> {
         self.shape_of(load).and_then(|shape| self.former.get_mut(&shape)).unwrap_or(&mut self.own)
     }
 
+    /// Whether the file begins as a load did, but for columns that have been dropped.
+    pub fn has_rest_of(&self, load: &Record) -> bool {
+        let has_lost = |shapes: Vec<Shape>| shapes.iter().any(|it| it.has_more_than(self.table));
+        self.like(load).first_rows.is_part_of(load)
+            && Shape::of_load(load, self.table).is_ok_and(has_lost)
+    }
+
+    /// How many of the file's first rows one of these loads has saved.
+    pub fn saved_rows(&self, loads: &[Record]) -> i64 {
+        let own = loads.iter().filter(|it| self.like(it).begins_with(it));
+        own.map(|it| it.rows_saved).max().unwrap_or(0)
+    }
+
     /// Whether a load began too late to be compared, and the file must be read again for it.
     pub fn has_missed(&self, load: &Record) -> bool {
         !self.lacking_for(load).is_ok_and(|it| it.is_empty()) || self.like(load).has_missed(load)

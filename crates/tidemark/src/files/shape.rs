@@ -87,6 +87,10 @@ impl Shape {
         table.columns.iter().zip(has_values).any(|(column, has)| *has && !is_own(column))
     }
 
+    pub fn has_more_than(&self, table: &Table) -> bool {
+        self.0.iter().flatten().any(|own| table.columns.iter().all(|it| it.id != own.0))
+    }
+
     /// Whether a column has since got a type that tells more values apart.
     pub fn is_narrower_than(&self, table: &Table) -> bool {
         self.0.iter().flatten().any(|Cell(id, _, of, digits, _)| {

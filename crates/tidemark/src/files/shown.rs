@@ -226,5 +226,7 @@ mod tests {
             let form = time(units_per_second, zone);
             assert_eq!(texts(Int64Array::from(vec![number]), form, Kind::Date), [text]);
         }
+        let infinities = Int64Array::from(vec![i64::MAX, -i64::MAX]);
+        assert_eq!(texts(infinities, time(NANOS_PER_SECOND, None), Kind::Date), ["", ""]);
     }
 }

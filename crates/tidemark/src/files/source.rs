@@ -11,7 +11,7 @@ use anyhow::{Context, bail};
 use encoding_rs::{Encoding, UTF_8};
 use flate2::read::MultiGzDecoder;
 use itertools::{Itertools, izip};
-use tidemark_catalog::ColumnType;
+use tidemark_catalog::{ColumnType, Element};
 use tidemark_sql::Zone;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -294,6 +294,8 @@ pub struct Source<'a> {
     pub progress: &'a Progress,
     /// What the user should hear of.
     pub notes: Vec<String>,
+    /// The column that the last line's last field fills.
+    pub last_column: Option<usize>,
     /// The row that is being filled, with a cell for each of the table's columns.
     cells: Vec<(Content, String)>,
     /// The [`two_ways`] of those cells, if the rows are compared with a stream's earlier ones.
@@ -319,6 +321,10 @@ pub struct Findings {
     pub replaced_rows: i64,
     /// The length of the text, if it is CSV whose last line has no end.
     pub unended_bytes: Option<u64>,
+    /// The column whose value that line ends in, unless a row above has the same key.
+    pub open_column: Option<usize>,
+    /// The file has changed so lately that the line may go on.
+    pub may_grow: bool,
 }
 
 /// Which of a load's readings of a file it is.
@@ -363,7 +369,12 @@ pub fn read(
     };
     let cells = vec![Default::default(); table.columns.len()];
     let zone = options.time_zone;
-    let zoned = |at: &usize| table.columns[*at].data_type == Some(ColumnType::TimestampTz);
+    let zoned = |at: &usize| {
+        matches!(
+            table.columns[*at].data_type,
+            Some(ColumnType::TimestampTz | ColumnType::Array(Element::TimestampTz))
+        )
+    };
     let follow = |at| {
         LocalTimes::new(zone, options.clock_change).map(|it| (at, [it.clone(), it.clone(), it]))
     };
@@ -372,6 +383,7 @@ pub fn read(
         options,
         progress,
         notes: Vec::new(),
+        last_column: None,
         cells,
         ways: vec![None; table.columns.len()],
         defaulted: vec![false; table.columns.len()],
@@ -385,6 +397,7 @@ pub fn read(
         take,
     };
     let (row_bytes, read, mut unended_bytes) = (Cell::new(0), Cell::default(), None);
+    let mut may_grow = false;
     let text = |file: File| {
         let limit = if let Pass::Recalling(bytes) = pass { bytes } else { u64::MAX };
         let text = decoded(path, file, options).take(limit);
@@ -396,10 +409,9 @@ pub fn read(
             let (bytes, is_in_line) = read.get();
             unended_bytes = is_in_line.then_some(bytes);
             let may_be_cut = pass == Pass::Checking && is_in_line && !is_compressed(path);
-            if may_be_cut
-                && input.copy.is_none()
-                && writers::is_being_written(path, (&cursor).stream_position()?)?
-            {
+            let may_be_cut = may_be_cut && input.copy.is_none();
+            may_grow = may_be_cut && writers::age(path)? < writers::FINISHED_AFTER;
+            if may_be_cut && writers::is_being_written(path, (&cursor).stream_position()?)? {
                 bail!(
                     "its last line has no end, and a program is still writing it, so that line \
                      may be incomplete. Nothing is loaded; run it again once the line has ended"
@@ -414,8 +426,10 @@ pub fn read(
         times.finish().with_context(|| format!("column {}", table.columns[*column].name))?;
     }
     source.hand_over()?;
+    let open_column =
+        source.last_column.filter(|_| !source.keys.as_ref().is_some_and(Keys::repeats_last));
     let replaced_rows = source.keys.map_or(0, Keys::replaced_rows);
-    Ok(Findings { notes: source.notes, replaced_rows, unended_bytes })
+    Ok(Findings { notes: source.notes, replaced_rows, unended_bytes, open_column, may_grow })
 }
 
 impl Source<'_> {

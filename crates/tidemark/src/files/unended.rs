@@ -1,18 +1,24 @@
 //! A last line of CSV without its end. Many finished files have one, so it is loaded. But its writer
-//! may only have paused, and then its row is put right when the file comes again.
+//! may only have paused, and then its row is put right when the file comes again. A row that
+//! could not be put right is refused until the file has stood still for a while.
 //!
 //! The load's record says how long its text was. So much of the later file gives that row again,
 //! and the record's digest proves it, so the ledger need hold none of the row's values.
 
+use std::time::Duration;
+
 use anyhow::{Context, bail, ensure};
 use itertools::{Itertools, izip};
+use tidemark_sql::Zone;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
-use tokio_postgres::types::ToSql;
+use tokio_postgres::types::{ToSql, Type};
 
+use super::expiry::Expiry;
+use super::explain;
 use super::ledger::Record;
 use super::source::{cells, unescape};
-use super::table::{Table, quote};
+use super::table::{Column, Table, quote};
 
 /// Before the word of a sample that is an [`Unended`].
 const MARK: char = ';';
@@ -90,8 +96,27 @@ async fn delete_one(
     table: &Table,
     client: &Client,
 ) -> Result<Option<u64>, tokio_postgres::Error> {
+    let (mut rows, values) = rows_like(row, table, |_| true);
+    let values = values.iter().map(|it| it as &(dyn ToSql + Sync)).collect_vec();
+    let texts = table.columns.iter().map(|it| format!("{}::text", quote(&it.name))).join(", ");
+    if client.query(&format!("SELECT DISTINCT {texts} {rows} LIMIT 2"), &values).await?.len() > 1 {
+        return Ok(None);
+    }
+    if !table.columns.iter().any(|it| it.is_key) {
+        const PLACE: &str = "concat_ws(' ', _region, _position, _ordinal)";
+        let first = client.query_opt(&format!("SELECT {PLACE} {rows} LIMIT 1"), &values).await?;
+        let Some(first) = first else { return Ok(Some(0)) };
+        rows += &format!(" AND {PLACE} = '{}'", first.try_get::<_, &str>(0)?);
+    }
+    client.execute(&format!("DELETE {rows}"), &values).await.map(Some)
+}
+
+/// The SQL, from `FROM` on, and the parameters for the rows that have these values in some columns.
+fn rows_like(row: &[u8], table: &Table, counts: fn(&Column) -> bool) -> (String, Vec<String>) {
     let (mut conditions, mut values) = (vec!["true".to_owned()], Vec::new());
-    for (column, cell) in table.columns.iter().zip(cells(row)).filter(|it| it.1 != br"\D") {
+    for (column, cell) in
+        table.columns.iter().zip(cells(row)).filter(|it| it.1 != br"\D" && counts(it.0))
+    {
         let name = quote(&column.name);
         let Some(value) = unescape(cell) else {
             conditions.push(format!("{name} IS NULL"));
@@ -104,17 +129,50 @@ async fn delete_one(
         let has_equality = column.sql_type.trim_end_matches("[]") != "json";
         conditions.extend(has_equality.then(|| format!("{name} = {value}")));
     }
-    let values = values.iter().map(|it| it as &(dyn ToSql + Sync)).collect_vec();
-    let mut rows = format!("FROM {} WHERE {}", table.sql_name, conditions.join(" AND "));
-    let texts = table.columns.iter().map(|it| format!("{}::text", quote(&it.name))).join(", ");
-    if client.query(&format!("SELECT DISTINCT {texts} {rows} LIMIT 2"), &values).await?.len() > 1 {
-        return Ok(None);
+    (format!("FROM {} WHERE {}", table.sql_name, conditions.join(" AND ")), values)
+}
+
+/// What saving a last line does that deleting its row would not undo.
+pub enum Risk {
+    None,
+    /// The table has that very row, which must therefore stay if the line goes on.
+    IsThere,
+    Lasting(&'static str),
+}
+
+impl Risk {
+    /// The line ends in a value of `column`.
+    pub async fn of(
+        (row, column): (&[u8], usize),
+        (table, client, zone): (&Table, &Client, Zone),
+    ) -> anyhow::Result<Self> {
+        if !table.is_keyed {
+            return Ok(match Expiry::of(table, client, zone).await? {
+                Some(it) if it.covers(row, Duration::ZERO) => {
+                    Self::Lasting("has expired, and would stay in views for good")
+                }
+                _ => Self::None,
+            });
+        }
+        if !table.columns[column].is_key {
+            return Ok(Self::None);
+        }
+        let has = async |counts: fn(&Column) -> bool| {
+            let (rows, values) = rows_like(row, table, counts);
+            let values =
+                values.iter().map(|it| (it as &(dyn ToSql + Sync), Type::TEXT)).collect_vec();
+            client
+                .query_typed(&format!("SELECT 1 {rows} LIMIT 1"), &values)
+                .await
+                .map(|it| !it.is_empty())
+        };
+        Ok(match has(|it| it.is_key).await {
+            Ok(false) => Self::None,
+            Ok(true) if has(|_| true).await.map_err(explain)? => Self::IsThere,
+            Err(error) if error.code() != Some(&SqlState::INSUFFICIENT_PRIVILEGE) => {
+                return Err(explain(error));
+            }
+            _ => Self::Lasting("may have half a key, and replace another row for good"),
+        })
     }
-    if !table.columns.iter().any(|it| it.is_key) {
-        const PLACE: &str = "concat_ws(' ', _region, _position, _ordinal)";
-        let first = client.query_opt(&format!("SELECT {PLACE} {rows} LIMIT 1"), &values).await?;
-        let Some(first) = first else { return Ok(Some(0)) };
-        rows += &format!(" AND {PLACE} = '{}'", first.try_get::<_, &str>(0)?);
-    }
-    client.execute(&format!("DELETE {rows}"), &values).await.map(Some)
 }

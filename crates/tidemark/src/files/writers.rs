@@ -4,9 +4,21 @@ use std::fs;
 use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::time::Duration;
+
+/// A busy writer that cannot be seen, as on another machine, changes its file within this time.
+const BUSY_WITHIN: Duration = Duration::from_secs(1);
+/// A file that has not changed for so long is taken to be finished.
+pub const FINISHED_AFTER: Duration = Duration::from_secs(600);
+
+/// A file from a machine whose clock is ahead counts as older too.
+pub fn age(path: &Path) -> io::Result<Duration> {
+    Ok(path.metadata()?.modified()?.elapsed().unwrap_or_else(|ahead| ahead.duration()))
+}
 
 /// `read_bytes` is where the file ended when it was read.
 pub fn is_being_written(path: &Path, read_bytes: u64) -> io::Result<bool> {
+    std::thread::sleep(BUSY_WITHIN.saturating_sub(age(path)?));
     // In this order, a writer that closes the file meanwhile is seen too.
     Ok(is_open_for_writing(&path.canonicalize()?) || path.metadata()?.len() != read_bytes)
 }

@@ -12,6 +12,8 @@ mod identity;
 mod overlaps;
 #[path = "files/places.rs"]
 mod places;
+#[path = "files/repeats.rs"]
+mod repeats;
 #[path = "files/unended.rs"]
 mod unended;
 

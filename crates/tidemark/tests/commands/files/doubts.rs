@@ -194,3 +194,50 @@ async fn a_load_that_took_a_padded_null_word_for_a_value_is_not_doubled() {
     desk.run(&["load", "t", "t.csv", "--null=-999"]).unwrap();
     assert_eq!(desk.rows("SELECT count(*) FROM t WHERE temp IS NULL").await, ["220"]);
 }
+
+#[tokio::test]
+async fn quotes_keep_a_text_from_being_null_unless_numbers_have_them_too() {
+    let desk = Desk::start("CREATE TABLE t (country text, kw float8)").await;
+    for (line, expected) in [("\"NA\",NA", "f t"), ("NA,NA", "t t"), ("\"NA\",\"1\"", "t f")] {
+        desk.rows("TRUNCATE t").await;
+        desk.write("t.csv", format!("\"country\",\"kw\"\n{line}\n"));
+        desk.run(&["load", "t", "t.csv", "--null", "NA"]).unwrap();
+        assert_eq!(desk.rows("SELECT country IS NULL, kw IS NULL FROM t").await, [expected]);
+    }
+}
+
+#[tokio::test]
+async fn a_time_in_an_array_is_read_as_one_alone_is() {
+    let desk = Desk::start("CREATE TABLE t (one timestamptz, many timestamptz[])").await;
+    for time in ["2026-10-25 02:30", "2026-03-29 02:30"] {
+        let load = ["load", "t", "t.csv", "--time-zone=Europe/Oslo"];
+        desk.write("t.csv", format!("one;many\n;{{{time}}}\n"));
+        assert!(desk.run(&load).unwrap_err().contains("--clock-change"));
+        desk.write("t.csv", format!("one;many\n{time};{{NULL,{time}}}\n"));
+        for choice in ["--clock-change=earlier", "--clock-change=later"] {
+            desk.run(&[&load[..], &[choice]].concat()).unwrap();
+            assert_eq!(desk.rows("SELECT many[1] IS NULL, many[2] = one FROM t").await, ["t t"]);
+            desk.rows("TRUNCATE t").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_string_for_a_document_is_never_taken_for_another_value() {
+    let desk = Desk::start("CREATE TABLE t (v jsonb)").await;
+    for values in [[r#"{"a":1}"#, r#""123""#], [r#""""#, "[1]"], [r#""true""#, "5"]] {
+        desk.write("t.jsonl", values.map(|it| format!("{{\"v\":{it}}}\n")).concat());
+        assert!(desk.run(&["load", "t", "t.jsonl"]).unwrap_err().contains("line 2: column v"));
+    }
+}
+
+#[tokio::test]
+async fn a_row_that_breaks_a_check_is_named_by_its_line() {
+    let desk = Desk::start("CREATE TABLE t (n int CHECK (n >= 0))").await;
+    for bad in [0, 1, 70_000, 99_999] {
+        let lines = (0..100_000).map(|n| if n < bad { "1\n" } else { "-1\n" });
+        desk.write("t.csv", format!("n\n{}", String::from_iter(lines)));
+        let said = desk.run(&["load", "t", "t.csv"]).unwrap_err();
+        assert!(said.contains(&format!("line {}:", bad + 2)), "{said}");
+    }
+}

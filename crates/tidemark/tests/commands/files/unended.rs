@@ -102,3 +102,35 @@ async fn a_half_row_is_put_right_though_its_load_had_other_columns() {
     desk.load_text("t.csv", "n\n1\n23\n").unwrap();
     assert_eq!(desk.rows("TABLE t ORDER BY n").await, ["1", "23"]);
 }
+
+#[tokio::test]
+async fn a_line_that_could_not_be_taken_back_waits_until_its_file_is_finished() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    let keyed = "(day date, n int PRIMARY KEY)";
+    let expiring = "(day date, n int) WITH (time_column = 'day', retention = '9 days')";
+    for (columns, day, is_refused) in
+        [(keyed, "2020-01-02", true), (keyed, "2020-01-01", false), (expiring, "2020-01-02", true)]
+    {
+        for is_half in [true, false] {
+            desk.rows("DROP TABLE t CASCADE").await;
+            desk.rows(&format!("CREATE TABLE t {columns}")).await;
+            desk.rows("CREATE MATERIALIZED VIEW v AS SELECT DISTINCT day, n FROM t").await;
+            desk.rows("INSERT INTO t VALUES ('2020-01-01', 10)").await;
+            let text = format!("day,n\n{day},7\n{day},10");
+            let said = desk.load_text("t.csv", &text);
+            assert_eq!(said.is_err_and(|it| it.contains("may be incomplete")), is_refused);
+            let mut expected = vec![format!("{day} 7"), "2020-01-01 10".into()];
+            if is_half {
+                desk.load_text("t.csv", &(text + "2\n")).unwrap();
+                expected.push(format!("{day} 102"));
+            } else {
+                let file = std::fs::File::open(desk.cluster.dir.path().join("t.csv")).unwrap();
+                file.set_modified(std::time::UNIX_EPOCH).unwrap();
+                desk.run(&["load", "t", "t.csv"]).unwrap();
+                expected.truncate(if columns == keyed { 1 } else { 2 });
+                expected.push(format!("{day} 10"));
+            }
+            assert_eq!(desk.rows("TABLE v ORDER BY n, day").await, expected, "{columns}");
+        }
+    }
+}

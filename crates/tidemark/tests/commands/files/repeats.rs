@@ -1,0 +1,133 @@
+//! Files that come again after the table, the flags or the time have changed.
+
+use itertools::Itertools;
+
+use super::Desk;
+use crate::harness::eventually;
+
+impl Desk {
+    fn load_lines(
+        &self,
+        words: &str,
+        header: &str,
+        lines: impl IntoIterator<Item = impl std::fmt::Display>,
+    ) -> Result<String, String> {
+        let words = Vec::from_iter(["load", "t"].into_iter().chain(words.split(' ')));
+        self.write(words[2], format!("{header}\n{}\n", lines.into_iter().join("\n")));
+        self.run(&words)
+    }
+
+    async fn anew(&self, columns: &str) {
+        self.client
+            .batch_execute(&format!("DROP TABLE t; CREATE TABLE t {columns}"))
+            .await
+            .unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_meets_a_long_load_in_32_rows_is_refused() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    desk.load_lines("a.csv", "n", 0..500_000).unwrap();
+    for rows in [499_968..510_000, -10_000..32, 499_968..1_000_000] {
+        assert!(desk.load_lines("b.csv", "n", rows).unwrap_err().contains("twice"));
+    }
+    desk.load_lines("b.csv", "n", 500_000..510_000).unwrap();
+    assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["510000"]);
+}
+
+#[tokio::test]
+async fn a_part_of_a_load_whose_rows_repeat_is_refused_and_new_rows_like_them_are_not() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    let mut random = fastrand::Rng::with_seed(1);
+    for values in [30, 1000] {
+        let mut day = || Vec::from_iter((0..10_000).map(|_| random.u32(..values)));
+        let all = day();
+        desk.load_lines(&format!("{values}.csv"), "n", &all).unwrap();
+        for part in [5000..10_000, 0..100, 2000..7000] {
+            assert!(desk.load_lines("part.csv", "n", &all[part]).unwrap_err().contains("twice"));
+        }
+        desk.load_lines(&format!("{values}-next.csv"), "n", day()).unwrap();
+    }
+    assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["40000"]);
+}
+
+#[tokio::test]
+async fn another_spelling_in_another_zone_is_refused() {
+    let desk = Desk::start("CREATE TABLE t (ts timestamptz, n int)").await;
+    for zones in ["UTC", "Europe/Oslo", "+05:00"].into_iter().permutations(2) {
+        desk.rows("TRUNCATE t").await;
+        let load = |name, zone, time: &str| {
+            let lines = (0..50).map(|n| format!("{time},{n}"));
+            desk.load_lines(&format!("{name} --time-zone={zone}"), "ts,n", lines)
+        };
+        load("a.csv", zones[0], "2027-01-05 12:00").unwrap();
+        assert!(load("b.csv", zones[1], "2027-01-05T12:00:00").unwrap_err().contains("twice"));
+        load("c.csv", zones[0], "2027-01-05 13:00").unwrap();
+        load("d.csv", zones[0], "2027-01-05 11:00").unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_file_is_not_saved_again_without_any_columns_that_were_dropped() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    for kept in (0..3).powerset().filter(|it| (1..3).contains(&it.len())) {
+        for rows in [3, 100].into_iter().skip(2 - kept.len()) {
+            desk.anew("(c0 int, c1 text, c2 float8)").await;
+            let load = |name, columns: &[i32], rows: std::ops::Range<i32>| {
+                let lines = rows.map(|n| columns.iter().map(|at| 3 * n + at).join(","));
+                desk.load_lines(name, &columns.iter().map(|at| format!("c{at}")).join(","), lines)
+            };
+            load("a.csv", &[0, 1, 2], 0..rows).unwrap();
+            for at in (0..3).filter(|at| !kept.contains(at)) {
+                desk.rows(&format!("ALTER TABLE t DROP c{at}")).await;
+            }
+            for end in [rows, rows + 5] {
+                assert!(load("b.csv", &kept, 0..end).unwrap_err().contains("twice"));
+            }
+            load("c.csv", &kept, rows..2 * rows).unwrap();
+            assert_eq!(desk.rows("SELECT count(*) / 2 FROM t").await, [rows.to_string()]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn only_keyed_rows_that_were_loaded_may_have_expired() {
+    let desk = Desk::start(
+        "CREATE TABLE t (ts timestamptz PRIMARY KEY, n int) WITH (time_column = 'ts', retention = '20 seconds')",
+    )
+    .await;
+    let old = format!("{},1", desk.rows("SELECT now()").await[0]);
+    let first = [&old, &format!("{},2", desk.rows("SELECT now() + '1 hour'").await[0])];
+    desk.load_lines("a.csv", "ts,n", first).unwrap();
+    eventually("a row expires", async || {
+        (desk.rows("SELECT n FROM t").await == ["2"]).then_some(())
+    })
+    .await;
+    desk.rows("UPDATE t SET n = 0").await;
+    assert!(desk.load_lines("a.csv", "ts,n", first).unwrap().contains("1 rows loaded"));
+    let load = |line: &String| desk.load_lines("a.csv", "ts,n", first.into_iter().chain([line]));
+    let refusal = load(&"2020-01-01,4".into()).unwrap_err();
+    assert!(
+        refusal.contains("line 4") && refusal.contains("older than its retention"),
+        "{refusal}"
+    );
+    load(&format!("{},3", desk.rows("SELECT now() + '2 hours'").await[0])).unwrap();
+    assert_eq!(desk.rows("SELECT n FROM t ORDER BY 1").await, ["2", "3"]);
+}
+
+#[tokio::test]
+async fn a_default_that_changes_slowly_gives_no_new_keys_and_one_that_is_not_needed_fails_nothing()
+{
+    let desk =
+        Desk::start("CREATE TABLE t (n int, day date DEFAULT current_date, PRIMARY KEY (n, day))")
+            .await;
+    // These never have the same date.
+    for zone in ["-11:00", "+14:00"] {
+        desk.load_lines(&format!("a.csv --time-zone={zone}"), "n", 0..3).unwrap();
+    }
+    assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["3"]);
+    desk.anew("(n int DEFAULT 1 / (extract(year FROM now())::int / 9999))").await;
+    desk.load_lines("a.csv", "n", 0..3).unwrap();
+    assert_eq!(desk.rows("SELECT sum(n) FROM t").await, ["3"]);
+}
