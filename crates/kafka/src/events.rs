@@ -7,7 +7,7 @@ use tidemark_ingest::rows::is_of_expired_key;
 
 use crate::habits::RENAMED;
 use crate::reader::bytes_of;
-use crate::stopped::{Failure, can_stop};
+use crate::stopped::Failure;
 use crate::topic::{Record, Topic};
 
 /// The code of the stop at a `TRUNCATE`, so that the `ACCEPT` of no other error covers one.
@@ -21,8 +21,7 @@ pub fn stops(
     cause: &Error,
 ) -> bool {
     let code = if *cause == truncation() { TRUNCATED } else { cause.code };
-    can_stop()
-        && reading.is_event(schemas, &bytes_of(record))
+    reading.is_event(schemas, &bytes_of(record))
         && !is_of_expired_key(cause)
         && !source.accepts(code, record.partition as u32, record.offset as u64)
 }

@@ -73,6 +73,7 @@ pub async fn run(
     health: Arc<Health>,
 ) -> Result<()> {
     let (mut margin, mut doubts) = (Margin::default(), (0, Instant::now()));
+    let could_stop = can_stop();
     let found = loop {
         let began = Instant::now();
         match read(&context, (region, &partitions), &health, &margin).await {
@@ -92,6 +93,11 @@ pub async fn run(
                     "Kafka's log seems not to go on from what was read, and is checked again";
                 health.fail(&context.source.name, Code::WRONG_STATE.error(doubt));
                 sleep(DOUBT_PAUSE).await;
+            }
+            // It has read no row back, and no `ACCEPT` could be kept.
+            Err(Failure::Stop(SourceStop { error, .. })) if !could_stop => {
+                let waits = "it waits until the upgrade is finished, and then tries again";
+                return Err(error.code.error(format!("{waits}; so far, {error}")));
             }
             Err(Failure::Stop(found)) => break found,
         }

@@ -143,8 +143,8 @@ impl Connectors {
         for sink in own.into_iter().cloned() {
             running.entry(sink.name.clone()).or_insert_with_key(|name| {
                 let (node, counts) = (self.node.clone(), self.counts.clone());
-                let (sent, owes_reset) = Default::default();
-                let sending = Arc::new(Sending { node, sink, counts, sent, owes_reset });
+                let (sent, closed, owes_reset) = Default::default();
+                let sending = Arc::new(Sending { node, sink, counts, sent, closed, owes_reset });
                 (sending.clone(), Task::start(name.clone(), move |it| sending.clone().run(it)))
             });
         }

@@ -34,6 +34,8 @@ pub struct Sending {
     pub counts: Arc<Counts>,
     /// The epoch up to which the topic has all changes, or 0 until that is known.
     pub sent: AtomicU64,
+    /// The last that this node has closed, even if it does not know that to be committed.
+    pub closed: AtomicU64,
     /// Kafka has lost epochs, which some consumers may have read and others not.
     pub owes_reset: AtomicBool,
 }
@@ -70,6 +72,7 @@ impl Sending {
             };
             self.send_rows(&mut writer, epoch, &view, &changes).await?;
             if is_reset || !changes.rows.weights.is_empty() || closed_at.elapsed() > CLOSE_EVERY {
+                self.closed.store(epoch.0, Relaxed);
                 let closing = format!(r#"{{"epoch":{},"diff":0}}"#, epoch.0);
                 writer
                     .send(Some(key_of(&self.sink)), closing.into(), cluster_time(&self.node))
@@ -97,11 +100,16 @@ impl Sending {
     async fn last_epoch(&self, writer: &mut Writer) -> Result<Option<Epoch>> {
         let last =
             writer.last_record().await?.filter(|it| it.key_str() == Some(&key_of(&self.sink)));
-        let last = last.filter(|_| !self.owes_reset.load(Relaxed));
-        let closing = last.and_then(|it| serde_json::from_slice::<Value>(&it.value?).ok());
+        let Some(last) = last.filter(|_| !self.owes_reset.load(Relaxed)) else { return Ok(None) };
+        let closing = last.value.as_ref().and_then(|it| serde_json::from_slice::<Value>(it).ok());
+        let epoch = closing.and_then(|it| it["epoch"].as_u64());
+        // Consumers may have read later epochs, which an unclean election has lost.
+        if epoch != Some(self.closed.load(Relaxed)) && writer.may_lack_sequel(&last).await? {
+            return Ok(None);
+        }
         // One that has yet to come here is of another history.
         let current = self.node.snapshot(&[]).await?.epoch;
-        Ok(closing.and_then(|it| it["epoch"].as_u64()).map(Epoch).filter(|it| *it <= current))
+        Ok(epoch.map(Epoch).filter(|it| *it <= current))
     }
 
     /// The next epoch's changes, unless it has left the history, or the view could not be read in it.

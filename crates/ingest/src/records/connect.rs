@@ -52,18 +52,20 @@ pub fn fields(schema: &Value) -> impl Iterator<Item = &Value> {
 }
 
 /// The types of a row's fields, or of their elements, by the schema that a JSON record has beside its payload.
+/// `only` names the payload itself, if that is one value.
 pub fn logical_types(
     schema: &str,
     (is_debezium, is_event): (bool, bool),
+    only: Option<&str>,
 ) -> Result<HashMap<String, Logical>> {
     let schema: Value = serde_json::from_str(schema).map_err(malformed)?;
     let row = fields(&schema).find(|it| is_event && it["field"] == "after").unwrap_or(&schema);
     let typed = |field: &Value| {
         let of = field.get("items").unwrap_or(field);
         let logical = Logical::named(of["name"].as_str()?, &of["parameters"]["scale"], is_debezium);
-        Some((field["field"].as_str()?.into(), logical?))
+        Some((field["field"].as_str().or(only)?.into(), logical?))
     };
-    Ok(fields(row).filter_map(typed).collect())
+    Ok(fields(row).chain(only.map(|_| row)).filter_map(typed).collect())
 }
 
 /// A decimal, given the Base64 of its unscaled value.

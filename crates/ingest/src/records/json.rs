@@ -13,7 +13,7 @@ use super::connect::{self, Logical};
 use super::named::{Fields, Syntax};
 use super::places::Places;
 use super::values::{Clock, Sent, is_number, micros};
-use super::{Reading, Record, malformed};
+use super::{Reading, Record, malformed, only_key};
 use crate::json::{Members, unquote, whole};
 
 /// Those from 1970 to after the year 9999.
@@ -153,12 +153,21 @@ impl<'a> Syntax<'a> for Json<'a> {
     fn open(&mut self, record: &Record<'a>, fields: &mut Fields<'a, &'a str>) -> Result<()> {
         let is_debezium = self.reading.is_debezium;
         read(unframed(record.bytes)?, fields)?;
-        let wrapped = wrapping(fields).filter(|it| is_debezium || !self.wants_whole(*it));
-        wrapped.map(|(_, payload)| read(payload, fields)).transpose()?;
+        let wrapped = wrapping(fields)
+            .filter(|it| is_debezium || record.is_tombstone || !self.wants_whole(*it));
+        let mut only = None;
+        match wrapped {
+            Some((_, key)) if record.is_tombstone && !key.starts_with('{') => {
+                let name = *only.insert(&*self.table.columns[only_key(self.table)?].name);
+                *fields = vec![(name.into(), key)];
+            }
+            Some((_, payload)) => read(payload, fields)?,
+            None => {}
+        }
         let schema = wrapped.map(|it| it.0).filter(|it| *it != "null");
         if schema != self.schema {
             let kind = (is_debezium, is_debezium && !record.is_tombstone);
-            let logical = schema.map(|it| connect::logical_types(it, kind)).transpose()?;
+            let logical = schema.map(|it| connect::logical_types(it, kind, only)).transpose()?;
             (self.schema, self.logical) = (schema, logical.unwrap_or_default());
         }
         Ok(())

@@ -207,10 +207,7 @@ impl Reading {
         records: &[Record],
         out: &mut Decoded,
     ) -> Result<()> {
-        let key = match &table.kind {
-            Kind::Keyed { primary_key } if primary_key.len() == 1 => primary_key[0],
-            _ => return Err(malformed("the record has no value, and its key is not a row's")),
-        };
+        let key = only_key(table)?;
         let mut keys = ColumnReader::new(table.columns[key].data_type, self.zone);
         for record in records {
             let text = utf8(record.bytes)?;
@@ -231,7 +228,7 @@ impl<'a> Record<'a> {
         (!self.is_tombstone).then_some(self.bytes).ok_or_else(absent)
     }
 
-    /// Whether it is a tombstone whose key is one value, and no object or record.
+    /// Whether it is a tombstone whose key is one value, with no schema.
     fn is_bare_key(&self) -> bool {
         let is_framed = match self.bytes.trim_ascii_start() {
             [b'{', rest @ ..] => rest.trim_ascii_start().starts_with(b"\""),
@@ -296,6 +293,14 @@ impl Decoded {
         self.bytes += bytes + rows.num_columns() * ARRAY_BYTES;
         self.runs.extend((rows.num_rows() > 0).then_some((op, rows)));
         Ok(())
+    }
+}
+
+/// The column for a tombstone's key that is one value.
+fn only_key(table: &Relation) -> Result<usize> {
+    match &table.kind {
+        Kind::Keyed { primary_key } if primary_key.len() == 1 => Ok(primary_key[0]),
+        _ => Err(malformed("the record has no value, and its key is not a row's")),
     }
 }
 

@@ -178,6 +178,12 @@ impl Topic {
         Ok(u64::try_from(end.map_err(failure)?.end_offset).ok().filter(|it| *it <= last.offset))
     }
 
+    /// Whether a record's partition may have had another leader since, which could lack what followed it.
+    pub(super) async fn has_elected_since(&self, record: &Record) -> Result<bool> {
+        let end = self.locate(record.partition as u32, OffsetSpec::Latest).await?;
+        Ok(end.is_none_or(|it| it.leader_epoch != record.leader_epoch))
+    }
+
     async fn locate(&self, partition: u32, which: OffsetSpec) -> Result<Option<ListedOffset>> {
         let (admin, asked) = (self.kafka.admin(), [(self.partition(partition), which)]);
         let all =

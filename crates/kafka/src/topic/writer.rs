@@ -74,6 +74,11 @@ impl Writer {
         }
     }
 
+    /// Whether Kafka may have lost records that followed this one.
+    pub async fn may_lack_sequel(&self, record: &Record) -> Result<bool> {
+        self.topic.has_elected_since(record).await
+    }
+
     /// `time` is the cluster's, since brokers refuse that of a clock which is far ahead.
     pub async fn send(
         &mut self,

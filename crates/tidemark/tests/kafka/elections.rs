@@ -6,6 +6,8 @@ use crate::broker::{BROKER, Topic, client, control};
 use crate::sinks::Mirror;
 use crate::*;
 
+const UNCLEAN: &[(&str, &str)] = &[("unclean.leader.election.enable", "true")];
+
 /// Brokers 2 and 3 run until this is dropped.
 struct Spares;
 
@@ -70,7 +72,6 @@ async fn each_record_passes_once_though_two_leaders_die_for_good() {
 #[tokio::test]
 #[ignore = "needs Kafka"]
 async fn an_unclean_election_stops_a_source_and_resets_a_sink() {
-    const UNCLEAN: &[(&str, &str)] = &[("unclean.leader.election.enable", "true")];
     let (_broker, cluster) = (BROKER.write().await, one_node().await);
     let _spares = Spares::start(&cluster).await;
     let (input, output) = (Topic::at(&[2, 3], UNCLEAN).await, Topic::at(&[2, 3], UNCLEAN).await);
@@ -87,4 +88,26 @@ async fn an_unclean_election_stops_a_source_and_resets_a_sink() {
     run(&cluster, &["INSERT INTO t VALUES (2)"]).await;
     await_numbers(&output, 3).await;
     await_text(&cluster, STATE, "with 0:1 in its start").await;
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_sink_that_was_away_during_an_unclean_election_sends_a_reset() {
+    let (_broker, mut cluster) = (BROKER.write().await, one_node().await);
+    let _spares = Spares::start(&cluster).await;
+    let (other, output) = (Topic::at(&[2, 3], UNCLEAN).await, Topic::at(&[2, 3], UNCLEAN).await);
+    run(&cluster, &[&output.sink(), "INSERT INTO t VALUES (0)"]).await;
+    await_numbers(&output, 1).await;
+    control("stop 3");
+    await_in_sync([&other, &output], &[2]).await;
+    run(&cluster, &["INSERT INTO t VALUES (1)"]).await;
+    await_numbers(&output, 2).await;
+    cluster.kill(&[0]).await;
+    control("stop 2");
+    control("start 3");
+    await_in_sync([&other, &output], &[3]).await;
+    cluster.restart(0);
+    let mut mirror = Mirror::of(&output).await;
+    mirror.await_rows(&[0, 1].map(|n| json!({"n": n, "count": 1}))).await;
+    assert_eq!(mirror.resets, 2);
 }

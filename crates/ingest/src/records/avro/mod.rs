@@ -16,7 +16,7 @@ use self::input::{Input, misfit};
 use self::schema::{Form, Schema};
 use super::named::{Fields, Syntax};
 use super::values::Sent;
-use super::{Reading, Record, connect, malformed};
+use super::{Reading, Record, connect, malformed, only_key};
 
 /// No form of Debezium's placeholder is longer.
 const PLACEHOLDER_BYTES: usize = 256;
@@ -72,6 +72,16 @@ impl PartialEq for Value<'_> {
 }
 
 impl<'a> Value<'a> {
+    fn next(schema: &'a Schema, of: usize, input: &mut Input<'a>) -> Result<Self> {
+        let (of, start) = (input.branch(of)?, input.rest);
+        input.pass(of, 0)?;
+        Ok(Self { schema, of, bytes: &start[..start.len() - input.rest.len()] })
+    }
+
+    fn is_record(self) -> bool {
+        matches!(self.schema[self.of].form, Form::Record(_))
+    }
+
     fn input(self) -> Input<'a> {
         Input::new(self.schema, self.bytes)
     }
@@ -83,10 +93,7 @@ impl<'a> Value<'a> {
         };
         fields.clear();
         for (name, of) in all {
-            let (of, start) = (input.branch(*of)?, input.rest);
-            input.pass(of, 0)?;
-            let bytes = &start[..start.len() - input.rest.len()];
-            fields.push((name.into(), Self { schema, of, bytes }));
+            fields.push((name.into(), Self::next(schema, *of, &mut input)?));
         }
         input.rest.is_empty().then_some(()).ok_or_else(misfit)
     }
@@ -108,7 +115,16 @@ impl<'a> Syntax<'a> for Avro<'a> {
     type Value = Value<'a>;
 
     fn open(&mut self, record: &Record<'a>, fields: &mut Fields<'a, Value<'a>>) -> Result<()> {
-        self.unframed(record.bytes)?.split(fields)
+        let whole = self.unframed(record.bytes)?;
+        if record.is_tombstone {
+            let mut input = whole.input();
+            let key = Value::next(whole.schema, whole.of, &mut input)?;
+            if !key.is_record() && input.rest.is_empty() {
+                *fields = vec![((&self.table.columns[only_key(self.table)?].name).into(), key)];
+                return Ok(());
+            }
+        }
+        whole.split(fields)
     }
 
     fn open_key(&self, key: &'a [u8], fields: &mut Fields<'a, Value<'a>>) -> bool {
@@ -116,7 +132,7 @@ impl<'a> Syntax<'a> for Avro<'a> {
     }
 
     fn enter(&self, value: Value<'a>, fields: &mut Fields<'a, Value<'a>>) -> bool {
-        matches!(value.schema[value.of].form, Form::Record(_)) && value.split(fields).is_ok()
+        value.is_record() && value.split(fields).is_ok()
     }
 
     fn string(&self, value: Value<'a>) -> Option<Cow<'a, str>> {

@@ -344,3 +344,30 @@ fn avro_resolves_a_name_in_its_namespace_and_refuses_what_no_schema_allows() {
         assert_eq!(found.as_ref().map(|it| &*it[0].1).map_err(|it| it.code), expected, "{of}");
     }
 }
+
+#[test]
+fn a_tombstones_key_may_be_one_value_of_any_type() {
+    for (Forms(connects, (schema, bytes)), of, text) in
+        scalars().into_iter().filter(|it| it.1 != Jsonb)
+    {
+        let columns = vec![Column::new("id", of, false), Column::new("payload", Text, true)];
+        let table = Arc::new(Relation::new("t", columns, Kind::Keyed { primary_key: vec![0] }));
+        let (schemas, writer) = (schemas_of([schema]), Writer::new(Default::default(), oslo(), ""));
+        let in_json = connects
+            .map(|it| (Format::Json, json!({"schema": it.0, "payload": it.1}).to_string().into()));
+        for (format, key) in
+            in_json.into_iter().chain([(Format::Avro, [b"\0\0\0\0\x01", &bytes[..]].concat())])
+        {
+            let reading = Reading {
+                zone: oslo(),
+                time_unit: Some(TimeUnit::Millisecond),
+                ..Reading::new(format)
+            };
+            let tombstone = [Record::new(Some(&key), None)];
+            let decoded =
+                reading.decode((&table, &writer), &schemas, &tombstone, usize::MAX).unwrap();
+            let removed = decoded.runs.iter().map(|it| (it.0, text_of(it.1.column(0))));
+            assert_eq!(removed.collect_vec(), [(Op::Remove, text.into())], "{:?}", decoded.rejects);
+        }
+    }
+}
