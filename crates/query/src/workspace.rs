@@ -11,6 +11,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_base::{ArrangementId, Budget, Code, Reservation, Result};
 use tidemark_state::{KeyRange, Next, Search, StateRead, Visit};
@@ -43,6 +44,8 @@ pub(crate) struct Workspace {
     /// And the size of batch that it is for.
     reserved: tokio::sync::Mutex<(usize, Option<Reservation>)>,
     allowance: OnceLock<Budget>,
+    /// By plan.
+    stages: Mutex<HashMap<Bytes, Arc<tokio::sync::Mutex<()>>>>,
 }
 
 impl Workspaces {
@@ -60,8 +63,8 @@ impl Workspaces {
         if open.len() == open.capacity() {
             open.retain(|_, workspace| workspace.strong_count() > 0);
         }
-        let (budgets, reserved) = (self.budgets.clone(), Default::default());
-        let workspace = Arc::new(Workspace { budgets, reserved, allowance: OnceLock::new() });
+        let (budgets, (reserved, allowance, stages)) = (self.budgets.clone(), Default::default());
+        let workspace = Arc::new(Workspace { budgets, reserved, allowance, stages });
         open.insert(query, Arc::downgrade(&workspace));
         workspace
     }
@@ -76,6 +79,13 @@ impl Workspace {
     /// The budget of the query's operators on this node. It only counts, unless its role has a limit.
     pub(crate) fn allowance(&self, most_bytes: Option<usize>) -> &Budget {
         self.allowance.get_or_init(|| Budget::new("a query", most_bytes.unwrap_or(usize::MAX)))
+    }
+
+    /// Waits until no other task runs this plan here. A stage's shares are cut for one task a node,
+    /// and a node gets a second when that is moved or repeated.
+    pub(crate) async fn turn_at(&self, plan: &Bytes) -> tokio::sync::OwnedMutexGuard<()> {
+        let stage = self.stages.lock().entry(plan.clone()).or_default().clone();
+        stage.lock_owned().await
     }
 
     /// Waits for room for batches of this size. The query has `held_bytes` meanwhile.

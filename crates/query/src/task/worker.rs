@@ -68,7 +68,11 @@ impl Engine {
 }
 
 async fn run(engine: Arc<Engine>, RunTask { job, id, units }: RunTask) -> Result<Done> {
-    let arrived = Instant::now();
+    let (arrived, workspace) = (Instant::now(), engine.workspaces.of(job.query));
+    let _stage = match job.over {
+        Over::Buckets { .. } => Some(workspace.turn_at(&job.plan).await),
+        _ => None,
+    };
     let _turn = match &engine.lanes.of(job.class).task_turns {
         Some(turns) => turns.wait().await,
         None => None,
