@@ -314,14 +314,6 @@ impl Client {
     }
 
     async fn update(&mut self, index: i64, of: i64) -> Result<(), Failure> {
-        // A split also waits while a view fails, and chance can leave the fragile one so for minutes.
-        if index == 0 && self.shared.is_split_overdue.load(Ordering::Relaxed) {
-            let divisor = "SELECT hits % 3 FROM history_accounts WHERE id = 0";
-            if self.connect().await?.rows_or_record(divisor).await? == [[0]] {
-                let mend = Change::Transfer { from: 0, to: 1, amount: 1 };
-                return self.change(mend, true).await.map(drop);
-            }
-        }
         let random = &mut self.random;
         let own_key =
             random.choice((0..schema::KEYS).filter(|key| key % of == index).collect::<Vec<_>>());

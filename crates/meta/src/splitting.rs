@@ -92,7 +92,10 @@ impl MetaState {
 
     fn can_start_split(&self) -> bool {
         self.topology.growth.founded_partitions > self.topology.partitions
-            && self.epochs.current().view_errors.is_empty()
+            && match self.replays_before(5) {
+                true => self.epochs.current().view_errors.is_empty(),
+                false => self.epochs.current().backlogs.is_empty(),
+            }
             && self.catalog().suspended.is_empty()
     }
 

@@ -114,7 +114,7 @@ impl Node {
             let record = record.ok_or_else(|| {
                 Code::OUTCOME_UNKNOWN.error(
                     "the partitions will be added once every node that has replicas is up, and no \
-                     view fails, is behind or is suspended",
+                     view is behind or suspended",
                 )
             })?;
             if record.partitions() >= partitions {

@@ -105,7 +105,9 @@ impl Node {
             && (has_suspended || record.is_some_and(|it| !it.view_errors.is_empty()))
         {
             let count = topology.growth.partitions;
-            problems.push(format!("the split into {count} partitions waits until no view fails, is behind or is suspended"));
+            problems.push(format!(
+                "the split into {count} partitions waits until no view is behind or suspended"
+            ));
         }
         let news = cluster.news();
         let slow = news.slow_disks.iter().filter(|node| topology.nodes.contains_key(node));

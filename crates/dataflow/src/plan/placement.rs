@@ -21,7 +21,8 @@ pub(crate) struct Placements<'a> {
 }
 
 impl<'a> Placements<'a> {
-    pub fn new(plan: &'a Plan) -> Self {
+    /// A split that does not copy errors waits for the views that fail.
+    pub fn new(plan: &'a Plan, copies_errors: bool) -> Self {
         let mut this = Self { declared: BTreeMap::new(), states: plan.states() };
         this.states.insert(CLAIMS);
         // A correction whose watch is gone starts again.
@@ -32,8 +33,8 @@ impl<'a> Placements<'a> {
         for &cohort in &plan.cohorts {
             this.declare(clocks_of(cohort), [Placement::Everywhere]);
             this.declare(legacy_of(cohort), [Placement::Anywhere]);
-            // A split waits for the views that fail, so these are the errors of dropped ones.
-            this.declare(errors_of(cohort), [Placement::Nowhere]);
+            let errors = if copies_errors { Placement::Anywhere } else { Placement::Nowhere };
+            this.declare(errors_of(cohort), [errors]);
         }
         for task in &plan.tasks {
             this.declare(task.state, placements_of(task));

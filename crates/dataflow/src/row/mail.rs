@@ -68,6 +68,8 @@ pub(crate) enum Port {
     /// A parent's entries and edits for its children in a split, and the arrangements that it drops.
     Copies,
     CopiedDrops,
+    /// Retractions of errors that a split has left to another partition. Only from format 5 on.
+    Credits,
 }
 
 impl From<Port> for Address {

@@ -159,6 +159,9 @@ impl Owner {
                 run.tally.lose(task, fault);
             }
 
+            for &cohort in &run.step.plan.cohorts {
+                errors::post_credits(&run.workspace, cohort, run.partition, &mut run.outbox)?;
+            }
             work_off_backlogs(&run.step, &run.workspace, &mut run.ledger, &mut run.outbox)?;
             run.inbox.receive_own(&mut run.outbox, run.partition)?;
         } else {
@@ -277,6 +280,7 @@ impl Run {
         Corrections::admit(step, *partition, workspace, inbox, rejected)?;
         self.inbox.void(|at| self.rejected.contains(at));
         store_queued(&self.step, &self.workspace, &mut self.ledger, &mut self.inbox)?;
+        errors::receive_credits(&self.workspace, &self.inbox.take(Port::Credits.into()))?;
         self.clocks = Clocks::load(&self.step, &self.workspace)?;
         resume_format_3(&self.step, &self.workspace, &mut self.ledger, &mut self.clocks)?;
         let plan = Arc::clone(&self.step.plan);

@@ -134,9 +134,13 @@ impl Tally {
             let may_count_late = is_served
                 && !plan.retentions.fenced.contains(&id)
                 && late.iter().any(|task| tasks.binary_search(task).is_ok());
-            // Its fence comes with the next epoch, for which its readers must wait.
-            let unfenced = Backlog { rows: 0, bytes: 0, since: step.now, is_in_order: false };
-            let backlog = backlog_of(tasks, plan, ledger).or(may_count_late.then_some(unfenced));
+            let has_credit = suspects.iter().map(|it| &plan.tasks[*it]).any(|task| {
+                sites.contains_key(&(task.cohort, task.site.map(|site| site | errors::CREDIT)))
+            });
+            // Its readers must wait for its fence, which the next epoch brings, or for its true errors.
+            let brief = Backlog { rows: 0, bytes: 0, since: step.now, is_in_order: false };
+            let backlog = backlog_of(tasks, plan, ledger)
+                .or((may_count_late || has_credit && is_served).then_some(brief));
             if is_served {
                 // What a view that is behind has raised may be of a half-done change.
                 let behind = || backlog.map(|_| Backlog::error(name));

@@ -18,6 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
     ArrangementId, Epoch, Parcel, PartitionId, PartitionSplit, Result, SplitPhase, codec as stored,
+    release,
 };
 use tidemark_state::{Changes, INCOMING, KeyRange, Next, Run, RunBuilder, StateRead, incoming};
 
@@ -38,6 +39,30 @@ const DELETED: u8 = 2;
 /// The first entry that has not been copied.
 type Cursor = (ArrangementId, Vec<u8>);
 const END: Cursor = (ArrangementId(u64::MAX), Vec::new());
+
+/// How far a parent has come.
+#[derive(Clone, PartialEq)]
+struct Progress {
+    cursor: Cursor,
+    /// Whether it began in format 5 or later. A byte then follows the cursor.
+    copies_errors: bool,
+}
+
+impl Progress {
+    fn load(state: &dyn StateRead) -> Result<Option<Self>> {
+        let mut found = None;
+        state.get_many(SPLIT_CURSOR, &[&[]], &mut |_, value| {
+            let whole =
+                |(cursor, rest): (_, &[u8])| Self { cursor, copies_errors: !rest.is_empty() };
+            found = Some(stored::split(value).map(whole));
+        })?;
+        found.transpose()
+    }
+
+    fn to_run(&self) -> Run {
+        if self.copies_errors { run_of(&(&self.cursor, true)) } else { run_of(&self.cursor) }
+    }
+}
 
 /// What a partition that has come of a split knows of it, so that a recovery need not ask the meta group.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -115,21 +140,26 @@ impl Copier {
     pub fn send(&mut self, outcome: Outcome) -> Result<Vec<Parcel>> {
         self.outcome = outcome;
         let plan = Arc::clone(&self.step.plan);
-        let (placements, mut outbox) = (Placements::new(&plan), Outbox::new(self.split.children));
-        let before = load::<Cursor>(&*self.state, SPLIT_CURSOR)?;
-        let mut cursor =
-            before.clone().filter(|_| self.split.phase != SplitPhase::Starting).unwrap_or_default();
+        let before = Progress::load(&*self.state)?;
+        let Progress { mut cursor, copies_errors } = match &before {
+            Some(before) if self.split.phase != SplitPhase::Starting => before.clone(),
+            _ => Progress { cursor: Cursor::default(), copies_errors: release::in_force() >= 5 },
+        };
+        let placements = Placements::new(&plan, copies_errors);
+        let mut outbox = Outbox::new(self.split.children);
         if self.takes_slice && cursor != END {
             cursor = self.send_slice(&placements, cursor, &mut outbox)?;
         }
         self.send_changes(&placements, &cursor, &mut outbox)?;
         self.outcome.split = Some(match cursor == END {
             _ if !plan.unplanned.is_empty() => SplitPhase::Held,
+            true if self.outcome.has_errors && !copies_errors => SplitPhase::Held,
             true => self.readiness(&placements)?,
             false => SplitPhase::Copying,
         });
-        if before.as_ref() != Some(&cursor) {
-            self.outcome.changes.runs.insert(SPLIT_CURSOR, run_of(&cursor));
+        let after = Progress { cursor, copies_errors };
+        if before.as_ref() != Some(&after) {
+            self.outcome.changes.runs.insert(SPLIT_CURSOR, after.to_run());
         }
         Ok(outbox.take_all())
     }
@@ -238,10 +268,9 @@ impl Copier {
 
     /// The phase of a parent whose cursor is at the end.
     fn readiness(&self, placements: &Placements) -> Result<SplitPhase> {
-        let (Outcome { changes, has_errors, resident, .. }, plan) =
-            (&self.outcome, &self.step.plan);
+        let (Outcome { changes, resident, .. }, plan) = (&self.outcome, &self.step.plan);
         let is_local = |id: &ArrangementId| matches!(placements.of(*id), Placement::Local);
-        let mut is_held = *has_errors || !plan.retentions.stopped_at_upgrade.is_empty();
+        let mut is_held = !plan.retentions.stopped_at_upgrade.is_empty();
         for (_, run) in changes.runs.iter().filter(|(id, _)| is_local(id)) {
             run.for_each(|_, value| is_held |= value.is_some())?;
         }

@@ -11,7 +11,6 @@ use tidemark_catalog::SUSPENDED;
 use crate::operators::arrangement::Overlay;
 use crate::operators::errors;
 use crate::operators::flow::{Flow, Flows};
-use crate::operators::ids::errors_of;
 use crate::operators::operator::Mender;
 use crate::plan::task::{Task, Work};
 use crate::row::mail::{Inbox, Outbox, Port, TaskId};
@@ -33,9 +32,7 @@ const UNMETERED_ENTRIES_PER_ROW: usize = 16;
 pub(crate) fn store_errors(overlay: &Overlay, task: &Task, raised: &Errors) -> Result<()> {
     match (task.cohort, task.site) {
         _ if raised.is_empty() => Ok(()),
-        (Some(cohort), Some(site)) => {
-            errors::store(&mut overlay.arrangement(errors_of(cohort)), site, raised)
-        }
+        (Some(cohort), Some(site)) => errors::store(overlay, cohort, site, raised),
         _ => Err(Error::internal("a task without a site raised an error")),
     }
 }

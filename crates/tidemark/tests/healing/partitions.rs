@@ -16,7 +16,8 @@ use crate::{await_answer, recover, refusal};
 /// Takes several slices in each partition.
 const METERS: &str = "CREATE TABLE meters (id int PRIMARY KEY, load int);
     INSERT INTO meters SELECT id, 1 FROM generate_series(1, 100000) id";
-const FAILING: &str = "CREATE MATERIALIZED VIEW inverse AS SELECT sum(1 / load) FROM meters";
+const FAILING: &str = "CREATE MATERIALIZED VIEW inverse AS 
+    SELECT sum(part) FROM (SELECT sum(1 / load) AS part FROM meters GROUP BY id % 100) parts";
 
 fn logged(cluster: &Cluster, words: &str) -> usize {
     let logs = cluster.nodes.iter().map(|node| fs::read_to_string(&node.log).unwrap());
@@ -40,7 +41,8 @@ async fn views_keep_their_history_and_their_epochs_across_splits() {
         "CREATE TABLE r (ts timestamptz, id int) WITH (time_column = 'ts', retention = '1 day')",
         "CREATE MATERIALIZED VIEW totals AS SELECT id, count(*) AS n FROM r GROUP BY id",
         "INSERT INTO r SELECT '2001-01-01', id FROM generate_series(1, 500) id",
-        "UPDATE meters SET load = 0 WHERE id = 7",
+        "UPDATE meters SET load = 0 WHERE id <= 40",
+        "ALTER MATERIALIZED VIEW inverse SUSPEND",
     ] {
         ask(client, sql).await;
     }
@@ -49,10 +51,14 @@ async fn views_keep_their_history_and_their_epochs_across_splits() {
     let waits = async || {
         cluster.status().await["problems"].to_string().contains("6 partitions").then_some(())
     };
-    eventually("the split waits for the view that fails", waits).await;
-    ask(client, "UPDATE meters SET load = 1 WHERE id = 7").await;
-    ask(client, "ALTER SYSTEM SET partitions = 6").await;
-    ask(client, "ALTER SYSTEM SET partitions = 54").await;
+    eventually("the split waits for the view that is suspended", waits).await;
+    ask(client, "ALTER MATERIALIZED VIEW inverse RESUME").await;
+    for (partitions, mended) in [(6, 20), (54, 39)] {
+        ask(client, &format!("ALTER SYSTEM SET partitions = {partitions}")).await;
+        ask(client, &format!("UPDATE meters SET load = 1 WHERE id <= {mended}")).await;
+        assert_eq!(refusal(&cluster, "TABLE inverse").await, "22012");
+    }
+    ask(client, "UPDATE meters SET load = 1 WHERE id = 40").await;
     ask(client, "INSERT INTO r VALUES (now(), 77)").await;
     assert_eq!(ask(client, "SHOW partitions").await, "54");
     for count in ["6", "55", "540", "many"] {

@@ -413,6 +413,16 @@ impl Engine {
         SPLITS
             .set(SPLITS.get().map(|it| it + usize::from(self.split.is_some() && phase.is_none())));
         self.split = self.split.zip(phase).map(|(split, phase)| PartitionSplit { phase, ..split });
+        // A read waits while retractions are on their way to the errors that a split has moved.
+        if SPLITS.get() > Some(0)
+            && self.backlogs.values().any(|rows| *rows == 0)
+            && !self.is_strained
+            && self.catalog.suspended.is_empty()
+        {
+            let rejected = std::mem::take(&mut self.rejected);
+            self.commit(Duration::ZERO);
+            self.rejected = rejected;
+        }
     }
 
     /// Runs an attempt to its end, which is then not committed.

@@ -1,5 +1,8 @@
 //! Other modules' tests, on engines that split their partitions again and again.
 
+use std::time::Duration;
+
+use crate::cases::{append, put, world_with};
 use crate::engine::SPLITS;
 use crate::{corrections, life, random, shapes, windows};
 
@@ -37,4 +40,36 @@ fn views_that_expire() {
 #[test]
 fn large_windows() {
     with_splits(windows::windows_are_right_however_their_partitions_are_cut_and_sliced);
+}
+
+#[test]
+fn views_that_fail_throughout_splits_heal_with_their_last_bad_row() {
+    const VIEWS: [(&str, &str); 11] = [
+        ("mapped", "SELECT id, 6 / n AS q FROM t"),
+        ("filtered", "SELECT id FROM t WHERE 6 / n > 1"),
+        ("summed", "SELECT sum(6 / n) AS q FROM t"),
+        ("grouped", "SELECT id % 17 AS g, sum(6 / n) AS q FROM t GROUP BY 1"),
+        ("of_groups", "SELECT id % 17 AS g, 6 / min(n) AS q FROM t GROUP BY 1"),
+        ("joined", "SELECT t.id, s.n / t.n AS q FROM s JOIN t ON t.id = s.k"),
+        ("rolled_up", "SELECT t.f, sum(s.n / t.n) AS q FROM s JOIN t ON t.id = s.k GROUP BY 1"),
+        ("broadcast", "SELECT k, (SELECT 6 / min(n) FROM t) AS q FROM s"),
+        ("crossed", "SELECT count(*) AS q FROM s, t WHERE s.k < 3 AND s.k < 6 / t.n"),
+        ("ranked", "SELECT id, rank() OVER (PARTITION BY id % 5 ORDER BY 6 / n) AS q FROM t"),
+        ("own_words", "SELECT (CASE WHEN n = 0 THEN 'x' ELSE '' END || id)::int AS q FROM t"),
+    ];
+    with_splits(|| {
+        let mut world = world_with(&VIEWS);
+        (0..60).for_each(|id| put(&mut world, id, Some(0), 0.0));
+        append(&mut world, (0..60).map(|id| (id, 6)));
+        for id in 0..60 {
+            (0..3).for_each(|_| world.engine.commit(Duration::from_secs(1)));
+            for (view, _) in VIEWS {
+                assert!(["22012", "22P02"].contains(&&*world.show(view)), "{view} at {id}");
+            }
+            assert!(id < 20 || SPLITS.get() > Some(0), "the split waits");
+            put(&mut world, id, Some(2), 0.0);
+        }
+        world.commit_and_check(Duration::from_secs(1));
+        assert!(world.engine.errors.is_empty());
+    });
 }
