@@ -55,6 +55,18 @@ The first build (`4340817c`) failed its own test in one whole run of CI: `DROP` 
 
 The test now fills one disk first, and drops a table both at once and after every replica has tried to save. The cases of 1,000 regions, of a window that empties, and of deferred rows each have a test on real nodes.
 
+## Drawing room
+
+The rule above took for granted that a disk fills slowly. [Views' changes](bugs/views_changes_take_the_logs_last_room.md), a backfill and a split each took its last byte between two looks.
+So a node now counts entries as it takes them, and a proposal must fit what its replicas say that they can spare.
+
+| option | result |
+|---|---|
+| Looking more often | Not built: one proposal can be larger than what is left. |
+| Followers refuse what does not fit | Not enough alone. The entry would stay in the leader's log, before every small one. |
+| Counting a partition's entries once | Not built. By reading, a log that fills the disk leaves no room for the checkpoint that would free it. |
+| Counting them twice, and saving early when room is short | Chosen. |
+
 ## What is left
 
 - The log's last room is not endless. With 100 views behind it takes a commit of several kilobytes each second, so by arithmetic 128 MiB last for some hours.

@@ -454,4 +454,4 @@ A release build of `aec89a32`, which has that fix, on 16 cores of a machine at a
 The check meets the `22003` only by chance, so we also cut off each of three nodes in turn, and sent it the wide value just after the `ALTER` and 4 s later.
 All six inserts got `22003` before the fix, and `57P03` after it.
 
-**Withdrawn.** The change that moved spills and waited for memory (`8ff30c65`) was taken back with its tests, after the last check: in one CI run of four, the moved window got `53200`. So `scripts/all-faults` can meet `53100` and `53200` again.
+**Withdrawn.** The change that moved spills and waited for memory (`8ff30c65`) was taken back with its tests, after the last check: in one CI run of four, the moved window got `53200`. Both are back with their tests, since [the cause was found](bugs/spill_fails_on_one_full_disk.md).

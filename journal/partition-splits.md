@@ -27,7 +27,8 @@ Whether an epoch leaves a backlog is known only at its end. So no attempt is tol
 | The right side of a join without keys, stopped clocks, marks, a fill's cursors, a table's graves | Goes to every child. That is why the new number is a multiple: a child of two parents would have two cursors. |
 | Each partition's first rows of an `ORDER BY ... LIMIT`, and its threshold | A child must pass on rows that its parent had hidden. The parent leaves a note of where its page ended. Neither design had foreseen this. |
 | Deferred rows | Their stripes depend on the number of partitions. The last epoch drains them all. |
-| Backlogs, and counts of errors | The split waits until there are none. An error is counted where its row was, and nothing says which row that is. After ten minutes the copies are dropped, and it begins again when all views are well. |
+| Counts of errors | Go to the first child, and [retractions find them there](bugs/failing_view_blocks_every_split.md). |
+| Backlogs | The split waits until there are none. After ten minutes the copies are dropped, and it begins again when all views are well. |
 | Watches of corrections, sweeps' cursors | Dropped. Their work starts again. |
 | An arrangement that declares nothing | The split waits while it has entries, so an oversight loses nothing. |
 

@@ -16,4 +16,4 @@
 
 **Test.** `a_modest_query_waits_for_the_memory_that_others_hold` (limits). The check's own case was not reproduced.
 
-**Withdrawn.** The change that moved spills and waited for memory (`8ff30c65`) was taken back with its tests, after the last check: in one CI run of four, the moved window got `53200`. So `scripts/all-faults` can meet `53100` and `53200` again.
+**Withdrawn.** The change that moved spills and waited for memory (`8ff30c65`) was taken back with its tests, after the last check: in one CI run of four, the moved window got `53200`. Both are back with their tests, since [the cause was found](spill_fails_on_one_full_disk.md).

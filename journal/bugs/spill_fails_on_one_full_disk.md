@@ -11,6 +11,12 @@ A query that still meets a full disk is run once more, through tasks only. Witho
 
 **Not fixed.** A final sort of up to 200,000 rows runs on the gateway, and fails if it must spill there. A query that has sent rows cannot be run again.
 
-**Test.** `a_query_spills_on_the_nodes_that_have_room` (limits). [The script](../../scripts/bugs/open/spill_fails_on_one_full_disk.py) shows the final sort.
+**Test.** `a_query_spills_on_the_nodes_that_have_room` (limits). [A script](../../scripts/bugs/open/final_sort_fails_on_one_full_disk.py) shows the final sort.
 
-**Withdrawn.** The change that moved spills and waited for memory (`8ff30c65`) was taken back with its tests, after the last check: in one CI run of four, the moved window got `53200`. So `scripts/all-faults` can meet `53100` and `53200` again.
+**Withdrawn.** The change that moved spills and waited for memory (`8ff30c65`) was taken back with its tests, after the last check: in one CI run of four, the moved window got `53200`.
+
+**Put back,** with both tests unchanged. The test failed in one run of 30. A build that named the holders of memory showed two sorts' merges on a node with one thread:
+it ran its own task of the stage and one that had been moved or repeated, though shares are cut for one task a node. A node now runs one task of such a stage at a time.
+Refusing merges earlier was weighed, and not built: a merge in memory fails its query when it is refused. Spills now also leave the log its last room.
+
+**Cost.** A repeated task waits for the node's own.

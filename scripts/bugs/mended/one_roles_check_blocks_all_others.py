@@ -3,7 +3,7 @@ scan of a new constraint. A role with no right on a table cannot hold up its own
 
 Trigger: a role whose only right is TEMPORARY adds a costly CHECK to its own temporary keyed table.
 Meanwhile an administrator sets NOT NULL on an unrelated table of one row, again and again.
-Right: none of those takes 5 s, or fails.
+Right: none of those fails, or takes a third as long as the CHECK, which locks for half of its time.
 Control: the role runs the same expression twice in a SELECT.
 """
 
@@ -30,7 +30,7 @@ with Cluster(sys.argv[1], nodes=1) as cluster:
     run(
         ann,
         "CREATE TEMP TABLE own (id int PRIMARY KEY)",
-        "INSERT INTO own SELECT generate_series(1, 50000)",
+        "INSERT INTO own SELECT generate_series(1, 12000)",
     )
     sql = (
         f"SELECT count(*) FROM own WHERE {COSTLY};" * 2
@@ -38,19 +38,21 @@ with Cluster(sys.argv[1], nodes=1) as cluster:
         else f"ALTER TABLE own ADD CHECK ({COSTLY})"
     )
     work = threading.Thread(target=lambda: print(attempt(ann, sql)), daemon=True)
+    began = time.monotonic()
     work.start()
-    worst, errors, deadline = 0.0, set(), time.monotonic() + 120
+    worst, errors, deadline = 0.0, set(), time.monotonic() + 240
     while work.is_alive() and time.monotonic() < deadline:
         start = time.monotonic()
         errors.add(code(attempt(admin, "ALTER TABLE small ALTER x SET NOT NULL")))
         worst = max(worst, time.monotonic() - start)
         run(admin, "ALTER TABLE small ALTER x DROP NOT NULL")
         time.sleep(0.5)
+    took = time.monotonic() - began
 errors.discard(None)
 verdict(
     [
         f"an unrelated ALTER TABLE should take a few epochs, but took {worst:.1f} s; errors: {sorted(errors)}"
     ]
-    * (worst > 5 or bool(errors)),
+    * (worst > took / 3 or bool(errors)),
     f"the slowest took {worst:.1f} s",
 )

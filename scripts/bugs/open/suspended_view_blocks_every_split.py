@@ -1,9 +1,8 @@
-"""Promise: and docs/operations.md on growing: a failing view holds nothing else back, and `partitions` can be raised.
+"""One suspended view keeps the partitions from being split.
 
-Trigger: an analyst's view fails on a zero. The operator doubles `partitions`.
+Trigger: an analyst's view is suspended. The operator doubles `partitions`.
 Right: the split of these few rows ends within a minute, or the statement is refused and changes nothing.
-Promise: admits that a split waits for such a view.
-Control: no zero.
+Control: the view runs.
 """
 
 import sys
@@ -21,7 +20,8 @@ with lab.Cluster(sys.argv[1], nodes=1, init=("--partitions", "2")) as cluster:
         cluster.connect(user="ann", password="a long password"),
         "CREATE MATERIALIZED VIEW mine AS SELECT sum(100 / kw) FROM readings",
     )
-    run(db, f"INSERT INTO readings VALUES ({int(CONTROL)})", "FLUSH")
+    run(db, *["ALTER MATERIALIZED VIEW mine SUSPEND"] * (not CONTROL))
+    run(db, "INSERT INTO readings VALUES (1)", "FLUSH")
     time.sleep(1)
     said = ask(db, "ALTER SYSTEM SET partitions = 4")
     print(cluster.command("status").stdout)

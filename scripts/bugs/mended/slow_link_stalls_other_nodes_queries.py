@@ -4,9 +4,6 @@ Promise: if a node is dead, slow or damaged, other replicas take over its part o
 Trigger: one node of three can send only 1 Mbit/s. It has even been drained, as the manual advises for a slow link.
 Right: the join, which takes about a second, ends well within a minute.
 Control: that node is cut off altogether.
-Cause: a task counts as finished once its rows are held on its node, so the slow node's scan is never late
-(crates/query/src/task/dispatch.rs:295). A late task of the next stage is repeated, but fetches from the same holder.
-Queries also choose their workers without regard to relieved or drained nodes (crates/query/src/plan/fragment.rs:291).
 """
 
 import sys
