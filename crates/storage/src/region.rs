@@ -20,6 +20,7 @@ use tidemark_catalog::Relation;
 use crate::checkpoint::{MANIFEST, Saved, Segments};
 use crate::cold::{Bounded, List, Objects};
 use crate::dedup::NamesThrough;
+use crate::entry::Entry;
 use crate::file::Caching;
 use crate::filter::Filter;
 use crate::guests::{self, guests_of};
@@ -318,6 +319,11 @@ impl StateMachine for Region {
         let reply = contents.tail.apply(position, payload);
         contents.account();
         reply
+    }
+
+    /// Rows that go cold make room.
+    fn is_essential(&self, entry: &Bytes) -> bool {
+        matches!(codec::decode(entry), Ok(Entry::Cold { .. }))
     }
 
     /// An unsettled write holds up flushes, and its verdict may be among the entries to come.
