@@ -1,9 +1,15 @@
-# Flight SQL refuses some ordinary parameters (open)
+# Flight refused ordinary parameters
 
-**Found by** an independent test of the clients, run by a model. [A script](../../scripts/bugs/open/flight_refuses_ordinary_parameters.py) shows it.
+**Found by** an independent test of Flight SQL, run by a model.
 
-**How it shows.** Over ADBC, `round(x, $1)`, `left(s, $1)` and `ntile($1)` refuse a Python integer, and `= ANY($1)` refuses a list. Nothing is changed.
+**How it showed.** `round(x, $1)`, `= ANY($1)` and a string for a `jsonb` all failed.
 
-**Cause.** Python's integers travel as 64 bits, so the statement is bound again for a `bigint`, which PostgreSQL refuses there too. Arrow's lists are not read as parameters.
+**Cause.** ADBC sends each integer as a `bigint`, and that was taken as a declaration. A list's type was taken for its elements'.
 
-**Not fixed.** No fix was tried.
+**Fix.** If the statement does not bind so, strings and integers get the types of their places where they fit.
+
+**Other ways.** Doing that always would make `$1 * 1000000` overflow, which worked.
+
+**Cost.** Such a statement is bound once more for each call.
+
+**Test.** `test_a_parameter_fits_where_a_literal_would` (`scripts/clients/test_adbc.py`). It was seen to fail without the fix.

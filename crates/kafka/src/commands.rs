@@ -15,7 +15,7 @@ use tidemark_sql::Zone;
 use tidemark_sql::lexer::quote;
 use tokio::time::timeout;
 
-use crate::options::{SourceOptions, Start, invalid, sink_address};
+use crate::options::{SourceOptions, Start, check_known, invalid, sink_address};
 use crate::progress::{PATIENCE, Reports};
 use crate::registry::{NO_SCHEMA, Registry};
 use crate::running::cluster_time;
@@ -99,6 +99,9 @@ impl Command {
         Box::pin(async move {
             let catalog = node.catalog().await?;
             self.check_name(&catalog)?;
+            if let Action::Reset(names) = &self.action {
+                names.iter().try_for_each(|name| check_known(name))?;
+            }
             if self.object == Object::Sink {
                 let (name, old) = (self.name.clone(), catalog.sinks.get(&self.name).cloned());
                 let new = self.sink_after(&catalog).await?.map(Arc::new);

@@ -14,6 +14,10 @@ use tidemark_sql::value::parse_boolean;
 /// Enough for a long chain of certificates. Every version of the catalog has a copy.
 const MAX_BYTES: usize = 256 << 10;
 
+const NAMES: &str = "brokers topic format tls tls_ca tls_certificate tls_key sasl user password \
+    columns delimiter null quote escape registry registry_user registry_password registry_ca \
+    time_zone time_unit envelope decimals";
+
 /// How to reach a topic.
 pub struct Address {
     pub brokers: String,
@@ -66,6 +70,15 @@ pub fn invalid(message: impl Into<String>) -> Error {
     Code::INVALID_PARAMETER.error(message)
 }
 
+fn unknown(name: &str) -> Error {
+    invalid(format!("the option {name} is unknown, or of no use here"))
+}
+
+/// Fails unless a source or sink could keep an option of this name.
+pub fn check_known(name: &str) -> Result<()> {
+    NAMES.split(' ').any(|it| it == name).then_some(()).ok_or_else(|| unknown(name))
+}
+
 impl Unread {
     pub fn new(options: &KafkaOptions) -> Result<Self> {
         if options.0.values().map(String::len).sum::<usize>() > MAX_BYTES {
@@ -75,6 +88,7 @@ impl Unread {
     }
 
     fn take(&mut self, name: &str) -> Option<String> {
+        debug_assert_eq!(check_known(name), Ok(()));
         self.0.0.remove(name)
     }
 
@@ -107,8 +121,7 @@ impl Unread {
     }
 
     fn finish(self) -> Result<()> {
-        let unknown = |name| invalid(format!("the option {name} is unknown, or of no use here"));
-        self.0.0.into_keys().next().map(unknown).map_or(Ok(()), Err)
+        self.0.0.keys().next().map_or(Ok(()), |name| Err(unknown(name)))
     }
 
     fn address(&mut self) -> Result<Address> {

@@ -31,7 +31,7 @@ use crate::topic::{Cursor, LOST_MARK, Record, Topic, size_bytes};
 const FETCHES_PER_BUDGET: usize = 128;
 const FETCH_BYTES: (usize, usize) = (128 << 10, 2 << 20);
 /// A write ends once its rows take about so many times that, as those of a wide table soon do.
-const DECODED_PER_FETCHED: usize = 8;
+const DECODED_PER_FETCHED: usize = 16;
 /// A reader that has caught up writes twice in an epoch, within these bounds.
 const PERIOD: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(500));
 /// After so many records, a reader waits until an epoch has the ones before those. So a long topic

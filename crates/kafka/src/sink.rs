@@ -26,6 +26,7 @@ use crate::topic::{Topic, Writer};
 const CLOSE_EVERY: Duration = Duration::from_secs(30);
 /// A sink that is behind puts epochs into one transaction for this long.
 const TRANSACTION_FOR: Duration = Duration::from_millis(500);
+const KEY_PREFIX: &str = "tidemark-sink-";
 
 /// A sink at the node that runs it.
 pub struct Sending {
@@ -42,7 +43,7 @@ pub struct Sending {
 
 /// A sink's transactional id, which is also the key of the records that close its epochs.
 fn key_of(sink: &Sink) -> String {
-    format!("tidemark-sink-{:016x}", sink.id)
+    format!("{KEY_PREFIX}{:016x}", sink.id)
 }
 
 /// Ends a sink's open transaction, and has the brokers refuse whoever was writing for it.
@@ -98,8 +99,16 @@ impl Sending {
     }
 
     async fn last_epoch(&self, writer: &mut Writer) -> Result<Option<Epoch>> {
-        let last =
-            writer.last_record().await?.filter(|it| it.key_str() == Some(&key_of(&self.sink)));
+        let last = writer.last_record().await;
+        // A sink that was dropped while its brokers were away could not end its own.
+        if last.as_ref().is_err_and(|it| *it == Writer::held_up()) {
+            let known =
+                Vec::from_iter(self.node.catalog().await?.sinks.values().map(|it| key_of(it)));
+            let is_dropped =
+                |key: &str| key.starts_with(KEY_PREFIX) && known.iter().all(|it| it != key);
+            _ = writer.end_abandoned(is_dropped).await;
+        }
+        let last = last?.filter(|it| it.key_str() == Some(&key_of(&self.sink)));
         let Some(last) = last.filter(|_| !self.owes_reset.load(Relaxed)) else { return Ok(None) };
         let closing = last.value.as_ref().and_then(|it| serde_json::from_slice::<Value>(it).ok());
         let epoch = closing.and_then(|it| it["epoch"].as_u64());

@@ -1,10 +1,10 @@
-"""A source skips records of a compacted topic, after Kafka is restored without its consumer groups.
+"""A source skips records after Kafka is restored without its consumer groups.
 
 Promise: a source saves each committed record, or stops and says so.
 Trigger: Kafka's controller and topic go back to a copy, while its groups stay. The producer, which
-sets timestamps, sends three records where three lost ones were, and the third is the same again.
+sets timestamps, sends 103 records where as many were lost. Only the 101st and 102nd differ.
 Right: the two new records are saved, or the source fails.
-Control: the topic is not compacted.
+Control: the first hundred are left out.
 """
 
 import shutil
@@ -18,6 +18,7 @@ from _keep import CONTROL, ask, run, until, verdict
 from lab import Cluster, sh
 
 BEGAN = int(time.time() * 1000)
+SAME = [] if CONTROL else range(-100, 0)
 LATEST = "SELECT max(id) FROM t"
 
 
@@ -30,7 +31,7 @@ def send(*keys):
 
 with Kafka() as kafka, Cluster(sys.argv[1], nodes=1) as cluster:
     data, copy = kafka.folder / "data1", kafka.folder / "copy"
-    kafka.topic("in", settings={"cleanup.policy": "delete" if CONTROL else "compact"})
+    kafka.topic("in")
     send(1)
     db = cluster.connect()
     run(db, "CREATE TABLE t (id int)", "CREATE SOURCE s INTO t FROM " + kafka.options("in"))
@@ -38,7 +39,7 @@ with Kafka() as kafka, Cluster(sys.argv[1], nodes=1) as cluster:
     kafka.kill(1, signal.SIGTERM)
     sh("cp", "-a", data, copy)
     kafka.start(1)
-    send(2, 3, 9)
+    send(*SAME, 2, 3, 9)
     until(lambda: ask(db, LATEST) == "9")
     cluster.kill(1)
     kafka.kill(1, signal.SIGTERM)
@@ -47,11 +48,11 @@ with Kafka() as kafka, Cluster(sys.argv[1], nodes=1) as cluster:
             shutil.rmtree(data / folder.name)
             folder.rename(data / folder.name)
     kafka.start(1)
-    send(4, 5, 9, 10)
+    send(*SAME, 4, 5, 9, 10)
     cluster.start(1)
     cluster.wait_whole()
     db = cluster.connect()
     until(lambda: ask(db, LATEST) == "10" or status(db, "s")[0] == "failed")
-    found, state = ask(db, "SELECT id FROM t ORDER BY 1"), status(db, "s")[0]
+    found, state = ask(db, "SELECT id FROM t WHERE id > 0 ORDER BY 1"), status(db, "s")[0]
 outcome = f"the table has {found}, and the source is {state}"
 verdict("4, 5" not in found and state != "failed" and f"4 and 5 are missing: {outcome}", outcome)

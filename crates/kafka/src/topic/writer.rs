@@ -59,6 +59,27 @@ impl Writer {
         Code::RETRY.error("Kafka has lost records of the sink")
     }
 
+    /// Ends the transactions that writers with such names have left open in the topic.
+    pub async fn end_abandoned(&self, is_abandoned: impl Fn(&str) -> bool) -> Result<()> {
+        let (admin, own) = (self.topic.kafka.admin(), self.topic.partition(0));
+        let all = admin.list_transactions(Default::default()).await.map_err(failure)?;
+        let open = all.into_values().flatten().flatten().filter(|it| it.state == "Ongoing");
+        let names =
+            Vec::from_iter(open.map(|it| it.transactional_id).filter(|it| is_abandoned(it)));
+        let found = admin.describe_transactions(names, Default::default()).await;
+        for (name, found) in found.map_err(failure)? {
+            if found.is_ok_and(|it| it.partitions.contains(&own)) {
+                Self::take_over(self.topic.clone(), name).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The error while another writer's transaction hides the topic's end.
+    pub fn held_up() -> Error {
+        Code::RETRY.error("Kafka: the topic has an open transaction")
+    }
+
     /// The last record that is committed, unless it is very far from the end or may not be read.
     pub async fn last_record(&mut self) -> Result<Option<Record>> {
         let topic = &self.topic;
@@ -66,7 +87,7 @@ impl Writer {
         let written = topic.log_ends([0]).await?[&0].next;
         self.end = topic.ends([0]).await?[&0].next;
         if self.end < written {
-            return Err(Code::RETRY.error("Kafka: the topic has an open transaction"));
+            return Err(Self::held_up());
         }
         match self.may_read {
             true => topic.last_before(self.topic_id, (0, self.end), SOUGHT_WITHIN).await,

@@ -34,6 +34,7 @@ async fn an_altered_source_gets_the_defaults_of_a_new_one() {
     let alters = ["ALTER SOURCE s SET (format = 'csv')", "ALTER SOURCE s RESET (time_zone)"];
     run(&cluster, &[zone, table, &topic.source("format = 'json'"), alters[0], alters[1]]).await;
     assert!(refusal(&cluster, "ALTER TABLE t DROP n").await.starts_with("2BP01"));
+    assert!(refusal(&cluster, "ALTER SOURCE s RESET (colums)").await.starts_with("22023"));
     run(&cluster, &["ALTER SOURCE s RESET (columns)", "ALTER TABLE t ADD x int"]).await;
     topic.send([topic.record("1,2027-01-08 12:00")]).await;
     catch_up(&cluster).await;

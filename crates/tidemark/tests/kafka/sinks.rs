@@ -253,3 +253,26 @@ async fn a_row_over_the_topics_limit_waits_until_that_is_raised() {
     client().await.admin().incremental_alter_configs(raised, Default::default()).await.unwrap();
     Mirror::of(&topic).await.await_row(json!({"id": 1, "note": note})).await;
 }
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_sink_ends_a_dropped_ones_transaction_in_its_topic_and_no_other() {
+    let (_broker, cluster) = (BROKER.read().await, one_node().await);
+    let (topic, other) = (Topic::new(1).await, Topic::new(1).await);
+    let leave_open = async |topic: &Topic| {
+        let builder = client().await.producer().transaction_timeout(Duration::from_secs(900));
+        let producer =
+            builder.build_transactional(format!("tidemark-sink-{}", topic.name)).await.unwrap();
+        producer.begin().unwrap();
+        _ = producer.send(topic.record("{}")).await.unwrap();
+        producer
+    };
+    let (_dropped, unrelated) = (leave_open(&topic).await, leave_open(&other).await);
+    run(
+        &cluster,
+        &["CREATE TABLE v (id int PRIMARY KEY)", "INSERT INTO v VALUES (1)", &topic.sink()],
+    )
+    .await;
+    Mirror::of(&topic).await.await_row(json!({"id": 1})).await;
+    unrelated.commit().await.unwrap();
+}

@@ -1,0 +1,15 @@
+# A compacted topic that was restored looked whole
+
+**Found by** an independent test of sources and sinks, run by a model.
+
+**How it showed.** Kafka went back while its groups stayed, and the same last record came again. Two new ones were skipped.
+
+**Cause.** [The first records of the leader epoch](source_skips_records_after_kafka_is_restored_in_parts.md) were never compared in a compacted topic.
+
+**Fix.** Their count is kept too. Compaction only takes records away, so as many must have the same digest.
+
+**Other ways.** **It can still look whole,** if the last record is as before and those first ones are too, or compaction has taken one of them. Any record that a reader does not read again may be the one that differs. So only reading the whole epoch at each connection would tell, and after compaction only with a digest of each record ever read. That was not built.
+
+**Cost.** Four bytes with each offset.
+
+**Test.** `a_restore_that_leaves_the_marks_and_the_last_record_is_an_error` (`tests/kafka/snapshots.rs`). It was seen to fail without the fix.
