@@ -11,10 +11,30 @@ A hold, a view's stopped clock and a leap of the clocks each delay expiry, so th
 
 ## The rule
 
-A stream's held rows are hidden from every statement and every fill, unless the statement runs under `read_held` (`node/src/sight.rs`). That was already so while a view was only suspended or behind.
-It mends the first two, and the third for streams. Views, keyed tables and leaps are as they were.
+Every statement hides the same rows, unless it runs under `read_held` (`node/src/sight.rs`). So do subscriptions and sinks.
 
-A program that finds or corrects the expired row that fails a view now needs `SET read_held = on`.
+| relation | hides by | a new view gets its held rows |
+|---|---|---|
+| A stream | The trusted time | No |
+| A keyed table | The trusted time, by which it also refuses keys | Yes |
+| A view | `now()` | Yes |
+
+A program that finds or corrects the expired row that fails a view needs `SET read_held = on`.
+
+The last column is [a known issue](../scripts/bugs/open/new_reader_counts_held_rows.py). Readers of a view must agree on which rows still take changes, or a merge would change their contents.
+
+## Why a table shows them after a leap
+
+[Nothing tells an outage from wrong clocks](clocks.md#what-no-server-can-tell), so both runs get the same answers. Suppose that queries hide the rows which only the leap has expired.
+In the run with wrong clocks those rows are live, and must be there when the clocks return. Meanwhile a job copies a customer's rows elsewhere, and deletes them. Its `DELETE` can do one of three things:
+
+| it | result |
+|---|---|
+| Reaches the hidden rows | Confirmed rows are lost, since the copy missed them. |
+| Misses them | Rows come back after their `DELETE` was confirmed. |
+| Is refused | So it is after every true outage, for a day, and the cluster does not recover by itself. |
+
+Showing a real row for the length of the outage does less harm than any of these. `ALTER SYSTEM ACCEPT CLOCK` ends it. No statement changes a view's rows, so views have no such choice to make.
 
 ## What failed
 
@@ -28,6 +48,6 @@ We first hid the rows of every relation by the epoch's `now()`, and left the del
 | After an outage, queries hid a row | A longer retention, or a new view, took it for live | It came back. |
 
 [The decision on clocks](clocks.md) had warned of this. Having writes see what queries see mends the first two. The third would need hidden keys refused, which after a leap rejects sound records.
-For the fourth we found nothing that also loses no row to wrong clocks. So all but the rule above was taken back.
+For the fourth we found nothing that also loses no row to wrong clocks. So it was taken back, but for streams under a hold.
 
-Another try must also let the history check see a view's clock, which it cannot if reads hide by `now()`.
+The rule above came later. It hides no table's rows by `now()`, which avoids both. The history check reads its view under `read_held`, and so still sees its clock.

@@ -1,14 +1,17 @@
-# A leap of the clocks took a reader's history
+# A leap of the clocks, or a hold, took a reader's history
 
-**Found by** an independent test of storage, run by a model.
+**Found by.** An independent test of storage, run by a model.
 
-**How it showed.** A view kept an hour, and had `ts > now() - interval '1 day'`. After the clocks were two days ahead for 12 s, its reader's total was 30 for 40.
+**How it showed.** A view kept an hour, and had `ts > now() - interval '1 day'`. After the clocks were two days ahead for 12 s, its reader's total was 30 for 40. A suspended reader did the same to its siblings.
 
-**Cause.** The condition followed `now()`, and emptied the view. Its clock ran on by the trusted time, so groups became final while they were empty.
+**Cause.** The condition followed `now()`, and emptied the view. The view's clock was behind, as it also is after a true outage, so groups became final while they were empty.
 
-**Still open.** Stopping the view's clock at every leap was the first plan. But after a true outage of two minutes it would stand for a day, in which a window of two hours drops 22 hours of rows.
-We then had the planner note each condition's window, and stopped the clock only while the leap was longer than a window less the retention. The script held. An independent test then lost rows after a true outage, under a second and longer window, so it was taken back.
+**Fix.** A bound that lies among the view's expired rows goes by the view's clock (`dataflow/src/operators/now.rs`, `plan/lagging.rs`). No read can tell, since [those rows are hidden](../hidden-rows.md). Each bound is judged by itself, by its value in each epoch, so a shorter window or an upper bound still follows `now()`. Stored graphs of 0.3.0 get this too. A new view with a retention shares its filter with no other.
 
-Not tried: going by only the longest window; planning a condition away where the retention implies it; and letting it go by the view's clock. The last two would also mend [the same loss during a hold](../../scripts/bugs/open/hold_takes_history_through_a_condition_on_now.py).
+**Other ways and wrong guesses.** Stopping the view's clock at every leap would drop 22 hours of rows under a window of two, after a true outage. Stopping it only for long leaps lost rows under a second window, and was taken back. Planning the condition away would let a bad row of 1970 fail the view. Our first try missed buckets in a time zone, which the test found.
 
-**Test.** [Its script](../../scripts/bugs/open/clock_leap_takes_a_readers_history.py), which is expected to fail.
+**Still open.** The loss remains if the condition is [on another column](../../scripts/bugs/open/hold_takes_history_through_a_condition_on_now.py), in a view beneath, under a window function or top-N, or in a filter that 0.3.0 has shared with a longer-lived view. There one bound decides both shown and held results. No fix was tried.
+
+**Cost.** A bad row that fails such a view no longer leaves with the window, but must be corrected. Each filter reads one more key an epoch. It takes effect when the upgrade finishes.
+
+**Test.** `no_hold_or_leap_takes_history_through_a_condition_that_the_retention_implies` (`views/tests/views/leaps.rs`) mixes leaps, outages and suspensions over eight shapes. It failed for the shape that the first try missed. Both scripts failed before the fix.

@@ -1,11 +1,15 @@
 # Expired rows were served after an outage
 
-**Found by** an independent test of the manual's caveats, run by a model.
+**Found by.** An independent test of the manual's caveats, run by a model.
 
 **How it showed.** After 75 s without any node, a stream and a view counted a row that was 56 s past their retention.
 
 **Cause.** An outage counts as a leap of the clocks, which delayed hiding rows as well as deleting them.
 
-**Still open.** Hiding rows by `now()` [was built, and taken back](../hidden-rows.md#what-failed), since it lost data.
+**Fix.** A view hides its rows by `now()`.
 
-**Test.** [Its script](../../scripts/bugs/open/expired_rows_are_served_after_outage.py), which is expected to fail.
+**Still open.** A table shows them, since [no server can hide them safely](../hidden-rows.md#why-a-table-shows-them-after-a-leap). [The script](../../scripts/bugs/open/expired_rows_are_served_after_outage.py) is expected to fail.
+
+**Cost.** While most clocks are ahead, a view hides rows that it later shows again. Subscribers and sinks get both changes.
+
+**Test.** `clocks_that_were_a_month_ahead_lose_no_row_of_a_table_or_view`. It was written with the fix, and only the script was seen to fail without it.

@@ -62,7 +62,7 @@ impl Catalog {
     }
 
     /// The view whose place this one is to take.
-    fn predecessor(&self, view: RelationId) -> Option<RelationId> {
+    pub fn predecessor(&self, view: RelationId) -> Option<RelationId> {
         self.unfilled.get(&view).and_then(Purpose::replaces)
     }
 

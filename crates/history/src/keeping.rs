@@ -226,7 +226,7 @@ impl Client {
             Ok::<_, Failure>(rows.concat().iter().sum())
         };
         let before = total(connection).await?;
-        let live = format!("SELECT count(*) FROM {base}");
+        let live = format!("SET LOCAL read_held = on; SELECT count(*) FROM {base}");
         while connection.rows_or_record(&live).await? != [[1]] && self.shared.is_running() {
             sleep(SHORT_RETENTION / 4).await;
         }
@@ -243,8 +243,9 @@ impl Client {
 }
 
 impl Connection {
+    /// A view's sum, with the rows that a hold keeps.
     pub async fn total(&self, view: &str) -> Result<i64, Failure> {
-        let sql = format!("SELECT coalesce(sum(v), 0) FROM {view}");
+        let sql = format!("SET LOCAL read_held = on; SELECT coalesce(sum(v), 0) FROM {view}");
         Ok(self.rows_or_record::<1>(&sql).await?.concat().iter().sum())
     }
 

@@ -284,6 +284,10 @@ pub fn replace_sql(version: u64, index: usize) -> String {
 /// One statement whose rows start with the index of their source, or with -1 before the epoch.
 pub fn read_sql(sources: &[Source]) -> String {
     let mut sql = "SELECT -1, current_epoch(), 0::bigint, 0::bigint".to_owned();
+    // Only then does this view show its clock.
+    if sources.iter().any(|it| it.shape == Shape::Fading) {
+        sql.insert_str(0, "SET LOCAL read_held = on; ");
+    }
     for (index, Source { shape, view }) in sources.iter().enumerate() {
         let from = match (view, shape) {
             (Some(view), Shape::Metered(panel, slice)) if *slice != Slice::Summed => {

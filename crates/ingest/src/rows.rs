@@ -105,7 +105,9 @@ pub fn check_at(
     read_clock: Option<Timestamp>,
 ) -> Result<()> {
     WriteBuilder::check(table, rows)?;
-    refuse_expired_keys(table, rows, read_clock.unwrap_or(table.clock.at(writer.trusted_at)))?;
+    // A held key is hidden, and must not be overwritten unseen.
+    let clock = table.clock.at(writer.trusted_at).max(writer.trusted_at);
+    refuse_expired_keys(table, rows, read_clock.unwrap_or(clock))?;
     writer.check(table, rows)
 }
 

@@ -60,7 +60,7 @@ struct Window {
 
 impl Window {
     fn unexpired((snapshot, view): (&Snapshot, &Relation)) -> Option<Self> {
-        let Expiry { column, oldest_kept } = Expiry::of(view, view.clock.at(snapshot.pinned_at))?;
+        let Expiry { column, oldest_kept } = Expiry::of(view, snapshot.expiry_time(view))?;
         Some(Self { column, from: oldest_kept, until: None })
     }
 
@@ -155,7 +155,9 @@ impl Node {
         let [old, new] = sides.map(Window::unexpired);
         let mut pages = Pages { rows: Vec::new(), memory: self.budgets.queries.charge(0) };
         let [earlier, partitions] = sides.map(|(snapshot, _)| snapshot.partitions());
-        if place(sides[0])? != place(sides[1])? {
+        // Rows show again if the clocks take a leap back.
+        let has_gone_back = old.zip(new).is_some_and(|(old, new)| new.from < old.from);
+        if has_gone_back || place(sides[0])? != place(sides[1])? {
             self.gather_pages(earlier, [before, None], old, &mut pages).await?;
             self.gather_pages(partitions, [None, after], new, &mut pages).await?;
             least_time = i64::MIN;

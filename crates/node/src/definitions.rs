@@ -38,6 +38,8 @@ pub struct ViewOptions {
     pub replaces: bool,
     /// Whether that may lose what expired rows gave it, or gave its readers.
     pub forgets_expired: bool,
+    /// Whether it may gain aggregates that go without the expired rows which its others have.
+    pub partial_columns: bool,
     pub creator: RoleId,
     pub search_path: SearchPath,
     pub premises: Premises,
@@ -181,12 +183,12 @@ impl Node {
         for _ in 0..MAX_BINDINGS {
             let (catalog, own) = (self.catalog().await?, options.clone());
             let (own_name, query) = (name.to_owned(), query.to_owned());
-            let ViewOptions { replaces, forgets_expired, .. } = options;
+            let ViewOptions { replaces, forgets_expired, partial_columns, .. } = options;
             let describe = move || {
                 let mut view = own.describe(&catalog, &own_name, &query, zone)?;
                 let same_as = replaces.then(|| twin_of(&catalog, &view)).flatten();
-                let offer =
-                    (replaces && !forgets_expired).then(|| offer_history(&catalog, &mut view));
+                let offer = (replaces && !forgets_expired)
+                    .then(|| offer_history(&catalog, &mut view, partial_columns));
                 Ok((view, same_as, offer.unwrap_or(Ok(Vec::new()))))
             };
             let (view, same_as, offer) = compute_off_thread(describe).await?;

@@ -14,8 +14,13 @@ use crate::{NewView, Node};
 /// A stream's hold outlasts its last fill by some epochs, and no heir can start until it ends.
 const HOLD_PATIENCE: Duration = Duration::from_secs(10);
 
-/// Makes a replacement an heir if it only gains columns, and can be one. Returns the columns that get no history.
-pub(crate) fn offer_history(catalog: &Catalog, new: &mut Relation) -> Result<Vec<String>> {
+/// Makes a replacement an heir if it only gains columns, and can be one. Returns the columns that lack some
+/// history, which it may have only if its owner has asked for `partial_columns`.
+pub(crate) fn offer_history(
+    catalog: &Catalog,
+    new: &mut Relation,
+    partial_columns: bool,
+) -> Result<Vec<String>> {
     let gains = |old: &&std::sync::Arc<Relation>| {
         let life =
             |it: &Relation| (it.time_column.map(|at| it.columns[at].name.clone()), it.retention);
@@ -26,6 +31,12 @@ pub(crate) fn offer_history(catalog: &Catalog, new: &mut Relation) -> Result<Vec
     };
     let Some(old) = catalog.find(&new.name).ok().filter(gains) else { return Ok(Vec::new()) };
     let columns = tidemark_views::columns_without_history(catalog, [new, old])?;
+    if let Some(name) = columns.first().filter(|_| !partial_columns) {
+        return Err(Code::WRONG_STATE.error(format!(
+            "column \"{name}\" would lack the expired rows that the others have; to accept that, \
+             put WITH (partial_columns) before AS"
+        )));
+    }
     new.inherits = Some(Inheritance::All);
     Ok(columns)
 }

@@ -1,12 +1,16 @@
 //! Definitions that are harmless one by one, and would lose history in one transaction.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tidemark_base::{Code, RelationId, Result, release};
 use tidemark_catalog::{Alteration, Catalog, Change, Relation};
 use tidemark_meta::expired;
 
 use crate::Node;
+
+/// Rows that expire this soon count as history already, since they may do so before the commit.
+const COMMIT_WITHIN: Duration = Duration::from_secs(600);
 
 fn alterations(changes: &[Change]) -> impl Iterator<Item = &(RelationId, Alteration)> {
     changes.iter().flat_map(|change| match change {
@@ -60,7 +64,7 @@ impl Node {
         let (epoch, stats) = self.cluster()?.census().await?;
         let snapshot = self.snapshot_held(epoch).await?;
         let catalog = &snapshot.catalog;
-        let expired = expired(catalog, &stats, snapshot.pinned_at);
+        let expired = expired(catalog, &stats, snapshot.pinned_at + COMMIT_WITHIN);
         let rests_on_history =
             |view| !catalog.losses(&catalog.with_sources([view]), &[].into(), &expired).is_empty();
         match catalog.live().find(|it| swept.contains(&it.id) && rests_on_history(it.id)) {

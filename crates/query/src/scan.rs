@@ -251,12 +251,12 @@ pub(crate) fn plan_read(
 ) -> Result<Read> {
     let node = &context.engine.node;
     let snapshot = context.snapshot()?;
-    let read = node.plan(snapshot)?.read(
+    let read = node.plan(snapshot)?.read_by(
         relation.id,
         projection,
         filters,
         snapshot.partitions(),
-        snapshot.pinned_at,
+        |it| snapshot.expiry_time(it),
     );
     Ok(read?.within(node.query_budget().clone()).with_sketches(node.sketches().clone()))
 }

@@ -99,12 +99,12 @@ impl SmallRead {
         snapshot: &Snapshot,
     ) -> Option<Opened> {
         let condition = self.condition.clone().map(|it| arguments.apply_to(it)).transpose().ok()?;
-        let read = node.known_plan(snapshot)?.read(
+        let read = node.known_plan(snapshot)?.read_by(
             self.relation,
             &self.projection,
             condition.as_slice(),
             snapshot.partitions(),
-            snapshot.pinned_at,
+            |it| snapshot.expiry_time(it),
         );
         let (read, is_tiny) =
             (read.ok()?, snapshot.estimated_rows(self.relation) <= MAX_ENTRIES as u64);

@@ -80,6 +80,8 @@ struct Builder<'a> {
     copies: Copies,
     stands_apart: bool,
     is_of_earlier_release: bool,
+    /// The view at hand, if it has a retention.
+    expiring_view: Option<RelationId>,
     /// The cohort's views so far.
     views: BTreeMap<RelationId, Output>,
     /// The keys by which any of the cohort's views aggregates a stream below a join.
@@ -113,6 +115,7 @@ fn build(views: &[(&Relation, &Normal)], copies: Copies) -> Result<(Draft, Ties)
         copies,
         stands_apart: false,
         is_of_earlier_release: false,
+        expiring_view: None,
         views: BTreeMap::new(),
         fact_keys,
         ties: Ties::default(),
@@ -121,6 +124,7 @@ fn build(views: &[(&Relation, &Normal)], copies: Copies) -> Result<(Draft, Ties)
         (builder.types, builder.rules) = (&normal.types, normal.rules);
         builder.stands_apart = normal.stands_apart;
         builder.is_of_earlier_release = view.is_of_earlier_release();
+        builder.expiring_view = (view.has_clock() && !normal.rules.before_5()).then_some(view.id);
         let output = builder.view(view, normal)?;
         builder.views.insert(view.id, output);
     }

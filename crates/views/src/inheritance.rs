@@ -9,17 +9,17 @@ use std::collections::BTreeMap;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, lit};
 use itertools::Itertools;
-use tidemark_base::{Code, CohortId, Error, RelationId, Result};
+use tidemark_base::{Code, CohortId, Error, RelationId, Result, release};
 use tidemark_catalog::names::parts_of;
 use tidemark_catalog::{Catalog, Erasure, Relation};
 use tidemark_dataflow::{Aggregate, Bequest, Call, Function, Output, VertexId};
 use tidemark_sql::Zone;
 
-use crate::draft::{Draft, Node};
+use crate::draft::{Draft, Node, Spec};
 use crate::expr::{as_column, col, columns_of, replace, uses_now};
 use crate::heirs::served_by;
 use crate::normal::normalize;
-use crate::tree::{Ids, Op};
+use crate::tree::{Ids, JoinKind, Op};
 use crate::{Rules, stored};
 
 struct Base<'a> {
@@ -75,6 +75,27 @@ fn stream_of(draft: &Draft, vertex: VertexId) -> Option<VertexId> {
     matches!(draft.node(source), Node::Source(it) if it.is_stream()).then_some(source)
 }
 
+/// If a vertex is a join of which one side has expiring rows: that side, and which of its columns each of
+/// the join's equals, if any.
+fn stream_side(draft: &Draft, vertex: VertexId) -> Option<(VertexId, Vec<Option<usize>>)> {
+    let Node::Operator { inputs, operator: Spec::Join(join) } = draft.node(vertex) else {
+        return None;
+    };
+    let side = (0..2).filter(|&it| reads_expiring_rows(draft, inputs[it])).exactly_one().ok()?;
+    let own = |of: usize, column: usize| match join.kind {
+        _ if of == side => Some(column),
+        JoinKind::Inner => {
+            let key = join.sides[of].keys.iter().position(|it| *it == column)?;
+            Some(join.sides[side].keys[key])
+        }
+        _ => None,
+    };
+    let columns =
+        (0..2).flat_map(|of| (0..draft.facts(inputs[of]).types.len()).map(move |at| (of, at)));
+    let keeps_keys = matches!((join.kind, side), (JoinKind::Inner, _) | (JoinKind::Left, 0));
+    keeps_keys.then(|| (inputs[side], columns.map(|(of, at)| own(of, at)).collect()))
+}
+
 impl<'a> Base<'a> {
     fn of(draft: &'a Draft, view: RelationId) -> Result<Self> {
         let other_shape = || unfit("it is more than a GROUP BY of one stream with a retention");
@@ -100,7 +121,7 @@ impl<'a> Base<'a> {
             let input = match node {
                 Node::Map { .. } | Node::Arrange { .. } | Node::Aggregate(_) => node.inputs()[0],
                 Node::Rollup(it) if !reads_expiring_rows(draft, it.dimension) => it.facts,
-                _ => return Err(other_shape()),
+                _ => stream_side(draft, vertex).ok_or_else(other_shape)?.0,
             };
             path.push(vertex);
             (read, vertex) = (draft.calls_read(vertex, input, &read), input);
@@ -197,6 +218,11 @@ impl<'a> Base<'a> {
                 let joined = (0..self.aggregate.keys.len()).chain(0..self.aggregate.partition_keys);
                 over(over(expr, &rollup.keys)?, &Vec::from_iter(joined.map(col)))
             }
+            Node::Operator { .. } => {
+                let (_, own) = stream_side(self.draft, *vertex)?;
+                let is_own = columns_of([&expr]).iter().all(|at| own[*at].is_some());
+                is_own.then(|| replace(expr, |part| own[as_column(part)?].map(col)))
+            }
             _ => Some(expr),
         })
     }
@@ -208,7 +234,10 @@ impl<'a> Base<'a> {
                 Node::Map { columns, .. } => columns_of(read.iter().map(|at| &columns[*at])),
                 Node::Rollup(rollup) => self.draft.calls_read(vertex, rollup.facts, &read),
                 Node::Aggregate(upper) => columns_of(read.iter().flat_map(|at| parts(upper, *at))),
-                _ => read,
+                _ => match stream_side(self.draft, vertex) {
+                    Some((_, own)) => read.iter().filter_map(|at| own[*at]).collect(),
+                    None => read,
+                },
             };
         }
         read.iter().filter_map(|it| it.checked_sub(self.aggregate.keys.len())).collect()
@@ -229,6 +258,14 @@ impl<'a> Base<'a> {
             {
                 calls.extend(self.calls_behind(depth + 1, columns_of(exprs)));
             }
+            if let Node::Operator { inputs, operator: Spec::Join(join) } = self.draft.node(*vertex)
+            {
+                let width = self.draft.facts(inputs[0]).types.len();
+                let mut read = columns_of(&join.conditions);
+                read.extend(&join.sides[0].keys);
+                read.extend(join.sides[1].keys.iter().map(|key| width + key));
+                calls.extend(self.calls_behind(depth, read));
+            }
         }
         calls
     }
@@ -244,6 +281,16 @@ pub fn parts(aggregate: &Aggregate, column: usize) -> Vec<&Expr> {
 
 fn served(catalog: &Catalog, view: RelationId) -> Result<(CohortId, Draft)> {
     served_by(catalog, view).ok_or_else(|| unfit("it has no state, or that of release 0.1.0"))
+}
+
+/// Fails if release 0.3.0 may be asked to plan this heir, and could not.
+pub fn check_release(catalog: &Catalog, draft: &Draft, [new, old]: [RelationId; 2]) -> Result<()> {
+    let (_, served) = served(catalog, old)?;
+    let joins = |it: &Base| it.path.iter().any(|vertex| stream_side(it.draft, *vertex).is_some());
+    match joins(&Base::of(draft, new)?) || joins(&Base::of(&served, old)?) {
+        true => release::require(5, "carrying over the history of a view with such a join"),
+        false => Ok(()),
+    }
 }
 
 /// Marks the calls of the heir `new`, before its graph is stored. Returns the mark of those that are new.
@@ -264,7 +311,7 @@ pub fn mark_calls(
     Ok(newest)
 }
 
-/// The columns of a replacement that would go without the old view's history, if the others can keep it.
+/// The new columns of a replacement that would go without some of its history, if the others can keep theirs.
 pub fn columns_without_history(
     catalog: &Catalog,
     mut draft: Draft,
@@ -273,10 +320,14 @@ pub fn columns_without_history(
     let newest = mark_calls(catalog, &mut draft, [new.id, old.id])?;
     let (heir, mut names) = (Base::of(&draft, new.id)?, Vec::new());
     let is_new = |call: &usize| unmarked(&heir.aggregate.calls[*call]).0 == newest;
+    let (_, served) = served(catalog, old.id)?;
+    let from = Base::of(&served, old.id)?;
     for (at, column) in new.columns.iter().enumerate() {
         let (generations, name) = (heir.generations(at), &column.name);
-        let lacks_history = generations.contains(&newest);
-        if generations.len() > 1 || lacks_history && old.columns.contains(column) {
+        let place = old.columns.iter().position(|it| it == column);
+        let had = place.and_then(|at| from.generations(at).pop()).unwrap_or(0);
+        let lacks_history = generations.iter().any(|it| *it > had);
+        if generations.len() > 1 || lacks_history && place.is_some() {
             return Err(unfit(format!("column \"{name}\" would have only a part of its history")));
         }
         names.extend(lacks_history.then(|| name.clone()));

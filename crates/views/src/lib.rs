@@ -178,9 +178,10 @@ pub fn columns_without_history(
 
 /// Fails with `0A000` unless a view can lose the history of just these rows.
 pub fn check_erasure(catalog: &Catalog, view: &Relation, erasure: &Erasure) -> Result<()> {
-    let (mut draft, heir) = (heirs::plan(catalog, [view; 2])?, [view.id; 2]);
-    let planned = inheritance::mark_calls(catalog, &mut draft, heir)
-        .and_then(|_| {
+    let heir = [view.id; 2];
+    let planned = heirs::plan(catalog, [view; 2])
+        .and_then(|mut draft| {
+            inheritance::mark_calls(catalog, &mut draft, heir)?;
             inheritance::with_copy(catalog, draft, heir, Some(erasure), Rules::in_force())
         })
         .and_then(|(draft, bequest)| draft.finish(CohortId::default())?.with_bequest(bequest));

@@ -39,11 +39,26 @@ pub fn recall_rewritten(
     if has(Rules::Format4, casts_array_of_floats) && !has(Rules::Current, casts_array_of_floats) {
         return Some("have rounded the elements of a cast array as floats");
     }
+    let expansions = |rules| bind(catalog, view, rules).ok().map(|it| expansions(&it.plan));
+    if expansions(Rules::Format4).zip(expansions(Rules::Current)).is_some_and(|(a, b)| a > b) {
+        return Some(
+            "have paired each element of a grouped function that gives rows with all the others",
+        );
+    }
     if has(Rules::Format4, picks_an_interval) {
         return Some("have taken the wrong one of two equal intervals in least or greatest");
     }
     // A view that cannot be planned again has been judged for that by an earlier review.
     nodes.iter().any(picks).then(|| wrong_choice(catalog, view).ok()).flatten().flatten()
+}
+
+fn expansions(plan: &LogicalPlan) -> usize {
+    let mut count = 0;
+    let _never_fails = plan.apply_with_subqueries(|node| {
+        count += usize::from(matches!(node, LogicalPlan::Unnest(_)));
+        Ok(datafusion::common::tree_node::TreeNodeRecursion::Continue)
+    });
+    count
 }
 
 /// Those of a call of one of these functions.

@@ -37,9 +37,11 @@ pub fn review(catalog: &Catalog, graphs: &Graphs) -> PlanReport {
         unproved.extend(catalog.members(id).filter(|view| !proved.contains(view)));
         catalog.members(id).for_each(|view| _ = inherited.entry(view).or_insert(cohort));
     }
-    // A view is younger than its sources, so it finds their new types here.
+    // A view comes after its sources, which may be younger, so it finds their new types here.
+    let mut views = Vec::from_iter(catalog.unreviewed().filter(|view| !view.is_judged()));
+    views.sort_by_cached_key(|view| catalog.with_sources([view.id]).len());
     let mut renewed = catalog.clone();
-    for view in catalog.unreviewed().filter(|view| !view.is_judged()) {
+    for view in views {
         let (cohort, is_proved) = (inherited.get(&view.id).copied(), !unproved.contains(&view.id));
         let standing = env::contain(|| standing(catalog, &renewed, view, cohort, is_proved));
         let standing = standing.unwrap_or_else(Standing::Refused);

@@ -2,7 +2,7 @@
 
 Trigger: the whole cluster is down for 75 s. Its clocks are right throughout. A row expires meanwhile.
 Right: afterwards neither the stream nor a view with a retention shows it.
-docs/promises.md admits that rows outlast their retention by the outage's length, for a day.
+The stream does, for a day. journal/hidden-rows.md says why every other choice is worse.
 Control: it is down for 30 s.
 """
 

@@ -1,13 +1,12 @@
 """Promise: a GROUP BY of one stream joined to a table without a retention can neither be erased
-nor gain a column, in three ordinary forms. The DELETE's own notice tells the user to erase from them.
+nor gain a column, if an aggregate mixes their columns. The DELETE's own notice says to erase from it.
 
-Trigger: the join is a LEFT JOIN; or the view has only min or max by the join key; or it sums
-kwh * price. DELETE gets 0A000 "it is more than a GROUP BY of one stream", and gaining count(*) 55000.
-docs/view-history.md asks only for "a GROUP BY of one stream, which may be joined to tables without a retention".
+Trigger: the view sums kwh * price, so its history is in a join's rows, and not in groups.
+DELETE gets 0A000 "it is more than a GROUP BY of one stream", and gaining count(*) 55000.
 
 Right result: the customer's group goes, and the other's history stays.
 
-The control has an inner join and sum(kwh) in each view.
+The control has sum(kwh).
 """
 
 import sys
@@ -17,8 +16,6 @@ from _sql import CONTROL, error_of, rows, run, verdict
 from lab import Cluster
 
 FORMS = {
-    "left_joined": ("sum(kwh)", "LEFT JOIN"),
-    "peaks": ("max(kwh)", "JOIN"),
     "costs": ("sum(kwh * price)", "JOIN"),
 }
 wrong = []
@@ -56,4 +53,4 @@ with Cluster(sys.argv[1], nodes=1) as cluster:
         if got != [(5, 1)]:
             print(name, got)
             wrong.append(f"{name} gaining count(*): expected [(5, 1)], got {str(got)[:5]}")
-verdict(wrong, "all three views were erased and gained a column")
+verdict(wrong, "the view was erased and gained a column")

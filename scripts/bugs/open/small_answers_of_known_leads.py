@@ -11,21 +11,6 @@ import lab
 
 UPSERT = "INSERT INTO k VALUES (1, 1), (1, 2) ON CONFLICT (id) DO UPDATE SET v = excluded.v"
 CASES = [
-    (
-        "SELECT ARRAY(SELECT 7 FROM t WINDOW w AS (ORDER BY sum(n)))",
-        ("WINDOW w AS (ORDER BY sum(n))", "HAVING sum(n) > 0"),
-        "{7}",
-    ),
-    (
-        "SELECT EXISTS (SELECT 7 FROM t WHERE n > 9 WINDOW w AS (ORDER BY sum(n)))",
-        ("WINDOW w AS (ORDER BY sum(n))", "HAVING sum(n) IS NULL"),
-        "t",
-    ),
-    (
-        "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY z DESC) FROM t",
-        ("percentile_cont(0.5) WITHIN GROUP (ORDER BY z DESC)", "sum(z)"),
-        "-0",
-    ),
     (UPSERT, ("excluded.v", "k.v + excluded.v"), "ERROR 21000"),
 ]
 with lab.Cluster(sys.argv[1], nodes=1) as cluster:

@@ -63,12 +63,32 @@ impl Rights<'_> {
         (!self.is_administrator()).then(|| loadable.map(|table| table.oid()).collect())
     }
 
-    /// For dropping or altering a relation. Whoever has run the first load owns all roles' progress.
+    /// For altering a relation. Whoever has run the first load owns all roles' progress.
     pub fn check_alterable(&self, relation: &Relation) -> Result<()> {
         self.check_owner(relation)?;
         match relation.is_load_ledger() {
             true => self.check_administrator(&format!("drop or alter {NAME}")),
             false => Ok(()),
+        }
+    }
+
+    /// A materialized view that is cut off from its sources still binds them. So it may also be dropped by
+    /// a role that owns every table under it and its readers, and could empty them all.
+    pub fn check_droppable(&self, relation: &Relation) -> Result<()> {
+        let is_cut_off = || {
+            self.catalog.get(relation.id).is_ok_and(|it| it.is_materialized())
+                && self.check_view_owners(relation).is_err()
+        };
+        let owns_tables = || {
+            let readers = self.catalog.with_dependents([relation.id].into());
+            let mut all = self.catalog.with_sources(readers).into_iter();
+            all.all(|id| {
+                self.catalog.get(id).is_ok_and(|it| it.is_view() || self.check_owner(it).is_ok())
+            })
+        };
+        match self.check_alterable(relation) {
+            Err(_) if is_cut_off() && owns_tables() => Ok(()),
+            outcome => outcome,
         }
     }
 

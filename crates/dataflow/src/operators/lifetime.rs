@@ -1,5 +1,6 @@
 //! For how long views need a vertex's rows.
 
+use arrow::array::Array;
 use arrow::datatypes::DataType;
 use tidemark_base::{Result, Timestamp};
 use tidemark_catalog::{Relation, Retention};
@@ -16,6 +17,13 @@ pub struct Lifetime {
 impl Lifetime {
     pub(crate) fn of(view: &Relation) -> Option<Self> {
         view.time_column.zip(view.retention).map(|(column, retention)| Self { column, retention })
+    }
+
+    /// Whether one time is before all that have not expired, but for the microsecond of the cutoff.
+    pub(crate) fn begins_from(self, time: &dyn Array, now: Timestamp) -> Result<bool> {
+        let is_date = *time.data_type() == DataType::Date32;
+        let expiry = Expiry::new(self.column, is_date, self.retention, Timestamp(now.0 + 1));
+        Ok(expiry.expired(time)?.value(0))
     }
 
     /// Those of some rows that have expired by the second time, and had not by the first.

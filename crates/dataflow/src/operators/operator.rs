@@ -64,6 +64,11 @@ pub trait Operator: Debug + Send + Sync {
         false
     }
 
+    /// If it only filters its input by `now()`: the column that it compares with that.
+    fn compared_time(&self) -> Option<usize> {
+        None
+    }
+
     /// If it is a join that keeps its inputs: what it does, and how its first two arrangements begin.
     fn join(&self) -> Option<(&Join, [Multiset; 2])> {
         None
@@ -174,6 +179,8 @@ pub struct Context<'a> {
     pub(crate) previous_pinned_at: Option<Timestamp>,
     /// The time by which the vertex counts retention.
     pub(crate) expiry_clock: Timestamp,
+    /// If it follows the clock: for how long its views need a row, which one of them passes on to readers.
+    pub(crate) read_lifetime: Option<Lifetime>,
     /// Which of the vertex's stored rows take no more changes.
     pub(crate) expiry: Option<Expiry>,
     /// The same of a join's right side.

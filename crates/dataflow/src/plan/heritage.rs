@@ -6,6 +6,7 @@
 //! aggregates have a group in the same partition.
 
 use tidemark_base::ArrangementId;
+use tidemark_catalog::Catalog;
 
 use crate::operators::aggregate::Schema;
 use crate::operators::ids::state_of;
@@ -24,6 +25,8 @@ pub(crate) struct Heritage {
     pub copy: TaskId,
     /// That of the copy's source, which has no other use.
     pub cursor: ArrangementId,
+    /// Whether it notes its [extremes](crate::runtime::correct::Heirloom), as it does from format 5.
+    pub keeps_heirlooms: bool,
 }
 
 /// The task that keeps an aggregate's groups, and how they are stored.
@@ -36,7 +39,7 @@ pub(crate) fn merge_of(plan: &Plan, state: ArrangementId) -> Option<(TaskId, &Sc
 
 impl Heritage {
     /// That of a graph whose heir is computed, with the task that gathers the heir's partial results.
-    pub fn of(graph: &Graph, plan: &Plan) -> Option<(TaskId, Self)> {
+    pub fn of(catalog: &Catalog, graph: &Graph, plan: &Plan) -> Option<(TaskId, Self)> {
         let (bequest, tasks) = (graph.bequest.clone()?, &plan.tasks);
         let is_heir =
             |it: &Task| matches!(it.work, Work::View(View { id, .. }) if id == bequest.new);
@@ -44,6 +47,11 @@ impl Heritage {
         let task = |id| merge_of(plan, state_of(graph.cohort, id)).expect("the heir rests on it").0;
         let (gather, copy) = (tasks[task(bequest.heir)].inputs[0], task(bequest.copy));
         let cursor = state_of(graph.cohort, graph.vertex(bequest.copy).inputs()[0]);
-        Some((gather, Self { bequest, eraser: graph.eraser.clone(), view, copy, cursor }))
+        let keeps_heirlooms =
+            catalog.cohorts.get(&graph.cohort).is_some_and(|it| !it.is_before_format_5());
+        Some((
+            gather,
+            Self { bequest, eraser: graph.eraser.clone(), view, copy, cursor, keeps_heirlooms },
+        ))
     }
 }

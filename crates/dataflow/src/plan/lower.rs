@@ -28,6 +28,7 @@ use crate::plan::Plan;
 use crate::plan::demand::{Consumer, Consumers};
 use crate::plan::gates::{Gate, Name};
 use crate::plan::import::{Import, Use};
+use crate::plan::lagging::{filters_under, read_lifetimes};
 use crate::plan::retention::{Sweep, lifetimes};
 use crate::plan::task::{
     Apply, Gather, Probe, READERS, Rank, Reprobe, Rescan, RollupMerge, RollupRepair, Sender, Task,
@@ -185,6 +186,9 @@ impl<'a> Lowering<'a> {
             for (view, output) in views.iter().filter(|(_, output)| output.last_vertex() == id) {
                 self.publish(view, output)?;
             }
+        }
+        for (id, lifetime) in read_lifetimes(self.catalog, graph, &views) {
+            self.plan.retentions.read_lifetimes.insert(state_of(graph.cohort, id), lifetime);
         }
         Ok(())
     }
@@ -643,7 +647,8 @@ impl<'a> Lowering<'a> {
         self.plan.retentions.sweeps.entry(state).and_modify(|sweep| sweep.views.push(id));
         self.plan.retentions.expiring.extend(view.retention.map(|_| (view.id, Arc::clone(view))));
         if let Some(time) = view.clock.stopped_at() {
-            for vertex in lifetimes(self.graph, &[(view, output)]).into_keys() {
+            let filters = filters_under(self.graph, &[(view, output)]).into_keys();
+            for vertex in lifetimes(self.graph, &[(view, output)]).into_keys().chain(filters) {
                 let clock =
                     self.plan.retentions.stopped_clocks.entry(state_of(self.graph.cohort, vertex));
                 clock.and_modify(|it| *it = time.min(*it)).or_insert(time);

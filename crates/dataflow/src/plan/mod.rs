@@ -10,6 +10,7 @@ pub(crate) mod graph;
 pub(crate) mod handover;
 pub(crate) mod heritage;
 pub(crate) mod import;
+pub(crate) mod lagging;
 pub(crate) mod lower;
 pub(crate) mod placement;
 pub(crate) mod retention;
@@ -108,7 +109,7 @@ impl Plan {
         narrow_merges(&mut plan.tasks);
         narrow_joins(&mut plan.tasks);
         plan.imports.heritages =
-            cohorts.iter().filter_map(|graph| Heritage::of(graph, &plan)).collect();
+            cohorts.iter().filter_map(|graph| Heritage::of(catalog, graph, &plan)).collect();
         plan.index();
         plan.index_gates(catalog);
         plan.index_windows(catalog);

@@ -102,8 +102,8 @@ fn placements_of(task: &Task) -> Vec<Placement<'_>> {
     }
 }
 
-/// The groups, the two arrangements of their extremes' values, and the aggregate's marks.
+/// The groups, the two arrangements of their extremes' values, the aggregate's marks, and its heirlooms.
 fn of_groups(schema: &Schema) -> Vec<Placement<'static>> {
     let by_group = || Placement::ByPrefix(schema.key_types[..schema.partition_keys].to_vec());
-    vec![by_group(), by_group(), by_group(), Placement::Everywhere]
+    vec![by_group(), by_group(), by_group(), Placement::Everywhere, by_group()]
 }

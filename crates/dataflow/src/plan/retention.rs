@@ -37,6 +37,8 @@ pub(crate) struct Retentions {
     pub expiring: BTreeMap<RelationId, Arc<Relation>>,
     /// Where the [clocks](crate::runtime::clocks) of vertices stand still, by their first arrangements.
     pub stopped_clocks: BTreeMap<ArrangementId, Timestamp>,
+    /// Those of the filters that [may lag](super::lagging), by their first arrangements.
+    pub read_lifetimes: BTreeMap<ArrangementId, Lifetime>,
     /// The operators that end the retention of a view which has stood still since an upgrade, each
     /// with the tasks that it rests on.
     pub stopped_at_upgrade: BTreeMap<TaskId, Vec<TaskId>>,
@@ -61,11 +63,38 @@ pub(crate) fn lifetimes(
     graph: &Graph,
     views: &[(&Arc<Relation>, &Output)],
 ) -> BTreeMap<VertexId, Lifetime> {
+    lifetimes_within(graph, views, Reach::Sweeps)
+}
+
+/// How far down a lifetime is followed.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Reach {
+    /// As far as rows are freed by it.
+    Sweeps,
+    /// Also through the buckets of any calendar, and through filters by `now()`.
+    Filters,
+}
+
+pub(super) fn lifetimes_within(
+    graph: &Graph,
+    views: &[(&Arc<Relation>, &Output)],
+    reach: Reach,
+) -> BTreeMap<VertexId, Lifetime> {
+    // The same need of `input`, from which `columns` are made. A bucket starts no later than its rows,
+    // so an expired row belongs to an expired bucket.
+    let below = |need: Option<Lifetime>, columns: &[Expr], input| {
+        let (time, types) = (columns.get(need?.column)?, &graph.rows(input).types);
+        let column = position_of(time).or_else(|| match reach {
+            Reach::Sweeps => Some(Bucket::of(time, types)?.column),
+            Reach::Filters => super::lagging::rounded_down(time, types),
+        })?;
+        Some(Lifetime { column, ..need? })
+    };
     let mut needs = Needs::default();
     // An earlier release's backlogs may owe a reader the pairs of expired rows.
     let frees_joins = views.iter().all(|(view, _)| !view.is_of_earlier_release());
     for (view, output) in views {
-        let need = below(graph, Lifetime::of(view), &output.columns, output.vertex);
+        let need = below(Lifetime::of(view), &output.columns, output.vertex);
         needs.add(output.vertex, need);
         // An index has the vertex's keys, in their places.
         if let Some(index) = output.index {
@@ -75,13 +104,11 @@ pub(crate) fn lifetimes(
     for id in (0..graph.vertices.len()).rev().map(VertexId) {
         let Some(&own) = needs.0.get(&id) else { continue };
         match graph.vertex(id) {
-            Vertex::Map { input, columns, .. } => {
-                needs.add(*input, below(graph, own, columns, *input))
-            }
-            Vertex::Aggregate(it) => needs.add(it.input, below(graph, own, &it.keys, it.input)),
+            Vertex::Map { input, columns, .. } => needs.add(*input, below(own, columns, *input)),
+            Vertex::Aggregate(it) => needs.add(it.input, below(own, &it.keys, it.input)),
             Vertex::Rollup(it) => {
                 let Vertex::Aggregate(facts) = graph.vertex(it.facts) else { continue };
-                let need = below(graph, own, &it.keys, it.facts);
+                let need = below(own, &it.keys, it.facts);
                 let need = need.filter(|need| need.column < facts.keys.len());
                 needs.add(it.facts, need);
                 let need = need.and_then(|need| time_bounds::of_dimension(graph, it, need));
@@ -98,6 +125,11 @@ pub(crate) fn lifetimes(
                 let sides =
                     own.map_or([None; 2], |own| time_bounds::of_join(graph, (join, inputs), own));
                 inputs.iter().zip(sides).for_each(|(&input, need)| needs.add(input, need));
+            }
+            Vertex::Operator { inputs, operator }
+                if reach == Reach::Filters && operator.compared_time().is_some() =>
+            {
+                needs.add(inputs[0], own);
             }
             Vertex::Operator { inputs, operator } => {
                 inputs.iter().for_each(|&input| needs.add(input, operator.lifetime()));
@@ -145,20 +177,6 @@ impl Needs {
         let both = known.zip(need).filter(|(known, need)| known.column == need.column);
         *known = both.map(|(a, b)| Lifetime { retention: a.retention.covering(b.retention), ..a });
     }
-}
-
-/// The same need of `input`, from which `columns` are made. A bucket starts no later than its rows,
-/// so an expired row belongs to an expired bucket.
-fn below(
-    graph: &Graph,
-    need: Option<Lifetime>,
-    columns: &[Expr],
-    input: VertexId,
-) -> Option<Lifetime> {
-    let (need, types) = (need?, &graph.rows(input).types);
-    let time = columns.get(need.column)?;
-    let column = position_of(time).or_else(|| Some(Bucket::of(time, types)?.column))?;
-    Some(Lifetime { column, ..need })
 }
 
 /// Deletes the expired rows of one stored vertex, a stretch of keys an epoch.

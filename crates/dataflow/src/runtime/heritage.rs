@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, Int64Array};
 use arrow::datatypes::Int64Type;
-use tidemark_base::{ArrangementId, Result};
+use tidemark_base::{ArrangementId, Result, codec as stored};
 use tidemark_catalog::SUSPENDED;
 use tidemark_state::{KeyRange, Next};
 
@@ -15,10 +15,13 @@ use crate::operators::ids::state_of;
 use crate::plan::gates::Mode;
 use crate::plan::heritage::{Heritage, merge_of};
 use crate::plan::import::{cursor_of, move_cursor};
-use crate::{Batch, Errors, Step, codec};
+use crate::runtime::correct::{Heirloom, heirlooms_of};
+use crate::{Batch, Edits, Errors, Step, codec};
 
 /// A slice ends once its keys and accumulators take this much.
 const MAX_SLICE_BYTES: usize = 1 << 20;
+
+const MERGED: &str = "two of its totals have become one";
 
 /// The fill is given up for this, and the old view stays as it is.
 fn refusal<T>(why: &str) -> Result<T> {
@@ -56,13 +59,14 @@ impl Heritage {
         }
 
         let (mut groups, mut states) = (BTreeMap::new(), States::new(&of_heir.layout, 0));
+        let (mut filled, mut heirlooms) = (States::new(&of_heir.layout, 0), Edits::default());
         let (mut range, calls) = (KeyRange { start, end: None }, &self.bequest.calls);
         let sides = [
             (old, of_old, calls.values().copied().collect(), 1),
             (copy, of_copy, Vec::from_iter(0..calls.len()), -1),
         ];
         for (state, schema, own_calls, weight) in sides {
-            let mapping = self.mapping((schema, &own_calls), of_heir)?;
+            let (mapping, merged) = self.mapping((schema, &own_calls), of_heir)?;
             let (ranges, mut bytes, mut outcome) = ([range.clone()], 0, Ok(()));
             // Only the last plan can add in the rows that it deferred.
             let stored = (overlay.unmirrored(), step.partitions);
@@ -77,7 +81,16 @@ impl Heritage {
                 states.resize(groups.len());
                 let mut own = States::new(&schema.layout, 1);
                 outcome = own.add_encoded(0, &mut value);
+                if outcome.is_ok()
+                    && merged.iter().any(|&[a, b]| own.count(0, a) != own.count(0, b))
+                {
+                    outcome = refusal(MERGED);
+                }
                 states.merge(group, &own, 0, &mapping, weight);
+                filled.resize(groups.len());
+                if weight < 0 {
+                    filled.merge(group, &own, 0, &mapping, 1);
+                }
                 if outcome.is_ok() { Next::Continue } else { Next::Stop }
             })?;
             outcome?;
@@ -94,7 +107,12 @@ impl Heritage {
             let mut value = Vec::new();
             states.encode(group, &mut value);
             add(&key, &value);
+            let own = Heirloom::all(of_heir, [&states, &filled], group);
+            if self.keeps_heirlooms && !own.is_empty() {
+                heirlooms.put(&key, &stored::to_vec(&own));
+            }
         }
+        overlay.arrangement(heirlooms_of(heir)).write(heirlooms);
         move_cursor(&mut overlay.arrangement(self.cursor), range.end);
         Ok(())
     }
@@ -125,15 +143,22 @@ impl Heritage {
     }
 
     /// Feeds the heir's accumulators from those of some calls, which are in the bequest's order.
-    fn mapping(&self, (from, calls): (&Schema, &[usize]), heir: &Schema) -> Result<Mapping> {
-        let mut sources = BTreeMap::new();
+    /// Also gives the pairs of counts that the heir keeps as one, and that must agree in every group.
+    fn mapping(
+        &self,
+        (from, calls): (&Schema, &[usize]),
+        heir: &Schema,
+    ) -> Result<(Mapping, Vec<[Slot; 2]>)> {
+        let (mut sources, mut merged) = (BTreeMap::new(), Vec::new());
         for (&new, &old) in self.bequest.calls.keys().zip(calls) {
             for (&to, &source) in heir.calls[new].slots.iter().zip(&from.calls[old].slots) {
-                if *sources.entry(to).or_insert(source) != source {
-                    return refusal("two of its totals have become one");
+                match *sources.entry(to).or_insert(source) {
+                    first if first == source => {}
+                    first @ Slot::Count(_) => merged.push([first, source]),
+                    _ => return refusal(MERGED),
                 }
             }
         }
-        Ok(sources.into_iter().map(|(to, from)| (from, to)).collect())
+        Ok((sources.into_iter().map(|(to, from)| (from, to)).collect(), merged))
     }
 }

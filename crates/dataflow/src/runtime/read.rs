@@ -349,6 +349,18 @@ impl Plan {
         partitions: u32,
         now: Timestamp,
     ) -> Result<Read> {
+        self.read_by(relation, projection, filters, partitions, |it| it.clock.at(now))
+    }
+
+    /// The same, without the rows that have expired by a time which is not before the relation's clock.
+    pub fn read_by(
+        &self,
+        relation: RelationId,
+        projection: &[usize],
+        filters: &[Expr],
+        partitions: u32,
+        expiry_time: impl Fn(&tidemark_catalog::Relation) -> Timestamp,
+    ) -> Result<Read> {
         let missing = || {
             Code::UNDEFINED_TABLE.error(format!("relation {relation} is not a view or keyed table"))
         };
@@ -361,7 +373,7 @@ impl Plan {
             self.retentions
                 .expiring
                 .get(&relation)
-                .and_then(|view| Expiry::of(view, view.clock.at(now))),
+                .and_then(|view| Expiry::of(view, expiry_time(view))),
         )
     }
 }

@@ -214,6 +214,7 @@ impl Tasks<'_> {
             partitions: step.partitions,
             now: terms.now,
             expiry_clock,
+            read_lifetime: step.plan.retentions.read_lifetimes.get(&task.state).copied(),
             expiry,
             right_expiry,
             oldest: None,

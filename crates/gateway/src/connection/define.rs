@@ -251,7 +251,13 @@ impl Connection {
             CreateView { .. } | CreatePlainView(_) | EndTruncation(_) | Access(_) => {}
         }
         let real = || owned.iter().filter(|it| !is_provisional(it.id));
-        self.authorize(|rights| real().try_for_each(|it| rights.check_alterable(it))).await?;
+        self.authorize(|rights| {
+            real().try_for_each(|it| match definition {
+                Drop { .. } => rights.check_droppable(it),
+                _ => rights.check_alterable(it),
+            })
+        })
+        .await?;
         names.extend(owned.into_iter().map(|relation| (relation.id, relation.name)));
         let keeps_rows = matches!(definition, Alter(it) if it.new_name().is_some());
         let unsaved = self.transaction.unsaved.as_ref().filter(|_| !keeps_rows);

@@ -74,6 +74,7 @@ impl Step {
             Drop { .. } if catalog.is_pending(id) => {
                 rights.check_alterable(&catalog.relations[&id])
             }
+            Drop { .. } => rights.check_droppable(catalog.get(id)?),
             _ => rights.check_alterable(catalog.get(id)?),
         })
     }

@@ -23,6 +23,9 @@ impl Connection {
             let snapshot =
                 snapshot.ok_or_else(|| Error::internal("a view was read at no epoch"))?;
             let view = self.searching(snapshot.catalog.clone()).resolve(view);
+            if self.settings.read_held && snapshot.catalog.find(&view)?.has_clock() {
+                return Err(Error::unsupported("subscribing to a view's held rows with read_held"));
+            }
             let later = Subscription::new(shared, user, &snapshot, &view).await?;
             let epoch = snapshot.epoch;
             let rows = rows.map(move |rows| {

@@ -298,8 +298,7 @@ impl Connection {
         let is_by_key = may_be_followed && is_by_key(&prepared.statement, &plan);
         // Rows that it has read may have expired since. That is a conflict, which its epoch finds.
         let read = snapshot.as_ref().filter(|it| op.read_at() == Some(it.epoch));
-        let read_clock =
-            read.and_then(|it| Some(it.catalog.get(table.id).ok()?.clock.at(it.pinned_at)));
+        let read_clock = read.and_then(|it| Some(it.expiry_time(it.catalog.get(table.id).ok()?)));
         let (mut count, mut returned) = (0, Returned::new(self, &plan)?);
         let pushed = async {
             let (mut moved, mut memory) = (Vec::new(), self.shared.node.query_budget().charge(0));

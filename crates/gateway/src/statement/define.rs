@@ -31,6 +31,7 @@ struct Storage {
     cold_after: Option<std::time::Duration>,
     state_limit_bytes: Option<u64>,
     forgets_expired: Option<bool>,
+    partial_columns: Option<bool>,
 }
 
 /// CREATE TABLE AS, whose columns are known once its query is bound.
@@ -189,6 +190,9 @@ fn table_of(
     if storage.forgets_expired.is_some() {
         return Err(invalid("forget_expired is for TRUNCATE, and for replacing a view".into()));
     }
+    if storage.partial_columns.is_some() {
+        return Err(invalid("partial_columns is for replacing a view".into()));
+    }
     let mut table = Relation::new(name, columns, Kind::Stream { shard_by: None });
     let find =
         |name: Option<String>| name.map(|name| find_columns(&table, &[name]).map(|found| found[0]));
@@ -255,6 +259,7 @@ fn create_view(lexer: &mut Lexer, replaces: bool) -> Result<Definition> {
         cold_after,
         state_limit_bytes,
         forgets_expired,
+        partial_columns,
     } = storage(lexer)?;
     if cold_after.is_some() {
         return Err(Error::unsupported("cold_after on a view"));
@@ -270,6 +275,7 @@ fn create_view(lexer: &mut Lexer, replaces: bool) -> Result<Definition> {
         state_limit_bytes,
         replaces,
         forgets_expired: forgets_expired == Some(true),
+        partial_columns: partial_columns == Some(true),
         ..Default::default()
     };
     Ok(Definition::CreateView { name, query, options, if_not_exists })
@@ -325,15 +331,16 @@ fn storage(lexer: &mut Lexer) -> Result<Storage> {
         }
         let value = match lexer.symbol(b'=') {
             true => lexer.value()?,
-            false if name == "forget_expired" => "true".into(),
+            false if matches!(&*name, "forget_expired" | "partial_columns") => "true".into(),
             false => return Err(invalid(format!("parameter \"{name}\" takes = and a value"))),
         };
+        let flag = || {
+            tidemark_sql::value::parse_boolean(&value)
+                .ok_or_else(|| invalid(format!("{name} is true or false")))
+        };
         let is_repeated = match name.as_str() {
-            "forget_expired" => {
-                let forgets = tidemark_sql::value::parse_boolean(&value)
-                    .ok_or_else(|| invalid("forget_expired is true or false".into()))?;
-                storage.forgets_expired.replace(forgets).is_some()
-            }
+            "forget_expired" => storage.forgets_expired.replace(flag()?).is_some(),
+            "partial_columns" => storage.partial_columns.replace(flag()?).is_some(),
             "shard_by" => storage.shard_by.replace(value).is_some(),
             "time_column" => storage.time_column.replace(value).is_some(),
             "retention" => storage.retention.replace(parse_retention(&value)?).is_some(),
@@ -379,6 +386,7 @@ pub fn truncate(lexer: &mut Lexer) -> Result<Statement> {
             time_column: None,
             cold_after: None,
             state_limit_bytes: None,
+            partial_columns: None,
             forgets_expired,
             ..
         } => Ok(Statement::Truncate { names, forgets_expired: forgets_expired == Some(true) }),

@@ -227,7 +227,7 @@ async fn a_subscription_goes_on_through_the_truncation_of_a_keyed_table_that_gav
         CREATE MATERIALIZED VIEW recent WITH (time_column = 'ts', retention = '10 seconds') AS SELECT * FROM k;
         CREATE MATERIALIZED VIEW total AS SELECT sum(v) FROM recent; INSERT INTO k VALUES (1, now(), 100)";
     let (server, client) = Server::with(setup).await;
-    while ask(&client, "SELECT count(*) FROM recent").await != "0" {
+    while ask(&client, "SET LOCAL read_held = on; SELECT count(*) FROM recent").await != "0" {
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
     let mut subscriber = Subscriber::start(&server, "total").await.unwrap();

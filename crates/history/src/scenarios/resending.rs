@@ -50,7 +50,7 @@ impl Actor<'_> {
             }
             self.change("UPDATE t SET a = a + 1", round * ROWS).await?;
         }
-        self.await_zero("SELECT count(*) FROM t").await?;
+        self.await_zero("SET LOCAL read_held = on; SELECT count(*) FROM t").await?;
         match last {
             Some(insert) => self.change(&insert, 0).await.map(drop),
             None => Ok(()),

@@ -137,6 +137,7 @@ async fn start(
 ) -> Result<(Arc<Stage>, Rows)> {
     let stage = context.add_stage(format!("on the gateway, {purpose}"), plan);
     let mut keeps_order = computes_in_order(plan, false);
+    visit(plan, |node| keeps_order |= limits_unnested_series(node));
     visit(plan, |node| keeps_order |= Leaf::of_plan(node).is_some_and(|leaf| leaf.is_ordered));
     let rows = match keeps_order {
         _ if context.only_plans() => stream::empty().boxed(),
@@ -144,6 +145,26 @@ async fn start(
         false => context.execute(plan).await?,
     };
     Ok((stage, rows))
+}
+
+/// Whether a plan takes the first rows that lists give for a series, which may be too long to be sorted.
+fn limits_unnested_series(plan: &LogicalPlan) -> bool {
+    let LogicalPlan::Limit(limit) = plan else { return false };
+    let (mut rows, mut unnests) = (&limit.input, false);
+    loop {
+        rows = match &**rows {
+            LogicalPlan::Projection(node) => &node.input,
+            LogicalPlan::Filter(node) => &node.input,
+            LogicalPlan::Unnest(node) => {
+                unnests = true;
+                &node.input
+            }
+            LogicalPlan::Limit(series) => {
+                return unnests && matches!(*series.input, LogicalPlan::TableScan(_));
+            }
+            _ => return false,
+        };
+    }
 }
 
 /// Whether a plan computes on rows that are already in their final order. Threads that shared that

@@ -248,7 +248,8 @@ impl Binder<'_> {
     pub(super) fn with_one_nan(&self, name: &str, value: Typed) -> Typed {
         match value.data_type {
             Some(Double) if !self.for_view && name == "percentile_cont" => {
-                Typed::new(distinct_key(value), Double)
+                let key = distinct_key(value.clone());
+                choose(vec![key.clone().eq(lit(0.0))], vec![value.expr, key], Double)
             }
             _ => value,
         }
@@ -397,7 +398,8 @@ impl Binder<'_> {
         let is_nan = distinct_key(Typed::new(args[0].clone(), Double)).eq(lit(f64::NAN));
         let stand_ins = vec![lit(f64::NEG_INFINITY), negated(args[0].clone())];
         let found = of(choose(vec![is_nan.clone()], stand_ins, Double).expr);
-        let found = self.arithmetic(
+        let picked = negated(found.clone());
+        let mut found = self.arithmetic(
             Typed::new(lit(0.0), Double),
             Operator::Minus,
             Typed::new(found, Double),
@@ -409,6 +411,12 @@ impl Binder<'_> {
         )?;
         let place =
             self.arithmetic(Typed::new(args[1].clone(), Double), Operator::Multiply, last)?;
+        // A value that is taken as it is keeps the sign of its zero, and an interpolated one does not.
+        if !self.before_5 {
+            let whole = self.scalar("floor", vec![place.clone()])?;
+            let is_picked = self.compare(whole, Operator::Eq, place.clone())?.expr;
+            found = choose(vec![is_picked], vec![picked, found.expr], Double);
+        }
         let nans = clauses.only_where(is_nan).count(lit(1i64));
         let is_among = self.compare(place, Operator::Lt, nans.clone())?.expr;
         let is_among = nans.expr.gt(lit(0i64)).and(is_among);

@@ -21,7 +21,7 @@ use super::ordering::{
 };
 use super::scope::{Place, Scope, ScopeColumn, ambiguous};
 use super::subquery::has_subquery;
-use super::window::{check_window_names, has_aggregate_key, sort_key};
+use super::window::{check_window_names, has_aggregate_key, keys_of_windows, sort_key};
 use super::written::Written;
 use super::{Binder, Output, Rows, Typed, excerpt, filter, name_parts, refuse};
 use crate::{error, identifier};
@@ -147,6 +147,12 @@ impl Binder<'_> {
         if let Some(condition) = &select.having {
             exprs.push(early_having.map_or_else(|| self.predicate(condition, in_having), Ok)?);
         }
+        // In a subquery, only binding such an aggregate tells whose it is.
+        if !self.before_5 && !self.outer.is_empty() && has_aggregate_key(&select.named_window) {
+            for key in keys_of_windows(&select.named_window) {
+                self.expr(key, at)?;
+            }
+        }
         let aggregates = !self.lifted.is_empty()
             || self.has_aggregates && !self.is_lax
             || !collect(&exprs, |expr| matches!(expr, Expr::AggregateFunction(_))).is_empty();
@@ -220,11 +226,14 @@ impl Binder<'_> {
         (plan, ordinal) = self.expand_list(plan, &mut exprs)?;
         // The rows that one row gives stay in their order.
         let has_ties = !order_by.is_empty() && select.distinct.is_none() && !with_ties;
-        let is_sorted = has_ties && exprs.len() == own_columns || expands && !inherited.is_empty();
+        let is_sorted = has_ties && exprs.len() == own_columns
+            || expands && !inherited.is_empty()
+            || distinct_on.is_some() && !self.before_5;
         if let Some(ordinal) = ordinal.filter(|_| is_sorted) {
             inherited.push(ordinal.clone().sort(true, false));
             exprs.push(ordinal);
         }
+        let own_columns = exprs.len() - inherited.len();
         plan = self.project_items(plan, &items, exprs)?;
         let keys = sort_keys(&plan, &order, order_by);
         let hidden = plan.schema().columns().into_iter().skip(own_columns);

@@ -448,6 +448,16 @@ pub(super) fn has_aggregate_key(named: &[ast::NamedWindowDefinition]) -> bool {
     named.iter().any(|window| ast::visit_expressions(window, find) == ControlFlow::Break(true))
 }
 
+pub(super) fn keys_of_windows(
+    named: &[ast::NamedWindowDefinition],
+) -> impl Iterator<Item = &ast::Expr> {
+    let specs = named.iter().filter_map(|window| match &window.1 {
+        ast::NamedWindowExpr::WindowSpec(spec) => Some(spec),
+        ast::NamedWindowExpr::NamedWindow(_) => None,
+    });
+    specs.flat_map(|it| it.partition_by.iter().chain(it.order_by.iter().map(|key| &key.expr)))
+}
+
 fn named_window(
     name: &ast::Ident,
     named: &[ast::NamedWindowDefinition],

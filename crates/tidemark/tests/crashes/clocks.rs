@@ -1,9 +1,10 @@
 //! A cluster that starts with all its clocks far ahead, as after an outage or by mistake.
 
+use futures::StreamExt;
 use nix::sys::signal::Signal;
 use tokio_postgres::Client;
 
-use crate::harness::{Cluster, eventually, rows};
+use crate::harness::{Cluster, PATIENCE, eventually, rows};
 
 const CREATE: [&str; 4] = [
     "CREATE TABLE r (ts timestamptz) WITH (time_column = 'ts', retention = '7 days')",
@@ -62,9 +63,23 @@ async fn clocks_that_were_a_month_ahead_lose_no_row_of_a_table_or_view() {
     let mut cluster = cluster_with_a_row().await;
     let client = restart(&mut cluster, &library, 30).await;
     client.batch_execute("INSERT INTO r VALUES (now() - interval '30 days')").await.unwrap();
+    assert_eq!(counts(&client).await, ["2", "0", "0"]);
+    client.batch_execute("SET read_held = on").await.unwrap();
     assert_eq!(counts(&client).await, ["2", "2", "0"]);
+    let epoch = rows(&client, "SELECT current_epoch()").await.unwrap().remove(0);
     let client = restart(&mut cluster, &library, 0).await;
     assert_eq!(counts(&client).await, ["2", "2", "2"]);
+    let last: i64 = rows(&client, "SELECT current_epoch()").await.unwrap()[0].parse().unwrap();
+    let subscribe = format!("COPY (SUBSCRIBE hourly AFTER EPOCH {epoch}) TO STDOUT");
+    let mut lines = std::pin::pin!(client.copy_out(&subscribe).await.unwrap());
+    let mut gained = 0;
+    while gained != 2 {
+        let line = tokio::time::timeout(PATIENCE, lines.next()).await.unwrap().unwrap().unwrap();
+        let fields = Vec::from_iter(str::from_utf8(&line).unwrap().trim_end().split('\t'));
+        let [at, diff, n] = [0, 1, 3].map(|at| fields[at].parse::<i64>().unwrap_or(0));
+        assert!(at <= last, "a subscriber has not got the rows back");
+        gained += diff * n;
+    }
     assert_eq!(cluster.status().await["holds"], serde_json::json!([]));
 }
 
@@ -85,14 +100,29 @@ async fn rows_expire_once_an_outage_is_accepted_and_none_is_taken_that_would_nev
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_leap_refuses_no_fresh_key() {
+async fn a_leap_takes_no_history_through_a_condition_on_now_and_refuses_no_fresh_key() {
     let Some(library) = libfaketime() else { return };
     let mut cluster = Cluster::start(&["--nodes", "1", "--partitions", "2"]).await;
-    let create = "CREATE TABLE k (ts timestamptz PRIMARY KEY) \
-        WITH (time_column = 'ts', retention = '1 hour'); INSERT INTO k VALUES (now())";
-    cluster.connect(0).await.batch_execute(create).await.unwrap();
+    let client = cluster.connect(0).await;
+    for sql in [
+        "CREATE TABLE k (ts timestamptz PRIMARY KEY) WITH (time_column = 'ts', retention = '1 hour')",
+        "CREATE MATERIALIZED VIEW brief WITH (time_column = 'ts', retention = '15 seconds') AS \
+         SELECT ts FROM k WHERE ts > now() - interval '1 day'",
+        "CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM brief",
+        "INSERT INTO k VALUES (now()); FLUSH",
+    ] {
+        client.batch_execute(sql).await.unwrap();
+    }
     let client = restart(&mut cluster, &library, 2).await;
     client.batch_execute("INSERT INTO k VALUES (now() - interval '2 days')").await.unwrap();
+    let is_past = "FLUSH; SELECT max(trusted_at) - interval '15 seconds' > (SELECT min(ts) FROM k) \
+        FROM system.epochs";
+    client.batch_execute("SET read_held = on").await.unwrap();
+    let has_passed = async || (rows(&client, is_past).await.unwrap() == ["t"]).then_some(());
+    eventually("the first row is past the view's retention", has_passed).await;
     let client = restart(&mut cluster, &library, 0).await;
-    assert_eq!(rows(&client, "SELECT count(*) FROM k").await.unwrap(), ["2"]);
+    assert_eq!(rows(&client, "TABLE total; SELECT count(*) FROM k").await.unwrap(), ["2", "2"]);
+    let held = "SET LOCAL read_held = on; TABLE brief";
+    let is_empty = async || rows(&client, held).await.unwrap().is_empty().then_some(());
+    eventually("the view's clock runs again", is_empty).await;
 }

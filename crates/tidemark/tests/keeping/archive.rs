@@ -150,7 +150,10 @@ impl Nodes {
             || String::from_utf8_lossy(&self.command("status", &[]).stdout).matches(" up ").count();
         eventually("every node has caught up", async || (up() == HOSTS.len()).then_some(())).await;
         let url = url(&format!("tidemark:{PASSWORD}"), host);
-        eventually("the node takes clients", async || connect(&url).await.ok()).await
+        let client = eventually("the node takes clients", async || connect(&url).await.ok()).await;
+        // The archive's age is a leap, which must hide no row. Releases that lack the setting hide none.
+        _ = client.batch_execute("SET read_held = on").await;
+        client
     }
 }
 

@@ -123,6 +123,31 @@ async fn a_failing_view_changes_no_answer_of_its_table() {
 }
 
 #[tokio::test]
+async fn held_views_and_keyed_tables_hide_their_expired_rows_and_take_no_write_over_them() {
+    let keep = "WITH (time_column = 'ts', retention = '10 seconds')";
+    let (_cluster, client) = start(&format!(
+        "CREATE TABLE t (ts timestamptz, n int); CREATE TABLE keyed (ts timestamptz PRIMARY KEY, n int) {keep};
+         CREATE MATERIALIZED VIEW v {keep} AS SELECT ts, sum(n)::int AS n FROM t GROUP BY ts;
+         CREATE MATERIALIZED VIEW ratio AS SELECT sum(100 / n) FROM (TABLE keyed UNION ALL TABLE v) u;
+         INSERT INTO t VALUES ('2999-01-01', 0); FLUSH;
+         INSERT INTO keyed VALUES (now(), 5); INSERT INTO t TABLE keyed; FLUSH"
+    ))
+    .await;
+    let all = "SELECT n FROM keyed UNION ALL SELECT n FROM v";
+    eventually("rows are hidden", async || (answer(&client, all).await == ["0"]).then_some(()))
+        .await;
+    for clause in ["", "ON CONFLICT DO NOTHING"] {
+        let insert = format!("INSERT INTO keyed SELECT ts, 1 FROM t WHERE n = 5 {clause}");
+        let error = client.batch_execute(&insert).await.unwrap_err();
+        assert_eq!(error.code().unwrap().code(), "23514");
+    }
+    run(&client, ["DELETE FROM keyed", "SET read_held = on"]).await;
+    assert_eq!(answer(&client, all).await, ["0", "5", "5"]);
+    run(&client, ["UPDATE keyed SET n = 50", "DELETE FROM t WHERE n = 0"]).await;
+    assert_eq!(answer(&client, "TABLE ratio").await, ["22"]);
+}
+
+#[tokio::test]
 async fn held_rows_are_seen_and_changed_only_by_those_who_ask() {
     let total = "MATERIALIZED VIEW total WITH (forget_expired) AS SELECT sum(n) FROM t";
     let (_cluster, client) = start(&format!(

@@ -4,7 +4,7 @@
 use tokio_postgres::Client;
 
 use crate::backups::succeeds;
-use crate::harness::{Cluster, eventually, rows};
+use crate::harness::{Cluster, eventually};
 use crate::sampler::{answer, run};
 
 const KEEP: &str = "time_column = 'ts', retention = '1 hour'";
@@ -41,7 +41,7 @@ impl Views {
     }
 
     async fn ask(&self, query: &str) -> String {
-        answer(&self.client, query).await.join(", ")
+        answer(&self.client, &format!("SET LOCAL read_held = on; {query}")).await.join(", ")
     }
 
     /// Takes the oldest time that a running clock keeps, and waits until it would no longer.
@@ -178,7 +178,7 @@ async fn a_stopped_clock_outlasts_a_kill_and_a_restore() {
     succeeds(restored.command(&["restore", backup.to_str().unwrap()]));
     views.client = restored.connect(0).await;
     views.add_late(100).await;
-    assert_eq!(rows(&views.client, "SELECT n FROM v").await.unwrap(), ["111"]);
+    assert_eq!(views.ask("SELECT n FROM v").await, "111");
     views.run("ALTER MATERIALIZED VIEW total RESUME").await;
     views.assert_ends_with("111").await;
 }

@@ -148,6 +148,18 @@ async fn a_view_is_not_swapped_from_under_a_reader_that_rests_on_history() {
 }
 
 #[tokio::test]
+async fn a_view_is_not_swapped_just_before_its_first_row_expires() {
+    let create = "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t";
+    let (_cluster, client) = start(&format!(
+        "CREATE TABLE t (ts timestamptz) WITH (time_column = 'ts', retention = '5 minutes');
+         {create}; CREATE MATERIALIZED VIEW reader AS TABLE v; INSERT INTO t VALUES (now()); FLUSH"
+    ))
+    .await;
+    let swap = format!("DROP MATERIALIZED VIEW v CASCADE; {create}");
+    assert_eq!(answer(&client, &swap).await, ["ERROR 55000"]);
+}
+
+#[tokio::test]
 async fn a_view_keeps_its_history_and_needs_only_the_plain_views_that_it_names_now() {
     let good = "SELECT n FROM t WHERE n > 0";
     let total =

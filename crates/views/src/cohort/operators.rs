@@ -293,6 +293,7 @@ impl Builder<'_> {
             conditions: names.translate_all(&conditions),
             placed_by: self.placement(rows.vertex),
             is_set: self.draft.facts(rows.vertex).unique_on.is_some(),
+            owner: self.expiring_view,
         };
         let input = self.due_rows(rows.vertex, &filter)?;
         let vertex = self.draft.add(Spec::NowFilter(filter).over([input]))?;

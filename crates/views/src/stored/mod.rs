@@ -383,7 +383,15 @@ impl Writer {
                 let (order, calls) = (write_order(&order), self.exprs(&calls)?);
                 StoredVertex::Window { partition, order, calls }
             }
-            Spec::NowFilter(NowFilter { time, bounds, conditions, floors, placed_by, is_set }) => {
+            Spec::NowFilter(NowFilter {
+                time,
+                bounds,
+                conditions,
+                floors,
+                placed_by,
+                is_set,
+                ..
+            }) => {
                 let (bounds, conditions) = (self.exprs(&bounds)?, self.exprs(&conditions)?);
                 let floors = floors.map(|floors| self.exprs(&floors)).transpose()?;
                 StoredVertex::NowFilter { time, bounds, conditions, floors, placed_by, is_set }
@@ -486,7 +494,16 @@ impl Reader {
             StoredVertex::NowFilter { time, bounds, conditions, floors, placed_by, is_set } => {
                 let (bounds, conditions) = (self.exprs(bounds)?, self.exprs(conditions)?);
                 let floors = floors.map(|floors| self.exprs(floors)).transpose()?;
-                Spec::NowFilter(NowFilter { time, bounds, conditions, floors, placed_by, is_set })
+                let owner = None;
+                Spec::NowFilter(NowFilter {
+                    time,
+                    bounds,
+                    conditions,
+                    floors,
+                    placed_by,
+                    is_set,
+                    owner,
+                })
             }
             StoredVertex::Clock => Spec::Clock,
             StoredVertex::Expand(lists) => Spec::Expand(Expand { lists: self.exprs(lists)? }),

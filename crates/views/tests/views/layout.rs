@@ -260,6 +260,18 @@ fn a_reader_is_fenced_if_format_2_suspended_it_under_a_retention_or_rewired_it()
     assert_eq!(fenced(catalog), "r");
 }
 
+#[test]
+fn a_reader_follows_the_new_types_of_a_source_that_is_younger() {
+    let queries = ["SELECT n FROM s", "SELECT n FROM v0", "SELECT n FROM s WHERE n > 0"];
+    let mut catalog = inherited(3, &queries, false);
+    set_query(&mut catalog, "v2", "SELECT n::bigint FROM s");
+    let [reader, source] = ["v1", "v2"].map(|name| catalog.find(name).unwrap().id);
+    let view = Arc::make_mut(catalog.relations.get_mut(&reader).unwrap());
+    view.kind = Kind::View { query: queries[1].into(), sources: [("v0".into(), source)].into() };
+    let follows = Standing::Follows(vec![tidemark_catalog::ColumnType::BigInt]);
+    assert_eq!(review(&catalog).standings[&reader], follows);
+}
+
 fn are_changed(layout: u32, queries: &[&str]) -> Vec<bool> {
     standings(layout, queries).iter().map(|it| matches!(it, Standing::Changed(_))).collect()
 }

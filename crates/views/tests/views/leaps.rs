@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tidemark_catalog::Change;
+
 use crate::expiry::put;
 use crate::halvard::time;
 use crate::life::{seeded_world_with, world_with};
@@ -60,4 +62,58 @@ fn rows_that_a_leap_has_passed_are_kept_until_it_is_believed() {
     let leap = std::mem::take(&mut world.engine.leap);
     world.commit_and_check(leap);
     assert!(world.engine.stored_entries() < 50);
+}
+
+#[test]
+fn no_hold_or_leap_takes_history_through_a_condition_that_the_retention_implies() {
+    let shapes = [
+        "SELECT ts AS bucket, n FROM s WHERE ts > now() - interval '5 minutes'",
+        "SELECT ts AS bucket, n FROM s WHERE ts BETWEEN now() - interval '3 minutes' AND now()",
+        "SELECT ts AS bucket, n FROM s WHERE ts > now() - interval '1 month' AND now() - ts < '4 min'",
+        "SELECT date_trunc('minute', ts) AS bucket, sum(n) AS n FROM s JOIN t USING (k)
+         WHERE ts >= date_trunc('minute', now()) - interval '6 minutes' GROUP BY 1",
+        "SELECT date_trunc('minute', ts) AS bucket, sum(n) AS n FROM s
+         WHERE date_trunc('minute', ts) > now() - interval '5 minutes' GROUP BY 1",
+        "SELECT date_trunc('minute', ts, 'Europe/Oslo') AS bucket, sum(n) AS n FROM s
+         WHERE ts > now() - interval '5 minutes' GROUP BY 1",
+        "SELECT date_trunc('minute', ts) AS bucket, sum(n) AS n FROM s
+         WHERE date_trunc('second', ts) > now() - interval '5 minutes' GROUP BY 1",
+        "SELECT date_trunc('minute', ts) AS bucket, count(*) FILTER (WHERE ts > now() - interval '1 min'),
+         sum(n) FILTER (WHERE ts > now() - interval '9 minutes') AS n FROM s GROUP BY 1",
+    ];
+    for (query, seed) in itertools::iproduct!(shapes, crate::seeds(4)) {
+        let mut world = seeded_world_with(seed, &[("v", Some(3), query), ("twin", None, query)]);
+        world.create_view("total", "SELECT sum(n)::int FROM v");
+        world.create_view("other", "SELECT n FROM v");
+        put(&mut world, 1, 1, 0);
+        world.commit_and_check(MINUTE);
+        let mut total = 0;
+        for _ in 0..60 {
+            let mut elapsed = MINUTE;
+            let other = world.engine.id("other");
+            match world.random.u8(..16) {
+                0 => world.engine.leap += MINUTE * 60 * 24 * 40,
+                1 | 2 => world.engine.leap = MINUTE * world.random.u32(2..12),
+                3 | 4 => world.engine.leap = Duration::ZERO,
+                5 => elapsed += std::mem::take(&mut world.engine.leap),
+                6 => world.engine.alter(Change::Pause(other)),
+                7 | 8 => _ = world.engine.catch_up(),
+                _ => {}
+            }
+            let (at, n) = ((world.engine.now + elapsed).0, world.random.i32(1..1000));
+            world.insert("s", (1..=20).map(|it| vec![time(at - it), 1.into(), n.into()]).collect());
+            total += 20 * n;
+            world.engine.is_strained = seed % 2 == 0;
+            world.engine.commit(elapsed);
+        }
+        world.engine.leap = Duration::ZERO;
+        world.engine.commit(MINUTE);
+        world.engine.catch_up();
+        assert_eq!(world.show("total"), total.to_string(), "seed {seed}: {query}");
+        // The clock runs again only after an epoch that leaves no view behind.
+        world.engine.is_strained = false;
+        (0..3).for_each(|_| world.engine.commit(MINUTE * 60 * 24 * 40));
+        world.engine.catch_up();
+        assert_eq!([world.show("total"), world.show("v")], [total.to_string(), String::new()]);
+    }
 }

@@ -27,6 +27,8 @@ fn a_view_that_may_be_wrong_is_recalled_and_its_sound_neighbour_is_not() {
         (OPEN, ("lo IS NULL OR ", "")),
         (OPEN, (" t ", " at ")),
         (OPEN, ("t < hi)", "t < hi) WHERE t > 0")),
+        ("SELECT unnest(tags) x, upper(unnest(tags)) FROM s GROUP BY 1, tags", ("upper(", "(")),
+        ("SELECT DISTINCT ON (t) t, unnest(tags) FROM s", ("DISTINCT ON (t)", "")),
         ("SELECT id, at FROM s JOIN p ON at >= lo AND at <= lo", ("<= lo", "<= hi")),
         (&format!("SELECT id, hi, sum(hi) OVER () FROM {TOP}"), unique),
         (&format!("SELECT id, hi, sum(hi) OVER () FROM {TOP}"), ("id, ", "lo, ")),

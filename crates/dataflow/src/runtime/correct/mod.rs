@@ -18,6 +18,7 @@
 //!    extremes at any later epoch, unless one of them has been deleted, which postpones it again.
 
 mod claims;
+mod heirlooms;
 mod judge;
 mod remains;
 mod rescan;
@@ -38,6 +39,7 @@ use tidemark_catalog::Op;
 pub use claims::LONGEST_CORRECTION;
 
 use crate::plan::contest::{Site, Standings, Tally, Wanted};
+pub(crate) use heirlooms::{Heirloom, heirlooms_of};
 pub(crate) use judge::Corrections;
 pub use remains::Summarizer;
 pub use rescan::{Age, Findings, Inquiry, KeyValues, Postponement, Rescan};

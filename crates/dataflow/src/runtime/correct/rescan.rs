@@ -12,7 +12,7 @@ use tidemark_base::{
 use tidemark_state::{KeyRange, StateRead};
 
 use super::watch::{self, MARKER};
-use super::{Mend, Mends, remains};
+use super::{Mend, Mends, heirlooms, heirlooms_of, remains};
 use crate::operators::ids::{WATCHES, cohort_of};
 use crate::plan::best::Best;
 use crate::plan::contest::{Site, Standings, Tally, Wanted};
@@ -35,6 +35,7 @@ pub struct Inquiry {
     /// Ascending, once regrouped.
     keys: Vec<Vec<u8>>,
     /// By group and contest: the winners of a lost contest, and how many rows will be left in it.
+    /// A group with [`heirlooms`], which only format 5 has, goes on with two for each contest.
     lost: Vec<Vec<Option<Tally>>>,
 }
 
@@ -95,8 +96,15 @@ impl Plan {
                 };
                 watch.contests.iter().zip(stored).map(left).collect()
             });
+            let (mut lost, mut inherited): (Vec<Vec<_>>, _) = (lost.collect(), Vec::new());
+            state.get_many(heirlooms_of(vertex), &keys, &mut |group, value| {
+                inherited.push((group, heirlooms::by_contest(site, value)));
+            })?;
+            for (group, tallies) in inherited {
+                lost[group].extend(tallies?);
+            }
             let keys = keys.into_iter().map(Vec::from).collect();
-            inquiries.push(Inquiry { vertex, since, keys, lost: lost.collect() });
+            inquiries.push(Inquiry { vertex, since, keys, lost });
         }
         Ok(Postponement { since, inquiries })
     }
@@ -120,9 +128,12 @@ impl Plan {
             }
         }
         let (mut sums, mut encoded) = (sums.into_iter(), Vec::new());
-        for (key, lost) in keys.iter().zip(lost) {
+        for (key, mut lost) in keys.iter().zip(lost) {
+            let heirlooms = lost.split_off(site.contests().min(lost.len()));
             let winners = |((contest, stored), by_age): ((usize, Option<Tally>), _)| {
-                let evidence = stored.map(|stored| Evidence { stored, by_age, has_gaps });
+                let inherited = [0, 1].map(|at| heirlooms.get(2 * contest + at).cloned().flatten());
+                let evidence =
+                    stored.map(|stored| Evidence { stored, by_age, has_gaps, inherited });
                 evidence.map(|it| it.winners(site, contest).ok_or_else(unprovable)).transpose()
             };
             let best = lost.into_iter().enumerate().zip(&mut sums).map(winners);
@@ -148,14 +159,21 @@ fn unprovable() -> Error {
 struct Evidence {
     stored: Tally,
     by_age: [Tally; 2],
+    /// Its inherited rows, either with their best or with a bound on that.
+    inherited: [Option<Tally>; 2],
     has_gaps: bool,
 }
 
 impl Evidence {
     /// The view has the *sure* rows, and any number of those in the gaps.
     fn winners(self, site: &Site, contest: usize) -> Option<Best> {
-        let Self { stored, by_age: [live, mut sure], has_gaps } = self;
+        let Self { stored, by_age: [live, mut sure], has_gaps, inherited: [exact, bound] } = self;
         sure.add(&live, site.limit());
+        let is_beaten =
+            |it: &Tally| sure.best.first().is_some_and(|best| Some(best) <= it.best.first());
+        if let Some(inherited) = exact.or(bound.filter(is_beaten)) {
+            sure.add(&inherited, site.limit());
+        }
         let favours_recent = site.paths.iter().all(|path| {
             let column = site.greatest_of[contest].and_then(|column| path.origin(column));
             let (own, first) = (&path.stream, &site.paths[0].stream);

@@ -271,7 +271,9 @@ impl Life {
     /// A view's clock goes on an epoch after a suspension, and a merge may stop it for a while.
     async fn run_clock(&mut self) {
         let Some(view) = self.model.run_clock() else { return };
-        let old = format!("SELECT ts FROM {view} WHERE ts < now() - interval '1 hour'");
+        let old = format!(
+            "SET LOCAL read_held = on; SELECT ts FROM {view} WHERE ts < now() - interval '1 hour'"
+        );
         let is_gone = async || self.ask(&old).await.unwrap().is_empty().then_some(());
         eventually("the view lets its rows expire", is_gone).await;
     }
@@ -341,7 +343,9 @@ impl Life {
             assert_eq!(found, Ok(self.model.shown(name)), "table {name}");
         }
         for &name in self.model.views.keys() {
-            let found = self.ask(&format!("SELECT site, kw, top FROM {name} {own}")).await;
+            let found = self
+                .ask(&format!("SET LOCAL read_held = on; SELECT site, kw, top FROM {name} {own}"))
+                .await;
             match self.model.is_suspended(name) {
                 true => assert!(
                     found.as_ref().is_err_and(|it| it.starts_with("53400")),

@@ -55,6 +55,7 @@ impl Audit {
     }
 
     pub async fn read_up_to(&mut self, client: &Client, last: u64) {
+        ask(client, "SET read_held = on").await.unwrap();
         while self.epoch < last {
             self.epoch += 1;
             ask(client, &format!("SET read_epoch = {}", self.epoch)).await.unwrap();
@@ -71,7 +72,7 @@ impl Audit {
             self.is_open = true;
             self.read_views(client).await;
         }
-        ask(client, "RESET read_epoch").await.unwrap();
+        ask(client, "RESET read_epoch; RESET read_held").await.unwrap();
     }
 
     /// Stops asking for any but the views with these births.

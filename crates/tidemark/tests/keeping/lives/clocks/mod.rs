@@ -87,7 +87,9 @@ impl Life {
         for name in self.views.keys().copied().collect_vec() {
             self.ask(&format!("SELECT count(*) FROM {name}")).await;
             let Some(ms) = retention_ms(name) else { continue };
-            let overdue = format!("SELECT ts FROM {name} WHERE ts + interval '{ms} ms' < '{time}'");
+            let overdue = format!(
+                "SET LOCAL read_held = on; SELECT ts FROM {name} WHERE ts + interval '{ms} ms' < '{time}'"
+            );
             eventually("every clock goes on", async || {
                 self.flush().await;
                 self.ask(&overdue).await.is_empty().then_some(())
