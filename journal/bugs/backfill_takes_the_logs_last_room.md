@@ -10,4 +10,4 @@
 
 **Cost.** The backfill waits with the room that it has taken, so writes get `53100` until its view is dropped.
 
-**Test.** `a_view_whose_backfill_does_not_fit_can_be_dropped` (limits). The finder's script showed the bug without the fix, and held with it. The test was written with the fix, and not run without it.
+**Test.** `a_view_whose_backfill_does_not_fit_can_be_dropped` (limits). The finder's script showed the bug without the fix, and held with it. On a build from before the fix, the test in `limits` had not ended after 170 s, though it takes under a minute.

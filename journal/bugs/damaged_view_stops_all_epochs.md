@@ -10,6 +10,6 @@
 
 **Cost.** Epochs stop for those attempts, about 5 s. The meta group drops the state only from format 5 on.
 
-**Test.** `damage_to_the_only_copy_of_a_view_suspends_only_that_view` (limits). The finder's script showed the bug without the fix, and held with it. The test was written with the fix, and not run without it.
+**Test.** `damage_to_the_only_copy_of_a_view_suspends_only_that_view` (limits). The finder's script showed the bug without the fix, and held with it. The test fails on a build from before the fix.
 
 **Not fixed.** A view with history from expired rows keeps its state, and may stop its cohort. Damage to a keyed table's rows, or to a queue, still fails every attempt that reads it.

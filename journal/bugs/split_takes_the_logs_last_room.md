@@ -10,4 +10,4 @@
 
 **Cost.** The split waits with the room that it has taken.
 
-**Test.** `a_split_that_does_not_fit_waits_until_a_table_is_dropped` (limits). The finder's script showed the bug without the fix, and held with it. The test was written with the fix, and not run without it.
+**Test.** `a_split_that_does_not_fit_waits_until_a_table_is_dropped` (limits). The finder's script showed the bug without the fix, and held with it. The test fails on a build from before the fix.

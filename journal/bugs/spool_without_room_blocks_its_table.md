@@ -10,6 +10,6 @@
 
 **Cost.** One call to each of those nodes, from format 5 on. Some loads are refused that would just have fitted.
 
-**Test.** `a_large_insert_commits_only_if_there_is_room_to_apply_it` (limits). The finder's script showed the bug without the fix, and held with it. The test was written with the fix, and not run without it.
+**Test.** [The script](../../scripts/bugs/mended/spool_without_room_blocks_its_table.py), which shows the bug without the fix. `a_large_insert_that_is_refused_gives_its_room_back` (limits) was meant to, but passes without it.
 
 **Not fixed.** Ordinary writes, and the spool's own views, can still take the room afterwards. Its tables then wait for a `DROP` or a larger disk.

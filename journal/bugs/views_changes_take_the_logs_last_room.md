@@ -10,4 +10,4 @@
 
 **Cost.** `53100` comes sooner, by the partitions' unsaved log, which is usually at most 128 MiB each. A group with one full node and one that is away refuses large writes, where they waited. Frames have a new field, so peers' room counts only once the upgrade has finished.
 
-**Test.** `an_administrator_drops_the_views_with_which_a_reader_has_filled_the_disks` (limits), and two tests of proposals in `replication`. The finder's script showed the bug without the fix, and held with it. The test was written with the fix, and not run without it.
+**Test.** `an_administrator_drops_the_views_with_which_a_reader_has_filled_the_disks` (limits), and two tests of proposals in `replication`. The finder's script showed the bug without the fix, and held with it. On a build from before the fix, the test in `limits` had not ended after 170 s, though it takes under a minute.

@@ -107,7 +107,7 @@ async fn a_split_that_does_not_fit_waits_until_a_table_is_dropped() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "it mounts small disks, which takes root"]
-async fn a_large_insert_commits_only_if_there_is_room_to_apply_it() {
+async fn a_large_insert_that_is_refused_gives_its_room_back() {
     let (_cluster, disks, client) = start().await;
     let create = "CREATE TABLE notes (n int, note text); INSERT INTO notes VALUES (0, '')";
     run(&client, &[create, "SET statement_timeout = '3min'"]).await;
