@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Timestamp};
+use crate::{Epoch, Position, Timestamp};
 
 /// A lineage must fit a handshake. A folder that has missed more forks counts as a stranger's.
 const FORKS_KEPT: usize = 24;
@@ -24,6 +24,10 @@ pub struct Lineage {
     pub reached: (Epoch, Timestamp),
     /// The node's folder is an accepted copy, and its cluster has yet to fork.
     pub must_fork: bool,
+    /// It was such a copy, and some of its groups may still lack what the others rest on.
+    pub is_unchecked: bool,
+    /// How far the meta group's log is known to have committed.
+    pub committed: Position,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,6 +41,10 @@ pub enum Fork {
 impl Lineage {
     pub fn id(&self) -> u64 {
         self.id
+    }
+
+    pub fn accept_copy(&mut self) {
+        (self.must_fork, self.is_unchecked) = (true, true);
     }
 
     /// Begins a history under a random id.
@@ -77,7 +85,7 @@ impl Lineage {
         };
         if !is_older {
             let must_fork = self.must_fork && self.copied_at == other.copied_at;
-            *self = Self { must_fork, ..other.clone() };
+            *self = Self { must_fork, is_unchecked: self.is_unchecked, ..other.clone() };
         }
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{ClusterId, Code, GroupId, Lineage, Result, Shelf, codec};
+use tidemark_base::{ClusterId, Code, GroupId, Lineage, Position, Result, Shelf, codec};
 use tidemark_meta::Topology;
 use tidemark_net::Net;
 use tidemark_replication::{Log, Pedigree};
@@ -138,6 +138,7 @@ pub(crate) async fn await_originals(
                 originals.extend((shared > 0).then_some(name));
                 // One that follows an accepted copy is such a copy too.
                 net.change_lineage(|own| {
+                    own.is_unchecked |= folder.lineage.is_unchecked;
                     own.must_fork |=
                         folder.lineage.must_fork && folder.lineage.copied_at == own.copied_at
                 });
@@ -155,6 +156,15 @@ pub(crate) async fn await_originals(
         sleep(LISTENING_FOR).await;
     }
     originals
+}
+
+/// How far some of these nodes, or this one, have heard the meta group's log of this history commit.
+pub(crate) async fn furthest_commit(net: &Net, topology: &Topology) -> Position {
+    let listed = topology.nodes.values().map(|node| node.address.clone());
+    let step = topology.nodes.len().div_ceil(ASKED_BY_A_COPY).max(1);
+    let (folders, own) = (ask_around(net, listed.step_by(step)).await, net.lineage());
+    let heard = folders.iter().map(|(_, it)| &it.lineage).filter(|it| it.id() == own.id());
+    heard.map(|it| it.committed).fold(own.committed, Position::max)
 }
 
 /// The groups that this node would lead alone, though others know that they have grown since.

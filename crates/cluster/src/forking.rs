@@ -1,11 +1,14 @@
 //! A node's part in keeping a cluster's [histories](tidemark_base::Lineage) apart.
 
-use tidemark_base::release::Since;
-use tidemark_base::{Timestamp, env};
+use std::sync::Arc;
+
+use tidemark_base::release::{self, Since};
+use tidemark_base::{Fork, GroupId, Lineage, Position, Timestamp, env};
 use tidemark_meta::{AcceptCopy, Command};
 use tokio::time::sleep;
 
 use crate::Cluster;
+use crate::folder::furthest_commit;
 use crate::heartbeat::REPORT_EVERY;
 
 impl Cluster {
@@ -25,6 +28,45 @@ impl Cluster {
             }
             sleep(REPORT_EVERY).await;
         }
+    }
+
+    /// Copies may be of different times. So a copied replica may lead only if it has all that the rest
+    /// of the cluster knows its group to have committed. A group without one waits for a recovery.
+    pub(crate) async fn check_copy(self: Arc<Self>) {
+        // A recovery may go on from a later epoch than the meta group's. No fork comes until it has.
+        let awaits_fork = || self.net.lineage().must_fork && release::in_force() >= 5;
+        let record = loop {
+            if let Some(known) = self.newest_known().filter(|_| !awaits_fork()) {
+                break known.record.clone();
+            }
+            let committed = furthest_commit(&self.net, &self.topology()).await;
+            self.host.demand(move |group| (group == GroupId::Meta).then_some(committed));
+            sleep(REPORT_EVERY).await;
+        };
+        self.host.demand(move |group| match group {
+            GroupId::Region(id) => Some(record.cut(id).reach()),
+            GroupId::State(id) if id.0 < record.partitions() => {
+                Some(record.staged[id.index()].position)
+            }
+            _ => Some(Position(0)),
+        });
+        while !self.is_caught_up() {
+            sleep(REPORT_EVERY).await;
+        }
+        self.host.demand(|_| Some(Position(0)));
+        self.net.change_lineage(|own| own.is_unchecked = false);
+    }
+
+    /// Takes up the meta leader's history. A node may have connected just before that left its own.
+    pub(crate) fn follow_lineage(&self, heard: &Lineage) {
+        let own = self.net.lineage();
+        if matches!(heard.fork_from(&own), Some(Fork::Copy(_))) && !own.agrees_with(heard) {
+            env::halt(
+                "the cluster has two histories: it has gone back to copies that are older than \
+                 this node's folder",
+            );
+        }
+        self.net.change_lineage(|own| own.follow(heard));
     }
 
     /// Names the nodes that this one has turned away for their history, if there are any.

@@ -218,6 +218,7 @@ impl Cluster {
         from: NodeId,
         report: Report,
     ) -> Result<(News, Option<Arc<Topology>>), Refusal> {
+        let committed = self.host.status(GroupId::Meta).map(|it| it.applied).unwrap_or_default();
         self.as_leader(|state, roster| {
             let is_behind = report.topology_version.is_some_and(|it| it < state.topology.version);
             if !report.taken_bytes.is_empty() {
@@ -236,6 +237,8 @@ impl Cluster {
             });
             let (_, down, horizon) = roster.digest.insert(digest).clone();
             let may_succeed = state.topology.replicas(GroupId::Meta).contains(&from);
+            let mut lineage = state.lineage();
+            lineage.committed = committed;
             let news = News {
                 topology_version: state.topology.version,
                 epoch: state.epochs.current().epoch,
@@ -246,7 +249,7 @@ impl Cluster {
                 resting: roster.resting.clone(),
                 shunned: roster.shunned.clone(),
                 horizon,
-                lineage: state.lineage(),
+                lineage,
                 predecessors: match (NodeId(1)..from).contains(&state.recovering.newest_node) {
                     true => state.recovering.given_up.clone(),
                     false => Vec::new(),

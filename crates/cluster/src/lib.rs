@@ -134,7 +134,7 @@ impl Cluster {
         release::adopt(topology.format);
         // Whoever founds a cluster on copies has accepted them.
         if config.is_copy && admission.founding.is_some() {
-            net.change_lineage(|own| own.must_fork = true);
+            net.change_lineage(tidemark_base::Lineage::accept_copy);
         } else if config.is_copy {
             seeds.extend(folder::await_originals(&net, &*log, identity, &topology, &seeds).await);
         }
@@ -205,6 +205,9 @@ impl Cluster {
         tokio::spawn(cluster.clone().keep_reporting());
         tokio::spawn(cluster.clone().keep_following());
         tokio::spawn(cluster.clone().keep_healing());
+        if cluster.net.lineage().is_unchecked {
+            tokio::spawn(cluster.clone().check_copy());
+        }
         tokio::spawn(cluster.clone().keep_renewing());
         tokio::spawn(cluster.clone().keep_in_zone(config.zone));
         tokio::spawn(cluster.replicas.clone().keep_saving_meta());

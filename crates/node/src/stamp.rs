@@ -68,7 +68,7 @@ fn renew(dir: &Path, lineage: &Lineage) -> io::Result<()> {
 /// Makes a copy an original, though the original may still be in use.
 pub fn accept(dir: &Path) -> io::Result<()> {
     let mut lineage = lineage(dir);
-    lineage.must_fork = true;
+    lineage.accept_copy();
     suspect(dir)?;
     renew(dir, &lineage)
 }
@@ -110,7 +110,8 @@ pub(crate) async fn keep_renewing(node: Weak<Node>) {
     while let Some((stamp, net)) = node.upgrade().map(|it| (it.stamp.clone(), it.net.clone())) {
         let heard = net.lineage();
         // A fork does not wait, nor does the first epoch after an outage.
-        let is_far = heard.id() != saved.id() || heard.reached.1 > saved.reached.1 + RENEW_EVERY;
+        let is_far = (heard.id(), heard.is_unchecked) != (saved.id(), saved.is_unchecked)
+            || heard.reached.1 > saved.reached.1 + RENEW_EVERY;
         if is_far || tried_at.elapsed() >= RENEW_EVERY {
             if let Err(error) = env::blocking(move || stamp.renew(&net)).await {
                 tracing::debug!(%error, "cannot stamp the folder");

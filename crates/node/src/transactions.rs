@@ -283,6 +283,12 @@ impl OpenTransaction {
             }
         }
         views.retain(|view| drafted.get(*view).is_ok());
+        // The regions have heard of every other `ALTER`. By that a recovery tells if one is lost.
+        for table in after.live().filter(|it| !it.is_view()) {
+            let retentions = [before, drafted].map(|it| it.get(table.id).map(|it| it.retention));
+            altered
+                .extend(matches!(retentions, [Ok(old), Ok(new)] if old != new).then_some(table.id));
+        }
         dropped.retain(|id| before.get(*id).is_ok_and(|it| !it.is_view()));
         if !dropped.is_empty() {
             self.node.fence(dropped).await?;

@@ -1,5 +1,6 @@
 //! What the replicas of one node share, and the effects that they ask for.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -35,6 +36,8 @@ pub(crate) struct Context {
     pub caught_up_ticks: u32,
     /// A voter that is merely silent keeps its vote for this long.
     pub write_off_ticks: u32,
+    /// How far each replica of an accepted copy must reach to campaign.
+    pub demanded: BTreeMap<GroupId, u64>,
     last_number: u64,
     pub writes: Vec<(Write, Ticket)>,
     /// That of the most pressing of `writes`.
@@ -75,6 +78,7 @@ impl Context {
             transfers: 0,
             moves_left: 0,
             caught_up_ticks: 0,
+            demanded: BTreeMap::new(),
             write_off_ticks: u32::MAX,
             last_number: 0,
             writes: Vec::new(),

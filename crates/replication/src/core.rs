@@ -405,6 +405,7 @@ impl Core {
             Some(Some(leader)) => format!("{group} has a leader, on node {}", leader.node),
             Some(None) => {
                 tracing::warn!(%group, "going on alone, on an operator's word");
+                self.context.demanded.remove(&group);
                 let closed = Closed { life: None, ..self.close(group) };
                 return self.begin(group, Change::Force { closed, revival }, Some(done));
             }

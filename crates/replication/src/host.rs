@@ -58,6 +58,7 @@ impl Host {
         let (node, mut opening) = (net.node_id(), Vec::new());
         // The core must know every stored replica before a message could replace it by an empty one.
         let mut core = Core::new(node, log.limits());
+        let is_unchecked = net.lineage().is_unchecked;
         for Stored { group, record, positions } in log.stored() {
             let record: Record = match codec::decode(&record) {
                 Err(error) if error.code == Code::CORRUPTED => {
@@ -76,6 +77,9 @@ impl Host {
                     .error(format!("this log belongs to node {owner}, not to node {node}")));
             }
             let (done, opened) = oneshot::channel();
+            if is_unchecked && !record.is_removed {
+                core.context.demanded.insert(group, u64::MAX);
+            }
             core.reopen(group, record, positions, done);
             opening.push(async { opened.await.unwrap_or_else(|_| Err(stopped())) });
         }
@@ -274,6 +278,16 @@ impl Host {
     /// until a full replica can have it, whatever is told later.
     pub fn set_stand_in(&self, group: GroupId, stand_in: Option<StandIn>) {
         self.0.inbox.post(move |driver| driver.core.set_stand_in(group, stand_in));
+    }
+
+    /// The replicas of an unchecked copy do not campaign until they are told how far their logs must
+    /// reach for that. `None` leaves a group as it is.
+    pub fn demand(&self, least: impl Fn(GroupId) -> Option<Position> + Send + 'static) {
+        self.0.inbox.post(move |driver| {
+            for (group, position) in &mut driver.core.context.demanded {
+                *position = least(*group).map_or(*position, |it| it.0);
+            }
+        });
     }
 
     /// Says how many regions are in use. [`Self::is_caught_up`] leaves the others out.

@@ -790,6 +790,7 @@ async fn a_table_is_fenced_if_only_its_regions_know_that_it_was_altered() {
         "ALTER COLUMN v DROP NOT NULL",
         "ALTER COLUMN v SET DEFAULT 'x'",
         "DROP CONSTRAINT filled",
+        "SET (retention = '10 years')",
     ];
     let creations = Vec::from_iter((0..=changes.len()).map(|n| {
         format!(

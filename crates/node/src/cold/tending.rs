@@ -279,7 +279,13 @@ impl Visit {
         loop {
             let next = move |it: Self| plan.next_object(&it.region).map(|object| (object, plan));
             let (object, rest) = self.off_thread(next).await?;
-            let Some((url, contents)) = object else { return self.log(rest.finish()).await };
+            let Some((url, contents)) = object else {
+                // The store's mount may have gone since it was checked.
+                if let Some(url) = written.last() {
+                    self.check_shared(store_of(url)).await?;
+                }
+                return self.log(rest.finish()).await;
+            };
             let _memory = self.node.budgets.queries.charge(contents.len());
             self.node.replicas.cache.stores.put(written.push_mut(url), contents).await?;
             plan = rest;

@@ -403,6 +403,8 @@ impl Node {
         doubted.extend(sifted.standing.iter().flat_map(|write| &write.edited));
         doubted.extend(survivors.doubted_after(kept.epoch, &catalog));
         doubted.extend(earlier.spooled_tables().chain(catalog.spooled_tables()));
+        // Their `ALTER` may have committed in a lost epoch.
+        doubted.extend(catalog.transactions.open.values().flat_map(|it| &it.replaces));
         // Their definitions stay, though the rows of the same transactions may be lost.
         doubted.extend(tables(&catalog).filter(|it| redefined.contains(&it.name)).map(|it| it.id));
         let has_no_table = |it: &Salvage| it.dropped.is_empty() && it.widths.is_empty();

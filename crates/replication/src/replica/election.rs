@@ -44,6 +44,8 @@ const UNWANTED_TICKS: u32 = 30;
 const FOUNDING_POSITION: u64 = 1;
 const LOST_MAJORITY: &str = "most of its replicas have come back empty, so saved writes may be \
     lost; `tidemark recover --accept-data-loss` goes on with what is left";
+const TOO_OLD: &str = "this replica is a copy that lacks saved writes; if no other has them, \
+    `tidemark recover --accept-data-loss` goes on with what is left";
 
 #[derive(Default)]
 pub(super) struct Election {
@@ -167,12 +169,17 @@ impl Replica {
         let log = &self.raft().raft_log;
         if self.membership.is_voter(self.id)
             && self.may_campaign()
+            && !self.is_too_old(context)
             && log.persisted == log.last_index()
             && context.links.own.unsynced_ticks < DISK_STUCK_TICKS
         {
             self.node.campaign().expect("the library refuses only proposals");
             self.note_role(context);
         }
+    }
+
+    fn is_too_old(&self, context: &Context) -> bool {
+        context.demanded.get(&self.group).is_some_and(|least| self.last_position() < *least)
     }
 
     pub(super) fn on_campaign(&mut self, envelope: Envelope, context: &mut Context) {
@@ -307,6 +314,9 @@ impl Replica {
             let why =
                 "this replica has fetched only a part of its log, and no leader has reached it";
             return Some(why.into());
+        }
+        if self.is_too_old(context) && context.demanded[&self.group] < u64::MAX {
+            return Some(TOO_OLD.into());
         }
         if self.election.has_lost_majority {
             return Some(LOST_MAJORITY.into());

@@ -1,10 +1,11 @@
 //! Each stream's objects, as the log has them. This is a part of the tail.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Epoch, Position, RelationId, Result, Set, Timestamp};
+use tidemark_base::{Code, Epoch, Position, RelationId, Result, Set, Timestamp, release};
 
 use super::naming::Naming;
 use super::object::{ColdPiece, Name, Object};
@@ -17,6 +18,8 @@ use crate::tail::Tail;
 
 /// One step removes or forgets at most this many objects, which bounds its entry.
 pub(super) const MAX_NAMES: usize = 1000;
+/// An upload that was given up may still arrive, so its names are deleted several times.
+const SWEPT_AGAIN_AFTER_S: [u64; 4] = [30, 120, 600, 3600];
 
 /// Cloned on each change, so that readers need no lock.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -137,6 +140,13 @@ impl Tail {
         let enrolled = || ColdStream { enrolled_at: self.applied, ..ColdStream::default() };
         let mut cold = self.cold.remove(&stream).unwrap_or_else(enrolled);
         cold.version = self.applied;
+        let added = if let Step::Replace(it) = &step { &it.added[..] } else { &[] };
+        let is_new = !release::replays_before(5);
+        if is_new && !added.iter().any(|it| cold.announced.contains(&it.name)) {
+            for after in SWEPT_AGAIN_AFTER_S.map(Duration::from_secs) {
+                cold.loose.extend(cold.announced.iter().map(|name| (*name, at + after)));
+            }
+        }
         cold.loose.extend(cold.announced.drain(..).map(|name| (name, at)));
         match step {
             Step::Begin { folder, ids, promised } => {
@@ -149,7 +159,7 @@ impl Tail {
             }
             Step::Forget(names) => {
                 let names = Set::from_iter(names);
-                cold.loose.retain(|(name, _)| !names.contains(name));
+                cold.loose.retain(|(name, since)| !names.contains(name) || is_new && *since > at);
             }
         }
         cold.doubted_from = None;
@@ -243,7 +253,8 @@ impl Region {
         let is_due = |(name, since): &&(Name, Timestamp)| {
             *since < before && is_owned(&list.folders[name.folder as usize])
         };
-        let names: Vec<_> = loose.iter().filter(is_due).map(|it| it.0).take(MAX_NAMES).collect();
+        let (due, mut seen) = (loose.iter().filter(is_due).map(|it| it.0), Set::default());
+        let names: Vec<_> = due.filter(|name| seen.insert(*name)).take(MAX_NAMES).collect();
         let is_over =
             contents.tail.dropped.contains(&stream) && loose.is_empty() && list.objects.len() == 0;
         // Names that are still announced are of an upload that has failed. Any step frees them.

@@ -253,6 +253,52 @@ async fn a_copy_that_is_written_over_a_killed_nodes_folder_waits() {
     await_log(&cluster, 0, "--accept-copy").await;
 }
 
+/// Three nodes of six go back to copies, and have all replicas of some groups between them.
+async fn recover_from_uneven_copies(old: [usize; 3]) {
+    let mut cluster =
+        Cluster::start(&["--nodes", "6", "--regions", "6", "--partitions", "6"]).await;
+    let all = Vec::from_iter(0..6);
+    let write = async |cluster: &Cluster, x: u32| {
+        let client = cluster.connect(0).await;
+        for producer in 0..60 {
+            let sql = format!("SET write_id = 'p{producer}:{x}'; INSERT INTO t VALUES ({x})");
+            eventually("a write", async || client.batch_execute(&sql).await.ok()).await;
+        }
+        eventually("an epoch", async || client.batch_execute("FLUSH").await.ok()).await;
+    };
+    run(&cluster, 0, "CREATE TABLE t (x int)").await;
+    run(&cluster, 0, "CREATE MATERIALIZED VIEW v AS SELECT sum(x) FROM t").await;
+    write(&cluster, 1).await;
+    cluster.stop(Signal::SIGINT);
+    let copies = old.map(|index| copy_of(&cluster, index));
+    cluster.reopen().await;
+    write(&cluster, 100).await;
+    cluster.stop(Signal::SIGINT);
+    all.iter().filter(|it| !old.contains(it)).for_each(|index| cluster.restart(*index));
+    for (index, copy) in old.into_iter().zip(copies) {
+        cluster.nodes[index].argv.push("--accept-copy".into());
+        start_on(&mut cluster, index, Some(&copy));
+    }
+    for node in &cluster.nodes {
+        eventually("a login", async || connect(&node.sql).await.ok()).await;
+    }
+    let done = cluster.command(&["recover", "--accept-data-loss"]);
+    assert!(String::from_utf8_lossy(&done.stdout).contains("being rebuilt"), "{done:?}");
+    write(&cluster, 100).await;
+    let (client, sums) = (cluster.connect(5).await, "SELECT sum(x), (TABLE v) FROM t");
+    assert_eq!(eventually(sums, async || rows(&client, sums).await.ok()).await, ["6060 6060"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn accepted_copies_of_the_meta_group_that_are_older_than_the_rest_wait_for_recover() {
+    recover_from_uneven_copies([0, 1, 2]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn accepted_copies_of_a_region_that_are_older_than_the_rest_wait_for_recover() {
+    recover_from_uneven_copies([3, 4, 5]).await;
+}
+
 /// As one of an earlier release, it cannot say which history it has. Its terms must tell.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_original_without_a_stamp_is_not_mixed_with_accepted_copies() {
