@@ -45,6 +45,8 @@ with Cluster(sys.argv[1], init=("--regions", "1", "--partitions", "3")) as clust
     restart(empty)
     if not CONTROL:
         assert ask(cluster.connect(1), setting).startswith("ERROR 22023")
+        # The release before left this behind.
+        (empty / "cold/tidemark-cold-store").write_text("stray")
     time.sleep(14)
     restart(share)
     run(db, "DROP TABLE readings")

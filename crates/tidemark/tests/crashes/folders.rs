@@ -36,6 +36,14 @@ async fn run(cluster: &Cluster, index: usize, sql: &str) -> Vec<String> {
     rows(&cluster.connect(index).await, sql).await.unwrap()
 }
 
+/// Returns the first node's old one.
+async fn await_new_stamp(cluster: &Cluster) -> Vec<u8> {
+    let read = || fs::read(cluster.nodes[0].dir.join("stamp")).unwrap();
+    let old = read();
+    eventually("a new stamp", async || (read() != old).then_some(())).await;
+    old
+}
+
 fn init(cluster: &Cluster) -> Result<(), String> {
     let output = cluster.command(&["init", "--nodes=1", "--regions", "2", "--partitions", "1"]);
     let said = String::from_utf8(output.stderr).unwrap();
@@ -244,11 +252,9 @@ async fn up_opens_a_copy_of_all_its_nodes_and_they_restart_as_originals() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_copy_that_is_written_over_a_killed_nodes_folder_waits() {
     let mut cluster = Cluster::start(&["--nodes", "1"]).await;
-    let stamp = cluster.nodes[0].dir.join("stamp");
-    let old = fs::read(&stamp).unwrap();
-    eventually("a new stamp", async || (fs::read(&stamp).unwrap() != old).then_some(())).await;
+    let old = await_new_stamp(&cluster).await;
     cluster.kill(&[0]).await;
-    fs::write(stamp, old).unwrap();
+    fs::write(cluster.nodes[0].dir.join("stamp"), old).unwrap();
     cluster.restart(0);
     await_log(&cluster, 0, "--accept-copy").await;
 }
@@ -257,7 +263,6 @@ async fn a_copy_that_is_written_over_a_killed_nodes_folder_waits() {
 async fn recover_from_uneven_copies(old: [usize; 3]) {
     let mut cluster =
         Cluster::start(&["--nodes", "6", "--regions", "6", "--partitions", "6"]).await;
-    let all = Vec::from_iter(0..6);
     let write = async |cluster: &Cluster, x: u32| {
         let client = cluster.connect(0).await;
         for producer in 0..60 {
@@ -273,8 +278,12 @@ async fn recover_from_uneven_copies(old: [usize; 3]) {
     let copies = old.map(|index| copy_of(&cluster, index));
     cluster.reopen().await;
     write(&cluster, 100).await;
+    // By then every node has heard of those epochs.
+    for _ in 0..2 {
+        await_new_stamp(&cluster).await;
+    }
     cluster.stop(Signal::SIGINT);
-    all.iter().filter(|it| !old.contains(it)).for_each(|index| cluster.restart(*index));
+    cluster.restart_survivors(&Vec::from_iter((0..6).filter(|it| !old.contains(it)))).await;
     for (index, copy) in old.into_iter().zip(copies) {
         cluster.nodes[index].argv.push("--accept-copy".into());
         start_on(&mut cluster, index, Some(&copy));
@@ -286,6 +295,7 @@ async fn recover_from_uneven_copies(old: [usize; 3]) {
     assert!(String::from_utf8_lossy(&done.stdout).contains("being rebuilt"), "{done:?}");
     write(&cluster, 100).await;
     let (client, sums) = (cluster.connect(5).await, "SELECT sum(x), (TABLE v) FROM t");
+    client.batch_execute("SET read_fenced = on").await.unwrap();
     assert_eq!(eventually(sums, async || rows(&client, sums).await.ok()).await, ["6060 6060"]);
 }
 

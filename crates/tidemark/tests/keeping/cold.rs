@@ -505,6 +505,12 @@ async fn the_marker_of_a_refused_setting_does_not_pass_for_the_store() {
         let error = cluster.connect(index).await.batch_execute(set).await.unwrap_err();
         assert_eq!(error.code().unwrap().code(), "22023");
     }
+    // The release before left these behind, and so may a node that is killed.
+    for (index, folder) in own.iter().enumerate() {
+        let marker = folder.path().join("cold/tidemark-cold-store");
+        assert!(!marker.exists());
+        fs::write(marker, index.to_string()).unwrap();
+    }
     let client = mount(&mut cluster, [&store; 3]).await;
     run(&client, set).await;
     run(&client, "ALTER SYSTEM SET epoch_history = '1s'").await;

@@ -1,0 +1,58 @@
+# A cluster that goes back
+
+## The problem
+
+`--accept-copy`, `recover` and a restore each go on from an earlier state. The cluster kept its id, and counted terms, positions and epochs on from there.
+So everything that takes those for names took two histories for one: Raft's log matching, a subscriber's `AFTER EPOCH`, a sink's last record, and a destination of backups.
+Independent tests, run by models, showed eight such bugs. In the worst, one query gave 21 rows of one history and 9 of the other.
+
+## The rule
+
+**Going back begins a new history, which shares no name with the one it leaves.**
+
+- The meta group gives it a random id, and notes where it left the old one. Each node keeps that `Lineage` in its stamp, with the newest epoch that it has heard of,
+  and shows it in every handshake. Two nodes talk only if one's past is a part of the other's.
+- Copies leave at an epoch. A recovery leaves at a time of day, since the operator gives up all that the lost nodes had until then.
+- Epochs leap to the milliseconds since 2026, within their era, and the earlier ones are forgotten.
+- A copy may be a clone. So it also suspends its sinks, has another name in backups, and leaves the cold store alone.
+- A copied replica may lead only if its log reaches what the rest of the cluster knows to be committed. Otherwise its group waits for `recover`.
+
+No epoch commits on accepted copies before the fork, so the last shared epoch is exact.
+
+## Options
+
+Only the chosen design was built. The others were judged by reading the code.
+
+| option | verdict |
+|---|---|
+| Skip terms, and let Raft's dispute tell | Kept as a second guard, for folders without a lineage. Alone, it lets a checkpoint overwrite the other side, group by group. |
+| Run `recover` for every accepted copy | A plain move could fence tables or rebuild views, and a slow node would be given up. |
+| A new era, as after `recover` | Every region must log a rewind for that, and two copies would get the same one. |
+| A random first epoch | A topic's consumers would see numbers go back. |
+| A new cluster id | Nodes accept one by one, and must agree on it before they can talk. Cold objects are filed under it. |
+| Refuse every node that `recover` gave up | Most have only been down, and rejoin by themselves. |
+| Let a copy go on in a destination whose newest backup it shares | The clone may come first, and prune the original's backups. |
+
+## Wrong guesses
+
+- We took the fork for enough. Our own try with copies of three nodes of six then left [a region behind its epochs](bugs/uneven_copies_leave_a_region_behind.md).
+- We meant to fence every table with a write from a later catalog than the recovered one. Catalogs change for many reasons, so that would often have fenced all streams.
+  Each node now saves the catalog, and the regions' note of each `ALTER` covers the rest.
+
+## What no server can tell
+
+Two nodes that were given up, and start while the third is away, have the bytes and get the messages of a plain restart. They must serve. They stop when they meet the third, with their folders whole.
+No message links their writes to the recovery, so only clocks can say which came first. If the survivors' clocks were ahead, writes of that long after the recovery count as given up.
+
+Likewise no survivor can know of a `REVOKE` that came while all survivors were down. `recover` says so whenever it revives the meta group.
+
+## What is left
+
+- A fork needs format 5. During an upgrade a copy has only the skipped terms, its stopped sinks and its name in backups, and a recovery does not fork.
+- A stamp is up to 2 s behind after a kill. An original that ran no longer than that after its copy meets only the guard of terms.
+- A snapshot that only the cold tier notices does not fork, since that suspicion can fall on the original too.
+
+## Cost
+
+A node syncs a small file and its folder every 2 s, and writes the catalog when that changes, at up to 1 MB/s. So every folder has the roles' hashes and the connectors' secrets.
+A report's answer grows by about 25 bytes, and by 20 for each fork. After a plain move, the operator resumes the sinks, sets `cold_store` again and starts a new series of backups.
