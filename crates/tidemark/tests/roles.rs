@@ -393,3 +393,22 @@ async fn only_a_views_owner_may_truncate_away_its_history_from_other_tables() {
     ann.batch_execute(truncate).await.unwrap();
     assert_eq!(rows(&admin, "FLUSH; TABLE joint").await.unwrap(), ["2"]);
 }
+
+#[tokio::test]
+async fn a_view_that_is_created_before_a_truncation_commits_keeps_its_history() {
+    let (cluster, admin) = with_ann("1").await;
+    let ann = ann(&cluster.nodes[0]).await;
+    admin.batch_execute("GRANT TRUNCATE ON t TO ann").await.unwrap();
+    ann.batch_execute("BEGIN; TRUNCATE t WITH (forget_expired)").await.unwrap();
+    for sql in [
+        "CREATE TABLE s (ts timestamptz, a int) WITH (time_column = 'ts', retention = '1 day')",
+        "CREATE MATERIALIZED VIEW joint AS
+            SELECT sum(a) FROM (SELECT a FROM s UNION ALL SELECT 0 * a FROM t) x",
+        "INSERT INTO s VALUES ('2001-01-01', 100), (now(), 2); INSERT INTO t VALUES (30); FLUSH",
+    ] {
+        admin.batch_execute(sql).await.unwrap();
+    }
+    let outcome = ann.batch_execute("COMMIT").await;
+    assert_eq!(rows(&admin, "FLUSH; TABLE joint").await.unwrap(), ["102"]);
+    assert_denied(outcome);
+}

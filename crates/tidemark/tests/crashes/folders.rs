@@ -292,7 +292,7 @@ async fn recover_from_uneven_copies(old: [usize; 3]) {
         eventually("a login", async || connect(&node.sql).await.ok()).await;
     }
     let done = cluster.command(&["recover", "--accept-data-loss"]);
-    assert!(String::from_utf8_lossy(&done.stdout).contains("being rebuilt"), "{done:?}");
+    assert!(String::from_utf8_lossy(&done.stdout).contains("groups now go on"), "{done:?}");
     write(&cluster, 100).await;
     let (client, sums) = (cluster.connect(5).await, "SELECT sum(x), (TABLE v) FROM t");
     client.batch_execute("SET read_fenced = on").await.unwrap();
