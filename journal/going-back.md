@@ -42,13 +42,14 @@ Only the chosen design was built. The others were judged by reading the code.
 ## What no server can tell
 
 Two nodes that were given up, and start while the third is away, have the bytes and get the messages of a plain restart. They must serve. They stop when they meet the third, with their folders whole.
-No message links their writes to the recovery, so only clocks can say which came first. If the survivors' clocks were ahead, writes of that long after the recovery count as given up.
+No message links their writes to the recovery, so only clocks can say which came first.
 
 Likewise no survivor can know of a `REVOKE` that came while all survivors were down. `recover` says so whenever it revives the meta group.
 
 ## What is left
 
-- A fork needs format 5. During an upgrade a copy has only the skipped terms, its stopped sinks and its name in backups, and a recovery does not fork.
+- A fork needs format 5. During an upgrade a copy has only the skipped terms, its suspended sinks and its name in backups, and [a recovery does not fork](../scripts/bugs/open/recover_during_upgrade_hides_two_histories.py).
+- If the survivors' clocks were ahead, [writes of that long after the recovery count as given up](../scripts/bugs/open/fast_clock_at_recover_hides_two_histories.py). If they were behind, a node that has not served since may exit, and need an empty folder. Comparing the two clocks in the handshake was not tried.
 - A stamp is up to 2 s behind after a kill. An original that ran no longer than that after its copy meets only the guard of terms.
 - A snapshot that only the cold tier notices does not fork, since that suspicion can fall on the original too.
 

@@ -28,6 +28,10 @@ pub struct Lineage {
     pub is_unchecked: bool,
     /// How far the meta group's log is known to have committed.
     pub committed: Position,
+    /// Tells a copy's backups from its original's.
+    pub name: u64,
+    /// The fork awaits the end of an upgrade, so the node has suspended the sinks without it.
+    pub forks_late: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,7 +48,7 @@ impl Lineage {
     }
 
     pub fn accept_copy(&mut self) {
-        (self.must_fork, self.is_unchecked) = (true, true);
+        (self.must_fork, self.is_unchecked, self.forks_late) = (true, true, false);
     }
 
     /// Begins a history under a random id.
@@ -74,18 +78,24 @@ impl Lineage {
 
     /// Whether this side has gone on after a recovery on the other gave it up.
     pub fn was_given_up_by(&self, other: &Self) -> bool {
-        matches!(other.fork_from(self), Some(Fork::Recovery(_))) && !other.covers(self)
+        let copied = self.forks.iter().filter(|(_, at)| matches!(at, Fork::Copy(_)));
+        let is_recovered = |id| {
+            other.forks.iter().any(|it| matches!(it, (left, Fork::Recovery(_)) if *left == id))
+        };
+        copied.map(|it| it.0).chain([self.id]).any(is_recovered) && !self.agrees_with(other)
     }
 
-    /// Takes up what another node of the same cluster has, unless that is older.
+    /// Takes up what another node of the same cluster has, unless that is older. A meta leader that is
+    /// no copy shows that the cluster has not gone back.
     pub fn follow(&mut self, other: &Self) {
         let is_older = match self.id == other.id {
             true => other.reached < self.reached,
             false => self.fork_from(other).is_some() || *other == Self::default(),
         };
         if !is_older {
-            let must_fork = self.must_fork && self.copied_at == other.copied_at;
-            *self = Self { must_fork, is_unchecked: self.is_unchecked, ..other.clone() };
+            let must_fork = self.must_fork && other.must_fork && self.copied_at == other.copied_at;
+            let (is_unchecked, forks_late) = (self.is_unchecked, self.forks_late && must_fork);
+            *self = Self { must_fork, is_unchecked, forks_late, ..other.clone() };
         }
     }
 }
@@ -146,6 +156,7 @@ mod tests {
     fn a_copy_must_fork_until_it_hears_of_copies_being_accepted_and_never_follows_back() {
         let first = Lineage { reached: (Epoch(5), Timestamp(5)), ..Lineage::default() };
         let (mut own, mut leader) = (Lineage { must_fork: true, ..first.clone() }, first.clone());
+        leader.must_fork = true;
         leader.fork(1, Fork::Recovery(Timestamp(6)));
         own.follow(&leader);
         assert!(own.must_fork && own.id == 1);
@@ -153,7 +164,7 @@ mod tests {
         leader.copied_at = Epoch(99);
         for heard in [&leader, &first, &Lineage::default()] {
             own.follow(heard);
-            assert_eq!(own, leader);
+            assert_eq!(own, Lineage { must_fork: false, ..leader.clone() });
         }
     }
 }

@@ -12,15 +12,20 @@ use crate::folder::furthest_commit;
 use crate::heartbeat::REPORT_EVERY;
 
 impl Cluster {
-    /// If this node's folder is an accepted copy, has the cluster fork, and waits to hear of that.
-    /// It waits for the end of an upgrade too.
+    /// If this node's folder is an accepted copy, waits until the meta leader has forked or is no copy.
+    /// That needs the end of an upgrade.
     pub async fn fork_if_copied(&self) {
         while let lineage = self.net.lineage()
             && lineage.must_fork
         {
-            if let Ok(since) = Since::require("a history of its own") {
+            if let Ok(since) = Since::require("a history of its own")
+                && self.meta_term().is_ok()
+            {
                 let (copied_at, id, now) = (lineage.copied_at, env::random(), Timestamp::now());
-                let command = Command::AcceptCopy(AcceptCopy { copied_at, id, now }, since);
+                let command = Command::AcceptCopy(
+                    AcceptCopy { copied_at, id, now, is_late: lineage.forks_late },
+                    since,
+                );
                 if let Err(error) = self.command(&command).await {
                     tracing::debug!(%error, "the copies cannot be accepted yet");
                 }
@@ -66,7 +71,10 @@ impl Cluster {
                  this node's folder",
             );
         }
-        self.net.change_lineage(|own| own.follow(heard));
+        // Until an upgrade is finished, the leader says nothing of it.
+        if *heard != Lineage::default() {
+            self.net.change_lineage(|own| own.follow(heard));
+        }
     }
 
     /// Names the nodes that this one has turned away for their history, if there are any.

@@ -238,7 +238,7 @@ impl Cluster {
             let (_, down, horizon) = roster.digest.insert(digest).clone();
             let may_succeed = state.topology.replicas(GroupId::Meta).contains(&from);
             let mut lineage = state.lineage();
-            lineage.committed = committed;
+            (lineage.committed, lineage.must_fork) = (committed, self.net.lineage().must_fork);
             let news = News {
                 topology_version: state.topology.version,
                 epoch: state.epochs.current().epoch,

@@ -9,11 +9,13 @@ use crate::MetaState;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct AcceptCopy {
-    /// As in the copy's lineage. Every node asks, and only the first is obeyed.
+    /// As in the copy's lineage. It makes a repeat harmless.
     pub copied_at: Epoch,
     /// Random.
     pub id: u64,
     pub now: Timestamp,
+    /// The copy has long suspended its sinks, and has had the next name in backups.
+    pub is_late: bool,
 }
 
 impl MetaState {
@@ -23,16 +25,18 @@ impl MetaState {
         lineage
     }
 
-    pub(crate) fn accept_copy(&mut self, AcceptCopy { copied_at, id, now }: AcceptCopy) {
+    pub(crate) fn accept_copy(&mut self, AcceptCopy { copied_at, id, now, is_late }: AcceptCopy) {
         if copied_at != self.recovering.lineage.copied_at {
             return;
         }
         self.roll_back_trial();
         self.recovering.lineage.fork(id, Fork::Copy(self.epochs.current().epoch));
         self.epochs.leap(now);
-        self.recovering.lineage.copied_at = self.epochs.current().epoch;
+        let lineage = &mut self.recovering.lineage;
+        lineage.copied_at = self.epochs.current().epoch;
+        lineage.name = if is_late { lineage.name + 1 } else { id >> 1 };
         // The original may still be writing to their topics.
-        if self.catalog().sinks.values().any(|sink| !sink.is_suspended) {
+        if !is_late && self.catalog().sinks.values().any(|sink| !sink.is_suspended) {
             self.amend(|catalog, _| {
                 catalog.sinks.values_mut().for_each(|sink| Arc::make_mut(sink).is_suspended = true)
             });

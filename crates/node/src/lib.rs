@@ -316,6 +316,8 @@ impl Node {
             if tidemark_base::release::in_force() >= 5 {
                 self.phase.send_replace(Phase::Open);
                 _ = forking.await;
+            } else {
+                tokio::spawn(self.clone().suspend_copied_sinks());
             }
         }
         let (replicas, budgets) = (self.replicas.clone(), self.budgets.clone());

@@ -10,11 +10,12 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use tidemark_base::{ClusterId, Code, Lineage, Result, codec, env, fs};
+use tidemark_catalog::{Sink, SinkChange};
 use tidemark_net::Net;
 use tokio::time::{Instant, sleep};
 
@@ -125,14 +126,32 @@ pub(crate) async fn keep_renewing(node: Weak<Node>) {
 impl Node {
     /// What backups know this cluster by. A copy has another name than its original.
     pub(crate) fn name_in_backups(&self) -> Result<ClusterId> {
-        let Lineage { copied_at, must_fork, .. } = self.net.lineage();
-        Ok(ClusterId(self.cluster()?.cluster_id().0 ^ (copied_at.0 + u64::from(must_fork))))
+        let Lineage { name, must_fork, .. } = self.net.lineage();
+        Ok(ClusterId(self.cluster()?.cluster_id().0 ^ (name + u64::from(must_fork))))
+    }
+
+    /// Does a part of a fork's work, for a copy that cannot fork until its upgrade is finished.
+    pub(crate) async fn suspend_copied_sinks(self: Arc<Self>) {
+        let suspend = || async {
+            for old in self.flush().await?.catalog.sinks.values().filter(|it| !it.is_suspended) {
+                let new = Some(Arc::new(Sink { is_suspended: true, ..Sink::clone(old) }));
+                let (name, old) = (old.name.clone(), Some(old.clone()));
+                self.change_sink(SinkChange { name, old, new }).await?;
+            }
+            Result::<()>::Ok(())
+        };
+        while let Lineage { must_fork: true, forks_late: false, .. } = self.net.lineage() {
+            match suspend().await {
+                Ok(()) => self.net.change_lineage(|own| own.forks_late = true),
+                Err(_) => sleep(POLL).await,
+            }
+        }
     }
 
     /// Fails while the current epoch is still a copy of the original's, in whose catalog sinks run.
     pub fn check_own_history(&self) -> Result<()> {
-        let Lineage { copied_at, must_fork, .. } = self.net.lineage();
-        match must_fork || self.known_epoch() <= Some(copied_at) {
+        let Lineage { copied_at, must_fork, forks_late, .. } = self.net.lineage();
+        match must_fork && !forks_late || self.known_epoch() <= Some(copied_at) {
             true => {
                 Err(Code::RETRY.error("this cluster is a copy, and its sinks will be suspended"))
             }

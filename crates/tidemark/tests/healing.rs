@@ -764,17 +764,10 @@ async fn doom_a_region(before: &[&str]) -> (Cluster, String) {
     (cluster, doomed)
 }
 
-/// Leaves stopped nodes as if the outage had come before they could save the newest catalog.
-fn forget_catalogs(cluster: &Cluster, indexes: &[usize]) {
-    for index in indexes {
-        std::fs::write(cluster.nodes[*index].dir.join("catalog"), []).unwrap();
-    }
-}
-
 /// Stops all seven nodes, so that none remembers the last epochs, and recovers without the second and third.
 async fn recover_after_an_outage(cluster: &mut Cluster) -> String {
     cluster.kill(&[1, 2, 3, 4, 5, 6]).await;
-    forget_catalogs(cluster, &[0, 3, 4, 5, 6]);
+    cluster.forget_catalogs(&[0, 3, 4, 5, 6]);
     cluster.restart_survivors(&[0, 3, 4, 5, 6]).await;
     recover(cluster)
 }

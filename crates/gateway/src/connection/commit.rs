@@ -208,6 +208,12 @@ impl Connection {
             let own: BTreeSet<_> = spool.tables().map(|it| it.id).collect();
             node.await_spools(|it| it.tables.values().any(|id| own.contains(id))).await?;
         }
+        // Views may have been created since a `TRUNCATE` ran.
+        for change in draft.definitions().changes {
+            if let Change::Truncate(tables) = change {
+                Box::pin(self.authorize_forgetting(tables.into_iter().collect())).await?;
+            }
+        }
         let before = node.catalog().await?;
         self.check_removals(&draft, &before)?;
         let repeated = |first_id| {

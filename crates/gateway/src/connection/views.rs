@@ -109,7 +109,8 @@ impl Connection {
         }
         let names = &names[..];
         if forgets_expired {
-            self.authorize_forgetting(catalog, names).await?;
+            let tables = names.iter().map(|name| Ok(catalog.find(name)?.id));
+            self.authorize_forgetting(tables.collect::<Result<_>>()?).await?;
         }
         if !streams.is_empty() && self.settings.write_id.is_some() {
             // No write carries the name, so a repeat would empty the stream again.
@@ -141,12 +142,13 @@ impl Connection {
     }
 
     /// The right to truncate a table covers what it gave a view. Other history is the view's owner's.
-    async fn authorize_forgetting(&self, catalog: &Catalog, names: &[String]) -> Result<()> {
+    pub(super) async fn authorize_forgetting(
+        &self,
+        mut tables: BTreeSet<RelationId>,
+    ) -> Result<()> {
         if self.user.is_tidemark() {
             return Ok(());
         }
-        let tables = names.iter().map(|name| Ok(catalog.find(name)?.id));
-        let mut tables = tables.collect::<Result<BTreeSet<_>>>()?;
         tables.retain(|table| !is_provisional(*table));
         let views = self.shared.node.forgetful_views(&tables).await?;
         let why = "since forget_expired would take what other tables' expired rows gave it";

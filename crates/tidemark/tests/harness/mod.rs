@@ -204,6 +204,13 @@ pub struct Cluster {
 }
 
 impl Cluster {
+    /// Leaves stopped nodes as if the outage had come before they could save the newest catalog.
+    pub fn forget_catalogs(&self, indexes: &[usize]) {
+        for index in indexes {
+            std::fs::write(self.nodes[*index].dir.join("catalog"), []).unwrap();
+        }
+    }
+
     /// Runs `up` with these further arguments, and waits until it is ready.
     pub async fn start(arguments: &[&str]) -> Self {
         Self::start_with(&[], arguments).await

@@ -115,7 +115,7 @@ async fn a_node_that_knew_a_lost_table_stops_when_it_returns_to_a_blank_cluster(
     cluster.nodes[4].signal(Signal::SIGSTOP);
     cluster.kill(&[1, 2, 3, 5, 6]).await;
     let survivors = [0, 3, 5, 6];
-    crate::forget_catalogs(&cluster, &survivors);
+    cluster.forget_catalogs(&survivors);
     survivors.iter().for_each(|index| cluster.restart(*index));
     for index in survivors {
         eventually("a login", async || harness::connect(&cluster.nodes[index].sql).await.ok())

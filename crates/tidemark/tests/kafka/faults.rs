@@ -185,8 +185,11 @@ async fn records_that_a_recovery_takes_back_for_a_lost_column_are_read_again() {
     cluster.nodes.swap(0, 3);
 
     cluster.kill(&[1, 2, 3, 4, 5, 6]).await;
+    cluster.forget_catalogs(&[0, 3, 4, 5, 6]);
     cluster.restart_survivors(&[0, 3, 4, 5, 6]).await;
     let said = command(&cluster, &["recover", "--accept-data-loss"]).await;
+    assert!(said.contains("may rest on lost writes: t\n"), "{said}");
+    run(&cluster, &["ALTER TABLE t ACCEPT"]).await;
     catch_up(&cluster).await;
     let counts = answer(&cluster, "SELECT count(*), count(DISTINCT n) FROM t").await;
     assert_eq!(counts, ["100 100"], "{said}");
@@ -222,6 +225,7 @@ async fn a_source_stops_if_a_recovery_cannot_return_its_table_and_its_steps_mend
     cluster.nodes.swap(0, 3);
 
     cluster.kill(&[1, 2, 3, 4, 5, 6]).await;
+    cluster.forget_catalogs(&[0, 3, 4, 5, 6]);
     cluster.restart_survivors(&[0, 3, 4, 5, 6]).await;
     let said = command(&cluster, &["recover", "--accept-data-loss"]).await;
     assert!(said.contains("missing or doubled: t"), "{said}");
