@@ -316,8 +316,6 @@ impl Node {
             if tidemark_base::release::in_force() >= 5 {
                 self.phase.send_replace(Phase::Open);
                 _ = forking.await;
-            } else {
-                tokio::spawn(self.clone().suspend_copied_sinks());
             }
         }
         let (replicas, budgets) = (self.replicas.clone(), self.budgets.clone());
@@ -346,6 +344,8 @@ impl Node {
         // The sender lives as long as the cluster does.
         let _ =
             cluster.known().wait_for(|known| known.has_heard() && known.current.is_some()).await;
+        // Once it is ready, an operator may resume them.
+        self.suspend_copied_sinks().await;
         tracing::info!(node = %cluster.id(), "joined the cluster");
         self.phase.send_replace(Phase::Joined);
     }

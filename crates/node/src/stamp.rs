@@ -131,7 +131,7 @@ impl Node {
     }
 
     /// Does a part of a fork's work, for a copy that cannot fork until its upgrade is finished.
-    pub(crate) async fn suspend_copied_sinks(self: Arc<Self>) {
+    pub(crate) async fn suspend_copied_sinks(&self) {
         let suspend = || async {
             for old in self.flush().await?.catalog.sinks.values().filter(|it| !it.is_suspended) {
                 let new = Some(Arc::new(Sink { is_suspended: true, ..Sink::clone(old) }));
