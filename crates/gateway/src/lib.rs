@@ -74,6 +74,7 @@ struct Shared {
     parking: connection::Parking,
     losses: connection::Losses,
     planning: connection::planning::Queue,
+    binding: connection::planning::Binding,
     batcher: Arc<batching::Batcher>,
     metrics: metrics::Metrics,
     feeds: subscription::Feeds,
@@ -95,6 +96,7 @@ impl Gateway {
         let places = places::Ports::of_process(node.connection_budget());
         let batcher = batching::Batcher::start(node.batch_periods(), closed.clone())?;
         let shared = Arc::new(Shared {
+            binding: connection::planning::Binding::beside(node.query_budget()),
             connectors: Connectors::new(node.clone()),
             node,
             engine,

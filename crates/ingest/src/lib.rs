@@ -10,6 +10,7 @@
 
 pub mod arrays;
 pub mod copy;
+pub mod defaults;
 pub mod json;
 pub mod names;
 pub mod records;

@@ -2,7 +2,7 @@
 //! it. Where the rows have text, which may be of any length, batches are bounded by bytes here.
 //!
 //! A filter or repartition passes its pieces on at once, and they are joined afterwards. A join cannot
-//! do that, and [has its own way](joining).
+//! do that, and [has its own way](joining). So has [`unnest`](unnesting).
 
 use std::sync::Arc;
 
@@ -18,16 +18,17 @@ use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::repartition::RepartitionExec;
+use datafusion::physical_plan::unnest::UnnestExec;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_sql::batch::{can_be_long, longest_bytes, size_bytes};
 use tidemark_sql::error;
 
 use crate::leaf::Leaf;
 use crate::task::blocks::{self, BATCH_ROWS};
-use crate::{Rows, joining};
+use crate::{Rows, joining, unnesting};
 
 /// Pieces are joined up to this size.
-const JOINED_BYTES: usize = 1 << 20;
+pub(crate) const JOINED_BYTES: usize = 1 << 20;
 
 pub(crate) type Plan = Arc<dyn ExecutionPlan>;
 
@@ -37,6 +38,9 @@ pub(crate) fn bound(node: Plan, task: &Arc<TaskContext>) -> DataFusionResult<Tra
     Ok(Transformed::yes(
         match (node.downcast_ref::<FilterExec>(), node.downcast_ref::<RepartitionExec>()) {
             _ if let Some(join) = joining::periods::by_search(&node, task) => join,
+            _ if let Some(unnest) = node.downcast_ref::<UnnestExec>() => {
+                unnesting::bound(&node, unnest, task)
+            }
             _ if node.is::<NestedLoopJoinExec>() => joining::bound(node, task)?,
             _ if is_join && node.children().into_iter().any(has_text) => {
                 joining::bound(node, task)?

@@ -36,6 +36,7 @@ mod system;
 mod tables;
 mod task;
 mod turns;
+mod unnesting;
 mod workspace;
 
 use std::sync::Arc;

@@ -20,6 +20,7 @@ mod types;
 pub mod value;
 mod view;
 mod wide;
+pub mod written_out;
 
 pub use bind::{
     Action, Bound, Extras, KeyUse, MergeStep, Table, Tables, WorkTable, Writer, as_subquery, bind,

@@ -4,6 +4,8 @@
 mod documents;
 #[path = "limits/full_disks.rs"]
 mod full_disks;
+#[path = "limits/growth.rs"]
+mod growth;
 mod harness;
 #[path = "limits/history.rs"]
 mod history;

@@ -11,7 +11,7 @@ use arrow::array::RecordBatch;
 use datafusion::common::ScalarValue;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use tidemark_base::{Code, Error, RelationId, Reservation, Result, WriteAt, env};
+use tidemark_base::{Code, Error, RelationId, Reservation, Result, WriteAt};
 use tidemark_catalog::access::RoleId;
 use tidemark_catalog::names::{SearchPath, written};
 use tidemark_catalog::{Catalog, Column, ColumnType, Kind, Relation};
@@ -23,7 +23,7 @@ use tokio::time::timeout;
 
 use super::draft::is_provisional;
 use super::plain::binds_quickly;
-use super::{Connection, MEMORY_PATIENCE, Output, Settings, lists, offload, show};
+use super::{Connection, MEMORY_PATIENCE, Output, Settings, lists, show};
 use crate::pg_catalog::{self, Description};
 use crate::statement::{self, Statement};
 use crate::value::{Zone, utf8};
@@ -384,7 +384,7 @@ impl Connection {
                 description,
             })
         };
-        let mut bound = if is_quick { env::contain(bind) } else { offload(bind).await }?;
+        let mut bound = self.shared.binding.run(is_quick, bind).await?;
         if let Some((name, table)) = target.zip(table_of(&bound.plan)) {
             bound.names_before = self.names_before(&name, table, stored);
         }

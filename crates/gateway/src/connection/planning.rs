@@ -1,11 +1,13 @@
 //! The memory for parsing and planning a long text, which is taken from that for queries.
+//! What a statement [writes out](written_out) has as much again.
 
-use tidemark_base::{Budget, Code, Reservation, Result};
+use tidemark_base::{Budget, Code, Reservation, Result, env};
 use tidemark_sql::lexer::{Lexer, Token};
+use tidemark_sql::written_out::{self, Need};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
 
-use super::{MEMORY_PATIENCE, lists};
+use super::{MEMORY_PATIENCE, lists, offload};
 use crate::statement;
 
 /// A text's long literals are also in its syntax and in its plan.
@@ -61,6 +63,41 @@ impl Queue {
         let memory = timeout_at(deadline, budget.reserve(bytes)).await.map_err(|_| refusal())??;
         *moved = Some(Instant::now());
         Ok(memory)
+    }
+}
+
+/// Where statements are bound. They hold its memory only meanwhile, so no query keeps them waiting.
+pub struct Binding {
+    budget: Budget,
+    queue: Queue,
+}
+
+impl Binding {
+    pub fn beside(queries: &Budget) -> Self {
+        Self { budget: Budget::new("planning", queries.limit_bytes()), queue: Queue::default() }
+    }
+
+    /// Calls `bind`, on another thread unless it is quick. If that lacks memory it gives up all that it
+    /// has, waits for more, and begins again.
+    pub(super) async fn run<T: Send + 'static>(
+        &self,
+        is_quick: bool,
+        bind: impl FnOnce() -> Result<T> + Clone + Send + 'static,
+    ) -> Result<T> {
+        let mut memory = self.budget.charge(0);
+        loop {
+            let (bind, is_inline) = (bind.clone(), is_quick && memory.bytes() == 0);
+            let attempt = move || Ok(written_out::within(memory, bind));
+            let need = match if is_inline { env::contain(attempt) } else { offload(attempt).await }?
+            {
+                Ok(outcome) => return outcome,
+                Err(need) => need,
+            };
+            // It waits for up to twice as much, so that it begins again only a few times.
+            let ample = Need { catalog_bytes: 2 * need.catalog_bytes + need.view_bytes, ..need };
+            let bytes = ample.bytes_of(self.budget.limit_bytes());
+            memory = Box::pin(self.queue.reserve(&self.budget, bytes)).await?;
+        }
     }
 }
 

@@ -10,6 +10,7 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::names::TEMPORARY;
 use tidemark_catalog::{Column, Relation};
 use tidemark_ingest::arrays::{conform, fits, holding, is_exact, normalize};
+use tidemark_ingest::defaults::rows_at_once;
 use tidemark_sql::batch::batch_of;
 
 use super::batches::Incoming;
@@ -92,14 +93,24 @@ async fn add(
         let batch = batch_of(schema, batch.columns().to_vec(), batch.num_rows())?;
         return call.connection().insert(table, batch).await;
     }
-    let (target, writer) = (table.clone(), call.connection().writer());
+    let (writer, total) = (call.connection().writer(), batch.num_rows());
+    let is_omitted = |at: usize| batch.column_by_name(&table.columns[at].name).is_none();
+    let at_once = rows_at_once(table, is_omitted, &writer);
+    // A default that fails does so again below.
+    let at_once = at_once.unwrap_or(1);
     let is_ready = |(array, column): (&ArrayRef, &Column)| fits(array, column.data_type);
     let is_quick = batch.columns().iter().zip(&table.columns).all(is_ready);
-    let conform = move || conform(&normalize(&batch)?, &target, &writer, earlier_rows);
-    match if is_quick { conform() } else { offload(conform).await } {
-        Ok(rows) => call.connection().insert(table, rows).await,
-        Err(error) => Err(call.connection().unless_outdated(error).await),
+    for first in (0..total.max(1)).step_by(at_once) {
+        let (target, writer) = (table.clone(), writer.clone());
+        let piece = batch.slice(first, at_once.min(total - first));
+        let conform =
+            move || conform(&normalize(&piece)?, &target, &writer, earlier_rows + first as u64);
+        match if is_quick { conform() } else { offload(conform).await } {
+            Ok(rows) => call.connection().insert(table, rows).await?,
+            Err(error) => return Err(call.connection().unless_outdated(error).await),
+        };
     }
+    Ok(total as u64)
 }
 
 async fn create_if_asked(

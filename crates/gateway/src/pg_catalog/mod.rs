@@ -278,6 +278,7 @@ pub fn relation_named<'c>(name: &ObjectName, catalog: &'c Catalog) -> Option<&'c
 }
 
 fn parse<T>(sql: &str, read: fn(&str) -> Result<T>) -> Result<T> {
+    tidemark_sql::written_out::draw_for_catalog(sql)?;
     read(sql).map_err(|_| Error::unsupported("this use of pg_catalog"))
 }
 

@@ -258,12 +258,14 @@ impl Client {
         loop {
             let is_last = self.next_copy_data().await?.map(|data| decoder.feed(&data)).is_none();
             let is_short = self.wire.hold(decoder.held_bytes());
-            if is_last || is_short || decoder.is_full() {
+            let mut is_due = is_last || is_short || decoder.is_full();
+            while is_due {
                 self.interrupt.check()?;
                 let Self { wire, interrupt, connection, .. } = self;
                 let (emptied, rows) =
                     wait(wire, interrupt, pin!(connection.ingest(decoder, is_last))).await?;
                 (decoder, total) = (emptied, total + rows);
+                is_due = decoder.has_more();
                 if is_short {
                     decoder.shrink();
                     self.wire.hold_row(decoder.pending_bytes())?;

@@ -35,9 +35,6 @@ pub use needless::Needless;
 /// The most statements in one text.
 pub const MAX_STATEMENTS: usize = 100_000;
 
-/// Measured on a long VALUES list, whose every value becomes a token, a tree and an expression.
-const PLANNING_BYTES_PER_TOKEN: usize = 512;
-
 /// The first words of the statements that change rows.
 const VERBS: [&str; 4] = ["insert", "update", "delete", "merge"];
 
@@ -317,9 +314,7 @@ fn check_length(sql: &str) -> Result<()> {
 /// About how much memory it takes to parse and plan a text.
 pub fn planning_bytes(sql: &str) -> Result<usize> {
     check_length(sql)?;
-    let mut lexer = Lexer::new(sql);
-    let tokens = std::iter::repeat_with(|| lexer.next()).take_while(|&token| token != Token::End);
-    Ok(tokens.count() * PLANNING_BYTES_PER_TOKEN)
+    Ok(tidemark_sql::written_out::planning_bytes(sql))
 }
 
 /// Whether a text that could not be parsed was meant to write.

@@ -9,14 +9,16 @@ mod encode;
 mod options;
 mod syntax;
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Column, Relation};
 use tidemark_sql::Writer;
 use tidemark_sql::value::ColumnReader;
 
+use crate::defaults::rows_at_once;
 use crate::records::in_column;
 use crate::rows::{check, complete, find_columns, may_omit, rounded, with_defaults};
 use delimited::LineEnd;
@@ -45,6 +47,16 @@ pub struct Decoder {
     failure: Option<Error>,
     progress: Progress,
     is_given_up: bool,
+    /// What the last decoding has yet to give.
+    rest: Option<Sent>,
+}
+
+/// Decoded rows that lack their defaults.
+struct Sent {
+    /// Each field's values, and the rows that are to have its default.
+    fields: Vec<(ArrayRef, Vec<usize>)>,
+    left: Range<usize>,
+    at_once: usize,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -126,6 +138,7 @@ impl Decoder {
             failure: None,
             progress: Progress::BeforeHeader,
             is_given_up: false,
+            rest: None,
         })
     }
 
@@ -148,7 +161,7 @@ impl Decoder {
 
     /// Drops the rest of the data, after an error that its client is not told.
     pub fn give_up(&mut self) {
-        (self.pending, self.is_given_up) = (Vec::new(), true);
+        (self.pending, self.rest, self.is_given_up) = (Vec::new(), None, true);
     }
 
     pub fn is_given_up(&self) -> bool {
@@ -208,8 +221,20 @@ impl Decoder {
             || self.failure.is_some()
     }
 
-    /// The whole rows that have been fed, with all the table's columns.
+    /// Whether [`Self::decode`] has given only some of its rows, and must be called again before more is fed.
+    pub fn has_more(&self) -> bool {
+        self.rest.is_some()
+    }
+
+    /// The whole rows that have been fed, with all the table's columns, or the [first](Self::has_more) of them.
     pub fn decode(&mut self, is_last: bool) -> Result<RecordBatch> {
+        let mut sent = self.rest.take().map_or_else(|| self.decode_pending(is_last), Ok)?;
+        let rows = self.target.next_piece(&mut sent)?;
+        self.rest = (!sent.left.is_empty()).then_some(sent);
+        Ok(rows)
+    }
+
+    fn decode_pending(&mut self, is_last: bool) -> Result<Sent> {
         self.failure.take().map_or(Ok(()), Err)?;
         self.direct_bytes = 0;
         let Self { options, target, pending, progress, .. } = self;
@@ -220,7 +245,8 @@ impl Decoder {
         pending.drain(..used);
         target.check_length(pending.len())?;
         self.left_over_bytes = pending.len();
-        target.finish()
+        let at_once = target.rows_at_once()?;
+        Ok(target.take(at_once))
     }
 
     /// Names the line, if the table's checks are why it has refused the rows that were last decoded.
@@ -321,11 +347,38 @@ impl Target {
     }
 
     fn finish(&mut self) -> Result<RecordBatch> {
-        let rows = std::mem::take(&mut self.rows);
-        let sent = self.fields.iter_mut().map(|Field { column, reader, defaulted, .. }| {
-            let (array, defaulted) = (reader.finish(), std::mem::take(defaulted));
-            Ok((*column, with_defaults((&self.table, *column), array, &defaulted, &self.writer)?))
-        });
+        let mut sent = self.take(usize::MAX);
+        self.next_piece(&mut sent)
+    }
+
+    fn rows_at_once(&self) -> Result<usize> {
+        if self.rows <= 1 || self.table.design.defaults.is_empty() {
+            return Ok(usize::MAX);
+        }
+        let is_sent = |at| self.fields.iter().any(|it| it.column == at && it.defaulted.is_empty());
+        rows_at_once(&self.table, |at| !is_sent(at), &self.writer)
+    }
+
+    fn take(&mut self, at_once: usize) -> Sent {
+        let taken = |it: &mut Field| (it.reader.finish(), std::mem::take(&mut it.defaulted));
+        let fields = self.fields.iter_mut().map(taken).collect();
+        Sent { fields, left: 0..std::mem::take(&mut self.rows), at_once }
+    }
+
+    fn next_piece(&self, Sent { fields, left, at_once }: &mut Sent) -> Result<RecordBatch> {
+        let (first, rows) = (left.start, left.len().min(*at_once));
+        left.start += rows;
+        let sent =
+            self.fields.iter().zip(fields).map(|(Field { column, .. }, (all, defaulted))| {
+                let [from, to] =
+                    [first, first + rows].map(|row| defaulted.partition_point(|&it| it < row));
+                let defaulted = Vec::from_iter(defaulted[from..to].iter().map(|row| row - first));
+                let array = all.slice(first, rows);
+                Ok((
+                    *column,
+                    with_defaults((&self.table, *column), array, &defaulted, &self.writer)?,
+                ))
+            });
         let sent = sent.collect::<Result<Vec<_>>>()?;
         let arrays = complete(&self.table, sent, rows, &self.writer)?;
         RecordBatch::try_new(self.table.schema(), arrays).map_err(Error::internal)

@@ -6,11 +6,14 @@
 //! cohort lacks, by their places among the rows that it deletes.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Attempt, CohortId, Error, Ordinals, RelationId, Result, RowSet, codec};
+use tidemark_base::{
+    Attempt, CohortId, Error, Ordinals, RelationId, Result, RowSet, WriteAt, codec,
+};
 use tidemark_catalog::{Catalog, Op, Relation};
 use tidemark_storage::{SavedWrite, identities};
 
@@ -23,9 +26,9 @@ pub(crate) struct Spared(BTreeMap<RelationId, OfStream>);
 struct OfStream {
     deleted: u32,
     lacking: BTreeMap<CohortId, Ordinals>,
-    /// Only the writer has the deleted rows' identities.
+    /// Only the writer has the deleted rows' identities. They are copied, so that the rows can go.
     #[serde(skip)]
-    identities: Vec<Vec<ArrayRef>>,
+    identities: Vec<Arc<[(WriteAt, u32)]>>,
 }
 
 impl OfStream {
@@ -53,14 +56,14 @@ impl Spared {
             own.spare(cohort, lacked.set_indices().map(|row| own.deleted + row as u32).collect());
         }
         own.deleted += identity[0].len() as u32;
-        own.identities.push(identity.into());
+        own.identities.push(identities(identity).collect());
         Ok(())
     }
 
     /// Notes that a cohort has yet to be given these of a stream's deleted rows.
     pub fn add_unread(&mut self, cohort: CohortId, stream: RelationId, unread: &RowSet) {
         let own = self.0.entry(stream).or_default();
-        let rows = (0..).zip(own.identities.iter().flat_map(|it| identities(it)));
+        let rows = (0..).zip(own.identities.iter().flat_map(|it| it.iter().copied()));
         let lacked =
             rows.filter(|(_, (at, row))| unread.get(at).is_some_and(|it| it.contains(*row)));
         own.spare(cohort, lacked.map(|(place, _)| place).collect());

@@ -43,7 +43,9 @@ impl Binder<'_> {
         let old = aliased(old, name_parts(name)?.pop(), alias.as_ref())?;
         let (plan, of_both) = self.join(source, old, kind, &on)?;
 
-        let (mut tests, mut numbers, mut outcomes) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut tests, mut numbers, mut steps) = (Vec::new(), Vec::new(), Vec::new());
+        // For each column, the clauses that change it, and to what.
+        let mut changes = vec![Vec::new(); unchanged.len()];
         for clause in &merge.clauses {
             let (applies, scope) = match clause.clause_kind {
                 MergeClauseKind::Matched => (is_matched.clone(), &of_both),
@@ -55,16 +57,22 @@ impl Binder<'_> {
             });
             let row = (&*relation, table.primary_key(), &unchanged[..]);
             let outcome = self.outcome(&clause.action, row, scope)?;
-            numbers.push(lit(if outcome.is_some() { outcomes.len() as i32 } else { -1 }));
-            outcomes.extend(outcome);
+            let number = if outcome.is_some() { steps.len() as i32 } else { -1 };
+            numbers.push(lit(number));
+            let Some((step, row)) = outcome else { continue };
+            steps.push(step);
+            for (at, value) in row.into_iter().enumerate().filter(|it| it.1 != unchanged[it.0]) {
+                self.count_nodes(1)?;
+                changes[at].push((number, value));
+            }
         }
         let mut number = [choose(tests, numbers, Int).expr];
         let plan = self.compute(plan, &mut number)?;
         let plan = filter(plan, number[0].clone().gt_eq(lit(0)))?;
-        // The last is for no row. It gives a type even if every clause does nothing.
-        let pick = |mut values: Vec<Expr>, last, data_type| {
-            let tests =
-                Vec::from_iter((0..values.len() as i32).map(|at| number[0].clone().eq(lit(at))));
+        // The last is for the clauses without an arm.
+        let pick = |arms: Vec<(i32, Expr)>, last, data_type| {
+            let arm = |(at, value): (i32, Expr)| (number[0].clone().eq(lit(at)), value);
+            let (tests, mut values): (Vec<_>, Vec<_>) = arms.into_iter().map(arm).unzip();
             if tests.is_empty() {
                 return last;
             }
@@ -73,15 +81,14 @@ impl Binder<'_> {
         };
         let mut row = Vec::new();
         for (at, column) in relation.columns.iter().enumerate() {
-            let values = outcomes.iter().map(|(_, row)| row[at].clone()).collect();
             row.push(self.tell_times_apart(pick(
-                values,
+                std::mem::take(&mut changes[at]),
                 unchanged[at].clone(),
                 column.data_type,
             ))?);
         }
-        let steps = outcomes.iter().map(|(step, _)| lit(*step as i16)).collect();
-        let step = pick(steps, lit(MergeStep::Update as i16), SmallInt);
+        let arms = (0..).zip(steps.iter().map(|step| lit(*step as i16))).collect();
+        let step = pick(arms, lit(MergeStep::Update as i16), SmallInt);
         let (mut plan, mut is_taken) = (self.compute(plan, &mut row)?, lit(false));
         if inserts {
             let key = |&at: &usize| Typed::new(row[at].clone(), relation.columns[at].data_type);
@@ -89,7 +96,7 @@ impl Binder<'_> {
             let others = self.scan(&table, &relation.name)?;
             (plan, is_taken) = self.beside_own_row(plan, keys, others, (&table, &relation))?;
         }
-        let has = |step| outcomes.iter().any(|outcome| outcome.0 == step);
+        let has = |step| steps.contains(&step);
         self.extras.keys = Some(KeyUse::Merge(MergeStep::ALL.map(has)));
         let step = (Output { name: "step".into(), data_type: SmallInt, untyped: None }, step);
         let rows = self.named_rows(plan, named(&relation, row).chain([step, flag(is_taken)]))?;

@@ -432,8 +432,14 @@ impl<'a> Binder<'a> {
             return Err(Error::unsupported("random() in an expression that evaluates it twice"));
         }
         self.check_weight(std::slice::from_ref(&value.expr))?;
-        visit(&value.expr, |_| self.copied_nodes += 1);
-        if self.copied_nodes > MAX_COPIED_NODES { Err(too_deep()) } else { Ok(value.clone()) }
+        let mut nodes = 0;
+        visit(&value.expr, |_| nodes += 1);
+        self.count_nodes(nodes).map(|()| value.clone())
+    }
+
+    fn count_nodes(&mut self, nodes: usize) -> Result<()> {
+        self.copied_nodes += nodes;
+        if self.copied_nodes > MAX_COPIED_NODES { Err(too_deep()) } else { Ok(()) }
     }
 }
 

@@ -124,6 +124,7 @@ impl Binder<'_> {
 
     /// A view's query sees nothing of the statement around it.
     pub(super) fn query_of(&mut self, view: &Arc<Relation>, query: &str) -> Result<Rows> {
+        crate::written_out::draw_for_view(query)?;
         let around = (
             take(&mut self.named_queries),
             take(&mut self.outer),

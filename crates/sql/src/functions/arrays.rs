@@ -85,8 +85,8 @@ impl OfArrays {
         let (first, rows) = (&all[0], 0..args.rows);
         let sources: Vec<_> = all.iter().map(|it| &it.values).collect();
         let integers = |of: &dyn Fn(usize) -> Option<usize>| {
-            Ok(Arc::new(Int32Array::from_iter(rows.clone().map(|row| Some(of(row)? as i32))))
-                as ArrayRef)
+            let results = rows.clone().map(|row| stop::check().map(|()| Some(of(row)? as i32)));
+            Ok(Arc::new(results.collect::<Result<Int32Array>>()?) as ArrayRef)
         };
         match self {
             Self::Make => args.pick_arrays(&sources, |row, picks| {
@@ -231,15 +231,15 @@ fn join(args: &Args, all: &[Operand], zone: Zone) -> Result<ArrayRef> {
 }
 
 /// `string_to_array`. Without a separator, each character is an element.
-fn split(all: &[Operand], row: usize) -> Option<Vec<Option<&str>>> {
+fn split(all: &[Operand], row: usize) -> Option<impl Iterator<Item = Option<&str>>> {
     let (text, null) = (all[0].text(row)?, all.get(2).and_then(|it| it.text(row)));
-    let parts: Vec<_> = match all[1].text(row) {
-        _ if text.is_empty() => Vec::new(),
-        None => text.split_inclusive(|_| true).collect(),
-        Some("") => vec![text],
-        Some(separator) => text.split(separator).collect(),
+    let parts: Box<dyn Iterator<Item = &str>> = match all[1].text(row) {
+        _ if text.is_empty() => Box::new(std::iter::empty()),
+        None => Box::new(text.split_inclusive(|_| true)),
+        Some("") => Box::new(std::iter::once(text)),
+        Some(separator) => Box::new(text.split(separator)),
     };
-    Some(parts.into_iter().map(|part| Some(part).filter(|&part| Some(part) != null)).collect())
+    Some(parts.map(move |part| Some(part).filter(|&part| Some(part) != null)))
 }
 
 fn distinct(

@@ -3,6 +3,7 @@
 //! Those that edit a `jsonb` put its normal parts together in the normal way, so their results are not read again.
 
 use std::borrow::Cow;
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, Int32Array, StringArray};
@@ -389,12 +390,12 @@ fn delete(document: &str, what: &Operand, row: usize) -> Result<String> {
             array_of(items)
         }
         Node::Array(items) => {
-            let strings = Vec::from_iter(names(what, row).into_iter().map(quoted));
-            array_of(items.into_iter().filter(|item| !strings.iter().any(|it| it == item)))
+            let strings: HashSet<_> = names(what, row).into_iter().map(quoted).collect();
+            array_of(items.into_iter().filter(|item| !strings.contains(*item)))
         }
         Node::Object(members) if !is_index => {
-            let keys = names(what, row);
-            object_of(members.into_iter().filter(|it| !keys.contains(&&*it.0)))
+            let keys: HashSet<_> = names(what, row).into_iter().collect();
+            object_of(members.into_iter().filter(|it| !keys.contains(&*it.0)))
         }
         _ => return Err(cannot("delete that from", document)),
     })
@@ -470,6 +471,17 @@ fn strip_nulls(document: &str) -> Result<String> {
         }
         _ => document.into(),
     })
+}
+
+/// Casts texts or `json` to `jsonb`, which may be hundreds of times as long: it writes out exponents.
+pub(super) fn normalized(args: &Args) -> Result<ArrayRef> {
+    let (given, mut value) = (args.textual(0)?, BytesMut::new());
+    let texts = args.build_texts(|row, out| {
+        value.clear();
+        let read = given.text(row).map(|text| json::read(text, Jsonb, &mut value));
+        read.transpose()?.map(|()| out.push(utf8(&value)?)).transpose()
+    });
+    Ok(json::column(texts?, &Jsonb.arrow()))
 }
 
 /// Casts to the other type of JSON, and from `jsonb` to a number or a boolean.

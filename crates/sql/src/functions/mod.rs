@@ -300,7 +300,12 @@ impl Function {
             }
             Kernel::Atan2 => args.zip(|y: f64, x: f64| Ok(y.atan2(x))).map(finish::<Float64Type>),
             Kernel::Round(rounding) => numeric::round(args, rounding, returns),
-            Kernel::Cast { zone, explicit } => cast::cast(&args.array(0)?, returns, zone, explicit),
+            Kernel::Cast { zone, explicit } => match args.array(0)? {
+                texts if returns == ColumnType::Jsonb && *texts.data_type() != returns.arrow() => {
+                    json::normalized(args)
+                }
+                values => cast::cast(&values, returns, zone, explicit),
+            },
             Kernel::Canonical => Ok(arithmetic::canonical(&args.array(0)?, returns)),
             Kernel::Lower => {
                 Ok(strings::change_case(&args.array(0)?, <[u8]>::make_ascii_lowercase))

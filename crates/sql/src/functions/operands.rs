@@ -17,6 +17,8 @@ use crate::value::{array, json};
 
 /// The most that the arrays of one batch may take.
 const MAX_BYTES: usize = 1 << 30;
+/// Memory is reserved for so many elements at a time.
+const STEP_ELEMENTS: usize = 4096;
 
 /// An argument. A constant is not repeated for each row.
 pub(super) struct Operand {
@@ -135,10 +137,10 @@ impl Args {
     }
 
     /// Arrays of texts, or of documents if that is the type of the `elements`.
-    pub(super) fn text_arrays<T: AsRef<str>>(
+    pub(super) fn text_arrays<T: AsRef<str>, E: IntoIterator<Item = Option<T>>>(
         &self,
         elements: &DataType,
-        mut of_row: impl FnMut(usize) -> Result<Option<Vec<Option<T>>>>,
+        mut of_row: impl FnMut(usize) -> Result<Option<E>>,
     ) -> Result<ArrayRef> {
         let (mut all, mut offsets, mut nulls) =
             (Vec::new(), vec![0], NullBufferBuilder::new(self.rows));
@@ -147,8 +149,12 @@ impl Args {
             stop::check()?;
             let own = of_row(row)?;
             nulls.append(own.is_some());
-            allowance.grow(own.as_deref().map_or(0, size_of_val))?;
-            all.extend(own.unwrap_or_default());
+            for element in own.into_iter().flatten() {
+                if all.len() % STEP_ELEMENTS == 0 {
+                    allowance.grow(STEP_ELEMENTS * size_of::<Option<T>>())?;
+                }
+                all.push(element);
+            }
             offsets.push(i32::try_from(all.len()).map_err(Error::internal)?);
         }
         let texts = TextColumn::build(all.len(), self.is_for_view, |at, out| {

@@ -86,7 +86,20 @@ fn is_space(letter: char) -> bool {
     letter.is_ascii_whitespace() || letter == '\x0b'
 }
 
+/// Is given each element of an array in turn. Some may come before the array proves malformed.
+pub(super) type Visit<'a> = &'a mut dyn FnMut(Option<&[u8]>);
+
+fn collected(each: impl FnOnce(Visit) -> Result<()>) -> Result<Elements> {
+    let mut elements = Vec::new();
+    each(&mut |element| elements.push(element.map(Vec::from)))?;
+    Ok(elements)
+}
+
 pub fn split_text(text: &str) -> Result<Elements> {
+    collected(|visit| each_of_text(text, visit))
+}
+
+pub(super) fn each_of_text(text: &str, visit: Visit) -> Result<()> {
     let start = text.trim_start_matches(is_space);
     let inner = start.strip_prefix('{').map(|it| it.trim_start_matches(is_space));
     if inner.map_or(start.starts_with('[') && start.contains("]="), |it| it.starts_with('{')) {
@@ -94,26 +107,26 @@ pub fn split_text(text: &str) -> Result<Elements> {
     }
     let malformed =
         || Code::INVALID_TEXT.error(format!("malformed array literal: {}", excerpt(text)));
-    split_braces(text).ok_or_else(malformed)
+    split_braces(text, visit).ok_or_else(malformed)
 }
 
 /// Splits `{1,"a \"b\"",NULL}`.
-fn split_braces(text: &str) -> Option<Elements> {
+fn split_braces(text: &str, visit: Visit) -> Option<()> {
     let inner = text.trim_matches(is_space).strip_prefix('{')?.strip_suffix('}')?;
-    let (mut rest, mut elements) = (inner.trim_start_matches(is_space), Vec::new());
+    let mut rest = inner.trim_start_matches(is_space);
     while !rest.is_empty() {
         let (element, after) = match rest.strip_prefix('"') {
             Some(quoted) => unquote(quoted).map(|(element, after)| (Some(element), after))?,
             None => unquoted(rest)?,
         };
-        elements.push(element);
+        visit(element.as_deref());
         rest = match after.trim_start_matches(is_space) {
             "" => "",
             more => Some(more.strip_prefix(',')?.trim_start_matches(is_space))
                 .filter(|it| !it.is_empty())?,
         };
     }
-    Some(elements)
+    Some(())
 }
 
 /// An element without quotes, and what follows it. Spaces at its end count only after a backslash.
@@ -149,7 +162,11 @@ fn unquote(text: &str) -> Option<(Vec<u8>, &str)> {
 }
 
 /// The elements of the binary form, which must name their type if that is given.
-pub fn split_binary(mut bytes: &[u8], of: Option<Element>) -> Result<Elements> {
+pub fn split_binary(bytes: &[u8], of: Option<Element>) -> Result<Elements> {
+    collected(|visit| each_of_binary(bytes, of, visit))
+}
+
+pub(super) fn each_of_binary(mut bytes: &[u8], of: Option<Element>, visit: Visit) -> Result<()> {
     let malformed =
         || Code::INVALID_BINARY.error("a binary array is malformed, or has several dimensions");
     let mut int = || bytes.try_get_i32().map_err(|_| malformed());
@@ -170,12 +187,12 @@ pub fn split_binary(mut bytes: &[u8], of: Option<Element>) -> Result<Elements> {
         Some(_) if first != 1 && count != 0 => return Err(several_dimensions()),
         _ => {}
     }
-    let element = |_| match bytes.try_get_i32().ok()? {
+    let mut element = || match bytes.try_get_i32().ok()? {
         -1 => Some(None),
-        length => Some(Some(bytes.split_off(..usize::try_from(length).ok()?)?.to_vec())),
+        length => bytes.split_off(..usize::try_from(length).ok()?).map(Some),
     };
-    let elements: Option<Elements> = (0..count).map(element).collect();
-    elements.filter(|_| bytes.is_empty() && count >= 0).ok_or_else(malformed)
+    let visited = (0..count).try_for_each(|_| element().map(&mut *visit));
+    visited.filter(|()| bytes.is_empty() && count >= 0).ok_or_else(malformed)
 }
 
 /// Writes one element as the text of an array has it.
@@ -238,11 +255,11 @@ mod tests {
     #[test]
     fn texts_are_split_as_postgres_splits_them() {
         let some = |text: &str| Some(text.as_bytes().to_vec());
-        let split = split_braces(r#" { a b ,"c,\"\\}", NULL,"null","" } "#);
+        let split = split_text(r#" { a b ,"c,\"\\}", NULL,"null","" } "#).ok();
         assert_eq!(split, Some(vec![some("a b"), some("c,\"\\}"), None, some("null"), some("")]));
-        assert_eq!(split_braces("{}"), Some(Vec::new()));
+        assert_eq!(split_text("{}").ok(), Some(Vec::new()));
         for wrong in ["", "1", "{1,}", "{,1}", "{{1}}", "{\"a}", "{\"a\"b}"] {
-            assert_eq!(split_braces(wrong), None, "{wrong}");
+            assert_eq!(split_text(wrong).ok(), None, "{wrong}");
         }
     }
 }

@@ -158,7 +158,7 @@ impl ColumnReader {
                 ends.push(all.len() as i32);
             }
             Values::Array(..) => {
-                self.push_elements(array::split_text(utf8(bytes)?)?, Format::Text)?
+                self.push_elements(|visit| array::each_of_text(utf8(bytes)?, visit), Format::Text)?
             }
             Values::Double(rows) => rows.push(parse_float(text()?, data_type)?),
             Values::Numeric(rows, precision, scale) => {
@@ -222,9 +222,10 @@ impl ColumnReader {
     #[inline(never)]
     fn push_nested_binary(&mut self, bytes: &[u8]) -> Result<()> {
         match self.data_type {
-            ColumnType::Array(of) => {
-                self.push_elements(array::split_binary(bytes, Some(of))?, Format::Binary)
-            }
+            ColumnType::Array(of) => self.push_elements(
+                |visit| array::each_of_binary(bytes, Some(of), visit),
+                Format::Binary,
+            ),
             of => self.push_text(json::of_binary(bytes, of)?),
         }
     }
@@ -233,18 +234,32 @@ impl ColumnReader {
     pub fn push_text_or_json(&mut self, bytes: &[u8]) -> Result<()> {
         match self.data_type {
             ColumnType::Array(of) if bytes.starts_with(b"[") => {
-                self.push_elements(json::elements(bytes, of)?, Format::Text)
+                let each = |visit: array::Visit| {
+                    json::elements(bytes, of)
+                        .map(|all| all.iter().for_each(|it| visit(it.as_deref())))
+                };
+                self.push_elements(each, Format::Text)
             }
             _ => self.push_text(bytes),
         }
     }
 
-    fn push_elements(&mut self, elements: array::Elements, format: Format) -> Result<()> {
+    fn push_elements(
+        &mut self,
+        each: impl FnOnce(array::Visit) -> Result<()>,
+        format: Format,
+    ) -> Result<()> {
         let Values::Array(ends, all) = &mut self.values else { unreachable!("it is an array") };
         let start = last_end(ends);
-        let pushed = elements.iter().try_for_each(|it| all.push(it.as_deref(), format));
-        pushed.inspect_err(|_| all.truncate(start as usize))?;
-        ends.push(start + elements.len() as i32);
+        let (mut end, mut pushed) = (start, Ok(()));
+        let split = each(&mut |element| {
+            if pushed.is_ok() {
+                (end, pushed) = (end + 1, all.push(element, format));
+            }
+        });
+        // That the array is malformed comes before any element's error.
+        split.and(pushed).inspect_err(|_| all.truncate(start as usize))?;
+        ends.push(end);
         Ok(())
     }
 

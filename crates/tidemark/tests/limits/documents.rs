@@ -16,7 +16,7 @@ fn long_values(bytes: usize) -> [(&'static str, String); 4] {
     ]
 }
 
-async fn node_with(setup: &[&str]) -> (Cluster, Client) {
+pub async fn node_with(setup: &[&str]) -> (Cluster, Client) {
     let cluster = Cluster::start(&["--nodes", "1", "--memory", &format!("{CAP_MIB}MiB")]).await;
     let client = cluster.connect(0).await;
     for statement in setup {
