@@ -11,7 +11,7 @@ use tidemark_node::ViewOptions;
 
 use super::draft::is_provisional;
 use super::names::new_name;
-use super::{Connection, NOTICE, alter, offload};
+use super::{Connection, NOTICE, alter};
 use crate::lease::announce;
 use crate::statement::Definition::{self, *};
 use crate::statement::Needless;
@@ -86,7 +86,7 @@ impl Connection {
                     let catalog = node.catalog().await?;
                     let change =
                         move || view.change(&catalog, targets.first().copied(), role, zone);
-                    node.define_if(offload(change).await?, premises).await
+                    node.define_if(self.shared.binding.run(false, change).await?, premises).await
                 };
                 define.await
             }

@@ -94,7 +94,7 @@ async fn a_plain_view_counts_at_each_use() {
     ])
     .await;
     let uses = |count| vec!["SELECT * FROM trial"; count].join(" UNION ALL ");
-    for start in ["", "INSERT INTO t "] {
+    for start in ["", "CREATE VIEW areas AS "] {
         let outcome = client.batch_execute(&format!("{start}{}", uses(80))).await;
         assert_within_cap(&cluster, start);
         assert_eq!(code(&outcome.unwrap_err()), "53200");
