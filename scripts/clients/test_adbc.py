@@ -294,3 +294,10 @@ def test_a_parameter_fits_where_a_literal_would(
     for _ in range(2):
         cursor.execute(sql, values)
         assert cursor.fetchall() == [(expected,)]
+
+
+def test_a_null_list_is_not_an_empty_one(cursor: dbapi.Cursor) -> None:
+    cursor.execute(
+        "SELECT 1 <> ALL($1)", pa.record_batch([pa.nulls(1, pa.list_(pa.int64()))], ["p"])
+    )
+    assert cursor.fetchall() == [(None,)]

@@ -104,9 +104,10 @@ pub struct Source {
     /// What the topic had at its creation, where its `start` was older than the oldest tombstones.
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
     pub overdue: OffsetBounds,
-    /// Whether it refuses `PM1.0` for `pm10`. One of format 4 goes on taking what it took.
+    /// Whether it was created from format 5 on. An older one goes on taking what it took, and as the
+    /// same values, which may be its rows' keys.
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
-    pub doubts_numbers: bool,
+    pub is_strict: bool,
 }
 
 /// The records before an offset, in each of some partitions.

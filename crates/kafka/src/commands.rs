@@ -219,7 +219,7 @@ impl Command {
             accepted,
             unwanted,
             overdue: overdue.into(),
-            doubts_numbers: can_stop(),
+            is_strict: can_stop(),
         })
     }
 

@@ -80,7 +80,7 @@ impl Signs {
             own.keeps_quotes = sign.keeps_quotes.or(own.keeps_quotes);
             keep_quotes.push(own.keeps_quotes);
             if sign.shape.is_some_and(|it| own.sees_renaming(self.schema_version, it))
-                && can_stop()
+                && source.is_strict
                 && !source.accepts(RENAMED, partition, offset)
             {
                 first = first.or(Some(at));

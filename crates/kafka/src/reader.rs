@@ -117,7 +117,7 @@ async fn read(
     source.stop.as_ref().map_or(Ok(()), |it| Err(it.error.clone()))?;
     check_unfenced(context)?;
     let SourceOptions { address, mut reading, registry } = SourceOptions::new(&source.options)?;
-    reading.doubts_numbers = source.doubts_numbers;
+    reading.is_strict = source.is_strict;
     reading.max_row_bytes = reading.max_row_bytes.min(node.max_row_bytes());
     let (topic, registry) = (Topic::connect(&address).await?, registry.as_ref().map(Registry::new));
     // After an outage, the cluster's time is stale until the next epoch.

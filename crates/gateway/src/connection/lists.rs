@@ -8,6 +8,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::ops::ControlFlow;
 
+use arrow::array::{Array as _, new_null_array};
 use datafusion::common::ScalarValue;
 use tidemark_base::{Budget, Code, Error, Result};
 use tidemark_catalog::ColumnType;
@@ -95,7 +96,8 @@ pub fn spread(parameters: &mut Vec<ScalarValue>, indexes: &[usize]) -> Result<Ve
     let mut lists = Vec::new();
     for &index in indexes {
         let Some(ScalarValue::List(list)) = parameters.get(index) else { continue };
-        let values = list.value(0);
+        let values =
+            if list.is_null(0) { new_null_array(&list.value_type(), 1) } else { list.value(0) };
         if parameters.len() + values.len() > MAX_PARAMETERS {
             let message = format!("a statement's lists hold at most {MAX_PARAMETERS} values");
             return Err(Code::LIMIT_EXCEEDED.error(message));

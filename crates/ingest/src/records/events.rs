@@ -59,7 +59,9 @@ impl<'a, S: Syntax<'a>> Rows<'a, S> {
         {
             for (name, _) in old {
                 let known = self.places.meant(name);
-                open.retain(|it| !known.contains(it));
+                // A key with other columns was chosen for the topic, and tells nothing.
+                let is_part = known.iter().any(|it| is_needed(self.table, Op::Remove, *it));
+                open.retain(|it| is_part && !known.contains(it));
             }
             if !open.is_empty() && record.earlier()?.is_empty() {
                 return Err(lacks_old_key());

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::collections::HashMap;
 
 use bytes::BytesMut;
+use num_bigint::BigInt;
 use serde_json::value::RawValue;
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{ColumnType, Relation};
@@ -12,8 +13,8 @@ use tidemark_sql::value::{MICROS_PER_DAY, MICROS_PER_SECOND, utf8};
 use super::connect::{self, Logical};
 use super::named::{Fields, Syntax};
 use super::places::Places;
-use super::values::{Clock, Sent, is_number, micros};
-use super::{Reading, Record, malformed, only_key};
+use super::values::{Clock, Sent, is_number, is_text, micros};
+use super::{Reading, Record, TimeUnit, malformed, only_key};
 use crate::json::{Members, unquote, whole};
 
 /// Those from 1970 to after the year 9999.
@@ -66,14 +67,18 @@ impl<'a> Json<'a> {
         Self { reading, table, places, schema: None, logical: HashMap::new() }
     }
 
-    /// Whether a column is for the payload as a whole, and none for a field that the schema gives it.
+    /// Whether a column is for the payload as a whole, and not for its field of that name, beside others.
     fn wants_whole(&mut self, (schema, payload): (&'a str, &'a str)) -> bool {
         let Some(&own) = self.places.meant("payload".into()).first() else { return false };
         let mut members = Members::default();
         let is_connects = schema == "null"
             || members.read(schema).is_ok() && members.get("type") == Some("\"struct\"");
-        let is_for_other = |(name, _)| self.places.meant(name).iter().any(|at| *at != own);
-        !(is_connects && members.read(payload).is_ok() && members.0.into_iter().any(is_for_other))
+        if !is_connects || members.read(payload).is_err() {
+            return true;
+        }
+        let meant = members.0.into_iter().filter_map(|it| self.places.meant(it.0).first().copied());
+        let meant = Vec::from_iter(meant);
+        !meant.contains(&own) || meant.iter().all(|at| *at == own)
     }
 
     /// A value for the type `of`, which its column had first as `first`.
@@ -88,6 +93,11 @@ impl<'a> Json<'a> {
         let text = || unquote(value).map_err(invalid);
         Ok(match (value.as_bytes()[0], logical) {
             (b'n', _) => Sent::Null,
+            (b'-' | b'0'..=b'9', Some(Logical::Time(_)))
+                if !reading.is_strict && (is_text(of) || of.is_json()) =>
+            {
+                Sent::Number(value.into())
+            }
             (b'"', Some(Logical::Decimal(scale))) => connect::decimal(&text()?, scale)?,
             (b'{', Some(Logical::VariableDecimal)) => connect::variable_decimal(value)?,
             (b'-' | b'0'..=b'9', Some(Logical::Time(clock))) if !is_number(of) => {
@@ -137,7 +147,8 @@ impl<'a> Json<'a> {
         };
         // A coarser unit gives an odd time around 1970. Those that stand for "never" are round.
         let is_odd = |it: i64| it.abs() < 366 * MICROS_PER_DAY && it % MICROS_PER_SECOND != 0;
-        if micros(count, unit).is_ok_and(is_odd) {
+        let is_fine = matches!(unit, TimeUnit::Microsecond | TimeUnit::Nanosecond);
+        if self.reading.is_strict && is_fine && micros(count, unit).is_ok_and(is_odd) {
             return Err(Code::INVALID_DATETIME.error(format!(
                 "{count} seems to count another unit than the source's time_unit; have Debezium \
                  send schemas, or give it time.precision.mode=connect and the source time_unit = 'ms'"
@@ -202,7 +213,8 @@ impl<'a> Syntax<'a> for Json<'a> {
             _ => logical.map(|_| of),
         };
         let Some(of) = element else {
-            return self.scalar(value, logical, (of, columns[design.id_at(place)].data_type));
+            let sent = self.scalar(value, logical, (of, columns[design.id_at(place)].data_type))?;
+            return Ok(if self.reading.is_strict { sent } else { as_in_format_4(sent, value, of) });
         };
         let items: Vec<&RawValue> = serde_json::from_str(value).map_err(invalid)?;
         let mut array = BytesMut::from("[");
@@ -214,6 +226,30 @@ impl<'a> Syntax<'a> for Json<'a> {
             )?;
         }
         Ok(Sent::Json(format!("{}]", utf8(&array)?).into()))
+    }
+}
+
+/// What was `written` so, as a source of format 4 reads it.
+fn as_in_format_4<'a>(sent: Sent<'a>, written: &str, of: ColumnType) -> Sent<'a> {
+    match (sent, of) {
+        (Sent::Time(clock, count), ColumnType::TimestampTz)
+            if connect::infinity(clock, count).is_none() =>
+        {
+            match clock {
+                Clock::Days => Sent::Time(
+                    Clock::Instant(TimeUnit::Microsecond),
+                    count.saturating_mul(MICROS_PER_DAY),
+                ),
+                Clock::Local(unit) => Sent::Time(Clock::Instant(unit), count),
+                _ => Sent::Time(clock, count),
+            }
+        }
+        (Sent::Number(digits), _) if is_text(of) && digits != written => {
+            let (whole, fraction) = digits.split_once('.').unwrap_or((&digits, ""));
+            let unscaled: BigInt = format!("{whole}{fraction}").parse().unwrap_or_default();
+            Sent::Text(format!("{unscaled}e{}", -(fraction.len() as i64)).into())
+        }
+        (sent, _) => sent,
     }
 }
 

@@ -64,8 +64,8 @@ pub struct Reading {
     /// What a bare number counts, from 1970, if it is for a timestamp.
     pub time_unit: Option<TimeUnit>,
     pub zone: Zone,
-    /// Whether a field is refused that has a column's letters and digits, but other numbers.
-    pub doubts_numbers: bool,
+    /// As [`tidemark_catalog::Source::is_strict`].
+    pub is_strict: bool,
     pub max_row_bytes: usize,
 }
 
@@ -133,7 +133,7 @@ impl Reading {
             has_plain_decimals: false,
             time_unit: None,
             zone: Zone::UTC,
-            doubts_numbers: true,
+            is_strict: true,
             max_row_bytes: MAX_ROW_BYTES / 2,
         }
     }

@@ -67,7 +67,7 @@ pub fn decode<'a>(
     };
     let (fields, removes, text, bytes) = Default::default();
     let columns = table.columns.iter().map(filling).collect();
-    let places = Places::new(table, reading.doubts_numbers);
+    let places = Places::new(table, reading.is_strict);
     let mut rows = Rows { reading, table, syntax, fields, places, columns, removes, text, bytes };
     for (index, record) in records.iter().enumerate() {
         let outcome = rows.push(record);

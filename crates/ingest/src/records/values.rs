@@ -175,6 +175,10 @@ impl Sent<'_> {
     }
 }
 
+pub fn is_text(of: ColumnType) -> bool {
+    matches!(of, ColumnType::Text | ColumnType::Varchar { .. })
+}
+
 fn is_integer(of: ColumnType) -> bool {
     matches!(of, ColumnType::SmallInt | ColumnType::Int | ColumnType::BigInt)
 }

@@ -15,7 +15,7 @@ use tidemark_catalog::{ColumnType, Relation};
 use self::input::{Input, misfit};
 use self::schema::{Form, Schema};
 use super::named::{Fields, Syntax};
-use super::values::Sent;
+use super::values::{Clock, Sent, is_text};
 use super::{Reading, Record, connect, malformed, only_key};
 
 /// No form of Debezium's placeholder is longer.
@@ -158,6 +158,17 @@ impl<'a> Syntax<'a> for Avro<'a> {
         match (&value.schema[value.of].form, self.table.columns[place].data_type) {
             (Form::Array(item), ColumnType::Array(element)) => {
                 value.input().read_elements(*item, element.column_type(), self.reading)
+            }
+            (Form::Int | Form::Long, of)
+                if !self.reading.is_strict && value.schema[value.of].is_connects =>
+            {
+                Ok(match value.input().read(value.of, 0)? {
+                    Sent::Time(Clock::Local(unit), count) if of != ColumnType::Timestamp => {
+                        Sent::Time(Clock::Instant(unit), count)
+                    }
+                    Sent::Time(Clock::Span(_), count) if is_text(of) => Sent::Integer(count),
+                    sent => sent,
+                })
             }
             _ => value.input().read(value.of, self.reading.max_row_bytes),
         }

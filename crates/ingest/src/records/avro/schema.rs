@@ -17,6 +17,8 @@ pub struct Schema {
 pub struct Type {
     pub form: Form,
     pub logical: Option<Logical>,
+    /// Whether Avro's own logical types do not say the same.
+    pub is_connects: bool,
 }
 
 pub enum Form {
@@ -91,7 +93,8 @@ impl Parser<'_> {
             },
             _ => return self.parse(of.get("type")?, space),
         };
-        self.types.push(Type { form, logical: self.logical(of) });
+        let is_connects = of["logicalType"].as_str().is_none_or(|it| it.starts_with("timestamp"));
+        self.types.push(Type { form, logical: self.logical(of), is_connects });
         Some(self.types.len() - 1)
     }
 
@@ -99,7 +102,7 @@ impl Parser<'_> {
         let name = full_name(of["name"].as_str()?, of["namespace"].as_str().unwrap_or(space));
         // Its own fields may name it.
         let (index, space) = (self.types.len(), name.rsplit_once('.').map_or("", |it| it.0));
-        self.types.push(Type { form: Form::Null, logical: self.logical(of) });
+        self.types.push(Type { form: Form::Null, logical: self.logical(of), is_connects: false });
         self.named.insert(name.clone(), index);
         let text = |it: &Value| it.as_str().map(String::from);
         self.types[index].form = match of["type"].as_str()? {

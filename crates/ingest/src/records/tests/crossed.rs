@@ -283,8 +283,8 @@ fn a_field_fills_the_closest_column_or_is_refused() {
         (&["pm10"], json!({"PM1.0": 1}), "42702"),
         (&["a_b", "ab"], json!({"aB": 1}), "42702"),
         (&["a_b", "ab"], json!({"aB": 1, "ab": 2, "a_b": 3}), "3 2"),
-        (&["id", "payload"], whole.clone(), "1"),
-        (&["other", "payload"], whole, r#"{"id":1}"#),
+        (&["id", "payload"], json!({"schema": null, "payload": {"id": 1, "payload": 2}}), "1 2"),
+        (&["id", "payload"], whole, r#"{"id":1}"#),
         (&["id", "payload"], json!({"schema": "v1", "payload": {"id": 1}}), r#"{"id":1}"#),
     ] {
         let found = json_row(&stream(columns, Text), &record);
@@ -370,4 +370,34 @@ fn a_tombstones_key_may_be_one_value_of_any_type() {
             assert_eq!(removed.collect_vec(), [(Op::Remove, text.into())], "{:?}", decoded.rejects);
         }
     }
+}
+
+#[test]
+fn a_source_of_format_4_reads_the_values_that_it_did() {
+    for (forms, of, expected) in [
+        (time("MicroTime", 5), Text, ["5", "5"]),
+        (time("MicroTimestamp", 0), TimestampTz, ["1970-01-01 01:00:00+01"; 2]),
+        (time("Date", 1), TimestampTz, ["1970-01-02 01:00:00+01", "1970-01-02 00:00:00+01"]),
+        (time("Date", 1), Text, ["1", "1970-01-02"]),
+        (decimal(-5, 2), Text, ["-5e-2", "-0.05"]),
+    ] {
+        let found = encodings(&forms, "v", false).into_iter().map(|(format, schemas, bytes)| {
+            let reading = Reading { is_strict: false, zone: oslo(), ..Reading::new(format) };
+            row_of(&stream(&["v"], of), (&reading, &schemas), &bytes).unwrap().remove(0).1
+        });
+        assert_eq!(found.collect_vec(), expected);
+    }
+}
+
+#[test]
+fn a_key_that_was_chosen_for_the_topic_puts_no_update_in_doubt() {
+    let reading = Reading { is_debezium: true, ..Reading::new(Format::Json) };
+    let target = (
+        &table(Kind::Keyed { primary_key: vec![0] }),
+        &Writer::new(Default::default(), oslo(), ""),
+    );
+    let event =
+        Record::new(Some(br#"{"note":"a"}"#), Some(br#"{"op":"u","after":{"meter_id":1}}"#));
+    let decoded = reading.decode(target, &AvroSchemas::default(), &[event], usize::MAX).unwrap();
+    assert_eq!((decoded.runs.len(), decoded.rejects), (1, vec![]));
 }
