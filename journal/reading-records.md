@@ -12,7 +12,8 @@ Now a syntax only finds fields, and says what each was sent as. One function wri
 | `apache-avro` | Not tried. It builds a tree for each record, needed or not. |
 | Read the binary encoding ourselves | Taken. It can bound depth and counts, and leave unneeded fields unread. |
 
-It was not timed. The figures in [kafka.md](kafka.md#what-it-costs) are from before.
+In debug builds, over three alternating runs of 400,000 records, a node's CPU for a record went from 9.7–9.9 µs to 11.2–11.7 for JSON, and from 2.5–2.7 to 11.9–12.3 for Avro.
+Such builds optimize libraries more than our code, and no release build was timed. The figures in [kafka.md](kafka.md#what-it-costs) are from before.
 
 ## Bounding a fetch
 

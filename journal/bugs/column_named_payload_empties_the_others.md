@@ -6,7 +6,7 @@
 
 **Cause.** The name alone turned unwrapping off.
 
-**Fix.** A record is unwrapped if its schema is Connect's and its payload has a field for another column.
+**Fix.** A record is unwrapped if its schema is Connect's and its payload has fields for that column and another.
 
 **Other ways.** Always unwrapping would empty the tables that keep whole payloads on purpose.
 

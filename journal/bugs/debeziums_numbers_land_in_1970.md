@@ -6,7 +6,7 @@
 
 **Cause.** The connector chooses a unit for each column, and the source has one.
 
-**Fix.** A column that was a date still takes days. Any other number that gives an odd fraction of a second within a year of 1970 stops the source.
+**Fix.** A column that was a date still takes days. Any count of micro- or nanoseconds that gives an odd fraction of a second within a year of 1970 stops a new source.
 
 **Other ways.** Stopping at all times near 1970 would stop at those that stand for "never".
 

@@ -8,6 +8,6 @@
 
 **Fix.** Both formats go through [one function](../reading-records.md), which knows local times from instants. Names are resolved in their namespaces. `RESET` takes the zone of its session.
 
-**Cost.** A source outside UTC now saves other instants for such times than 0.3.0 did. `time_zone = 'UTC'` keeps the old ones.
+**Cost.** A new source outside UTC saves other instants for such times than 0.3.0 did. `time_zone = 'UTC'` keeps the old ones.
 
 **Test.** `a_value_is_what_copy_gives_for_its_text_however_it_comes` (`ingest/src/records/tests/crossed.rs`). Its neighbours have the names and the branch. Only the finder's script was seen to fail without the fix.

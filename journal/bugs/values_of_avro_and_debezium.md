@@ -8,6 +8,6 @@
 
 **Fix.** Each value and each element goes through [one function](../reading-records.md).
 
-**Cost.** Debezium's times and decimals now reach a `text` column as PostgreSQL writes them. Avro's bare numbers are refused for an `interval[]`, as they were for an `interval`.
+**Cost.** In a new source, Debezium's times and decimals reach a `text` column as PostgreSQL writes them. Avro's bare numbers are refused for an `interval[]`, as they were for an `interval`.
 
 **Test.** `a_value_is_what_copy_gives_for_its_text_however_it_comes` (`ingest/src/records/tests/crossed.rs`). Only the finder's script was seen to fail without the fix.
