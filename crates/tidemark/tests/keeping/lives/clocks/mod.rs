@@ -337,8 +337,10 @@ impl Life {
         (self.cluster, self.client) = any_cluster(&mut self.random).await;
         self.run("ALTER SYSTEM SET epoch_history = '1h'").await;
         let epoch = self.flush().await;
-        self.audit.start_after(epoch);
         succeeds(self.cluster.command(&["restore", text(place.path())]));
+        // A restored cluster counts on from a far later number.
+        let first: u64 = self.ask("SELECT min(epoch) FROM system.epochs").await[0].parse().unwrap();
+        self.audit.start_after(epoch.max(first - 1));
         "back up and restore"
     }
 }
