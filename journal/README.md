@@ -30,7 +30,9 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [upgrade-review](upgrade-review.md) | Finding the stored views that an upgrade changes, or that an earlier fault may have spoiled |
 | [one-door](one-door.md) | One place that ends a transaction and says whether it is saved |
 | [names-at-commit](names-at-commit.md) | Acting on what names mean at the commit, and checking rights on what is read |
-| [hidden-rows](hidden-rows.md) | Hiding a stream's held rows, and why views still show theirs |
+| [hidden-rows](hidden-rows.md) | Hiding held rows, and why tables still show theirs after an outage |
+| [going-back](going-back.md) | A history of its own for a cluster that is copied, recovered or restored |
+| [reading-records](reading-records.md) | One rule for the fields and values of a source's records |
 | [stopping-a-source](stopping-a-source.md) | Having connectors prove their definition and place at each write |
 | [transactions](transactions.md) | Definitions and rows in one step; stale gateways; names |
 | [alter](alter.md) | Changing a table without touching its rows |

@@ -6,27 +6,27 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 
 | part | suspicion |
 |---|---|
-| Writes | A prepared Flight update whose parameters end early may be saved in part. A repeat does not check that its roles and grants are still there. `ON CONFLICT` does not check the proposed row of a key that it updates. Text `COPY` reads `\.` inside a line as a dot. |
+| Writes | A prepared Flight update whose parameters end early may be saved in part. A repeat does not check that its roles and grants are still there. `ON CONFLICT` does not check the proposed row of a key that it updates. Text `COPY` reads `\.` inside a line as a dot. `ROLLBACK TO` drops a `write_id` that was set after its savepoint, so a retry doubles later rows (seen). Under `REPEATABLE READ`, `ON CONFLICT DO NOTHING` skips a key that was deleted after the snapshot (seen). |
 | Names | A feed that began before its table was hidden, and resumes after, may follow the other table. An erasure resolves its name twice. `SET search_path = "a,b"` splits at the comma. |
-| Views | The check of a swap runs before its commit, so a view's first rows can expire in between. The review of formats 1 to 3 takes readers to be younger than their sources. A true outage may take history through a condition on `now()`, as a hold does. |
-| Sources | They take `PM1.0` for `pm10`. Debezium's days land in 1970 after `date` is widened to `timestamp`. A binary key of a tombstone may delete the wrong row, and a malformed one is only rejected. |
-| Files | `load` takes a default that changes slowly, such as `current_date`, for a constant, so a file that leaves its key to one is saved under new keys the next day. It also computes the defaults that a file does not need, and may fail on one. A load by 0.3.0 has no record of its columns, so one between two drops, or before a widening, is not known in another spelling. DuckDB's infinity in nanoseconds loads as a date in 2262 (seen). The end of a period such as `00:15-00:30` is taken for an offset. |
-| Operating | `recover` gives up a majority that the command cannot reach either, or any during an upgrade. A bare `init` can found a second cluster on two emptied nodes that are cut off together. A cold store's mount may go between its check and a write, and a stray marker can stop deletions. A view that is created during a `TRUNCATE ... WITH (forget_expired)` escapes its check of owners. |
-| Backups | `restore --table` leaves out comments and plain views (seen). `--keep` can delete a backup that is being restored. The manual's query of a backup's files counts only part of the rows after `--keep`. |
+| Views | A swap of views can miss a row that expires between its check and its commit, if that takes over ten minutes or the row has just arrived. |
+| Sources | A binary key of a tombstone is misread if all its bytes are digits. During an upgrade, a quoted tombstone may delete the wrong row. After a rejected CSV record with a `DEFAULT` word, the next may get that default. |
+| Files | `load` takes a default that changes slowly, such as `current_date`, for a constant, so a file that leaves its key to one is saved under new keys the next day. A load by 0.3.0 has no record of its columns, so one between two drops, or before a widening, is not known in another spelling. The end of a period such as `00:15-00:30` is taken for an offset. |
+| Operating | A bare `init` can found a second cluster on two emptied nodes that are cut off together. A disk's snapshot that only the cold tier notices keeps its sinks and its backups' name, and two copies that are made during an upgrade share that name. A mount that goes and returns within one upload is missed, and an upload that is over an hour late outlives its table. |
+| Clients | Flight's JDBC driver saves timestamp parameters as 1970, and its `rollback()` undoes nothing (seen). `INSERT ... RETURNING` needs no `SELECT` (seen). |
 
 ## May crash, stall or refuse
 
 | part | suspicion |
 |---|---|
-| Memory | The cap may be passed by restoring rows that are too long to be written to that node. So it may by [copies of a long text after a window](bugs/long_text_behind_join_passes_the_cap.md). The budgets overlap, and only one mix of them is tested. |
+| Memory | The cap may be passed by restoring rows that are too long to be written to that node. So it may by [copies of a long text after a window](bugs/long_text_behind_join_passes_the_cap.md). `COPY` of `jsonb` with large exponents, casts to `jsonb[]`, a spool's open piece, and a Kafka batch of 64 MiB reserve too little. The budgets overlap, and only one mix of them is tested. |
 | Stalls | One huge write, an update of a whole dimension, a large correction or a replacement's exchange holds up other views for seconds (seen). A slightly lossy link, or one that is bad between only two nodes, slows every epoch to a few seconds (seen). A block of thousands of `CREATE TABLE` is quadratic. A row whose copies pass an eighth of `--memory` suspends all views of its source in its cohort, and so does a bug in one of them. |
-| Disks | Replicas that are all damaged, each elsewhere, are kept but not mended. Just after the disks fill, `INSERT ... SELECT` can wait 60 s and get `40001`, not `53100` (seen). A node that was away cannot catch up while its disk is nearly full, even on the meta group, so `DROP` then needs both others (seen). A node may not start without a free byte (seen). On full disks, epochs may still stop for a new view over deferred rows, for about a hundred different `now()` filters, or once hours of epochs have used the log's last room. A disk that fills in one leap has no reserves. A half-fetched replica that is also damaged is closed, and not fetched again. |
+| Disks | Replicas that are all damaged, each elsewhere, are kept but not mended. Just after the disks fill, `INSERT ... SELECT` can wait 60 s and get `40001`, not `53100` (seen). A node that was away cannot catch up while its disk is nearly full, even on the meta group, so `DROP` then needs both others (seen). A node may not start without a free byte (seen). On full disks, epochs may still stop for a new view over deferred rows, for about a hundred different `now()` filters, or once hours of epochs have used the log's last room. A disk that another program fills in one leap has no reserves. Damage to the only copy of a keyed table or a queue stops epochs. Other writes can take a spool's room after its commit. Dropping one small view of several may free nothing. A half-fetched replica that is also damaged is closed, and not fetched again. |
 | Set-aside folders | If two nodes of three set their data aside, the cluster waits. `status` does not mention `untraced.N`, and may advise `recover` though that data is newer (seen). |
 | Size | A catalog, and a backup's list of streams and regions, must each fit one message of 64 MiB. |
 | Nodes | A node that cannot see the cold store passes `/readyz`. With no free inodes, writes hang and get no `53100`. A node exits when it runs out of open files, and one ran on while every sync failed (each seen once). A node whose clock is behind keeps expired rows on disk that much longer. Restarts and rebuilds copy all of `epoch_history` for busy views. |
 | Queries | A large `string_agg` gets `53200` and does not spill (seen). A constant series with an infinite bound gets `0A000` with an internal message (seen). |
 | Upgrades | A connection timed out after a restore. It was seen once, and not in twelve more restores. Once a read did not answer after a restore with a long backfill. |
-| Connectors | A node that reaches its cluster but not Kafka keeps its readers and sinks. A sink whose brokers are all away may say `running` for two minutes. Rows that a source reads back are charged only after they arrive. |
+| Connectors | A node that reaches its cluster but not Kafka keeps its readers and sinks. A sink whose brokers are all away may say `running` for two minutes. Debezium's `timestamptz` before the year 1 stops a source (seen). Rows that a source reads back are charged only after they arrive. |
 | Turns | A pooled `REPEATABLE READ` transaction that reads first, or one that is retried on other nodes, may still starve. |
 | Two releases | A plain view, default or `CHECK` may use SQL that a node of 0.3.0 refuses. |
 | SQL | A `HAVING` on a group's key does not keep a `LATERAL` from failing (seen). psycopg cannot leave a pipeline after a `40001` at its commit (seen). |
@@ -34,7 +34,7 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 
 ## Not tried
 
-- By an independent test: the fixes to `recover`, `init`, missing mounts, dropped keyed tables and `TRUNCATE`'s rights; turns, late names and `ON CONFLICT`; and the second fixes to held rows, write names, grants, sources, `unnest`, backups and `load`.
+- By an independent test: the fixes to full disks, damaged views and spills, and those to the console's pages; the second fixes to copies, sources and `load`; accepting copies during a split.
 - Runs of over a quarter of an hour under faults; pages of a failed sync that are evicted before the restart; repair on a nearly full disk.
 - Zones with clock skew, and a lease under a stopped clock.
 - Fan-in from 500 senders in a real query; merges of large cohorts.
@@ -49,7 +49,7 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 ## Checks that are too lenient
 
 - The statement generator tolerates a scalar's second row, or an overflow of extreme values, that only Tidemark meets.
-- The history check allows `53200` for its three largest queries, which do not wait while others hold the memory.
+- The history check allows `53200` for its three largest queries, and stops suspending views once a split has waited 20 s.
 - The rolling upgrade compares replicas' states only for the meta group, and the others by their answers.
 - No test runs every function on every type's edge values.
 - `a_cluster_of_format_3_loses_no_change_that_waited` failed once under load, for no known cause, and passed 16 reruns.
