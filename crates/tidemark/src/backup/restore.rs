@@ -182,10 +182,12 @@ async fn restore_table(
         keeps_history,
     };
     let failures = nodes.call(PATIENCE, finish).await.context("cannot finish the restore")?;
-    say(format_args!(
-        "restored {name} with {rows} rows, and {} views",
-        views.len() - failures.len()
-    ));
+    let views = views.len() - failures.len();
+    if is_loaded {
+        say(format_args!("restored {views} views over {name}, and none of its rows"));
+    } else {
+        say(format_args!("restored {name} with {rows} rows, and {views} views"));
+    }
     ensure!(failures.is_empty(), "{}", failures.iter().join("\n"));
     Ok(())
 }

@@ -1,29 +1,51 @@
 //! What a table's defaults give the rows that leave their columns out.
 
+use std::time::{Duration, Instant};
+
 use tokio_postgres::Client;
 
 use super::explain;
 use super::table::Column;
 
-/// Notes the value of each constant default. The server writes those out, so any other may change.
+/// How long `now()` may take to move.
+const PATIENCE: Duration = Duration::from_secs(60);
+const PAUSE: Duration = Duration::from_millis(20);
+
+/// Notes the value of each default that gives the same one in two epochs.
 pub async fn evaluate(columns: &mut [Column], client: &Client) -> anyhow::Result<()> {
-    for column in columns {
-        let Some(default) = column.default.as_ref().filter(|it| is_literal(it)) else { continue };
-        let of = column.data_type.map_or("text".into(), |of| of.to_string());
-        let sql = format!("SELECT CAST({default} AS {of})::text");
-        column.default_value = match client.query_typed(&sql, &[]).await {
-            Ok(rows) => rows.first().and_then(|row| row.get(0)),
+    let text_of = async |sql: &str| {
+        match client.query_typed(&format!("SELECT ({sql})::text"), &[]).await {
+            Ok(rows) => Ok(rows.first().and_then(|row| row.get::<_, Option<String>>(0))),
             // Only a row that needs it must fail.
-            Err(error) if error.code().is_some_and(|it| it.code().starts_with("22")) => None,
-            Err(error) => return Err(explain(error)),
-        };
+            Err(error) if error.code().is_some_and(|it| it.code().starts_with("22")) => Ok(None),
+            Err(error) => Err(explain(error)),
+        }
+    };
+    let mut unsure = Vec::new();
+    for column in columns {
+        let Some(default) = &column.default else { continue };
+        // With fewer digits, a time would only seem to stand still.
+        let of = column.data_type.map_or("text".into(), |of| of.to_string());
+        let (sql, is_sure) = (format!("CAST({default} AS {of})"), is_literal(default));
+        column.default_value = text_of(&sql).await?;
+        unsure.extend((!is_sure).then_some((column, sql)));
+    }
+    if !unsure.is_empty() {
+        let (first, began) = (text_of("now()").await?, Instant::now());
+        while text_of("now()").await? == first {
+            anyhow::ensure!(began.elapsed() < PATIENCE, "the cluster's time stands still");
+            tokio::time::sleep(PAUSE).await;
+        }
+    }
+    for (column, sql) in unsure {
+        let again = text_of(&sql).await?;
+        column.default_value.take_if(|first| Some(&*first) != again.as_ref());
     }
     Ok(())
 }
 
 fn is_literal(sql: &str) -> bool {
-    let outside_quotes: String = sql.to_lowercase().split('\'').step_by(2).collect();
-    let (value, cast) = outside_quotes.split_once("::").unwrap_or((&outside_quotes, ""));
-    (["", "true", "false", "current_user"].contains(&value) || value.parse::<f64>().is_ok())
-        && cast.chars().all(|it| it.is_alphanumeric() || " (),[]".contains(it))
+    let value = sql.to_lowercase();
+    let outside_quotes: String = value.split('\'').step_by(2).collect();
+    ["", "true", "false"].contains(&outside_quotes.as_str()) || value.parse::<f64>().is_ok()
 }

@@ -334,12 +334,6 @@ fn check_joined(
     Ok(())
 }
 
-/// Whether its writer quotes everything, so that quotes do not tell a text from NULL.
-fn quotes_numbers(record: &Record, targets: &[Target], table: &Table) -> bool {
-    let is_number = |at: usize| matches!(table.columns[at].kind, Kind::Integer | Kind::Fraction);
-    record.fields().zip(targets).any(|(it, of)| it.is_quoted && of.column().is_some_and(is_number))
-}
-
 fn read_row(
     record: &Record,
     targets: &[Target],
@@ -381,13 +375,7 @@ fn read_row(
                 return Ok(());
             }
             let is_null_word = |word| word == value || column.kind != Kind::Text && word == trimmed;
-            let is_text = || {
-                is_quoted
-                    && !value.is_empty()
-                    && column.kind == Kind::Text
-                    && !quotes_numbers(record, targets, source.table)
-            };
-            if source.options.null.as_deref().is_some_and(is_null_word) && !is_text() {
+            if source.options.null.as_deref().is_some_and(is_null_word) {
                 let is_padded = source.options.null.as_deref() != Some(value);
                 source.set_null_word(place, &spelling.peek(column, value), is_padded);
             } else if column.kind == Kind::Text || column.sql_type == "json" {

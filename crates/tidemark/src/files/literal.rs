@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::fingerprint::{digest_of_values, without_last_nulls};
 use super::ledger::Record;
+use super::shape::Shape;
 use super::source::Chunk;
 use super::spelling::DateOrder::{Dmy, Mdy};
 use super::spelling::DecimalMark::{Comma, Point};
@@ -128,6 +129,9 @@ impl Literal {
             let theirs = earlier.sample.split(' ').find_map(|word| word.strip_prefix(mark));
             let loaded =
                 digest_of_values(earlier).filter(|_| theirs.is_none() || mark == READINGS[0].0);
+            // An earlier release recorded no reading in UTC, whatever its zone was.
+            let loaded =
+                loaded.filter(|_| mark != READINGS[IN_UTC].0 || Shape::is_recorded_by(earlier));
             let copies = earlier.words_of_copies().filter_map(|word| word.strip_prefix(mark));
             copies.chain(theirs).chain(loaded).any(|digest| digest == own)
         })

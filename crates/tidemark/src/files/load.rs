@@ -114,7 +114,9 @@ pub fn run(args: Args, runtime: &Runtime) -> anyhow::Result<()> {
             inputs.iter().map(|input| Load { runtime, session, table: &table, input, options });
         // If one is refused, no record has been reset.
         for load in loads.clone().skip(1) {
-            load.with_fitting_table(unkeyed, |it| it.check(&mut Fingerprint::default(), 0))?;
+            load.with_fitting_table(unkeyed, |it| {
+                it.check(&mut Fingerprint::default(), &[], true)
+            })?;
         }
         let begun = loads.map(|load| load.with_fitting_table(unkeyed, |it| it.begin(args.again)));
         let begun: Vec<_> = begun.try_collect()?;
@@ -135,7 +137,7 @@ pub fn run(args: Args, runtime: &Runtime) -> anyhow::Result<()> {
 impl Begun<'_> {
     fn finish(self) -> anyhow::Result<String> {
         let Self { load, checked, digest, rows_saved, rows_in_file, known_rows, remark } = self;
-        let (table, replaced) = (&load.table.name, checked.replaced);
+        let table = &load.table.name;
         if rows_saved == rows_in_file && remark.is_empty() {
             return Ok(format!(
                 "these {rows_saved} rows are in {table} already, unless they have been deleted or \
@@ -145,6 +147,8 @@ impl Begun<'_> {
         let loaded = load.save(&digest, (rows_saved, known_rows), &checked.chunks);
         let (loaded, expired) =
             loaded.context("stopped; run it again, without --again, to go on")?;
+        // The replaced rows may be among the expired ones.
+        let replaced = if expired > 0 { 0 } else { checked.replaced };
         let mut outcome = format!("{} rows loaded into {table}", loaded - replaced - expired);
         if loaded < rows_in_file {
             outcome += &format!(", and {} by another run", rows_in_file - loaded);
@@ -182,8 +186,7 @@ impl<'a> Load<'a> {
     fn begin(self, again: bool) -> anyhow::Result<Option<Begun<'a>>> {
         let mut earlier = self.earlier_loads()?;
         let mut own = Fingerprint::of(self.input.open()?, &earlier)?;
-        let longest = earlier.iter().map(|it| it.rows_saved).max().filter(|_| !again);
-        let checked = self.check(&mut own, longest.unwrap_or(0))?;
+        let checked = self.check(&mut own, &earlier, again)?;
         for note in &checked.notes {
             warn(format_args!("{}: {note}", self.input.path.display()));
         }
@@ -456,8 +459,14 @@ impl<'a> Load<'a> {
         })
     }
 
-    /// Among the first `known` rows, an expired key is only noted.
-    fn check(&self, print: &mut Fingerprint, known: i64) -> anyhow::Result<Checked> {
+    /// Among as many rows as an earlier load has saved, an expired key is only noted.
+    fn check(
+        &self,
+        print: &mut Fingerprint,
+        earlier: &[Record],
+        again: bool,
+    ) -> anyhow::Result<Checked> {
+        let known = earlier.iter().map(|it| it.rows_saved).max().filter(|_| !again).unwrap_or(0);
         let (mut chunks, mut last_expired, mut last_row) = (Vec::new(), None, Vec::new());
         let findings = self.read(Pass::Checking, async |mut chunk| {
             let start = print.rows;
@@ -482,9 +491,14 @@ impl<'a> Load<'a> {
             findings.unended_bytes.map(|text_bytes| Unended { text_bytes, digest_above });
         if let Some(column) = findings.open_column.filter(|_| unended.is_some()) {
             let target = (self.table, &self.session.client, self.options.time_zone);
+            let same = || earlier.iter().filter(|it| print.is_same_as(it));
+            let is_skipped =
+                !again && !self.table.is_keyed && same().any(|it| it.rows_saved == print.rows);
             match self.runtime.block_on(Risk::of((&last_row, column), target))? {
+                // The row that is there came from this very line.
+                Risk::IsThere if same().any(|it| Unended::of(it).is_some()) => {}
                 Risk::IsThere => unended = None,
-                Risk::Lasting(harm) if findings.may_grow => bail!(
+                Risk::Lasting(harm) if findings.may_grow && !is_skipped => bail!(
                     "its last line has no end, and may be incomplete. That row {harm}. Nothing is \
                      loaded; end the line, or run it again once the file has not changed for {} minutes",
                     FINISHED_AFTER.as_secs() / 60

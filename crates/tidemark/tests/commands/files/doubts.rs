@@ -196,9 +196,9 @@ async fn a_load_that_took_a_padded_null_word_for_a_value_is_not_doubled() {
 }
 
 #[tokio::test]
-async fn quotes_keep_a_text_from_being_null_unless_numbers_have_them_too() {
+async fn the_null_word_is_null_whichever_fields_are_quoted() {
     let desk = Desk::start("CREATE TABLE t (country text, kw float8)").await;
-    for (line, expected) in [("\"NA\",NA", "f t"), ("NA,NA", "t t"), ("\"NA\",\"1\"", "t f")] {
+    for (line, expected) in [("\"NA\",NA", "t t"), ("NA,NA", "t t"), ("\"NA\",\"1\"", "t f")] {
         desk.rows("TRUNCATE t").await;
         desk.write("t.csv", format!("\"country\",\"kw\"\n{line}\n"));
         desk.run(&["load", "t", "t.csv", "--null", "NA"]).unwrap();

@@ -98,18 +98,18 @@ async fn only_keyed_rows_that_were_loaded_may_have_expired() {
     )
     .await;
     let old = format!("{},1", desk.rows("SELECT now()").await[0]);
-    let first = [&old, &format!("{},2", desk.rows("SELECT now() + '1 hour'").await[0])];
+    let first = [&old, &old, &format!("{},2", desk.rows("SELECT now() + '1 hour'").await[0])];
     desk.load_lines("a.csv", "ts,n", first).unwrap();
     eventually("a row expires", async || {
         (desk.rows("SELECT n FROM t").await == ["2"]).then_some(())
     })
     .await;
     desk.rows("UPDATE t SET n = 0").await;
-    assert!(desk.load_lines("a.csv", "ts,n", first).unwrap().contains("1 rows loaded"));
+    assert!(desk.load_lines("a.csv", "ts,n", first).unwrap().contains(" 1 rows loaded"));
     let load = |line: &String| desk.load_lines("a.csv", "ts,n", first.into_iter().chain([line]));
     let refusal = load(&"2020-01-01,4".into()).unwrap_err();
     assert!(
-        refusal.contains("line 4") && refusal.contains("older than its retention"),
+        refusal.contains("line 5") && refusal.contains("older than its retention"),
         "{refusal}"
     );
     load(&format!("{},3", desk.rows("SELECT now() + '2 hours'").await[0])).unwrap();
@@ -117,16 +117,15 @@ async fn only_keyed_rows_that_were_loaded_may_have_expired() {
 }
 
 #[tokio::test]
-async fn a_default_that_changes_slowly_gives_no_new_keys_and_one_that_is_not_needed_fails_nothing()
-{
+async fn a_dated_key_gets_every_file_and_a_default_that_is_not_needed_fails_nothing() {
     let desk =
         Desk::start("CREATE TABLE t (n int, day date DEFAULT current_date, PRIMARY KEY (n, day))")
             .await;
-    // These never have the same date.
-    for zone in ["-11:00", "+14:00"] {
-        desk.load_lines(&format!("a.csv --time-zone={zone}"), "n", 0..3).unwrap();
+    for name in ["a.csv", "b.csv", "a.csv"] {
+        desk.rows("DELETE FROM t").await;
+        desk.load_lines(name, "n", 0..3).unwrap();
+        assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["3"]);
     }
-    assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["3"]);
     desk.anew("(n int DEFAULT 1 / (extract(year FROM now())::int / 9999))").await;
     desk.load_lines("a.csv", "n", 0..3).unwrap();
     assert_eq!(desk.rows("SELECT sum(n) FROM t").await, ["3"]);
