@@ -24,6 +24,8 @@ pub struct Savepoint {
     draft: Draft,
     repeat: Option<Repeat>,
     read_only: bool,
+    /// How many privileges its transaction had used.
+    privileges: usize,
     settings: Settings,
     lasting_settings: Option<Settings>,
     _memory: Arc<Kept>,
@@ -48,6 +50,7 @@ impl Connection {
             draft: transaction.draft.clone(),
             repeat: transaction.repeat.clone(),
             read_only: transaction.read_only,
+            privileges: transaction.used_privileges.len(),
             settings: self.settings.clone(),
             lasting_settings: transaction.lasting_settings.clone(),
             _memory,
@@ -86,6 +89,7 @@ impl Connection {
             }
         }
         transaction.savepoints.truncate(index + 1);
+        transaction.used_privileges.truncate(point.privileges);
         (transaction.block, transaction.draft) = (Block::Open, point.draft);
         (transaction.repeat, transaction.read_only) = (point.repeat, point.read_only);
         (self.settings, transaction.lasting_settings) = (point.settings, point.lasting_settings);
