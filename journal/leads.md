@@ -9,8 +9,8 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 | Writes | A prepared Flight update whose parameters end early may be saved in part. A repeat does not check that its roles and grants are still there. `ON CONFLICT` does not check the proposed row of a key that it updates. Text `COPY` reads `\.` inside a line as a dot. `ROLLBACK TO` drops a `write_id` that was set after its savepoint, so a retry doubles later rows (seen). Under `REPEATABLE READ`, `ON CONFLICT DO NOTHING` skips a key that was deleted after the snapshot (seen). |
 | Names | A feed that began before its table was hidden, and resumes after, may follow the other table. An erasure resolves its name twice. `SET search_path = "a,b"` splits at the comma. |
 | Views | A swap of views can miss a row that expires between its check and its commit, if that takes over ten minutes or the row has just arrived. |
-| Sources | A binary key of a tombstone is misread if all its bytes are digits. During an upgrade, a quoted tombstone may delete the wrong row. After a rejected CSV record with a `DEFAULT` word, the next may get that default. |
-| Files | `load` takes a default that changes slowly, such as `current_date`, for a constant, so a file that leaves its key to one is saved under new keys the next day. A load by 0.3.0 has no record of its columns, so one between two drops, or before a widening, is not known in another spelling. The end of a period such as `00:15-00:30` is taken for an offset. |
+| Sources | A binary key of a tombstone is misread if all its bytes are digits. During an upgrade, a quoted tombstone may delete the wrong row. |
+| Files | A load by 0.3.0 has no record of its columns, so one between two drops, or before a widening, is not known in another spelling. The end of a period such as `00:15-00:30` is taken for an offset. |
 | Operating | A bare `init` can found a second cluster on two emptied nodes that are cut off together. A disk's snapshot that only the cold tier notices keeps its sinks and its backups' name, and two copies that are made during an upgrade share that name. A mount that goes and returns within one upload is missed, and an upload that is over an hour late outlives its table. |
 | Clients | Flight's JDBC driver saves timestamp parameters as 1970, and its `rollback()` undoes nothing (seen). `INSERT ... RETURNING` needs no `SELECT` (seen). |
 
