@@ -52,6 +52,8 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 - The history check allows `53200` for its three largest queries, and stops suspending views once a split has waited 20 s.
 - The rolling upgrade compares replicas' states only for the meta group, and the others by their answers.
 - No test runs every function on every type's edge values.
+- Among two releases, the rolling upgrade adds no aggregate to a view with history, as only one of them knows `partial_columns`.
+- The archives, the lives and the history check read under `read_held`, and so do not see what a hold hides.
 - `a_cluster_of_format_3_loses_no_change_that_waited` failed once under load, for no known cause, and passed 16 reruns.
 - `a_cluster_of_format_1_opens_whole_and_goes_on` got `72000` for a plain query once, on an overloaded machine, and passed 14 reruns. Its `epoch_history` is 1 s, and a read holds its epoch only from its node's next heartbeat, which may be the cause.
 - With PostgreSQL and its default seeds, `generated_views_match_their_queries` finds too many of its views empty. CI's seeds pass.

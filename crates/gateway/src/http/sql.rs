@@ -212,7 +212,14 @@ impl Run {
             let interrupt = self.connection.interrupt();
             interrupt.check()?;
             let is_last = statement.is_last(statements.as_slice());
-            interrupt.guard(self.statement(statement, is_last, results)).await?;
+            let (tag, before) = (tag_of_change(&statement), results.len());
+            let ran = interrupt.guard(self.statement(statement, is_last, results)).await;
+            // A change can commit, and be stopped as it waits for new views. Its count is then lost.
+            let is_unshown = results.len() == before && self.connection.stage() == Stage::Committed;
+            if let Some(tag) = tag.filter(|_| is_unshown).map(String::from) {
+                results.push(Outcome { tag, change: Some(Fate::Saved), ..Outcome::default() });
+            }
+            ran?;
             tokio::task::consume_budget().await;
         }
         match self.connection.block() {
@@ -245,32 +252,15 @@ impl Run {
             }
             outcome => outcome,
         };
-        let (shown, ended) = match outcome {
-            Ok(shown) => (shown, Ok(())),
-            Err(error) => (self.saved_before_failing(&prepared.statement), Err(error)),
-        };
-        if let Some(shown) = shown {
+        if let Some(shown) = outcome? {
             self.fates.note(&prepared.statement, results.len());
             results.push(shown);
         }
-        ended?;
         if is_last && self.connection.block() == Block::None {
             self.connection.sync().await?;
             self.fates.end_transaction(Fate::Saved);
         }
         Ok(())
-    }
-
-    /// A change can commit, and fail as it waits for new views. Its count of rows is then lost.
-    fn saved_before_failing(&self, statement: &Statement) -> Option<Outcome> {
-        let tag = match statement {
-            _ if !statement.is_change() || self.connection.stage() != Stage::Committed => None?,
-            Statement::Define(it) => it.tag(),
-            Statement::CreateTableAs(_) => "CREATE TABLE AS",
-            Statement::DropSchemas { .. } => "DROP SCHEMA",
-            write => tag_of(write).trim_end_matches(" 0"),
-        };
-        Some(Outcome { tag: tag.into(), ..Outcome::default() })
     }
 
     /// A block, a name or a SET LOCAL asks for one transaction, so those are never split.
@@ -325,6 +315,15 @@ impl Run {
         }
         Ok(outcome)
     }
+}
+
+fn tag_of_change(statement: &Statement) -> Option<&'static str> {
+    statement.is_change().then(|| match statement {
+        Statement::Define(it) => it.tag(),
+        Statement::CreateTableAs(_) => "CREATE TABLE AS",
+        Statement::DropSchemas { .. } => "DROP SCHEMA",
+        write => tag_of(write).trim_end_matches(" 0"),
+    })
 }
 
 fn cell(column: &ColumnWriter, row: usize) -> Result<Option<String>> {

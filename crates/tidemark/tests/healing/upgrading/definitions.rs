@@ -30,7 +30,7 @@ const CHANGES: &str = "
     FLUSH;
     DELETE FROM erased WHERE meter = 2;
     CREATE OR REPLACE MATERIALIZED VIEW widened AS
-      SELECT meter, sum(kwh), max(kwh) FROM usage GROUP BY meter;
+      SELECT meter, sum(kwh), 2 * sum(kwh) AS twice FROM usage GROUP BY meter;
     ALTER TABLE usage ALTER COLUMN volts TYPE int, ADD COLUMN channel text NOT NULL DEFAULT 'E1';
     ALTER TABLE usage DROP COLUMN spare;
     ALTER TABLE usage RENAME COLUMN kwh TO energy;
@@ -55,7 +55,7 @@ const CHANGES: &str = "
 
 const OUTCOMES: [(&str, &[&str]); 4] = [
     ("TABLE erased", &["1 101"]),
-    ("TABLE widened", &["1 101 1", "2 200 NULL"]),
+    ("TABLE widened", &["1 101 202", "2 200 400"]),
     ("SELECT energy, channel FROM usage", &["1 E1"]),
     ("TABLE doubled", &["16"]),
 ];
