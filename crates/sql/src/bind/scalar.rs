@@ -135,6 +135,7 @@ impl Binder<'_> {
                 let text = Typed::new(string::uuid().call(vec![]), Text);
                 Typed::new(self.convert(text, Uuid)?, Uuid)
             }
+            ("version", []) if self.before_5 => text("PostgreSQL 16.0 (Tidemark 0.3.0)"),
             ("version", []) => {
                 text(concat!("PostgreSQL 16.0 (Tidemark ", env!("CARGO_PKG_VERSION"), ")"))
             }

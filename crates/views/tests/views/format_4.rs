@@ -90,6 +90,16 @@ const TABLE: &str = "CREATE TABLE t (n int)";
 const COUNT: &str = "SELECT count(*) FROM t";
 
 #[test]
+fn a_cohort_of_format_4_has_the_version_of_its_release() {
+    let digest = |version: &str| {
+        let query = format!("SELECT n, {version} AS version FROM t");
+        let catalog = with_view(&with_tables(TABLE), "v", &query, false).unwrap();
+        digest_of_last_cohort(&Planner::default(), &catalog).unwrap()
+    };
+    assert_eq!(digest("version()"), digest("'PostgreSQL 16.0 (Tidemark 0.3.0)'::text"));
+}
+
+#[test]
 fn a_cohort_is_planned_in_the_format_of_its_entry_or_of_a_later_view() {
     let catalog = with_tables(TABLE);
     for (entry, reviewed_in, planned_in) in [(4, 4, 0), (5, 4, 5), (4, 5, 5), (5, 5, 5)] {
