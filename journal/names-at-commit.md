@@ -16,7 +16,7 @@ So a `DROP` took a renamed table, rows went to a hidden one, and views hid a `RE
 - One record for all three. They take effect in three places, and only the last is stored.
 - A question to the meta group for each write. Streams take writes without that group today.
 - Telling the regions of a hidden table only if some node has not answered. That saves entries, but trusts what a node knows after a restart.
-- Locking the namesakes while a table is created. That would also cover a creator that dies, but one tenant's new table would stall all other tenants' writes.
+- Locking the namesakes while a table is created. One tenant's new table would stall all other tenants' writes. Only the writes whose path has the new name [wait for it](bugs/insert_goes_to_hidden_table.md).
 - Running a lone `DROP` as a transaction, which needs no new format. It would need a region's log and working epochs, and `DROP` is how one gets those back.
 - Comparing versions in place of names. A plain view's version starts again when it is replaced, and a new default would stop a `DROP`.
 

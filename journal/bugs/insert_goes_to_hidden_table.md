@@ -8,6 +8,15 @@
 
 **Fix.** A write keeps the names that come before its table's in the path, and gets `40001` if one is taken. A lone `INSERT` is then run again. Whoever gives a name has the regions refuse older catalogs for its namesakes. See [the rule for names](../names-at-commit.md).
 
-**Cost.** A definition whose name a table has in another schema logs one entry in each region, and gets `40003` if one is away. After that code, a node that missed it can still write the old table until it hears of an epoch.
+**The first fix came too late.** It told the regions after the definition had taken effect. A timeout or a fault between the two gave `40003`, and a node that had missed the table wrote the old one until it heard of an epoch.
+
+**Second fix.** A transaction tells the regions when it is prepared. From then on a write waits for its outcome if it gives one of that write's names, as for a table that it replaces. Other writers of the namesake do not wait. A lone `CREATE TABLE` or `CREATE VIEW` runs as a transaction if it may hide a table. No stored form changes.
+
+**Still open.** A lone `CREATE MATERIALIZED VIEW` tells the regions afterwards. As a transaction it would leave a suspended view after a failed fill, and views are often named after a table of another schema. The write that slips through should have been refused, as its name means a view. The same order holds for a table whose namesake is created in the very moment before it is logged.
+
+**Not chosen.** A prepared transaction that only claims the name while such a view is defined. It is given up when its gateway fails, and the definition may still be on its way then.
+
+**Cost.** A definition whose name a table has in another schema logs an entry in each region, and takes a few more epochs. It fails with `40001` if a region is away, and with `53100` on full disks. If its gateway dies, the writers that it would affect wait five seconds.
 
 **Test.** `no_row_goes_to_a_table_that_has_been_hidden` in `tidemark/tests/crashes/missed_definitions.rs`. It fails on 0.3.0.
+`a_definition_that_is_cut_short_hides_a_table_from_all_writers_or_none` beside it, and `only_a_write_whose_table_a_transaction_would_hide_waits_for_that` in `node/tests/services.rs`, failed after the first fix.

@@ -77,6 +77,11 @@ impl Premises {
 }
 
 impl Definitions {
+    /// The full names that it gives to relations.
+    pub fn given_names(&self) -> impl Iterator<Item = &str> {
+        self.changes.iter().flat_map(Change::given_names)
+    }
+
     /// Its premises about schemas that it leaves as they are, and which so must hold before it too.
     pub fn lasting_premises(&self) -> Premises {
         let is_changed = |schema: &str| self.changes.iter().any(|it| it.schema() == Some(schema));

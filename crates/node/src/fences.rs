@@ -3,7 +3,6 @@
 //! A gateway checks a write against the catalog that it already knows, so that writes need no
 //! message to the meta group. Whoever changes a table tells every region instead, before it returns.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -49,11 +48,10 @@ impl Node {
         }
     }
 
-    /// Does so for the tables that relations of these new names may hide.
-    pub async fn outdate_hidden(&self, names: &[&str]) -> Result<()> {
-        let catalog = self.known_catalog();
-        let hidden = BTreeSet::from_iter(names.iter().flat_map(|it| catalog.tables_hidden_by(it)));
-        self.outdate(&Vec::from_iter(hidden)).await.map_err(in_doubt)
+    /// Does so for the tables that a relation may hide, which has got this name outside a transaction.
+    pub async fn outdate_hidden(&self, name: &str) -> Result<()> {
+        let hidden = Vec::from_iter(self.known_catalog().tables_hidden_by(name));
+        self.outdate(&hidden).await.map_err(in_doubt)
     }
 
     /// Does so for all tables, after a change of rights.

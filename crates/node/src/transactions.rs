@@ -263,8 +263,12 @@ impl OpenTransaction {
             Some(error) => return Err(error.clone()),
             None => {}
         }
-        // From here on, writers of a table that loses its name wait to see which table has it.
-        node.outdate(&catalog.transactions.open.get(&id).ok_or_else(aborted)?.replaces).await
+        // From here on, writers of a table that loses its name, or is hidden, wait to see which table
+        // the name means.
+        let own = catalog.transactions.open.get(&id).ok_or_else(aborted)?;
+        let hidden = own.definitions.given_names().flat_map(|it| catalog.tables_hidden_by(it));
+        let tables = BTreeSet::from_iter(hidden.chain(own.replaces.iter().copied()));
+        node.outdate(&Vec::from_iter(tables)).await
     }
 
     /// Does what is left once the write has been accepted, and returns the views that may have yet to

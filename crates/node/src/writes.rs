@@ -385,11 +385,14 @@ impl Node {
 
     /// Checks a write against the catalog that this node knows, and returns that one's version. It
     /// waits while another's transaction has locked one of the tables, or is about to give its name away,
-    /// and while a spool is applied to a keyed one.
+    /// or to hide it, and while a spool is applied to a keyed one.
     async fn check_terms(&self, terms: Terms<'_>) -> Result<CatalogVersion> {
         let is_in_the_way = |id, other: &Transaction| {
             Some(id) != terms.transaction
-                && terms.bindings.keys().any(|table| other.stops_writes_to(*table))
+                && terms.bindings.iter().any(|(table, bound)| {
+                    other.stops_writes_to(*table)
+                        || other.definitions.given_names().any(|it| bound.names_before.contains(it))
+                })
         };
         let is_decided = |catalog: &Catalog| {
             !catalog.transactions.open.iter().any(|(id, other)| is_in_the_way(*id, other))
@@ -403,7 +406,7 @@ impl Node {
             let decided = self.despite_stalls(is_in_the_way, self.await_catalog(need, is_decided));
             let decided = Box::pin(decided).await;
             catalog = decided.map_err(|_| {
-                Code::RETRY.error("a table of the write is being replaced or emptied")
+                Code::RETRY.error("a table of the write is being replaced, hidden or emptied")
             })?;
         }
         terms.source.map_or(Ok(()), |source| catalog.check_source_unchanged(source))?;

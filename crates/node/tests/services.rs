@@ -6,7 +6,7 @@ use arrow::array::{AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
 use tidemark_base::{Code, GroupId, PartitionId, RegionId, Result, WriteAt};
 use tidemark_catalog::access::{Privilege, RoleId};
-use tidemark_catalog::{Column, ColumnType, Kind, Op, Relation};
+use tidemark_catalog::{Change, Column, ColumnType, Definitions, Kind, Op, Relation};
 use tidemark_node::{Config, Founding, Node, Snapshot, ViewOptions, found};
 use tidemark_storage::{Binding, WriteBuilder};
 
@@ -166,6 +166,27 @@ async fn a_write_is_checked_again_by_the_catalog_that_it_is_sent_with() {
         write.bindings.insert(events.id, Binding { needs, names_before, ..Binding::to(&events) });
         assert_eq!(nodes[0].save(write, None, "c").await.err().map(|it| it.code), refusal);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_write_whose_table_a_transaction_would_hide_waits_for_that() {
+    let (_dir, nodes) = start().await;
+    let events = nodes[0].catalog().await.unwrap().find("events").unwrap().clone();
+    let mut open = nodes[1].begin_transaction(1, 0).await.unwrap();
+    let new = Relation::new("first", events.columns.clone(), events.kind.clone());
+    let changes = vec![Change::Create(Relation { id: open.first_id, ..new })];
+    open.prepare(Definitions { changes, ..Definitions::default() }).await.unwrap();
+    nodes[0].catalog().await.unwrap();
+    let save = |name_before: &str| {
+        let (mut write, names_before) = (WriteBuilder::new().finish(), [name_before.into()].into());
+        write.bindings.insert(events.id, Binding { names_before, ..Binding::to(&events) });
+        nodes[0].save(write, None, "c")
+    };
+    save("other").await.unwrap();
+    assert!(nodes[0].catalog().await.unwrap().transactions.open.contains_key(&open.id));
+    // It never commits, so the write gives it up in the end.
+    save("first").await.unwrap();
+    assert!(nodes[0].catalog().await.unwrap().transactions.open.is_empty());
 }
 
 #[tokio::test(flavor = "multi_thread")]

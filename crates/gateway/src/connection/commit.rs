@@ -15,7 +15,7 @@ use tidemark_sql::refusal;
 
 use super::constraints::NewConstraints;
 use super::draft::Draft;
-use super::names::new_name;
+use super::names::hides_at_once;
 use super::tentative::MAX_REDRAFTS;
 use super::unsaved::{Unsaved, placed_table};
 use super::{Connection, Stage, offload};
@@ -177,8 +177,6 @@ impl Connection {
             return self.check_defined(&draft).await;
         }
         let (node, views) = (self.shared.node.clone(), open.finish(&before, &after).await?);
-        let names = Vec::from_iter(draft.steps().iter().filter_map(|it| new_name(&it.definition)));
-        node.outdate_hidden(&names).await?;
         match draft.steps().iter().any(|step| matches!(step.definition, Definition::Access(_))) {
             true => lease::outlast(&node).await?,
             false => self.announce_definition().await,
@@ -234,7 +232,11 @@ impl Connection {
         }
         let unsaved = self.transaction.unsaved.as_ref();
         let is_lone = draft.steps().len() == 1 && unsaved.is_none() && draft.emptied.is_empty();
-        if is_lone && !draft.alters() && self.transaction.oids.is_empty() {
+        if is_lone
+            && !draft.alters()
+            && self.transaction.oids.is_empty()
+            && !hides_at_once(&draft.steps()[0].definition, &before)
+        {
             return Ok(None);
         }
         let emptied: BTreeSet<_> =

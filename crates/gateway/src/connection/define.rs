@@ -10,7 +10,7 @@ use tidemark_ingest::rows::find_columns;
 use tidemark_node::ViewOptions;
 
 use super::draft::is_provisional;
-use super::names::new_name;
+use super::names::{hides_at_once, new_name};
 use super::{Connection, NOTICE, alter};
 use crate::lease::announce;
 use crate::statement::Definition::{self, *};
@@ -35,7 +35,9 @@ impl Connection {
         let outcome = match definition {
             _ if is_drafting => self.draft(definition).await,
             Alter(_) => self.draft_after_others(definition, true).await,
-            _ if is_alone => self.carry_out(definition).await,
+            _ if is_alone && !hides_at_once(definition, &self.shared.node.known_catalog()) => {
+                self.carry_out(definition).await
+            }
             // Whatever follows, the rows must still be there if that fails.
             _ if definition.removes_rows() => self.draft(definition).await,
             _ => self.draft_after_others(definition, true).await,
@@ -111,9 +113,9 @@ impl Connection {
             Kafka(command) => self.run_kafka_command(command).await,
             Access(command) => self.change_access(command).await,
         };
-        let outcome = match outcome {
-            Ok(()) => node.outdate_hidden(new_name(definition).as_slice()).await,
-            failed => failed,
+        let outcome = match (outcome, new_name(definition)) {
+            (Ok(()), Some(name)) => node.outdate_hidden(name).await,
+            (outcome, _) => outcome,
         };
         let hides = |name| node.known_catalog().tables_hidden_by(name).next().is_some();
         if outcome.is_ok()

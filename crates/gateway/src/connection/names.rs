@@ -203,6 +203,13 @@ pub(super) fn new_name(definition: &Definition) -> Option<&str> {
     }
 }
 
+/// Whether a definition may hide a table as it takes effect. It then needs a transaction, which holds
+/// that table's writers first. A materialized view goes without, so that a failed fill leaves no trace.
+pub(super) fn hides_at_once(definition: &Definition, catalog: &Catalog) -> bool {
+    let hides = |name| !catalog.is_taken(name) && catalog.tables_hidden_by(name).next().is_some();
+    !matches!(definition, Definition::CreateView { .. }) && new_name(definition).is_some_and(hides)
+}
+
 pub(super) fn existing_names(definition: &mut Definition) -> &mut [String] {
     use {AccessChange::*, Definition::*};
     std::slice::from_mut(match definition {

@@ -4,6 +4,7 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use futures::SinkExt;
+use itertools::iproduct;
 use nix::sys::signal::Signal;
 use tokio_postgres::{Client, Error};
 
@@ -85,6 +86,30 @@ async fn no_row_goes_to_a_table_that_has_been_hidden() {
             !is_saved || rows(admin, "SELECT n FROM app.t").await.unwrap() == ["1"],
             "{hiding}"
         );
+    }
+}
+
+#[tokio::test]
+async fn a_definition_that_is_cut_short_hides_a_table_from_all_writers_or_none() {
+    let scene = Scene::start("CREATE SCHEMA app").await;
+    let Scene { admin, client, .. } = &scene;
+    client.batch_execute("SET search_path = app, public").await.unwrap();
+    for (hiding, timeout_ms) in iproduct!(
+        ["CREATE TABLE app.t (n int)", "ALTER TABLE app.new RENAME TO t"],
+        [2, 4, 8, 16, 32, 64, 128, 256, 60_000]
+    ) {
+        let setup = "DROP TABLE IF EXISTS public.t, app.t, app.new;
+                     CREATE TABLE public.t (n int); CREATE TABLE app.new (n int)";
+        eventually("the tables are new", async || admin.batch_execute(setup).await.ok()).await;
+        scene.miss(&format!("SET statement_timeout = {timeout_ms}")).await;
+        let outcome = admin.batch_execute(hiding).await;
+        let reset = async || admin.batch_execute("RESET statement_timeout").await.ok();
+        eventually("the timeout is off", reset).await;
+        let is_hidden = rows(admin, "FLUSH; FLUSH; TABLE app.t").await.is_ok();
+        assert!(is_hidden || outcome.is_err(), "{hiding}");
+        unless_refused(scene.wake_with(client.batch_execute("INSERT INTO t VALUES (1)")).await);
+        let astray = rows(admin, "FLUSH; TABLE public.t").await.unwrap();
+        assert!(!is_hidden || astray.is_empty(), "{hiding}, {timeout_ms} ms: {outcome:?}");
     }
 }
 
