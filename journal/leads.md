@@ -6,7 +6,7 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 
 | part | suspicion |
 |---|---|
-| Writes | `ON CONFLICT` does not check the proposed row of a key that it updates. A pooler that spells its `SET DateStyle` in a third way is not noticed. |
+| Writes | A pooler that spells its `SET DateStyle` in a third way is not noticed. |
 | Views | A view that is created just as `status` stops showing an upgrade may still get the earlier format's plan. A swap of views may take the first history of a reader that is only behind. An erased view is planned as an earlier release's, since it has no versions of its sources. A new view in the cohort of a held view's replacement gets the stream's held rows. `' 1.50'::json #>> '{}'` drops the blank (seen). |
 | Sources | A binary key of a tombstone is misread if all its bytes are digits. Nested Avro UUIDs lose their dashes, and an array of `bytes` fills `numeric[]` with its hexadecimal digits (both seen). |
 | Files | A load by 0.3.0 has no record of its columns, so one between two drops, or before a widening, is not known in another spelling. The end of a period such as `00:15-00:30` is taken for an offset. A cluster's very first `load` keeps its record if it runs within an open `TRUNCATE` of a table with generated keys. |

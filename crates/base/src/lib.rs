@@ -44,3 +44,8 @@ pub type Set<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
 pub fn stable_hash(bytes: &[u8]) -> u64 {
     xxhash_rust::xxh3::xxh3_64(bytes)
 }
+
+/// A hash that is long enough to stand for its bytes.
+pub fn wide_hash(bytes: &[u8]) -> u128 {
+    xxhash_rust::xxh3::xxh3_128(bytes)
+}

@@ -15,6 +15,7 @@ use tidemark_catalog::{Kind, Op, Relation};
 use tidemark_node::Node;
 use tidemark_sql::batch::columns_in;
 use tidemark_sql::{KeyUse, MergeStep, constant_as_sql};
+use tidemark_storage::WriteBuilder;
 
 use super::Connection;
 use super::returning::Returned;
@@ -34,6 +35,11 @@ impl Connection {
         returned: &mut Returned<'_>,
     ) -> Result<u64> {
         let (table, width) = (target.table.clone(), target.table.columns.len());
+        // PostgreSQL tests each row as it is proposed, before it looks for its key.
+        let proposed = if clause == KeyUse::DoUpdate { width + 2 } else { 0 };
+        let proposed = columns_in(&rows, proposed..proposed + width)?;
+        WriteBuilder::check(&table, &proposed)?;
+        self.writer().check(&table, &proposed)?;
         let unsaved = self.transaction.unsaved.as_mut().expect("the write has begun");
         let are_own = unsaved.are_listed(listed, &table, &rows);
         if are_own.contains(&true)
@@ -50,13 +56,12 @@ impl Connection {
         let are_written =
             BooleanArray::from_iter(flags.map(|(is_written, is_own)| is_written && !is_own));
         if are_written.false_count() > 0 {
-            // PostgreSQL finds these faults before it passes a row over.
+            // PostgreSQL finds this fault before it passes a row over.
             let passed = columns_in(&filter(&rows, (!are_written.values()).into())?, 0..width)?;
-            let meets_own_row = clause == KeyUse::DoUpdate
+            if clause == KeyUse::DoUpdate
                 && (unsaved.are_listed(usize::MAX, &table, &passed).contains(&true)
-                    || repeats_written_key(&table, &rows, &are_written));
-            self.writer().check(&table, &passed)?;
-            if meets_own_row {
+                    || repeats_written_key(&table, &rows, &are_written))
+            {
                 return Err(affected_twice());
             }
             self.check_still_there(&table, &filter(&rows, are_stored)?).await?;
@@ -190,7 +195,7 @@ fn repeats_written_key(table: &Relation, rows: &RecordBatch, are_written: &Boole
     })
 }
 
-fn affected_twice() -> Error {
+pub(super) fn affected_twice() -> Error {
     Code::CARDINALITY_VIOLATION
         .error("ON CONFLICT DO UPDATE command cannot affect row a second time")
 }

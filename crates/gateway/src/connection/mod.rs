@@ -40,6 +40,7 @@ mod repeats;
 mod returning;
 mod rights;
 mod savepoint;
+mod seen_keys;
 mod settings;
 mod show;
 mod stage;

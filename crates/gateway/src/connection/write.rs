@@ -19,9 +19,11 @@ use tidemark_sql::{KeyUse, Writer, keeps_key};
 use tidemark_storage::IDENTITY_COLUMNS;
 use tokio::time::{Instant, timeout};
 
+use super::keys::affected_twice;
 use super::own_rows::is_by_key;
 use super::plan::{Running, is_made_from_itself};
 use super::returning::Returned;
+use super::seen_keys::SeenKeys;
 use super::unsaved::{Listing, Target, Unsaved};
 use super::{Block, Connection, Prepared, Reply, Stage, WARNING, offload};
 use crate::statement::Statement;
@@ -304,6 +306,10 @@ impl Connection {
         let (mut count, mut returned) = (0, Returned::new(self, &plan)?);
         let pushed = async {
             let (mut moved, mut memory) = (Vec::new(), self.shared.node.query_budget().charge(0));
+            // An ON CONFLICT that replaces whole rows is planned as a plain INSERT.
+            let is_upsert = on_conflict(&prepared.statement).is_some() && !table.is_stream();
+            let mut seen =
+                (is_upsert && plan.extras.keys.is_none()).then(|| SeenKeys::new(&self.shared));
             while let Some(batch) = rows.try_next().await? {
                 if let Some(clause @ (KeyUse::DoNothing | KeyUse::DoUpdate)) = plan.extras.keys {
                     let target = (Target { read_clock, ..self.target(table, op) }, clause);
@@ -317,6 +323,9 @@ impl Connection {
                     continue;
                 }
                 let batch = returned.take_from(batch)?;
+                if let Some(earlier) = seen.take() {
+                    seen = Some(Box::pin(earlier.with(table, &batch)).await?);
+                }
                 if plan.extras.keys.is_some() {
                     memory.try_grow(
                         RESERVED_PER_BYTE * size_bytes(&batch)
@@ -340,6 +349,11 @@ impl Connection {
                         .await?
                     }
                 };
+            }
+            if let Some(seen) = seen
+                && Box::pin(seen.has_repeat()).await?
+            {
+                return Err(affected_twice());
             }
             if let Some(read_at) = op.read_at().filter(|_| !moved.is_empty()) {
                 let target = Target { read_clock, ..self.target(table, op) };

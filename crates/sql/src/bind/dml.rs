@@ -130,12 +130,16 @@ impl Binder<'_> {
         }
         let alias = insert.table_alias.as_ref().map(|it| identifier(&it.alias));
         let name = alias.unwrap_or(own_name);
+        if action.is_none() && insert.returning.is_none() {
+            return Ok(rows);
+        }
+        let mut proposed = Vec::from_iter(rows.values().into_iter().map(|it| it.expr));
         let (mut plan, mut row) = match action {
-            None if insert.returning.is_none() => return Ok(rows),
-            None => (rows.plan.clone(), rows.values().into_iter().map(|it| it.expr).collect()),
+            None => (rows.plan, std::mem::take(&mut proposed)),
             Some(action) => {
                 let is_idle = *action == ast::OnConflictAction::DoNothing;
                 self.extras.keys = Some(if is_idle { KeyUse::DoNothing } else { KeyUse::DoUpdate });
+                proposed.retain(|_| !is_idle);
                 let Outcome { plan, row, exists, is_written } =
                     self.on_conflict(action, (table, relation, &name), rows)?;
                 (plan, [row, vec![is_written, exists]].concat())
@@ -147,7 +151,8 @@ impl Binder<'_> {
         let returned = self.returning(insert.returning.as_deref(), &scope, flags.first())?;
         // A subquery's join would mix the rows, of which the last of each key is saved.
         let is_mixed = action.is_none() && returned.iter().any(|(_, value)| has_subquery(value));
-        let all = named(relation, row).chain(flags.into_iter().map(flag)).chain(returned);
+        let extras = flags.into_iter().map(flag).chain(named(relation, proposed));
+        let all = named(relation, row).chain(extras).chain(returned);
         if is_mixed { self.named_rows_in_order(plan, all) } else { self.named_rows(plan, all) }
     }
 

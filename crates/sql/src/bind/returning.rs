@@ -27,6 +27,7 @@ pub enum KeyUse {
     /// After these two forms of ON CONFLICT, two columns say whether the row is to be written, and
     /// whether its key has a row.
     DoNothing,
+    /// It then also gives the whole row as it was proposed.
     DoUpdate,
     /// An UPDATE of the key also gives the whole old row, and whether the new key has a row.
     Change,

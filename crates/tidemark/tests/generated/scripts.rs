@@ -140,3 +140,9 @@ async fn documents_match_postgres() {
 async fn payloads_among_other_features_match_postgres() {
     check("payloads", include_str!("scripts/payloads.sql")).await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn upserts_match_postgres() {
+    check("upserts", include_str!("scripts/upserts.sql")).await;
+}

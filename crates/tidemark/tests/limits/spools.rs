@@ -224,3 +224,24 @@ async fn a_transaction_reads_its_large_temporary_table() {
     assert_eq!(answer(&client, &format!("SELECT {TOTALS} FROM t WHERE n > 0")).await, ALL);
     assert_eq!(answer(&client, "TABLE v").await, "300001 38400000");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_upsert_of_any_size_is_refused_exactly_if_it_has_a_key_twice() {
+    let cluster = small_nodes("1").await;
+    let client = cluster.connect(0).await;
+    run(&client, &["CREATE TABLE k (id int PRIMARY KEY, n int)"]).await;
+    let upsert = |id: &str| {
+        format!(
+            "INSERT INTO k SELECT {id}, g FROM generate_series(1, 600000) g
+             ON CONFLICT (id) DO UPDATE SET n = excluded.n"
+        )
+    };
+    for (first, again) in [(1, 2), (1, 300_000), (300_000, 600_000)] {
+        let twice = upsert(&format!("CASE g WHEN {again} THEN {first} ELSE g END"));
+        let error = client.batch_execute(&twice).await.unwrap_err();
+        assert_eq!(error.code(), Some(&SqlState::CARDINALITY_VIOLATION), "{twice}");
+    }
+    assert_eq!(answer(&client, "FLUSH; SELECT count(*) FROM k").await, "0");
+    run(&client, &[&upsert("g")]).await;
+    assert_eq!(answer(&client, "SELECT count(*) FROM k WHERE id = n").await, "600000");
+}
