@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_base::{Epoch, Error, GroupId, NodeId, Timestamp};
+use tidemark_base::{Code, Epoch, Error, GroupId, NodeId, Timestamp};
 use tidemark_meta::{MetaState, Setting, Tenure, Topology};
 use tidemark_net::Liveness;
 use tidemark_replication::Refusal;
@@ -44,9 +44,27 @@ pub struct Leader {
     written_at: Mutex<Option<Instant>>,
     demanded: Notify,
     concluded: Notify,
-    /// Why the last attempt failed, and how many in a row have failed with that code.
-    trouble: Mutex<Option<(Error, u32)>>,
+    trouble: Mutex<Option<Trouble>>,
     turn: tokio::sync::Mutex<()>,
+}
+
+/// Why the last attempt failed.
+#[derive(Clone)]
+pub struct Trouble {
+    pub error: Error,
+    /// How many in a row have failed with that code.
+    attempts: u32,
+    needs_room: bool,
+}
+
+impl Trouble {
+    /// What a waiter is told. Changes that wait for room do not make epochs stuck, so they count as no attempts.
+    pub(crate) fn told(self) -> (Error, u32) {
+        match self.needs_room && self.error.code == Code::RETRY {
+            true => (Code::DISK_FULL.error(self.error.message), 0),
+            false => (self.error, self.attempts),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -98,17 +116,17 @@ impl Leader {
     }
 
     /// Tells the waiters that an attempt has committed, or why it has not.
-    pub fn conclude(&self, failure: Option<Error>) {
+    pub fn conclude(&self, failure: Option<Error>, needs_room: bool) {
         let mut trouble = self.trouble.lock();
         let repeats = |error: &Error| match &*trouble {
-            Some((last, times)) if last.code == error.code => times + 1,
+            Some(last) if last.error.code == error.code => last.attempts + 1,
             _ => 1,
         };
-        *trouble = failure.map(|error| (error.clone(), repeats(&error)));
+        *trouble = failure.map(|error| Trouble { attempts: repeats(&error), error, needs_room });
         self.concluded.notify_waiters();
     }
 
-    pub fn trouble(&self) -> Option<(Error, u32)> {
+    pub fn trouble(&self) -> Option<Trouble> {
         self.trouble.lock().clone()
     }
 
@@ -267,7 +285,7 @@ impl Cluster {
             coordinator: Some(self.id()),
             nodes: roster.nodes(&state.topology),
             groups: if with_groups { roster.groups(&state.topology) } else { Vec::new() },
-            trouble: self.leader.trouble().map(|(error, _)| error),
+            trouble: self.leader.trouble().map(|it| it.error),
             upgrade: Upgrade::of(state, roster),
         })
     }

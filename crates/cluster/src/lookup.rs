@@ -268,8 +268,10 @@ impl Cluster {
                     return Err(error);
                 }
                 _ if patience.is_some_and(|patience| started.elapsed() >= patience) => {
+                    let is_full = trouble.as_ref().is_some_and(|it| it.0.code == Code::DISK_FULL);
+                    let code = if is_full { Code::DISK_FULL } else { Code::RETRY };
                     let why = trouble.map(|(error, _)| format!(": {error}")).unwrap_or_default();
-                    return Err(Code::RETRY.error(format!("the awaited epoch is late{why}")));
+                    return Err(code.error(format!("the awaited epoch is late{why}")));
                 }
                 _ => {}
             }
@@ -340,7 +342,10 @@ impl Cluster {
             |cluster, from, _: Confirm| async move { cluster.confirm_as_leader(from).await },
         );
         self.answer(|cluster, _, need: Need| async move {
-            Ok(cluster.wait_as_leader(need).await?.ok_or_else(|| cluster.leader.trouble()))
+            Ok(cluster
+                .wait_as_leader(need)
+                .await?
+                .ok_or_else(|| cluster.leader.trouble().map(|it| it.told())))
         });
         self.answer(|cluster, _, FetchRecord(epoch)| async move {
             let find = |state: &MetaState| {

@@ -194,7 +194,7 @@ impl<'a> Attempt<'a> {
             best.filter(|node| outlook.nodes.contains_key(node)).ok_or_else(down)
         };
         let owners: Vec<_> = partitions.map(owner).collect::<Result<_, _>>()?;
-        let setback = cluster.leader().trouble().map(|(error, _)| error);
+        let setback = cluster.leader().trouble().map(|it| it.error);
         let begin = Command::Begin { now, setback, tenure: Some(tenure) };
         let Reply::Begun(mut open) = cluster.command_as_leader(&begin).await? else {
             return Err(Error::internal("the meta group did not issue an attempt"));

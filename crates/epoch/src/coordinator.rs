@@ -166,7 +166,7 @@ impl<'a> Coordinator<'a> {
         let needs_room = outcome.as_ref().is_err_and(|setback| setback.failure.needs_room);
         self.full_disks = failure.clone().filter(|_| needs_room).zip(saving.more());
         // Those who wait for their rows are still told why.
-        self.cluster.leader().conclude(failure.or(full_disks));
+        self.cluster.leader().conclude(failure.or(full_disks), needs_room || outcome.is_ok());
         let is_cold = std::mem::take(&mut self.warm_owners) != owners;
         match outcome {
             Ok((summary, cost, Showing { stints, late_sources })) => {

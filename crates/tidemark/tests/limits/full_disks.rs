@@ -165,3 +165,29 @@ async fn a_query_spills_on_the_nodes_that_have_room() {
         assert!(sorted.into_iter().eq((1..=200_000).map(|n| n.to_string())));
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "it mounts small disks, which takes root"]
+async fn a_write_that_waits_for_rows_without_room_is_told_so() {
+    let (cluster, _disks) = start_on_small_disks_with(&["--memory", "2GiB"]).await;
+    let (client, other) = (cluster.connect(0).await, cluster.connect(1).await);
+    client.batch_execute("CREATE TABLE live (n int)").await.unwrap();
+    for view in 0..4 {
+        let tag = Vec::from_iter((0..8).map(|it| format!("md5('{view} {it} ' || n)"))).join(" || ");
+        let view = format!("CREATE MATERIALIZED VIEW v{view} AS SELECT n, {tag} AS tag FROM live");
+        client.batch_execute(&view).await.unwrap();
+    }
+    // Rows still fit when what the views make of them does not.
+    let mut saved = 0;
+    let more = |saved| format!("INSERT INTO live SELECT {saved} + generate_series(1, 10000)");
+    while saved < 4_000_000 && client.batch_execute(&more(saved)).await.is_ok() {
+        saved += 10_000;
+    }
+    let copy = "INSERT INTO live SELECT -n FROM live LIMIT 1";
+    let error = client.batch_execute(copy).await.unwrap_err();
+    assert!(format!("{error:?}").contains("epoch is late"), "{error:?}");
+    assert_eq!(code(&error), "53100");
+    other.batch_execute("DROP MATERIALIZED VIEW v0, v1, v2, v3").await.unwrap();
+    eventually("an epoch has the rows", async || other.batch_execute("FLUSH").await.ok()).await;
+    assert_eq!(rows(&other, "SELECT count(*) FROM live").await.unwrap(), [saved.to_string()]);
+}
