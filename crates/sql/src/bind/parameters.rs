@@ -8,6 +8,7 @@ use datafusion::sql::sqlparser::ast::{self, Expr as Sql, Value};
 use tidemark_base::{Code, Result};
 use tidemark_catalog::ColumnType;
 
+use super::scope::Scope;
 use super::{Binder, Typed, visit};
 use crate::lower::parameter_index;
 use crate::types::{is_exact, is_integer, is_number, is_text, type_name};
@@ -27,6 +28,17 @@ impl Binder<'_> {
             _ => ControlFlow::Continue(()),
         };
         ast::visit_expressions(sql, find).is_break()
+    }
+
+    /// Notes the parameters of SQL that cannot be bound. Only their own casts give them types.
+    pub(super) fn count_parameters(&mut self, sql: &impl ast::Visit) {
+        let _ = ast::visit_expressions(sql, |part| {
+            let bare = if let Sql::Cast { expr, .. } = part { expr } else { part };
+            if let Sql::Value(ast::ValueWithSpan { value: Value::Placeholder(_), .. }) = bare {
+                _ = self.expr(part, Scope::default().at("WITH"));
+            }
+            ControlFlow::<()>::Continue(())
+        });
     }
 
     /// Refuses to save an open parameter that has meanwhile got a type in which it might lose a part.

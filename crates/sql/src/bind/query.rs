@@ -128,8 +128,9 @@ impl Binder<'_> {
             depth: self.depth,
             ..Binder::new(&mut *self.tables, self.for_view, self.zone_with_name)
         };
-        if trial.body_of_named(syntax, reading).is_ok() {
-            self.parameters = trial.parameters;
+        match trial.body_of_named(syntax, reading) {
+            Ok(_) => self.parameters = trial.parameters,
+            Err(_) => self.count_parameters(&syntax.query),
         }
     }
 

@@ -168,6 +168,9 @@ async fn an_open_parameter_has_the_type_of_its_first_use() {
         ("SELECT (WITH unused AS (SELECT t.r < $1) SELECT 1) FROM t", Type::FLOAT4),
         ("WITH RECURSIVE u (n) AS (SELECT 1 UNION SELECT n + $1 FROM u) SELECT 1", Type::INT4),
         ("WITH w AS (WITH w AS (SELECT $1::date) SELECT 1) SELECT 1", Type::DATE),
+        ("WITH unused AS (SELECT point(1, 2), $1::int) SELECT 1", Type::INT4),
+        ("WITH unused AS (SELECT point(1, 2), $1) SELECT 1", Type::TEXT),
+        ("WITH w AS (WITH w AS (SELECT point(1, $1::int)) SELECT 1) SELECT 1", Type::INT4),
         ("INSERT INTO t (id) SELECT $1 WHERE NOT EXISTS (SELECT FROM t WHERE id = $1)", Type::INT4),
     ] {
         assert_eq!(client.prepare(sql).await.unwrap().params(), [expected], "{sql}");
