@@ -22,7 +22,7 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 | Set-aside folders | If two nodes of three set their data aside, the cluster waits. |
 | Size | A catalog, and a backup's list of streams and regions, must each fit one message of 64 MiB. |
 | Nodes | A node that cannot see the cold store passes `/readyz`. With no free inodes, writes hang and get no `53100`. A node exits when it runs out of open files, and one ran on while every sync failed (each seen once). A node whose clock is behind keeps expired rows on disk that much longer. Restarts and rebuilds copy all of `epoch_history` for busy views. |
-| Queries | `array_agg(... ORDER BY)` under `ROLLUP`, and `count(DISTINCT)` of rows that the client's node makes, get `53200` and do not spill (seen). A `NOT IN` of two columns with NULLs took over 30 s for 30,000 rows (seen). A constant series with an infinite bound gets `0A000` with an internal message (seen). |
+| Queries | `array_agg(... ORDER BY)` under `ROLLUP`, and `count(DISTINCT)` of rows that the client's node makes, get `53200` and do not spill (seen). A `NOT IN` of two columns with NULLs took over 30 s for 30,000 rows (seen). |
 | Cold tier | Once, in the setup of `restored_rows_do_not_go_cold`, old rows had not all gone cold after a minute (seen). |
 | Upgrades | A connection timed out after a restore. It was seen once, and not in twelve more restores. Once a read did not answer after a restore with a long backfill. A view that the upgrade has fenced cannot be erased from or gain columns after `ACCEPT` (seen). |
 | Connectors | A node that reaches its cluster but not Kafka keeps its readers and sinks. A sink whose brokers are all away may say `running` for two minutes. Debezium's `timestamptz` before the year 1 stops a source (seen). Rows that a source reads back are charged only after they arrive. Debezium's `time` without a schema stops a source (seen). |

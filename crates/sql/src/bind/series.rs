@@ -119,7 +119,11 @@ impl Binder<'_> {
             (Interval, constant) => constant.is_some(),
             _ => true,
         };
-        if !is_even {
+        let is_infinite = |bound: &Typed| {
+            use ScalarValue::TimestampMicrosecond as Micros;
+            matches!(bound.constant(), Some(Micros(Some(i64::MIN | i64::MAX), _)))
+        };
+        if !is_even || !self.before_5 && (is_infinite(&start) || is_infinite(&end)) {
             return Ok(None);
         }
         let length = self.length_of([&start, &end, &step])?;

@@ -66,3 +66,8 @@ RESET TIME ZONE;
 SELECT DISTINCT ON (a) a, generate_series(1, 2) g FROM (VALUES (1), (1), (2)) v (a) ORDER BY a, g DESC;
 -- refused
 SELECT DISTINCT ON (a) a, generate_series(1, 2) FROM (VALUES (1), (1), (2)) v (a) ORDER BY a;
+SELECT * FROM generate_series('infinity'::timestamp, '2024-01-01', '1 day');
+SELECT generate_series(date '2024-01-01', '-infinity', '1 hour');
+SELECT * FROM generate_series(timestamptz '2024-01-01Z', 'infinity', '-1 hour') WITH ORDINALITY;
+SELECT * FROM generate_series(date '-infinity', now(), '-1 day');
+CREATE MATERIALIZED VIEW from_infinity AS SELECT count(*) FROM generate_series('infinity'::timestamp, '2024-01-01', '1 day');
