@@ -7,7 +7,7 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 | part | suspicion |
 |---|---|
 | Writes | A pooler that spells its `SET DateStyle` in a third way is not noticed. |
-| Views | A view that is created just as `status` stops showing an upgrade may still get the earlier format's plan. A swap of views may take the first history of a reader that is only behind. An erased view is planned as an earlier release's, since it has no versions of its sources. A new view in the cohort of a held view's replacement gets the stream's held rows. `' 1.50'::json #>> '{}'` drops the blank (seen). |
+| Views | A view that is created just as `status` stops showing an upgrade may still get the earlier format's plan. A swap of views may take the first history of a reader that is only behind. An erased view is planned as an earlier release's, since it has no versions of its sources. A new view in the cohort of a held view's replacement gets the stream's held rows. |
 | Sources | A binary key of a tombstone is misread if all its bytes are digits. Nested Avro UUIDs lose their dashes, and an array of `bytes` fills `numeric[]` with its hexadecimal digits (both seen). |
 | Files | A load by 0.3.0 has no record of its columns, so one between two drops, or before a widening, is not known in another spelling. The end of a period such as `00:15-00:30` is taken for an offset. A cluster's very first `load` keeps its record if it runs within an open `TRUNCATE` of a table with generated keys. |
 | Operating | A bare `init` can found a second cluster on two emptied nodes that are cut off together. During an upgrade, a node that is moved beside nodes of 0.3.0 may take its cluster for a clone, and a `recover` that is cut short and run again may make both sides exit. A disk's snapshot that only the cold tier notices keeps its sinks and its backups' name, and two copies that are made during an upgrade share that name. A mount that goes and returns within one upload is missed, and an upload that is over an hour late outlives its table. |
@@ -16,7 +16,7 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 
 | part | suspicion |
 |---|---|
-| Memory | The cap may be passed by restoring rows that are too long to be written to that node. `COPY` of `jsonb` with large exponents, casts to `jsonb[]` and a Kafka batch of 64 MiB reserve too little. The budgets overlap, and only one mix of them is tested. A view with a long `IN` list takes about twice what it is charged (seen). Stalled clients whose batches are small reserve nothing. |
+| Memory | The cap may be passed by restoring rows that are too long to be written to that node. `COPY` of `jsonb` with large exponents and a Kafka batch of 64 MiB reserve too little. The budgets overlap, and only one mix of them is tested. A view with a long `IN` list takes about twice what it is charged (seen). Stalled clients whose batches are small reserve nothing. |
 | Stalls | One huge write, an update of a whole dimension, a large correction or a replacement's exchange holds up other views for seconds (seen). A slightly lossy link, or one that is bad between only two nodes, slows every epoch to a few seconds (seen). A block of thousands of `CREATE TABLE` is quadratic. A row whose copies pass an eighth of `--memory` suspends all views of its source in its cohort, and so does a bug in one of them. |
 | Disks | Replicas that are all damaged, each elsewhere, are kept but not mended. A node that was away cannot catch up while its disk is nearly full, even on the meta group, so `DROP` then needs both others (seen). A node may not start without a free byte (seen). On full disks, epochs may still stop for a new view over deferred rows, for about a hundred different `now()` filters, or once hours of epochs have used the log's last room. A disk that another program fills in one leap has no reserves. Other writes can take a spool's room after its commit. Dropping one small view of several may free nothing. A half-fetched replica that is also damaged is closed, and not fetched again. |
 | Set-aside folders | If two nodes of three set their data aside, the cluster waits. |

@@ -75,6 +75,12 @@ impl Binder<'_> {
             "->" => (OfJson::Get, [of, step], of),
             "->>" => (OfJson::Get, [of, step], Text),
             "#>" => (OfJson::Get, [of, TEXTS], of),
+            "#>>"
+                if of == Json
+                    && let Some(since) = self.since_5("#>>")? =>
+            {
+                (OfJson::TextAtPath(since), [of, TEXTS], Text)
+            }
             "#>>" => (OfJson::Get, [of, TEXTS], Text),
             "?" => (OfJson::Has { all: true }, [Jsonb, Text], Boolean),
             "?&" => (OfJson::Has { all: true }, [Jsonb, TEXTS], Boolean),

@@ -98,7 +98,8 @@ impl Binder<'_> {
             (.., Some(rounding), _) => {
                 self.ours(Kernel::Math(Math::Round(rounding)), args, &[Double], Double)
             }
-            ("power" | "pow", [_, _], ..) if are_numeric => self.of_numerics(Kernel::Power, args),
+            ("power" | "pow", [_, _], ..) if are_numeric => self
+                .of_numerics(self.since_5(name)?.map_or(Kernel::Power, Kernel::NumericPower), args),
             ("power" | "pow", ..) => {
                 self.ours(self.kernel_of_format(Kernel::Power), args, &[Double, Double], Double)
             }

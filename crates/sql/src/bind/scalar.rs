@@ -8,7 +8,7 @@ use datafusion::common::ScalarValue;
 use datafusion::functions::{core, math, string, unicode};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Cast, Expr, Operator, ReturnFieldArgs, ScalarUDF, lit};
-use tidemark_base::{Error, Result, release};
+use tidemark_base::{Error, Result};
 use tidemark_catalog::ColumnType::{self, *};
 
 use super::call::no_function;
@@ -184,11 +184,10 @@ impl Binder<'_> {
             ("greatest" | "least", [_, ..]) => {
                 let (values, data_type) = self.unify(args.to_vec(), &name.to_uppercase())?;
                 let is_least = name == "least";
-                let is_known =
-                    if self.for_view { !self.before_5 } else { release::in_force() >= 5 };
                 let has_forms = matches!(data_type, Real | Double | AnyNumeric | Interval);
-                if is_known && (has_forms || data_type.is_nested()) {
-                    let since = release::Since::require(name)?;
+                if (has_forms || data_type.is_nested())
+                    && let Some(since) = self.since_5(name)?
+                {
                     Typed::call(Kernel::FirstExtreme { is_least, since }, values, data_type)
                 } else {
                     let function = if is_least { core::least() } else { core::greatest() };

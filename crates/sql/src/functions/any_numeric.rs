@@ -89,7 +89,8 @@ fn compute(kernel: Kernel, args: &[Number]) -> Result<Option<Number>> {
         (Kernel::Math(Math::Ln), [a]) => a.ln()?,
         (Kernel::Math(Math::Log10), [a]) => a.log(&Number::new(10, 0))?,
         (Kernel::Logarithm, [base, a]) => a.log(base)?,
-        (Kernel::Power, [a, exponent]) => a.power(exponent)?,
+        (Kernel::Power, [a, exponent]) => a.power(exponent, false)?,
+        (Kernel::NumericPower(_), [a, exponent]) => a.power(exponent, true)?,
         (Kernel::Round(rounding), [a, places]) => {
             let places = places.to_units(0).unwrap_or_default();
             a.rounded(places.clamp(-BEYOND_ALL_PLACES, BEYOND_ALL_PLACES) as i64, rounding)

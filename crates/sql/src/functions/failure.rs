@@ -53,7 +53,7 @@ impl Function {
             Cast { .. } if self.returns == ColumnType::Time => Otherwise,
             Cast { .. } => AsCast,
             Power | NearestPower | Logarithm | WholeQuotient | WidthBucket => OutsideDomain,
-            Chr | FromChar(_) | MakeDate => OutsideDomain,
+            NumericPower(_) | Chr | FromChar(_) | MakeDate => OutsideDomain,
             Arithmetic(op) => op.fails(),
             Math(function) | NearestMath(function) => function.fails(),
             Json(function) => function.fails(),
@@ -96,7 +96,9 @@ impl OfJson {
         use OfJson::*;
         match self {
             Length | BuildObject | Delete | DeletePath | Set => Fails::OutsideDomain,
-            Get | Contains | Has { .. } | Concat | StripNulls | Kind => Fails::Otherwise,
+            Get | TextAtPath(_) | Contains | Has { .. } | Concat | StripNulls | Kind => {
+                Fails::Otherwise
+            }
             Items | Keys | Values | Of(_) | BuildArray | Gather { .. } => Fails::Otherwise,
         }
     }

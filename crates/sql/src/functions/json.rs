@@ -10,14 +10,16 @@ use arrow::array::{ArrayRef, BooleanArray, Int32Array, StringArray};
 use arrow::datatypes::DataType;
 use bytes::BytesMut;
 use serde::{Deserialize, Serialize};
+use tidemark_base::release::Since;
 use tidemark_base::{Code, Error, Result, stop};
 use tidemark_catalog::ColumnType::{self, *};
+use tidemark_catalog::Element;
 
 use super::operands::Operand;
 use super::{Args, cast, text};
 use crate::Zone;
 use crate::value::json::{self, Member, Node, as_text, quoted};
-use crate::value::{ColumnWriter, Format, utf8};
+use crate::value::{ColumnWriter, Format, array, utf8};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum OfJson {
@@ -49,12 +51,14 @@ pub(crate) enum OfJson {
     Gather {
         as_object: bool,
     },
+    /// As `Get` for the text at a path. With an empty one, a `json` scalar keeps the blanks before it.
+    TextAtPath(Since<5>),
 }
 
 impl OfJson {
     pub(super) fn name(self) -> &'static str {
         match self {
-            Self::Get => "json_part",
+            Self::Get | Self::TextAtPath(_) => "json_part",
             Self::Contains => "json_contains",
             Self::Has { all: true } => "json_has_all",
             Self::Has { all: false } => "json_has_any",
@@ -109,12 +113,18 @@ impl OfJson {
             Ok(json::column(texts?, &returns.arrow()))
         };
         match self {
-            Self::Get | Self::Kind => {
+            Self::Get | Self::TextAtPath(_) | Self::Kind => {
                 let is_normal = *all[0].data_type() == Jsonb.arrow();
                 let texts = args.build_texts(|row, out| {
                     let found = match self {
                         _ if !is_known(row) => None,
                         Self::Kind => Some(json::kind(document(0, row)).into()),
+                        Self::TextAtPath(_)
+                            if all[1].places(row).is_some_and(|path| path.is_empty())
+                                && matches!(json::kind(document(0, row)), "number" | "boolean") =>
+                        {
+                            Some(document(0, row).trim_ascii_end().into())
+                        }
                         _ => get(&all[0], &all[1], row, is_normal)?
                             .map_or(Ok(None), |it| shown(it, returns))?,
                     };
@@ -482,6 +492,16 @@ pub(super) fn normalized(args: &Args) -> Result<ArrayRef> {
         read.transpose()?.map(|()| out.push(utf8(&value)?)).transpose()
     });
     Ok(json::column(texts?, &Jsonb.arrow()))
+}
+
+/// The same for each element of arrays, or of their texts.
+pub(super) fn normalized_arrays(mut arrays: ArrayRef, args: &Args) -> Result<ArrayRef> {
+    if *arrays.data_type() == Text.arrow() {
+        arrays = text::parse_array(&arrays, Array(Element::Text), Zone::UTC)?;
+    }
+    array::map_elements(&arrays, |all| {
+        normalized(&Args { values: vec![all.clone().into()], rows: all.len(), ..*args })
+    })
 }
 
 /// Casts to the other type of JSON, and from `jsonb` to a number or a boolean.

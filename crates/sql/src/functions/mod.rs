@@ -226,6 +226,8 @@ pub(crate) enum Kernel {
         is_least: bool,
         since: Since<5>,
     },
+    /// As `Power` of numerics, but with PostgreSQL's scale near a power of ten too.
+    NumericPower(Since<5>),
 }
 
 impl Kernel {
@@ -304,6 +306,12 @@ impl Function {
                 texts if returns == ColumnType::Jsonb && *texts.data_type() != returns.arrow() => {
                     json::normalized(args)
                 }
+                lists
+                    if returns.element() == Some(ColumnType::Jsonb)
+                        && *lists.data_type() != returns.arrow() =>
+                {
+                    json::normalized_arrays(lists, args)
+                }
                 values => cast::cast(&values, returns, zone, explicit),
             },
             Kernel::Canonical => Ok(arithmetic::canonical(&args.array(0)?, returns)),
@@ -354,9 +362,10 @@ impl Function {
             Kernel::MakeTime => clock::make(args),
             Kernel::WidthBucket => histogram::width_bucket(args),
             Kernel::AnyScale { .. } => any_numeric::from_exact(&args.array(0)?),
-            Kernel::Logarithm | Kernel::WholeQuotient | Kernel::Spread { .. } => {
-                any_numeric::evaluate(self.kernel, args)
-            }
+            Kernel::Logarithm
+            | Kernel::NumericPower(_)
+            | Kernel::WholeQuotient
+            | Kernel::Spread { .. } => any_numeric::evaluate(self.kernel, args),
             Kernel::Scale => any_numeric::scale(&args.array(0)?),
             Kernel::FinishBoth(statistic) => totals::finish_both(statistic, args),
             Kernel::InitCap => strings::map(args, strings::initcap),

@@ -17,7 +17,7 @@ impl Kernel {
             Kernel::Negate => "negate",
             Kernel::Abs => "abs",
             Kernel::Math(function) | Kernel::NearestMath(function) => function.name(),
-            Kernel::Power | Kernel::NearestPower => "power",
+            Kernel::Power | Kernel::NearestPower | Kernel::NumericPower(_) => "power",
             Kernel::Atan2 | Kernel::NearestAtan2 => "atan2",
             Kernel::Round(rounding) => rounding.name(),
             Kernel::Cast { .. } => "cast",

@@ -45,7 +45,10 @@ impl Number {
 
     pub fn ln(&self) -> Result<Self> {
         check_logarithm(self.partial_cmp(&Self::default()))?;
-        let scale = inexact_scale(self.magnitude_of_ln(), &[self]);
+        self.ln_at(inexact_scale(self.magnitude_of_ln(), &[self]))
+    }
+
+    fn ln_at(&self, scale: i64) -> Result<Self> {
         let bits = bits_for(scale);
         Self::new(self.fixed_ln(bits), 0).quotient(&Self::new(one(bits), 0), scale, Nearest)
     }
@@ -60,7 +63,8 @@ impl Number {
         ln.quotient(&ln_base, scale, Nearest)
     }
 
-    pub fn power(&self, exponent: &Self) -> Result<Self> {
+    /// `rounds_twice` says that its size is estimated from a rounded logarithm, as in PostgreSQL.
+    pub fn power(&self, exponent: &Self, rounds_twice: bool) -> Result<Self> {
         let whole = Some(exponent.rounded(0, TowardZero)).filter(|whole| whole == exponent);
         let whole = whole.map(|whole| whole.units);
         check_power(
@@ -87,7 +91,8 @@ impl Number {
         let scale = match small {
             Some(_) => inexact_scale(0, &[self]),
             None => {
-                inexact_scale((estimate.max(-MAX_EXPONENT) * LOG10_E) as i64, &[self, exponent])
+                let ln = if rounds_twice { base.rough_ln_of_power(exponent)? } else { estimate };
+                inexact_scale((ln.max(-MAX_EXPONENT) * LOG10_E) as i64, &[self, exponent])
             }
         };
         let result = match small {
@@ -98,6 +103,12 @@ impl Number {
         };
         let is_negative = self.is_negative() && whole.is_some_and(|whole| whole.bit(0));
         Ok(if is_negative { result.negated() } else { result })
+    }
+
+    /// Its logarithm to about nine digits, times the exponent, to as many places.
+    fn rough_ln_of_power(&self, exponent: &Self) -> Result<f64> {
+        let scale = (8 - self.magnitude_of_ln()).max(0);
+        Ok(self.ln_at(scale)?.times(exponent).rounded(scale, Nearest).digits().to_float())
     }
 
     /// The size of the larger of its units and their divisor.

@@ -255,12 +255,25 @@ impl ColumnReader {
         let split = each(&mut |element| {
             if pushed.is_ok() {
                 (end, pushed) = (end + 1, all.push(element, format));
+                if pushed.is_ok() {
+                    pushed = all.check_documents_from(start as usize);
+                }
             }
         });
         // That the array is malformed comes before any element's error.
         split.and(pushed).inspect_err(|_| all.truncate(start as usize))?;
         ends.push(end);
         Ok(())
+    }
+
+    /// The `jsonb`s of one array have the limit of one, since they too may be far longer than their text.
+    fn check_documents_from(&self, first: usize) -> Result<()> {
+        match (&self.values, self.data_type) {
+            (Values::Json(ends, all), ColumnType::Jsonb) => {
+                json::check_length(all.len() - last_end(&ends[..first]) as usize)
+            }
+            _ => Ok(()),
+        }
     }
 
     fn push(&mut self, bytes: Option<&[u8]>, format: Format) -> Result<()> {

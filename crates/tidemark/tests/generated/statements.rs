@@ -19,7 +19,7 @@ use super::generator::{self, Generator, Table};
 use super::grammar::{Grammar, names};
 use super::parameters::{Text, with_literals, with_parameters};
 use super::{cell, judge, run};
-use crate::harness::Cluster;
+use crate::harness::{Cluster, rows};
 
 const STATEMENTS_PER_SEED: usize = 100;
 /// These follow the others, and rely on the order of a subquery.
@@ -419,6 +419,24 @@ async fn generated_doubles_match_postgres() {
     let (_, found) = answer(&ours, &statement).await.unwrap();
     let (_, expected) = answer(&postgres, &statement).await.unwrap();
     found.iter().zip_eq(&expected).for_each(|(found, expected)| assert_eq!(found, expected));
+}
+
+/// There the scale hangs on how roughly the result's size is estimated.
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn generated_powers_near_a_power_of_ten_have_postgres_scales() {
+    let cluster = Cluster::start(&["--nodes", "1"]).await;
+    let (ours, postgres) = (cluster.connect(0).await, judge().await);
+    let query = "SELECT concat_ws(' ', x, y, scale(power(x, y)), power(x, y)::real) FROM (
+          SELECT ('1e' || size)::numeric * (1 + off * ('1e-' || place)::numeric) AS x
+          FROM generate_series(-9, 12) size, generate_series(5, 12) place, generate_series(-1, 1) off
+        ) bases, (VALUES (0.5), (0.25), (1.5), (-0.5), (2.50), (0.1), (0.333333333), (3)) exponents (y)";
+    run(&ours, &format!("CREATE MATERIALIZED VIEW powers AS {query}")).await;
+    let expected = rows(&postgres, query).await.unwrap().into_iter().sorted().collect_vec();
+    for sql in [query, "TABLE powers"] {
+        let found = rows(&ours, sql).await.unwrap().into_iter().sorted();
+        found.zip_eq(&expected).for_each(|(found, expected)| assert_eq!(&found, expected));
+    }
 }
 
 /// PostgreSQL takes these from the C library, which may miss the nearest double by one. Where it also

@@ -132,3 +132,32 @@ async fn a_long_element_that_many_rows_pick_stays_within_the_cap() {
     assert!(answer == "16000" || answer == "53200", "{answer}");
     assert_within_cap(&cluster, "after the subscripts");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+async fn arrays_of_numbers_that_are_written_out_stay_within_the_cap() {
+    let list = |count| format!("'{{{}}}'", vec!["1e900"; count].join(","));
+    let setup = [
+        "CREATE TABLE t (n int, list text)",
+        &format!("INSERT INTO t SELECT generate_series(1, 1000), {}", list(400)),
+        &format!("INSERT INTO t VALUES (0, {}); FLUSH", list(400_000)),
+    ];
+    let (cluster, client) = node_with(&setup).await;
+    let literal = list(400_000);
+    for (value, rest) in [
+        ("list", "FROM t WHERE n = 0"),
+        ("list", "FROM t WHERE n > 0"),
+        ("list::text[]", "FROM t WHERE n > 0"),
+        ("list::json[]", "FROM t WHERE n = 0"),
+        (&literal, ""),
+    ] {
+        let what = format!("{value:.20} {rest}");
+        match rows(&client, &format!("SELECT sum(cardinality({value}::jsonb[])) {rest}")).await {
+            Ok(answer) => assert_eq!(answer, ["400000"], "{what}"),
+            Err(error) => assert!(["53200", "54000"].contains(&code(&error)), "{what}: {error:?}"),
+        }
+        assert_within_cap(&cluster, &what);
+    }
+    let few = "SELECT sum(length((list::jsonb[])[400]::text)) FROM t WHERE n BETWEEN 1 AND 20";
+    assert_eq!(rows(&client, few).await.unwrap(), ["18020"]);
+}

@@ -136,7 +136,11 @@ pub(crate) fn read(text: &str, of: ColumnType, out: &mut BytesMut) -> Result<()>
 /// For a `jsonb` that is put together from normal parts.
 pub(crate) fn check_limits(document: &str) -> Result<()> {
     check_depth(document)?;
-    if document.len() > MAX_BYTES { Err(too_long()) } else { Ok(()) }
+    check_length(document.len())
+}
+
+pub(super) fn check_length(bytes: usize) -> Result<()> {
+    if bytes > MAX_BYTES { Err(too_long()) } else { Ok(()) }
 }
 
 fn check_depth(document: &str) -> Result<()> {

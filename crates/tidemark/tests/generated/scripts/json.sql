@@ -67,3 +67,9 @@ INSERT INTO notes VALUES (1, ' {"b":1, "b":2}', ARRAY['"a"', NULL, 'null']::json
 UPDATE notes SET note = '[1 ]' WHERE id = 2;
 SELECT *, note ->> 'b' FROM notes GROUP BY id;
 SELECT id FROM notes GROUP BY id, note;
+CREATE TABLE spaced (j json);
+CREATE MATERIALIZED VIEW whole AS SELECT j #>> '{}' AS whole, j #>> '{0}' AS first, j::jsonb #>> '{}' AS normal FROM spaced;
+INSERT INTO spaced VALUES (' 1.50'), ('  true '), (' null '), (' "a" '), (' [ 1 ] '), (' {"0": false} '), ('-1 '), (NULL);
+SELECT j #>> '{}', j #>> NULL, j #>> '{NULL}', ' 1.50 '::json #>> '{}' FROM spaced;
+SELECT ('{' || n || ',NULL,"null","{\"b\":1e2, \"a\":0}"}')::jsonb[], ARRAY[n::text, NULL]::jsonb[], ARRAY[to_json(n)]::jsonb[] FROM (VALUES (1), (NULL), (2)) v (n);
+SELECT x::jsonb[] FROM (VALUES ('{}'), ('{1,nope}')) v (x);
