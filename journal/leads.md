@@ -28,7 +28,7 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 | Connectors | A node that reaches its cluster but not Kafka keeps its readers and sinks. A sink whose brokers are all away may say `running` for two minutes. Debezium's `timestamptz` before the year 1 stops a source (seen). Rows that a source reads back are charged only after they arrive. Debezium's `time` without a schema stops a source (seen). |
 | Turns | A stream's `UPDATE` with an `ALTER` got `40001` with no other writer (seen once). |
 | Two releases | A plain view, default or `CHECK` may use SQL that a node of 0.3.0 refuses. |
-| SQL | A `HAVING` on a group's key does not keep a `LATERAL` from failing (seen). psycopg cannot leave a pipeline after a `40001` at its commit (seen). |
+| SQL | A `HAVING` on a group's key does not keep a `LATERAL` from failing (seen). |
 | Renewals | If the backfill of a changed view with history fails, neither the log nor `outdated` says why (seen). An old view that is always behind may keep its heir's backfill waiting, and so corrections too. |
 
 ## Not tried

@@ -12,3 +12,4 @@
 
 **Test.** `a_transaction_and_a_change_of_its_names_have_a_serial_order` in `gateway/tests/clients/names.rs`. It was written with the fix, so only the script was seen to fail.
 psycopg cannot leave its pipeline after that `40001`, and raises another error, so the script was rerun with that one caught too.
+That is the driver's doing: psycopg 3.3 raises the same "cannot exit pipeline mode while busy" when PostgreSQL 15 fails a pipeline's commit, on a deferred constraint.
