@@ -8,7 +8,6 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 |---|---|
 | Writes | A pooler that spells its `SET DateStyle` in a third way is not noticed. |
 | Views | A view that is created just as `status` stops showing an upgrade may still get the earlier format's plan. A swap of views may take the first history of a reader that is only behind. An erased view is planned as an earlier release's, since it has no versions of its sources. A new view in the cohort of a held view's replacement gets the stream's held rows. |
-| Sources | A binary key of a tombstone is misread if all its bytes are digits. Nested Avro UUIDs lose their dashes, and an array of `bytes` fills `numeric[]` with its hexadecimal digits (both seen). |
 | Files | A load by 0.3.0 has no record of its columns, so one between two drops, or before a widening, is not known in another spelling. The end of a period such as `00:15-00:30` is taken for an offset. A cluster's very first `load` keeps its record if it runs within an open `TRUNCATE` of a table with generated keys. |
 | Operating | A bare `init` can found a second cluster on two emptied nodes that are cut off together. During an upgrade, a node that is moved beside nodes of 0.3.0 may take its cluster for a clone, and a `recover` that is cut short and run again may make both sides exit. A disk's snapshot that only the cold tier notices keeps its sinks and its backups' name, and two copies that are made during an upgrade share that name. A mount that goes and returns within one upload is missed, and an upload that is over an hour late outlives its table. |
 
@@ -25,7 +24,7 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 | Queries | `array_agg(... ORDER BY)` under `ROLLUP`, and `count(DISTINCT)` of rows that the client's node makes, get `53200` and do not spill (seen). A `NOT IN` of two columns with NULLs took over 30 s for 30,000 rows (seen). |
 | Cold tier | Once, in the setup of `restored_rows_do_not_go_cold`, old rows had not all gone cold after a minute (seen). |
 | Upgrades | A connection timed out after a restore. It was seen once, and not in twelve more restores. Once a read did not answer after a restore with a long backfill. A view that the upgrade has fenced cannot be erased from or gain columns after `ACCEPT` (seen). |
-| Connectors | A node that reaches its cluster but not Kafka keeps its readers and sinks. A sink whose brokers are all away may say `running` for two minutes. Debezium's `timestamptz` before the year 1 stops a source (seen). Rows that a source reads back are charged only after they arrive. Debezium's `time` without a schema stops a source (seen). |
+| Connectors | A node that reaches its cluster but not Kafka keeps its readers and sinks. A sink whose brokers are all away may say `running` for two minutes. Rows that a source reads back are charged only after they arrive. |
 | Turns | A stream's `UPDATE` with an `ALTER` got `40001` with no other writer (seen once). |
 | Two releases | A plain view, default or `CHECK` may use SQL that a node of 0.3.0 refuses. |
 | SQL | A `HAVING` on a group's key does not keep a `LATERAL` from failing (seen). |

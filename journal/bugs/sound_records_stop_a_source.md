@@ -10,6 +10,6 @@
 
 **Failed attempt.** Those two guesses were first kept, since a stop seemed better than a silent loss. But they stopped sources on records that the manual allows.
 
-**Cost.** A plain record's renamed field is taken for an optional one, as in 0.3.0.
+**Cost.** A plain JSON record's renamed field is taken for an optional one, as in 0.3.0.
 
 **Test.** `optional_and_unneeded_fields_are_taken_however_rare` (`tests/kafka/fields.rs`) and `an_event_for_a_wider_key_passes_unless_another_row_has_the_origins_key` (`events.rs`), which were seen to fail without the fix, and `a_key_that_was_chosen_for_the_topic_puts_no_update_in_doubt` (`ingest/src/records/tests/crossed.rs`).

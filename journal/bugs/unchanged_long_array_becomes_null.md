@@ -8,6 +8,12 @@
 
 **Fix.** It goes by the event. PostgreSQL moves the longest value first, so it moves an array only if that and the other fields, none counted as longer, come near 2 kB. Each element counts at least eight bytes.
 
-**Cost.** A true NULL for a long `text[]`, or a long array in `jsonb`, stops a source too. Each update without its old row that has NULL for an array or a document reads its row back. An array that the table keeps as `text` is not checked, as that would slow nearly every update.
+A `text` column is checked too, if the event's schema says that its field is an array, or the source has read an array for it. That is saved with the offsets.
 
-**Test.** `null_stops_a_source_for_any_array_that_its_origin_may_have_moved` (`tests/kafka/events.rs`). It was seen to fail without the fix.
+**Other ways.** To read the row back at every NULL for a text would hold ordinary sources to 2,048 updates an epoch. And a text may only look like an array.
+
+**What is left.** Without schemas, an array in `text` that another source or 0.3.0 has saved is not known for one, until an event has an array for that column.
+
+**Cost.** A true NULL for a long `text[]`, or a long array in `jsonb`, stops a source too. Each update without its old row that has NULL for an array or a document reads its row back. Eight bytes with each offset.
+
+**Test.** `null_stops_a_source_for_any_array_that_its_origin_may_have_moved` and `a_source_remembers_which_texts_are_arrays_at_its_origin` (`tests/kafka/events.rs`), and `a_schema_tells_which_null_for_a_text_may_be_an_array` (`ingest/src/records/tests/crossed.rs`). All were seen to fail without the fix.

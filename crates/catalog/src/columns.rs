@@ -99,6 +99,15 @@ impl Relation {
         })
     }
 
+    /// The id of each column that has been dropped, and the name that it had then.
+    pub fn dropped_columns(&self) -> impl Iterator<Item = (usize, &str)> {
+        let is_last = |at: &usize| self.position_of_id(self.design.id_at(*at)) == *at;
+        self.dropped_positions().filter(is_last).filter_map(|at| {
+            let hidden = self.columns[at].name.trim_end_matches('\'');
+            Some((self.design.id_at(at), hidden.strip_prefix('(')?.strip_suffix(" before)")?))
+        })
+    }
+
     /// The column at a visible position, as SQL sees it.
     pub fn declared(&self, position: usize) -> Column {
         Column { nullable: !self.is_required(position), ..self.columns[position].clone() }

@@ -98,6 +98,9 @@ pub struct Source {
     /// The stops that `ACCEPT` has ended, by the codes of their errors.
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
     pub accepted: BTreeMap<String, OffsetBounds>,
+    /// The Avro schemas whose stops `ACCEPT` has ended, for all their records.
+    #[serde(default, with = "tidemark_base::release::Added::<5>")]
+    pub accepted_schemas: BTreeSet<u32>,
     /// Where the topic ended for `start = 'latest'`, if an open transaction kept `starts` before that.
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
     pub unwanted: OffsetBounds,
@@ -120,6 +123,14 @@ pub struct SourceStop {
     pub error: Error,
     /// The records for which `ACCEPT` lets such an error pass.
     pub covers: OffsetBounds,
+    /// Or else the Avro schema.
+    pub schema: Option<u32>,
+}
+
+impl SourceStop {
+    pub fn new(error: Error, covers: OffsetBounds) -> Self {
+        Self { error, covers, schema: None }
+    }
 }
 
 impl OffsetBounds {

@@ -203,7 +203,8 @@ impl Command {
             *at = topic.place(topic_id, *partition, at.next).await?;
         }
         topic.mark(&mut starts, now, None).await?;
-        let (id, rejects, regions, stuck_table, stop, accepted) = Default::default();
+        let (id, rejects, regions, stuck_table, stop, accepted, accepted_schemas) =
+            Default::default();
         let (name, table, unwanted) = (self.name.clone(), table.id, unwanted.into());
         Ok(Source {
             id,
@@ -217,6 +218,7 @@ impl Command {
             stuck_table,
             stop,
             accepted,
+            accepted_schemas,
             unwanted,
             overdue: overdue.into(),
             is_strict: can_stop(),
@@ -245,7 +247,8 @@ impl Command {
                 Some(stop) if stop.error.code == LOST_MARK => {
                     new.skip_to(&marked_anew(node, &old, &topic).await?);
                 }
-                Some(SourceStop { error, covers }) if !covers.0.is_empty() => {
+                Some(SourceStop { schema: Some(id), .. }) => _ = new.accepted_schemas.insert(id),
+                Some(SourceStop { error, covers, .. }) if !covers.0.is_empty() => {
                     new.accepted.entry(error.code.as_str().into()).or_default().0.extend(covers.0);
                 }
                 None if awaits_schema(node, &old).await => {

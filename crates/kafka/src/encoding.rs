@@ -1,11 +1,12 @@
 //! From fetched records to one write, with their rows and their rejects.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
 use tidemark_base::{Error, Reservation, Result, env};
-use tidemark_catalog::{Op, Relation, RetentionClock};
+use tidemark_catalog::{Op, Relation, RetentionClock, RoughSet};
 use tidemark_ingest::records::{self, AvroSchemas, Decoded, Reading};
 use tidemark_node::{Cutoff, Snapshot};
 use tidemark_sql::Writer;
@@ -45,6 +46,8 @@ pub struct Encoder {
     writer: Writer,
     max_bytes: usize,
     habits: AllHabits,
+    /// Those of all the habits, and of the records.
+    arrays: RoughSet,
 }
 
 impl Encoder {
@@ -55,7 +58,7 @@ impl Encoder {
         (reading, schemas): (Arc<Reading>, AvroSchemas),
         (margin, max_bytes): (Duration, usize),
         habits: AllHabits,
-    ) -> Result<Arc<Self>> {
+    ) -> Result<Self> {
         check_unfenced(&context)?;
         let node = &context.node;
         let table = node.known_catalog().get(context.source.table)?.clone();
@@ -65,46 +68,58 @@ impl Encoder {
             Arc::make_mut(&mut ahead).clock =
                 RetentionClock::Stopped(table.clock.at(writer.trusted_at + margin));
         }
-        Ok(Arc::new(Self { context, reading, schemas, table, ahead, writer, max_bytes, habits }))
+        let arrays = habits.values().map(|it| it.arrays).fold(RoughSet::default(), RoughSet::union);
+        Ok(Self { context, reading, schemas, table, ahead, writer, max_bytes, habits, arrays })
     }
 
-    /// Begins at the record with the index `first`. `saved` gives an epoch with all earlier writes.
+    /// Takes only the records with `indexes`. `saved` gives an epoch with all earlier writes.
     pub async fn encode(
-        self: Arc<Self>,
-        (records, first): (Arc<Vec<Record>>, usize),
+        mut self,
+        (records, indexes): (Arc<Vec<Record>>, Range<usize>),
         mut memory: Reservation,
         saved: impl Future<Output = Result<Arc<Snapshot>>>,
     ) -> Result<Encoded> {
-        let (own, same) = (self.clone(), records.clone());
+        let (same, first) = (records.clone(), indexes.start);
         let decode = move || {
-            let records = same[first..].iter().map(bytes_of).collect_vec();
-            let target = (&own.ahead, &own.writer);
-            let plain = own.reading.decode(target, &own.schemas, &records, own.max_bytes)?;
-            let clock = own.ahead.clock.at(own.writer.trusted_at);
-            Ok((
-                dependents((&own.table, &own.decoder()), &records[..plain.count], &plain, clock)?,
-                plain,
-            ))
+            let (records, plain) = loop {
+                let records = self.bytes_of(&same[indexes.clone()]);
+                let target = (&self.ahead, &self.writer);
+                let plain = self.reading.decode(target, &self.schemas, &records, self.max_bytes)?;
+                let all = self.arrays.union(plain.arrays);
+                if std::mem::replace(&mut self.arrays, all) == all {
+                    break (records, plain);
+                }
+            };
+            let clock = self.ahead.clock.at(self.writer.trusted_at);
+            let found =
+                dependents((&self.table, &self.decoder()), &records[..plain.count], &plain, clock)?;
+            Ok((Arc::new(self), Arc::new(found), plain))
         };
-        let (dependents, plain) = env::blocking(|| env::contain(decode)).await?;
-        let (dependents, mut earlier) = (Arc::new(dependents), Earlier::default());
+        let (own, dependents, plain) = env::blocking(|| env::contain(decode)).await?;
+        let mut earlier = Earlier::default();
         if !dependents.is_empty() {
             let snapshot = saved.await?;
-            let at = (&*self.context.node, &*snapshot);
-            earlier = Earlier::read(at, &self.table, &dependents, &mut memory).await?;
-            let (own, same, known, events) =
-                (self.clone(), records.clone(), earlier.clone(), dependents.clone());
+            let at = (&*own.context.node, &*snapshot);
+            earlier = Earlier::read(at, &own.table, &dependents, &mut memory).await?;
+            let (shared, same, known, events) =
+                (own.clone(), records.clone(), earlier.clone(), dependents.clone());
             let count = plain.count;
             let trial = move || {
-                let records = same[first..][..count].iter().map(bytes_of).collect_vec();
-                known.needs_kin((&own.table, &own.decoder()), &records, &events)
+                let records = shared.bytes_of(&same[first..][..count]);
+                known.needs_kin((&shared.table, &shared.decoder()), &records, &events)
             };
             if env::blocking(|| env::contain(trial)).await? {
-                earlier.count_kin(at, &self.table, &dependents).await?;
+                earlier.count_kin(at, &own.table, &dependents).await?;
             }
         }
-        let finish = move || self.finish(&records[first..], plain, (earlier, &dependents), memory);
+        let finish = move || own.finish(&records[first..], plain, (earlier, &dependents), memory);
         env::blocking(|| env::contain(finish)).await
+    }
+
+    fn bytes_of<'a>(&self, records: &'a [Record]) -> Vec<records::Record<'a>> {
+        let mut all = records.iter().map(bytes_of).collect_vec();
+        all.iter_mut().for_each(|it| it.arrays = self.arrays);
+        all
     }
 
     fn decoder(&self) -> impl Decode {
@@ -124,7 +139,10 @@ impl Encoder {
         let mut found = signs.follow(records, self.habits.clone(), source);
         let again = |so_far: Decoded, end: usize| {
             drop(so_far);
-            let records = records[..end].iter().map(bytes_of).collect_vec();
+            let mut records = self.bytes_of(&records[..end]);
+            for at in found.binary.iter().filter(|at| **at < end) {
+                records[*at].has_binary_key = true;
+            }
             earlier.clone().decode(
                 (&self.table, &self.decoder()),
                 &records,
@@ -132,7 +150,7 @@ impl Encoder {
             )
         };
         let (count, mut decoded) = (plain.count, plain);
-        if !dependents.is_empty() {
+        if !dependents.is_empty() || !found.binary.is_empty() {
             decoded = again(decoded, count)?;
         }
         let stops = |(at, cause): &&(usize, Error)| {
@@ -147,6 +165,7 @@ impl Encoder {
         if records.len() < count {
             found = signs.follow(records, self.habits.clone(), source);
         }
+        found.habits.values_mut().for_each(|it| it.arrays = self.arrays);
         // Earlier records of this write may have removed an event's kin, so the next looks again.
         let is_sure = |(at, cause): &(usize, Error)| *at == 0 || *cause != records::lacks_old_key();
         let obstacle = obstacle.filter(|it| it.0 == records.len()).filter(is_sure).map(|it| it.1);

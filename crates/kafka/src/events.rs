@@ -54,5 +54,5 @@ pub async fn stop_at(
         "the origin was truncated at {place}; {steps}, and ALTER SOURCE ... ACCEPT goes on"
     ));
     let covers = OffsetBounds([(event.partition as u32, event.offset as u64 + 1)].into());
-    Ok(Failure::Stop(SourceStop { error, covers }))
+    Ok(Failure::Stop(SourceStop::new(error, covers)))
 }

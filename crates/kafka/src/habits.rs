@@ -1,9 +1,12 @@
 //! What only a partition's earlier records tell of one: whether its origin has renamed a column,
-//! and whether a tombstone's key in quotes is a JSON string.
+//! and whether a tombstone's key is a JSON string, a text or an integer in binary.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use arrow::array::AsArray;
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Int64Type};
 use tidemark_base::{Code, Error};
 use tidemark_catalog::{Habits, Kind, Offsets, Relation, Shape, Source};
 use tidemark_ingest::json::unquote;
@@ -18,20 +21,20 @@ pub const RENAMED: Code = Code(*b"55K04");
 pub type AllHabits = BTreeMap<u32, Habits>;
 
 /// What each of some records shows.
-pub struct Signs {
-    retired: u32,
-    all: Vec<Sign>,
-}
+pub struct Signs(Vec<Sign>);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Sign {
-    shape: Option<Shape>,
+    shape: Option<Arc<Shape>>,
     keeps_quotes: Option<bool>,
+    is_binary: Option<bool>,
 }
 
 pub struct Findings {
     /// For each record, what [`Habits::keeps_quotes`] was then.
     pub keep_quotes: Vec<Option<bool>>,
+    /// The indexes of the tombstones whose keys are in binary.
+    pub binary: Vec<usize>,
     /// The first that stops the source.
     pub obstacle: Option<(usize, Error)>,
     pub habits: AllHabits,
@@ -48,11 +51,18 @@ pub fn keep(habits: &AllHabits, places: &mut Offsets) {
     }
 }
 
+/// As Kafka's own serializers write one.
+fn in_binary(key: &[u8]) -> Option<i64> {
+    let short = key.try_into().map(|it| i16::from_be_bytes(it).into());
+    let int = short.or(key.try_into().map(|it| i32::from_be_bytes(it).into()));
+    int.or(key.try_into().map(i64::from_be_bytes)).ok()
+}
+
 impl Signs {
     /// `plain` is what the records give by themselves.
     pub fn new(table: &Relation, records: &[Record], plain: &Decoded) -> Self {
         let mut all = vec![Sign::default(); plain.count];
-        plain.shapes.iter().for_each(|(at, shape)| all[*at].shape = Some(*shape));
+        plain.shapes.iter().for_each(|(at, shape)| all[*at].shape = Some(shape.clone()));
         if let Kind::Keyed { primary_key } = &table.kind
             && let [column] = primary_key[..]
         {
@@ -67,19 +77,29 @@ impl Signs {
                     _ => None,
                 };
             }
+            let keys = plain.runs.iter().map(|it| it.1.column(column));
+            let integers = keys.filter(|it| it.data_type().is_integer());
+            let integers = Vec::from_iter(integers.flat_map(|it| cast(it, &DataType::Int64)));
+            let integers = integers.iter().flat_map(|it| it.as_primitive::<Int64Type>().values());
+            for (at, own) in (0..plain.count).filter(has_row).zip(integers) {
+                let key = records[at].key.as_ref().filter(|_| records[at].value.is_some());
+                all[at].is_binary = key.map(|it| in_binary(it) == Some(*own));
+            }
         }
-        Self { retired: (table.columns.len() - table.visible().len()) as u32, all }
+        Self(all)
     }
 
     /// Goes through the first of the records, from the habits before them.
     pub fn follow(&self, records: &[Record], mut habits: AllHabits, source: &Source) -> Findings {
-        let (mut keep_quotes, mut first) = (Vec::new(), None);
-        for (at, (record, sign)) in records.iter().zip(&self.all).enumerate() {
+        let (mut keep_quotes, mut binary, mut first) = (Vec::new(), Vec::new(), None);
+        for (at, (record, sign)) in records.iter().zip(&self.0).enumerate() {
             let (partition, offset) = (record.partition as u32, record.offset as u64);
             let own = habits.entry(partition).or_default();
             own.keeps_quotes = sign.keeps_quotes.or(own.keeps_quotes);
             keep_quotes.push(own.keeps_quotes);
-            if sign.shape.is_some_and(|it| own.sees_renaming(self.retired, it))
+            own.has_binary_keys = sign.is_binary.unwrap_or(own.has_binary_keys);
+            binary.extend((own.has_binary_keys && record.value.is_none()).then_some(at));
+            if sign.shape.as_ref().is_some_and(|it| own.sees_renaming(it))
                 && can_stop()
                 && !source.accepts(RENAMED, partition, offset)
             {
@@ -88,6 +108,11 @@ impl Signs {
         }
         let cause =
             "that event lacks a field which the last had, and has a new one that fills no column";
-        Findings { keep_quotes, obstacle: first.map(|at| (at, RENAMED.error(cause))), habits }
+        Findings {
+            keep_quotes,
+            binary,
+            obstacle: first.map(|at| (at, RENAMED.error(cause))),
+            habits,
+        }
     }
 }

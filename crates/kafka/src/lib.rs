@@ -17,6 +17,7 @@
 //! | `earlier` | records that depend on the row before them |
 //! | `events` | change events that cannot be applied |
 //! | `habits` | what a partition's earlier records tell of one |
+//! | `versions` | whether a new Avro schema has renamed a field |
 //! | `stopped` | sources that wait for an operator |
 //! | `progress` | how far all nodes have come |
 //! | `sink` | from a view's epochs to a topic's transactions |
@@ -38,6 +39,7 @@ mod sink;
 mod status;
 mod stopped;
 mod topic;
+mod versions;
 
 pub use commands::{Action, Command, Object};
 pub use rejects::check_table as check_rejects_table;

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tidemark_base::Timestamp;
 use tidemark_base::{Code, RegionId, Result};
 use tidemark_catalog::{Offset, Offsets, SourceStop};
-use tidemark_ingest::records::{self, Reading};
+use tidemark_ingest::records::{self, Format, Reading};
 use tidemark_node::{Node, Snapshot};
 use tidemark_storage::{Advance, OffsetStep};
 use tokio::sync::mpsc;
@@ -26,6 +26,7 @@ use crate::running::{Context, cluster_time};
 use crate::status::Health;
 use crate::stopped::{Failure, can_stop, check_not_stopped, stop};
 use crate::topic::{Cursor, LOST_MARK, Record, Topic, size_bytes};
+use crate::versions::{self, Versions};
 
 /// A fetch takes this share of the memory for writes, within these bounds.
 const FETCHES_PER_BUDGET: usize = 128;
@@ -59,6 +60,8 @@ struct Fetcher {
     saved: Offsets,
     region: RegionId,
     gaps: Gaps,
+    /// Only for Avro without an envelope.
+    versions: Option<Versions>,
     /// The records of the last fetch that were too much for one write, and the positions after them.
     left: Option<(Vec<Record>, Offsets)>,
     /// What the record after those writes has been found to cause.
@@ -86,7 +89,7 @@ pub async fn run(
             Err(Failure::Broken(error)) => {
                 let earlier = if doubts.1.elapsed() < DOUBTS_FADE_AFTER { doubts.0 } else { 0 };
                 if earlier == DOUBTS {
-                    break SourceStop { error, covers: Default::default() };
+                    break SourceStop::new(error, Default::default());
                 }
                 doubts = (earlier + 1, Instant::now());
                 let doubt =
@@ -128,6 +131,7 @@ async fn read(
     let positions = partitions.iter().map(|&it| (it, source.offset(it, &saved))).collect();
     let fetch_bytes = node.write_budget().limit_bytes() / FETCHES_PER_BUDGET;
     let fetch_bytes = fetch_bytes.clamp(FETCH_BYTES.0, FETCH_BYTES.1);
+    let has_versions = matches!(reading.format, Format::Avro) && !reading.is_debezium;
     let mut fetcher = Fetcher {
         context: context.clone(),
         reading: Arc::new(reading),
@@ -136,6 +140,7 @@ async fn read(
         fetch_bytes,
         saved,
         gaps: Gaps::default(),
+        versions: has_versions.then(Versions::default),
         region,
         left: None,
         ending: None,
@@ -221,27 +226,37 @@ impl Fetcher {
         if bytes < self.fetch_bytes / 2 && !is_rest {
             *due = Instant::now() + period(node);
         }
+        let (first, mut renamed) = (records.partition_point(|it| !self.wants(it)), None);
         if let Some(registry) = &mut self.registry {
             registry.learn(&records, (source, &self.reading, &self.cursor)).await?;
+            if let Some(versions) = self.versions.as_mut().filter(|_| can_stop()) {
+                let wanted = (&records[first..], habits_in(&before));
+                renamed = versions.first_stop((&context, &self.reading), registry, wanted).await?;
+            }
         }
         let (budget, held_bytes) = (node.write_budget(), 2 * bytes);
         let memory = budget.reserve(held_bytes.min(budget.limit_bytes() / 4)).await?;
         let schemas = self.registry.as_ref().map(|it| it.schemas.clone()).unwrap_or_default();
         let encoder = Encoder::new(
             context.clone(),
-            (self.reading.clone(), schemas),
+            (self.reading.clone(), schemas.clone()),
             (margin, DECODED_PER_FETCHED * self.fetch_bytes),
             habits_in(&before),
         )?;
-        let (first, records) = (records.partition_point(|it| !self.wants(it)), Arc::new(records));
-        let Encoded { mut batch, obstacle, habits } =
-            encoder.encode((records.clone(), first), memory, self.await_saved()).await?;
+        let bound = renamed.as_ref().map_or(records.len(), |it| first + it.0);
+        let records = Arc::new(records);
+        let Encoded { mut batch, obstacle, mut habits } =
+            encoder.encode((records.clone(), first..bound), memory, self.await_saved()).await?;
         let end = first + batch.records as usize;
         if end < records.len() {
             self.left = Some((records[end..].to_vec(), self.cursor.positions.clone()));
             self.cursor.take_back(before, &records, end)?;
             *due = Instant::now();
         }
+        if self.versions.is_some() {
+            versions::follow(&schemas, &records[first..end], &mut habits);
+        }
+        self.ending = renamed.filter(|_| end == bound).map(|it| Failure::Stop(it.1));
         habits::keep(&habits, &mut self.cursor.positions);
         if let Some(cause) = obstacle {
             self.ending =

@@ -124,7 +124,7 @@ impl Registry {
     }
 
     /// Returns those that the registry denies having.
-    async fn fetch(&mut self, ids: BTreeSet<u32>, reading: &Reading) -> Result<BTreeSet<u32>> {
+    pub async fn fetch(&mut self, ids: BTreeSet<u32>, reading: &Reading) -> Result<BTreeSet<u32>> {
         let mut lacking = BTreeSet::new();
         for id in ids {
             match self.get(&["schemas", "ids", &id.to_string()]).await? {

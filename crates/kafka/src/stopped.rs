@@ -32,7 +32,7 @@ impl Failure {
     /// A stop whose `ACCEPT` covers all records that the topic has now.
     pub async fn for_all_so_far(error: Error, source: &Source, topic: &Topic) -> Result<Self> {
         let ends = topic.log_ends(0..topic.partitions(source.topic_id).await?).await?;
-        Ok(Self::Stop(SourceStop { error, covers: ends.into() }))
+        Ok(Self::Stop(SourceStop::new(error, ends.into())))
     }
 }
 

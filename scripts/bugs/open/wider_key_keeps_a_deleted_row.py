@@ -3,6 +3,7 @@
 Promise: each change event is applied, or the source stops just before it (docs/kafka.md).
 Trigger: the origin's key is `id`, and the table's `(id, site)`. The deletion's `before` has 5 for
 `site`, as Debezium gives a column with NOT NULL DEFAULT 5 under the default replica identity.
+The events have no schema, which would name that default.
 Right: the table is empty, or the source fails.
 Control: the event has a whole `before`, as under REPLICA IDENTITY FULL.
 """

@@ -23,6 +23,8 @@ pub enum Logical {
     Json,
     /// A text of ISO 8601 that ends in `Z`, though its value has no zone.
     Zoneless,
+    /// Avro's, as 16 bytes.
+    Uuid,
 }
 
 impl Logical {
@@ -54,23 +56,44 @@ pub fn zoneless(text: &str) -> Sent<'static> {
     Sent::Text(text.strip_suffix('Z').unwrap_or(text).to_owned().into())
 }
 
+/// A time of ISO 8601 as `COPY` takes it, if its year has a sign or is 0, which is 1 BC.
+pub fn with_era(text: &str) -> Option<String> {
+    let end = 1 + text.get(1..)?.find('-').filter(|_| text.starts_with(['+', '-', '0']))?;
+    let (year, rest) = text.split_at(end);
+    match year.parse::<i32>().ok().filter(|_| end >= 4)? {
+        year @ ..=0 => Some(format!("{:04}{rest} BC", 1 - i64::from(year))),
+        year => Some(format!("{year:04}{rest}")),
+    }
+}
+
 pub fn fields(schema: &Value) -> impl Iterator<Item = &Value> {
     schema["fields"].as_array().into_iter().flatten()
 }
 
-/// The types of a row's fields, or of their elements, by the schema that a JSON record has beside its payload.
+/// What the schema that a JSON record has beside its payload says of a field.
+pub struct Declared {
+    /// Its type, or that of its elements.
+    pub logical: Option<Logical>,
+    pub is_array: bool,
+    pub default: Option<Value>,
+}
+
+/// That of each of a row's fields.
 /// `only` names the payload itself, if that is one value.
-pub fn logical_types(
+pub fn declarations(
     schema: &str,
     (is_debezium, is_event): (bool, bool),
     only: Option<&str>,
-) -> Result<HashMap<String, Logical>> {
+) -> Result<HashMap<String, Declared>> {
     let schema: Value = serde_json::from_str(schema).map_err(malformed)?;
     let row = fields(&schema).find(|it| is_event && it["field"] == "after").unwrap_or(&schema);
     let typed = |field: &Value| {
         let of = field.get("items").unwrap_or(field);
-        let logical = Logical::named(of["name"].as_str()?, &of["parameters"]["scale"], is_debezium);
-        Some((field["field"].as_str().or(only)?.into(), logical?))
+        let logical = of["name"]
+            .as_str()
+            .and_then(|it| Logical::named(it, &of["parameters"]["scale"], is_debezium));
+        let (is_array, default) = (field["type"] == "array", field.get("default").cloned());
+        Some((field["field"].as_str().or(only)?.into(), Declared { logical, is_array, default }))
     };
     Ok(fields(row).chain(only.map(|_| row)).filter_map(typed).collect())
 }

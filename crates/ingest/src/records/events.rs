@@ -38,7 +38,7 @@ impl<'a, S: Syntax<'a>> Rows<'a, S> {
             return Err(malformed(format_args!("the change event has no row in \"{field}\"")));
         }
         self.places.find(&self.fields)?;
-        self.shape = (op == Op::Insert).then_some(self.places.shape);
+        self.shape = (op == Op::Insert).then(|| self.places.shape());
         let mut old = Vec::new();
         let has_old = op == Op::Insert && before.is_some_and(|it| self.syntax.enter(it, &mut old));
         let lacks_old_row = op == Op::Insert && kind == "u" && !has_old;
@@ -48,8 +48,10 @@ impl<'a, S: Syntax<'a>> Rows<'a, S> {
             let Some(place) = place.filter(|it| is_needed(self.table, Op::Remove, *it)) else {
                 continue;
             };
-            let is_filler =
-                || self.syntax.sent(name, *value, place).is_ok_and(|it| connect::is_filler(&it));
+            let is_filler = || {
+                self.syntax.is_default(name, *value)
+                    || self.syntax.sent(name, *value, place).is_ok_and(|it| connect::is_filler(&it))
+            };
             match record.aspect {
                 Aspect::KeyIn(_) => {}
                 Aspect::Plain
@@ -136,9 +138,11 @@ impl<'a> Record<'a> {
     ) -> Result<()> {
         let earlier = self.earlier()?.get(place).and_then(Option::as_ref);
         let Some(earlier) = earlier.filter(|it| it.is_valid(0)) else { return Ok(()) };
+        let texts =
+            || earlier.as_string_opt::<i32>().cloned().unwrap_or_else(|| json::texts(earlier));
         let elements = match earlier.as_list_opt::<i32>() {
             Some(list) => list.value(0).len(),
-            None => match json::texts(earlier).value(0) {
+            None => match texts().value(0) {
                 array if array.starts_with('[') => array.split(',').count(),
                 _ => return Ok(()),
             },

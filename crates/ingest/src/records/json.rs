@@ -4,12 +4,13 @@ use std::borrow::Cow;
 use std::collections::HashMap;
 
 use num_bigint::BigInt;
+use serde_json::Value;
 use serde_json::value::RawValue;
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{ColumnType, Relation};
 use tidemark_sql::value::{MICROS_PER_DAY, MICROS_PER_SECOND, utf8};
 
-use super::connect::{self, Logical};
+use super::connect::{self, Declared, Logical};
 use super::named::{Fields, Syntax};
 use super::places::Places;
 use super::values::{Clock, Elements, Sent, is_number, is_text, micros};
@@ -25,7 +26,7 @@ pub struct Json<'a> {
     places: Places<'a>,
     /// The schema that the last record had beside its payload, and what that says.
     schema: Option<&'a str>,
-    logical: HashMap<String, Logical>,
+    declared: HashMap<String, Declared>,
 }
 
 fn unframed(bytes: &[u8]) -> Result<&str> {
@@ -63,7 +64,7 @@ fn wrapping<'a>(fields: &Fields<'a, &'a str>) -> Option<(&'a str, &'a str)> {
 impl<'a> Json<'a> {
     pub fn new(reading: &'a Reading, table: &'a Relation) -> Self {
         let places = Places::new(table, false);
-        Self { reading, table, places, schema: None, logical: HashMap::new() }
+        Self { reading, table, places, schema: None, declared: HashMap::new() }
     }
 
     /// Whether a column is for the payload as a whole, and not for its field of that name, beside others.
@@ -138,11 +139,17 @@ impl<'a> Json<'a> {
 
     /// What a number of an event without a schema counts. Debezium chooses that for each column.
     fn clock_of(&self, count: i64, types: (ColumnType, ColumnType)) -> Result<Option<Clock>> {
-        use ColumnType::{Date, Timestamp, TimestampTz};
+        use ColumnType::{Date, Time, Timestamp, TimestampTz};
         let is_days =
             count.unsigned_abs() < MOST_DAYS || connect::infinity(Clock::Days, count).is_some();
         let unit = match (types, self.reading.time_unit) {
             ((Date, _), _) => return Ok(Some(Clock::Days)),
+            ((Time, _), _) => {
+                return Err(Code::INVALID_DATETIME.error(
+                    "a time of day that is a number has no unit; have Debezium send schemas, or \
+                     give it time.precision.mode=isostring",
+                ));
+            }
             ((_, Date), _) if is_days => return Ok(Some(Clock::Days)),
             ((Timestamp | TimestampTz, _), Some(unit)) => unit,
             _ => return Ok(None),
@@ -181,8 +188,8 @@ impl<'a> Syntax<'a> for Json<'a> {
         let schema = wrapped.map(|it| it.0).filter(|it| *it != "null");
         if schema != self.schema {
             let kind = (is_debezium, is_debezium && !record.is_tombstone);
-            let logical = schema.map(|it| connect::logical_types(it, kind, only)).transpose()?;
-            (self.schema, self.logical) = (schema, logical.unwrap_or_default());
+            let declared = schema.map(|it| connect::declarations(it, kind, only)).transpose()?;
+            (self.schema, self.declared) = (schema, declared.unwrap_or_default());
         }
         Ok(())
     }
@@ -216,9 +223,18 @@ impl<'a> Syntax<'a> for Json<'a> {
         connect::is_placeholder(value)
     }
 
+    fn is_for_arrays(&self, name: &str, _: &'a str) -> bool {
+        self.declared.get(name).is_some_and(|it| it.is_array)
+    }
+
+    fn is_default(&self, name: &str, value: &'a str) -> bool {
+        let default = self.declared.get(name).and_then(|it| it.default.as_ref());
+        default.is_some_and(|it| serde_json::from_str::<Value>(value).is_ok_and(|own| own == *it))
+    }
+
     fn sent(&self, name: &str, value: &'a str, place: usize) -> Result<Sent<'a>> {
         let Relation { columns, design, .. } = self.table;
-        let logical = self.schema.and_then(|_| self.logical.get(name).copied());
+        let logical = self.schema.and_then(|_| self.declared.get(name)?.logical);
         let of = columns[place].data_type;
         let has_elements =
             logical.is_some() || self.reading.is_debezium && matches!(of, ColumnType::Array(_));

@@ -26,13 +26,13 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch, make_array, new_null_array};
 pub use arrow::datatypes::TimeUnit;
 use tidemark_base::{Code, Error, Result, env};
-use tidemark_catalog::{Column, Kind, Op, Relation, Shape};
+use tidemark_catalog::{Column, Kind, Op, Relation, RoughSet, Shape};
 use tidemark_sql::batch::size_bytes;
 use tidemark_sql::value::{ColumnReader, utf8};
 use tidemark_sql::{Writer, Zone};
 use tidemark_storage::{MAX_ROW_BYTES, WriteBuilder};
 
-pub use self::avro::{AvroSchemas, schema_id};
+pub use self::avro::{AvroSchemas, Renaming, schema_id};
 pub use self::events::{lacks_old_key, needs_earlier_row, truncation};
 pub use self::places::check_fields_stay;
 use crate::{copy, rows};
@@ -76,6 +76,9 @@ pub struct Record<'a> {
     is_tombstone: bool,
     key: Option<&'a [u8]>,
     aspect: Aspect<'a>,
+    /// What other records have shown: as in [`tidemark_catalog::Habits`].
+    pub arrays: RoughSet,
+    pub has_binary_key: bool,
 }
 
 /// What to make of a record whose effect depends on the row before it. Such a one is decoded alone.
@@ -102,9 +105,11 @@ pub struct Decoded {
     /// The index of each rejected record, and why.
     pub rejects: Vec<(usize, Error)>,
     /// The index of each change event with a new row, and which fields that has.
-    pub shapes: Vec<(usize, Shape)>,
+    pub shapes: Vec<(usize, Arc<Shape>)>,
     /// The index of each event that may not tell its row's old key, and what else tells that row.
     pub origin_keys: Vec<(usize, OriginKey)>,
+    /// The ids of the text columns for which events have had arrays.
+    pub arrays: RoughSet,
     /// How many of the records it covers, and about what their runs take.
     pub count: usize,
     pub bytes: usize,
@@ -117,6 +122,8 @@ impl<'a> Record<'a> {
             is_tombstone: value.is_none(),
             key,
             aspect: Aspect::Plain,
+            arrays: RoughSet::default(),
+            has_binary_key: false,
         }
     }
 
@@ -182,12 +189,9 @@ impl Reading {
             let (target, some, out) = ((&**table, writer), (records, max_bytes), &mut decoded);
             env::contain(|| match &self.format {
                 _ if records[0].is_bare_key() => self.remove_keys(target, records, out),
-                Format::Avro => named::decode(
-                    (self, avro::Avro { reading: self, table, schemas }),
-                    target,
-                    some,
-                    out,
-                ),
+                Format::Avro => {
+                    named::decode((self, avro::Avro::new(self, table, schemas)), target, some, out)
+                }
                 Format::Csv { options, columns } if !records[0].is_tombstone => {
                     let lines =
                         copy::Decoder::new(table.clone(), columns, options.clone(), writer.clone());
@@ -216,6 +220,11 @@ impl Reading {
         let key = only_key(table)?;
         let mut keys = ColumnReader::new(table.columns[key].data_type, self.zone);
         for record in records {
+            if record.has_binary_key {
+                return Err(malformed(
+                    "the partition's keys are integers in binary; send them as text",
+                ));
+            }
             let text = utf8(record.bytes)?;
             let is_json = record.has_quoted_key() && record.aspect != Aspect::Verbatim;
             let unquoted = is_json.then(|| crate::json::unquote(text).ok()).flatten();
@@ -246,7 +255,11 @@ impl<'a> Record<'a> {
 
 impl Decoded {
     /// Adds what the next records give.
-    pub fn append(&mut self, Self { runs, rejects, shapes, origin_keys, count, bytes }: Self) {
+    pub fn append(
+        &mut self,
+        Self { runs, rejects, shapes, origin_keys, arrays, count, bytes }: Self,
+    ) {
+        self.arrays = self.arrays.union(arrays);
         let first = self.count;
         self.runs.extend(runs);
         self.rejects.extend(rejects.into_iter().map(|(at, error)| (first + at, error)));

@@ -6,7 +6,7 @@ use bytes::BytesMut;
 use tidemark_catalog::ColumnType;
 
 use super::places::Places;
-use super::values::Sent;
+use super::values::{Sent, is_text};
 use super::*;
 
 pub type Fields<'a, V> = Vec<(Cow<'a, str>, V)>;
@@ -28,6 +28,10 @@ pub trait Syntax<'a> {
     fn string(&self, value: Self::Value) -> Option<Cow<'a, str>>;
     /// Whether it is Debezium's for a long value that has not changed.
     fn is_placeholder(&self, value: Self::Value) -> bool;
+    /// Whether the last record has a schema by which a field that is NULL is otherwise an array.
+    fn is_for_arrays(&self, name: &str, value: Self::Value) -> bool;
+    /// Whether it has one by which a field has its default.
+    fn is_default(&self, name: &str, value: Self::Value) -> bool;
     /// Reads a field of the last record, for the column at a position.
     fn sent(&self, name: &str, value: Self::Value, place: usize) -> Result<Sent<'a>>;
 }
@@ -41,7 +45,9 @@ pub(super) struct Rows<'a, S: Syntax<'a>> {
     pub places: Places<'a>,
     /// What the last event has for [`Decoded::origin_keys`] and [`Decoded::shapes`].
     pub origin_key: Option<OriginKey>,
-    pub shape: Option<Shape>,
+    pub shape: Option<Arc<Shape>>,
+    /// For [`Decoded::arrays`].
+    arrays: RoughSet,
     columns: Vec<Filling>,
     /// What each row does.
     removes: Vec<bool>,
@@ -72,7 +78,7 @@ pub fn decode<'a>(
         reader.reserve(records.len());
         Filling { reader, count: 0, absent: Vec::new(), kept: None }
     };
-    let (fields, removes, text, bytes, origin_key, shape) = Default::default();
+    let (fields, removes, text, bytes, origin_key, shape, arrays) = Default::default();
     let columns = table.columns.iter().map(filling).collect();
     let places = Places::new(table, reading.is_strict);
     let mut rows = Rows {
@@ -83,6 +89,7 @@ pub fn decode<'a>(
         places,
         origin_key,
         shape,
+        arrays,
         columns,
         removes,
         text,
@@ -101,6 +108,7 @@ pub fn decode<'a>(
             break;
         }
     }
+    out.arrays = rows.arrays;
     let arrays = rows.columns.into_iter().enumerate().map(|(index, mut own)| {
         let sent = own.kept.unwrap_or_else(|| own.reader.finish());
         rows::with_defaults((table, index), sent, &own.absent, writer)
@@ -145,14 +153,27 @@ impl<'a, S: Syntax<'a>> Rows<'a, S> {
             }
             let locate = |error| in_column(column, error);
             let sent = self.syntax.sent(name, *value, place).map_err(locate)?;
-            match (&sent, column.data_type) {
-                (Sent::Null, ColumnType::Array(_) | ColumnType::Json | ColumnType::Jsonb)
-                    if lacks_old_row =>
-                {
+            let id = || table.design.id_at(place) as u64;
+            let may_be_array = || match column.data_type {
+                of if is_text(of) => {
+                    record.arrays.may_have(id()) || self.syntax.is_for_arrays(name, *value)
+                }
+                of => of.is_json() || matches!(of, ColumnType::Array(_)),
+            };
+            match &sent {
+                Sent::Null if lacks_old_row && may_be_array() => {
                     let lengths = self.fields.iter().map(|it| self.syntax.length(it.1));
                     record.check_null_is_meant((column, place), lengths)?
                 }
-                (Sent::Json(text) | Sent::Number(text) | Sent::Text(text), _) => {
+                Sent::Json(text)
+                    if self.reading.is_debezium
+                        && is_text(column.data_type)
+                        && text.starts_with('[') =>
+                {
+                    self.arrays.add(id());
+                    self.bytes += text.len()
+                }
+                Sent::Json(text) | Sent::Number(text) | Sent::Text(text) => {
                     self.bytes += text.len()
                 }
                 _ => {}

@@ -5,6 +5,7 @@
 
 use std::borrow::Cow;
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use itertools::Itertools;
 use tidemark_base::{Code, Result, stable_hash};
@@ -77,7 +78,7 @@ pub struct Places<'a> {
     fields: Vec<Cow<'a, str>>,
     /// The position for each of those.
     pub columns: Vec<Option<usize>>,
-    pub shape: Shape,
+    shape: Option<Arc<Shape>>,
 }
 
 impl<'a> Places<'a> {
@@ -99,17 +100,14 @@ impl<'a> Places<'a> {
                 closest[at] = closest[at].into_iter().chain([*distance]).min();
             }
         }
-        let (mut found, mut shape) = (Vec::new(), Shape::default());
+        let mut found = Vec::new();
         let mut is_taken = vec![false; table.columns.len()];
         for field in fields.clone() {
             let own = self.known[field].as_ref();
             let own =
                 own.filter(|(distance, all)| all.iter().any(|at| closest[*at] == Some(*distance)));
             found.push(own.map(|it| it.1[0]));
-            let Some(((difference, _), all)) = own else {
-                shape.spare.add(stable_hash(field.as_bytes()));
-                continue;
-            };
+            let Some(((difference, _), all)) = own else { continue };
             if all.len() > 1 || *difference == Difference::Numbers && self.doubts_numbers {
                 return Err(Code::AMBIGUOUS_COLUMN.error(format!(
                     "the field \"{field}\" may or may not mean the column {}; give a column its very name",
@@ -119,10 +117,34 @@ impl<'a> Places<'a> {
                 let twice = Code::DUPLICATE_COLUMN.error("it is given twice");
                 return Err(in_column(&table.columns[all[0]], twice));
             }
-            shape.filled.add(all[0] as u64);
         }
-        (self.fields, self.columns, self.shape) = (fields.cloned().collect(), found, shape);
+        (self.fields, self.columns, self.shape) = (fields.cloned().collect(), found, None);
         Ok(())
+    }
+
+    /// That of the fields which were found last.
+    pub fn shape(&mut self) -> Arc<Shape> {
+        let Self { table, fields, columns, .. } = self;
+        let new = || {
+            let dropped = table.dropped_columns().collect_vec();
+            let spare =
+                fields.iter().zip(&*columns).filter(|it| it.1.is_none()).map(|(field, _)| {
+                    let own = dropped.iter().rfind(|it| Difference::between(it.1, field).is_some());
+                    (stable_hash(field.as_bytes()), own.map(|it| it.0))
+                });
+            let spare = spare.collect_vec();
+            let mut is_filled = vec![false; table.columns.len()];
+            columns.iter().flatten().for_each(|at| is_filled[*at] = true);
+            let unfilled = table.visible().into_iter().filter(|at| !is_filled[*at]);
+            let has_none = |id: &usize| spare.iter().all(|it| it.1 != Some(*id));
+            Arc::new(Shape {
+                width: table.columns.len(),
+                unfilled: unfilled.map(|at| table.design.id_at(at)).collect(),
+                unfilled_dropped: dropped.iter().map(|it| it.0).filter(has_none).collect(),
+                spare,
+            })
+        };
+        self.shape.get_or_insert_with(new).clone()
     }
 
     /// The positions of the columns that a field may mean.

@@ -51,18 +51,31 @@ impl Sent<'_> {
         reading: &Reading,
         text: &mut BytesMut,
     ) -> Result<()> {
-        match self {
+        match self.in_era(of, reading) {
             Self::Null => column.push_null(),
             Self::Text(own) | Self::Json(own) => column.push_text_or_json(own.as_bytes())?,
             Self::Double(own) if of == ColumnType::Double => {
                 column.push_binary(&own.to_be_bytes())?
             }
-            _ => {
-                self.write_for(of, reading, text)?;
+            other => {
+                other.write_for(of, reading, text)?;
                 column.push_text(text)?
             }
         }
         Ok(())
+    }
+
+    /// Debezium counts the years of a time that is a text as ISO 8601 does.
+    fn in_era(self, of: ColumnType, reading: &Reading) -> Self {
+        use ColumnType::{Date, Timestamp, TimestampTz};
+        match &self {
+            Self::Text(own)
+                if reading.is_debezium && matches!(of, Date | Timestamp | TimestampTz) =>
+            {
+                connect::with_era(own).map_or(self, |it| Self::Text(it.into()))
+            }
+            _ => self,
+        }
     }
 
     /// Replaces `text` with what COPY would be given for it, in a column of the type `of`.
@@ -182,6 +195,7 @@ impl Elements {
     pub fn push(&mut self, sent: Sent, reading: &Reading) -> Result<()> {
         let (Self { of, has_documents, text: array }, mut text) = (self, BytesMut::new());
         array.put_bytes(b',', array.len().min(1));
+        let sent = sent.in_era(*of, reading);
         match sent {
             Sent::Null => sent.put_json(array),
             _ if *has_documents => {

@@ -300,6 +300,8 @@ async fn null_stops_a_source_for_any_array_that_its_origin_may_have_moved() {
         ("float8[]", json!(vec![0.5; 96]), 3),
         ("text[]", json!(vec!["a"; 9000]), 0),
         ("jsonb", json!(vec![0.5; 3000]), 0),
+        ("text", json!(vec![0.5; 3000]), 0),
+        ("varchar(20000)", json!(vec![0.5; 3000]), 0),
         ("real[]", json!(vec![0.5; 300]), 0),
         ("boolean[]", json!(vec![true; 10_000]), 0),
     ] {
@@ -318,4 +320,44 @@ async fn null_stops_a_source_for_any_array_that_its_origin_may_have_moved() {
         assert_eq!(answer(&cluster, "FLUSH; SELECT count(v) FROM t").await, ["1"]);
         run(&cluster, &["DROP TABLE t CASCADE"]).await;
     }
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_source_remembers_which_texts_are_arrays_at_its_origin() {
+    let _broker = BROKER.read().await;
+    let (mut cluster, topic) = (one_node().await, Topic::new(1).await);
+    let array = json!(vec![0.5; 3000]);
+    let event = |op, curve: &Value, note: Value| json!({"op": op, "after": {"id": 1, "curve": curve, "note": note}});
+    // That text only looks like an array.
+    send(&topic, &[event("c", &array, array.to_string().into()), event("u", &array, Value::Null)])
+        .await;
+    let table = "CREATE TABLE t (id int PRIMARY KEY, curve text, note text)";
+    run(&cluster, &[table, &topic.source("format = 'json', envelope = 'debezium'")]).await;
+    catch_up(&cluster).await;
+    cluster.kill(&[0]).await;
+    send(&topic, &[event("u", &Value::Null, "new".into())]).await;
+    cluster.restart(0);
+    await_text(&cluster, STATE, "failed the change event at offset 2").await;
+    assert_eq!(answer(&cluster, "FLUSH; SELECT count(curve), count(note) FROM t").await, ["1 0"]);
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_delete_with_its_schemas_default_in_a_wider_key_must_find_its_row() {
+    let _broker = BROKER.read().await;
+    let (cluster, topic) = (one_node().await, Topic::new(1).await);
+    let site = json!({"field": "site", "type": "int32", "default": 5});
+    let schema = json!({"fields": [{"field": "after", "fields": [site]}]});
+    let event = |(op, id, site)| {
+        let event = json!({"op": op, (if op == "d" { "before" } else { "after" }): {"id": id, "site": site}});
+        let value = json!({"schema": schema, "payload": event});
+        topic.record(value.to_string()).key(json!({"id": id}).to_string())
+    };
+    let sound = [("c", 1, 5), ("d", 1, 5), ("d", 1, 5), ("c", 2, 7), ("d", 2, 6)];
+    topic.send(sound.into_iter().chain([("d", 2, 5)]).map(event)).await;
+    let table = "CREATE TABLE t (id int, site int, PRIMARY KEY (id, site))";
+    run(&cluster, &[table, &topic.source("format = 'json', envelope = 'debezium'")]).await;
+    await_text(&cluster, STATE, "offset 5 of partition 0 cannot be applied: the table's key").await;
+    assert_eq!(answer(&cluster, "FLUSH; TABLE t").await, ["2 7"]);
 }

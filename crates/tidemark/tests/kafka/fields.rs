@@ -72,7 +72,7 @@ async fn a_column_that_the_origin_renames_stops_a_source_and_one_that_comes_or_g
     send(&topic, rows.map(event)).await;
     send(&topic, [json!({"op": "d", "before": {"id": 1, "other": 0}})]).await;
     catch_up(&cluster).await;
-    run(&cluster, &["ALTER TABLE t ADD amps int"]).await;
+    run(&cluster, &["ALTER TABLE t ADD amps int, DROP volts, ALTER kwh TYPE bigint"]).await;
     cluster.kill(&[0]).await;
     send(&topic, [event(json!({"id": 3, "energy": 5, "note": ""}))]).await;
     cluster.restart(0);

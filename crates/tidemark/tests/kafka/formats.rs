@@ -263,3 +263,23 @@ async fn a_key_in_quotes_means_what_it_did_in_earlier_records() {
     catch_up(&cluster).await;
     assert_eq!(answer(&cluster, "TABLE t ORDER BY 1").await, [r#""south""#, "north"]);
 }
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_key_in_binary_is_not_taken_for_its_digits() {
+    let _broker = BROKER.read().await;
+    let (cluster, topic) = (one_node().await, Topic::new(2).await);
+    // One producer sends its keys in binary, and one as text.
+    let key =
+        |at, id: i32| if at == 0 { id.to_be_bytes().to_vec() } else { id.to_string().into_bytes() };
+    let row = |(at, id)| topic.record(json!({"id": id}).to_string()).key(key(at, id)).partition(at);
+    let tombstone = |(at, id)| Record::tombstone(&topic.name, key(at, id)).partition(at);
+    let ids = [(0, 1234), (0, i32::from_be_bytes(*b"1234")), (1, 5678)];
+    topic.send(ids.map(row).into_iter().chain([ids[1], ids[2]].map(tombstone))).await;
+    run(&cluster, &["CREATE TABLE t (id int PRIMARY KEY)", &topic.source("format = 'json'")]).await;
+    catch_up(&cluster).await;
+    topic.send([tombstone(ids[1])]).await;
+    catch_up(&cluster).await;
+    assert_eq!(answer(&cluster, "TABLE t ORDER BY 1").await, ["1234", "825373492"]);
+    assert_eq!(answer(&cluster, "SELECT kafka_offset FROM s_rejects ORDER BY 1").await, ["2", "3"]);
+}

@@ -23,6 +23,7 @@ mod snapshots;
 mod statements;
 mod stops;
 mod topics;
+mod versions;
 mod workload;
 
 use harness::{Cluster, eventually, rows};

@@ -172,7 +172,7 @@ impl<'a> Input<'a> {
             Form::Map(item) => {
                 self.items(|own, _| own.bytes().and_then(|_| own.pass(*item, depth + 1)))
             }
-            Form::Record(fields) => fields.iter().try_for_each(|it| self.pass(it.1, depth + 1)),
+            Form::Record(fields) => fields.iter().try_for_each(|it| self.pass(it.of, depth + 1)),
         }
     }
 
@@ -180,11 +180,7 @@ impl<'a> Input<'a> {
     pub fn read(&mut self, of: usize, max_bytes: usize) -> Result<Sent<'a>> {
         match (self.scalar(of)?, &self.schema[of].form) {
             (Some(sent), _) => Ok(sent),
-            (_, Form::Fixed(16)) => {
-                let bytes = self.take(16)?;
-                let parts = [0..4, 4..6, 6..8, 8..10, 10..16].map(|it| hex::encode(&bytes[it]));
-                Ok(Sent::Text(parts.join("-").into()))
-            }
+            (_, Form::Fixed(16)) => self.uuid(),
             (_, Form::Bytes | Form::Fixed(_)) => Err(Error::unsupported("Avro's type bytes")),
             _ => {
                 let mut json = BytesMut::new();
@@ -192,6 +188,12 @@ impl<'a> Input<'a> {
                 Ok(Sent::Json(utf8(&json)?.to_owned().into()))
             }
         }
+    }
+
+    fn uuid(&mut self) -> Result<Sent<'a>> {
+        let bytes = self.take(16)?;
+        let parts = [0..4, 4..6, 6..8, 8..10, 10..16].map(|it| hex::encode(&bytes[it]));
+        Ok(Sent::Text(parts.join("-").into()))
     }
 
     /// An array of `item`s, for a column of arrays.
@@ -202,9 +204,12 @@ impl<'a> Input<'a> {
         reading: &Reading,
     ) -> Result<Sent<'a>> {
         let (mut array, max_bytes) = (Elements::new(column), reading.max_row_bytes);
+        let takes_hex =
+            is_text(array.of()) || array.of().is_json() || array.of() == ColumnType::Uuid;
         self.items(|own, _| {
             let of = own.branch(item)?;
-            let sent = own.nested(of, max_bytes)?;
+            let sent =
+                if takes_hex { own.nested(of, max_bytes)? } else { own.read(of, max_bytes)? };
             array.push(
                 with_rounding_of(reading, own.taken(sent, of, array.of()), array.of()),
                 reading,
@@ -235,11 +240,16 @@ impl<'a> Input<'a> {
             (Form::Int | Form::Long, Some(Logical::Time(clock))) => Sent::Time(clock, self.long()?),
             (Form::Bytes, Some(Logical::Decimal(scale))) => scaled(self.bytes()?, scale)?,
             (Form::Fixed(size), Some(Logical::Decimal(scale))) => scaled(self.take(*size)?, scale)?,
+            (Form::Fixed(16), Some(Logical::Uuid)) if self.is_strict => self.uuid()?,
             // Debezium's form of a `numeric` without a scale.
             (Form::Record(fields), _)
-                if let [(first, scale), (second, value)] = &fields[..]
-                    && let ("scale", Form::Int, "value", Form::Bytes) =
-                        (&**first, &schema[*scale].form, &**second, &schema[*value].form) =>
+                if let [scale, value] = &fields[..]
+                    && let ("scale", Form::Int, "value", Form::Bytes) = (
+                        &*scale.name,
+                        &schema[scale.of].form,
+                        &*value.name,
+                        &schema[value.of].form,
+                    ) =>
             {
                 let scale = self.long()?;
                 scaled(self.bytes()?, scale)?
@@ -302,8 +312,8 @@ impl<'a> Input<'a> {
             }
             (_, Form::Record(fields)) => {
                 out.put_u8(b'{');
-                for (index, (name, of)) in fields.iter().enumerate() {
-                    member(self, (index, Some(name)), *of, out)?;
+                for (index, field) in fields.iter().enumerate() {
+                    member(self, (index, Some(&*field.name)), field.of, out)?;
                 }
                 out.put_u8(b'}');
             }

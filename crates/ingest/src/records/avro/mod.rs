@@ -4,6 +4,7 @@
 
 mod input;
 mod schema;
+mod versions;
 
 use std::borrow::Cow;
 use std::collections::HashMap;
@@ -13,7 +14,8 @@ use tidemark_base::Result;
 use tidemark_catalog::{ColumnType, Relation};
 
 use self::input::{Input, misfit, with_rounding_of};
-use self::schema::{Form, Schema};
+use self::schema::{Field, Form, Schema};
+pub use self::versions::Renaming;
 use super::named::{Fields, Syntax};
 use super::values::Sent;
 use super::{Reading, Record, connect, malformed, only_key};
@@ -38,7 +40,7 @@ impl AvroSchemas {
     /// Also if it is not known.
     pub(super) fn may_be_of_events(&self, id: u32) -> bool {
         let Some(Some(schema)) = self.0.get(&id) else { return true };
-        matches!(&schema[schema.root].form, Form::Record(all) if all.iter().any(|it| it.0 == "op"))
+        matches!(&schema[schema.root].form, Form::Record(all) if all.iter().any(|it| it.name == "op"))
     }
 
     /// `references` has the schemas that it refers to, with their full names.
@@ -53,9 +55,11 @@ impl AvroSchemas {
 }
 
 pub struct Avro<'a> {
-    pub reading: &'a Reading,
-    pub table: &'a Relation,
-    pub schemas: &'a AvroSchemas,
+    reading: &'a Reading,
+    table: &'a Relation,
+    schemas: &'a AvroSchemas,
+    /// The names of the fields of records that have aliases, by their schemas' ids and their types.
+    names: HashMap<(Option<u32>, usize), Vec<&'a str>>,
 }
 
 #[derive(Clone, Copy)]
@@ -63,6 +67,7 @@ pub struct Value<'a> {
     schema: &'a Schema,
     of: usize,
     bytes: &'a [u8],
+    field: Option<&'a Field>,
 }
 
 impl PartialEq for Value<'_> {
@@ -75,7 +80,7 @@ impl<'a> Value<'a> {
     fn next(schema: &'a Schema, of: usize, input: &mut Input<'a>) -> Result<Self> {
         let (of, start) = (input.branch(of)?, input.rest);
         input.pass(of, 0)?;
-        Ok(Self { schema, of, bytes: &start[..start.len() - input.rest.len()] })
+        Ok(Self { schema, of, bytes: &start[..start.len() - input.rest.len()], field: None })
     }
 
     fn is_record(self) -> bool {
@@ -92,19 +97,26 @@ impl<'a> Value<'a> {
             return Err(malformed("its Avro type is not a record"));
         };
         fields.clear();
-        for (name, of) in all {
-            fields.push((name.into(), Self::next(schema, *of, &mut input)?));
+        for field in all {
+            let value = Self::next(schema, field.of, &mut input)?;
+            fields.push(((&field.name).into(), Self { field: Some(field), ..value }));
         }
         input.rest.is_empty().then_some(()).ok_or_else(misfit)
     }
 }
 
 impl<'a> Avro<'a> {
+    pub fn new(reading: &'a Reading, table: &'a Relation, schemas: &'a AvroSchemas) -> Self {
+        Self { reading, table, schemas, names: HashMap::new() }
+    }
+
     fn unframed(&self, bytes: &'a [u8]) -> Result<Value<'a>> {
         let id = schema_id(bytes);
         let id = id.ok_or_else(|| malformed("the record does not begin with a schema's id"))?;
         match self.schemas.0.get(&id) {
-            Some(Some(schema)) => Ok(Value { schema, of: schema.root, bytes: &bytes[5..] }),
+            Some(Some(schema)) => {
+                Ok(Value { schema, of: schema.root, bytes: &bytes[5..], field: None })
+            }
             Some(None) => Err(malformed(format!("the registry's schema {id} is not valid Avro"))),
             None => Err(malformed(format!("the registry has no Avro schema {id}"))),
         }
@@ -124,7 +136,16 @@ impl<'a> Syntax<'a> for Avro<'a> {
                 return Ok(());
             }
         }
-        whole.split(fields)
+        whole.split(fields)?;
+        let of = whole.input().branch(whole.of)?;
+        if let Form::Record(all) = &whole.schema[of].form
+            && all.iter().any(|it| !it.aliases.is_empty())
+        {
+            let names = self.names.entry((schema_id(record.bytes), of));
+            let names = names.or_insert_with(|| versions::names(all, self.table));
+            fields.iter_mut().zip(names).for_each(|(field, name)| field.0 = Cow::Borrowed(*name));
+        }
+        Ok(())
     }
 
     fn open_key(&self, key: &'a [u8], fields: &mut Fields<'a, Value<'a>>) -> bool {
@@ -167,6 +188,31 @@ impl<'a> Syntax<'a> for Avro<'a> {
                 value.input().untyped().read(value.of, PLACEHOLDER_BYTES),
                 Ok(Sent::Json(text)) if connect::is_placeholder(&text)
             ),
+            _ => false,
+        }
+    }
+
+    fn is_for_arrays(&self, _: &str, Value { schema, field, .. }: Value<'a>) -> bool {
+        let is_array = |of: &usize| matches!(schema[*of].form, Form::Array(_));
+        field.is_some_and(
+            |it| matches!(&schema[it.of].form, Form::Union(all) if all.iter().any(is_array)),
+        )
+    }
+
+    fn is_default(&self, _: &str, value: Value<'a>) -> bool {
+        let Some(Field { default, .. }) = value.field else { return false };
+        if let (Form::Bytes, Some(text)) = (&value.schema[value.of].form, default.as_str()) {
+            return value
+                .input()
+                .bytes()
+                .is_ok_and(|it| it.iter().map(|it| char::from(*it)).eq(text.chars()));
+        }
+        match value.input().untyped().read(value.of, 0) {
+            Ok(Sent::Boolean(own)) => *default == own,
+            Ok(Sent::Integer(own)) => *default == own,
+            Ok(Sent::Real(own)) => default.as_f64().is_some_and(|it| it as f32 == own),
+            Ok(Sent::Double(own)) => *default == own,
+            Ok(Sent::Text(own)) => *default == *own,
             _ => false,
         }
     }

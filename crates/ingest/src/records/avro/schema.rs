@@ -19,6 +19,16 @@ pub struct Type {
     pub logical: Option<Logical>,
     /// Whether Avro's own logical types do not say the same.
     pub is_connects: bool,
+    /// Its full name and its aliases, if it has a name.
+    pub names: Vec<String>,
+}
+
+pub struct Field {
+    pub name: String,
+    pub of: usize,
+    pub aliases: Vec<String>,
+    /// Null if it has none.
+    pub default: Value,
 }
 
 pub enum Form {
@@ -36,7 +46,7 @@ pub enum Form {
     Array(usize),
     Map(usize),
     Union(Vec<usize>),
-    Record(Vec<(String, usize)>),
+    Record(Vec<Field>),
 }
 
 /// Each with the namespace that encloses it.
@@ -77,6 +87,10 @@ fn full_name(name: &str, space: &str) -> String {
     if name.contains('.') || space.is_empty() { name.into() } else { format!("{space}.{name}") }
 }
 
+fn aliases(of: &Value) -> impl Iterator<Item = &str> {
+    of["aliases"].as_array().into_iter().flatten().filter_map(Value::as_str)
+}
+
 fn list_types<'a>(of: &'a Value, space: &str, all: &mut References<'a>) {
     let mut inner = space.to_owned();
     if let (Some("fixed" | "enum" | "record" | "error"), Some(name)) =
@@ -114,7 +128,7 @@ impl Parser<'_> {
             _ => return self.parse(of.get("type")?, space),
         };
         let is_connects = of["logicalType"].as_str().is_none_or(|it| it.starts_with("timestamp"));
-        self.types.push(Type { form, logical: self.logical(of), is_connects });
+        self.types.push(Type { form, logical: self.logical(of), is_connects, names: Vec::new() });
         Some(self.types.len() - 1)
     }
 
@@ -122,7 +136,13 @@ impl Parser<'_> {
         let name = full_name(of["name"].as_str()?, of["namespace"].as_str().unwrap_or(space));
         // Its own fields may name it.
         let (index, space) = (self.types.len(), name.rsplit_once('.').map_or("", |it| it.0));
-        self.types.push(Type { form: Form::Null, logical: self.logical(of), is_connects: false });
+        let names = aliases(of).map(|it| full_name(it, space)).chain([name.clone()]).collect();
+        self.types.push(Type {
+            form: Form::Null,
+            logical: self.logical(of),
+            is_connects: false,
+            names,
+        });
         self.named.insert(name.clone(), index);
         let text = |it: &Value| it.as_str().map(String::from);
         self.types[index].form = match of["type"].as_str()? {
@@ -132,7 +152,11 @@ impl Parser<'_> {
                 Form::Enum(of["symbols"].as_array()?.iter().map(text).collect::<Option<_>>()?)
             }
             _ => {
-                let field = |it: &Value| text(&it["name"]).zip(self.parse(&it["type"], space));
+                let field = |it: &Value| {
+                    let (name, of) = (text(&it["name"])?, self.parse(&it["type"], space)?);
+                    let aliases = aliases(it).map(String::from).collect();
+                    Some(Field { name, of, aliases, default: it["default"].clone() })
+                };
                 Form::Record(fields(of).map(field).collect::<Option<_>>()?)
             }
         };
@@ -164,6 +188,7 @@ impl Parser<'_> {
                 "decimal" => {
                     return of.get("scale").map_or(Some(0), Value::as_i64).map(Logical::Decimal);
                 }
+                "uuid" => return Some(Logical::Uuid),
                 "date" => Clock::Days,
                 "time-millis" => Clock::Span(Millisecond),
                 "time-micros" => Clock::Span(Microsecond),

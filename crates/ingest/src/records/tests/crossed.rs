@@ -320,6 +320,7 @@ fn an_event_without_a_schema_puts_no_time_into_1970_by_mistake() {
         (Timestamp, json!(1_000_000), Ok("1970-01-01 00:00:01")),
         (Timestamp, json!(9_223_372_036_825_200_000i64), Ok("infinity")),
         (Double, json!("NaN"), Ok("NaN")),
+        (Time, json!("00:02:00Z"), Ok("00:02:00")),
         (Array(Element::Date), json!([20819]), Ok("{2027-01-01}")),
         (Array(Element::Numeric), json!(["1234"]), Err(Code::DATA_EXCEPTION)),
         (Array(Element::Interval), json!([5_000_000]), Err(Code::INVALID_DATETIME)),
@@ -478,4 +479,188 @@ fn a_time_of_an_event_without_a_schema_is_in_the_sources_zone() {
             expected
         );
     }
+}
+
+#[test]
+fn a_renamed_field_is_seen_across_any_alter_and_no_other_change_is_taken_for_one() {
+    use Alteration::*;
+    let reading = Reading { is_debezium: true, ..Reading::new(Format::Json) };
+    let writer = Writer::new(Default::default(), oslo(), "");
+    let alters = [
+        None,
+        Some(DropColumn(2)),
+        Some(Widen(1, BigInt)),
+        Some(Widen(2, BigInt)),
+        Some(RenameColumn(1, "gross".into())),
+        Some(AddColumn(Column::new("amps", Int, true), Some("1".into()))),
+        Some(AddColumn(Column::new("note", Int, true), None)),
+    ];
+    let changes = [
+        ("kwh meterNo note", false),
+        ("meterNo note", false),
+        ("kwh note", false),
+        ("note", false),
+        ("kwh meterNo note more", false),
+        ("kwh meterNo more", false),
+        ("energy meterNo note", true),
+        ("energy note", true),
+        // That column was dropped before all these.
+        ("old meterNo note", true),
+    ];
+    for (width, one, other, (fields, is_renamed)) in iproduct!([0, 200], &alters, &alters, changes)
+    {
+        let others = (0..width).map(|n| format!("c{n}")).collect_vec();
+        let names =
+            ["id", "kwh", "meter_no", "old"].into_iter().chain(others.iter().map(|it| &**it));
+        let columns = names.map(|it| Column::new(it, Int, it != "id")).collect();
+        let before = Relation::new("t", columns, Kind::Keyed { primary_key: vec![0] });
+        let before = before.altered(DropColumn(3)).unwrap();
+        let steps = one.iter().chain(other).cloned();
+        let after = steps.fold(before.clone(), |table, it| table.altered(it).unwrap_or(table));
+        let mut habits = tidemark_catalog::Habits::default();
+        let found = [(before, "kwh meterNo note"), (after, fields)].map(|(table, fields)| {
+            let names = fields.split(' ').chain(["id"]).chain(others.iter().map(|it| &**it));
+            let event =
+                json!({"op": "c", "after": Value::from_iter(names.map(|it| (it, 1)))}).to_string();
+            let target = (&Arc::new(table), &writer);
+            let decoded =
+                reading.decode(target, &AvroSchemas::default(), &[value(&event)], usize::MAX);
+            habits.sees_renaming(&decoded.unwrap().shapes[0].1)
+        });
+        assert_eq!(found, [false, is_renamed], "{fields} after {one:?} and {other:?}");
+    }
+}
+
+#[test]
+fn avros_bytes_are_no_number_and_a_nested_uuid_is_one() {
+    let sixteen = |of: &str| json!({"type": "fixed", "name": "U", "size": 16, "logicalType": of});
+    let (uuid, fixed) = (avro(sixteen("uuid"), &[17; 16]), avro(sixteen(""), &[17; 16]));
+    let (bytes, digits) = (avro(json!("bytes"), &counted(&[0x12, 0x34])), "1".repeat(32));
+    let dashed = "11111111-1111-1111-1111-111111111111";
+    let listed = |text: &str| Some(format!("{{{text}}}"));
+    let document = |text: &str| Some(format!(r#"["{text}"]"#));
+    let mut wrong = Vec::new();
+    for (item, of, is_strict, expected) in [
+        (&uuid, Jsonb, true, document(dashed)),
+        (&uuid, Jsonb, false, document(&digits)),
+        (&uuid, Array(Element::Text), true, listed(dashed)),
+        (&fixed, Jsonb, true, document(&digits)),
+        (&fixed, Array(Element::Uuid), true, listed(dashed)),
+        (&bytes, Array(Element::Text), true, listed("1234")),
+        (&fixed, Array(Element::Numeric), true, None),
+        (&bytes, Array(Element::Numeric), true, None),
+        (&bytes, Array(Element::Int), false, None),
+        (&bytes, Array(Element::Time), true, None),
+    ] {
+        let (format, schemas, bytes) = encodings(&array(item.clone()), "v", false).pop().unwrap();
+        let reading = Reading { is_strict, ..Reading::new(format) };
+        let found = row_of(&stream(&["v"], of), (&reading, &schemas), &bytes);
+        let found = found.ok().map(|mut it| it.remove(0).1);
+        wrong.extend((found != expected).then(|| format!("{:?} as {of}: {found:?}", item.1)));
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+#[test]
+fn debeziums_years_are_those_of_iso_8601() {
+    let reading = Reading { is_debezium: true, ..Reading::new(Format::Json) };
+    let mut wrong = Vec::new();
+    for (sent, of, text) in [
+        ("-0043-03-15T12:00:00.000000Z", TimestampTz, "0044-03-15 12:00Z BC"),
+        ("0000-12-31T12:00:00Z", TimestampTz, "0001-12-31 12:00Z BC"),
+        ("0001-01-01T12:00:00Z", TimestampTz, "0001-01-01 12:00Z"),
+        ("+10000-01-01T12:00:00Z", TimestampTz, "10000-01-01 12:00Z"),
+        ("-infinity", TimestampTz, "-infinity"),
+        ("-0043-03-15", Date, "0044-03-15 BC"),
+        ("0044-03-15 BC", Date, "0044-03-15 BC"),
+        ("-0043-03-15", Text, "-0043-03-15"),
+    ] {
+        let listed = (json!([sent]), Array(Element::of(of).unwrap()), format!(r#"{{"{text}"}}"#));
+        for (sent, of, text) in [(json!(sent), of, text.into()), listed] {
+            let columns = vec![Column::new("id", Int, false), Column::new("v", of, true)];
+            let table = Relation::new("t", columns, Kind::Keyed { primary_key: vec![0] });
+            let event = json!({"op": "c", "after": {"id": 1, "v": sent}}).to_string();
+            let found = row_of(&table, (&reading, &AvroSchemas::default()), event.as_bytes());
+            let mut copied = ColumnReader::new(of, oslo());
+            copied.push_text(text.as_bytes()).unwrap();
+            let expected = Ok(vec![(0, "1".into()), (1, text_of(&copied.finish()))]);
+            wrong.extend((found != expected).then(|| format!("{sent}: {found:?}")));
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+/// Whether an event with the key 1 has its row read back. `field` is how both kinds of schema declare `v`.
+fn reads_back(table: Relation, op: &str, field: Value, (sent, bytes): (Value, &[u8])) -> [bool; 2] {
+    let side = if op == "d" { "before" } else { "after" };
+    let mut row = record("Row", &[("id", json!("int")), ("v", field["avro"].clone())]);
+    row["fields"][1]["default"] = field["avro_default"].clone();
+    let schemas = schemas_of([record("Event", &[(side, row), ("op", json!("string"))])]);
+    let in_avro = [b"\0\0\0\0\x01\x02", bytes, &counted(op.as_bytes())].concat();
+    let schema = json!({"fields": [{"field": "after", "fields": [field]}]});
+    let in_json = json!({"schema": schema, "payload": {"op": op, side: {"id": 1, "v": sent}}});
+    let target = (&Arc::new(table), &Writer::new(Default::default(), oslo(), ""));
+    [(Format::Json, in_json.to_string().into_bytes()), (Format::Avro, in_avro)].map(
+        |(format, bytes)| {
+            let reading = Reading { is_debezium: true, ..Reading::new(format) };
+            let event = [Record::new(Some(b"1"), Some(&bytes))];
+            let rejects = reading.decode(target, &schemas, &event, usize::MAX).unwrap().rejects;
+            assert!(rejects.iter().all(|it| it.1 == needs_earlier_row()), "{rejects:?}");
+            !rejects.is_empty()
+        },
+    )
+}
+
+#[test]
+fn a_schema_tells_which_null_for_a_text_may_be_an_array() {
+    for (name, of) in
+        [("array", json!({"type": "array", "items": "double"})), ("string", json!("string"))]
+    {
+        let columns = vec![Column::new("id", Int, false), Column::new("v", Text, true)];
+        let table = Relation::new("t", columns, Kind::Keyed { primary_key: vec![0] });
+        let field = json!({"field": "v", "type": name, "avro": ["null", of]});
+        assert_eq!(reads_back(table, "u", field, (Value::Null, &[0])), [name == "array"; 2]);
+    }
+}
+
+#[test]
+fn a_schema_tells_which_part_of_a_deleted_key_may_not_have_been_logged() {
+    let plain = |of: &str, sent: Value, bytes: &[u8]| {
+        Forms(Some((json!({}), sent)), (of.into(), bytes.into()))
+    };
+    for (Forms(connects, (avro, bytes)), of, avro_default) in [
+        (plain("int", json!(5), &long(5)), Int, json!(5)),
+        (plain("string", json!("north"), &counted(b"north")), Text, json!("north")),
+        (plain("boolean", json!(true), &[1]), Boolean, json!(true)),
+        (plain("float", json!(0.1), &0.1f32.to_le_bytes()), Real, json!(0.1)),
+        (plain("double", json!(2.0), &2f64.to_le_bytes()), Double, json!(2)),
+        (time("Date", 20819), Date, json!(20819)),
+        (decimal(1234, 2), AnyNumeric, json!("\u{4}\u{d2}")),
+    ] {
+        let (mut field, sent) = connects.unwrap();
+        (field["field"], field["avro"]) = ("v".into(), avro);
+        for (default, avro_default) in
+            [(json!("other"), json!("other")), (sent.clone(), avro_default)]
+        {
+            let columns = vec![Column::new("id", Int, false), Column::new("v", of, false)];
+            let table = Relation::new("t", columns, Kind::Keyed { primary_key: vec![0, 1] });
+            let expected = [default == sent; 2];
+            (field["default"], field["avro_default"]) = (default, avro_default);
+            assert_eq!(
+                reads_back(table, "d", field.clone(), (sent.clone(), &bytes)),
+                expected,
+                "{field}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_time_of_day_without_a_schema_is_refused_with_its_remedy() {
+    let reading = Reading { is_debezium: true, ..Reading::new(Format::Json) };
+    let columns = vec![Column::new("id", Int, false), Column::new("v", Time, true)];
+    let table = Relation::new("t", columns, Kind::Keyed { primary_key: vec![0] });
+    let event = br#"{"op": "c", "after": {"id": 1, "v": 36000000}}"#;
+    let error = row_of(&table, (&reading, &AvroSchemas::default()), event).unwrap_err();
+    assert!(error.to_string().contains("have Debezium send schemas"), "{error}");
 }
