@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_base::{Code, CohortId, Error, RelationId, Result};
+use tidemark_base::{Code, CohortId, Error, RelationId, Result, release};
 
 use crate::{Catalog, Kind, Purpose, Standing};
 
@@ -248,6 +248,24 @@ impl Catalog {
         losses.first().map_or(Ok(()), |loss| Err(self.refusal(*loss, advice)))
     }
 
+    /// As its fill starts. A reader that has gained history since could be rewired by a new statement.
+    fn check_logged_replacement(
+        &self,
+        statement: RelationId,
+        replaced: &BTreeSet<RelationId>,
+        expired: &Expired,
+    ) -> Result<()> {
+        if release::replays_before(5) {
+            return self.check_replacement(replaced, expired);
+        }
+        let named = self.unfilled.get(&statement).and_then(Purpose::replaces);
+        self.check_replacement(&(replaced & &named.into_iter().collect()), expired)?;
+        self.losses(replaced, &BTreeSet::new(), expired).first().map_or(Ok(()), |loss| {
+            let name = &self.relations[&loss.source].name;
+            Err(Code::RETRY.error(format!("rows of {name} have expired during the replacement")))
+        })
+    }
+
     fn refusal(&self, Loss { view, source }: Loss, advice: &str) -> Error {
         let (view, source) = (&self.relations[&view].name, &self.relations[&source].name);
         Code::WRONG_STATE.error(format!(
@@ -282,7 +300,7 @@ impl Catalog {
                         (self.replaced_by(id), self.heir_among(views, expired));
                     replaced.retain(|view| heir.is_none_or(|[_, old]| old != *view));
                     self.check_inheritance(id, views, expired)
-                        .and(self.check_replacement(&replaced, expired))
+                        .and(self.check_logged_replacement(id, &replaced, expired))
                 }
                 false => Ok(()),
             };

@@ -508,6 +508,34 @@ impl Script {
     }
 }
 
+#[test]
+fn a_replacement_whose_reader_gains_history_before_its_fill_is_to_be_run_again() {
+    for (entry, code) in [(4, Code::WRONG_STATE), (5, Code::RETRY)] {
+        let mut script = Script::new();
+        script.create_expiring("s");
+        script.create("a", &["t"], Refill::Dear);
+        script.create("b", &["a", "s"], Refill::Dear);
+        let (a, b) = (script.id("a"), script.id("b"));
+        let home = script.0.home(b).unwrap();
+        let history = Expired { sources: [(home, script.id("s"))].into(), ..Expired::default() };
+        let view = script.view("a", &["u"]);
+        let replace =
+            || Change::Redefine { view: view.clone(), same_as: None, forgets_expired: false };
+        let start = |it: &mut Catalog| it.start_fill(Timestamp(0), &[], |_| Refill::Dear, &history);
+
+        script.alter(replace()).unwrap();
+        let statement = script.0.replacement_of(a).unwrap();
+        assert_eq!(tidemark_base::release::applying(entry, || start(&mut script.0)), None);
+        assert_eq!(script.0.failure(statement).unwrap().code, code);
+
+        script.0 = script.0.altered_given(replace(), &history).unwrap();
+        let cohort = start(&mut script.0).unwrap();
+        script.0.finish_fill(cohort, Timestamp(0));
+        assert_ne!(script.id("a"), a);
+        assert_eq!((script.id("b"), script.0.home(b)), (b, Some(home)));
+    }
+}
+
 /// A view `a` of format 2 has the readers `b`, which has history, and `c`.
 fn upgraded(standing: Standing) -> (Script, Expired) {
     let mut script = Script::new();

@@ -21,7 +21,11 @@ impl Client {
         let (connection, random) = (self.connect().await?, &mut self.random);
         let sources = [
             Source::view(Shape::VIEWED[random.usize(..Shape::VIEWED.len())]),
-            Source::view(Shape::TIMED[random.usize(..Shape::TIMED.len())]),
+            Source::view(match Shape::TIMED[random.usize(..Shape::TIMED.len())] {
+                // A panel is an ordinary read, which sees no held rows.
+                Shape::FadingHeld => Shape::Fading,
+                shape => shape,
+            }),
             Source::changing(CHANGING[random.usize(..CHANGING.len())]),
         ];
         let mut panels = Vec::new();
