@@ -157,12 +157,16 @@ impl Catalog {
         }
         let (inherits, old) =
             (Some(Inheritance::AllBut(erasure)), Relation::clone(self.get(view)?));
-        let creator = old.creator;
+        let (creator, source_versions) = (old.creator, old.source_versions.clone());
         let heir = Relation { inherits, creator: author, source_versions: [].into(), ..old };
         self.replace(heir, false, expired)?;
-        // It takes the eraser's rights, but its query keeps its author.
+        // It takes the eraser's rights, and its sources may have been altered. But its query keeps its author,
+        // and the release by whose rules it is read.
         if let Some(heir) = self.replacement_of(view).filter(|_| !release::replays_before(5)) {
-            self.relations.entry(heir).and_modify(|it| Arc::make_mut(it).creator = creator);
+            self.relations.entry(heir).and_modify(|it| {
+                let it = Arc::make_mut(it);
+                (it.creator, it.source_versions) = (creator, source_versions);
+            });
         }
         Ok(())
     }

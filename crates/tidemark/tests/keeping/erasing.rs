@@ -168,3 +168,20 @@ async fn an_inherited_maximum_is_not_lost_to_a_correction() {
         assert_eq!(answer(&client, "SELECT * FROM peaks").await, ["3 9.00"]);
     }
 }
+
+#[tokio::test]
+async fn an_erased_view_keeps_the_meaning_of_its_query() {
+    let cluster = Cluster::start(&SMALL).await;
+    let client = cluster.connect(0).await;
+    script(&client, TABLES).await;
+    let query = "SELECT meter, weight, sum(kwh) FROM live
+        JOIN (SELECT generate_series(1, 3) AS id, generate_series(11, 13) AS weight) w ON id = meter
+        GROUP BY 1, 2";
+    run(&client, [format!("CREATE MATERIALIZED VIEW v AS {query}"), insert(300)]).await;
+    for table in ["live", "whole", "v"] {
+        run(&client, [format!("DELETE FROM {table} WHERE meter = 2")]).await;
+    }
+    run(&client, [insert(100)]).await;
+    let right = answer(&client, &query.replace("live", "whole")).await;
+    assert_eq!((right.len(), answer(&client, "TABLE v").await), (3, right));
+}
