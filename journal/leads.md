@@ -7,7 +7,7 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 | part | suspicion |
 |---|---|
 | Writes | A pooler that spells its `SET DateStyle` in a third way is not noticed. |
-| Views | A view that is created just as `status` stops showing an upgrade may still get the earlier format's plan. A swap of views may take the first history of a reader that is only behind. An erased view is planned as an earlier release's, since it has no versions of its sources. A new view in the cohort of a held view's replacement gets the stream's held rows. |
+| Views | A view that is created just as `status` stops showing an upgrade may still get the earlier format's plan. |
 | Files | A load by 0.3.0 has no record of its columns, so one between two drops, or before a widening, is not known in another spelling. The end of a period such as `00:15-00:30` is taken for an offset. A cluster's very first `load` keeps its record if it runs within an open `TRUNCATE` of a table with generated keys. |
 | Operating | A bare `init` can found a second cluster on two emptied nodes that are cut off together. During an upgrade, a node that is moved beside nodes of 0.3.0 may take its cluster for a clone, and a `recover` that is cut short and run again may make both sides exit. A disk's snapshot that only the cold tier notices keeps its sinks and its backups' name, and two copies that are made during an upgrade share that name. A mount that goes and returns within one upload is missed, and an upload that is over an hour late outlives its table. |
 

@@ -81,7 +81,8 @@ impl Catalog {
                 continue;
             };
             let forgets = view == statement && !self.must_keep_history(statement);
-            let kept = replaces.filter(|_| !forgets || self.owes_held_rows(cohort, view));
+            let kept =
+                replaces.filter(|_| !forgets || self.owes_held_rows(self.members(cohort), view));
             let start = self.starts.get(&view).map_or(since, |it| it.expired_at);
             let least = |source: RelationId| {
                 let served = &self.relations[&self.predecessor(source).unwrap_or(source)];
@@ -104,8 +105,12 @@ impl Catalog {
 
     /// Whether a replacement needs its sources' held rows even if it forgets history. Readers that stay
     /// still take changes to the rows which a stopped clock holds, and would lose those that it lacked.
-    pub(crate) fn owes_held_rows(&self, cohort: CohortId, view: RelationId) -> bool {
-        self.rewirings(self.members(cohort)).iter().any(|[_, old, new]| {
+    pub(crate) fn owes_held_rows(
+        &self,
+        fill: impl Iterator<Item = RelationId>,
+        view: RelationId,
+    ) -> bool {
+        self.rewirings(fill).iter().any(|[_, old, new]| {
             self.relations[old].has_clock() && self.with_sources([*new]).contains(&view)
         })
     }

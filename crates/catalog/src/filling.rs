@@ -165,7 +165,10 @@ impl Catalog {
                 || self.starts.contains_key(id)
         };
         let (mut late, refilled): (BTreeSet<_>, _) = views.iter().copied().partition(is_new);
-        if !late.iter().any(|new| refilled.iter().any(|it| self.differ_on_held_rows(*new, *it))) {
+        if !late
+            .iter()
+            .any(|new| refilled.iter().any(|it| self.differ_on_held_rows(views, [*new, *it])))
+        {
             let start = self.earliest_start(late.iter().copied());
             late.retain(|id| self.starts.get(id) != start.as_ref());
         }

@@ -125,7 +125,7 @@ impl Catalog {
             match self.earliest_start(readers()) {
                 _ if shown.contains(&stream) && release::replays_before(5) => {}
                 _ if !release::replays_before(5)
-                    && readers().any(|view| self.owes_held_rows(cohort, view)) => {}
+                    && readers().any(|view| self.owes_held_rows(self.members(cohort), view)) => {}
                 Some(start) if omitted.is_within(&start) => *omitted = start,
                 _ => return false,
             }
@@ -155,8 +155,14 @@ impl Catalog {
         lacking.find(|(cohort, _)| *cohort == home).map(|(_, omitted)| omitted)
     }
 
-    /// Whether a new view may be due expired rows that a view which is filled again must not get.
-    pub(crate) fn differ_on_held_rows(&self, new: RelationId, refilled: RelationId) -> bool {
+    /// Whether a new view, and another of a fill's views that is filled again, may be due different expired rows.
+    pub(crate) fn differ_on_held_rows(
+        &self,
+        fill: &BTreeSet<RelationId>,
+        [new, refilled]: [RelationId; 2],
+    ) -> bool {
+        let owes =
+            || !release::replays_before(5) && self.owes_held_rows(fill.iter().copied(), refilled);
         self.relations[&new].sources().into_iter().any(|id| {
             let stream = &self.relations[&id];
             stream.is_stream()
@@ -164,7 +170,8 @@ impl Catalog {
                 && !self.truncating.contains(&id)
                 && self.names(refilled, id)
                 && (self.starts.contains_key(&new)
-                    || self.held_rows_lacked_by(refilled, id).is_some())
+                    || self.held_rows_lacked_by(refilled, id).is_some()
+                    || stream.hold.is_some() && owes())
         })
     }
 

@@ -9,7 +9,7 @@ use tidemark_base::{Code, CohortId, RelationId, Timestamp};
 use tidemark_catalog::{Catalog, Expired, Omission, Relation, RetentionClock};
 
 use crate::fills::Fill;
-use crate::{Commit, MetaState, RelationStats};
+use crate::{Commit, EpochRecord, MetaState, RelationStats};
 
 /// Up to format 3 a view was replaced under its readers only within these, since one epoch passed on all its rows.
 const MAX_REWIRED_ROWS: i64 = 2_000_000;
@@ -29,14 +29,16 @@ pub fn expired(
 }
 
 /// The same with the rows that stopped clocks hold, which a new view goes without too. Nothing says how
-/// old the rows in a suspended view's backlog are, so they count.
+/// old the rows are that wait for a view which is suspended, or which the `last` epoch left behind, so they count.
 pub fn expired_or_held(
     catalog: &Catalog,
     stats: &BTreeMap<RelationId, RelationStats>,
+    last: &EpochRecord,
     now: Timestamp,
 ) -> Expired {
     let mut expired = expired_by(catalog, stats, |_| now);
-    for view in catalog.live().filter(|it| catalog.suspended.contains_key(&it.id)) {
+    let waits = |id| catalog.suspended.contains_key(id) || last.backlogs.contains_key(id);
+    for view in catalog.live().filter(|it| waits(&it.id)) {
         let sources = view.sources().into_iter().filter(|id| catalog.relations[id].has_clock());
         expired.sources.extend(sources.filter_map(|id| Some((catalog.home(view.id)?, id))));
     }

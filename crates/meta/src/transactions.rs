@@ -96,7 +96,8 @@ impl MetaState {
         catalog.check_keyed_truncations(transaction, &cohorts, &self.expired(now))?;
         if !self.replays_before(5) {
             let swept = catalog.swept_by_swaps(&transaction.definitions.changes);
-            catalog.check_swept(&swept, &crate::expired_or_held(&catalog, &self.stats, now))?;
+            catalog
+                .check_swept(&swept, &crate::expired_or_held(&catalog, &self.stats, &last, now))?;
         }
         for stream in transaction.truncates().filter(|it| !catalog.truncating.contains(it)) {
             self.stats.remove(&stream);

@@ -44,7 +44,12 @@ impl Node {
         let catalog = &snapshot.catalog;
         catalog.check_swept(
             &swept,
-            &expired_or_held(catalog, &stats, snapshot.pinned_at + COMMIT_WITHIN),
+            &expired_or_held(
+                catalog,
+                &stats,
+                snapshot.record(),
+                snapshot.pinned_at + COMMIT_WITHIN,
+            ),
         )
     }
 }

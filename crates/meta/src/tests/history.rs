@@ -340,3 +340,39 @@ fn a_block_of_two_truncations_is_ready_if_the_lossy_one_forgets_and_is_else_abor
         assert_eq!(open.map(|it| it.is_ready), forgets.then_some(true));
     }
 }
+
+#[test]
+fn no_swap_takes_a_reader_whose_first_history_may_be_in_its_backlog() {
+    let mut script = Script::with_reader();
+    let check = |script: &Script| {
+        let (state, swept) = (&script.state, [script.id("total")].into());
+        let expired =
+            expired_or_held(state.catalog(), &state.stats, state.epochs.current(), script.now);
+        state.catalog().check_swept(&swept, &expired).map_err(|error| error.code)
+    };
+    assert_eq!(check(&script), Ok(()));
+    script.fall_behind(&["total"]);
+    assert_eq!(check(&script), Err(Code::WRONG_STATE));
+    script.epoch();
+    assert_eq!(check(&script), Ok(()));
+}
+
+#[test]
+fn a_new_view_gets_no_held_rows_though_a_replacement_that_waits_with_it_does() {
+    let mut script = Script::with_reader();
+    script.expire_in(script.home("total"), script.id("total"));
+    (0..2).for_each(|_| script.fail(&["recent", "total"]));
+    script.replace_recent("t", true).unwrap();
+    let views = [script.state.catalog().replacement_of(script.id("recent")), None];
+    let views = views.map(|it| it.unwrap_or_else(|| script.create("new")));
+    let mut gets_held_rows = [None; 2];
+    while script.state.has_fill_work() && gets_held_rows.contains(&None) {
+        script.fail(&["recent", "total"]);
+        for cohort in script.state.catalog().cohorts.values() {
+            for at in (0..2).filter(|at| cohort.views.contains(&views[*at])) {
+                gets_held_rows[at].get_or_insert(cohort.holds.contains_key(&TABLE));
+            }
+        }
+    }
+    assert_eq!(gets_held_rows, [Some(true), Some(false)]);
+}
