@@ -10,8 +10,16 @@
 
 **Other ways and wrong guesses.** The bound at the expiry itself fails where months or zones make it go back, so a ceiling stands in for it. That is up to a few days loose, which is why the first fix stays for bounds on the view's own time. We found no rule without regard to shape. A reader cannot tell a correction from a change that `now()` made. Dropping both would leave a failing reader's bad row beyond reach, and stopping `now()` would make shown rows wrong. A clock for each reader would spare the others, but neither the stopped one nor any after a leap. It was not built.
 
-**Still open.** The loss remains where [a filter's rows do not tell the view's time](../../scripts/bugs/open/hold_takes_history_through_a_condition_on_now.py), and for [a filter that 0.3.0 shared](../../scripts/bugs/open/upgraded_view_with_a_shared_filter_loses_history.py) with a view that has no retention.
+**A third fix.** A subquery such as `(SELECT now() - interval '8 days')`, and a comparison with `current_date` in the select list, were joins to the clock, which has one time for all rows. A view with a retention now gets filters for those (`views/src/normal.rs`). Where no filter can keep the use, the join stays, so no view is refused that was accepted.
+
+**Still open.** [The loss remains](../../scripts/bugs/open/hold_takes_history_through_a_condition_on_now.py) where the condition is in a view beneath, or its rows do not tell the view's time, and where a value is computed from `now()`. [A shared filter](upgraded_view_with_a_shared_filter_loses_history.md) has it too. For a view beneath we worked through three designs, and built none:
+
+| design | why not |
+|---|---|
+| Plan the lower view's query into the held one | The backfill would lack the lower view's history, and read tables that the view does not name. |
+| Park all changes to held rows, and drop them when the clock moves | It drops late rows that count today, such as those that arrive after an outage. |
+| Park only the changes beyond the lower view's bound | A row that has left that view cannot be corrected. So they must be passed on when a reader fails, and the loss remains for that hold. |
 
 **Cost.** During a hold the filter keeps its rows, and works out a bound for each. When a long hold ends it lets them go at once, so the view may be behind for a while.
 
-**Test.** `no_hold_or_leap_takes_history_through_a_condition_that_the_retention_implies` (`views/tests/views/leaps.rs`) has eleven more shapes, and compares the shown rows with a twin in every epoch. It failed without each half of the fix. A test in `sliding.rs` had demanded the loss, and now demands the row.
+**Test.** `no_hold_or_leap_takes_history_through_a_condition_that_the_retention_implies` (`views/tests/views/leaps.rs`) has eleven more shapes, and compares the shown rows with a twin in every epoch. It failed without each half of the fix. Four more shapes test the third, and the first of them was seen to fail without it. A test in `sliding.rs` had demanded the loss, and now demands the row.

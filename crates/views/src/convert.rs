@@ -56,6 +56,8 @@ pub struct Converter {
     pub is_format_1: bool,
     /// Whether they must become the graph that release 0.3.0 or an earlier one made, faults included.
     pub before_5: bool,
+    /// Whether a subquery that only reads the clock becomes an expression, which a filter may then keep.
+    pub inlines_clock: bool,
     /// The number of the last column that was named for such a plan.
     pub last_name: usize,
     /// The inputs that the grouping sets at hand share, each with its tree and what that has cost.

@@ -75,7 +75,11 @@ pub fn normal_form_of(
     // An earlier release may have given the view's columns other types.
     let plan = if rules != Rules::Format1 { planned.giving(&view.columns)? } else { planned.plan };
     let stands_apart = rules != Rules::Format1 && catalog.reads_expiring_rows(view);
-    Ok(Normal { stands_apart, origins: origins(catalog, view), ..normalize(plan, rules)? })
+    // Only a filter can judge a held row as of its expiry. A join to the clock keeps more uses of `now()`.
+    let with_filters = (view.has_clock() && !rules.before_5())
+        .then(|| rewrite(plan.clone(), [rules; 2], true).ok());
+    let normal = with_filters.flatten().map_or_else(|| normalize(plan, rules), Ok)?;
+    Ok(Normal { stands_apart, origins: origins(catalog, view), ..normal })
 }
 
 pub fn normalize(plan: LogicalPlan, rules: Rules) -> Result<Normal> {
@@ -84,9 +88,18 @@ pub fn normalize(plan: LogicalPlan, rules: Rules) -> Result<Normal> {
 
 /// Reads a plan and its subqueries by one set of rules, and rewrites it by another.
 pub fn normalize_by(plan: LogicalPlan, reading: Rules, rules: Rules) -> Result<Normal> {
+    rewrite(plan, [reading, rules], false)
+}
+
+fn rewrite(
+    plan: LogicalPlan,
+    [reading, rules]: [Rules; 2],
+    prefers_filters: bool,
+) -> Result<Normal> {
     let plan = if reading.before_5() { plan } else { filter_outer_rows(plan)? };
     let plan = &if reading != Rules::Format1 { mark_constants(plan)? } else { plan };
     let mut converter = Converter::by(reading);
+    converter.inlines_clock = prefers_filters;
     let Query { mut tree, outputs } = converter.query(plan)?;
     let outputs = outputs.into_iter().map(isolate_time).collect();
     let mut types = converter.types;
@@ -99,7 +112,8 @@ pub fn normalize_by(plan: LogicalPlan, reading: Rules, rules: Rules) -> Result<N
     let Query { tree, outputs } =
         if rules.before_5() { query } else { take_parts_early(query, &mut types) };
     let tree = rank_to_top(tree)?;
-    let Query { tree, outputs } = split_by_verdict(Query { tree, outputs }, &mut types)?;
+    let Query { tree, outputs } =
+        split_by_verdict(Query { tree, outputs }, &mut types, prefers_filters)?;
     check_depth(tree.depth())?;
     let tree = aggregate_below_joins(tree, &mut types, rules)?;
     let query = read_clock(Query { tree, outputs }, &mut types)?;

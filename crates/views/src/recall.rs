@@ -1,9 +1,10 @@
 //! Finds the views whose stored graphs have a fault that format 5 has mended, as the upgrade finishes.
 //!
 //! Such a view is fenced with its readers, whose history is made of its rows. Each is filled again if
-//! that loses no history. The others stay as they are.
+//! that loses no history. So is a view that is right, and whose graph could make its readers lose history,
+//! but that one is not fenced. The others stay as they are.
 
-use tidemark_base::env;
+use tidemark_base::{CohortId, env};
 use tidemark_catalog::{Catalog, Cohort, PlanReport, Relation, Standing};
 use tidemark_dataflow::VertexId;
 
@@ -35,6 +36,11 @@ pub fn recall(catalog: &Catalog, graphs: &Graphs, report: &mut PlanReport) {
         let fault = env::contain(|| {
             let draft = stored::decode(graph, catalog, cohort, Rules::of(cohort)?)?;
             report.respelled.extend(respelled(view, &draft).map(|it| (view.id, it)));
+            if *standing == Standing::Current && shares_a_filter(catalog, home, view, &draft) {
+                *standing = Standing::Doubted;
+                let streams = graphs.get(&home).map(|it| it.0.expires_with(view));
+                report.expires_with.extend(streams.map(|it| (view.id, it)));
+            }
             Ok(RECALLS.iter().find_map(|recall| recall(catalog, view, cohort, &draft)))
         });
         if let Some(what) = fault.unwrap_or(Some("have given it a graph that cannot be checked")) {
@@ -55,7 +61,21 @@ pub fn recall(catalog: &Catalog, graphs: &Graphs, report: &mut PlanReport) {
     }
 }
 
-/// The query of a view from before `ASOF JOIN`, if it has that word as a name. An erased view also looks
+/// Whether a view with a retention has a filter by `now()` that cannot go by its clock, since another view
+/// goes by it too. A new graph gives it one of its own, unless the filter is that of a view which it reads.
+fn shares_a_filter(catalog: &Catalog, home: CohortId, view: &Relation, draft: &Draft) -> bool {
+    let is_filter = |it: &usize| {
+        matches!(draft.node(VertexId(*it)), Node::Operator { operator: Spec::NowFilter(_), .. })
+    };
+    let is_shared = |filter: usize| {
+        let mut users = Vec::from_iter(catalog.members(home));
+        users.retain(|id| *id != view.id && draft.behind(*id).contains(&filter));
+        !users.is_empty() && !users.iter().any(|id| view.sources().contains(id))
+    };
+    view.has_clock() && draft.behind(view.id).into_iter().filter(is_filter).any(is_shared)
+}
+
+/// The query of a view from before `ASOF JOIN`, if it has that word as a name. One that 0.3.0 erased from also looks
 /// that old, but such a join has a window.
 fn respelled(view: &Relation, draft: &Draft) -> Option<String> {
     let is_window =

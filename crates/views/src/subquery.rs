@@ -23,6 +23,7 @@ use crate::expr::{
     Bindings, as_column, case, col, comparison, may_fail, never_fails, or_else, same, substitute,
     substitute_all, term_after, uses_any, uses_now, uses_only,
 };
+use crate::now::is_bound;
 use crate::only_row::OnlyRow;
 use crate::pushdown::push_filters;
 use crate::tree::{Ids, JoinKind, Op, Tree};
@@ -140,6 +141,9 @@ impl Converter {
     fn scalar(&mut self, tree: &mut Tree, scope: &Scope, subquery: &Subquery) -> Result<Expr> {
         let Query { tree: mut rows, mut outputs } = self.subquery(scope, subquery)?;
         let mut value = outputs.remove(0);
+        if self.inlines_clock && is_unit(&rows) && is_bound(&value) {
+            return Ok(value);
+        }
         if !is_total(&rows.op) {
             let value_type = self.types.of(&value)?;
             let calls = [count(Vec::new()), call(Function::Max, value, Vec::new(), &value_type)];
@@ -231,10 +235,11 @@ impl Converter {
     fn bind(&mut self, tree: Tree, domain: &Domain) -> Result<(Tree, Bindings)> {
         if !domain.is_used_by(&tree) {
             let (values, bound) = self.values_of(domain)?;
-            let is_unit = matches!(&tree.op, Op::Constant { columns, rows }
-                if columns.is_empty() && rows.len() == 1);
-            let tree =
-                if is_unit { values } else { values.join(JoinKind::Inner, tree, Vec::new()) };
+            let tree = if is_unit(&tree) {
+                values
+            } else {
+                values.join(JoinKind::Inner, tree, Vec::new())
+            };
             return Ok((tree, bound));
         }
         match &tree.op {
@@ -453,6 +458,10 @@ impl Paired {
             test
         })
     }
+}
+
+fn is_unit(tree: &Tree) -> bool {
+    matches!(&tree.op, Op::Constant { columns, rows } if columns.is_empty() && rows.len() == 1)
 }
 
 /// Whether it is an aggregate without keys.

@@ -58,12 +58,13 @@ fn failure_at_now(expr: &Expr, types: &mut Types) -> Option<Expr> {
 }
 
 /// Keeps a comparison with `now()` that is no filter, as in `FILTER (WHERE ts > now() - ...)`, as two
-/// filters: one for the rows that pass it, and one for the rest.
-pub fn split_by_verdict(query: Query, types: &mut Types) -> Result<Query> {
+/// filters: one for the rows that pass it, and one for the rest. Unless that is `always` wanted, a bound
+/// that seldom moves is left to the clock.
+pub fn split_by_verdict(query: Query, types: &mut Types, always: bool) -> Result<Query> {
     rewrite(query, &mut |part, inputs, is_condition| {
         let (bound, op, time) = comparison(part, uses_now)?;
         let input = inputs.iter_mut().find(|input| uses_only(time, &input.columns()))?;
-        let is_needed = is_condition || input.has_stream_rows() || !is_time_bucket(bound);
+        let is_needed = always || is_condition || input.has_stream_rows() || !is_time_bucket(bound);
         let may_be_null = |part: &Expr| {
             matches!(part, Expr::Case(_)) || part.as_literal().is_some_and(|it| it.is_null())
         };

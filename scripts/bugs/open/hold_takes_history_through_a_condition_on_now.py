@@ -3,7 +3,7 @@
 Trigger: a view keeps 3 s by `ts`, and reads one with `ts > now() - interval '6 seconds'`. One of its
 readers is suspended for 9 s, so its clock stands while the condition drops the row. A leap of the
 clocks does the same. So does a condition whose rows do not tell the view's time, such as one under
-`max(ts)` or on the other side of a join, and a `now()` in a subquery or the select list.
+`max(ts)` or on the other side of a join, and a value that is computed from `now()`.
 Right: the other reader keeps the row, as it does without the hold.
 Control: no reader is suspended.
 """

@@ -5,7 +5,9 @@ Harm: the reader loses every row that passes the filter's bound during the hold.
 Promise: "If a view has readers, a condition such as `ts > now() - interval '8 days'` on its time
 drops no held row that a retention of 7 days hides" (docs/retention.md).
 Cause: a filter lags only if all its views have such a retention (dataflow/src/plan/lagging.rs).
-Format 5 gives each its own filter. 0.3.0 shared it, and views/src/recall.rs does not look for that.
+Format 5 gives each its own filter. 0.3.0 shared it, and only a backfill ends that. Here the view
+has history, as its stream keeps rows for less time. A view that gets its first retention from
+CREATE OR REPLACE also keeps a shared filter.
 Control: the same views are created after the upgrade.
 """
 
@@ -17,6 +19,9 @@ from _upgrade import finish_upgrade
 
 from lab import Cluster
 
+TABLE = (
+    "CREATE TABLE readings (id int, ts timestamptz) WITH (time_column = 'ts', retention = '5 s')"
+)
 RECENT = "SELECT id, ts FROM readings WHERE ts > now() - interval '12 seconds'"
 VIEWS = f"""BEGIN;
 CREATE MATERIALIZED VIEW kept WITH (time_column = 'ts', retention = '10 seconds') AS {RECENT};
@@ -26,7 +31,8 @@ COMMIT"""
 
 with Cluster(old_binary("BINARY_0_3")) as cluster:
     with cluster.connect() as db:
-        run(db, "CREATE TABLE readings (id int, ts timestamptz)", *([] if CONTROL else [VIEWS]))
+        run(db, TABLE, *([] if CONTROL else [VIEWS]))
+        run(db, "INSERT INTO readings VALUES (0, '2001-01-01')", "FLUSH")
     finish_upgrade(cluster)
     time.sleep(3)
     with cluster.connect() as db:

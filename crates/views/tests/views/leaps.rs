@@ -110,6 +110,14 @@ fn no_hold_or_leap_takes_history_through_a_condition_that_the_retention_implies(
         "SELECT ts + d * interval '1 min' AS bucket, n FROM (
            SELECT ts, n, 1 AS d FROM s WHERE ts > now() - interval '5 minutes'
            UNION ALL SELECT ts, 0, 0 FROM s WHERE ts > now() - interval '5 minutes') u",
+        "SELECT ts AS bucket, n FROM s WHERE ts > (SELECT now() - interval '5 minutes')",
+        "WITH w AS (SELECT now() - interval '5 minutes' AS since)
+         SELECT date_trunc('minute', ts) AS bucket, sum(n) AS n FROM s
+         WHERE ts BETWEEN (SELECT since FROM w) AND (SELECT now()) GROUP BY 1",
+        "SELECT bucket, CASE WHEN bucket > date_trunc('minute', now()) - interval '6 minutes' THEN n END AS n
+         FROM (SELECT date_trunc('minute', ts) AS bucket, sum(n) AS n FROM s GROUP BY 1) m",
+        "SELECT bucket, n * (bucket > (SELECT date_trunc('minute', now() - interval '6 minutes')))::int AS n
+         FROM (SELECT date_trunc('minute', ts) AS bucket, sum(n) AS n FROM s GROUP BY 1) m",
     ];
     for (query, seed) in itertools::iproduct!(shapes, crate::seeds(4)) {
         let mut world = seeded_world_with(seed, &[("v", Some(3), query), ("twin", None, query)]);
@@ -148,5 +156,24 @@ fn no_hold_or_leap_takes_history_through_a_condition_that_the_retention_implies(
         (0..3).for_each(|_| world.engine.commit(MINUTE * 60 * 24 * 40));
         world.engine.catch_up();
         assert_eq!([world.show("total"), world.show("v")], [total.to_string(), String::new()]);
+    }
+}
+
+#[test]
+fn a_view_with_a_retention_may_use_a_subquerys_now_as_any_other_view_may() {
+    for query in [
+        "SELECT ts AS bucket, extract(epoch FROM (SELECT now()) - ts)::int AS n FROM s",
+        "SELECT ts AS bucket, n FROM s WHERE (SELECT now()) + k * interval '1 min' > ts",
+        "SELECT ts AS bucket, team FROM s LEFT JOIN t ON bucket < (SELECT now()) AND s.k = t.k",
+        "SELECT ts AS bucket, n FROM s WHERE ts > (SELECT now() - interval '1 min' WHERE false)",
+        "SELECT ts AS bucket, n FROM s WHERE now() - interval '1 min' < (SELECT ts) AND k < 3",
+    ] {
+        let mut world = world_with(&[("v", Some(3), query)]);
+        for minute in 0..6 {
+            put(&mut world, minute as i32, 2, minute);
+            let at = time(world.engine.now.0 + 30_000_000);
+            world.insert("s", (0..5).map(|k| vec![at.clone(), k.into(), 1.into()]).collect());
+            world.commit_and_check(MINUTE);
+        }
     }
 }

@@ -1,9 +1,10 @@
 //! Which views of format 4 are recalled because a rewrite of its planner has changed their meaning.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use fastrand::Rng;
-use tidemark_catalog::{Kind, PlanReport};
+use tidemark_catalog::{Expired, Kind, PlanReport};
 use tidemark_sql::Zone;
 use tidemark_views::{Planner, columns_without_history};
 
@@ -76,7 +77,7 @@ fn an_alias_asof_from_before_it_was_a_keyword_keeps_its_meaning() {
         "SELECT at FROM s ASOF LEFT JOIN p ON t = id AND at >= lo",
     ];
     let aliases = [(now, then, true, now), (now, then, false, then)];
-    // An erasure makes any view look like an earlier release's.
+    // An erasure by 0.3.0 makes any view look like an earlier release's.
     let cases = aliases.into_iter().chain(true_joins.map(|it| (it, it, true, it)));
     for (planned, then, is_earlier, expected) in cases {
         let mut catalog = with_view(&with_tables(TABLES), "v", planned, false).unwrap();
@@ -105,6 +106,38 @@ fn the_readers_of_a_recalled_view_are_recalled() {
     }
     catalog.record(&Planner::default().report(&catalog).unwrap().unwrap());
     assert_eq!(Vec::from_iter(catalog.fenced().map(|it| &*it.name)), ["v", "reader", "total"]);
+}
+
+#[test]
+fn a_view_with_a_retention_that_shares_a_condition_on_now_is_renewed_if_that_loses_nothing() {
+    let recent = "SELECT ts, n FROM r WHERE ts > now() - interval '8 days'";
+    let other = recent.replace('8', "9");
+    for (neighbour, query, stream_days, is_renewed) in [
+        (recent, recent, 7, true),
+        (recent, recent, 6, false),
+        (&other, recent, 7, false),
+        (recent, "TABLE neighbour", 7, false),
+    ] {
+        let mut catalog = with_tables("CREATE TABLE r (ts timestamptz, n int)");
+        let mut keep = |name, query: Option<&str>, days: u64| {
+            if let Some(query) = query {
+                catalog = with_view(&catalog, name, query, true).unwrap();
+            }
+            let id = catalog.find(name).unwrap().id;
+            let it = Arc::make_mut(catalog.relations.get_mut(&id).unwrap());
+            it.time_column = (days > 0).then_some(0);
+            it.retention = it.time_column.map(|_| Duration::from_secs(days * 86_400).into());
+            id
+        };
+        let stream = keep("r", None, stream_days);
+        keep("neighbour", Some(neighbour), 0);
+        let view = keep("v", Some(query), 7);
+        catalog.record(&Planner::default().report(&catalog).unwrap().unwrap());
+        let sources = [(catalog.home(view).unwrap(), stream)].into();
+        let renewed = catalog.renewable(&Expired { sources, ..Expired::default() });
+        assert_eq!(renewed, is_renewed.then_some(view).into_iter().collect(), "{query}");
+        assert_eq!(catalog.fenced().count(), 0);
+    }
 }
 
 #[test]
