@@ -36,6 +36,18 @@ In the run with wrong clocks those rows are live, and must be there when the clo
 
 Showing a real row for the length of the outage does less harm than any of these. `ALTER SYSTEM ACCEPT CLOCK` ends it. No statement changes a view's rows, so views have no such choice to make.
 
+## Why an outage that is proved is still a leap
+
+A machine that has not rebooted can prove an outage by its uptime, so the cluster could believe that one at once. We tried the effect with `ALTER SYSTEM ACCEPT CLOCK`, after 75 s without a node.
+Producers then sent 70 rows, one for each of the last 70 s, to relations that keep 40 s:
+
+| the outage | a view's reader counted | a keyed table |
+|---|---|---|
+| Is a leap | 70 | Took all 70 |
+| Is believed | 39 | Refused the write with `23514` |
+
+So the delay also saves what producers have kept through the outage. Believing it would trade expired rows that are shown for fresh ones that are lost, and was not built.
+
 ## What failed
 
 We first hid the rows of every relation by the epoch's `now()`, and left the delayed time to all that cannot be undone. All four scripts held. An independent test then lost data in minutes, each time because two parts of one job went by different times:

@@ -11,4 +11,4 @@ The view gives `22012`, `DELETE` finds no row, and a replacement needs `forget_e
 Letting `DELETE` find the row in the join needs all its columns there. Holding every stream under a join that can fail would end its retention. A view with a retention
 of its own could drop the late pair before it computes it, but its expressions would then need clocks that stop as those of stored rows do. That mends only such views.
 
-**Not fixed.** None of those was tried. [The script](../../scripts/bugs/open/expired_row_in_join_fails_view.py) is an expected failure.
+**Not fixed.** None of those was tried. A view with a retention no longer fails if it has the join to itself, as [its expired rows meet no change](../expiring-joins.md). In the script it shares the join with one that has none. [The script](../../scripts/bugs/open/expired_row_in_join_fails_view.py) is an expected failure.

@@ -8,7 +8,7 @@
 
 **Fix.** A view hides its rows by `now()`.
 
-**Still open.** A table shows them, since [no server can hide them safely](../hidden-rows.md#why-a-table-shows-them-after-a-leap). [The script](../../scripts/bugs/open/expired_rows_are_served_after_outage.py) is expected to fail.
+**Still open.** A table shows them, since [no server can hide them safely](../hidden-rows.md#why-a-table-shows-them-after-a-leap). Believing an outage that a machine can prove [loses late rows](../hidden-rows.md#why-an-outage-that-is-proved-is-still-a-leap). [The script](../../scripts/bugs/open/expired_rows_are_served_after_outage.py) is expected to fail.
 
 **Cost.** While most clocks are ahead, a view hides rows that it later shows again. Subscribers and sinks get both changes.
 
