@@ -10,9 +10,16 @@
 
 **Other ways and wrong guesses.** The order of positions needs no new field, but a region that a split has added begins with recent rows.
 
-**Cost.** Files of 0.3.0's backups have no such time, and keep the old order. Old rows that share a file or a segment with recent ones still wait for those.
+**Cost.** Files of 0.3.0's backups have no such time, and keep the old order.
 
 **Test.** `a_restore_saves_older_rows_first_so_that_they_can_go_cold_again` (`tidemark/tests/keeping/cold.rs`), which fails on the earlier build.
 
-**Still open.** [The script](../../scripts/bugs/open/restored_rows_do_not_go_cold.py) wants three quarters of 6,000,000 rows to go cold. One run had 76%, another 67%, and a third did not get there in about four minutes.
-We had taken its time-outs for a busy machine, and lengthened its waits. That was wrong, and they are as before.
+**That was not enough.** Of 6,000,000 rows, one run had 76% go cold, another 67%, and a third did not get there in about four minutes. We took the time-outs for a busy machine, which was wrong.
+Recent rows still got before old ones, or beside them, in three places:
+
+- A file could have both. A backup now ends a file where its rows stop being old.
+- Files are loaded side by side, so a small recent one overtook several old ones. A restore now saves all old files first.
+- A segment took in both. A flush now ends one before the first write that cannot go cold, and no merge crosses that line. That also helps any load of old rows.
+
+All 6,000,000 then went cold. `all_old_rows_go_cold_again_after_a_restore_beside_recent_ones`, in the same file, failed without these. They were not tried one by one.
+They cost a pause in the restore, and at most one more segment a flush. While a stream has only old rows, a flush decodes its time column twice.

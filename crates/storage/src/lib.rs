@@ -50,7 +50,9 @@ mod upkeep;
 mod write;
 
 pub use appended::Appended;
-pub use cold::{Goal, Listed, Listing, Moment, Naming, ObjectFile, Objects, Plan, Sweep};
+pub use cold::{
+    Goal, Listed, Listing, Moment, Naming, ObjectFile, Objects, Plan, Sweep, is_old, newest_of,
+};
 pub use dedup::{NAME_SLACK, NamesThrough};
 pub use departure::Departure;
 pub use entry::{

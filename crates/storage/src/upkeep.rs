@@ -12,10 +12,11 @@ use tidemark_base::{Epoch, Position, RelationId, Result, Timestamp};
 use tidemark_catalog::{Catalog, Op, Relation};
 
 use crate::checkpoint::Segments;
+use crate::cold::{count_due, is_old, newest_of};
 use crate::guests;
 use crate::policy::{Capacity, Schedule};
 use crate::region::{Disk, Region};
-use crate::rows::Part;
+use crate::rows::{Part, decode_column};
 use crate::segment::{Merged, Segment, Source, Unflushed, Workspace, WriteSpan};
 use crate::ship::Flush;
 use crate::spool;
@@ -37,6 +38,15 @@ pub struct Oldest {
 pub(crate) type Streams = Arc<BTreeMap<RelationId, Arc<Relation>>>;
 
 /// What is known of a table. The catalog may be older or newer than the region.
+/// Whether the times of a part's rows let them go cold.
+fn is_due(part: &Part, stream: &Relation) -> bool {
+    let newest = stream.time_column.and_then(|at| {
+        newest_of(&decode_column([part].into_iter(), at, stream.columns[at].data_type).ok()?)
+            .ok()?
+    });
+    newest.is_some_and(|it| is_old(stream, it, Timestamp::now()))
+}
+
 enum Fate {
     Live(Arc<Relation>),
     /// Dropped, but a readable epoch may have it. It may have gained columns that this one lacks.
@@ -259,7 +269,7 @@ impl Region {
             Flush { start, end, segments: Vec::new(), files: Vec::new(), purged: BTreeSet::new() };
         let parts = writes.iter().flat_map(|write| &write.parts);
         flush.purged.extend(parts.filter(|part| tables.is_too_wide(part)).map(|part| part.table));
-        for (id, sources) in self.cut(&writes) {
+        for (id, sources) in self.cut(&writes, tables) {
             match tables.fate(id) {
                 _ if flush.purged.contains(&id) => {}
                 Fate::Live(table) | Fate::Readable(table) if table.is_stream() => {
@@ -310,9 +320,21 @@ impl Region {
         disk.schedule = Schedule::new();
     }
 
-    /// Sorts the parts by table, and cuts each table's into segments.
-    fn cut(&self, writes: &[SavedWrite]) -> BTreeMap<RelationId, Vec<Unflushed>> {
-        let capacity = Capacity::new(&self.budget);
+    /// The streams whose segments are all due to go cold, if they have any.
+    fn going_cold<'a>(&self, tables: &Tables<'a>) -> BTreeMap<RelationId, &'a Arc<Relation>> {
+        let (segments, catalog) = (self.segments(), tables.catalog);
+        let is_going = |stream: &&Arc<Relation>| {
+            let own = segments.tables.get(&stream.id).map_or(&[][..], Vec::as_slice);
+            stream.cold_after.is_some() && count_due(own, stream, Timestamp::now()) == own.len()
+        };
+        let tiered = catalog.cold.store.iter().flat_map(|_| catalog.live());
+        tiered.filter(is_going).map(|stream| (stream.id, stream)).collect()
+    }
+
+    /// Sorts the parts by table, and cuts each table's into segments. One ends before the first
+    /// rows that cannot go cold yet.
+    fn cut(&self, writes: &[SavedWrite], known: &Tables) -> BTreeMap<RelationId, Vec<Unflushed>> {
+        let (capacity, mut going_cold) = (Capacity::new(&self.budget), self.going_cold(known));
         let mut tables = BTreeMap::<_, Vec<Unflushed>>::new();
         let mut ordinals = BTreeMap::new();
         for SavedWrite { position, parts, .. } in writes {
@@ -322,9 +344,13 @@ impl Region {
                 let span =
                     WriteSpan { position: *position, first_ordinal: *ordinal, rows: part.rows };
                 *ordinal += part.rows;
+                let must_wait = going_cold.get(&part.table).is_some_and(|it| !is_due(part, it));
+                if must_wait {
+                    going_cold.remove(&part.table);
+                }
                 let has_room = |open: &Unflushed| {
                     let rows = open.rows() + part.rows as usize;
-                    capacity.holds(rows, open.plain_bytes() + part.plain_bytes())
+                    !must_wait && capacity.holds(rows, open.plain_bytes() + part.plain_bytes())
                 };
                 let sources = tables.entry(part.table).or_default();
                 match sources.last_mut().filter(|open| has_room(open)) {
@@ -354,7 +380,11 @@ impl Region {
                 false => (segment.info.rows, segment.info.plain_bytes),
             };
             let sizes: Vec<_> = own.iter().map(size).collect();
-            let Some(range) = capacity.pick_merge(&sizes) else { continue };
+            let has_store = tables.catalog.cold.store.is_some();
+            let due = if has_store { count_due(own, &table, Timestamp::now()) } else { 0 };
+            let later =
+                || capacity.pick_merge(&sizes[due..]).map(|it| due + it.start..due + it.end);
+            let Some(range) = capacity.pick_merge(&sizes[..due]).or_else(later) else { continue };
             let (rows, bytes) =
                 sizes[range.clone()].iter().fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
             let _workspace = self.workspace(rows, bytes);

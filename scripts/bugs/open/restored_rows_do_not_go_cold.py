@@ -1,15 +1,15 @@
-"""After a restore, many cold rows stay on the nodes until `cold_after` has passed again.
+"""After a restore of 0.3.0's backup (BINARY_0_3), cold rows stay on the nodes until `cold_after` has passed again.
 
 So the new cluster needs disks for three copies of those.
 Promise: old rows go cold, and then take no room on the nodes. A restored cluster uses a store that
 is set before the restore (docs/cold.md).
-Trigger: the stream's second backup has one recent row. With `--full`, only a part goes cold too.
+Trigger: the stream's second backup has one recent row.
 Right: nearly all old rows go cold again.
 Control: that row is old too.
-Cause: probably the last old rows share a segment with the recent one, and wait for it
-(`due_through` in crates/storage/src/cold/plan.rs).
+Cause: its manifest does not say how old each file's rows are.
 """
 
+import os
 import sys
 
 from _change import until
@@ -20,7 +20,7 @@ from lab import Cluster
 INIT, PARTS, ROWS = ("--regions", "1", "--partitions", "1"), 20, 300_000
 COLD = "SELECT coalesce(sum(row_count), 0) FROM system.cold_objects"
 with (
-    Cluster(sys.argv[1], nodes=1, init=INIT) as old,
+    Cluster(os.environ["BINARY_0_3"], nodes=1, init=INIT) as old,
     Cluster(sys.argv[1], nodes=1, init=INIT) as new,
 ):
     for cluster in (old, new):

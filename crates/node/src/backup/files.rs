@@ -9,7 +9,6 @@ use arrow::array::{
     Array, ArrayRef, AsArray, BinaryBuilder, Int32Array, Int64Array, IntervalMonthDayNanoArray,
     RecordBatch, StructArray, UInt64Builder, new_null_array,
 };
-use arrow::compute::{cast, max};
 use arrow::datatypes::{
     DataType, Decimal128Type, Field, Int32Type, Int64Type, IntervalMonthDayNano,
     IntervalMonthDayNanoType, UInt64Type,
@@ -20,11 +19,11 @@ use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReader
 use parquet::basic::{Compression, Encoding};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::schema::types::ColumnPath;
-use tidemark_base::{ArrangementId, Code, Error, Result};
+use tidemark_base::{ArrangementId, Code, Error, Result, Timestamp};
 use tidemark_catalog::{ColumnType, Relation};
 use tidemark_sql::value::array::map_elements;
 use tidemark_sql::{Writer, Zone};
-use tidemark_storage::SavedNames;
+use tidemark_storage::{SavedNames, is_old, newest_of};
 
 use super::{File, Stretch};
 
@@ -55,13 +54,15 @@ pub struct Encoder<'a> {
     writer: Option<ArrowWriter<Vec<u8>>>,
     rows: u64,
     newest: Option<i64>,
+    now: Timestamp,
     group_bytes: usize,
 }
 
 impl<'a> Encoder<'a> {
     pub fn new(file_bytes: usize, measure: Measure, send: &'a dyn Fn(File) -> Result<()>) -> Self {
         let (stretch, table, writer, newest) = Default::default();
-        Self { file_bytes, measure, send, stretch, table, writer, rows: 0, newest, group_bytes: 0 }
+        let (rows, now, group_bytes) = (0, Timestamp::now(), 0);
+        Self { file_bytes, measure, send, stretch, table, writer, rows, newest, now, group_bytes }
     }
 
     pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
@@ -72,6 +73,14 @@ impl<'a> Encoder<'a> {
         if rows > 1 && bytes > BATCH_BYTES {
             self.push(&batch.slice(0, rows / 2))?;
             return self.push(&batch.slice(rows / 2, rows - rows / 2));
+        }
+        let stream = self.table.as_ref().filter(|it| it.is_stream());
+        let newest = stream.and_then(|it| it.time_column).map(|at| newest_of(batch.column(at)));
+        let newest = newest.transpose()?.flatten();
+        let is_due = |newest| Some(is_old(stream?, newest?, self.now));
+        // A restore saves the files of old rows first, so that those can go cold again.
+        if is_due(self.newest) == Some(true) && is_due(newest) == Some(false) {
+            self.finish()?;
         }
         if bytes > GROUP_BYTES {
             // A long row may need all of a message.
@@ -84,12 +93,7 @@ impl<'a> Encoder<'a> {
         };
         writer.write(&stored).map_err(Error::internal)?;
         (self.rows, self.group_bytes) = (self.rows + rows as u64, self.group_bytes + bytes);
-        if let Some(time) =
-            self.table.iter().filter(|it| it.is_stream()).find_map(|it| it.time_column)
-        {
-            let times = cast(batch.column(time), &DataType::Int64).map_err(Error::internal)?;
-            self.newest = self.newest.max(max(times.as_primitive::<Int64Type>()));
-        }
+        self.newest = self.newest.max(newest);
         if self.group_bytes >= GROUP_BYTES {
             self.group_bytes = 0;
             writer.flush().map_err(Error::internal)?;

@@ -43,6 +43,7 @@ pub use holding::LEASE;
 pub(crate) use one_table::check_writable;
 pub(crate) use restoring::keep_founding;
 pub use stretches::Stretch;
+pub use tidemark_storage::is_old;
 pub use views::views_over;
 
 use crate::Node;

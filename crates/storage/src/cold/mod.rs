@@ -37,7 +37,8 @@ pub use self::listing::{Listed, Listing};
 pub use self::naming::Naming;
 pub(crate) use self::object::{Bounded, ColdPiece};
 pub(crate) use self::pages::PAGE_EXTENSION;
-pub use self::plan::{Goal, Moment};
+pub(crate) use self::plan::count_due;
+pub use self::plan::{Goal, Moment, is_old, newest_of};
 pub use self::upload::Plan;
 
 /// Where objects are read.

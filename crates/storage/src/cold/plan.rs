@@ -2,8 +2,11 @@
 
 use std::sync::Arc;
 
+use arrow::array::{Array, AsArray};
+use arrow::compute::{cast, max};
+use arrow::datatypes::{DataType, Int64Type};
 use bytes::Bytes;
-use tidemark_base::{Cut, Epoch, Position, RelationId, Result, Timestamp, WriteAt, env};
+use tidemark_base::{Cut, Epoch, Error, Position, RelationId, Result, Timestamp, WriteAt, env};
 use tidemark_catalog::{ColumnType, Relation};
 
 use super::list::{ColdStream, List, MAX_NAMES, Replacement, Step};
@@ -59,17 +62,33 @@ pub(super) fn instant_of(stream: &Relation, time: i64) -> Timestamp {
     Timestamp(time.saturating_mul(unit))
 }
 
+/// Whether rows up to this value of a stream's time column are old enough to go cold.
+pub fn is_old(stream: &Relation, newest: i64, now: Timestamp) -> bool {
+    let end = instant_of(stream, newest.saturating_add(1));
+    stream.cold_after.is_some_and(|age| now.since(end) >= age)
+}
+
+/// The greatest of some values of a time column, in its units.
+pub fn newest_of(times: &dyn Array) -> Result<Option<i64>> {
+    let times = cast(times, &DataType::Int64).map_err(Error::internal)?;
+    Ok(max(times.as_primitive::<Int64Type>()))
+}
+
+/// How many of a stream's segments are next to go cold. None of them should take in a row that is
+/// not due, as all its rows would wait for that one.
+pub(crate) fn count_due(segments: &[Arc<Segment>], stream: &Relation, now: Timestamp) -> usize {
+    segments.iter().take_while(|segment| is_due(segment, stream, now)).count()
+}
+
 /// Its rows are old by their times, or else by how long they have been stored.
 fn is_due(segment: &Segment, stream: &Relation, now: Timestamp) -> bool {
     let time = time_column(stream, segment.info.table).and_then(|it| segment.info.columns.get(it));
     let newest = time.and_then(|column| match column.bounds {
-        Bounds::Between(_, Value::Int(newest)) => {
-            Some(instant_of(stream, newest.saturating_add(1)))
-        }
+        Bounds::Between(_, Value::Int(newest)) => Some(newest),
         _ => None,
     });
-    let is_older = |age| newest.is_some_and(|it| now.since(it) >= age) || segment.file.age() >= age;
-    stream.cold_after.is_some_and(is_older)
+    newest.is_some_and(|it| is_old(stream, it, now))
+        || stream.cold_after.is_some_and(|age| segment.file.age() >= age)
 }
 
 impl Segments {

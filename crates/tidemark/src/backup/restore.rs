@@ -9,13 +9,13 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use tidemark_base::release::{self, Since};
-use tidemark_base::{Code, RelationId};
-use tidemark_catalog::Relation;
+use tidemark_base::{Code, RelationId, Timestamp};
 use tidemark_catalog::access::load_id;
+use tidemark_catalog::{Catalog, Relation};
 use tidemark_net::{Net, Request};
 use tidemark_node::backup::{
     AdoptLoads, BeginRestore, BeginTable, Contents, EndTier, FindRestored, FinishRestore,
-    FinishTable, LoadFile, Restoring, RoomForFiles, views_over,
+    FinishTable, LoadFile, Restoring, RoomForFiles, is_old, views_over,
 };
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 use tokio::time::sleep;
@@ -200,6 +200,21 @@ fn in_order(files: &[Entry]) -> Vec<(u32, &Entry)> {
     files
 }
 
+/// Loads some of those. The ones whose rows can go cold are all saved before any other overtakes them.
+async fn load_old_first(
+    files: Vec<(u32, &Entry)>,
+    (catalog, jobs): (&Catalog, usize),
+    load_file: impl AsyncFn((u32, &Entry)) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let now = Timestamp::now();
+    let is_due = |file: &Entry| Some(is_old(catalog.get(file.table()?).ok()?, file.newest?, now));
+    let (old, others): (Vec<_>, _) = files.into_iter().partition(|it| is_due(it.1) == Some(true));
+    for files in [old, others] {
+        stream::iter(files).map(Ok).try_for_each_concurrent(jobs, |it| load_file(it)).await?;
+    }
+    Ok(())
+}
+
 async fn load_table(
     nodes: &Nodes,
     (place, Manifest { outline, files, .. }): (&Place, &Manifest),
@@ -223,8 +238,8 @@ async fn load_table(
         progress.add(file);
         anyhow::Ok(())
     };
-    let all = stream::iter(in_order(files)).map(Ok);
-    all.try_for_each_concurrent(jobs.in_all(nodes.addresses.len()), &load_file).await
+    let jobs = jobs.in_all(nodes.addresses.len());
+    load_old_first(in_order(files), (&outline.catalog, jobs), load_file).await
 }
 
 async fn load(
@@ -251,7 +266,7 @@ async fn load(
             nodes.call(PATIENCE, || EndTier(backup, ended as u32)).await?;
         }
     }
-    stream::iter(files).map(Ok).try_for_each_concurrent(jobs, &load_file).await
+    load_old_first(files, (&manifest.outline.catalog, jobs), load_file).await
 }
 
 /// Keeps the files that one node has been sent within its memory.

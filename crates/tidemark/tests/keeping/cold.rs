@@ -567,3 +567,40 @@ async fn a_missing_object_fails_no_statement_on_another_table() {
     run(&it.client, "TRUNCATE hot").await;
     assert_eq!(it.ask("SELECT * FROM hot_count, cold_sum").await, ["0 4501500"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn all_old_rows_go_cold_again_after_a_restore_beside_recent_ones() {
+    const OLD_ROWS: u32 = 60_000;
+    let cluster = Cluster::start(&["--nodes", "1", "--regions", "3"]).await;
+    let client = cluster.connect(0).await;
+    // The shortest `cold_after` says how often regions flush.
+    let sql = "CREATE TABLE quick (ts date) WITH (time_column = 'ts', cold_after = '1 second');
+        CREATE TABLE t (ts timestamptz, site int)
+            WITH (shard_by = 'site', time_column = 'ts', cold_after = '7 days')";
+    run(&client, sql).await;
+    let insert = |days, count| {
+        format!(
+            "INSERT INTO t SELECT now() - interval '{days} days', n FROM generate_series(1, {count}) n"
+        )
+    };
+    let store = TempDir::new().unwrap();
+    run(&client, "ALTER SYSTEM SET epoch_history = '1s'").await;
+    run(&client, &set_store(&store)).await;
+    run(&client, &insert(30, OLD_ROWS)).await;
+    await_cold(&cluster, &client, OLD_ROWS).await;
+    run(&client, &insert(0, 9)).await;
+    let place = TempDir::new().unwrap();
+    succeeds(cluster.command(&["backup", text(place.path())]));
+
+    let copy = Cluster::start(&["--nodes", "1", "--regions", "1"]).await;
+    let client = copy.connect(0).await;
+    run(&client, &set_store(&store)).await;
+    for (table, flags) in [("t", &[][..]), ("alone", &["--table", "t", "--as", "alone"])] {
+        succeeds(copy.command(&[&["restore", text(place.path())], flags].concat()));
+        let sql =
+            format!("SELECT sum(row_count) FROM system.cold_objects WHERE table_name = '{table}'");
+        let is_cold =
+            async || (answer(&client, &sql).await == [OLD_ROWS.to_string()]).then_some(());
+        eventually("all old rows are cold", is_cold).await;
+    }
+}

@@ -190,3 +190,44 @@ async fn a_backup_has_no_value_of_a_dropped_column_and_all_of_the_others() {
         assert_eq!(other.rows(&format!("TABLE {name}_v")).await, ["0"]);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_has_nothing_of_an_erased_key() {
+    const ERASED: &str = "customer-4111";
+    let desk = Desk::start(&format!(
+        "CREATE TABLE usage (who text, ts date, kwh int) WITH (time_column = 'ts', retention = '90 days');
+        CREATE MATERIALIZED VIEW by_who AS SELECT who, sum(kwh) FROM usage GROUP BY who;
+        CREATE MATERIALIZED VIEW large AS SELECT who, sum FROM by_who WHERE sum > 0;
+        INSERT INTO usage SELECT who, current_date - days, 1 + days
+            FROM (VALUES ('{ERASED}'), ('other')) a (who), (VALUES (0), (400)) b (days)"
+    ))
+    .await;
+    // Whether the files of tables, and those of the views' state, have the key.
+    let is_in_backup = || {
+        let place = TempDir::new().unwrap();
+        succeeds(desk.cluster.command(&["backup", text(place.path())]));
+        let mut found = [false; 2];
+        for path in crate::harness::load::segments(place.path()) {
+            let file = fs::File::open(&path).unwrap();
+            let reader = parquet::arrow::arrow_reader::ParquetRecordBatchReader::try_new(file, 9);
+            for rows in reader.unwrap() {
+                let shown = format!("{:?}", rows.unwrap());
+                // This is how a key spells a text.
+                let as_bytes = format!("{:?}", Vec::from_iter(ERASED.bytes().map(|it| it + 1)));
+                let has =
+                    shown.contains(ERASED) || shown.contains(as_bytes.trim_matches(['[', ']']));
+                found[usize::from(!path.starts_with(place.path().join("tables")))] |= has;
+            }
+        }
+        found
+    };
+    assert_eq!(is_in_backup(), [true, true]);
+    desk.run(&format!("DELETE FROM usage WHERE who = '{ERASED}'")).await;
+    assert_eq!(is_in_backup(), [false, true]);
+    desk.run(&format!("DELETE FROM by_who WHERE who = '{ERASED}'")).await;
+    assert_eq!(is_in_backup(), [false, false]);
+    desk.back_up();
+    let other = Desk::start("SELECT 1").await;
+    succeeds(other.cluster.command(&["restore", text(desk.place.path())]));
+    assert_eq!(other.rows("TABLE large").await, ["other 402"]);
+}
