@@ -49,7 +49,7 @@ A match in another shape skips rows only if that shape has all the file's values
 
 It costs one more pass over each file, in the command alone, for each earlier shape. Each value that a default has given is a shape, but only for a file that fills its column. A record grows by about 35 bytes a column.
 
-If a load filled a column that is now dropped, a file without that field is [known by its first rows, or by all in any order](bugs/file_without_a_dropped_column_is_doubled.md).
+If a load filled a column that is now dropped, a file without that field is [known by runs of its rows, or by all in any order](bugs/file_without_a_dropped_column_is_doubled.md).
 A load by 0.3.0 has no shape. We take it to have come before all drops or after all of them, and to have had today's types.
 
 ## Loads that race
@@ -81,6 +81,7 @@ The refusal of a file that is seen to be open for writing stays. It keeps a wron
 
 Deleting cannot undo a row that has replaced another, or that only views have. Such a line is refused while its file is under ten minutes old.
 Some limit is needed: a finished file and one whose writer has paused have the same bytes and times, and the first must load in the end.
+So a row that it then replaces [is kept, and comes back](bugs/half_line_that_looked_finished_loses_a_row.md).
 
 ## What no program can tell
 

@@ -8,7 +8,7 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 |---|---|
 | Writes | A pooler that spells its `SET DateStyle` in a third way is not noticed. |
 | Views | A view that is created just as `status` stops showing an upgrade may still get the earlier format's plan. |
-| Files | A load by 0.3.0 has no record of its columns, so one between two drops, or before a widening, is not known in another spelling. The end of a period such as `00:15-00:30` is taken for an offset. A cluster's very first `load` keeps its record if it runs within an open `TRUNCATE` of a table with generated keys. |
+| Files | A load by 0.3.0 has no record of its columns, so one between two drops, or before a widening, is not known in another spelling. A cluster's very first `load` keeps its record if it runs within an open `TRUNCATE` of a table with generated keys. |
 | Operating | A bare `init` can found a second cluster on two emptied nodes that are cut off together. During an upgrade, a node that is moved beside nodes of 0.3.0 may take its cluster for a clone, and a `recover` that is cut short and run again may make both sides exit. A disk's snapshot that only the cold tier notices keeps its sinks and its backups' name, and two copies that are made during an upgrade share that name. A mount that goes and returns within one upload is missed, and an upload that is over an hour late outlives its table. |
 
 ## May crash, stall or refuse
@@ -54,5 +54,4 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 - `a_cluster_of_format_1_opens_whole_and_goes_on` got `72000` for a plain query once, on an overloaded machine, and passed 14 reruns. One possible cause is mended: a node that had no epoch yet reported no hold.
 - The views' test `corrected_views` of splits found "a false conflict" once under load.
 - The views' test of lateness lets any view with `now()` catch up twice, also if no clock has restarted.
-- `backup_keeps_dropped_column` has no test of an erased key.
 - With PostgreSQL and its default seeds, `generated_views_match_their_queries` finds too many of its views empty. CI's seeds pass.

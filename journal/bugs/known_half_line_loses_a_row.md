@@ -8,7 +8,7 @@
 
 **Fix.** Such a line is refused until it ends, or its file has stood still for ten minutes. If the table already has that very row, it is never deleted. A file without a last line end is also watched until it is a second old, which shows busy writers on other machines.
 
-**What is left.** [A writer that pauses for longer](../known-files.md#half-a-line), and a half row that expires before the next load. `scripts/bugs/open/half_line_that_looked_finished_loses_a_row.py` shows the first.
+**What is left.** A half row that expires before the next load, or had expired when its writer paused for longer. A replaced row [now comes back](half_line_that_looked_finished_loses_a_row.md).
 
 **Test.** `a_line_that_could_not_be_taken_back_waits_until_its_file_is_finished` (`tidemark/tests/commands/files/unended.rs`), which failed without the fix.
 

@@ -12,6 +12,6 @@
 
 **Test.** `a_dated_key_gets_every_file_and_a_default_that_is_not_needed_fails_nothing` (`tidemark/tests/commands/files/repeats.rs`), which was not run in this form without the fix, and `a_file_whose_key_has_the_date_is_not_saved_again_on_another_day_unasked`, which failed without it. No test runs across a change of the default.
 
-**Cost.** A daily job whose file may equal the last day's needs `--again`. 0.3.0 recorded no value, so a file that it loaded is saved once more. So is one in which only some rows leave the column out: `scripts/bugs/open/dated_file_with_half_a_line_is_doubled.py`.
+**Cost.** A daily job whose file may equal the last day's needs `--again`. 0.3.0 recorded no value, so a file that it loaded is saved once more.
 
-**What is left.** A load that is interrupted, and run again after the default has moved, is refused, and `--again` saves its first rows twice: `scripts/bugs/open/interrupted_dated_load_cannot_go_on.py`.
+**Later fixes.** [A file in which only some rows leave the column out](dated_file_with_half_a_line_is_doubled.md), and [an interrupted load](interrupted_dated_load_cannot_go_on.md).

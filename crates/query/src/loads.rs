@@ -1,14 +1,14 @@
 //! Confines a role to its own rows of the table in which `tidemark load` keeps its progress.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
 use datafusion::common::tree_node::Transformed;
-use datafusion::functions::string::expr_fn::split_part;
+use datafusion::functions::string::expr_fn::{ends_with, split_part};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::access::loaded_oid;
+use tidemark_catalog::access::{REPLACED, loaded_oid};
 use tidemark_node::Node;
 use tidemark_sql::{Action, error};
 
@@ -23,8 +23,8 @@ impl Prepared {
     }
 }
 
-/// The ids of the tables whose progress a statement may see and change.
-pub(crate) struct Confinement(BTreeSet<String>);
+/// The ids of the tables whose progress a statement may see and change, and whether it may read each.
+pub(crate) struct Confinement(BTreeMap<String, bool>);
 
 impl Confinement {
     /// Nothing if the statement does not use that table, or its role has all of it.
@@ -34,7 +34,8 @@ impl Confinement {
         }
         let catalog = node.known_catalog();
         let rights = catalog.rights(prepared.session.client().user.role)?;
-        let ids = |oids: Vec<u64>| Self(oids.iter().map(u64::to_string).collect());
+        let ids =
+            |all: Vec<(u64, _)>| Self(all.iter().map(|it| (it.0.to_string(), it.1)).collect());
         Ok(rights.loadable_tables().map(ids))
     }
 
@@ -45,8 +46,12 @@ impl Confinement {
                 return Ok(Transformed::no(node));
             }
             let before = |id, mark| split_part(id, lit(mark), lit(1i64));
-            let id = before(before(Expr::from(node.schema().qualified_field(0)), ":"), " ");
-            let is_own = id.in_list(self.0.iter().map(lit).collect(), false);
+            let id = Expr::from(node.schema().qualified_field(0));
+            let oid = before(before(id.clone(), ":"), " ");
+            let unreadable = self.0.iter().filter(|it| !it.1).map(|it| lit(it.0)).collect();
+            let is_hidden =
+                ends_with(id, lit(REPLACED)).and(oid.clone().in_list(unreadable, false));
+            let is_own = oid.in_list(self.0.keys().map(lit).collect(), false).and(!is_hidden);
             // No condition is moved below a limit, where its errors could quote the others' rows.
             let own = LogicalPlanBuilder::new(node).filter(is_own)?;
             own.limit(0, Some(i32::MAX as usize))?.build().map(Transformed::yes)
@@ -57,7 +62,7 @@ impl Confinement {
     /// Fails if a statement's rows would be another table's progress.
     pub(crate) fn check(&self, action: &Action, rows: &RecordBatch) -> Result<()> {
         let (Action::Insert(table) | Action::Update(table)) = action else { return Ok(()) };
-        let is_own = |id: &str| self.0.contains(loaded_oid(id));
+        let is_own = |id: &str| self.0.contains_key(loaded_oid(id));
         if !table.is_load_ledger() || rows.column(0).as_string::<i32>().iter().flatten().all(is_own)
         {
             return Ok(());

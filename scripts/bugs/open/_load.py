@@ -14,13 +14,14 @@ class Bench:
     def __init__(self, cluster):
         self.cluster, self.db, self.wrong = cluster, cluster.connect(), []
 
-    def argv(self, *words):
-        return [self.cluster.binary, *words, "--connect", self.cluster.url()]
+    def argv(self, *words, user="tidemark"):
+        url = self.cluster.url().replace("tidemark", user, 1)
+        return [self.cluster.binary, *words, "--connect", url]
 
-    def run(self, *words):
+    def run(self, *words, user="tidemark"):
         """Gives the exit code."""
         done = subprocess.run(
-            self.argv(*words), capture_output=True, text=True, timeout=150, check=False
+            self.argv(*words, user=user), capture_output=True, text=True, timeout=150, check=False
         )
         self.said = (done.stdout + done.stderr).strip()
         print(f"$ tidemark {' '.join(words)}\n  [{done.returncode}] {self.said}")

@@ -2,7 +2,7 @@
 
 Promise: a file is known by its rows, whatever its format or name.
 Trigger: a load has filled a column. That is dropped, and a later export has half of those rows
-without it.
+without it, in another order.
 Right: the second file is skipped or refused.
 Control: the second file still has the field.
 """
@@ -15,6 +15,6 @@ with bench("the rows are there once") as b:
     assert b.run("load", "reads", "a.csv") == 0
     b.sql("ALTER TABLE reads DROP volts")
     field = ', "volts": 230' if CONTROL else ""
-    write("b.jsonl", "".join(f'{{"n": {n}{field}}}\n' for n in range(500, 1000)))
+    write("b.jsonl", "".join(f'{{"n": {n}{field}}}\n' for n in range(999, 499, -1)))
     b.run("load", "reads", "b.jsonl", "--skip-extra-columns")
     b.expect("rows", b.count("reads"), 1000)

@@ -9,6 +9,8 @@ use super::{Privilege, Rights};
 use crate::{Catalog, ColumnType, Kind, Relation};
 
 pub(super) const NAME: &str = "tidemark_loads";
+/// Ends the `table_id` under which a load keeps a row of its table, for roles that may read that.
+pub const REPLACED: &str = " replaced";
 /// That of PostgreSQL's first user object.
 const FIRST_OID: u64 = 16_384;
 
@@ -57,10 +59,11 @@ impl Relation {
 }
 
 impl Rights<'_> {
-    /// The OIDs of the tables whose progress it has, unless it has all.
-    pub fn loadable_tables(&self) -> Option<Vec<u64>> {
+    /// The OIDs of the tables whose progress it has, unless it has all, and whether it may read each.
+    pub fn loadable_tables(&self) -> Option<Vec<(u64, bool)>> {
         let loadable = self.catalog.live().filter(|it| self.check(it, Privilege::Insert).is_ok());
-        (!self.is_administrator()).then(|| loadable.map(|table| table.oid()).collect())
+        let loadable = loadable.map(|it| (it.oid(), self.check(it, Privilege::Select).is_ok()));
+        (!self.is_administrator()).then(|| loadable.collect())
     }
 
     /// For altering a relation. Whoever has run the first load owns all roles' progress.

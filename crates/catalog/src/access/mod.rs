@@ -19,7 +19,7 @@ use tidemark_base::{Code, RelationId, Result};
 
 pub use change::{AccessChange, Grantable, RoleName, RoleOptions};
 pub use comments::Commented;
-pub use loads::{load_id, loaded_oid};
+pub use loads::{REPLACED, load_id, loaded_oid};
 pub use reads::Reads;
 pub use rights::Rights;
 pub(crate) use schemas::DefaultGrant;

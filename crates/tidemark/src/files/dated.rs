@@ -4,26 +4,29 @@
 //! again, and only the user knows whether they are meant to be: a new day's file may equal the last.
 
 use anyhow::bail;
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use bytes::Bytes;
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::defaults::is_literal;
 use super::ledger::Record;
 use super::location::Input;
 use super::prints::Prints;
-use super::shape::Shape;
 use super::source::{cells, escape};
 use super::table::{Column, Table};
 use super::unended::Unended;
 
 /// Before each word of a sample that is the hash of a path with these rows, and of when that was changed.
 const MARK: char = ':';
+/// Before the word that is its [`Pins`].
+const PINS: char = '(';
 
-/// Gives a load's record its file's word, and then those of earlier files with its rows.
+/// Gives a load's record its pins, its file's word, and then those of earlier files with its rows.
 pub fn stamped(
     load: Record,
-    input: &Input,
+    (input, pins): (&Input, &Pins),
     (prints, earlier): (&Prints, &[Record]),
 ) -> anyhow::Result<Record> {
     let changed_at = input.open()?.metadata()?.modified()?.duration_since(std::time::UNIX_EPOCH);
@@ -31,8 +34,10 @@ pub fn stamped(
     let own = format!("{:x}", xxh3_64(own.as_bytes()));
     let same =
         earlier.iter().filter(|it| it.rows_saved == load.rows_in_file && prints.own.is_same_as(it));
-    let words = [&*own].into_iter().chain(same.flat_map(|it| it.words(MARK))).unique();
-    let sample = format!("{MARK}{} {}", words.format(&format!(" {MARK}")), load.sample);
+    let mut words = [&*own].into_iter().chain(same.flat_map(|it| it.words(MARK))).unique();
+    let pins = BASE64_URL_SAFE_NO_PAD.encode(serde_json::to_vec(pins)?);
+    let words = words.join(&format!(" {MARK}"));
+    let sample = format!("{PINS}{pins} {MARK}{words} {}", load.sample);
     Ok(Record { sample, ..load })
 }
 
@@ -41,10 +46,38 @@ pub fn has_stamp_of(load: &Record, new: &Record) -> bool {
     new.words(MARK).next().is_none_or(|own| load.words(MARK).contains(own))
 }
 
-/// The columns of the key that a file leaves to such a default.
-pub fn columns<'a>(Prints { table, own, .. }: &Prints<'a>) -> Vec<&'a Column> {
-    let absent = table.columns.iter().zip(own.has_values(own.rows)).filter(|(_, has)| !has);
-    absent.map(|it| it.0).filter(|it| value_of(it, table).is_some()).collect()
+/// The columns of the key that any of a load's rows leaves to such a default, each with its id and value.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Pins(Vec<(i32, String)>);
+
+impl Pins {
+    /// `defaulted` says of each column whether a row leaves it out.
+    pub fn of(table: &Table, defaulted: &[bool]) -> Self {
+        let columns = table.columns.iter().zip(defaulted).filter(|it| *it.1);
+        Self(columns.filter_map(|(it, _)| Some((it.id, value_of(it, table)?.clone()))).collect())
+    }
+
+    pub fn of_load(load: &Record) -> Self {
+        let parse = |word| serde_json::from_slice(&BASE64_URL_SAFE_NO_PAD.decode(word).ok()?).ok();
+        load.words(PINS).find_map(parse).unwrap_or_default()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn value_for(&self, column: &Column) -> Option<&String> {
+        self.0.iter().find(|it| it.0 == column.id).map(|it| &it.1)
+    }
+
+    /// The table as if its defaults gave these values.
+    pub fn applied_to(&self, table: &Table) -> Table {
+        let mut table = table.clone();
+        for column in &mut table.columns {
+            column.default_value = self.value_for(column).cloned().or(column.default_value.take());
+        }
+        table
+    }
 }
 
 /// What such a default gave when the command began.
@@ -74,27 +107,33 @@ pub fn pinned(data: Bytes, table: &Table) -> Bytes {
     pinned.into()
 }
 
-/// Whether this very file has been saved whole under other values of those. It fails in a doubt.
-pub fn is_saved(prints: &Prints, new: &Record, earlier: &[Record]) -> anyhow::Result<bool> {
-    let columns = columns(prints);
+/// The load of this very file under other values of those, whether it has finished or not. It fails
+/// in a doubt.
+pub fn own_load<'a>(
+    prints: &Prints,
+    new: &Record,
+    earlier: &'a [Record],
+) -> anyhow::Result<Option<&'a Record>> {
+    let pins = Pins::of_load(new);
     let moved = |load: &Record| {
-        let shape = Shape::of_load(load, prints.table).ok()?.pop()?;
-        columns.iter().find_map(|column| {
-            let then = shape.implied_for(column)?;
-            (Some(then) != column.default_value.as_ref()).then(|| format!("{} {then}", column.name))
+        let theirs = Pins::of_load(load);
+        prints.table.columns.iter().find_map(|column| {
+            let then = theirs.value_for(column)?;
+            (then != pins.value_for(column)?).then(|| format!("{} {then}", column.name))
         })
     };
     let finishes = |it: &Record| {
         let line = Unended::of(it).filter(|_| it.rows_in_file > 1 || it.file == new.file);
         line.is_some_and(|line| prints.like(it).may_finish(it, &line))
     };
-    let mut known = earlier.iter().filter(|it| prints.like(it).begins_with(it) || finishes(it));
+    let known = earlier.iter().filter(|it| prints.like(it).begins_with(it) || finishes(it));
     let Some(load) = known.clone().max_by_key(|it| (it.rows_in_file, moved(it).is_none())) else {
-        return Ok(false);
+        return Ok(None);
     };
-    let Some(then) = moved(load) else { return Ok(false) };
-    if known.any(|it| it.rows_saved == new.rows_in_file && has_stamp_of(it, new)) {
-        return Ok(true);
+    let Some(then) = moved(load) else { return Ok(None) };
+    let own = known.filter(|it| it.rows_in_file == new.rows_in_file && has_stamp_of(it, new));
+    if let Some(own) = own.max_by_key(|it| it.rows_saved) {
+        return Ok(Some(own));
     }
     bail!(
         "{} of its rows came from {} with the {then} in their key, and would be added again with \

@@ -77,7 +77,7 @@ pub struct Fingerprint {
     /// For each column, the first row that has a value, counted from 0.
     pub first_values: Vec<Option<i64>>,
     pub literal: Literal,
-    runs: Runs,
+    pub runs: Runs,
     pub first_rows: Opening,
     /// The same for the rows' values. That one has none.
     of_values: Option<Box<Self>>,
@@ -147,8 +147,7 @@ impl Fingerprint {
         self.add_line(line);
         if let Some(of_values) = &mut self.of_values {
             of_values.add_line(values);
-            self.runs.add(of_values.ends.unwrap_or_default()[1], self.rows);
-            self.first_rows.add(values);
+            self.runs.add(self.first_rows.add(values), self.rows);
         }
     }
 
@@ -225,7 +224,7 @@ impl Fingerprint {
         words.extend(Shape::of(table, &self.has_values(self.rows)).words());
         words.extend(self.literal.words());
         if !table.is_keyed {
-            words.extend(self.runs.word().into_iter().chain(self.first_rows.word()));
+            words.extend(self.runs.word().into_iter().chain(self.first_rows.words()));
         }
         words.extend(unended.map(|it| it.word()));
         let firsts =

@@ -4,13 +4,14 @@
 //! rejects one whole, so any number of commands can work on one load, however long they stall.
 //!
 //! A load also has a large sample of its values. That is a row of its own, under another
-//! `table_id`, so that it is read only when needed.
+//! `table_id`, so that it is read only when needed. So is the row that its last line has replaced.
 //!
 //! No statement is prepared outside a transaction, where a pooler could run it on another connection.
 
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use tidemark_catalog::access::REPLACED;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Client, Error, Row};
@@ -138,14 +139,30 @@ impl Ledger<'_> {
 
     /// The large sample of a load's values, if it has one.
     pub async fn values_of(&self, load: &Record) -> Result<Option<String>, Error> {
+        self.sample_under(&self.values_id(), &load.digest).await
+    }
+
+    /// The sealed row that a load's last line has replaced. It is empty if the key was new.
+    pub async fn replaced_by(&self, digest: &str) -> Result<Option<String>, Error> {
+        self.sample_under(&self.replaced_id(), digest).await
+    }
+
+    /// Notes that row, in the client's transaction.
+    pub async fn keep_replaced(&self, digest: &str, sample: String) -> Result<u64, Error> {
+        let (digest, file) = (digest.into(), String::new());
+        let record = Record { digest, file, rows_saved: 0, rows_in_file: 0, sample };
+        self.insert(&self.replaced_id(), &record).await
+    }
+
+    /// Forgets it, in the client's transaction.
+    pub async fn forget_replaced(&self, digest: &str) -> Result<u64, Error> {
+        self.client.execute(DELETE, &[&self.replaced_id(), &digest]).await
+    }
+
+    async fn sample_under(&self, id: &str, digest: &str) -> Result<Option<String>, Error> {
         let sql = "SELECT digest, file, rows_saved, rows_in_file, sample FROM public.tidemark_loads \
             WHERE table_id = $1 AND digest = $2";
-        let id = self.values_id();
-        Ok(self
-            .records(sql, [&Some(id.as_str()), &Some(load.digest.as_str())])
-            .await?
-            .pop()
-            .map(|it| it.sample))
+        Ok(self.records(sql, [&Some(id), &Some(digest)]).await?.pop().map(|it| it.sample))
     }
 
     pub async fn forget_values(&self, load: &Record) -> anyhow::Result<()> {
@@ -171,6 +188,10 @@ impl Ledger<'_> {
 
     fn values_id(&self) -> String {
         format!("{} values", self.table.id)
+    }
+
+    fn replaced_id(&self) -> String {
+        format!("{}{REPLACED}", self.table.id)
     }
 
     async fn records(&self, sql: &str, texts: [&Option<&str>; 2]) -> Result<Vec<Record>, Error> {
@@ -202,6 +223,10 @@ impl Ledger<'_> {
             self.client.execute_typed(ticket, &[(&self.table.id, Type::TEXT)]).await?;
             self.client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
             let (opening, outcome) = decide(self.find(None).await?);
+            // It may read this table, which a transaction cannot once it has written it.
+            if opening.is_some() {
+                correct(&outcome).await?;
+            }
             if self.client.execute(DELETE, &[&self.table.id, &""]).await? == 0 {
                 return Ok(None);
             }
@@ -210,7 +235,6 @@ impl Ledger<'_> {
             else {
                 return Ok(Some(outcome));
             };
-            correct(&outcome).await?;
             let own = Record { rows_saved, ..new.clone() }.with_words_of_copy(words_of_copies);
             changed.extend((!is_copy).then_some(own));
             // The DELETE also guards against a command that is saving rows of those loads.

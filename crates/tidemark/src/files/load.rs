@@ -9,7 +9,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
-use std::io::BufReader;
+use std::io::{BufReader, Read};
 use std::path::PathBuf;
 use std::pin::pin;
 
@@ -19,9 +19,11 @@ use futures::SinkExt;
 use itertools::Itertools;
 use tidemark_ingest::rows::EXPIRED_KEY;
 use tokio::runtime::Runtime;
+use tokio_postgres::error::SqlState;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::beginnings::Beginnings;
+use super::dated::Pins;
 use super::expiry::copy_unexpired;
 use super::fingerprint::Fingerprint;
 use super::history::{self, Start};
@@ -29,10 +31,12 @@ use super::ledger::{self, Ledger, Record};
 use super::location::{Credentials, Input};
 use super::prints::Prints;
 use super::progress::Progress;
+use super::replaced::Replaced;
 use super::session::{Server, Session};
-use super::source::{self, Chunk, Findings, Format, KeyIsGenerated, Options, Pass};
+use super::shape::Shape;
+use super::source::{self, Chunk, Findings, Format, KeyIsGenerated, Options, Pass, cells};
 use super::table::Table;
-use super::unended::{FinishedLine, Risk, Unended};
+use super::unended::{FinishedLine, Risk, Unended, is_closed, query_like};
 use super::values::Export;
 use super::writers::FINISHED_AFTER;
 use super::{dated, explain, long_rows, values};
@@ -77,9 +81,19 @@ struct Checked {
     /// How many rows later ones replace.
     replaced: i64,
     unended: Option<Unended>,
+    open_key: Option<OpenKey>,
+    pins: Pins,
     /// The number, counted from 0, and the line of the last row whose key has expired.
     last_expired: Option<(i64, u64)>,
     notes: Vec<String>,
+}
+
+/// A last line without its end, which may have half a key.
+struct OpenKey {
+    /// As COPY's text.
+    row: Bytes,
+    /// An earlier run has saved it.
+    was_saved: bool,
 }
 
 /// A load that has its record, and rows to save.
@@ -144,7 +158,8 @@ impl Begun<'_> {
                  have expired; --again adds them again"
             ));
         }
-        let loaded = load.save(&digest, (rows_saved, known_rows), &checked.chunks);
+        let load = Load { table: &checked.pins.applied_to(load.table), ..load };
+        let loaded = load.save(&digest, (rows_saved, known_rows), &checked);
         let (loaded, expired) =
             loaded.context("stopped; run it again, without --again, to go on")?;
         // The replaced rows may be among the expired ones.
@@ -210,24 +225,28 @@ impl<'a> Load<'a> {
                 "{unit} {line}: a row for \"{table}\" {EXPIRED_KEY}"
             );
         }
-        if !dated::columns(&prints).is_empty() {
-            new = dated::stamped(new, self.input, (&prints, &earlier))?;
+        if !checked.pins.is_empty() {
+            new = dated::stamped(new, (self.input, &checked.pins), (&prints, &earlier))?;
             if !again {
                 self.compare(&mut prints, &earlier, &mut compared)?;
-                if dated::is_saved(&prints, &new, &earlier)? {
-                    let (digest, rows_saved, known_rows) = (new.digest, rows_in_file, 0);
-                    let load = self;
+                if let Some(own) = dated::own_load(&prints, &new, &earlier)? {
                     return Ok(Some(Begun {
-                        load,
-                        checked,
-                        digest,
-                        rows_saved,
+                        load: self,
+                        checked: Checked { pins: Pins::of_load(own), ..checked },
+                        digest: own.digest.clone(),
+                        rows_saved: own.rows_saved,
                         rows_in_file,
-                        known_rows,
+                        known_rows: prints.saved_rows(&earlier),
                         remark: "",
                     }));
                 }
             }
+        }
+        if self.table.is_keyed && !again {
+            // A line may go on that was loaded under other columns.
+            let is_own = |it: &&Record| it.file == new.file || self.input.known_as.is_none();
+            let unended = earlier.iter().filter(is_own).filter(|it| Unended::of(it).is_some());
+            self.compare(&mut prints, &unended.cloned().collect_vec(), &mut compared)?;
         }
         let known_rows = if again { 0 } else { prints.saved_rows(&earlier) };
         let (rows_saved, remark) = loop {
@@ -349,6 +368,9 @@ impl<'a> Load<'a> {
             for shape in prints.lacking_for(load)? {
                 let former = Load { table: &shape.applied_to(self.table), ..*self };
                 let mut print = prints.own.anew(earlier);
+                if shape.has_more_than(self.table) {
+                    print.runs.seek_narrowed(earlier);
+                }
                 let read = former.read(Pass::Comparing, async |mut chunk| {
                     // The file may have grown since it was checked.
                     let rows = chunk.rows().take((prints.own.rows - print.rows) as usize);
@@ -407,8 +429,11 @@ impl<'a> Load<'a> {
                 then = recall(&shape.applied_to(self.table))?.0;
             }
             let whole_row = prints.own.in_place_of_unended.get(&load.rows_in_file)?.clone();
-            let line = FinishedLine { load: load.digest.clone(), half_row, whole_row };
+            let (digest, text_bytes) = (load.digest.clone(), line.text_bytes);
+            let mut line = FinishedLine { load: digest, text_bytes, half_row, whole_row };
             let stays = !self.table.is_keyed || line.changes_key(self.table);
+            let pinned = Pins::of_load(load).applied_to(self.table);
+            line.half_row = dated::pinned(line.half_row.into(), &pinned).into();
             (stays && then.is_same_as(load) && !then.rereads(load)).then_some(line)
         })
     }
@@ -417,11 +442,47 @@ impl<'a> Load<'a> {
     async fn put_right(&self, line: &FinishedLine) -> anyhow::Result<()> {
         // The DELETE is of the table that the held epoch has, and cannot commit once that is gone.
         ensure!(self.table.is_unchanged(&self.session.client).await?, self.table.overtaken());
-        line.delete_half(self.table, &self.session.client).await?;
+        let was_there = line.delete_half(self.table, &self.session.client).await?;
         if !self.table.is_keyed {
-            self.copy(line.whole_row.clone().into()).await?;
+            return Ok(self.copy(line.whole_row.clone().into()).await?);
         }
-        Ok(())
+        let Some(sealed) = self.ledger().replaced_by(&line.load).await? else { return Ok(()) };
+        if was_there && !sealed.is_empty() {
+            let replaced = Replaced::open(&sealed, self.text(line.text_bytes)?)?.context(
+                "a line of it was loaded half-written, and the row that it replaced comes back \
+                 only with that very text. Nothing is loaded; load the file that had the line",
+            )?;
+            self.copy(replaced.line(self.table).into()).await?;
+        }
+        Ok(self.ledger().forget_replaced(&line.load).await.map(drop)?)
+    }
+
+    /// What the ledger is to keep of the row that has a last line's key. `None` if that row came
+    /// from the line itself, or this role may not read it.
+    async fn about_to_replace(
+        &self,
+        digest: &str,
+        key: &OpenKey,
+        line: &Unended,
+    ) -> anyhow::Result<Option<String>> {
+        let (row, client) = (dated::pinned(key.row.clone(), self.table), &self.session.client);
+        let replaced = match Replaced::find(&row, self.table, client).await {
+            Err(error) if error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE) => {
+                return Ok(None);
+            }
+            found => found.map_err(explain)?,
+        };
+        let Some(replaced) = replaced else { return Ok(Some(String::new())) };
+        let is_own = query_like("1", (&row, self.table, |_| true), client).await;
+        let is_own = is_own.map_err(explain)?.is_some()
+            && (key.was_saved
+                || self.ledger().replaced_by(digest).await.map_err(ledger::explain)?.is_some());
+        (!is_own).then(|| replaced.seal(self.text(line.text_bytes)?)).transpose()
+    }
+
+    /// So many bytes of the file's text.
+    fn text(&self, bytes: u64) -> anyhow::Result<impl Read> {
+        Ok(source::decoded(self.input.path, self.input.open()?, self.options).take(bytes))
     }
 
     /// It is read after the rows, so that the text of a growing file has them all.
@@ -514,14 +575,25 @@ impl<'a> Load<'a> {
         let digest_above = print.digest_above_last.clone();
         let mut unended =
             findings.unended_bytes.map(|text_bytes| Unended { text_bytes, digest_above });
-        if let Some(column) = findings.open_column.filter(|_| unended.is_some()) {
+        let (mut open_key, row) = (None, dated::pinned(last_row.clone().into(), self.table));
+        let may_go_on =
+            |at: &usize| unended.is_some() && !is_closed((&row, *at), self.table, self.options);
+        if let Some(column) = findings.open_column.filter(may_go_on) {
             let target = (self.table, &self.session.client, self.options);
             let same = || earlier.iter().filter(|it| print.is_same_as(it));
             let is_skipped =
                 !again && !self.table.is_keyed && same().any(|it| it.rows_saved == print.rows);
-            match self.runtime.block_on(Risk::of((&last_row, column), target))? {
+            if self.table.is_keyed && self.table.columns[column].is_key {
+                // An earlier release did not count the rows that it saved.
+                let has_saved = |it: &Record| it.rows_saved > 0 || !Shape::is_recorded_by(it);
+                let was_saved = same().any(|it| Unended::of(it).is_some() && has_saved(it));
+                open_key = Some(OpenKey { row: last_row.into(), was_saved });
+            }
+            match self.runtime.block_on(Risk::of((&row, column), target))? {
                 // The row that is there came from this very line.
                 Risk::IsThere if same().any(|it| Unended::of(it).is_some()) => {}
+                // Its defaults may differ.
+                Risk::IsThere if cells(&row).contains(&br"\D"[..]) => {}
                 Risk::IsThere => unended = None,
                 Risk::Lasting(harm) if findings.may_grow && !is_skipped => bail!(
                     "its last line has no end, and may be incomplete. That row {harm}. Nothing is \
@@ -533,7 +605,8 @@ impl<'a> Load<'a> {
             }
         }
         let (replaced, notes) = (findings.replaced_rows, findings.notes);
-        Ok(Checked { chunks, replaced, unended, last_expired, notes })
+        let pins = Pins::of(self.table, &findings.defaulted);
+        Ok(Checked { chunks, replaced, unended, open_key, pins, last_expired, notes })
     }
 
     /// Reads the rows that were checked. Those that have been appended since are left out.
@@ -561,16 +634,27 @@ impl<'a> Load<'a> {
         &self,
         digest: &str,
         (mut saved, known): (i64, i64),
-        checked: &[(usize, u128)],
+        checked: &Checked,
     ) -> anyhow::Result<(i64, i64)> {
         let (mut start, mut loaded, mut expired) = (0, 0, 0);
-        self.read_checked(Pass::Loading, checked, async |chunk| {
+        let mut chunks_left = checked.chunks.len();
+        self.read_checked(Pass::Loading, &checked.chunks, async |chunk| {
+            chunks_left -= 1;
             let data = Bytes::from(chunk.into_copied());
             let row_ends = || memchr::memchr_iter(b'\n', &data);
             let end = start + row_ends().count() as i64;
             if self.table.is_keyed {
+                let replaced = match (&checked.open_key, &checked.unended) {
+                    (Some(key), Some(line)) if chunks_left == 0 => {
+                        self.about_to_replace(digest, key, line).await?
+                    }
+                    _ => None,
+                };
                 let (left_out, copied) = self.begin_copy(data.clone(), known - start).await?;
                 copied.map_err(explain)?;
+                if let Some(sealed) = replaced {
+                    self.ledger().keep_replaced(digest, sealed).await.map_err(ledger::explain)?;
+                }
                 expired += left_out.len() as i64;
                 let is_unchanged = self.table.is_unchanged(&self.session.client).await;
                 ensure!(is_unchanged.map_err(explain)?, self.table.overtaken());

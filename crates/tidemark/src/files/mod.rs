@@ -9,7 +9,7 @@
 //! | `decoding` | text of any encoding, as UTF-8 |
 //! | `records` | the fields of CSV |
 //! | `joined_lines` | fields of CSV that may be several rows |
-//! | `writers`, `unended` | a last line that may be half-written |
+//! | `writers`, `unended`, `replaced` | a last line that may be half-written, and the row that it replaces |
 //! | `local_times`, `in_order` | times that clocks repeat or skip |
 //! | `keys`, `dated` | rows that replace one another, or would on the same day |
 //! | `long_rows` | rows that are too long for COPY |
@@ -46,6 +46,7 @@ mod overlap;
 mod prints;
 mod progress;
 mod records;
+mod replaced;
 mod runs;
 mod session;
 mod shape;

@@ -1,17 +1,23 @@
-//! A load's rows without some of their columns: the first in their order, and all in any order. A file
-//! that lacks a dropped column has none of the load's other hashes.
+//! A load's rows without some of their columns: some runs of them in their order, and all in any
+//! order. A file that lacks a dropped column has none of the load's other hashes.
 
-use itertools::Itertools;
+use std::collections::VecDeque;
+
+use itertools::{Itertools, iproduct};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::ledger::Record;
+use super::runs::{ROWS, narrowed_word};
 use super::source::cells;
 
-const ROWS: usize = 32;
 /// Before the word of a sample that has a hash for each set of columns that may go.
 const MARK: char = '_';
 /// Each column is left out alone, and larger sets until there are so many.
 const SETS: usize = 64;
+/// The recorded runs cut a load into so many stretches, so that any fifth of it has one.
+const STRETCHES: usize = 7;
+/// They are chosen at the end, from at most so many.
+const KEPT_RUNS: usize = 64;
 
 #[derive(Default)]
 pub struct Opening {
@@ -20,26 +26,44 @@ pub struct Opening {
     /// The sum of the other rows' hashes, and the same without each set of columns.
     rest: u64,
     rests: Vec<(Vec<usize>, u64)>,
-    last: Vec<u64>,
+    /// The last run.
+    last: VecDeque<Vec<u64>>,
+    count: usize,
+    /// Runs at even steps, and how often that step has doubled.
+    runs: Vec<VecDeque<Vec<u64>>>,
+    doublings: u32,
 }
 
 impl Opening {
-    pub fn add(&mut self, row: &[u8]) {
+    /// Returns the row's hash.
+    pub fn add(&mut self, line: &[u8]) -> u64 {
         let hash = |(cell, at)| if cell == br"\N" { 0 } else { xxh3_64_with_seed(cell, at) };
-        self.last.clear();
-        self.last.extend(cells(row).zip(0..).map(hash));
+        let left = if self.last.len() == ROWS { self.last.pop_front() } else { None };
+        let mut row = left.unwrap_or_default();
+        row.clear();
+        row.extend(cells(line).zip(0..).map(hash));
+        let whole = without(&row, &[]);
         if self.first.len() < ROWS {
-            self.first.push(self.last.clone());
+            self.first.push(row.clone());
             if self.first.len() == ROWS {
                 self.rests = self.sets().into_iter().map(|set| (set, 0)).collect();
             }
-            return;
+        } else {
+            self.rest = plus(self.rest, whole);
+            for (set, sum) in &mut self.rests {
+                *sum = plus(*sum, set.iter().fold(whole, |rest, at| rest ^ row[*at]));
+            }
         }
-        let whole = without(&self.last, &[]);
-        self.rest = plus(self.rest, whole);
-        for (set, sum) in &mut self.rests {
-            *sum = plus(*sum, set.iter().fold(whole, |rest, at| rest ^ self.last[*at]));
+        self.last.push_back(row);
+        self.count += 1;
+        if self.count == ROWS + (self.runs.len() << self.doublings) {
+            self.runs.push(self.last.clone());
+            if self.runs.len() > KEPT_RUNS {
+                self.runs = self.runs.drain(..).step_by(2).collect();
+                self.doublings += 1;
+            }
         }
+        whole
     }
 
     fn rows(&self, set: &[usize]) -> Vec<u64> {
@@ -60,7 +84,14 @@ impl Opening {
         hash_of(&[self.rows(set).into_iter().fold(rest, plus)])
     }
 
-    pub fn word(&self) -> Option<String> {
+    pub fn words(&self) -> impl Iterator<Item = String> {
+        let inner = (0..STRETCHES).filter_map(|at| self.runs.get(at * self.runs.len() / STRETCHES));
+        let runs = iproduct!(inner.chain([&self.last]), &self.rests)
+            .map(|(run, (set, _))| run.iter().map(|row| without(row, set)).collect());
+        self.word().into_iter().chain(narrowed_word(runs))
+    }
+
+    fn word(&self) -> Option<String> {
         let rests = self.rests.iter().map(|it| it.1).chain(std::iter::repeat(0));
         let hashes = (self.sets().into_iter().zip(rests))
             .flat_map(|(set, rest)| [hash_of(&self.rows(&set)), self.in_any_order(&set, rest)]);

@@ -3,13 +3,16 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use itertools::Itertools;
 
 use super::ledger::Record;
 
-const ROWS: usize = 32;
+pub const ROWS: usize = 32;
 /// Before the word of a sample that has the hashes of the first run, the last, and some others.
 const MARK: char = '/';
+/// Before the word that has some of them without the columns that may be dropped.
+const NARROWED: char = ')';
 const RECORDED: usize = 32;
 /// A file with a fifth of a load has so many of those others 97 times in 100.
 const LEAST_SHARED: usize = 3;
@@ -29,12 +32,19 @@ pub struct Runs {
     last_dropped: Option<u64>,
     /// For the runs of earlier loads, how many of these rows come before each.
     sought: foldhash::HashMap<u64, Option<i64>>,
+    seeks_narrowed: bool,
 }
 
 impl Runs {
     pub fn new(earlier: &[Record]) -> Self {
         let sought = earlier.iter().flat_map(runs_of).map(|hash| (hash, None)).collect();
         Self { sought, ..Self::default() }
+    }
+
+    /// Also seeks the loads' runs as they are without some columns.
+    pub fn seek_narrowed(&mut self, earlier: &[Record]) {
+        self.sought.extend(earlier.iter().flat_map(narrowed_of).map(|hash| (hash, None)));
+        self.seeks_narrowed = true;
     }
 
     /// Takes a row's hash and its number, counted from 1.
@@ -78,8 +88,27 @@ impl Runs {
     pub fn repeat(&self, load: &Record, rows: i64) -> bool {
         let is_here = |hash| self.sought.get(&hash).is_some_and(|place| *place >= Some(rows));
         let found = runs_of(load).positions(is_here).collect_vec();
-        (matches!(found[..], [0 | 1, ..]) || found.len() >= LEAST_SHARED) && self.is_telling()
+        let is_shared = matches!(found[..], [0 | 1, ..])
+            || found.len() >= LEAST_SHARED
+            || self.seeks_narrowed && narrowed_of(load).into_iter().any(is_here);
+        is_shared && self.is_telling()
     }
+}
+
+/// Takes the hashes of the rows of some runs, each without some columns.
+pub fn narrowed_word(runs: impl Iterator<Item = Vec<u64>>) -> Option<String> {
+    let hash = |rows: Vec<u64>| {
+        let mut run = Runs::default();
+        rows.into_iter().zip(1..).for_each(|(row, number)| run.add(row, number));
+        run.first
+    };
+    let bytes = runs.filter_map(hash).unique().flat_map(u64::to_le_bytes).collect_vec();
+    (!bytes.is_empty()).then(|| format!("{NARROWED}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes)))
+}
+
+fn narrowed_of(load: &Record) -> Vec<u64> {
+    let bytes = load.words(NARROWED).find_map(|it| BASE64_URL_SAFE_NO_PAD.decode(it).ok());
+    bytes.unwrap_or_default().as_chunks().0.iter().copied().map(u64::from_le_bytes).collect()
 }
 
 fn runs_of(load: &Record) -> impl Iterator<Item = u64> {

@@ -114,11 +114,6 @@ impl Shape {
         table.columns.iter().zip(has_values).any(|(column, has)| *has && !is_own(column))
     }
 
-    /// The value that a column's default gave all the rows.
-    pub fn implied_for(&self, column: &Column) -> Option<&String> {
-        self.0.iter().flatten().find(|it| it.0 == column.id)?.4.as_ref()
-    }
-
     pub fn has_more_than(&self, table: &Table) -> bool {
         self.0.iter().flatten().any(|own| table.columns.iter().all(|it| it.id != own.0))
     }

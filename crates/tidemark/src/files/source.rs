@@ -305,6 +305,8 @@ pub struct Source<'a> {
     ways: Vec<Option<[String; 2]>>,
     /// Whether each of them has a default, and is left out.
     defaulted: Vec<bool>,
+    /// The same for any row so far.
+    ever_defaulted: Vec<bool>,
     is_compared: bool,
     has_implied: bool,
     rows: i64,
@@ -328,6 +330,8 @@ pub struct Findings {
     pub open_column: Option<usize>,
     /// The file has changed so lately that the line may go on.
     pub may_grow: bool,
+    /// For each column, whether any row leaves it to its default.
+    pub defaulted: Vec<bool>,
 }
 
 /// Which of a load's readings of a file it is.
@@ -390,6 +394,7 @@ pub fn read(
         cells,
         ways: vec![None; table.columns.len()],
         defaulted: vec![false; table.columns.len()],
+        ever_defaulted: vec![false; table.columns.len()],
         is_compared: !table.is_keyed && pass != Pass::Loading,
         has_implied: table.columns.iter().any(|it| it.implied.is_some()),
         rows: 0,
@@ -432,7 +437,8 @@ pub fn read(
     let open_column =
         source.last_column.filter(|_| !source.keys.as_ref().is_some_and(Keys::repeats_last));
     let replaced_rows = source.keys.map_or(0, Keys::replaced_rows);
-    Ok(Findings { notes: source.notes, replaced_rows, unended_bytes, open_column, may_grow })
+    let (notes, defaulted) = (source.notes, source.ever_defaulted);
+    Ok(Findings { notes, replaced_rows, unended_bytes, open_column, may_grow, defaulted })
 }
 
 impl Source<'_> {
@@ -453,6 +459,7 @@ impl Source<'_> {
     pub fn take_places(&mut self, places: &[Option<usize>]) -> anyhow::Result<()> {
         for (index, column) in self.table.columns.iter().enumerate() {
             self.defaulted[index] = column.default.is_some() && !places.contains(&Some(index));
+            self.ever_defaulted[index] |= self.defaulted[index];
             if self.table.is_keyed
                 && column.is_key
                 && column.default_value.is_none()

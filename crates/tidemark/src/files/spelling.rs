@@ -11,6 +11,7 @@
 use std::borrow::Cow;
 
 use anyhow::{anyhow, bail, ensure};
+use tidemark_catalog::ColumnType;
 use tidemark_ingest::json::whole;
 use tidemark_sql::value::PlainNumber;
 
@@ -119,6 +120,11 @@ impl Spelling {
         value: &'a str,
         line: u64,
     ) -> anyhow::Result<Cow<'a, str>> {
+        ensure!(
+            column.data_type != Some(ColumnType::TimestampTz) || !may_be_period(value),
+            "{value:?} may be a period, whose end would be taken for an offset; give only its \
+             start, or write an offset as in 2027-01-31T04:00-05:00"
+        );
         if self.is_plain(column.kind, value.as_bytes()) {
             return Ok(value.into());
         }
@@ -285,6 +291,32 @@ impl Spelling {
         };
         Ok(format!("{year}-{month:02}-{day:02}{}", time.trim_start_matches(',')).into())
     }
+}
+
+/// Whether a date is followed by two times of day, as in `13.01.2027 00:15-00:30`. Programs write
+/// `2027-01-13 04:00-05:00` or `04:00 -05:00` for an offset, so those count only if no zone has it.
+fn may_be_period(value: &str) -> bool {
+    let seconds = |time: &str| {
+        let parts = time.split(':').zip([3600, 60, 1]);
+        parts.map(|(it, unit)| Some(u32::from(it.parse::<u8>().ok()?) * unit)).sum::<Option<u32>>()
+    };
+    let is_period = || {
+        let (before, after) = value.trim_end().rsplit_once('-').filter(|it| it.1.contains(':'))?;
+        let (date, start) = before.trim_end().rsplit_once(' ')?;
+        if start.matches(':').count() != after.matches(':').count() {
+            return None;
+        }
+        let (start, end) = (seconds(start)?, seconds(after.trim_start())?);
+        // Some zones are half an hour off, and local mean times have seconds.
+        let is_offset = end % 3600 == 0 && end <= 12 * 3600
+            || [5, 7, 9, 19].contains(&(end / 1800)) && end % 1800 == 0
+            || end % 60 != 0;
+        let is_iso =
+            date.trim_start().as_bytes().get(4) == Some(&b'-') && !date.contains(['.', '/']);
+        let is_as_offset = !after.starts_with(' ') && (is_iso || before.ends_with(' '));
+        Some(start < end && !(is_offset && is_as_offset))
+    };
+    is_period() == Some(true)
 }
 
 /// Joins the thousands in `1 500 h`, whose `1` the server would take for days. The days of

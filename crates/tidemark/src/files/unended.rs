@@ -10,9 +10,9 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use itertools::{Itertools, izip};
 use tidemark_catalog::ColumnType;
-use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{ToSql, Type};
+use tokio_postgres::{Client, Row};
 
 use super::expiry::Expiry;
 use super::explain;
@@ -54,6 +54,8 @@ impl Unended {
 pub struct FinishedLine {
     /// The load's digest.
     pub load: String,
+    /// The length of its text.
+    pub text_bytes: u64,
     pub half_row: Vec<u8>,
     pub whole_row: Vec<u8>,
 }
@@ -65,8 +67,8 @@ impl FinishedLine {
             .any(|(column, half, whole)| column.is_key && half != whole)
     }
 
-    /// Deletes the half row, in the client's transaction.
-    pub async fn delete_half(&self, table: &Table, client: &Client) -> anyhow::Result<()> {
+    /// Deletes the half row, in the client's transaction, and says whether it was still there.
+    pub async fn delete_half(&self, table: &Table, client: &Client) -> anyhow::Result<bool> {
         const CAUSE: &str = "a line of it was loaded half-written";
         let name = &table.name;
         match delete_one(&self.half_row, table, client).await {
@@ -79,13 +81,17 @@ impl FinishedLine {
                  it, and put the rows that {name} lacks in a file of their own"
             ),
             // If it has expired, views still count it. If it was updated, it is still there.
-            deleted => ensure!(
-                deleted.context(CAUSE)? == Some(1) || table.is_keyed,
-                "{CAUSE}, and that row has since been changed or has expired, so it cannot be put \
-                 right. Nothing is loaded; put the rows that {name} lacks in a file of their own"
-            ),
+            deleted => {
+                let was_there = deleted.context(CAUSE)? == Some(1);
+                ensure!(
+                    was_there || table.is_keyed,
+                    "{CAUSE}, and that row has since been changed or has expired, so it cannot be \
+                     put right. Nothing is loaded; put the rows that {name} lacks in a file of \
+                     their own"
+                );
+                Ok(was_there)
+            }
         }
-        Ok(())
     }
 }
 
@@ -124,17 +130,29 @@ fn rows_like(row: &[u8], table: &Table, counts: fn(&Column) -> bool) -> (String,
         };
         values.push(value);
         let value = format!("${}::text::{}", values.len(), column.sql_type);
-        // Equal values can differ, as 1.5 and 1.50 do, and `json` has no equality at all.
-        conditions.push(format!("{name}::text = {value}::text"));
+        // Equal values can differ, as 1.5 and 1.50 do, unless they are keys. `json` has no equality.
+        conditions.extend((!column.is_key).then(|| format!("{name}::text = {value}::text")));
         let has_equality = column.sql_type.trim_end_matches("[]") != "json";
         conditions.extend(has_equality.then(|| format!("{name} = {value}")));
     }
     (format!("FROM {} WHERE {}", table.sql_name, conditions.join(" AND ")), values)
 }
 
+/// Selects from one of those rows.
+pub async fn query_like(
+    select_list: &str,
+    (row, table, counts): (&[u8], &Table, fn(&Column) -> bool),
+    client: &Client,
+) -> Result<Option<Row>, tokio_postgres::Error> {
+    let (rows, values) = rows_like(row, table, counts);
+    let values = values.iter().map(|it| (it as &(dyn ToSql + Sync), Type::TEXT)).collect_vec();
+    Ok(client.query_typed(&format!("SELECT {select_list} {rows} LIMIT 1"), &values).await?.pop())
+}
+
 /// Whether a value is spelled to its end, so that no more text would make it another.
-fn is_closed(column: &Column, cell: &[u8], options: &Options) -> bool {
-    match (column.data_type, cell) {
+pub fn is_closed((row, column): (&[u8], usize), table: &Table, options: &Options) -> bool {
+    let cell = cells(row).nth(column).unwrap_or_default();
+    match (table.columns[column].data_type, cell) {
         (Some(ColumnType::Uuid | ColumnType::Boolean), _) => cell != br"\N",
         (Some(ColumnType::Date), [_, _, _, _, b'-', _, _, b'-', _, _]) => true,
         // That flag may have added it.
@@ -153,14 +171,11 @@ pub enum Risk {
 }
 
 impl Risk {
-    /// The line ends in a value of `column`.
+    /// The line ends in a value of `column` that may go on.
     pub async fn of(
         (row, column): (&[u8], usize),
         (table, client, options): (&Table, &Client, &Options),
     ) -> anyhow::Result<Self> {
-        if cells(row).nth(column).is_some_and(|it| is_closed(&table.columns[column], it, options)) {
-            return Ok(Self::None);
-        }
         if !table.is_keyed {
             return Ok(match Expiry::of(table, client, options.time_zone).await? {
                 Some(it) if it.covers(row, Duration::ZERO) => {
@@ -173,13 +188,7 @@ impl Risk {
             return Ok(Self::None);
         }
         let has = async |counts: fn(&Column) -> bool| {
-            let (rows, values) = rows_like(row, table, counts);
-            let values =
-                values.iter().map(|it| (it as &(dyn ToSql + Sync), Type::TEXT)).collect_vec();
-            client
-                .query_typed(&format!("SELECT 1 {rows} LIMIT 1"), &values)
-                .await
-                .map(|it| !it.is_empty())
+            query_like("1", (row, table, counts), client).await.map(|it| it.is_some())
         };
         Ok(match has(|it| it.is_key).await {
             Ok(false) => Self::None,
@@ -187,7 +196,7 @@ impl Risk {
             Err(error) if error.code() != Some(&SqlState::INSUFFICIENT_PRIVILEGE) => {
                 return Err(explain(error));
             }
-            _ => Self::Lasting("may have half a key, and replace another row for good"),
+            _ => Self::Lasting("may have half a key, and replace another row"),
         })
     }
 }

@@ -279,3 +279,33 @@ async fn a_number_that_stands_for_a_span_or_a_period_is_refused() {
     desk.write("t.parquet", writer.into_inner().unwrap());
     assert!(desk.run(&["load", "t", "t.parquet"]).unwrap_err().contains("pandas.period"));
 }
+
+#[tokio::test]
+async fn the_end_of_a_period_is_not_taken_for_an_offset() {
+    let desk = Desk::start("CREATE TABLE t (at timestamptz)").await;
+    for (value, utc) in [
+        ("13.01.2027 00:15-00:30", None),
+        ("13.01.2027 04:00-05:00", None),
+        ("1/13/2027 0:15 - 0:30", None),
+        ("2027-01-13 00:15-00:30", None),
+        ("2027-01-13 00:15:00-00:30:00", None),
+        ("2027-01-13 04:00 - 05:00", None),
+        ("2027-01-13 12:00-13:00", None),
+        ("2027-01-13 04:00-05:00", Some("09:00")),
+        ("2027-01-13 00:15-03:30", Some("03:45")),
+        ("2027-01-13T00:15-00:30", Some("00:45")),
+        ("2027-01-13 00:15:00-05:00", Some("05:15")),
+        ("2027-01-13 00:15:00-04:56:02", Some("05:11")),
+        ("13.01.2027 06:00-05:00", Some("11:00")),
+        ("1/13/2027 04:00 -05:00", Some("09:00")),
+        ("1/13/2027 04:00:00-05:00", Some("09:00")),
+        ("13-01-2027 04:00", Some("04:00")),
+    ] {
+        desk.rows("TRUNCATE t").await;
+        desk.write("t.csv", format!("at\n{value}\n"));
+        let said = desk.run(&["load", "t", "t.csv"]);
+        assert_eq!(said.is_err_and(|it| it.contains("may be a period")), utc.is_none(), "{value}");
+        let loaded = desk.rows("SELECT substr(at::text, 12, 5) FROM t").await;
+        assert_eq!(loaded, utc.as_slice(), "{value}");
+    }
+}

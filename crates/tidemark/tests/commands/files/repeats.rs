@@ -95,6 +95,35 @@ async fn a_file_is_not_saved_again_without_any_columns_that_were_dropped() {
 }
 
 #[tokio::test]
+async fn a_part_of_a_load_is_refused_without_a_dropped_column_and_new_rows_are_not() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    for kept in (0..3).powerset().filter(|it| (1..3).contains(&it.len())) {
+        desk.anew("(c0 int, c1 text, c2 float8)").await;
+        let load = |name, columns: &[i32], rows: std::ops::Range<i32>| {
+            let lines = rows.map(|n| columns.iter().map(|at| 3 * n + at).join(","));
+            desk.load_lines(name, &columns.iter().map(|at| format!("c{at}")).join(","), lines)
+        };
+        load("a.csv", &[0, 1, 2], 0..2100).unwrap();
+        for at in (0..3).filter(|at| !kept.contains(at)) {
+            desk.rows(&format!("ALTER TABLE t DROP c{at}")).await;
+        }
+        let fifths = (1..1680).step_by(235).map(|first| first..first + 420);
+        for part in fifths.chain([2068..3000, -1000..32]) {
+            let said = load("b.csv", &kept, part.clone());
+            assert!(said.is_err_and(|it| it.contains("twice")), "{kept:?}, {part:?}");
+        }
+        load("b.csv", &kept, 2100..3000).unwrap();
+        // What has been accepted can grow.
+        load("c.csv --again", &kept, -100..100).unwrap();
+        let lines = (-100..100).chain(5000..5100);
+        let lines = lines.map(|n| kept.iter().map(|at| 3 * n + at).join(","));
+        let header = kept.iter().map(|at| format!("c{at}")).join(",");
+        desk.load_lines("c.csv", &header, lines).unwrap();
+        assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["3300"]);
+    }
+}
+
+#[tokio::test]
 async fn only_keyed_rows_that_were_loaded_may_have_expired() {
     let desk = Desk::start(
         "CREATE TABLE t (ts timestamptz PRIMARY KEY, n int) WITH (time_column = 'ts', retention = '20 seconds')",
@@ -163,6 +192,42 @@ async fn a_file_whose_key_has_the_date_is_not_saved_again_on_another_day_unasked
     desk.rows("TRUNCATE t").await;
     desk.run(&["load", "t", "c.csv", first]).unwrap();
     assert_eq!(count().await, "2");
+}
+
+#[tokio::test]
+async fn a_file_is_dated_if_any_of_its_rows_leaves_the_date_out() {
+    let desk =
+        Desk::start("CREATE TABLE t (n int, day date DEFAULT current_date, PRIMARY KEY (n, day))")
+            .await;
+    let [first, next] = ["--time-zone=-11:00", "--time-zone=+14:00"];
+    for is_dated in itertools::repeat_n([false, true], 3).multi_cartesian_product() {
+        desk.rows("TRUNCATE t").await;
+        let day = |n: usize| if is_dated[n] { "" } else { r#", "day": "2020-01-01""# };
+        let text = (0..3).map(|n| format!(r#"{{"n": {n}{}}}"#, day(n))).join("\n");
+        desk.write("a.jsonl", &text);
+        desk.write("b.jsonl", &text);
+        desk.run(&["load", "t", "a.jsonl", first]).unwrap();
+        desk.run(&["load", "t", "a.jsonl", next]).unwrap();
+        let copy = desk.run(&["load", "t", "b.jsonl", next]);
+        assert_eq!(copy.is_err_and(|it| it.contains("--again")), is_dated.contains(&true));
+        assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["3"], "{is_dated:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_interrupted_load_goes_on_with_the_date_that_it_began_with() {
+    let columns = "n int, v text, day date DEFAULT current_date, PRIMARY KEY (n, day)";
+    let desk = Desk::start(&format!("CREATE TABLE t ({columns})")).await;
+    let [first, next] = ["--time-zone=-11:00", "--time-zone=+14:00"];
+    desk.load_lines(&format!("a.csv {first}"), "n,v", (0..9).map(|n| format!("{n},x"))).unwrap();
+    for saved in [4, 0] {
+        // What a kill leaves, after some of the chunks or before any.
+        desk.rows(&format!("DELETE FROM t WHERE n >= {saved}")).await;
+        desk.rows("UPDATE tidemark_loads SET rows_saved = 0").await;
+        assert!(desk.run(&["load", "t", "a.csv", next]).unwrap().contains("9 rows loaded"));
+        assert!(desk.run(&["load", "t", "a.csv", next]).unwrap().contains("already"));
+        assert_eq!(desk.rows("SELECT count(*) FROM t GROUP BY day").await, ["9"]);
+    }
 }
 
 #[tokio::test]

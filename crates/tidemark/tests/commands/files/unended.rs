@@ -164,3 +164,81 @@ async fn a_half_row_is_put_right_after_its_column_is_widened() {
     desk.load_text("t.csv", "n\n1\n23\n4\n").unwrap();
     assert_eq!(desk.rows("TABLE t ORDER BY n").await, ["1", "4", "23"]);
 }
+
+impl Desk {
+    /// As if its writer had paused for long.
+    fn load_old_text(&self, text: &str, flags: &[&str]) -> Result<String, String> {
+        self.write("t.csv", text);
+        let file = std::fs::File::open(self.cluster.dir.path().join("t.csv")).unwrap();
+        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        self.run(&[&["load", "t", "t.csv"], flags].concat())
+    }
+}
+
+#[tokio::test]
+async fn a_row_that_half_a_key_has_replaced_comes_back() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    let others = "kw real, note text DEFAULT 'new', at timestamptz, doc json, ids int[], ok bool";
+    let values = r#"E'a\tb\\N', '2027-01-05 10:00+01', '{"a":  1}', '{1,NULL}', false"#;
+    let dated = "day date DEFAULT current_date, PRIMARY KEY (id, day)";
+    for key in ["PRIMARY KEY (id)", dated] {
+        desk.rows(&format!("DROP TABLE t; CREATE TABLE t (id int, {others}, {key})")).await;
+        desk.rows(&format!("INSERT INTO t VALUES (1, 0.1, {values}), (1023, NULL, {values})"))
+            .await;
+        desk.rows("INSERT INTO t (id, kw, note) VALUES (10, 6, 'only its default differs')").await;
+        let before = desk.rows("TABLE t ORDER BY id").await;
+        let mut text = "kw,id\n5,7\n6,".to_owned();
+        for digit in "10234".chars() {
+            text.push(digit);
+            for flags in [&[][..], &[], &["--again"]] {
+                desk.load_old_text(&text, flags).unwrap();
+            }
+            let id = text.rsplit(',').next().unwrap();
+            let loaded = desk.rows("SELECT id FROM t WHERE note = 'new' AND id <> 7").await;
+            assert_eq!(loaded, [id]);
+        }
+        assert_eq!(desk.rows("SELECT * FROM t WHERE note <> 'new' ORDER BY id").await, before);
+    }
+}
+
+#[tokio::test]
+async fn a_replaced_row_comes_back_only_in_place_of_the_half_one() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    for (between, is_loaded_again, expected) in [
+        ("UPDATE t SET kw = 3 WHERE id = 10", false, &["3 10"][..]),
+        ("UPDATE t SET kw = 3 WHERE id = 10", true, &["3 10"]),
+        ("DELETE FROM t WHERE id = 10", false, &[]),
+        ("TRUNCATE t", true, &[]),
+        ("ALTER TABLE t DROP note, ADD more int DEFAULT 4, ALTER kw TYPE bigint", false, &["1 10"]),
+    ] {
+        desk.rows("DROP TABLE t; CREATE TABLE t (note text, kw int, id int PRIMARY KEY)").await;
+        desk.rows("INSERT INTO t VALUES ('secret', 1, 10)").await;
+        desk.load_old_text("kw,id\n5,7\n6,10", &[]).unwrap();
+        desk.rows(between).await;
+        if is_loaded_again {
+            desk.load_old_text("kw,id\n5,7\n6,10", &[]).unwrap();
+        }
+        desk.load_text("t.csv", "kw,id\n5,7\n6,102\n").unwrap();
+        let expected = [&["5 7"], expected, &["6 102"]].concat();
+        assert_eq!(desk.rows("SELECT kw, id FROM t ORDER BY id").await, expected, "{between}");
+    }
+}
+
+#[tokio::test]
+async fn a_replaced_row_is_kept_only_for_roles_that_may_read_its_table() {
+    let desk = Desk::start("CREATE TABLE t (kw int, id int PRIMARY KEY)").await;
+    desk.rows("CREATE USER ann PASSWORD 'a'").await;
+    desk.rows("INSERT INTO t VALUES (1, 10)").await;
+    let url = desk.cluster.nodes[0].url_for("ann", "a");
+    desk.load_old_text("kw,id\n5,7\n6,10", &[]).unwrap();
+    desk.rows("GRANT INSERT, UPDATE ON t TO ann; GRANT ALL ON tidemark_loads TO ann").await;
+    let kept = "SELECT count(*) FROM tidemark_loads WHERE table_id LIKE '%replaced'";
+    let seen = || desk.run(&["export", kept, "-", "--connect", &url]).unwrap();
+    assert!(seen().ends_with("\n0"));
+    desk.load_old_text("kw,id\n5,7\n6,10", &["--connect", &url]).unwrap();
+    desk.rows("GRANT SELECT, DELETE ON t TO ann").await;
+    assert!(seen().ends_with("\n1"));
+    desk.load_old_text("kw,id\n5,7\n6,102\n", &["--connect", &url]).unwrap();
+    assert_eq!(desk.rows("TABLE t ORDER BY id").await, ["5 7", "1 10", "6 102"]);
+    assert_eq!(desk.rows(kept).await, ["0"]);
+}
