@@ -8,7 +8,6 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 |---|---|
 | Writes | A pooler that spells its `SET DateStyle` in a third way is not noticed. |
 | Views | A view that is created just as `status` stops showing an upgrade may still get the earlier format's plan. |
-| Files | A load by 0.3.0 has no record of its columns, so one between two drops, or before a widening, is not known in another spelling. A cluster's very first `load` keeps its record if it runs within an open `TRUNCATE` of a table with generated keys. |
 | Operating | A bare `init` can found a second cluster on two emptied nodes that are cut off together. During an upgrade, a node that is moved beside nodes of 0.3.0 may take its cluster for a clone, and a `recover` that is cut short and run again may make both sides exit. A disk's snapshot that only the cold tier notices keeps its sinks and its backups' name, and two copies that are made during an upgrade share that name. A mount that goes and returns within one upload is missed, and an upload that is over an hour late outlives its table. |
 
 ## May crash, stall or refuse
@@ -22,7 +21,6 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 | Size | A catalog, and a backup's list of streams and regions, must each fit one message of 64 MiB. |
 | Nodes | A node that cannot see the cold store passes `/readyz`. With no free inodes, writes hang and get no `53100`. A node exits when it runs out of open files, and one ran on while every sync failed (each seen once). A node whose clock is behind keeps expired rows on disk that much longer. Restarts and rebuilds copy all of `epoch_history` for busy views. |
 | Queries | `array_agg(... ORDER BY)` under `ROLLUP`, and `count(DISTINCT)` of rows that the client's node makes, get `53200` and do not spill (seen). A `NOT IN` of two columns with NULLs took over 30 s for 30,000 rows (seen). |
-| Cold tier | Once, in the setup of `restored_rows_do_not_go_cold`, old rows had not all gone cold after a minute (seen). |
 | Upgrades | A connection timed out after a restore. It was seen once, and not in twelve more restores. Once a read did not answer after a restore with a long backfill. A view that the upgrade has fenced cannot be erased from or gain columns after `ACCEPT` (seen). |
 | Connectors | A node that reaches its cluster but not Kafka keeps its readers and sinks. A sink whose brokers are all away may say `running` for two minutes. Rows that a source reads back are charged only after they arrive. |
 | Turns | A stream's `UPDATE` with an `ALTER` got `40001` with no other writer (seen once). |

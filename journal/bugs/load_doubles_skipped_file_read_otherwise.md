@@ -11,4 +11,4 @@
 
 **Cost.** The first skip of each spelling rewrites that record, which grows by about 75 bytes.
 
-**Left.** Formats 1 and 2 noted no skipped files, and hashed the blank lines too. So both cases remain for a file that this release has not seen before the columns or flags change.
+**Left.** Formats 1 and 2 noted no skipped files, and hashed the blank lines too. Such a file is [known by its rows under the earlier columns](known_older_loads_are_misjudged.md).

@@ -64,6 +64,7 @@ impl Connection {
         let ticket = if definitions.is_none() { self.await_admission().await? } else { None };
         if self.has_unsaved_writes() {
             self.authorize_commit().await?;
+            self.check_no_first_load().await?;
         }
         let name = self.name_of_definitions().or_else(|| self.write_name());
         let Some(mut unsaved) = self.transaction.unsaved.take() else { return Ok(()) };

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray, new_null_array};
-use tidemark_base::{Epoch, Error, RelationId, Result};
+use tidemark_base::{Code, Epoch, Error, RelationId, Result};
 use tidemark_catalog::access::load_id;
 use tidemark_catalog::{Catalog, Change, Kind, Op, Relation};
 
@@ -41,12 +41,25 @@ impl Connection {
                 tables.push(table.id);
             }
         }
-        // The check for a first load is a definition, beside which a large table could not be emptied.
-        if tables.is_empty() || !self.shared.node.catalog().await?.has_load_ledger() {
+        if tables.is_empty() {
+            return Ok(());
+        }
+        // `CheckNoLoads` is a definition, beside which a large table could not be emptied.
+        if !self.shared.node.catalog().await?.has_load_ledger() {
+            self.transaction.expects_no_loads = true;
             return Ok(());
         }
         let loads = self.read_loads(&tables).await?;
         loads.map_or(Ok(()), |loads| self.forget_loads(loads))
+    }
+
+    /// Fails if the cluster's first load has begun since such a table was truncated.
+    pub(super) async fn check_no_first_load(&mut self) -> Result<()> {
+        if self.transaction.expects_no_loads && self.shared.node.catalog().await?.has_load_ledger()
+        {
+            return Err(Code::RETRY.error("a load has begun during the TRUNCATE"));
+        }
+        Ok(())
     }
 
     /// It takes no right, as the client sees nothing of them.

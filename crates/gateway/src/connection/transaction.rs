@@ -61,6 +61,8 @@ pub struct Transaction {
     pub cursors: HashMap<String, Cursor>,
     /// Whether a FLUSH has followed one of its writes, and so must follow its commit too.
     pub must_flush: bool,
+    /// Whether a TRUNCATE has found no table of loads, and so has forgotten none.
+    pub expects_no_loads: bool,
     /// Whether another's write to the same rows could have it rejected.
     pub may_conflict: bool,
     /// The keyed tables in which its role may add rows but not replace them.
@@ -99,6 +101,7 @@ impl Transaction {
             savepoints_made: 0,
             cursors: HashMap::new(),
             must_flush: false,
+            expects_no_loads: false,
             may_conflict: false,
             only_adds_to: Vec::new(),
             repeat: None,

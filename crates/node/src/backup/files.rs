@@ -17,7 +17,9 @@ use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder};
 use parquet::basic::{Compression, Encoding};
+use parquet::file::metadata::RowGroupMetaData;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::file::statistics::Statistics;
 use parquet::schema::types::ColumnPath;
 use tidemark_base::{ArrangementId, Code, Error, Result, Timestamp};
 use tidemark_catalog::{ColumnType, Relation};
@@ -112,6 +114,19 @@ impl<'a> Encoder<'a> {
         let (rows, newest) = (std::mem::take(&mut self.rows), self.newest.take());
         (self.send)(File { rows, stretch: self.stretch, parquet, newest })
     }
+}
+
+/// The greatest value of a file's time column, as its statistics have it.
+pub fn newest_in(parquet: Bytes, column: usize) -> Option<i64> {
+    let metadata = Decoder::new(parquet).ok()?.metadata;
+    let schema = metadata.parquet_schema();
+    let leaf = (0..schema.num_columns()).find(|at| schema.get_column_root_idx(*at) == column)?;
+    let newest = |group: &RowGroupMetaData| match group.column(leaf).statistics()? {
+        Statistics::Int32(days) => days.max_opt().copied().map(i64::from),
+        Statistics::Int64(micros) => micros.max_opt().copied(),
+        _ => None,
+    };
+    metadata.metadata().row_groups().iter().filter_map(newest).max()
 }
 
 fn start_file(rows: &RecordBatch) -> Result<ArrowWriter<Vec<u8>>> {

@@ -38,6 +38,7 @@ use tidemark_base::{
 use tidemark_catalog::{Catalog, Relation};
 use tidemark_cluster::requests;
 
+pub use files::newest_in;
 pub(crate) use holding::Holds;
 pub use holding::LEASE;
 pub(crate) use one_table::check_writable;

@@ -15,7 +15,7 @@ use tidemark_catalog::{Catalog, Relation};
 use tidemark_net::{Net, Request};
 use tidemark_node::backup::{
     AdoptLoads, BeginRestore, BeginTable, Contents, EndTier, FindRestored, FinishRestore,
-    FinishTable, LoadFile, Restoring, RoomForFiles, is_old, views_over,
+    FinishTable, LoadFile, Restoring, RoomForFiles, is_old, newest_in, views_over,
 };
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 use tokio::time::sleep;
@@ -83,7 +83,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         return Ok(());
     }
     let (addresses, secret) = args.target.resolve()?;
-    let (outline, may_forget) = (&manifest.outline, args.forget_expired);
     let mut nodes =
         Nodes { net: Net::client(&secret), addresses, rooms: Vec::new(), turn: 0.into() };
     if manifest.format > release::in_force() || table.is_some() {
@@ -91,9 +90,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         nodes.call(Duration::ZERO, || RoomForFiles).await.context("cannot restore")?;
         release::require(manifest.format, "this backup")?;
     }
+    find_ages(&mut manifest, &place, args.jobs.in_all(1)).await?;
     if let Some(table) = table {
         return restore_table(nodes, (&place, &manifest), &table, &args).await;
     }
+    let (outline, may_forget) = (&manifest.outline, args.forget_expired);
     let begin = || BeginRestore { outline: outline.clone(), may_forget };
     let restoring = nodes.call(Duration::ZERO, begin).await.context("cannot restore")?;
     let Restoring { carries_state, is_loaded, .. } = restoring;
@@ -190,6 +191,20 @@ async fn restore_table(
     }
     ensure!(failures.is_empty(), "{}", failures.iter().join("\n"));
     Ok(())
+}
+
+/// Earlier releases did not list a file's newest time. It matters to streams whose rows go cold.
+async fn find_ages(manifest: &mut Manifest, place: &Place, jobs: usize) -> anyhow::Result<()> {
+    let catalog = &manifest.outline.catalog;
+    let unknown = manifest.files.iter_mut().filter(|it| it.newest.is_none()).filter_map(|file| {
+        let stream = catalog.get(file.table()?).ok()?;
+        Some((stream.cold_after.and(stream.time_column)?, file))
+    });
+    let find = async |(column, file): (usize, &mut Entry)| {
+        file.newest = newest_in(file.read(place).await?, column);
+        Ok(())
+    };
+    stream::iter(unknown).map(Ok).try_for_each_concurrent(jobs, find).await
 }
 
 /// Files with their numbers. Older rows come first, since no row goes cold before one that was saved earlier.

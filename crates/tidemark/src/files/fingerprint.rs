@@ -15,6 +15,7 @@ use itertools::Itertools;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::beginnings::Beginnings;
+use super::guesses::Guesses;
 use super::ledger::Record;
 use super::literal::Literal;
 use super::opening::Opening;
@@ -79,6 +80,7 @@ pub struct Fingerprint {
     pub literal: Literal,
     pub runs: Runs,
     pub first_rows: Opening,
+    pub guesses: Guesses,
     /// The same for the rows' values. That one has none.
     of_values: Option<Box<Self>>,
     /// The same as each format of `export` spells them, if some earlier load has recorded no values.
@@ -145,6 +147,7 @@ impl Fingerprint {
     /// Takes a line of COPY's text, and the same with one spelling for each value.
     pub fn add(&mut self, line: &[u8], values: &[u8]) {
         self.add_line(line);
+        self.guesses.add(line, values);
         if let Some(of_values) = &mut self.of_values {
             of_values.add_line(values);
             self.runs.add(self.first_rows.add(values), self.rows);
@@ -470,6 +473,11 @@ fn twins_of(record: &Record) -> f64 {
 
 fn ends_of(record: &Record) -> impl Iterator<Item = u64> {
     record.sample.split(' ').filter_map(|it| u64::from_str_radix(it.strip_prefix(END)?, 16).ok())
+}
+
+/// Those of a load's rows, and of their values.
+pub fn sampled_hashes(load: &Record) -> Vec<u64> {
+    sample_of(load).chain(by_values(load).iter().flat_map(sample_of)).collect()
 }
 
 fn sample_of(record: &Record) -> impl Iterator<Item = u64> {

@@ -26,6 +26,7 @@ use super::beginnings::Beginnings;
 use super::dated::Pins;
 use super::expiry::copy_unexpired;
 use super::fingerprint::Fingerprint;
+use super::guesses::Guesses;
 use super::history::{self, Start};
 use super::ledger::{self, Ledger, Record};
 use super::location::{Credentials, Input};
@@ -201,6 +202,7 @@ impl<'a> Load<'a> {
     fn begin(self, again: bool) -> anyhow::Result<Option<Begun<'a>>> {
         let mut earlier = self.earlier_loads()?;
         let mut own = Fingerprint::of(self.input.open()?, &earlier)?;
+        own.guesses = Guesses::new(self.table, &earlier);
         let checked = self.check(&mut own, &earlier, again)?;
         for note in &checked.notes {
             warn(format_args!("{}: {note}", self.input.path.display()));
@@ -285,6 +287,7 @@ impl<'a> Load<'a> {
                 Start::Overtaken => {
                     earlier = self.earlier_loads()?;
                     let mut own = prints.own.anew(&earlier);
+                    own.guesses = Guesses::new(self.table, &earlier);
                     self.read_checked(Pass::Comparing, &checked.chunks, async |chunk| {
                         self.add_rows(&chunk, &mut own)
                     })?;

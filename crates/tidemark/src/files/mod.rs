@@ -17,7 +17,7 @@
 //! | `values` | rows with one spelling for each value |
 //! | `load` | checking a file, then saving it exactly once |
 //! | `ledger`, `fingerprint`, `overlap`, `runs`, `beginnings`, `literal`, `history` | what has been loaded, and whether a file has those rows |
-//! | `shape`, `prints`, `opening` | the columns that earlier loads had, and a file as it reads under those |
+//! | `shape`, `guesses`, `prints`, `opening` | the columns that earlier loads had, and a file as it reads under those |
 //! | `session`, `table`, `defaults`, `expiry` | the connection, and the table that is loaded |
 //! | `export` | a query's result as a file |
 
@@ -30,6 +30,7 @@ mod delimited;
 mod expiry;
 pub mod export;
 mod fingerprint;
+mod guesses;
 mod history;
 mod in_order;
 mod joined_lines;

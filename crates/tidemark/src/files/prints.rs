@@ -14,9 +14,19 @@ pub struct Prints<'a> {
 }
 
 impl Prints<'_> {
+    /// Those that a load may have had, the likelier first.
+    fn shapes_of(&self, load: &Record) -> anyhow::Result<Vec<Shape>> {
+        let (mut shapes, shown) = (Shape::of_load(load, self.table)?, &self.own.guesses.shown);
+        if !shown.is_empty() {
+            let others = Shape::unlikely_for(load, self.table).into_iter().rev();
+            shapes.extend(others.filter(|it| shown.contains(it)));
+        }
+        Ok(shapes)
+    }
+
     /// The shapes under which the file must still be read, to be compared with a load.
     pub fn lacking_for(&self, load: &Record) -> anyhow::Result<Vec<Shape>> {
-        let mut shapes = Shape::of_load(load, self.table)?;
+        let mut shapes = self.shapes_of(load)?;
         shapes.retain(|it| {
             !it.reads_as(self.table, &self.own.has_values(self.own.rows))
                 && !self.former.contains_key(it)
@@ -30,7 +40,7 @@ impl Prints<'_> {
         if self.former.is_empty() {
             return None;
         }
-        let shapes = Shape::of_load(load, self.table).ok()?;
+        let shapes = self.shapes_of(load).ok()?;
         let shows_rows = |shape: &&Shape| {
             let print = self.former.get(shape).unwrap_or(&self.own);
             print.begins_with(load) || print.shares_rows_with(load) || print.has_an_end_of(load)

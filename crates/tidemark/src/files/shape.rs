@@ -16,6 +16,8 @@ use super::table::{Column, Table};
 const MARK: &str = "%{";
 /// Before the word that says how many columns the table had, which is all that 0.3.0 knows of them.
 const WIDTH: char = '|';
+/// So many sets of dropped columns are tried for a load that has recorded no columns.
+const MAX_GUESSED_DROPS: usize = 16;
 
 /// For each cell of a row, the column that fills it. The others count as NULL.
 #[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -82,17 +84,45 @@ impl Shape {
             let damaged = || format!("the record of {} in tidemark_loads is damaged", load.file);
             return Ok(vec![serde_json::from_slice(&json).with_context(damaged)?]);
         }
-        let width = load.words(WIDTH).find_map(|it| it.parse().ok()).unwrap_or(usize::MAX);
+        let width = Self::width_of(load).unwrap_or(usize::MAX);
+        let shapes = [Vec::new(), dropped_ids(table)].map(|ids| Self::former(table, &ids, width));
+        Ok(shapes.into_iter().dedup().collect())
+    }
+
+    /// The others that it may have had: between two drops, or before the table gained columns.
+    pub fn unlikely_for(load: &Record, table: &Table) -> Vec<Self> {
+        if Self::is_recorded_by(load) {
+            return Vec::new();
+        }
+        let (likely, mut shapes) = (Self::of_load(load, table).unwrap_or_default(), Vec::new());
+        for dropped in dropped_ids(table).into_iter().powerset().take(MAX_GUESSED_DROPS) {
+            let all = 1..=table.columns.len() + dropped.len();
+            let widths = Self::width_of(load).map_or(all, |width| width..=width);
+            shapes.extend(widths.map(|width| Self::former(table, &dropped, width)));
+        }
+        shapes.into_iter().unique().filter(|it| !likely.contains(it)).collect()
+    }
+
+    pub fn width_of(load: &Record) -> Option<usize> {
+        load.words(WIDTH).find_map(|it| it.parse().ok())
+    }
+
+    /// The table's first columns, as an earlier release read them while it still had those of these ids.
+    fn former(table: &Table, dropped: &[i32], width: usize) -> Self {
         let was_read =
             |it: &_| !matches!(it, ColumnType::Uuid | ColumnType::Jsonb | ColumnType::Array(_));
         let cell = |it: &Column| {
             Cell(it.id, it.name.clone(), it.data_type.filter(was_read), None, None, Blanks::of(it))
         };
-        let ids = 1..=table.columns.last().map_or(0, |it| it.id);
-        let before = ids.map(|id| table.columns.iter().find(|it| it.id == id).map(cell));
-        let after = table.columns.iter().map(|it| Some(cell(it)));
-        let shapes = [Self(after.take(width).collect()), Self(before.take(width).collect())];
-        Ok(shapes.into_iter().dedup().collect())
+        let ids = table.columns.iter().map(|it| it.id).merge(dropped.iter().copied());
+        let cells = ids.map(|id| table.columns.iter().find(|it| it.id == id).map(cell));
+        Self(cells.take(width).collect())
+    }
+
+    /// Which of the table's columns fills each cell.
+    pub fn places_in(&self, table: &Table) -> Vec<Option<usize>> {
+        let place = |cell: &Cell| table.columns.iter().position(|it| it.id == cell.0);
+        self.0.iter().map(|cell| place(cell.as_ref()?)).collect()
     }
 
     /// Whether a file has the same hashes under this as under the table's own columns.
@@ -154,4 +184,10 @@ impl Shape {
         columns.extend(rest.into_iter().map(|it| Column { is_left_out: true, ..it }));
         Table { columns, ..table.clone() }
     }
+}
+
+/// Those of the columns that stood before the table's last.
+fn dropped_ids(table: &Table) -> Vec<i32> {
+    let ids = 1..table.columns.last().map_or(0, |it| it.id);
+    ids.filter(|id| table.columns.iter().all(|it| it.id != *id)).collect()
 }

@@ -207,3 +207,43 @@ async fn a_file_whose_generated_keys_an_earlier_release_did_not_count_is_refused
     assert!(desk.run(&["load", "t", "a.csv"]).unwrap_err().contains("an earlier release"));
     assert_eq!(desk.rows(COUNTS).await, ["5 5"]);
 }
+
+#[tokio::test]
+async fn a_load_by_an_earlier_release_is_known_between_any_drops() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    for earlier in ["a", "b", "c"].into_iter().powerset() {
+        desk.rows("DROP TABLE t; CREATE TABLE t (a int, n int, b int, c int, tag text)").await;
+        for column in &earlier {
+            desk.rows(&format!("ALTER TABLE t DROP {column}")).await;
+        }
+        desk.load_rows("a.csv", &["n", "tag"], 0..100).unwrap();
+        desk.rows(FORGET_SHAPES).await;
+        desk.rows("ALTER TABLE t DROP IF EXISTS a, DROP IF EXISTS b, DROP IF EXISTS c").await;
+        desk.load_rows("a.jsonl", &["n", "tag"], 0..120).unwrap();
+        assert!(desk.load_rows("b.csv", &["n", "tag"], 30..90).unwrap_err().contains("twice"));
+        desk.load_rows("b.csv", &["n", "tag"], 120..200).unwrap();
+        assert_eq!(desk.rows(COUNTS).await, ["200 200"], "{earlier:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_load_by_the_first_release_is_known_though_a_file_fills_columns_that_came_later() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    let all = ["n", "tag", "note"];
+    for width in [1, 2] {
+        let columns = all[..width].iter().map(|it| format!("{it} text")).join(", ");
+        desk.rows(&format!("DROP TABLE t; CREATE TABLE t ({columns})")).await;
+        desk.load_rows("a.csv", &all, 0..100).unwrap();
+        // It recorded only hashes of rows as they were spelled.
+        desk.rows(
+            "UPDATE tidemark_loads SET sample = regexp_replace(sample, ' [^0-9a-f][^ ]*', '', 'g')",
+        )
+        .await;
+        desk.rows("ALTER TABLE t ADD IF NOT EXISTS tag text, ADD note text").await;
+        for rows in [0..100, 0..150, 30..90] {
+            assert!(desk.load_rows("b.jsonl", &all, rows).unwrap_err().contains("twice"));
+        }
+        desk.load_rows("b.jsonl", &all, 100..200).unwrap();
+        assert_eq!(desk.rows(COUNTS).await, ["200 200"]);
+    }
+}

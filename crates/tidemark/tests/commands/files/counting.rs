@@ -214,12 +214,15 @@ async fn a_path_that_gives_other_rows_is_refused_whichever_release_loaded_it() {
         desk.run(&["load", "t", name])
     };
     // The words that formats 3, 2 and 1 lack.
-    for marks in ["<;", "^0-9a-f=", "^0-9a-f"] {
+    for (marks, kw) in itertools::iproduct!(["<;", "^0-9a-f=", "^0-9a-f"], ["", "4"]) {
         desk.rows("TRUNCATE t").await;
-        load("monday.csv.gz", 0..100, "").unwrap();
+        load("monday.csv.gz", 0..100, kw).unwrap();
         let cut = format!("sample = regexp_replace(sample, ' [{marks}][^ ]*', '', 'g')");
         desk.rows(&format!("UPDATE tidemark_loads SET {cut}")).await;
-        assert!(load("monday.csv.gz", 0..110, "5").unwrap_err().contains("from this path"));
+        // An older load may have been made before the table had that column.
+        let cause = if kw.is_empty() && marks != "<;" { "or columns" } else { "from this path" };
+        let said = load("monday.csv.gz", 0..110, "5").unwrap_err();
+        assert!(said.contains(cause), "{marks}: {said}");
         load("tuesday.csv.gz", 100..200, "5").unwrap();
         assert_eq!(desk.rows("SELECT count(*), count(DISTINCT n) FROM t").await, ["200 200"]);
     }
@@ -515,8 +518,7 @@ async fn a_rewritten_file_is_known_after_its_table_has_gained_a_column() {
         }
         desk.rows(&format!("ALTER TABLE {table} ADD COLUMN volts int")).await;
         let said = load(later, ", 230 AS volts", "1, 110").unwrap_err();
-        let cause = if is_old { "from this path" } else { "or columns" };
-        assert!(said.contains(": 100 o") && said.contains(cause), "{said}");
+        assert!(said.contains(": 100 o") && said.contains("or columns"), "{said}");
         load("next.parquet", ", 230 AS volts", "101, 210").unwrap();
         assert_eq!(desk.rows(&format!("SELECT count(*) FROM {table}")).await, ["210"]);
     }

@@ -235,12 +235,14 @@ async fn a_truncated_table_that_makes_up_its_keys_forgets_its_loads() {
     let desk =
         Desk::start("CREATE TABLE t (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), n int)").await;
     let count = async || desk.rows("SELECT count(*) FROM t").await.concat();
-    desk.load_lines("first.csv", "n", [-1]).unwrap();
-    // A load that it has not seen is a conflict.
-    desk.client.batch_execute("BEGIN; TRUNCATE t").await.unwrap();
-    desk.load_lines("later.csv", "n", [-2]).unwrap();
-    let error = desk.client.batch_execute("COMMIT").await.unwrap_err();
-    assert_eq!(error.code().unwrap().code(), "40001");
+    desk.rows("TRUNCATE t").await;
+    // A load that it has not seen is a conflict, also the cluster's first.
+    for (name, n) in [("first.csv", -1), ("later.csv", -2)] {
+        desk.client.batch_execute("BEGIN; TRUNCATE t").await.unwrap();
+        desk.load_lines(name, "n", [n]).unwrap();
+        let error = desk.client.batch_execute("COMMIT").await.unwrap_err();
+        assert_eq!(error.code().unwrap().code(), "40001");
+    }
     assert_eq!(count().await, "2");
     for (sql, rows) in [
         ("TRUNCATE t", "100"),

@@ -1,0 +1,21 @@
+# `load` did not know older loads whose table had had other columns
+
+**Found by.** Independent tests of files and a review of the code, run by models.
+
+**How it showed.** A file that 0.1.0 had skipped as a copy was saved after `ADD COLUMN`. So was another spelling of a file that 0.3.0 had loaded between two drops.
+
+**Cause.** Those releases recorded no columns. We took such a load to have come before all drops or after all of them, and one by 0.1.0 to have had all of today's columns.
+
+**Fix.** Every set of columns that the table may have had is tried, with up to 16 sets of dropped ones (`files/guesses.rs`). The checking pass puts each row into each set, and seeks its hash among those that the older loads have sampled.
+The file is read again only under a set that has given one, and is then judged as under a recorded shape.
+
+**Not chosen.** Reading the file under each set, which takes a pass for each column, for every file from then on.
+
+**Cost.** In a table with such loads, each row is hashed twice for each set. That was not timed. Two tests expected a refusal for the path, and now get one for the rows.
+
+**What is left.** The old records do not say how values were read, and the choices cannot be listed as columns can.
+
+- A file that 0.1.0 loaded with `--null`, which comes in another spelling without it, if nearly every row has that word before its last value: `scripts/bugs/open/known_older_loads_are_misjudged.py`.
+- Another spelling of numbers or times that a column had rounded before it was widened: `scripts/bugs/open/older_load_is_doubled_after_a_widening.py`.
+
+**Test.** `a_load_by_an_earlier_release_is_known_between_any_drops` and `a_load_by_the_first_release_is_known_though_a_file_fills_columns_that_came_later` (`tidemark/tests/commands/files/altered.rs`), which failed without the fix.

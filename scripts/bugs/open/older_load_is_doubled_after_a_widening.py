@@ -1,0 +1,30 @@
+"""A load by 0.3.0 (BINARY_0_3) is not known in another spelling once its column is wider.
+
+Promise: a file is known by its rows, whatever its format or name, also after `ALTER TABLE`.
+Trigger: a `real` has rounded the file's numbers, and becomes `float8`. They come again with a zero more.
+Right: the second file is refused or skipped.
+Control: this release makes the first load too.
+"""
+
+import os
+import sys
+from pathlib import Path
+
+from _load import CONTROL, bench, write
+from _upgrade import finish_upgrade
+
+new = str(Path(sys.argv[1]).resolve())
+sys.argv[1] = new if CONTROL else os.environ["BINARY_0_3"]
+with bench("the older load is known") as b:
+    text = "n,kw\n" + "".join(f"{n},{n}.123456789\n" for n in range(100))
+    write("a.csv", text)
+    write("b.csv", text.replace("789\n", "7890\n"))
+    b.sql("CREATE TABLE t (n int, kw real)")
+    assert b.run("load", "t", "a.csv") == 0
+
+    sys.argv[1] = new
+    finish_upgrade(b.cluster)
+    b.db = b.cluster.connect()
+    b.sql("ALTER TABLE t ALTER kw TYPE float8")
+    b.run("load", "t", "b.csv")
+    b.expect("rows", b.count("t"), 100)
