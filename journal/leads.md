@@ -50,6 +50,5 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 - Among two releases, the rolling upgrade adds no aggregate to a view with history, as only one of them knows `partial_columns`.
 - `a_cluster_of_format_3_loses_no_change_that_waited` failed once under load, for no known cause, and passed 16 reruns.
 - `a_cluster_of_format_1_opens_whole_and_goes_on` got `72000` for a plain query once, on an overloaded machine, and passed 14 reruns. One possible cause is mended: a node that had no epoch yet reported no hold.
-- The views' test `corrected_views` of splits found "a false conflict" once under load.
 - The views' test of lateness lets any view with `now()` catch up twice, also if no clock has restarted.
 - With PostgreSQL and its default seeds, `generated_views_match_their_queries` finds too many of its views empty. CI's seeds pass.

@@ -171,7 +171,8 @@ impl Race {
     }
 
     fn rescan(&mut self, mut writer: Writer, sent: &[Writer]) {
-        let (plan, states) = self.world.engine.state();
+        let engine = &self.world.engine;
+        let (plan, states) = engine.judged.clone().unwrap_or_else(|| engine.state());
         let found = states.iter().map(|state| plan.postponement(&**state, writer.note.id).unwrap());
         let (epochs, inquiries): (Vec<_>, Vec<_>) =
             found.map(|it| (it.since, it.inquiries)).unzip();

@@ -67,6 +67,8 @@ pub struct Engine {
     pub row_counts: BTreeMap<RelationId, i64>,
     /// The writes that the last epoch rejected.
     pub rejected: Vec<WriteAt>,
+    /// The state as that epoch left it, if a read has waited for another. One that ends a split drops all watches.
+    pub judged: Option<(Arc<Plan>, Vec<Arc<MemoryState>>)>,
     /// Reads the next epoch's corrections.
     pub corrections: Option<Box<MoreParcels>>,
     pub costs: Costs,
@@ -202,6 +204,7 @@ impl Engine {
             errors: BTreeMap::new(),
             row_counts: BTreeMap::new(),
             rejected: Vec::new(),
+            judged: None,
             corrections: None,
             costs: Costs::default(),
             random: fastrand::Rng::with_seed(seed),
@@ -387,7 +390,7 @@ impl Engine {
             parcels.extend(reader.finish().unwrap());
         }
         parcels.extend(self.corrections.take().into_iter().flat_map(|read| read(&step)));
-        self.rejected.clear();
+        (self.rejected, self.judged) = Default::default();
         if self.is_unruly && self.epoch.0.is_multiple_of(LOST_ONE_IN) {
             self.lose_attempt(&step, parcels.clone());
         }
@@ -419,9 +422,9 @@ impl Engine {
             && !self.is_strained
             && self.catalog.suspended.is_empty()
         {
-            let rejected = std::mem::take(&mut self.rejected);
+            let verdicts = (std::mem::take(&mut self.rejected), Some(self.state()));
             self.commit(Duration::ZERO);
-            self.rejected = rejected;
+            (self.rejected, self.judged) = verdicts;
         }
     }
 
