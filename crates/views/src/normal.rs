@@ -116,7 +116,7 @@ fn rewrite(
         split_by_verdict(Query { tree, outputs }, &mut types, prefers_filters)?;
     check_depth(tree.depth())?;
     let tree = aggregate_below_joins(tree, &mut types, rules)?;
-    let query = read_clock(Query { tree, outputs }, &mut types)?;
+    let query = read_clock(Query { tree, outputs }, &mut types, rules)?;
     Ok(Normal { query, types, rules, stands_apart: false, origins: Vec::new() })
 }
 

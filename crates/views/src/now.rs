@@ -10,6 +10,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, Operator, binary_expr, lit};
 use tidemark_base::Result;
 use tidemark_catalog::ColumnType;
 
+use crate::Rules;
 use crate::convert::{Query, refuse};
 use crate::expr::{
     any, col, columns_of, comparison, is_now, is_time_bucket, replace, returns, uses_now,
@@ -123,17 +124,17 @@ pub fn isolate_time(predicate: Expr) -> Expr {
 }
 
 /// Replaces each use of `now()` that no filter can keep with a column of the clock.
-pub fn read_clock(query: Query, types: &mut Types) -> Result<Query> {
+pub fn read_clock(query: Query, types: &mut Types, rules: Rules) -> Result<Query> {
     let Query { tree, mut outputs } = query;
-    let tree = join_clock(within(tree, types)?, outputs.iter_mut().collect(), types)?;
+    let tree = join_clock(within(tree, types, rules)?, outputs.iter_mut().collect(), types, rules)?;
     Ok(Query { tree, outputs })
 }
 
-fn within(tree: Tree, types: &mut Types) -> Result<Tree> {
-    let Tree { mut op, inputs } = tree.map_inputs(|input| within(input, types))?;
+fn within(tree: Tree, types: &mut Types, rules: Rules) -> Result<Tree> {
+    let Tree { mut op, inputs } = tree.map_inputs(|input| within(input, types, rules))?;
     if let Op::Union { branches, .. } = &mut op {
         let clocked = |(input, branch): (_, &mut Vec<_>)| {
-            join_clock(input, branch.iter_mut().collect(), types)
+            join_clock(input, branch.iter_mut().collect(), types, rules)
         };
         let inputs = inputs.into_iter().zip(branches).map(clocked).collect::<Result<_>>()?;
         return Ok(Tree { op, inputs });
@@ -152,7 +153,7 @@ fn within(tree: Tree, types: &mut Types) -> Result<Tree> {
     let Ok([input]) = <[Tree; 1]>::try_from(inputs) else {
         return Err(refuse("now() across an outer join's condition"));
     };
-    let input = join_clock(input, uses, types)?;
+    let input = join_clock(input, uses, types, rules)?;
     Ok(op.over(input))
 }
 
@@ -162,7 +163,12 @@ pub fn ticks_each_epoch(predicate: &Expr) -> bool {
     any(&replace(predicate.clone(), |part| is_slow(part).then(Expr::default)), is_now)
 }
 
-fn join_clock(tree: Tree, mut exprs: Vec<&mut Expr>, types: &mut Types) -> Result<Tree> {
+fn join_clock(
+    tree: Tree,
+    mut exprs: Vec<&mut Expr>,
+    types: &mut Types,
+    rules: Rules,
+) -> Result<Tree> {
     exprs.retain(|expr| uses_now(expr));
     if exprs.is_empty() {
         return Ok(tree);
@@ -174,6 +180,12 @@ fn join_clock(tree: Tree, mut exprs: Vec<&mut Expr>, types: &mut Types) -> Resul
     let mut readings = Vec::new();
     for expr in exprs {
         *expr = replace(std::mem::take(expr), |part| {
+            // A call of a group or window rests on its rows, though it may name no column.
+            if matches!(part, Expr::AggregateFunction(_) | Expr::WindowFunction(_))
+                && !rules.before_5()
+            {
+                return None;
+            }
             // A series is made after the join, from the readings of its bounds.
             let data_type = is_bound(part).then(|| types.of(part).ok()).flatten()?;
             let id = (!matches!(data_type, DataType::List(_))).then(|| types.add(data_type))?;

@@ -16,7 +16,7 @@ const TABLES: &str = "CREATE TABLE live (meter int, ts timestamptz, kwh numeric(
     INSERT INTO meters SELECT n, n % 3 FROM generate_series(1, 20) n";
 
 /// Each view's name, options and query.
-const VIEWS: [(&str, &str, &str); 7] = [
+const VIEWS: [(&str, &str, &str); 8] = [
     (
         "days",
         "",
@@ -44,6 +44,11 @@ const VIEWS: [(&str, &str, &str); 7] = [
         "WITH (time_column = 'day', retention = '135 days')",
         "SELECT meter, ts::date AS day, sum(kwh) FROM live GROUP BY 1, 2",
     ),
+    (
+        "joined",
+        "WITH (time_column = 'day', retention = '45 days')",
+        "SELECT meter, ts::date AS day, site, sum(kwh) FROM live LEFT JOIN meters ON id = meter GROUP BY 1, 2, 3",
+    ),
 ];
 
 /// A row for each meter and each 30th day of so many, in both tables.
@@ -57,7 +62,10 @@ fn insert(days: i32) -> String {
 
 async fn check(client: &Client) {
     for (name, options, query) in VIEWS {
-        let shown = if options.is_empty() { "true" } else { "day > current_date - 135" };
+        let shown = options
+            .split('\'')
+            .nth(3)
+            .map_or("true".into(), |it| format!("day > current_date - interval '{it}'"));
         let query = format!("SELECT * FROM ({}) q WHERE {shown}", query.replace("live", "whole"));
         let rows = answer(client, &format!("SELECT * FROM {name} ORDER BY 1, 2")).await;
         assert!(rows.len() > 10, "{name} has {rows:?}");

@@ -177,3 +177,22 @@ fn a_view_with_a_retention_may_use_a_subquerys_now_as_any_other_view_may() {
         }
     }
 }
+
+#[test]
+fn a_call_of_a_group_or_window_may_read_nothing_but_the_clock() {
+    let late = "FILTER (WHERE extract(minute FROM now()) % 2 = 0)";
+    for query in [
+        format!("SELECT string_agg('x', ',' ORDER BY 'x'::text) {late} AS n FROM t"),
+        format!(
+            "SELECT k, string_agg('x', ',' ORDER BY 'x'::text) {late} AS n FROM t GROUP BY ROLLUP (k)"
+        ),
+        format!("SELECT k, count(*) {late} OVER () AS n FROM t"),
+        "SELECT k, max(now()) OVER () AS n FROM t".into(),
+    ] {
+        let mut world = world_with(&[("v", None, &query)]);
+        for minute in 0..4 {
+            put(&mut world, minute as i32 % 3, 2, minute);
+            world.commit_and_check(MINUTE);
+        }
+    }
+}
