@@ -12,6 +12,8 @@
 
 **Why this is a known issue, and no limit.** Take two Kafkas with the same groups, epochs and ends, whose logs differ in one record. Every answer but a fetch of that offset is the same. So a source must fetch all of the epoch whenever it connects, which can be days of a topic after each lost connection. It would then stand still for hours, and lose records to the topic's retention instead. That is too dear, but it is possible. Nothing can tell once Kafka has dropped the record that differs.
 
+Two cheaper ways were weighed, and not built. To read the epoch again only while it is short moves the hundred records to another number. To read it beside the source, at leisure, costs the same fetches after each lost connection, and fails once compaction or retention has taken one record of the digest.
+
 **Cost.** Four bytes with each offset.
 
 **Test.** `a_restore_that_leaves_the_marks_and_the_last_record_is_an_error` (`tests/kafka/snapshots.rs`). It was seen to fail without the fix.

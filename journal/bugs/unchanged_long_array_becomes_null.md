@@ -12,7 +12,7 @@ A `text` column is checked too, if the event's schema says that its field is an 
 
 **Other ways.** To read the row back at every NULL for a text would hold ordinary sources to 2,048 updates an epoch. And a text may only look like an array.
 
-**What is left.** Without schemas, an array in `text` that another source or 0.3.0 has saved is not known for one, until an event has an array for that column.
+**What is left.** Without schemas, an array in `text` that another source or 0.3.0 has saved is not known for one, until an event has an array for that column. [Flattened events](flattened_debezium_delete_keeps_its_row.md) are not checked: they are plain records, in which NULL must be taken as sent.
 
 **Cost.** A true NULL for a long `text[]`, or a long array in `jsonb`, stops a source too. Each update without its old row that has NULL for an array or a document reads its row back. Eight bytes with each offset.
 

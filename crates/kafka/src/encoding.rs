@@ -14,7 +14,7 @@ use tidemark_storage::{Binding, Write, WriteBuilder};
 
 use crate::earlier::{Decode, Dependent, Earlier, dependents};
 use crate::habits::{AllHabits, Signs};
-use crate::reader::{bytes_of, check_unfenced};
+use crate::reader::check_unfenced;
 use crate::running::Context;
 use crate::topic::Record;
 use crate::{events, rejects};
@@ -117,7 +117,10 @@ impl Encoder {
     }
 
     fn bytes_of<'a>(&self, records: &'a [Record]) -> Vec<records::Record<'a>> {
-        let mut all = records.iter().map(bytes_of).collect_vec();
+        let read = |it: &'a Record| {
+            self.reading.record(&self.table, it.key.as_deref(), it.value.as_deref())
+        };
+        let mut all = records.iter().map(read).collect_vec();
         all.iter_mut().for_each(|it| it.arrays = self.arrays);
         all
     }
@@ -135,7 +138,8 @@ impl Encoder {
         (earlier, dependents): (Earlier, &[Dependent]),
         memory: Reservation,
     ) -> Result<Encoded> {
-        let (signs, source) = (Signs::new(&self.table, records, &plain), &self.context.source);
+        let signs = Signs::new(&self.table, &self.bytes_of(&records[..plain.count]), &plain);
+        let source = &self.context.source;
         let mut found = signs.follow(records, self.habits.clone(), source);
         let again = |so_far: Decoded, end: usize| {
             drop(so_far);

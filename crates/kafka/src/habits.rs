@@ -10,7 +10,7 @@ use arrow::datatypes::{DataType, Int64Type};
 use tidemark_base::{Code, Error};
 use tidemark_catalog::{Habits, Kind, Offsets, Relation, Shape, Source};
 use tidemark_ingest::json::unquote;
-use tidemark_ingest::records::Decoded;
+use tidemark_ingest::records::{self, Decoded};
 
 use crate::stopped::can_stop;
 use crate::topic::Record;
@@ -28,6 +28,7 @@ struct Sign {
     shape: Option<Arc<Shape>>,
     keeps_quotes: Option<bool>,
     is_binary: Option<bool>,
+    is_tombstone: bool,
 }
 
 pub struct Findings {
@@ -60,8 +61,10 @@ fn in_binary(key: &[u8]) -> Option<i64> {
 
 impl Signs {
     /// `plain` is what the records give by themselves.
-    pub fn new(table: &Relation, records: &[Record], plain: &Decoded) -> Self {
-        let mut all = vec![Sign::default(); plain.count];
+    pub fn new(table: &Relation, records: &[records::Record], plain: &Decoded) -> Self {
+        let mut all = Vec::from_iter(
+            records.iter().map(|it| Sign { is_tombstone: it.is_tombstone, ..Sign::default() }),
+        );
         plain.shapes.iter().for_each(|(at, shape)| all[*at].shape = Some(shape.clone()));
         if let Kind::Keyed { primary_key } = &table.kind
             && let [column] = primary_key[..]
@@ -70,8 +73,9 @@ impl Signs {
                 plain.runs.iter().filter_map(|it| it.1.column(column).as_string_opt::<i32>());
             let has_row = |at: &usize| plain.rejects.binary_search_by_key(at, |it| it.0).is_err();
             for (at, text) in (0..plain.count).filter(has_row).zip(texts.flatten()) {
-                let key = records[at].key_str().filter(|it| it.trim_ascii_start().starts_with('"'));
-                all[at].keeps_quotes = match key.filter(|_| records[at].value.is_some()).zip(text) {
+                let key = records[at].key.and_then(|it| str::from_utf8(it).ok());
+                let key = key.filter(|it| it.trim_ascii_start().starts_with('"'));
+                all[at].keeps_quotes = match key.filter(|_| !records[at].is_tombstone).zip(text) {
                     Some((key, text)) if key == text => Some(true),
                     Some((key, text)) if unquote(key).is_ok_and(|it| it == text) => Some(false),
                     _ => None,
@@ -82,7 +86,7 @@ impl Signs {
             let integers = Vec::from_iter(integers.flat_map(|it| cast(it, &DataType::Int64)));
             let integers = integers.iter().flat_map(|it| it.as_primitive::<Int64Type>().values());
             for (at, own) in (0..plain.count).filter(has_row).zip(integers) {
-                let key = records[at].key.as_ref().filter(|_| records[at].value.is_some());
+                let key = records[at].key.filter(|_| !records[at].is_tombstone);
                 all[at].is_binary = key.map(|it| in_binary(it) == Some(*own));
             }
         }
@@ -98,7 +102,7 @@ impl Signs {
             own.keeps_quotes = sign.keeps_quotes.or(own.keeps_quotes);
             keep_quotes.push(own.keeps_quotes);
             own.has_binary_keys = sign.is_binary.unwrap_or(own.has_binary_keys);
-            binary.extend((own.has_binary_keys && record.value.is_none()).then_some(at));
+            binary.extend((own.has_binary_keys && sign.is_tombstone).then_some(at));
             if sign.shape.as_ref().is_some_and(|it| own.sees_renaming(it))
                 && can_stop()
                 && !source.accepts(RENAMED, partition, offset)

@@ -61,6 +61,27 @@ fn wrapping<'a>(fields: &Fields<'a, &'a str>) -> Option<(&'a str, &'a str)> {
     get("schema").zip(get("payload"))
 }
 
+/// Whether Kafka Connect may have written this schema beside a payload.
+fn is_connects(schema: &str) -> bool {
+    let mut members = Members::default();
+    schema == "null" || members.read(schema).is_ok() && members.get("type") == Some("\"struct\"")
+}
+
+/// Whether it is how Kafka Connect writes a tombstone that has kept its value's schema.
+pub fn is_null(value: &[u8]) -> bool {
+    let value = value.trim_ascii();
+    let (Some(members), mut fields) = (value.strip_prefix(b"{"), Vec::new()) else {
+        return value == b"null";
+    };
+    // This spares all but a few records a second reading.
+    let members = members.strip_suffix(b"}").unwrap_or_default().trim_ascii();
+    (members.starts_with(b"\"schema\"") && members.ends_with(b"null")
+        || members.starts_with(b"\"payload\""))
+        && utf8(value).and_then(|it| read(it, &mut fields)).is_ok()
+        && wrapping(&fields)
+            .is_some_and(|(schema, payload)| payload == "null" && is_connects(schema))
+}
+
 impl<'a> Json<'a> {
     pub fn new(reading: &'a Reading, table: &'a Relation) -> Self {
         let places = Places::new(table, false);
@@ -71,9 +92,7 @@ impl<'a> Json<'a> {
     fn wants_whole(&mut self, (schema, payload): (&'a str, &'a str)) -> bool {
         let Some(&own) = self.places.meant("payload".into()).first() else { return false };
         let mut members = Members::default();
-        let is_connects = schema == "null"
-            || members.read(schema).is_ok() && members.get("type") == Some("\"struct\"");
-        if !is_connects || members.read(payload).is_err() {
+        if !is_connects(schema) || members.read(payload).is_err() {
             return true;
         }
         let meant = members.0.into_iter().filter_map(|it| self.places.meant(it.0).first().copied());

@@ -73,8 +73,8 @@ pub struct Reading {
 #[derive(Clone, Copy)]
 pub struct Record<'a> {
     bytes: &'a [u8],
-    is_tombstone: bool,
-    key: Option<&'a [u8]>,
+    pub is_tombstone: bool,
+    pub key: Option<&'a [u8]>,
     aspect: Aspect<'a>,
     /// What other records have shown: as in [`tidemark_catalog::Habits`].
     pub arrays: RoughSet,
@@ -149,6 +149,18 @@ impl Reading {
             is_strict: true,
             max_row_bytes: MAX_ROW_BYTES / 2,
         }
+    }
+
+    /// In a keyed table, a record with a key is also a tombstone if its value is JSON's null.
+    pub fn record<'a>(
+        &self,
+        table: &Relation,
+        key: Option<&'a [u8]>,
+        value: Option<&'a [u8]>,
+    ) -> Record<'a> {
+        let may_be_null =
+            matches!(self.format, Format::Json) && key.is_some() && !table.is_stream();
+        Record::new(key, value.filter(|it| !(may_be_null && json::is_null(it))))
     }
 
     /// Fails if no record could be read into the table.

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use bytes::BytesMut;
+use tidemark_base::release;
 use tidemark_catalog::ColumnType;
 
 use super::places::Places;
@@ -48,6 +49,8 @@ pub(super) struct Rows<'a, S: Syntax<'a>> {
     pub shape: Option<Arc<Shape>>,
     /// For [`Decoded::arrays`].
     arrays: RoughSet,
+    /// Whether a record may be a change event without its envelope, and can have its row read back.
+    may_be_flattened: bool,
     columns: Vec<Filling>,
     /// What each row does.
     removes: Vec<bool>,
@@ -90,6 +93,7 @@ pub fn decode<'a>(
         origin_key,
         shape,
         arrays,
+        may_be_flattened: !table.is_stream() && release::in_force() >= 5,
         columns,
         removes,
         text,
@@ -139,6 +143,7 @@ impl<'a, S: Syntax<'a>> Rows<'a, S> {
         let (op, lacks_old_row) = match record.is_tombstone {
             true => (Op::Remove, false),
             false if self.reading.is_debezium => self.enter_event(record)?,
+            false if record.aspect == Aspect::KeyIn("after") => (Op::Remove, false),
             false => (Op::Insert, false),
         };
         self.places.find(&self.fields)?;
@@ -147,7 +152,11 @@ impl<'a, S: Syntax<'a>> Rows<'a, S> {
             let Some(place) = place.filter(|it| is_needed(table, op, *it)) else { continue };
             let (own, column) = (&mut self.columns[place], &table.columns[place]);
             (own.count, filled) = (row + 1, filled + 1);
-            if self.reading.is_debezium && self.syntax.is_placeholder(*value) {
+            let may_be_kept = || {
+                self.reading.is_debezium
+                    || self.may_be_flattened && !is_needed(table, Op::Remove, place)
+            };
+            if may_be_kept() && self.syntax.is_placeholder(*value) {
                 own.kept = Some(record.kept(place)?);
                 continue;
             }

@@ -250,3 +250,26 @@ fn an_avro_update_that_lacks_a_value_or_changes_its_key_needs_the_earlier_row() 
         assert_eq!(same_key, []);
     }
 }
+
+#[test]
+fn only_connects_null_is_a_tombstone_and_only_in_a_keyed_table() {
+    let reading = Reading::new(Format::Json);
+    let (keyed, stream) =
+        (table(Kind::Keyed { primary_key: vec![0] }), table(Kind::Stream { shard_by: None }));
+    for (text, expected) in [
+        (" null\n", true),
+        (r#"{"schema":{"type":"struct"},"payload":null}"#, true),
+        (r#"{ "payload" : null , "schema" : null }"#, true),
+        (r#""null""#, false),
+        (r#"{"payload":null}"#, false),
+        (r#"{"schema":"v1","payload":null}"#, false),
+        (r#"{"schema":null,"meter_id":1,"payload":null}"#, false),
+        (r#"{"payload":{"meter_id":1},"schema":null}"#, false),
+    ] {
+        let is_tombstone =
+            |table| reading.record(table, Some(b"1"), Some(text.as_bytes())).is_tombstone;
+        assert_eq!([&*keyed, &*stream].map(is_tombstone), [expected, false], "{text}");
+    }
+    let mark = value(r#"{"meter_id":1,"note":"__debezium_unavailable_value"}"#);
+    check(&reading, &AvroSchemas::default(), &[(mark, "1|||__debezium_unavailable_value")]);
+}

@@ -361,3 +361,53 @@ async fn a_delete_with_its_schemas_default_in_a_wider_key_must_find_its_row() {
     await_text(&cluster, STATE, "offset 5 of partition 0 cannot be applied: the table's key").await;
     assert_eq!(answer(&cluster, "FLUSH; TABLE t").await, ["2 7"]);
 }
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_table_equals_its_origin_if_the_events_are_flattened() {
+    let (_broker, cluster) = (BROKER.read().await, one_node().await);
+    let forms: [fn(Value) -> Value; _] = [
+        |it| it,
+        |it| json!({"schema": null, "payload": it}),
+        |it| json!({"schema": {"type": "struct", "fields": []}, "payload": it}),
+    ];
+    for form in forms {
+        let topic = Topic::new(1).await;
+        let table = "CREATE TABLE t (id int PRIMARY KEY, n int, payload text, body jsonb)";
+        run(&cluster, &[table, &topic.source("format = 'json'")]).await;
+        let record = |id: i32, row| {
+            topic.record(form(row).to_string()).key(form(json!({"id": id})).to_string())
+        };
+        let row = |id, n: i32, long: &str| json!({"id": id, "n": n, "payload": long, "body": long});
+        let (mut random, mut origin) = (fastrand::Rng::with_seed(1), BTreeMap::new());
+        for _ in 0..3 {
+            let change = |n: i32| {
+                let id = random.i32(0..20);
+                match (random.u8(0..3), origin.remove(&id)) {
+                    (0, _) => record(id, Value::Null),
+                    (1, Some((_, long))) => {
+                        origin.insert(id, (n, long));
+                        record(id, row(id, n, MARK))
+                    }
+                    _ => {
+                        origin.insert(id, (n, n));
+                        record(id, row(id, n, &n.to_string()))
+                    }
+                }
+            };
+            topic.send(Vec::from_iter((0..100).map(change))).await;
+            catch_up(&cluster).await;
+            let rows = origin.iter().map(|(id, (n, long))| format!("{id} {n} {long} {long}"));
+            let sql = "SELECT id, n, payload, body #>> '{}' FROM t ORDER BY 1";
+            assert_eq!(answer(&cluster, sql).await, Vec::from_iter(rows));
+        }
+        // No row has that value, and a null without a key deletes nothing.
+        topic.send([record(50, row(50, 0, MARK)), topic.record("null")]).await;
+        catch_up(&cluster).await;
+        assert_eq!(
+            answer(&cluster, "SELECT kafka_offset FROM s_rejects ORDER BY 1").await,
+            ["300", "301"]
+        );
+        run(&cluster, &["DROP TABLE t CASCADE", "DROP TABLE s_rejects"]).await;
+    }
+}
