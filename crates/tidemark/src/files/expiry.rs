@@ -49,18 +49,36 @@ impl Expiry {
         }))
     }
 
+    /// In microseconds.
+    pub fn time_of(&self, row: &[u8]) -> Option<i64> {
+        instant(&unescape(cells(row).nth(self.column)?)?, self.zone)
+    }
+
     /// Whether a line of COPY's text will have expired after so long.
     pub fn covers(&self, row: &[u8], margin: Duration) -> bool {
-        let time = cells(row).nth(self.column).and_then(|it| instant(&unescape(it)?, self.zone));
+        let time = self.time_of(row);
         time.is_some_and(|time| time < self.cutoff.saturating_add(margin.as_micros() as i64))
     }
 }
 
+/// The rows that a keyed table has had: so many of the first, and all up to a time.
+#[derive(Clone, Copy, Default)]
+pub struct Known {
+    pub rows: i64,
+    pub until: Option<i64>,
+}
+
+impl Known {
+    pub fn behind(self, rows: i64) -> Self {
+        Self { rows: self.rows - rows, ..self }
+    }
+}
+
 /// Begins a transaction and copies rows in it. If the table refuses an expired key, it does so again
-/// without the expired ones among the first `known`, and returns their places.
+/// without the expired ones that are `known`, and returns their places.
 pub async fn copy_unexpired(
     (table, client, zone): (&Table, &Client, Zone),
-    (data, known): (Bytes, i64),
+    (data, known): (Bytes, Known),
     copy: impl AsyncFn(Bytes) -> Result<(), Error>,
 ) -> anyhow::Result<(Vec<usize>, Result<(), Error>)> {
     // COPY is prepared first, and a pooler must leave it on one connection.
@@ -68,7 +86,9 @@ pub async fn copy_unexpired(
     let (mut outcome, mut expired) = (copy(data.clone()).await, Vec::new());
     for margin in MARGINS.map(Duration::from_secs) {
         let refusal = outcome.as_ref().err().and_then(Error::as_db_error);
-        if known <= 0 || !refusal.is_some_and(|it| it.message().ends_with(EXPIRED_KEY)) {
+        if known.rows <= 0 && known.until.is_none()
+            || !refusal.is_some_and(|it| it.message().ends_with(EXPIRED_KEY))
+        {
             break;
         }
         client.batch_execute("ROLLBACK").await.map_err(explain)?;
@@ -76,7 +96,8 @@ pub async fn copy_unexpired(
         let mut rest = Vec::new();
         expired.clear();
         for (at, row) in data.split_inclusive(|byte| *byte == b'\n').enumerate() {
-            match (at as i64) < known && expiry.covers(row, margin) {
+            let is_known = (at as i64) < known.rows || expiry.time_of(row) <= known.until;
+            match is_known && expiry.covers(row, margin) {
                 true => expired.push(at),
                 false => rest.extend_from_slice(row),
             }

@@ -14,6 +14,7 @@ use std::io::{self, BufRead, BufReader};
 use itertools::Itertools;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
+use super::ages::Ages;
 use super::beginnings::Beginnings;
 use super::guesses::Guesses;
 use super::ledger::Record;
@@ -81,6 +82,8 @@ pub struct Fingerprint {
     pub runs: Runs,
     pub first_rows: Opening,
     pub guesses: Guesses,
+    /// Present for a keyed table with a retention.
+    pub ages: Option<Ages>,
     /// The same for the rows' values. That one has none.
     of_values: Option<Box<Self>>,
     /// The same as each format of `export` spells them, if some earlier load has recorded no values.
@@ -148,6 +151,7 @@ impl Fingerprint {
     pub fn add(&mut self, line: &[u8], values: &[u8]) {
         self.add_line(line);
         self.guesses.add(line, values);
+        self.ages.iter_mut().for_each(|it| it.add(line, values));
         if let Some(of_values) = &mut self.of_values {
             of_values.add_line(values);
             self.runs.add(self.first_rows.add(values), self.rows);
@@ -229,6 +233,7 @@ impl Fingerprint {
         if !table.is_keyed {
             words.extend(self.runs.word().into_iter().chain(self.first_rows.words()));
         }
+        words.extend(self.ages.as_ref().map(Ages::word));
         words.extend(unended.map(|it| it.word()));
         let firsts =
             self.first_row_hashes().chain(self.text.heads.iter().flat_map(|it| it.last().copied()));

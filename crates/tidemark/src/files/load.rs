@@ -22,9 +22,10 @@ use tokio::runtime::Runtime;
 use tokio_postgres::error::SqlState;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::ages::Ages;
 use super::beginnings::Beginnings;
 use super::dated::Pins;
-use super::expiry::copy_unexpired;
+use super::expiry::{Expiry, Known, copy_unexpired};
 use super::fingerprint::Fingerprint;
 use super::guesses::Guesses;
 use super::history::{self, Start};
@@ -86,6 +87,8 @@ struct Checked {
     pins: Pins,
     /// The number, counted from 0, and the line of the last row whose key has expired.
     last_expired: Option<(i64, u64)>,
+    /// The greatest time of such a row.
+    newest_expired: Option<i64>,
     notes: Vec<String>,
 }
 
@@ -104,8 +107,8 @@ struct Begun<'a> {
     digest: String,
     rows_saved: i64,
     rows_in_file: i64,
-    /// A keyed table has had so many of the first rows, and does without those that have expired.
-    known_rows: i64,
+    /// A keyed table does without those of these that have expired.
+    known: Known,
     remark: &'static str,
 }
 
@@ -151,7 +154,7 @@ pub fn run(args: Args, runtime: &Runtime) -> anyhow::Result<()> {
 
 impl Begun<'_> {
     fn finish(self) -> anyhow::Result<String> {
-        let Self { load, checked, digest, rows_saved, rows_in_file, known_rows, remark } = self;
+        let Self { load, checked, digest, rows_saved, rows_in_file, known, remark } = self;
         let table = &load.table.name;
         if rows_saved == rows_in_file && remark.is_empty() {
             return Ok(format!(
@@ -160,7 +163,7 @@ impl Begun<'_> {
             ));
         }
         let load = Load { table: &checked.pins.applied_to(load.table), ..load };
-        let loaded = load.save(&digest, (rows_saved, known_rows), &checked);
+        let loaded = load.save(&digest, (rows_saved, known), &checked);
         let (loaded, expired) =
             loaded.context("stopped; run it again, without --again, to go on")?;
         // The replaced rows may be among the expired ones.
@@ -203,6 +206,11 @@ impl<'a> Load<'a> {
         let mut earlier = self.earlier_loads()?;
         let mut own = Fingerprint::of(self.input.open()?, &earlier)?;
         own.guesses = Guesses::new(self.table, &earlier);
+        if self.table.is_keyed {
+            let expiry = Expiry::of(self.table, &self.session.client, self.options.time_zone);
+            // A role that is not shown the retention loads all the same.
+            own.ages = self.runtime.block_on(expiry).ok().flatten().map(Ages::new);
+        }
         let checked = self.check(&mut own, &earlier, again)?;
         for note in &checked.notes {
             warn(format_args!("{}: {note}", self.input.path.display()));
@@ -219,11 +227,14 @@ impl<'a> Load<'a> {
         let mut prints = Prints { table: self.table, own, former: HashMap::new() };
         let (table, may_double) = (&self.table.name, !again && !self.table.is_keyed);
         let (mut compared, ledger) = (HashSet::new(), self.ledger());
+        let until = prints.own.ages.as_ref().filter(|_| checked.last_expired.is_some());
+        let until = until.and_then(|it| it.saved_until(&earlier));
         if let Some((row, line)) = checked.last_expired {
             self.compare(&mut prints, &earlier, &mut compared)?;
             let unit = self.options.unit_of(self.input.path);
             ensure!(
-                row < prints.saved_rows(&earlier),
+                row < prints.saved_rows(&earlier)
+                    || until.is_some() && checked.newest_expired <= until,
                 "{unit} {line}: a row for \"{table}\" {EXPIRED_KEY}"
             );
         }
@@ -238,7 +249,7 @@ impl<'a> Load<'a> {
                         digest: own.digest.clone(),
                         rows_saved: own.rows_saved,
                         rows_in_file,
-                        known_rows: prints.saved_rows(&earlier),
+                        known: Known { rows: prints.saved_rows(&earlier), until },
                         remark: "",
                     }));
                 }
@@ -250,7 +261,7 @@ impl<'a> Load<'a> {
             let unended = earlier.iter().filter(is_own).filter(|it| Unended::of(it).is_some());
             self.compare(&mut prints, &unended.cloned().collect_vec(), &mut compared)?;
         }
-        let known_rows = if again { 0 } else { prints.saved_rows(&earlier) };
+        let known = Known { rows: if again { 0 } else { prints.saved_rows(&earlier) }, until };
         let (rows_saved, remark) = loop {
             if may_double {
                 self.compare(&mut prints, &earlier, &mut compared)?;
@@ -347,15 +358,7 @@ impl<'a> Load<'a> {
             self.runtime.block_on(ledger.forget_values(shorter))?;
         }
         let digest = new.digest;
-        Ok(Some(Begun {
-            load: self,
-            checked,
-            digest,
-            rows_saved,
-            rows_in_file,
-            known_rows,
-            remark,
-        }))
+        Ok(Some(Begun { load: self, checked, digest, rows_saved, rows_in_file, known, remark }))
     }
 
     /// Reads the file under the columns of the loads that are not yet `compared`, and compares it
@@ -542,14 +545,16 @@ impl<'a> Load<'a> {
         })
     }
 
-    /// Among as many rows as an earlier load has saved, an expired key is only noted.
+    /// An expired key that an earlier load may have saved is only noted.
     fn check(
         &self,
         print: &mut Fingerprint,
         earlier: &[Record],
         again: bool,
     ) -> anyhow::Result<Checked> {
-        let known = earlier.iter().map(|it| it.rows_saved).max().filter(|_| !again).unwrap_or(0);
+        let rows = earlier.iter().map(|it| it.rows_saved).max().filter(|_| !again).unwrap_or(0);
+        let known = Known { rows, until: (rows > 0).then_some(i64::MAX) };
+        let mut newest_expired = None;
         let (mut chunks, mut last_expired, mut last_row) = (Vec::new(), None, Vec::new());
         let findings = self.read(Pass::Checking, async |mut chunk| {
             let start = print.rows;
@@ -561,7 +566,13 @@ impl<'a> Load<'a> {
             let (unit, last_line) = (self.options.unit_of(self.input.path), lines[lines.len() - 1]);
             let long_row = long_rows::last_of(&data).map(long_rows::check_length);
             let long_row = long_row.transpose().with_context(|| format!("{unit} {last_line}"))?;
-            let (expired, copied) = self.begin_copy(data.into(), known - start).await?;
+            let data = Bytes::from(data);
+            let (expired, copied) = self.begin_copy(data.clone(), known.behind(start)).await?;
+            if let Some(ages) = print.ages.as_ref().filter(|_| !expired.is_empty()) {
+                let rows = data.split_inclusive(|it| *it == b'\n').collect_vec();
+                let times = expired.iter().filter_map(|at| ages.expiry.time_of(rows[*at]));
+                newest_expired = newest_expired.max(times.max());
+            }
             last_expired =
                 expired.last().map(|&at| (start + at as i64, lines[at])).or(last_expired);
             if let Err(error) = copied.map_err(explain) {
@@ -609,7 +620,16 @@ impl<'a> Load<'a> {
         }
         let (replaced, notes) = (findings.replaced_rows, findings.notes);
         let pins = Pins::of(self.table, &findings.defaulted);
-        Ok(Checked { chunks, replaced, unended, open_key, pins, last_expired, notes })
+        Ok(Checked {
+            chunks,
+            replaced,
+            unended,
+            open_key,
+            pins,
+            last_expired,
+            newest_expired,
+            notes,
+        })
     }
 
     /// Reads the rows that were checked. Those that have been appended since are left out.
@@ -636,7 +656,7 @@ impl<'a> Load<'a> {
     fn save(
         &self,
         digest: &str,
-        (mut saved, known): (i64, i64),
+        (mut saved, known): (i64, Known),
         checked: &Checked,
     ) -> anyhow::Result<(i64, i64)> {
         let (mut start, mut loaded, mut expired) = (0, 0, 0);
@@ -653,7 +673,7 @@ impl<'a> Load<'a> {
                     }
                     _ => None,
                 };
-                let (left_out, copied) = self.begin_copy(data.clone(), known - start).await?;
+                let (left_out, copied) = self.begin_copy(data.clone(), known.behind(start)).await?;
                 copied.map_err(explain)?;
                 if let Some(sealed) = replaced {
                     self.ledger().keep_replaced(digest, sealed).await.map_err(ledger::explain)?;
@@ -686,7 +706,7 @@ impl<'a> Load<'a> {
     async fn begin_copy(
         &self,
         data: Bytes,
-        known: i64,
+        known: Known,
     ) -> anyhow::Result<(Vec<usize>, Result<(), tokio_postgres::Error>)> {
         let target = (self.table, &self.session.client, self.options.time_zone);
         copy_unexpired(target, (data, known), async |data| self.copy(data).await).await

@@ -12,6 +12,7 @@
 //! | `writers`, `unended`, `replaced` | a last line that may be half-written, and the row that it replaces |
 //! | `local_times`, `in_order` | times that clocks repeat or skip |
 //! | `keys`, `dated` | rows that replace one another, or would on the same day |
+//! | `ages` | which of a keyed file's oldest rows have been saved before |
 //! | `long_rows` | rows that are too long for COPY |
 //! | `spelling` | numbers and dates as spreadsheets write them |
 //! | `values` | rows with one spelling for each value |
@@ -21,6 +22,7 @@
 //! | `session`, `table`, `defaults`, `expiry` | the connection, and the table that is loaded |
 //! | `export` | a query's result as a file |
 
+mod ages;
 mod beginnings;
 mod columnar;
 mod dated;

@@ -272,3 +272,40 @@ async fn a_file_is_known_though_an_alter_changes_how_its_fields_are_read() {
         assert!(said.as_ref().is_ok_and(|it| it.contains("already")), "{of}, {change}: {said:?}");
     }
 }
+
+#[tokio::test]
+async fn a_keyed_file_with_expired_rows_may_be_corrected_in_its_others() {
+    let columns = "meter int, ts timestamptz, n int, PRIMARY KEY (meter, ts)";
+    let desk = Desk::start(&format!(
+        "CREATE TABLE t ({columns}) WITH (time_column = 'ts', retention = '20 seconds')"
+    ))
+    .await;
+    // The last hundred are about to expire.
+    let time = "now() + greatest(100 - n, 0) * interval '1 hour' - n * interval '1 millisecond'";
+    let times =
+        desk.rows(&format!("SELECT {time} FROM generate_series(0, 199) n ORDER BY n")).await;
+    // Each edit gives a meter's row at one of those times another value.
+    let load = |meters: &[i32], edits: &[(i32, usize)]| {
+        let line =
+            |(meter, at)| format!("{meter},{},{}", times[at], edits.contains(&(meter, at)) as i32);
+        desk.load_lines(
+            "a.csv",
+            "meter,ts,n",
+            itertools::iproduct!(meters.iter().copied(), 0..200).map(line),
+        )
+    };
+    load(&[1, 2], &[]).unwrap();
+    let totals = async || desk.rows("SELECT count(*), sum(n) FROM t").await.concat();
+    eventually("rows expire", async || (totals().await == "200 0").then_some(())).await;
+    for (meters, edits) in [([1, 2], &[(1, 0)][..]), ([2, 1], &[(1, 90), (2, 3)]), ([1, 2], &[])] {
+        assert!(load(&meters, edits).unwrap().contains("200 more had already expired"));
+        assert_eq!(totals().await, format!("200 {}", edits.len()));
+    }
+    // These have expired rows that were never saved.
+    for (meters, edits) in
+        [(&[1, 2][..], &[(1, 100)][..]), (&[1, 2], &[(2, 199)]), (&[1, 2, 3], &[])]
+    {
+        assert!(load(meters, edits).unwrap_err().contains("older than its retention"));
+    }
+    assert_eq!(totals().await, "200 0");
+}
