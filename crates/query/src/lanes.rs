@@ -25,10 +25,10 @@ use datafusion::prelude::SessionConfig;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidemark_base::env::STACK_BYTES;
-use tidemark_base::{Result, Stop};
+use tidemark_base::{Code, Error, Result, Stop};
 use tidemark_catalog::Kind;
 use tidemark_node::{Node, Snapshot};
-use tidemark_sql::{counted_set, error, ordered_set};
+use tidemark_sql::{counted_set, error, evaluate_constant, external, ordered_set};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
@@ -370,7 +370,9 @@ impl Context {
             let plan = hiding::measure_ranges(metering::meter_repeats(plan)?)?;
             let plan = stopping::guard_conditions(hiding::short_circuits(plan)?)?;
             let plan = hiding::name_join_keys(plan)?;
-            let physical = state.query_planner().create_physical_plan(&plan, state).await?;
+            let physical = state.query_planner().create_physical_plan(&plan, state).await;
+            let physical =
+                physical.map_err(|refusal| error_of_bound(&plan).map_or(refusal, external))?;
             let physical = metering::meter_operators(
                 stopping::guard_operators(physical)?,
                 task,
@@ -399,4 +401,16 @@ fn lower_priority(niceness: i32) {
         // SAFETY: the call takes plain integers and touches no memory. Zero names this thread.
         unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, niceness) };
     }
+}
+
+/// Why a limit, or the length of a series, has not become a constant. DataFusion calls that unsupported.
+fn error_of_bound(plan: &LogicalPlan) -> Option<Error> {
+    let mut errors = Vec::new();
+    crate::tables::visit(plan, |node| {
+        if let LogicalPlan::Limit(limit) = node {
+            let bounds = limit.skip.iter().chain(&limit.fetch);
+            errors.extend(bounds.filter_map(|bound| evaluate_constant(bound).err()));
+        }
+    });
+    errors.into_iter().find(|error| error.code != Code::INTERNAL)
 }

@@ -208,3 +208,19 @@ async fn a_range_over_keys_that_cannot_be_null_needs_no_memory_for_all_rows() {
         sum(v) OVER (ORDER BY id RANGE BETWEEN 5 PRECEDING AND 1 PRECEDING) s FROM big) x";
     assert_eq!(rows(&client, sql).await.unwrap(), ["485 384"]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_limit_that_fails_on_its_parameter_gives_that_error() {
+    let cluster = Cluster::start(&[]).await;
+    let client = cluster.connect(0).await;
+    client.batch_execute("CREATE TABLE t AS SELECT generate_series(1, 9) AS n").await.unwrap();
+    for sql in [
+        "SELECT 1 LIMIT 1 / $1",
+        "SELECT n FROM t ORDER BY n LIMIT 2 OFFSET 1 / $1",
+        "SELECT * FROM t, generate_series(1, 1 / $1)",
+    ] {
+        let error = client.query(sql, &[&0]).await.unwrap_err();
+        assert_eq!(error.code(), Some(&SqlState::DIVISION_BY_ZERO), "{sql}: {error:?}");
+        client.query(sql, &[&1]).await.unwrap();
+    }
+}
