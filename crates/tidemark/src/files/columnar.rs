@@ -68,7 +68,8 @@ pub fn read(file: File, source: &mut Source) -> anyhow::Result<()> {
     let described = ArrowReaderMetadata::load(&file, Default::default())?;
     let (table, skips_extra) = (source.table, source.options.skip_extra_columns);
     let fields = described.schema().fields();
-    let places = fields.iter().map(|field| table.place(field.name(), skips_extra));
+    let names = fields.iter().map(|field| field.name());
+    let places = names.clone().map(|name| table.place((name, names.clone()), skips_extra));
     let places: Vec<_> = places.collect::<anyhow::Result<_>>()?;
     source.take_header(&places)?;
     if let Some(name) = unstored_index(described.metadata()) {

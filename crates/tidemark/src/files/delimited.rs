@@ -178,12 +178,13 @@ fn read_header(
     has_times: bool,
     source: &mut Source,
 ) -> anyhow::Result<Vec<Target>> {
+    let names = || header.fields().map(|it| String::from_utf8_lossy(it.bytes.trim_ascii()));
     let target = |name: Field| {
         let name = utf8(name.bytes)?;
         let is_exact = source.table.columns.iter().any(|column| column.name == name);
         Ok(match if is_exact { name } else { name.trim() } {
             "" if !source.options.skip_extra_columns => Target::Unnamed,
-            name => match source.table.place(name, source.options.skip_extra_columns)? {
+            name => match source.table.place((name, names()), source.options.skip_extra_columns)? {
                 Some(column) => Target::Column(column),
                 None => Target::Skipped,
             },

@@ -41,8 +41,9 @@ fn read_object(
         anyhow!("each line must hold one JSON object: {cause}, near {near:?}")
     })?;
     let mut places = Vec::with_capacity(members.0.len());
-    for (key, value) in members.0 {
-        let place = source.table.place(&key, source.options.skip_extra_columns)?;
+    for &(ref key, value) in &members.0 {
+        let names = members.0.iter().map(|it| &it.0);
+        let place = source.table.place((key, names), source.options.skip_extra_columns)?;
         places.push(place);
         let Some(place) = place else { continue };
         let column = &source.table.columns[place];

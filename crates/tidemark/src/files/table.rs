@@ -28,6 +28,8 @@ pub struct Column {
     /// It outlasts renames and changes of type. A dropped column has 0.
     pub id: i32,
     pub name: String,
+    /// Those that it had at earlier loads.
+    pub former_names: Vec<String>,
     pub kind: Kind,
     pub data_type: Option<ColumnType>,
     /// The digits of a second that it rounds to.
@@ -178,13 +180,29 @@ impl Table {
     }
 
     pub fn column(&self, name: &str) -> Option<usize> {
+        self.present_column(name).or_else(|| self.renamed_column(name))
+    }
+
+    fn renamed_column(&self, name: &str) -> Option<usize> {
+        let all = self.columns.iter().enumerate();
+        let all = all.flat_map(|(at, it)| it.former_names.iter().map(move |own| (at, &**own)));
+        let mut all = all.filter(|it| numbers_in(it.1).eq(numbers_in(name)));
+        Some(all.nth(find_alike(all.clone().map(|it| it.1), name)?)?.0)
+    }
+
+    fn present_column(&self, name: &str) -> Option<usize> {
         let found = find_alike(self.columns.iter().map(|column| &*column.name), name);
         found.filter(|at| !self.columns[*at].name.is_empty())
     }
 
     /// The column that a name in a file fills, or `None` if its values are to be left out.
-    pub fn place(&self, name: &str, skips_extra: bool) -> anyhow::Result<Option<usize>> {
-        let found = self.column(name);
+    /// `names` are all the fields' names, of which a column's present one comes before a former one.
+    pub fn place(
+        &self,
+        (name, mut names): (&str, impl Iterator<Item = impl AsRef<str>>),
+        skips_extra: bool,
+    ) -> anyhow::Result<Option<usize>> {
+        let found = self.present_column(name);
         if let Some(Column { name: own, .. }) = found.map(|at| &self.columns[at]) {
             ensure!(
                 numbers_in(own).eq(numbers_in(name)),
@@ -192,7 +210,8 @@ impl Table {
                  rename one of them"
             );
         }
-        match found {
+        let is_free = |at: &usize| names.all(|it| self.present_column(it.as_ref()) != Some(*at));
+        match found.or_else(|| self.renamed_column(name).filter(is_free)) {
             None if skips_extra => Ok(None),
             found => found.map(Some).with_context(|| {
                 let names: Vec<_> = self.columns.iter().map(|column| &column.name[..]).collect();

@@ -247,3 +247,33 @@ async fn a_load_by_the_first_release_is_known_though_a_file_fills_columns_that_c
         assert_eq!(desk.rows(COUNTS).await, ["200 200"]);
     }
 }
+
+#[tokio::test]
+async fn a_field_goes_on_filling_a_column_that_is_renamed() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    for (key, format) in iproduct!(["", "PRIMARY KEY"], ["csv", "jsonl", "parquet"]) {
+        desk.rows(&format!("DROP TABLE t; CREATE TABLE t (n int {key}, kw int)")).await;
+        let load = |n: i32, fields: &str| {
+            let name = format!("{n}.{format}");
+            desk.run(&["export", &format!("SELECT {n} AS n, {fields}, 0 AS extra"), &name])
+                .unwrap();
+            desk.run(&["load", "t", &name, "--skip-extra-columns"]).unwrap();
+        };
+        load(1, "1 AS kw");
+        desk.rows("ALTER TABLE t RENAME kw TO kw2").await;
+        load(1, "1 AS kw");
+        load(2, "2 AS \"KW\"");
+        load(3, "0 AS kw, 3 AS kw2");
+        desk.rows("ALTER TABLE t RENAME kw2 TO power").await;
+        load(1, "1 AS kw");
+        load(4, "4 AS kw2");
+        // A name means the column that has had it last.
+        desk.rows("ALTER TABLE t ADD kw int").await;
+        load(5, "0 AS kw, 5 AS power");
+        desk.rows("ALTER TABLE t DROP kw").await;
+        load(6, "0 AS kw");
+        let expected = ["1 1", "2 2", "3 3", "4 4", "5 5", "6 -1"];
+        let rows = desk.rows("SELECT n, coalesce(power, -1) FROM t ORDER BY n").await;
+        assert_eq!(rows, expected, "{key} {format}");
+    }
+}
