@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_base::{Code, CohortId, Error, RelationId, Result, release};
 
-use crate::{Catalog, Kind, Purpose, Standing};
+use crate::{Catalog, Kind, Purpose, Relation, Standing};
 
 const TO_TRUNCATE_ANYWAY: &str =
     "to truncate all the same, end the statement with WITH (forget_expired)";
@@ -260,7 +260,41 @@ impl Catalog {
         }
         let named = self.unfilled.get(&statement).and_then(Purpose::replaces);
         self.check_replacement(&(replaced & &named.into_iter().collect()), expired)?;
-        self.losses(replaced, &BTreeSet::new(), expired).first().map_or(Ok(()), |loss| {
+        self.check_no_new_history(replaced, expired)
+    }
+
+    /// The same if a view is the first of a statement with `forget_expired`, which takes only the history
+    /// of readers that cannot be rewired. It fails only where a new statement would rewire more of them.
+    fn check_forgetful_replacement(&self, view: RelationId, expired: &Expired) -> Result<()> {
+        let Some(&Purpose::Create { statement, replaces: Some(old) }) = self.unfilled.get(&view)
+        else {
+            return Ok(());
+        };
+        let [old, new] = [old, view].map(|id| &self.relations[&id]);
+        if release::replays_before(5)
+            || statement != view
+            || self.must_keep_history(view)
+            || old.columns != new.columns
+        {
+            return Ok(());
+        }
+        // What an earlier release's view may owe counts only for a fill, and not for such a statement.
+        let mut expired = expired.clone();
+        let is_exact = |it: &Relation| !it.has_clock() || it.keeps_what_it_owes();
+        expired
+            .sources
+            .retain(|(_, source)| self.relations.get(source).is_some_and(|it| is_exact(it)));
+        let affected = self.with_dependents([old.id].into());
+        let staying = self.readers_to_rewire(old, new, &affected, &expired).unwrap_or_default();
+        self.check_no_new_history(&(&staying & &self.replaced_by(view)), &expired)
+    }
+
+    fn check_no_new_history(
+        &self,
+        readers: &BTreeSet<RelationId>,
+        expired: &Expired,
+    ) -> Result<()> {
+        self.losses(readers, &BTreeSet::new(), expired).first().map_or(Ok(()), |loss| {
             let name = &self.relations[&loss.source].name;
             Err(Code::RETRY.error(format!("rows of {name} have expired during the replacement")))
         })
@@ -288,6 +322,13 @@ impl Catalog {
         expired: &Expired,
     ) -> bool {
         let mut has_failed = false;
+        for &id in views {
+            if let Err(retry) = self.check_forgetful_replacement(id, expired) {
+                self.note_failure(id, retry);
+                self.withdraw(id);
+                has_failed = true;
+            }
+        }
         for id in self.keeps_history.clone() {
             let loses_nothing = || self.forbidden_losses(expired).is_empty();
             let outcome = match self.truncating.contains(&id) {

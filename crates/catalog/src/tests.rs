@@ -510,7 +510,9 @@ impl Script {
 
 #[test]
 fn a_replacement_whose_reader_gains_history_before_its_fill_is_to_be_run_again() {
-    for (entry, code) in [(4, Code::WRONG_STATE), (5, Code::RETRY)] {
+    for (entry, forgets_expired, code) in
+        [(4, false, Code::WRONG_STATE), (5, false, Code::RETRY), (5, true, Code::RETRY)]
+    {
         let mut script = Script::new();
         script.create_expiring("s");
         script.create("a", &["t"], Refill::Dear);
@@ -519,8 +521,7 @@ fn a_replacement_whose_reader_gains_history_before_its_fill_is_to_be_run_again()
         let home = script.0.home(b).unwrap();
         let history = Expired { sources: [(home, script.id("s"))].into(), ..Expired::default() };
         let view = script.view("a", &["u"]);
-        let replace =
-            || Change::Redefine { view: view.clone(), same_as: None, forgets_expired: false };
+        let replace = || Change::Redefine { view: view.clone(), same_as: None, forgets_expired };
         let start = |it: &mut Catalog| it.start_fill(Timestamp(0), &[], |_| Refill::Dear, &history);
 
         script.alter(replace()).unwrap();
@@ -533,6 +534,27 @@ fn a_replacement_whose_reader_gains_history_before_its_fill_is_to_be_run_again()
         script.0.finish_fill(cohort, Timestamp(0));
         assert_ne!(script.id("a"), a);
         assert_eq!((script.id("b"), script.0.home(b)), (b, Some(home)));
+    }
+}
+
+#[test]
+fn a_replacement_that_forgets_history_goes_on_where_no_other_try_would_keep_its_readers() {
+    let mut script = Script::new();
+    script.create_expiring("s");
+    script.create("a", &["s"], Refill::Dear);
+    script.create("b", &["a", "s"], Refill::Dear);
+    let of = |name| (script.0.home(script.id(name)).unwrap(), script.id("s"));
+    let alike = script.view("a", &["u"]);
+    let kept = Relation {
+        time_column: Some(0),
+        retention: Some(std::time::Duration::MAX.into()),
+        ..alike.clone()
+    };
+    for (view, sources) in [(alike, [of("a")].into()), (kept, [of("a"), of("b")].into())] {
+        let replace = Change::Redefine { view, same_as: None, forgets_expired: true };
+        let (mut next, history) =
+            (script.0.altered(replace).unwrap(), Expired { sources, ..Expired::default() });
+        assert!(next.start_fill(Timestamp(0), &[], |_| Refill::Dear, &history).is_some());
     }
 }
 
