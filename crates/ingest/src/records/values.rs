@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::fmt::Write;
 
-use arrow::temporal_conversions::timestamp_us_to_datetime;
+use arrow::temporal_conversions::{timestamp_ns_to_datetime, timestamp_us_to_datetime};
 use bytes::{BufMut, BytesMut};
 use serde_json::value::RawValue;
 use tidemark_base::{Code, Result};
@@ -155,7 +155,10 @@ impl Sent<'_> {
             Self::Double(own) if own.is_finite() => serde_json::to_writer(out.writer(), &own),
             Self::Text(ref own) => serde_json::to_writer(out.writer(), own),
             Self::Time(clock @ (Clock::Instant(unit) | Clock::Local(unit)), count)
-                if let Some(time) = micros(count, unit).ok().and_then(timestamp_us_to_datetime) =>
+                if let Some(time) = match unit {
+                    TimeUnit::Nanosecond => timestamp_ns_to_datetime(count),
+                    _ => micros(count, unit).ok().and_then(timestamp_us_to_datetime),
+                } =>
             {
                 let zone = if clock == Clock::Instant(unit) { "Z" } else { "" };
                 return write!(out, "\"{time:?}{zone}\"").map_err(malformed);

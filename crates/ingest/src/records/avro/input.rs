@@ -1,5 +1,11 @@
 //! Avro's binary encoding.
 
+use std::sync::Arc;
+
+use arrow::array::{Array, Float32Array, Float64Array};
+use arrow::datatypes::Field;
+use arrow::json::writer::make_encoder;
+use arrow::temporal_conversions::time64us_to_time;
 use bytes::{BufMut, BytesMut};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::ColumnType;
@@ -7,7 +13,7 @@ use tidemark_sql::value::{MICROS_PER_SECOND, micros_of, utf8};
 
 use super::schema::{Form, Schema};
 use crate::records::connect::{Logical, scaled, zoneless};
-use crate::records::values::{Clock, Elements, Sent, is_text};
+use crate::records::values::{Clock, Elements, Sent, is_text, micros};
 use crate::records::{Reading, TimeUnit, malformed, too_long};
 
 const MAX_DEPTH: usize = 100;
@@ -51,6 +57,27 @@ pub fn with_rounding_of<'a>(reading: &Reading, sent: Sent<'a>, to: ColumnType) -
     Sent::Time(clock, nanos.div_euclid(PER_SECOND) * MICROS_PER_SECOND + fraction)
 }
 
+/// A part of a document as a source of format 4 spells it, which is as Arrow does.
+fn spelled_as_in_format_4(sent: Sent) -> Result<Sent> {
+    // In this range all spell a number alike.
+    let is_extreme =
+        |it: f64| it.is_normal() && !(1e-4..1e7).contains(&it.abs()) || it.is_subnormal();
+    let number: &dyn Array = match sent {
+        Sent::Real(own) if is_extreme(own.into()) => &Float32Array::from(vec![own]),
+        Sent::Double(own) if is_extreme(own) => &Float64Array::from(vec![own]),
+        Sent::Time(Clock::Span(unit), count)
+            if let Some(time) = time64us_to_time(micros(count, unit)?) =>
+        {
+            return Ok(Sent::Text(time.to_string().into()));
+        }
+        _ => return Ok(sent),
+    };
+    let field = Arc::new(Field::new("", number.data_type().clone(), false));
+    let (options, mut text) = Default::default();
+    make_encoder(&field, number, &options).map_err(malformed)?.encode(0, &mut text);
+    Ok(Sent::Number(utf8(&text)?.to_owned().into()))
+}
+
 impl<'a> Input<'a> {
     pub fn new(schema: &'a Schema, rest: &'a [u8]) -> Self {
         Self {
@@ -85,6 +112,16 @@ impl<'a> Input<'a> {
                 Sent::Integer(count)
             }
             sent => sent,
+        }
+    }
+
+    /// The same for a part of a nested value.
+    fn part_taken(&self, sent: Sent<'a>, of: usize, to: ColumnType) -> Result<Sent<'a>> {
+        match self.taken(sent, of, to) {
+            sent if !self.is_strict && (is_text(to) || to.is_json()) => {
+                spelled_as_in_format_4(sent)
+            }
+            sent => Ok(sent),
         }
     }
 
@@ -211,7 +248,7 @@ impl<'a> Input<'a> {
             let sent =
                 if takes_hex { own.nested(of, max_bytes)? } else { own.read(of, max_bytes)? };
             array.push(
-                with_rounding_of(reading, own.taken(sent, of, array.of()), array.of()),
+                with_rounding_of(reading, own.part_taken(sent, of, array.of())?, array.of()),
                 reading,
             )?;
             (array.bytes() <= max_bytes).then_some(()).ok_or_else(|| too_long(max_bytes))
@@ -296,7 +333,7 @@ impl<'a> Input<'a> {
                 own.put_json(of, max_bytes, out)
             };
         match (self.scalar(of)?, &schema[of].form) {
-            (Some(sent), _) => self.taken(sent, of, ColumnType::Jsonb).put_json(out)?,
+            (Some(sent), _) => self.part_taken(sent, of, ColumnType::Jsonb)?.put_json(out)?,
             (_, Form::Bytes | Form::Fixed(_)) => self.nested(of, max_bytes)?.put_json(out)?,
             (_, Form::Array(item)) => {
                 out.put_u8(b'[');
