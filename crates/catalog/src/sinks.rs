@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tidemark_base::release::replays_before;
 use tidemark_base::{Code, Error, RelationId, Result};
 
 use crate::sources::needs_cascade;
@@ -66,12 +67,26 @@ impl Catalog {
     ) -> Result<()> {
         let is_doomed =
             |sink: &&Arc<Sink>| self.find(&sink.view).is_ok_and(|it| ids.contains(&it.id));
-        for sink in Vec::from_iter(self.sinks.values().filter(is_doomed).cloned()) {
+        let doomed = Vec::from_iter(self.sinks.values().filter(is_doomed).cloned());
+        doomed.iter().for_each(|sink| self.note_last_owner(&sink.view));
+        for sink in doomed {
             if !cascade {
                 return Err(needs_cascade(&sink.view, "sink", &sink.name));
             }
             self.sinks.remove(&sink.name);
         }
         Ok(())
+    }
+
+    /// Takes back the sinks that a transaction has dropped since `before` with a relation that it
+    /// has made again. That is how tools replace one.
+    pub(crate) fn keep_sinks_of_names_made_again(&mut self, before: &Self) {
+        for (name, sink) in before.sinks.iter().filter(|_| !replays_before(5)) {
+            if self.find_even_pending(&sink.view).is_ok_and(|it| it.check_followable().is_ok())
+                && self.has_passed_on(&sink.view, before)
+            {
+                self.sinks.entry(name.clone()).or_insert_with(|| sink.clone());
+            }
+        }
     }
 }

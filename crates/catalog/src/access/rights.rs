@@ -67,15 +67,26 @@ impl Catalog {
         }
         if let Some(owner) = self.access.grants.get(&old.name).map(|it| it.owner) {
             self.check_may_publish(name, owner)?;
-            let mut owners = self.access.last_owners.clone();
-            owners.insert(old.name.clone(), owner);
-            owners.retain(|name, _| self.is_kept_for_sink(name));
-            Arc::make_mut(&mut self.access).last_owners = owners;
+            self.note_last_owner(&old.name);
         }
         let (since, all) = (self.last_relation.next(), &mut Arc::make_mut(&mut self.access).grants);
         let grants = all.remove(&old.name).map(|it| Grants { since, renamed: Some(old.id), ..it });
         all.extend(grants.map(|grants| (name.into(), grants)));
         Ok(())
+    }
+
+    /// For a name that a relation is about to lose.
+    pub(crate) fn note_last_owner(&mut self, name: &str) {
+        let mut owners = self.access.last_owners.clone();
+        owners.extend(self.access.grants.get(name).map(|it| (name.into(), it.owner)));
+        owners.retain(|name, _| self.is_kept_for_sink(name));
+        Arc::make_mut(&mut self.access).last_owners = owners;
+    }
+
+    /// Whether a name's owner has the rights of the one that it had before.
+    pub(crate) fn has_passed_on(&self, name: &str, before: &Self) -> bool {
+        let both = self.access.grants.get(name).zip(before.access.grants.get(name));
+        both.is_some_and(|(new, old)| Rights::of(self, new.owner).includes(old.owner))
     }
 
     fn is_kept_for_sink(&self, name: &str) -> bool {

@@ -1,8 +1,10 @@
 //! The tables that a source or sink names, and who may have them.
 
+use serde_json::json;
 use tokio_postgres::Client;
 
 use crate::broker::{BROKER, Topic, variable};
+use crate::sinks::Mirror;
 use crate::*;
 
 async fn address() -> (Topic, String) {
@@ -86,4 +88,33 @@ async fn the_name_that_a_sink_follows_is_kept_for_its_owner() {
     expect(&ann, &[(create, ""), ("ALTER TABLE v RENAME TO older", "")]).await;
     run(&cluster, &["DROP SINK k"]).await;
     expect(&bo, &[(create, "")]).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_sink_outlasts_a_transaction_that_drops_its_view_and_makes_it_again() {
+    let _broker = BROKER.read().await;
+    let (cluster, topic) = (one_node().await, Topic::new(1).await);
+    let (ann, admin) = (analyst(&cluster, "ann").await, cluster.connect(0).await);
+    let view = |n| format!("CREATE MATERIALIZED VIEW v AS SELECT sum(n) + {n} AS n FROM t");
+    let again = |n| format!("DROP MATERIALIZED VIEW v CASCADE; {}", view(n));
+    expect(
+        &ann,
+        &[("CREATE TABLE t (n int)", ""), ("INSERT INTO t VALUES (1)", ""), (&view(0), "")],
+    )
+    .await;
+    run(&cluster, &[&topic.sink()]).await;
+    let mut mirror = Mirror::of(&topic).await;
+    mirror.await_row(json!({"n": 1})).await;
+    for (client, n) in [(&ann, 10), (&admin, 20)] {
+        expect(client, &[(&again(n), "")]).await;
+        mirror.await_row(json!({"n": n + 1})).await;
+    }
+    // The view is no longer hers, though she can drop it with her table.
+    let taken = "DROP TABLE t CASCADE; CREATE TABLE v (n int PRIMARY KEY)";
+    expect(&ann, &[(taken, "42501"), ("INSERT INTO t VALUES (1)", "")]).await;
+    mirror.await_row(json!({"n": 22})).await;
+    let plain = "DROP MATERIALIZED VIEW v CASCADE; CREATE VIEW v AS SELECT 1";
+    expect(&admin, &[("DROP MATERIALIZED VIEW v", "2BP01"), (plain, "")]).await;
+    assert!(answer(&cluster, "SELECT name FROM system.sinks").await.is_empty());
 }
