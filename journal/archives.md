@@ -126,3 +126,13 @@ A small archive of format 2, `keeping/format-2-heirs.tar.zst`, has two changed v
 `keeping/format-4.tar.zst` is of a new cluster that has split its regions and partitions. It has altered columns, an erased key, schemas, a plain view, a role's limits, a keyed table with a retention,
 an `ASOF JOIN`, cold objects, each new type, an open temporary table, and a second backup that shares files with the first. It has no source or sink, since opening it would call a broker, and no spool under way.
 `keeping/format-4-upgraded.tar.zst` is the archive of format 3 as an upgrade leaves it.
+
+`keeping/format-5.tar.zst` has what that of format 4 has, in a cluster that was recovered and then accepted as a copy. It adds errors and a backlog that a split has divided, eleven views that format 5 plans in a new way,
+held rows of a stream, a keyed table and a view, a `now()` filter that goes by its view's clock, a view that began under a hold, an heir's extremes, a reader that shares its source's operators,
+a key's name, a view whose owner an administrator chose, a write's name that has lapsed, the records of loads across an `ALTER TABLE`, and a table that was restored by itself.
+`keeping/format-5-upgraded.tar.zst` is the archive of format 4 as a finished upgrade leaves it.
+`keeping/format-5-under-way.tar.zst` has a spool that is being applied, a source of a compacted topic, one that has stopped after an `ACCEPT`, and a sink whose name is kept for its last owner. One of its tests leaves the stamps in place, and accepts the copy.
+
+A source cannot be paused, so opening that archive calls its brokers' address. That is one of the archives' own loopback addresses: the writer passes it on to a throwaway Kafka, and the tests hang up there.
+So they compare the sources' offsets, options and stop, but no source or sink goes on from them. Only the list of types holds the rest of what a source keeps.
+No archive of format 5 has rows that wait after an operator, an `unnest` that has paused within a row, an error's retraction on its way, a split or fill under way, a lapsed hold, or a cold store that was given up.

@@ -24,6 +24,7 @@ const HTTP_PORT: u16 = 18433;
 const SECRET: &str = "the secret of a test's cluster";
 const PASSWORD: &str = "test";
 const USUAL_FLAGS: &[&str] = &["--memory=512MiB"];
+const COPY_FLAGS: &[&str] = &[USUAL_FLAGS[0], "--accept-copy"];
 const EXPIRY_TIME: Duration = Duration::from_secs(20);
 
 /// Three nodes at the fixed addresses.
@@ -68,21 +69,40 @@ fn spawn_one(dir: &Path, host: &str, flags: &[&str]) -> Process {
     )
 }
 
-fn spawn(dir: &Path) -> Vec<Process> {
-    HOSTS.map(|host| spawn_one(dir, host, USUAL_FLAGS)).into()
+fn spawn(dir: &Path, flags: &[&str]) -> Vec<Process> {
+    HOSTS.map(|host| spawn_one(dir, host, flags)).into()
 }
 
 impl Nodes {
     pub fn start(dir: &Path) -> Self {
+        Self::start_with(dir, USUAL_FLAGS)
+    }
+
+    pub fn start_as_copies(dir: &Path) -> Self {
+        Self::start_with(dir, COPY_FLAGS)
+    }
+
+    fn start_with(dir: &Path, flags: &[&str]) -> Self {
         let addresses = File::create("/tmp/tidemark-format-test.lock").unwrap();
         addresses.lock().unwrap();
-        Self { processes: spawn(dir), _addresses: addresses }
+        Self { processes: spawn(dir, flags), _addresses: addresses }
     }
 
     /// Kills all the nodes, and starts them again.
     pub fn restart(&mut self, dir: &Path) {
         self.kill();
-        self.processes = spawn(dir);
+        self.processes = spawn(dir, USUAL_FLAGS);
+    }
+
+    /// Kills all the nodes, and has them accept copies of their folders.
+    pub fn restart_as_copies(&mut self, dir: &Path) {
+        self.kill();
+        for folder in HOSTS.map(|host| dir.join(host)) {
+            let copy = dir.join("copy");
+            succeeds(Command::new("cp").arg("-a").args([&folder, &copy]).output().unwrap());
+            fs::remove_dir_all(&folder).and_then(|()| fs::rename(copy, folder)).unwrap();
+        }
+        self.processes = spawn(dir, COPY_FLAGS);
     }
 
     /// Starts a new cluster, which soon compacts and forgets.
@@ -99,8 +119,10 @@ impl Nodes {
         succeeds(self.command("backup", &[dir.join("backup").to_str().unwrap()]));
     }
 
-    pub fn restore(&self, dir: &Path) {
-        succeeds(self.command("restore", &[dir.join("backup").to_str().unwrap()]));
+    pub fn restore(&self, dir: &Path, flags: &[&str]) {
+        succeeds(
+            self.command("restore", &[&[dir.join("backup").to_str().unwrap()], flags].concat()),
+        );
     }
 
     /// Kills one node, and starts it again with other flags.
@@ -179,6 +201,7 @@ pub fn pack(dir: &Path, archive: &str) {
     compressed.long_distance_matching(true).and_then(|()| compressed.window_log(27)).unwrap();
     let mut archive = tar::Builder::new(compressed.auto_finish());
     archive.mode(tar::HeaderMode::Deterministic);
+    archive.follow_symlinks(false);
     archive.append_dir_all(".", dir).and_then(|()| archive.finish()).unwrap();
 }
 

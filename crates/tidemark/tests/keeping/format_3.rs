@@ -36,7 +36,7 @@ async fn define_long_view(client: &Client) {
 async fn write_the_archive_of_format_3() {
     let dir = TempDir::new().unwrap();
     let mut nodes = Nodes::found(dir.path()).await;
-    nodes.restore(unpack::<Contents>(format_2::ARCHIVE).0.path());
+    nodes.restore(unpack::<Contents>(format_2::ARCHIVE).0.path(), &[]);
     let client = nodes.connect(HOSTS[0]).await;
     settle(&client).await;
     let before = contents(&client).await;

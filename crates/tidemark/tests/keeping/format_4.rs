@@ -17,7 +17,7 @@ use crate::format_3;
 use crate::harness::{connect, eventually};
 use crate::sampler::{self, Contents, answer, run};
 
-const ARCHIVE: &str = "format-4.tar.zst";
+pub const ARCHIVE: &str = "format-4.tar.zst";
 const UPGRADED: &str = "format-4-upgraded.tar.zst";
 /// The objects' addresses are stored, so this links to the archive's folder `cold`.
 const COLD_STORE: &str = "/tmp/tidemark-format-test.cold";
@@ -29,7 +29,7 @@ fn statements(number: usize) -> impl Iterator<Item = &'static str> {
 }
 
 /// Only the test that has the nodes' addresses may use the store's.
-fn link_cold_store(dir: &Path, _: &Nodes) {
+pub fn link_cold_store(dir: &Path, _: &Nodes) {
     _ = fs::remove_file(COLD_STORE);
     symlink(dir.join("cold"), COLD_STORE).unwrap();
 }
@@ -50,39 +50,47 @@ async fn questions(client: &Client) -> Vec<Vec<String>> {
     answers
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "it replaces the archive, and needs the release whose format that has"]
-async fn write_the_archive_of_format_4() {
-    let dir = TempDir::new().unwrap();
-    fs::create_dir(dir.path().join("cold")).unwrap();
-    let nodes = Nodes::found(dir.path()).await;
-    link_cold_store(dir.path(), &nodes);
-    let client = nodes.connect(HOSTS[0]).await;
-    run(&client, statements(1).chain(NAMED_WRITE)).await;
+/// Gives a new cluster what is to reach its checkpoints.
+pub async fn fill(nodes: &Nodes, client: &Client, dir: &Path) {
+    fs::create_dir(dir.join("cold")).unwrap();
+    link_cold_store(dir, nodes);
+    run(client, statements(1).chain(NAMED_WRITE)).await;
     let settings =
         ["regions = 3", "partitions = 4", &format!("cold_store = 'file://{COLD_STORE}'")];
-    run(&client, settings.map(|setting| format!("ALTER SYSTEM SET {setting}"))).await;
-    sampler::create(&client).await;
-    sampler::write(&client, 0).await;
-    run(&client, statements(2)).await;
-    let cold_rows =
-        async || answer(&client, "SELECT sum(row_count) FROM system.cold_objects").await;
+    run(client, settings.map(|setting| format!("ALTER SYSTEM SET {setting}"))).await;
+    sampler::create(client).await;
+    sampler::write(client, 0).await;
+    run(client, statements(2)).await;
+    let cold_rows = async || answer(client, "SELECT sum(row_count) FROM system.cold_objects").await;
     eventually("rows are cold", async || (cold_rows().await == ["300"]).then_some(())).await;
-    await_checkpoints(dir.path()).await;
-    nodes.back_up(dir.path());
+}
 
+/// Writes what is only in the log, records the answers, takes a backup and kills the nodes.
+pub async fn finish(nodes: Nodes, client: Client, dir: &Path) {
     sampler::write(&client, ROUNDS - 1).await;
     run(&client, statements(3)).await;
     sampler::check_views(&client).await;
     let answers = serde_json::to_vec_pretty(&questions(&client).await).unwrap();
-    fs::write(dir.path().join("questions.json"), answers).unwrap();
+    fs::write(dir.join("questions.json"), answers).unwrap();
     let visitor = nodes.connect(HOSTS[1]).await;
     run(&visitor, ["CREATE TEMP TABLE scratch AS SELECT 1 AS n"]).await;
-    kill_under_load(nodes, client, dir.path()).await;
+    kill_under_load(nodes, client, dir).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it replaces the archive, and needs the release whose format that has"]
+async fn write_the_archive_of_format_4() {
+    let dir = TempDir::new().unwrap();
+    let nodes = Nodes::found(dir.path()).await;
+    let client = nodes.connect(HOSTS[0]).await;
+    fill(&nodes, &client, dir.path()).await;
+    await_checkpoints(dir.path()).await;
+    nodes.back_up(dir.path());
+    finish(nodes, client, dir.path()).await;
     pack(dir.path(), ARCHIVE);
 }
 
-async fn check_life(client: &Client, cleo: &str, dir: &Path, recorded: Contents) {
+pub async fn check_life(client: &Client, cleo: &str, dir: &Path, recorded: Contents) {
     run(client, NAMED_WRITE).await;
     sampler::assert_same(&contents(client).await, &recorded);
     let recorded = fs::read(dir.join("questions.json")).unwrap();

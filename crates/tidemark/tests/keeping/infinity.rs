@@ -27,7 +27,7 @@ const STATEMENTS: [&str; 11] = [
 const DELETE: &str = "DELETE FROM usage WHERE kwh = 5";
 const FINISH: &str = "ALTER SYSTEM SET finish_upgrade_after = '1s'";
 
-async fn await_answer(client: &Client, sql: &str, expected: &[&str]) {
+pub async fn await_answer(client: &Client, sql: &str, expected: &[&str]) {
     let is_right = async || (answer(client, sql).await == expected).then_some(());
     eventually(&format!("{sql} gives {expected:?}"), is_right).await;
 }

@@ -3,6 +3,9 @@
 mod altering;
 mod archive;
 mod backups;
+#[allow(dead_code)]
+#[path = "../kafka/broker.rs"]
+mod broker;
 mod buckets;
 mod cold;
 mod dropping;
@@ -14,6 +17,8 @@ mod format_2;
 mod format_3;
 mod format_3_backlogs;
 mod format_4;
+mod format_5;
+mod format_5_under_way;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod heirs;

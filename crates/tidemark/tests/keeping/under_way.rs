@@ -33,11 +33,11 @@ fn statements(number: usize) -> impl Iterator<Item = &'static str> {
     section(include_str!("under_way.sql"), number)
 }
 
-fn load(dir: &Path, url: &str, name: &str, ids: std::ops::Range<i32>) {
+pub fn load(dir: &Path, url: &str, table: &str, name: &str, ids: std::ops::Range<i32>) {
     let lines: String = ids.map(|id| format!("{id},note {}\n", id % 7)).collect();
     fs::write(dir.join(name), format!("id,note\n{lines}")).unwrap();
     let mut load = with_secret("load");
-    succeeds(load.args(["--connect", url, "loaded", name]).current_dir(dir).output().unwrap());
+    succeeds(load.args(["--connect", url, table, name]).current_dir(dir).output().unwrap());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -47,9 +47,9 @@ async fn write_the_archive_with_work_under_way() {
     let mut nodes = Nodes::found(dir.path()).await;
     let (client, creator) = (nodes.connect(HOSTS[0]).await, nodes.connect(HOSTS[1]).await);
     run(&client, statements(1)).await;
-    load(dir.path(), &url, "first.csv", 0..500);
+    load(dir.path(), &url, "loaded", "first.csv", 0..500);
     await_checkpoints(dir.path()).await;
-    load(dir.path(), &url, "second.csv", 500..600);
+    load(dir.path(), &url, "loaded", "second.csv", 500..600);
     run(&client, statements(2)).await;
     let answers = serde_json::to_vec(&answer(&client, SETTLED).await).unwrap();
     fs::write(dir.path().join("answers.json"), answers).unwrap();
@@ -98,8 +98,8 @@ async fn check_life(client: &Client, url: &str, dir: &Path, recorded: Vec<String
     );
 
     check_stored_retentions(client).await;
-    load(dir, url, "first.csv", 0..500);
-    load(dir, url, "second.csv", 500..650);
+    load(dir, url, "loaded", "first.csv", 0..500);
+    load(dir, url, "loaded", "second.csv", 500..650);
     assert_eq!(
         answer(client, "SELECT count(*), count(DISTINCT id) FROM loaded").await,
         ["650 650"]
