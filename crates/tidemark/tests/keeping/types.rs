@@ -1,7 +1,7 @@
 //! Postcard stores no names, so a type's fields and variants, in their order, are the format. The
 //! archive cannot have a value of every variant, and has no message between nodes. So
-//! `format-N.types` lists every type that is stored or sent, and every call, as the last release
-//! declared them. A type may since have gained marked fields, and variants at its end.
+//! `format-N.types` lists every type that is stored or sent, and every call, as the release of
+//! format N declared them. A type may since have gained marked fields, and variants at its end.
 //!
 //! If that release serves beside this one, it must also read what this one writes. A new field must
 //! then be left out until the upgrade is finished, and a new variant or call must wait for that.
@@ -214,7 +214,7 @@ fn a_marked_field_is_found_within_a_bare_type_and_a_call_outside_the_macro() {
 }
 
 #[test]
-fn stored_and_sent_types_extend_those_of_the_last_release() {
+fn stored_and_sent_types_extend_those_of_each_release_that_serves_beside_this_one() {
     let mut types = BTreeSet::new();
     for folder in Path::new(env!("CARGO_MANIFEST_DIR")).join("..").read_dir().unwrap().flatten() {
         let name = folder.file_name().into_string().unwrap();
@@ -231,13 +231,18 @@ fn stored_and_sent_types_extend_those_of_the_last_release() {
     types.retain(|line| !OUTSIDE.iter().any(|name| line.starts_with(name)));
     let record = |version| format!("{FOLDER}/format-{version}.types");
     if std::env::var_os("TIDEMARK_RECORD").is_some() {
-        files(Path::new(FOLDER), "types").iter().for_each(|old| fs::remove_file(old).unwrap());
         fs::write(record(FORMAT_VERSION), types.iter().join("\n") + "\n").unwrap();
     }
-    let read = |version| Some((fs::read_to_string(record(version)).ok()?, version));
-    let (recorded, released) = read(FORMAT_VERSION).or(read(FORMAT_VERSION - 1)).unwrap();
-    let changed = breaches(&types, &recorded, released).join("\n");
-    assert!(changed.is_empty(), "these have changed; docs/format.md says what to do:\n{changed}");
+    // This format has a list from its release on.
+    let is_due = |version: &u8| *version < FORMAT_VERSION || fs::exists(record(*version)).unwrap();
+    for released in (OLDEST_WRITTEN..=FORMAT_VERSION).filter(is_due) {
+        let recorded = fs::read_to_string(record(released)).unwrap();
+        let changed = breaches(&types, &recorded, released).join("\n");
+        assert!(
+            changed.is_empty(),
+            "these have changed since format {released}; docs/format.md says what to do:\n{changed}"
+        );
+    }
     let grown = grown_but_bare(&types, BARE).iter().join("\n");
     assert!(grown.is_empty(), "these are encoded without a version, and have grown:\n{grown}");
 }

@@ -1,20 +1,16 @@
 //! Among two releases each node plans a new cohort for itself, so one of format 4 must get the graph
 //! that release 0.3.0 gives it, byte for byte. `format-4.digests` has those, and is never written again.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use tidemark_base::{codec, release, stable_hash};
+use tidemark_base::release;
 use tidemark_catalog::{Catalog, Change, Column, Expired, Kind, Relation, Standing};
 use tidemark_sql::Zone;
 use tidemark_views::Planner;
 
-use crate::schema::{HALVARD_TABLES, HALVARD_VIEWS};
-use crate::{schema, shapes, tpch};
-
-const CORNERS: &str = include_str!("corners.sql");
-const RECORD: &str = include_str!("format-4.digests");
+use crate::digests::{self, CORNERS};
+use crate::schema::{self, HALVARD_TABLES, HALVARD_VIEWS};
 
 fn changed(catalog: &Catalog, relation: Relation, shares_cohort: bool) -> Catalog {
     let create = Change::Create(Relation { reviewed_in: 4, ..relation });
@@ -36,54 +32,9 @@ pub fn with_view(catalog: &Catalog, name: &str, query: &str, shares: bool) -> Op
     Some(changed(catalog, view, shares))
 }
 
-fn digest_of_last_cohort(planner: &Planner, catalog: &Catalog) -> Option<String> {
-    let graphs = planner.report(catalog).unwrap()?.graphs;
-    let graph = graphs.get(catalog.cohorts.keys().last()?)?;
-    Some(format!("{:016x}", stable_hash(codec::unseal(graph).unwrap())))
-}
-
-/// That of each view by itself, and of all together under the name of the set.
-fn digests(set: &str, tables: &str, views: &[(&str, &str)]) -> Vec<(String, String)> {
-    let (mut apart, mut digests) = (with_tables(tables), Vec::new());
-    let mut together = apart.clone();
-    for (name, query) in views {
-        let is_read = views.iter().any(|(_, other)| other.contains(name));
-        let planned = with_view(&apart, name, query, false)
-            .and_then(|next| Some((digest_of_last_cohort(&Planner::default(), &next)?, next)));
-        let Some((digest, next)) = planned else {
-            digests.push((format!("{set}.{name}"), "refused".into()));
-            continue;
-        };
-        digests.push((format!("{set}.{name}"), digest));
-        together = with_view(&together, name, query, true).unwrap();
-        if is_read {
-            apart = next;
-        }
-    }
-    digests.push((set.into(), digest_of_last_cohort(&Planner::default(), &together).unwrap()));
-    digests
-}
-
 #[test]
 fn cohorts_of_format_4_have_the_graphs_of_its_release() {
-    let queries = Vec::from_iter((1..=22).map(|n| (format!("q{n}"), tpch::query(n))));
-    let queries = Vec::from_iter(queries.iter().map(|(name, query)| (&**name, &**query)));
-    let mut found = BTreeMap::from_iter(digests("tpch", tpch::TABLES, &queries));
-    for (set, tables, script) in [
-        ("shapes", shapes::SCRIPT, shapes::SCRIPT),
-        ("corners", CORNERS, CORNERS),
-        ("halvard", HALVARD_TABLES, HALVARD_VIEWS),
-    ] {
-        // Later views are left out, as they would change the graph of all together.
-        let is_recorded = |name| RECORD.contains(&format!("{set}.{name} "));
-        let mut views = schema::views(script);
-        views.retain(|(name, _)| is_recorded(*name));
-        found.extend(digests(set, tables, &views));
-    }
-    let recorded = RECORD.split_whitespace().tuples();
-    let changed = recorded.filter(|(name, digest)| found.get(*name).is_none_or(|it| it != digest));
-    let changed = changed.map(|(name, _)| name).join(", ");
-    assert!(changed.is_empty(), "these graphs changed; docs/format.md says what to do: {changed}");
+    digests::check(include_str!("format-4.digests"), with_view);
 }
 
 const TABLE: &str = "CREATE TABLE t (n int)";
@@ -94,7 +45,7 @@ fn a_cohort_of_format_4_has_the_version_of_its_release() {
     let digest = |version: &str| {
         let query = format!("SELECT n, {version} AS version FROM t");
         let catalog = with_view(&with_tables(TABLE), "v", &query, false).unwrap();
-        digest_of_last_cohort(&Planner::default(), &catalog).unwrap()
+        digests::of_last_cohort(&catalog).unwrap()
     };
     assert_eq!(digest("version()"), digest("'PostgreSQL 16.0 (Tidemark 0.3.0)'::text"));
 }
