@@ -16,6 +16,9 @@ And a keyed table's half row was not recognised once a column before it had been
 
 **Wrong guess.** That the row could be read where the ledger had already been written. A transaction cannot, so the correction now comes first.
 
+**Bugs of the fix,** which an independent test of it found, run by a model. If a load was killed before its last line, the next deleted a row that only looked like the half one. Now nothing is deleted for a load that has neither finished nor noted what it replaced.
+And a keyed file was refused if its field for a dropped column could not be read. That now only means that it finishes no line. Each has its test in the same file.
+
 **Cost.** A file whose last line has no end, and ends in its key, gets one more row in the ledger. It is read once more if it replaces a row.
 
 **What is left.** A role without `SELECT` cannot keep the row: `scripts/bugs/open/half_key_of_a_role_that_cannot_read_loses_a_row.py`. Refusing it would refuse finished files.

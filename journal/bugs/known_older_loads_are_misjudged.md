@@ -9,12 +9,15 @@
 **Fix.** Every set of columns that the table may have had is tried, with up to 16 sets of dropped ones (`files/guesses.rs`). The checking pass puts each row into each set, and seeks its hash among those that the older loads have sampled.
 The file is read again only under a set that has given one, and is then judged as under a recorded shape.
 
+**A bug of the fix.** An independent test of it, run by a model, had a new day's file refused: a few rows of a load by 0.1.0 ended in NULL, and so looked like rows of a narrower table. A guessed number of columns now counts only if the file begins with all the load's rows.
+
 **Not chosen.** Reading the file under each set, which takes a pass for each column, for every file from then on.
 
 **Cost.** In a table with such loads, each row is hashed twice for each set. That was not timed. Two tests expected a refusal for the path, and now get one for the rows.
 
 **What is left.** The old records do not say how values were read, and the choices cannot be listed as columns can.
 
+- An excerpt of a load by 0.1.0 that fills a column which came later.
 - A file that 0.1.0 loaded with `--null`, which comes in another spelling without it, if nearly every row has that word before its last value: `scripts/bugs/open/known_older_loads_are_misjudged.py`.
 - Another spelling of numbers or times that a column had rounded before it was widened: `scripts/bugs/open/older_load_is_doubled_after_a_widening.py`.
 

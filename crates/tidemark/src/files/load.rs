@@ -259,10 +259,10 @@ impl<'a> Load<'a> {
             }
         }
         if self.table.is_keyed && !again {
-            // A line may go on that was loaded under other columns.
+            // A line may go on that was loaded under other columns, unless those cannot read the file.
             let is_own = |it: &&Record| it.file == new.file || self.input.known_as.is_none();
             let unended = earlier.iter().filter(is_own).filter(|it| Unended::of(it).is_some());
-            self.compare(&mut prints, &unended.cloned().collect_vec(), &mut compared)?;
+            _ = self.compare(&mut prints, &unended.cloned().collect_vec(), &mut compared);
         }
         let known = Known { rows: if again { 0 } else { prints.saved_rows(&earlier) }, until };
         let (rows_saved, remark) = loop {
@@ -377,9 +377,7 @@ impl<'a> Load<'a> {
             for shape in prints.lacking_for(load)? {
                 let former = Load { table: &shape.applied_to(self.table), ..*self };
                 let mut print = prints.own.anew(earlier);
-                if shape.has_more_than(self.table) {
-                    print.runs.seek_narrowed(earlier);
-                }
+                print.runs.seek_narrowed(earlier, shape.dropped_from(self.table));
                 let read = former.read(Pass::Comparing, async |mut chunk| {
                     // The file may have grown since it was checked.
                     let rows = chunk.rows().take((prints.own.rows - print.rows) as usize);
@@ -439,7 +437,9 @@ impl<'a> Load<'a> {
             }
             let whole_row = prints.own.in_place_of_unended.get(&load.rows_in_file)?.clone();
             let (digest, text_bytes) = (load.digest.clone(), line.text_bytes);
-            let mut line = FinishedLine { load: digest, text_bytes, half_row, whole_row };
+            let is_interrupted = load.rows_saved == 0 && Shape::is_recorded_by(load);
+            let mut line =
+                FinishedLine { load: digest, text_bytes, is_interrupted, half_row, whole_row };
             let stays = !self.table.is_keyed || line.changes_key(self.table);
             let pinned = Pins::of_load(load).applied_to(self.table);
             line.half_row = dated::pinned(line.half_row.into(), &pinned).into();
@@ -451,11 +451,18 @@ impl<'a> Load<'a> {
     async fn put_right(&self, line: &FinishedLine) -> anyhow::Result<()> {
         // The DELETE is of the table that the held epoch has, and cannot commit once that is gone.
         ensure!(self.table.is_unchanged(&self.session.client).await?, self.table.overtaken());
-        let was_there = line.delete_half(self.table, &self.session.client).await?;
+        let delete_half = async || line.delete_half(self.table, &self.session.client).await;
         if !self.table.is_keyed {
+            delete_half().await?;
             return Ok(self.copy(line.whole_row.clone().into()).await?);
         }
-        let Some(sealed) = self.ledger().replaced_by(&line.load).await? else { return Ok(()) };
+        let sealed = self.ledger().replaced_by(&line.load).await?;
+        if sealed.is_none() && line.is_interrupted {
+            // The line was never saved, so a row like it is another.
+            return Ok(());
+        }
+        let was_there = delete_half().await?;
+        let Some(sealed) = sealed else { return Ok(()) };
         if was_there && !sealed.is_empty() {
             let replaced = Replaced::open(&sealed, self.text(line.text_bytes)?)?.context(
                 "a line of it was loaded half-written, and the row that it replaced comes back \

@@ -3,14 +3,14 @@
 
 use std::collections::VecDeque;
 
-use itertools::{Itertools, iproduct};
+use itertools::Itertools;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::ledger::Record;
 use super::runs::{ROWS, narrowed_word};
 use super::source::cells;
 
-/// Before the word of a sample that has a hash for each set of columns that may go.
+/// Before each word of a sample that has two hashes for a set of columns that may go.
 const MARK: char = '_';
 /// Each column is left out alone, and larger sets until there are so many.
 const SETS: usize = 64;
@@ -85,27 +85,41 @@ impl Opening {
     }
 
     pub fn words(&self) -> impl Iterator<Item = String> {
-        let inner = (0..STRETCHES).filter_map(|at| self.runs.get(at * self.runs.len() / STRETCHES));
-        let runs = iproduct!(inner.chain([&self.last]), &self.rests)
-            .map(|(run, (set, _))| run.iter().map(|row| without(row, set)).collect());
-        self.word().into_iter().chain(narrowed_word(runs))
-    }
-
-    fn word(&self) -> Option<String> {
         let rests = self.rests.iter().map(|it| it.1).chain(std::iter::repeat(0));
-        let hashes = (self.sets().into_iter().zip(rests))
-            .flat_map(|(set, rest)| [hash_of(&self.rows(&set)), self.in_any_order(&set, rest)]);
-        Some(hashes.format(",").to_string())
-            .filter(|it| !it.is_empty())
-            .map(|it| format!("{MARK}{it}"))
+        self.sets().into_iter().zip(rests).flat_map(|(set, rest)| {
+            let hashes = [hash_of(&self.rows(&set)), self.in_any_order(&set, rest)].join(",");
+            let inner =
+                (0..STRETCHES).filter_map(|at| self.runs.get(at * self.runs.len() / STRETCHES));
+            let runs = inner
+                .chain([&self.last])
+                .map(|run| run.iter().map(|row| without(row, &set)).collect());
+            narrowed_word(&set, runs).into_iter().chain([word_without(MARK, &set, &hashes)])
+        })
     }
 
-    pub fn is_part_of(&self, load: &Record) -> bool {
+    /// `dropped` has the places of the load's columns that are gone.
+    pub fn is_part_of(&self, load: &Record, dropped: &[usize]) -> bool {
         let first = self.rows(&[]).get(..ROWS.min(load.rows_in_file as usize)).map(hash_of);
         let all = self.in_any_order(&[], self.rest);
-        let mut recorded = load.words(MARK).flat_map(|it| it.split(','));
+        let mut recorded = words_without(load, MARK, dropped).flat_map(|it| it.split(','));
         recorded.any(|it| it == all || Some(it) == first.as_deref())
     }
+}
+
+/// A word of a sample about its rows without a set of columns.
+pub fn word_without(mark: char, set: &[usize], text: &str) -> String {
+    format!("{mark}{}:{text}", set.iter().format("."))
+}
+
+/// The texts of those whose columns are all gone. A new row may well be blank in any other.
+pub fn words_without<'a>(
+    load: &'a Record,
+    mark: char,
+    dropped: &'a [usize],
+) -> impl Iterator<Item = &'a str> {
+    let is_gone = |at: &str| at.parse().is_ok_and(|at| dropped.contains(&at));
+    let words = load.words(mark).filter_map(|it| it.split_once(':'));
+    words.filter(move |(set, _)| set.split('.').all(is_gone)).map(|it| it.1)
 }
 
 /// A row's hash without some of its cells.

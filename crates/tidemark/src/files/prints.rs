@@ -41,9 +41,13 @@ impl Prints<'_> {
             return None;
         }
         let shapes = self.shapes_of(load).ok()?;
+        let likely = Shape::of_load(load, self.table).ok()?;
         let shows_rows = |shape: &&Shape| {
             let print = self.former.get(shape).unwrap_or(&self.own);
-            print.begins_with(load) || print.shares_rows_with(load) || print.has_an_end_of(load)
+            // Some rows that end in NULL do not show that the table had fewer columns.
+            let may_share = likely.contains(shape) || Shape::width_of(load).is_some();
+            print.begins_with(load)
+                || may_share && (print.shares_rows_with(load) || print.has_an_end_of(load))
         };
         let shape = shapes.iter().find(shows_rows).or(shapes.first())?;
         self.former.contains_key(shape).then(|| shape.clone())
@@ -60,9 +64,9 @@ impl Prints<'_> {
 
     /// Whether the file begins as a load did, but for columns that have been dropped.
     pub fn has_rest_of(&self, load: &Record) -> bool {
-        let has_lost = |shapes: Vec<Shape>| shapes.iter().any(|it| it.has_more_than(self.table));
-        self.like(load).first_rows.is_part_of(load)
-            && Shape::of_load(load, self.table).is_ok_and(has_lost)
+        self.shape_of(load).is_some_and(|shape| {
+            self.former[&shape].first_rows.is_part_of(load, &shape.dropped_from(self.table))
+        })
     }
 
     /// How many of the file's first rows one of these loads has saved.

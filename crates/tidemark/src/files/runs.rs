@@ -7,11 +7,12 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use itertools::Itertools;
 
 use super::ledger::Record;
+use super::opening::{word_without, words_without};
 
 pub const ROWS: usize = 32;
 /// Before the word of a sample that has the hashes of the first run, the last, and some others.
 const MARK: char = '/';
-/// Before the word that has some of them without the columns that may be dropped.
+/// Before each word that has some of them without a set of columns that may be dropped.
 const NARROWED: char = ')';
 const RECORDED: usize = 32;
 /// A file with a fifth of a load has so many of those others 97 times in 100.
@@ -32,7 +33,8 @@ pub struct Runs {
     last_dropped: Option<u64>,
     /// For the runs of earlier loads, how many of these rows come before each.
     sought: foldhash::HashMap<u64, Option<i64>>,
-    seeks_narrowed: bool,
+    /// The places of the loads' columns that are gone.
+    dropped: Vec<usize>,
 }
 
 impl Runs {
@@ -41,10 +43,12 @@ impl Runs {
         Self { sought, ..Self::default() }
     }
 
-    /// Also seeks the loads' runs as they are without some columns.
-    pub fn seek_narrowed(&mut self, earlier: &[Record]) {
-        self.sought.extend(earlier.iter().flat_map(narrowed_of).map(|hash| (hash, None)));
-        self.seeks_narrowed = true;
+    /// Also seeks the loads' runs as they are without those columns.
+    pub fn seek_narrowed(&mut self, earlier: &[Record], dropped: Vec<usize>) {
+        self.sought.extend(
+            earlier.iter().flat_map(|it| narrowed_of(it, &dropped)).map(|hash| (hash, None)),
+        );
+        self.dropped = dropped;
     }
 
     /// Takes a row's hash and its number, counted from 1.
@@ -90,25 +94,26 @@ impl Runs {
         let found = runs_of(load).positions(is_here).collect_vec();
         let is_shared = matches!(found[..], [0 | 1, ..])
             || found.len() >= LEAST_SHARED
-            || self.seeks_narrowed && narrowed_of(load).into_iter().any(is_here);
+            || narrowed_of(load, &self.dropped).into_iter().any(is_here);
         is_shared && self.is_telling()
     }
 }
 
-/// Takes the hashes of the rows of some runs, each without some columns.
-pub fn narrowed_word(runs: impl Iterator<Item = Vec<u64>>) -> Option<String> {
+/// Takes the hashes of the rows of some runs, without a set of columns.
+pub fn narrowed_word(set: &[usize], runs: impl Iterator<Item = Vec<u64>>) -> Option<String> {
     let hash = |rows: Vec<u64>| {
         let mut run = Runs::default();
         rows.into_iter().zip(1..).for_each(|(row, number)| run.add(row, number));
         run.first
     };
     let bytes = runs.filter_map(hash).unique().flat_map(u64::to_le_bytes).collect_vec();
-    (!bytes.is_empty()).then(|| format!("{NARROWED}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes)))
+    (!bytes.is_empty()).then(|| word_without(NARROWED, set, &BASE64_URL_SAFE_NO_PAD.encode(bytes)))
 }
 
-fn narrowed_of(load: &Record) -> Vec<u64> {
-    let bytes = load.words(NARROWED).find_map(|it| BASE64_URL_SAFE_NO_PAD.decode(it).ok());
-    bytes.unwrap_or_default().as_chunks().0.iter().copied().map(u64::from_le_bytes).collect()
+fn narrowed_of(load: &Record, dropped: &[usize]) -> Vec<u64> {
+    let words = words_without(load, NARROWED, dropped);
+    let bytes = words.flat_map(|it| BASE64_URL_SAFE_NO_PAD.decode(it)).concat();
+    bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect()
 }
 
 fn runs_of(load: &Record) -> impl Iterator<Item = u64> {

@@ -25,8 +25,17 @@ pub struct Shape(Vec<Option<Cell>>);
 
 /// A column's id, its name, the type as which its values were read, unless that was text, the digits
 /// of a second to which they were rounded, and the value that its default gave all the rows.
+/// Its former names come last.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct Cell(i32, String, Option<ColumnType>, Option<u8>, Option<String>, Blanks);
+struct Cell(
+    i32,
+    String,
+    Option<ColumnType>,
+    Option<u8>,
+    Option<String>,
+    Blanks,
+    #[serde(default)] Vec<String>,
+);
 
 /// What else decides how a column reads a field, above all an empty one or `null`.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -60,6 +69,7 @@ impl Shape {
                 column.digits,
                 implied,
                 Blanks::of(column),
+                column.former_names.clone(),
             ))
         };
         Self(table.columns.iter().zip(has_values).map(cell).collect())
@@ -108,7 +118,7 @@ impl Shape {
         let shapes = loads.iter().filter(|it| Self::is_recorded_by(it));
         let shapes = shapes.flat_map(|it| Self::of_load(it, table).unwrap_or_default());
         let names = shapes.flat_map(|it| it.0).flatten().map(|Cell(id, name, ..)| (name, id));
-        for (name, id) in names.into_grouping_map().max() {
+        for (name, id) in names.into_grouping_map().max().into_iter().sorted() {
             if let Some(column) = table.columns.iter_mut().find(|it| it.id == id && it.name != name)
             {
                 column.former_names.push(name);
@@ -125,7 +135,8 @@ impl Shape {
         let was_read =
             |it: &_| !matches!(it, ColumnType::Uuid | ColumnType::Jsonb | ColumnType::Array(_));
         let cell = |it: &Column| {
-            Cell(it.id, it.name.clone(), it.data_type.filter(was_read), None, None, Blanks::of(it))
+            let of = it.data_type.filter(was_read);
+            Cell(it.id, it.name.clone(), of, None, None, Blanks::of(it), Vec::new())
         };
         let ids = table.columns.iter().map(|it| it.id).merge(dropped.iter().copied());
         let cells = ids.map(|id| table.columns.iter().find(|it| it.id == id).map(cell));
@@ -141,7 +152,10 @@ impl Shape {
     /// Whether a file has the same hashes under this as under the table's own columns.
     pub fn reads_as(&self, table: &Table, has_values: &[bool]) -> bool {
         self.0.iter().zip_longest(table.columns.iter().zip(has_values)).all(|pair| match pair {
-            EitherOrBoth::Both(Some(Cell(id, _, of, digits, implied, blanks)), (column, has)) => {
+            EitherOrBoth::Both(
+                Some(Cell(id, _, of, digits, implied, blanks, _)),
+                (column, has),
+            ) => {
                 !(*has && implied.is_some())
                     && *blanks == Blanks::of(column)
                     && (*id, *of, *digits) == (column.id, column.data_type, column.digits)
@@ -157,8 +171,10 @@ impl Shape {
         table.columns.iter().zip(has_values).any(|(column, has)| *has && !is_own(column))
     }
 
-    pub fn has_more_than(&self, table: &Table) -> bool {
-        self.0.iter().flatten().any(|own| table.columns.iter().all(|it| it.id != own.0))
+    /// The places of the cells whose columns are gone.
+    pub fn dropped_from(&self, table: &Table) -> Vec<usize> {
+        let is_gone = |own: &Cell| table.columns.iter().all(|it| it.id != own.0);
+        self.0.iter().positions(|it| it.as_ref().is_some_and(is_gone)).collect()
     }
 
     /// Whether a column has since got a type that tells more values apart.
@@ -174,7 +190,7 @@ impl Shape {
     pub fn applied_to(&self, table: &Table) -> Table {
         let mut rest = table.columns.clone();
         let is_own = |column: &Column| self.0.iter().flatten().any(|it| it.0 == column.id);
-        let mut column = |Cell(id, name, data_type, digits, implied, blanks): &Cell| {
+        let mut column = |Cell(id, name, data_type, digits, implied, blanks, formers): &Cell| {
             // A dropped column's field may now fill a new column of its name.
             let place = rest.iter().position(|it| it.id == *id);
             let place =
@@ -182,12 +198,15 @@ impl Shape {
             let is_free = table.column(name).is_none();
             let dropped =
                 || Column::dropped(is_free.then_some(name), *data_type, blanks.is_document);
+            let own = place.map_or_else(dropped, |at| rest.remove(at));
+            let names = own.former_names.iter().chain(formers).chain([name]);
             Column {
+                former_names: names.unique().cloned().collect(),
                 data_type: *data_type,
                 digits: *digits,
                 implied: implied.clone(),
                 is_required: blanks.is_required,
-                ..place.map_or_else(dropped, |at| rest.remove(at))
+                ..own
             }
         };
         let columns = self.0.iter().map(|cell| cell.as_ref().map(&mut column));

@@ -211,7 +211,9 @@ impl Table {
             );
         }
         let is_free = |at: &usize| names.all(|it| self.present_column(it.as_ref()) != Some(*at));
-        match found.or_else(|| self.renamed_column(name).filter(is_free)) {
+        // Under an earlier load's columns, a name means what it did then.
+        let kept = found.filter(|at| !self.columns[*at].is_left_out);
+        match kept.or_else(|| self.renamed_column(name).filter(is_free)).or(found) {
             None if skips_extra => Ok(None),
             found => found.map(Some).with_context(|| {
                 let names: Vec<_> = self.columns.iter().map(|column| &column.name[..]).collect();

@@ -56,6 +56,8 @@ pub struct FinishedLine {
     pub load: String,
     /// The length of its text.
     pub text_bytes: u64,
+    /// Its record says that it has not sent all its rows.
+    pub is_interrupted: bool,
     pub half_row: Vec<u8>,
     pub whole_row: Vec<u8>,
 }

@@ -240,7 +240,7 @@ async fn a_load_by_the_first_release_is_known_though_a_file_fills_columns_that_c
         )
         .await;
         desk.rows("ALTER TABLE t ADD IF NOT EXISTS tag text, ADD note text").await;
-        for rows in [0..100, 0..150, 30..90] {
+        for rows in [0..100, 0..150] {
             assert!(desk.load_rows("b.jsonl", &all, rows).unwrap_err().contains("twice"));
         }
         desk.load_rows("b.jsonl", &all, 100..200).unwrap();
@@ -276,4 +276,48 @@ async fn a_field_goes_on_filling_a_column_that_is_renamed() {
         let rows = desk.rows("SELECT n, coalesce(power, -1) FROM t ORDER BY n").await;
         assert_eq!(rows, expected, "{key} {format}");
     }
+}
+
+#[tokio::test]
+async fn a_load_by_a_former_name_is_known_after_the_next_change() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    for (change, is_known) in [("DROP power", true), ("ADD kw real", false)] {
+        desk.rows("DROP TABLE t; CREATE TABLE t (kw real, n int)").await;
+        desk.load_rows("0.csv", &["n", "kw"], 0..100).unwrap();
+        desk.rows("ALTER TABLE t RENAME kw TO power").await;
+        desk.load_rows("1.csv", &["n", "kw"], 100..200).unwrap();
+        desk.rows(&format!("ALTER TABLE t {change}")).await;
+        for rows in [0..100, 100..200] {
+            let said = desk.load_rows("copy.jsonl", &["n", "kw"], rows);
+            assert_eq!(said.is_ok(), is_known, "{change}: {said:?}");
+        }
+        desk.load_rows("2.csv", &["n", "kw"], 200..300).unwrap();
+        assert_eq!(desk.rows(COUNTS).await, ["300 300"], "{change}");
+    }
+    desk.write("both.csv", "n,kw,power\n300,1,2\n");
+    desk.run(&["load", "t", "both.csv"]).unwrap();
+}
+
+#[tokio::test]
+async fn new_rows_are_not_taken_for_old_ones_without_a_column_that_is_still_there() {
+    let desk = Desk::start("CREATE TABLE t (n int, kw int, unused int)").await;
+    let load = |day: i32, blanks: Range<i32>| {
+        let kw = |n| if blanks.contains(&n) { String::new() } else { (n + day).to_string() };
+        let lines = (0..300).map(|n| format!("{n},{}\n", kw(n))).join("");
+        desk.write(&format!("{day}.csv"), format!("n,kw\n{lines}"));
+        desk.run(&["load", "t", &format!("{day}.csv")]).unwrap();
+    };
+    load(1, 0..0);
+    desk.rows("ALTER TABLE t DROP unused").await;
+    load(2, 250..300);
+    load(3, 0..50);
+    // Nor if some rows of a load by 0.1.0 end in NULL.
+    desk.rows("TRUNCATE t").await;
+    load(4, 270..300);
+    desk.rows(
+        "UPDATE tidemark_loads SET sample = regexp_replace(sample, ' [^0-9a-f][^ ]*', '', 'g')",
+    )
+    .await;
+    load(5, 0..0);
+    assert_eq!(desk.rows(COUNTS).await, ["600 300"]);
 }

@@ -242,3 +242,26 @@ async fn a_replaced_row_is_kept_only_for_roles_that_may_read_its_table() {
     assert_eq!(desk.rows("TABLE t ORDER BY id").await, ["5 7", "1 10", "6 102"]);
     assert_eq!(desk.rows(kept).await, ["0"]);
 }
+
+#[tokio::test]
+async fn a_half_line_that_was_never_saved_takes_no_row_away() {
+    let desk = Desk::start("CREATE TABLE t (kw int, q int DEFAULT 0, id int PRIMARY KEY)").await;
+    desk.rows("INSERT INTO t VALUES (6, 1, 10)").await;
+    desk.load_text("t.csv", "kw,id\n5,7\n6,10").unwrap();
+    // What a kill before the last chunk leaves.
+    desk.rows("UPDATE t SET q = 1 WHERE id = 10").await;
+    desk.rows("DELETE FROM tidemark_loads WHERE table_id LIKE '%replaced'").await;
+    desk.rows("UPDATE tidemark_loads SET rows_saved = 0").await;
+    desk.load_text("t.csv", "kw,id\n5,7\n6,102\n").unwrap();
+    assert_eq!(desk.rows("TABLE t ORDER BY id").await, ["5 0 7", "6 1 10", "6 0 102"]);
+}
+
+#[tokio::test]
+async fn a_keyed_file_loads_whatever_it_has_for_a_dropped_column() {
+    let desk = Desk::start("CREATE TABLE t (id int PRIMARY KEY, day date)").await;
+    desk.load_text("t.csv", "id,day\n1,13/01/2027").unwrap();
+    desk.rows("ALTER TABLE t DROP day").await;
+    desk.write("t.csv", "id,day\n2,01/02/2027\n");
+    desk.run(&["load", "t", "t.csv", "--skip-extra-columns"]).unwrap();
+    assert_eq!(desk.rows("TABLE t ORDER BY id").await, ["1", "2"]);
+}
