@@ -8,6 +8,8 @@
 
 **Fix.** A drop notes the owner too. From format 5 on, a transaction takes back each sink whose name it has made again, if the new owner has the old one's rights and the relation can be followed.
 
-**Cost.** A program that creates the sink again after such a transaction gets `42710`. If the view is made again in a later transaction, `CASCADE` has dropped the sink for good.
+**Cost.** A program that creates the sink again after such a transaction gets `42710`.
+
+**What is left.** If the view is made again in a later transaction, `CASCADE` has dropped the sink for good. dbt does so with the readers of a model: `scripts/bugs/open/dbt_full_refresh_drops_a_downstream_sink.py`. To keep those sinks, `CASCADE` would have to leave every sink behind. That was not tried.
 
 **Test.** `a_sink_outlasts_a_transaction_that_drops_its_view_and_makes_it_again` (`tests/kafka/names.rs`). Only the finder's script was seen to fail without the fix.

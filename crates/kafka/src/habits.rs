@@ -102,7 +102,8 @@ impl Signs {
             own.keeps_quotes = sign.keeps_quotes.or(own.keeps_quotes);
             keep_quotes.push(own.keeps_quotes);
             own.has_binary_keys = sign.is_binary.unwrap_or(own.has_binary_keys);
-            binary.extend((own.has_binary_keys && sign.is_tombstone).then_some(at));
+            let fits = || record.key.as_deref().and_then(in_binary).is_some();
+            binary.extend((own.has_binary_keys && sign.is_tombstone && fits()).then_some(at));
             if sign.shape.as_ref().is_some_and(|it| own.sees_renaming(it))
                 && can_stop()
                 && !source.accepts(RENAMED, partition, offset)

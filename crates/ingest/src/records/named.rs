@@ -152,9 +152,12 @@ impl<'a, S: Syntax<'a>> Rows<'a, S> {
             let Some(place) = place.filter(|it| is_needed(table, op, *it)) else { continue };
             let (own, column) = (&mut self.columns[place], &table.columns[place]);
             (own.count, filled) = (row + 1, filled + 1);
+            // Without an envelope or a row to keep it from, the record is saved as it was sent.
             let may_be_kept = || {
                 self.reading.is_debezium
-                    || self.may_be_flattened && !is_needed(table, Op::Remove, place)
+                    || self.may_be_flattened
+                        && !is_needed(table, Op::Remove, place)
+                        && record.aspect != Aspect::Over(&[])
             };
             if may_be_kept() && self.syntax.is_placeholder(*value) {
                 own.kept = Some(record.kept(place)?);

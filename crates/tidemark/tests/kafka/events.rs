@@ -401,13 +401,12 @@ async fn a_table_equals_its_origin_if_the_events_are_flattened() {
             let sql = "SELECT id, n, payload, body #>> '{}' FROM t ORDER BY 1";
             assert_eq!(answer(&cluster, sql).await, Vec::from_iter(rows));
         }
-        // No row has that value, and a null without a key deletes nothing.
-        topic.send([record(50, row(50, 0, MARK)), topic.record("null")]).await;
+        // No row has that value, as after a change of the key. A null without a key deletes nothing.
+        let moved = |n| record(50, json!({"id": 50, "n": n, "payload": MARK}));
+        topic.send([moved(1), moved(2), topic.record("null")]).await;
         catch_up(&cluster).await;
-        assert_eq!(
-            answer(&cluster, "SELECT kafka_offset FROM s_rejects ORDER BY 1").await,
-            ["300", "301"]
-        );
+        let sql = "SELECT n, payload, kafka_offset FROM t, s_rejects WHERE id = 50";
+        assert_eq!(answer(&cluster, sql).await, [format!("2 {MARK} 302")]);
         run(&cluster, &["DROP TABLE t CASCADE", "DROP TABLE s_rejects"]).await;
     }
 }

@@ -278,7 +278,9 @@ async fn a_key_in_binary_is_not_taken_for_its_digits() {
     topic.send(ids.map(row).into_iter().chain([ids[1], ids[2]].map(tombstone))).await;
     run(&cluster, &["CREATE TABLE t (id int PRIMARY KEY)", &topic.source("format = 'json'")]).await;
     catch_up(&cluster).await;
-    topic.send([tombstone(ids[1])]).await;
+    // No integer in binary has three bytes.
+    let as_text = Record::tombstone(&topic.name, "123".to_owned()).partition(0);
+    topic.send([tombstone(ids[1]), row((0, 123)), as_text]).await;
     catch_up(&cluster).await;
     assert_eq!(answer(&cluster, "TABLE t ORDER BY 1").await, ["1234", "825373492"]);
     assert_eq!(answer(&cluster, "SELECT kafka_offset FROM s_rejects ORDER BY 1").await, ["2", "3"]);
