@@ -6,11 +6,11 @@
 
 **Cause.** The two share one filter, which must follow `now()` for the view without a retention.
 
-**Fix.** The recall has such a view backfilled again, under its readers, which gives it a filter of its own (`views/src/recall.rs`). Expired rows of a stream that keeps its rows at least as long do not stand in the way, as they reach only expired rows of the view.
+**Fix.** The recall has such a view backfilled again, under its readers, which gives it a filter of its own (`views/src/recall.rs`). It does so only if the view has no history. [A wider rule](upgrade_refills_a_view_after_a_longer_retention.md) lost rows, and was taken back.
 
 **Other ways.** A fence would stop a view whose rows are right, and its readers, for a loss that needs a long hold. Giving the running filter two outputs does not help, since the two views also share the state after it.
 
-**Still open.** [The filter stays shared](../../scripts/bugs/open/upgraded_view_with_a_shared_filter_loses_history.py) if a backfill would lose history that the view shows. So it does in a view that gets its first retention from `CREATE OR REPLACE`, which keeps its graph.
+**Still open.** [The filter stays shared](../../scripts/bugs/open/upgraded_view_with_a_shared_filter_loses_history.py) if the view has history. So it does in a view that gets its first retention from `CREATE OR REPLACE`, which keeps its graph.
 
 **Cost.** One backfill, which ends the view's subscriptions.
 

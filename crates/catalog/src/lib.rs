@@ -181,7 +181,7 @@ pub struct Relation {
     /// The format of the release that judged its standing. Those before 3 did not say.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub reviewed_in: u8,
-    /// Of a view that is to be renewed: the streams whose expired rows reach only rows that have expired in it too.
+    /// Of a changed view: the streams whose expired rows reach only rows that have expired in it too.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub expires_with: BTreeSet<RelationId>,
     /// Its state is of a kind from which formats 1 and 2 could delete a fresh row, unknown to its readers.

@@ -49,7 +49,7 @@ pub struct PlanReport {
     /// The format of the release that judged the standings.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub reviewed_in: u8,
-    /// What each view that is to be renewed [expires with](Relation::expires_with).
+    /// What each changed view [expires with](Relation::expires_with).
     #[serde(default, deserialize_with = "tidemark_base::codec::since_3")]
     pub expires_with: BTreeMap<RelationId, BTreeSet<RelationId>>,
     /// The views that [were swept by key](Relation::was_swept_by_key).
@@ -145,10 +145,8 @@ impl Catalog {
         for (id, standing) in &report.standings {
             let view = self.relations.get_mut(id).filter(|it| it.awaits_review(report.reviewed_in));
             if let Some(view) = view.map(Arc::make_mut) {
-                if !view.is_judged() || report.expires_with.contains_key(id) {
-                    view.expires_with = report.expires_with.get(id).cloned().unwrap_or_default();
-                }
                 if !view.is_judged() {
+                    view.expires_with = report.expires_with.get(id).cloned().unwrap_or_default();
                     view.was_swept_by_key = report.swept_by_key.contains(id);
                     view.adds_up = report.adding_up.contains(id);
                 }

@@ -38,8 +38,6 @@ pub fn recall(catalog: &Catalog, graphs: &Graphs, report: &mut PlanReport) {
             report.respelled.extend(respelled(view, &draft).map(|it| (view.id, it)));
             if *standing == Standing::Current && shares_a_filter(catalog, home, view, &draft) {
                 *standing = Standing::Doubted;
-                let streams = graphs.get(&home).map(|it| it.0.expires_with(view));
-                report.expires_with.extend(streams.map(|it| (view.id, it)));
             }
             Ok(RECALLS.iter().find_map(|recall| recall(catalog, view, cohort, &draft)))
         });

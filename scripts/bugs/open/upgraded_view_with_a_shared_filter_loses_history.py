@@ -6,7 +6,7 @@ Promise: "If a view has readers, a condition such as `ts > now() - interval '8 d
 drops no held row that a retention of 7 days hides" (docs/retention.md).
 Cause: a filter lags only if all its views have such a retention (dataflow/src/plan/lagging.rs).
 Format 5 gives each its own filter. 0.3.0 shared it, and only a backfill ends that. Here the view
-has history, as its stream keeps rows for less time. A view that gets its first retention from
+has history, as a row of its stream has expired. A view that gets its first retention from
 CREATE OR REPLACE also keeps a shared filter.
 Control: the same views are created after the upgrade.
 """

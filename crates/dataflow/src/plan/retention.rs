@@ -63,15 +63,6 @@ pub(crate) fn lifetimes(
     graph: &Graph,
     views: &[(&Arc<Relation>, &Output)],
 ) -> BTreeMap<VertexId, Lifetime> {
-    needs(graph, views, false)
-}
-
-/// A filter by `now()` has no sweep, so it must get every change. Yet its expired rows reach only expired ones.
-fn needs(
-    graph: &Graph,
-    views: &[(&Arc<Relation>, &Output)],
-    passes_filters: bool,
-) -> BTreeMap<VertexId, Lifetime> {
     // The same need of `input`, from which `columns` are made. A bucket starts no later than its rows,
     // so an expired row belongs to an expired bucket.
     let below = |need: Option<Lifetime>, columns: &[Expr], input| {
@@ -116,8 +107,7 @@ fn needs(
                 inputs.iter().zip(sides).for_each(|(&input, need)| needs.add(input, need));
             }
             Vertex::Operator { inputs, operator } => {
-                let passed = own.filter(|_| passes_filters && operator.compared_time().is_some());
-                inputs.iter().for_each(|&input| needs.add(input, passed.or(operator.lifetime())));
+                inputs.iter().for_each(|&input| needs.add(input, operator.lifetime()));
             }
             vertex => vertex.inputs().into_iter().for_each(|input| needs.add(input, None)),
         }
@@ -136,7 +126,7 @@ impl Graph {
 
     /// The streams whose expired rows reach only those of a view's rows that have expired too.
     pub fn expires_with(&self, view: &Arc<Relation>) -> BTreeSet<RelationId> {
-        let needs = needs(self, &[(view, &self.outputs[&view.id])], true);
+        let needs = lifetimes(self, &[(view, &self.outputs[&view.id])]);
         let is_kept = |id, stream: &Relation| {
             let both = needs.get(&id).zip(Lifetime::of(stream));
             both.is_some_and(|(need, kept)| {

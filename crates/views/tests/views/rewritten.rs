@@ -112,11 +112,11 @@ fn the_readers_of_a_recalled_view_are_recalled() {
 fn a_view_with_a_retention_that_shares_a_condition_on_now_is_renewed_if_that_loses_nothing() {
     let recent = "SELECT ts, n FROM r WHERE ts > now() - interval '8 days'";
     let other = recent.replace('8', "9");
-    for (neighbour, query, stream_days, is_renewed) in [
-        (recent, recent, 7, true),
-        (recent, recent, 6, false),
-        (&other, recent, 7, false),
-        (recent, "TABLE neighbour", 7, false),
+    for (neighbour, query, has_history, is_renewed) in [
+        (recent, recent, false, true),
+        (recent, recent, true, false),
+        (&other, recent, false, false),
+        (recent, "TABLE neighbour", false, false),
     ] {
         let mut catalog = with_tables("CREATE TABLE r (ts timestamptz, n int)");
         let mut keep = |name, query: Option<&str>, days: u64| {
@@ -129,11 +129,13 @@ fn a_view_with_a_retention_that_shares_a_condition_on_now_is_renewed_if_that_los
             it.retention = it.time_column.map(|_| Duration::from_secs(days * 86_400).into());
             id
         };
-        let stream = keep("r", None, stream_days);
+        let stream = keep("r", None, 100);
         keep("neighbour", Some(neighbour), 0);
         let view = keep("v", Some(query), 7);
         catalog.record(&Planner::default().report(&catalog).unwrap().unwrap());
-        let sources = [(catalog.home(view).unwrap(), stream)].into();
+        // Such rows may have expired under an earlier, shorter retention, so the view may still show them.
+        let sources =
+            has_history.then(|| (catalog.home(view).unwrap(), stream)).into_iter().collect();
         let renewed = catalog.renewable(&Expired { sources, ..Expired::default() });
         assert_eq!(renewed, is_renewed.then_some(view).into_iter().collect(), "{query}");
         assert_eq!(catalog.fenced().count(), 0);
