@@ -77,7 +77,7 @@ impl Retention {
         Self { secs: nominal.as_secs(), nanos: nominal.subsec_nanos(), margin, former: None }
     }
 
-    fn nominal(self) -> Duration {
+    pub fn nominal(self) -> Duration {
         Duration::from_secs(self.secs).saturating_add(Duration::from_nanos(self.nanos.into()))
     }
 

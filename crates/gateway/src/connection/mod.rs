@@ -42,6 +42,7 @@ mod rights;
 mod savepoint;
 mod seen_keys;
 mod settings;
+mod shortening;
 mod show;
 mod stage;
 mod subscribe;

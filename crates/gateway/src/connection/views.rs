@@ -35,6 +35,7 @@ impl Connection {
     ) -> Result<()> {
         let options = ViewOptions { creator: self.user.role, ..options };
         self.authorize_sources(name, query, &options).await?;
+        self.check_shortening(name, query, &options).await?;
         let view = self.shared.node.start_view(name, query, self.settings.zone, options).await?;
         let gained = view.without_history.iter().map(|column| {
             NOTICE.error(format!(
