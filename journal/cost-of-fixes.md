@@ -91,3 +91,18 @@ The ranges overlap, so this shows no difference. The median CPU for a million ro
 | f0729bbb | 0.17, 0.29, 0.39 | 0.04 | 0.68 | 3.47 | 4,294 |
 
 The median CPU is the same. The median p99 is 41% worse, but lies within the earlier commit's range. The median peak of memory is 8% higher, and lies outside it. We did not look for the cause.
+
+### Release 0.4.0
+
+The same again, with 017ce370. Only a few fixes of `load`, sources, upgrades and replacements came after it. Every run was valid.
+
+| commit | freshness p50, p99, maximum, s | write p99, s | scan p95, s | CPU-s for a million rows | a node's peak, MiB |
+|---|---|---|---|---|---|
+| 9dd40edf | 0.19, 1.00, 1.43 | 0.05 | 0.72 | 3.66 | 4,290 |
+| 017ce370 | 0.18, 0.41, 0.59 | 0.05 | 0.84 | 3.76 | 4,352 |
+| 9dd40edf | 0.18, 0.41, 0.67 | 0.05 | 0.84 | 3.67 | 4,294 |
+| 017ce370 | 0.16, 0.28, 0.38 | 0.04 | 0.66 | 3.40 | 4,446 |
+| 9dd40edf | 0.16, 0.26, 0.35 | 0.04 | 0.69 | 3.32 | 4,324 |
+| 017ce370 | 0.16, 0.28, 0.37 | 0.04 | 0.77 | 3.43 | 4,299 |
+
+These runs have no faults, and the time to recover from one was not compared. In availability, the fixes cost the new refusals and stops that [the changelog](../CHANGELOG.md#what-can-break-a-program-of-030) lists.

@@ -16,7 +16,7 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 |---|---|
 | Memory | The cap may be passed by restoring rows that are too long to be written to that node. `COPY` of `jsonb` with large exponents and a Kafka batch of 64 MiB reserve too little. The budgets overlap, and only one mix of them is tested. A view with a long `IN` list takes about twice what it is charged (seen). Stalled clients whose batches are small reserve nothing. |
 | Stalls | One huge write, an update of a whole dimension, a large correction or a replacement's exchange holds up other views for seconds (seen). A slightly lossy link, or one that is bad between only two nodes, slows every epoch to a few seconds (seen). A block of thousands of `CREATE TABLE` is quadratic. A row whose copies pass an eighth of `--memory` suspends all views of its source in its cohort, and so does a bug in one of them. |
-| Disks | Replicas that are all damaged, each elsewhere, are kept but not mended. A node that was away cannot catch up while its disk is nearly full, even on the meta group, so `DROP` then needs both others (seen). A node may not start without a free byte (seen). On full disks, epochs may still stop for a new view over deferred rows, for about a hundred different `now()` filters, or once hours of epochs have used the log's last room. A disk that another program fills in one leap has no reserves. Other writes can take a spool's room after its commit. Dropping one small view of several may free nothing. A half-fetched replica that is also damaged is closed, and not fetched again. |
+| Disks | Replicas that are all damaged, each elsewhere, are kept but not mended. A node that was away cannot catch up while its disk is nearly full, even on the meta group, so `DROP` then needs both others (seen). On full disks, epochs may still stop for a new view over deferred rows, for about a hundred different `now()` filters, or once hours of epochs have used the log's last room. A disk that another program fills in one leap has no reserves. Other writes can take a spool's room after its commit. Dropping one small view of several may free nothing. A half-fetched replica that is also damaged is closed, and not fetched again. |
 | Set-aside folders | If two nodes of three set their data aside, the cluster waits. |
 | Size | A catalog, and a backup's list of streams and regions, must each fit one message of 64 MiB. |
 | Nodes | A node that cannot see the cold store passes `/readyz`. With no free inodes, writes hang and get no `53100`. A node exits when it runs out of open files, and one ran on while every sync failed (each seen once). A node whose clock is behind keeps expired rows on disk that much longer. Restarts and rebuilds copy all of `epoch_history` for busy views. |
@@ -27,10 +27,12 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 | Two releases | A plain view, default or `CHECK` may use SQL that a node of 0.3.0 refuses. |
 | SQL | A `HAVING` on a group's key does not keep a `LATERAL` from failing (seen). |
 | Renewals | If the backfill of a changed view with history fails, neither the log nor `outdated` says why (seen). An old view that is always behind may keep its heir's backfill waiting, and so corrections too. |
+| Restores | A restore seems to overwrite `finish_upgrade_after`, which could end a trial early. |
+| Sources, seen once | An Avro field that is renamed over two versions of its schema becomes NULL. After the upgrade, a float of Avro is spelled `10000000000` in text, where 0.3.0 had `1e+10`. An administrator who makes a view again and gives it to another role loses its sink. |
 
 ## Not tried
 
-- By an independent test: moved nodes and sinks during an upgrade; the throttle of passwords; idle turns; dbt; most fixes of bugs that a fix caused.
+- By an independent test: the throttle of passwords; idle turns; most fixes of bugs that a fix caused.
 - Runs of over 45 minutes under faults; links that delay or reorder packets; chains of views with retentions under holds; pages of a failed sync that are evicted before the restart; repair on a nearly full disk.
 - Zones with clock skew, and a lease under a stopped clock.
 - Fan-in from 500 senders in a real query; merges of large cohorts.
