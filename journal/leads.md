@@ -43,6 +43,7 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 - Blocks that create views over expired rows, under faults; ADBC's `write_id` across reconnects.
 - `uuid`, JSON and arrays from Avro or Debezium, and in the random generators; `MERGE` under kills; the renewal of a source's mark after 12 hours.
 - Flight SQL behind a proxy, and its JDBC driver; Kafka's SASL and access lists; Debezium for MySQL; the alerts on a real cluster.
+- `scripts/all-faults` has not passed on 0.4.0. Its one run had a load average of up to 800 and syncs of up to 31 s, and was cut short. On 3 and 5 nodes waits timed out, a node stayed unready after one was emptied, and one query got `53200`. No answer was wrong.
 
 ## Checks that are too lenient
 

@@ -12,4 +12,8 @@
 
 **Cost.** One scan of the view. A backfill that waits over ten minutes for its start can still take the rows that expire meanwhile.
 
+**What a try of the fix found.** An infinite time got `0A000`, which is mended. The statement is refused even if every reader filters those rows out, and a failing or suspended view must be mended first.
+
+**Open.** Only the old view's times are read, so [a query that also changes them](../../scripts/bugs/open/retention_on_changed_times_empties_readers.py) still takes rows from the readers.
+
 **Test.** `view_expired.slt`. The finder's script showed the bug on the build before, and holds now.

@@ -50,7 +50,10 @@ impl Connection {
         // Nothing tells the rows' times in a column that the view has yet to gain.
         if let Some(column) = old.columns.get(time).filter(|it| it.name == new.columns[time].name) {
             let column = quote(&column.name);
-            sql += &format!(" WHERE extract(epoch FROM {column}) * 1000000 < {cutoff_us}");
+            sql += &format!(
+                " WHERE CASE WHEN isfinite({column}) THEN extract(epoch FROM {column}) * 1000000 \
+                 < {cutoff_us} ELSE {column} = '-infinity' END"
+            );
         }
         let advice = "to go on all the same, put forget_expired among its options";
         match self.read_for_server(&(sql + " LIMIT 1"), snapshot).await {
