@@ -28,7 +28,6 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 | SQL | A `HAVING` on a group's key does not keep a `LATERAL` from failing (seen). |
 | Renewals | If the backfill of a changed view with history fails, neither the log nor `outdated` says why (seen). An old view that is always behind may keep its heir's backfill waiting, and so corrections too. |
 | Clocks | After several outages, `status` announced two days of grace, where the manual says one (seen). |
-| Cold rows | `the_marker_of_a_refused_setting_does_not_pass_for_the_store` failed twice under load, at least once because its rows were not cold 90 s after the last restart. It passes alone. |
 | Restores | A restore seems to overwrite `finish_upgrade_after`, which could end a trial early. |
 | Sources, seen once | An Avro field that is renamed over two versions of its schema becomes NULL. After the upgrade, a float of Avro is spelled `10000000000` in text, where 0.3.0 had `1e+10`. An administrator who makes a view again and gives it to another role loses its sink. |
 

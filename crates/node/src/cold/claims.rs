@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Result, codec, env, fs};
+use tidemark_base::{Code, GroupId, Result, codec, env, fs};
 use tidemark_catalog::ColdChange;
 use tokio::time::{Instant, sleep};
 
@@ -213,7 +213,8 @@ impl Claimant {
                 let claim = Claim { name: env::random(), tokens: Vec::new(), is_writing: true };
                 self.keep(store, &claim).await?;
                 set_rounds(QUIET_ROUNDS + 2);
-                node.read_marker(store).await?;
+                // A token under a missing mount would be missed in the store, as if a copy had deleted it.
+                node.check_shared(store, GroupId::Meta).await?;
                 claim
             }
         };
@@ -266,7 +267,7 @@ async fn read_token(node: &Node, store: &str, url: &str) -> Result<Vec<u8>> {
     node.read_marker(store).await?;
     match node.replicas.cache.stores.get(url).await {
         Err(error) if error.code == Code::LOST_OBJECT => {
-            node.check_all_see(store, &node.read_marker(store).await?).await.map(|()| Vec::new())
+            node.check_shared(store, GroupId::Meta).await.map(|()| Vec::new())
         }
         token => Ok(token?.into()),
     }

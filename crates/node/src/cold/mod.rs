@@ -11,12 +11,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, GroupId, NodeId, Position, RegionId, Result, env};
 use tidemark_catalog::{Change, ColdChange};
 use tidemark_cluster::requests;
 use tidemark_objects::{MARKER, Stores, store_of};
+use tokio::time::timeout;
 
 pub(crate) use self::claims::{Claims, forget_claims, keep_claiming};
 use self::listing::{ListObjects, Listings};
@@ -24,6 +27,7 @@ pub(crate) use self::tending::keep_tending;
 use crate::Node;
 
 const CATCH_UP_WITHIN: Duration = Duration::from_secs(1);
+const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
 struct ReadMarker(String);
@@ -124,6 +128,27 @@ impl Node {
             }
         };
         try_join_all(self.live_nodes().into_iter().map(check)).await.map(drop)
+    }
+
+    /// Fails unless most of a group's nodes see the marker that this one does. A folder under a
+    /// missing mount has none, or one of its own from a setting that was refused.
+    async fn check_shared(&self, store: &str, group: GroupId) -> Result<()> {
+        let own = self.read_marker(store).await;
+        let own = own.map_err(|error| Code::IO_ERROR.error(error.message))?;
+        let mut others = self.cluster()?.topology().replicas(group).to_vec();
+        let mut wanted = others.len() / 2 + usize::from(!others.contains(&self.id()));
+        others.retain(|node| *node != self.id());
+        let ask = |node| timeout(ANSWER_WITHIN, self.net.call(node, ReadMarker(store.into())));
+        let mut answers = FuturesUnordered::from_iter(others.into_iter().map(ask));
+        while wanted > 0 {
+            let Some(answer) = answers.next().await else {
+                return Err(Code::IO_ERROR.error(format!(
+                    "other nodes do not see what this one does at {store}; is it mounted on all?"
+                )));
+            };
+            wanted -= usize::from(matches!(answer, Ok(Ok(seen)) if seen == own));
+        }
+        Ok(())
     }
 
     async fn holds_any(self: Arc<Self>, asked: HoldsAny) -> Result<bool> {

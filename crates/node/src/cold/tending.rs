@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidemark_base::{Code, Epoch, Error, GroupId, Position, RegionId, RelationId, Result, env};
@@ -20,7 +19,7 @@ use tidemark_replication::Refusal;
 use tidemark_storage::{Goal, Moment, Outcome, Plan, Region, Sweep};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{HoldsAny, ReadMarker, store_of};
+use super::{ANSWER_WITHIN, HoldsAny, store_of};
 use crate::Node;
 use crate::corrections::Expirer;
 use crate::replicas::{Machine, Replica};
@@ -32,7 +31,6 @@ const MAX_REGIONS_AT_ONCE: usize = 4;
 const WARN_EVERY: Duration = Duration::from_secs(60);
 /// After the store has failed, a region is left alone for this long.
 const SETBACK: Duration = Duration::from_secs(5);
-const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 
 struct Tender {
     cluster: Arc<Cluster>,
@@ -254,25 +252,8 @@ impl Visit {
         outcome.map(|_| true)
     }
 
-    /// Fails unless most of the region's nodes see the marker that this one does. A folder under a
-    /// missing mount has none, or one of its own from a setting that was refused.
     async fn check_shared(&self, store: &str) -> Result<()> {
-        let own = self.node.read_marker(store).await;
-        let own = own.map_err(|error| Code::IO_ERROR.error(error.message))?;
-        let mut others = self.tender.cluster.topology().replicas(GroupId::Region(self.id)).to_vec();
-        let mut wanted = others.len() / 2;
-        others.retain(|node| *node != self.node.id());
-        let ask = |node| timeout(ANSWER_WITHIN, self.node.net.call(node, ReadMarker(store.into())));
-        let mut answers = FuturesUnordered::from_iter(others.into_iter().map(ask));
-        while wanted > 0 {
-            let Some(answer) = answers.next().await else {
-                return Err(Code::IO_ERROR.error(format!(
-                    "other nodes do not see what this one does at {store}; is it mounted on all?"
-                )));
-            };
-            wanted -= usize::from(matches!(answer, Ok(Ok(seen)) if seen == own));
-        }
-        Ok(())
+        self.node.check_shared(store, GroupId::Region(self.id)).await
     }
 
     async fn carry_out(&self, mut plan: Plan, written: &mut Vec<String>) -> Result<Position> {

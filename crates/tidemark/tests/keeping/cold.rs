@@ -507,20 +507,25 @@ async fn after_a_reset_no_object_is_rewritten_in_a_store_without_its_marker() {
     it.await_only(2999).await;
 }
 
+async fn mount(cluster: &mut Cluster, folders: [&TempDir; 3]) -> Client {
+    cluster.kill(&[0, 1, 2]).await;
+    start_in(cluster, folders).await
+}
+
+/// A node's working folder stands for what it has at a mount point.
+async fn start_in(cluster: &mut Cluster, folders: [&TempDir; 3]) -> Client {
+    for (index, folder) in folders.iter().enumerate() {
+        let enter = ["env", "-C", text(folder.path())].map(String::from);
+        cluster.nodes[index].argv.splice(..0, enter);
+        cluster.restart(index);
+        cluster.nodes[index].argv.drain(..3);
+    }
+    cluster.await_ready().await;
+    cluster.connect(0).await
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_marker_of_a_refused_setting_does_not_pass_for_the_store() {
-    /// A node's working folder stands for what it has at a mount point.
-    async fn mount(cluster: &mut Cluster, folders: [&TempDir; 3]) -> Client {
-        cluster.kill(&[0, 1, 2]).await;
-        for (index, folder) in folders.iter().enumerate() {
-            let enter = ["env", "-C", text(folder.path())].map(String::from);
-            cluster.nodes[index].argv.splice(..0, enter);
-            cluster.restart(index);
-            cluster.nodes[index].argv.drain(..3);
-        }
-        cluster.await_ready().await;
-        cluster.connect(0).await
-    }
     let set = "ALTER SYSTEM SET cold_store = 'file:///proc/self/cwd/cold'";
     let mut cluster = Cluster::start(&["--regions", "1", "--partitions", "1"]).await;
     let [store, own @ ..] = [(); 4].map(|()| TempDir::new().unwrap());
@@ -551,6 +556,47 @@ async fn the_marker_of_a_refused_setting_does_not_pass_for_the_store() {
     it.client = mount(&mut it.cluster, [&it.store; 3]).await;
     await_cold(&it.cluster, &it.client, 100).await;
     assert_eq!(it.ask("SELECT sum(n) FROM t").await, ["5050"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_lack_their_mount_at_their_first_claim_are_not_taken_for_a_copy() {
+    let mut cluster = Cluster::start(&["--regions", "1", "--partitions", "1"]).await;
+    let [store, own @ ..] = [(); 4].map(|()| TempDir::new().unwrap());
+    let client = mount(&mut cluster, [&store; 3]).await;
+    run(&client, "ALTER SYSTEM SET cold_store = 'file:///proc/self/cwd/cold'").await;
+    run(&client, "ALTER SYSTEM SET epoch_history = '1s'").await;
+    cluster.kill(&[0, 1, 2]).await;
+    // It is as if they were killed before they had claimed the store.
+    let claims = |folder: &TempDir| {
+        let entries = |dir: PathBuf| dir.read_dir().into_iter().flatten().map(|it| it.unwrap());
+        let clusters = entries(folder.path().join("cold"));
+        Vec::from_iter(clusters.flat_map(|it| entries(it.path().join("claims"))))
+    };
+    claims(&store).iter().for_each(|claim| fs::remove_file(claim.path()).unwrap());
+    for (index, folder) in own.iter().enumerate() {
+        _ = ["claims", "place"].map(|file| fs::remove_file(cluster.nodes[index].dir.join(file)));
+        fs::create_dir(folder.path().join("cold")).unwrap();
+        fs::write(folder.path().join("cold/tidemark-cold-store"), index.to_string()).unwrap();
+    }
+    start_in(&mut cluster, own.each_ref()).await;
+    for node in &cluster.nodes {
+        let saved = || fs::read(node.dir.join("claims")).unwrap_or_default();
+        let has_begun = async || String::from_utf8_lossy(&saved()).contains("/cold").then_some(());
+        eventually("it begins a claim", has_begun).await;
+    }
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+
+    let client = mount(&mut cluster, [&store; 3]).await;
+    let it = Tiered { cluster, client, store };
+    eventually("all have claims in the store", async || {
+        assert!(!it.knows_it_is_a_copy());
+        (claims(&it.store).len() == 3).then_some(())
+    })
+    .await;
+    assert!(own.iter().all(|folder| claims(folder).is_empty()));
+    it.ask("CREATE TABLE t (n int) WITH (cold_after = '1 second')").await;
+    it.ask("INSERT INTO t SELECT generate_series(1, 100)").await;
+    await_cold(&it.cluster, &it.client, 100).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
