@@ -14,6 +14,6 @@
 
 **What a try of the fix found.** An infinite time got `0A000`, which is mended. The statement is refused even if every reader filters those rows out, and a failing or suspended view must be mended first.
 
-**Open.** Only the old view's times are read, so [a query that also changes them](../../scripts/bugs/open/retention_on_changed_times_empties_readers.py) still takes rows from the readers.
+**Later.** Only the old view's times were read, so [a query that also changed them](retention_on_changed_times_empties_readers.md) still took rows from the readers.
 
 **Test.** `view_expired.slt`. The finder's script showed the bug on the build before, and holds now.

@@ -125,7 +125,7 @@ fn keep_text_types(catalog: &Catalog, new: &mut Relation) {
 }
 
 /// The view whose place a new one is to take, if their queries mean the same.
-fn twin_of(catalog: &Catalog, new: &Relation) -> Option<RelationId> {
+pub fn twin_of(catalog: &Catalog, new: &Relation) -> Option<RelationId> {
     let plan = |view: &Relation| Some(bound(catalog, view)?.plan);
     let old = catalog.find(&new.name).ok().filter(|old| old.is_view())?;
     // Columns that its tables have gained or lost since do not matter, unless the query now uses them.

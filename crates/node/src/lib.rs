@@ -69,7 +69,7 @@ use tokio::time::timeout;
 pub use changes::Changes;
 pub use corrections::Deletions;
 pub use cutoff::Cutoff;
-pub use definitions::{NewView, ViewOptions};
+pub use definitions::{NewView, ViewOptions, twin_of};
 pub use kafka::{ListSinks, ListSources, TextRow};
 pub use keyed::keys_of;
 pub use memory::resident_bytes;

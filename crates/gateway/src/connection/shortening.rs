@@ -4,9 +4,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use tidemark_base::{Code, Result};
-use tidemark_catalog::{Relation, Retention};
-use tidemark_node::ViewOptions;
+use tidemark_catalog::{Catalog, Relation, Retention};
+use tidemark_node::{Sight, ViewOptions, twin_of};
 
 use super::Connection;
 use crate::statement::{qualified, quote};
@@ -37,26 +38,39 @@ impl Connection {
         let reader = catalog.live().find(is_reader).filter(|_| old.is_materialized());
         let Some(reader) = reader.map(|it| it.name.clone()) else { return Ok(()) };
         self.authorize(|rights| rights.check_owner(&old)).await?;
-        let (own_name, query) = (name.to_owned(), query.to_owned());
-        let (options, zone) = (options.clone(), self.settings.zone);
-        let describe = move || options.describe(&catalog, &own_name, &query, zone);
-        let new = self.shared.binding.run(false, describe).await?;
+
+        let snapshot = self.shared.node.flush().await?;
+        let (catalog, own_name) = (snapshot.catalog.clone(), name.to_owned());
+        let (own_query, options, zone) = (query.to_owned(), options.clone(), self.settings.zone);
+        let describe = move || {
+            let new = options.describe(&catalog, &own_name, &own_query, zone)?;
+            Ok((twin_of(&catalog, &new).is_some(), new))
+        };
+        let (is_same_query, new) = self.shared.binding.run(false, describe).await?;
         let time = new.time_column.zip(new.retention).filter(|_| !keeps_as_long(&old, &new));
         let Some((time, retention)) = time else { return Ok(()) };
 
-        let snapshot = self.shared.node.flush().await?;
+        // With the same query the old view has just the rows that its readers can lose. Another query
+        // may give any row another time, and is filled from held rows too.
+        let (rows, snapshot) = match is_same_query {
+            true => (qualified(&snapshot.catalog, name), snapshot),
+            false => {
+                self.authorize_query_of(&new, &snapshot.catalog).await?;
+                (format!("({query}\n)"), snapshot.with_sight(Sight::Correctable))
+            }
+        };
         let cutoff_us = retention.cutoff(snapshot.now() + FILL_STARTS_WITHIN).0;
-        let mut sql = format!("SELECT 1 FROM {}", qualified(&snapshot.catalog, name));
-        // Nothing tells the rows' times in a column that the view has yet to gain.
-        if let Some(column) = old.columns.get(time).filter(|it| it.name == new.columns[time].name) {
-            let column = quote(&column.name);
-            sql += &format!(
-                " WHERE CASE WHEN isfinite({column}) THEN extract(epoch FROM {column}) * 1000000 \
-                 < {cutoff_us} ELSE {column} = '-infinity' END"
-            );
-        }
+        let columns = Vec::from_iter(new.columns.iter().map(|it| quote(&it.name)));
+        let (all, time) = (columns.join(", "), &columns[time]);
+        let sql = format!(
+            "SELECT 1 FROM {rows} AS replacement ({all}) WHERE CASE WHEN isfinite({time}) \
+             THEN extract(epoch FROM {time}) * 1000000 < {cutoff_us} ELSE {time} = '-infinity' END \
+             LIMIT 1"
+        );
+        let rows = self.start_in(&snapshot.catalog.clone(), &sql, new.time_zone, snapshot);
+        let rows: Result<Vec<_>> = async { rows?.try_collect().await }.await;
         let advice = "to go on all the same, put forget_expired among its options";
-        match self.read_for_server(&(sql + " LIMIT 1"), snapshot).await {
+        match rows {
             Ok(rows) if rows.iter().all(|it| it.num_rows() == 0) => Ok(()),
             Ok(_) => Err(Code::WRONG_STATE.error(format!(
                 "materialized view {reader} would lose what the rows of {name} that are past the \
@@ -68,5 +82,17 @@ impl Connection {
                 error.message
             ))),
         }
+    }
+
+    /// Whether there are such rows, and an error that quotes one, are not for everyone to learn.
+    async fn authorize_query_of(&self, view: &Relation, catalog: &Catalog) -> Result<()> {
+        let needed = view.needs().into_iter().map(|id| catalog.get(id).cloned());
+        let needed = needed.collect::<Result<Vec<_>>>()?;
+        let reads = catalog.reads(needed.clone(), self.user.role)?;
+        self.authorize(|rights| {
+            rights.check_reads(&reads)?;
+            needed.iter().try_for_each(|it| rights.check_all_rows(it))
+        })
+        .await
     }
 }
