@@ -26,7 +26,7 @@ use crate::loads::Confinement;
 use crate::registry::Entry;
 use crate::task::Tally;
 use crate::turns::Turn;
-use crate::workspace::{WIDE_BATCH_BYTES, Workspace};
+use crate::workspace::{SMALL_BATCH_BYTES, WIDE_BATCH_BYTES, Workspace};
 use crate::{Engine, Kept, Prepared, Rows, direct, memory, plan};
 
 /// A task tries every replica by itself. The whole query starts again if a stage's rows are lost.
@@ -445,7 +445,8 @@ impl Run {
             direct::execute(&context, &self.plan)?
         } else {
             let plan = plan::plan(&context, self.plan.clone()).await?;
-            plan::execute(&context, &plan, "for the result").await?
+            let rows = plan::execute(&context, &plan, "for the result").await?;
+            if has_union(&plan) { held_back(rows).await? } else { rows }
         };
         if let Some(explain) = self.prepared.explain {
             return self.send(explain.report(&context, rows).await?).await;
@@ -486,6 +487,34 @@ impl Run {
         room.next().expect("it has asked for a place").send((batch, kept));
         Ok(())
     }
+}
+
+fn has_union(plan: &LogicalPlan) -> bool {
+    let mut found = false;
+    crate::tables::visit(plan, |node| found |= matches!(node, LogicalPlan::Union(_)));
+    found
+}
+
+/// The same rows, once they have ended or would fill a small batch. One branch of a union may have
+/// its few rows before another has begun to sort, and a query that has sent them could not be tried
+/// again when it lacks memory or disk.
+async fn held_back(rows: Rows) -> Result<Rows> {
+    let (mut rows, mut first, mut bytes) = (rows.fuse(), Vec::new(), 0);
+    while bytes <= SMALL_BATCH_BYTES {
+        match rows.try_next().await {
+            Ok(None) => break,
+            Ok(Some(batch)) if batch.num_rows() == 0 => {}
+            Ok(Some(batch)) => {
+                bytes += size_of_val(&batch) + batch.get_array_memory_size();
+                first.push(Ok(batch));
+            }
+            Err(error) if [Code::OUT_OF_MEMORY, Code::DISK_FULL].contains(&error.code) => {
+                return Err(error);
+            }
+            Err(error) => return Ok(stream::iter(first).chain(stream::iter([Err(error)])).boxed()),
+        }
+    }
+    Ok(stream::iter(first).chain(rows).boxed())
 }
 
 /// Clients take a lost connection's code to mean their own, so a lost node is reported as `40001`.

@@ -539,20 +539,45 @@ async fn a_spooled_update_ends_though_its_rows_keep_expiring() {
     assert_eq!(rows(&client, "SELECT min(kwh) FROM t").await.unwrap(), ["2"]);
 }
 
+/// Opens a cursor that keeps one side of its join, at 8 bytes a row. It also keeps the other side,
+/// in memory as far as the node was idle, and else on disk.
+fn open_join(rows: usize) -> String {
+    let series = format!("generate_series(1::bigint, {rows})");
+    format!("BEGIN; DECLARE c CURSOR FOR SELECT a < b FROM {series} a, {series} b; FETCH 1 FROM c")
+}
+
+/// The rows of a query that must not end until `holder` has ended its transaction.
+async fn rows_after(holder: &Client, client: &Client, query: &str) -> Vec<String> {
+    let mut answer = std::pin::pin!(rows(client, query));
+    let early = tokio::time::timeout(Duration::from_secs(2), &mut answer).await;
+    assert!(early.is_err(), "it did not wait: {early:?}");
+    run(holder, &["ROLLBACK"]).await;
+    answer.await.unwrap()
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_modest_query_waits_for_the_memory_that_others_hold() {
     let cluster = Cluster::start(&["--nodes", "1", "--memory", "256MiB"]).await;
-    // An open cursor keeps one side of its join, and there is room for only one such.
-    let open = "BEGIN; DECLARE c CURSOR FOR SELECT a < b
-        FROM generate_series(1::bigint, 1000000) a, generate_series(1::bigint, 1000000) b;
-        FETCH 1 FROM c";
     let (first, second) = (cluster.connect(0).await, cluster.connect(0).await);
-    run(&first, &[open]).await;
-    let make_room = async {
-        tokio::time::sleep(Duration::from_secs(2)).await;
-        run(&first, &["ROLLBACK"]).await;
-    };
-    let (answer, ()) = tokio::join!(rows(&second, open), make_room);
-    assert_eq!(answer.unwrap().len(), 1);
-    assert_eq!(refusal(&first, open).await, "53200", "nor does it wait for ever");
+    // Only the first has the node to itself, and so surely leaves no room for another.
+    let open = open_join(1_000_000);
+    run(&first, &[&open]).await;
+    assert_eq!(refusal(&second, &open).await, "53200", "it does not wait for ever");
+    run(&second, &["ROLLBACK"]).await;
+    assert_eq!(rows_after(&first, &second, &open).await.len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sort_waits_for_memory_though_another_branch_of_its_union_has_rows() {
+    let cluster = Cluster::start(&["--nodes", "1", "--memory", "256MiB"]).await;
+    let (first, second) = (cluster.connect(0).await, cluster.connect(0).await);
+    // On an idle node this leaves less than the 2 MiB that a sort begins with.
+    run(&first, &[&open_join(1_500_000)]).await;
+    let fill = "INSERT INTO t SELECT generate_series(1, 300000)";
+    run(&second, &["CREATE TABLE t (v int)", fill, "FLUSH"]).await;
+    let query = "SELECT -1 UNION ALL
+        SELECT sum(r) FROM (SELECT row_number() OVER (PARTITION BY v % 100 ORDER BY v) r FROM t) s";
+    let mut answer = rows_after(&first, &second, query).await;
+    answer.sort();
+    assert_eq!(answer, ["-1", "450150000"]);
 }
