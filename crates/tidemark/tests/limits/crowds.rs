@@ -27,8 +27,9 @@ async fn hundreds_of_clients_wait_for_a_views_rows_within_the_cap() {
     for (view, count) in [("wide", 4000), ("uneven", 64_000)] {
         let (query, mut idle) = (format!("SELECT body FROM {view}"), Vec::new());
         client.batch_execute("FLUSH").await.unwrap();
-        for _ in 0..300 {
-            let own = cluster.connect(0).await;
+        // A read waits for only 15 s, which connecting the others must not use up.
+        let clients = futures::stream::iter(0..300).then(|_| cluster.connect(0));
+        for own in clients.collect::<Vec<_>>().await {
             idle.push((own.simple_query_raw(&query).await.unwrap(), own));
         }
         tokio::time::sleep(Duration::from_secs(5)).await;
@@ -40,7 +41,7 @@ async fn hundreds_of_clients_wait_for_a_views_rows_within_the_cap() {
         };
         let outcomes = futures::stream::iter(idle).map(read).buffer_unordered(300);
         let outcomes: Vec<_> = outcomes.collect().await;
-        assert!(outcomes.iter().filter(|it| it.is_ok()).count() > 1);
+        assert!(outcomes.iter().filter(|it| it.is_ok()).count() > 1, "{outcomes:?}");
         for outcome in outcomes {
             outcome.map_or_else(|it| assert_eq!(code(&it), "53200"), |it| assert_eq!(it, count));
         }
