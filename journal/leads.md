@@ -29,7 +29,7 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 | Renewals | If the backfill of a changed view with history fails, neither the log nor `outdated` says why (seen). An old view that is always behind may keep its heir's backfill waiting, and so corrections too. |
 | Clocks | After several outages, `status` announced two days of grace, where the manual says one (seen). |
 | Restores | A restore seems to overwrite `finish_upgrade_after`, which could end a trial early. |
-| Sources, seen once | An Avro field that is renamed over two versions of its schema becomes NULL. After the upgrade, a float of Avro is spelled `10000000000` in text, where 0.3.0 had `1e+10`. An administrator who makes a view again and gives it to another role loses its sink. |
+| Sources, seen once | After the upgrade, a float of Avro is spelled `10000000000` in text, where 0.3.0 had `1e+10`. An administrator who makes a view again and gives it to another role loses its sink. |
 
 ## Not tried
 

@@ -1,11 +1,19 @@
-# Debezium's repeated events stop a source
+# Debezium's repeated events stopped a source
 
 **Found by** an independent test of sources, run by a model.
 
-**How it shows.** A row with a long value is updated and deleted, and both events come again. The repeated update has the placeholder and finds no row, so the source stops until `ACCEPT`. Nothing is lost.
+**How it showed.** A row with a long value was updated and deleted, and both events came again. The repeated update had the placeholder and found no row, so the source stopped until `ACCEPT`. Nothing was lost.
 
-**Cause.** That update looks like one of a row from before the source's start, whose value is truly missing.
+**Cause.** By itself, that update looks like one of a row from before the source's start, whose value is truly missing.
 
-**Not fixed.** Two ways were weighed, and neither was built. To pass the update if a delete follows works only if both are fetched together. To pass events whose `source.lsn` is no later than the partition's highest needs one origin for each partition, and positions that rise. PostgreSQL's do not rise across transactions that overlap, so sound events would be dropped in silence.
+**Fix.** Before it stops, the reader searches the partition backwards for an update with the same key and `source.lsn`, no earlier than the source's start. If there is one, the event has had its effect, and is passed. One search settles all the repeats of a fetch whose originals it meets.
 
-**Test.** `scripts/bugs/open/replayed_change_event_stops_a_source.py`.
+| other way | why not |
+|---|---|
+| Pass the update if a delete follows | The delete may not have been sent yet. |
+| Pass events up to the partition's highest `source.lsn` | PostgreSQL's positions do not rise across transactions that overlap, so sound events would be dropped. |
+| Remember deleted keys | They would have to be saved with the offsets, without bound. |
+
+**Cost.** A true stop comes after reading up to a million offsets again. A repeat whose original is further back, or has been compacted, still stops the source.
+
+**Test.** `tests/kafka/repeats.rs`. `a_table_equals_its_origin_whichever_events_come_again` was seen to fail without the fix.

@@ -6,7 +6,7 @@
 
 **Cause.** Only connections waited for turns.
 
-**Fix.** The node has a source's write wait too. A connection still waits before it hands its write over, so that a timeout there leaves no doubt.
+**Fix.** A source's write waits too. A connection still waits before it hands its write over, so that a timeout there leaves no doubt.
 
 **Cost.** One call for each batch of keyed rows.
 

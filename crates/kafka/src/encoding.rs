@@ -14,7 +14,9 @@ use tidemark_storage::{Binding, Write, WriteBuilder};
 
 use crate::earlier::{Decode, Dependent, Earlier, dependents};
 use crate::habits::{AllHabits, Signs};
+use crate::losses::HeldTurn;
 use crate::reader::check_unfenced;
+use crate::repeats::Repeats;
 use crate::running::Context;
 use crate::topic::Record;
 use crate::{events, rejects};
@@ -24,6 +26,7 @@ pub struct Batch {
     pub write: Write,
     pub records: u64,
     pub rejects: u64,
+    pub turn: Option<HeldTurn>,
     pub _memory: Reservation,
 }
 
@@ -46,6 +49,7 @@ pub struct Encoder {
     writer: Writer,
     max_bytes: usize,
     habits: AllHabits,
+    repeats: Repeats,
     /// Those of all the habits, and of the records.
     arrays: RoughSet,
 }
@@ -57,7 +61,7 @@ impl Encoder {
         context: Arc<Context>,
         (reading, schemas): (Arc<Reading>, AvroSchemas),
         (margin, max_bytes): (Duration, usize),
-        habits: AllHabits,
+        (habits, repeats): (AllHabits, Repeats),
     ) -> Result<Self> {
         check_unfenced(&context)?;
         let node = &context.node;
@@ -69,15 +73,27 @@ impl Encoder {
                 RetentionClock::Stopped(table.clock.at(writer.trusted_at + margin));
         }
         let arrays = habits.values().map(|it| it.arrays).fold(RoughSet::default(), RoughSet::union);
-        Ok(Self { context, reading, schemas, table, ahead, writer, max_bytes, habits, arrays })
+        Ok(Self {
+            context,
+            reading,
+            schemas,
+            table,
+            ahead,
+            writer,
+            max_bytes,
+            habits,
+            repeats,
+            arrays,
+        })
     }
 
-    /// Takes only the records with `indexes`. `saved` gives an epoch with all earlier writes.
+    /// Takes only the records with `indexes`. `saved` gives an epoch with all earlier writes, and
+    /// the turn in which it is read.
     pub async fn encode(
         mut self,
         (records, indexes): (Arc<Vec<Record>>, Range<usize>),
         mut memory: Reservation,
-        saved: impl Future<Output = Result<Arc<Snapshot>>>,
+        saved: impl Future<Output = Result<(Arc<Snapshot>, Option<HeldTurn>)>>,
     ) -> Result<Encoded> {
         let (same, first) = (records.clone(), indexes.start);
         let decode = move || {
@@ -96,9 +112,10 @@ impl Encoder {
             Ok((Arc::new(self), Arc::new(found), plain))
         };
         let (own, dependents, plain) = env::blocking(|| env::contain(decode)).await?;
-        let mut earlier = Earlier::default();
+        let (mut earlier, mut turn) = (Earlier::default(), None);
         if !dependents.is_empty() {
-            let snapshot = saved.await?;
+            let snapshot;
+            (snapshot, turn) = saved.await?;
             let at = (&*own.context.node, &*snapshot);
             earlier = Earlier::read(at, &own.table, &dependents, &mut memory).await?;
             let (shared, same, known, events) =
@@ -113,16 +130,18 @@ impl Encoder {
             }
         }
         let finish = move || own.finish(&records[first..], plain, (earlier, &dependents), memory);
-        env::blocking(|| env::contain(finish)).await
+        let mut encoded = env::blocking(|| env::contain(finish)).await?;
+        encoded.batch.turn = turn;
+        Ok(encoded)
     }
 
     fn bytes_of<'a>(&self, records: &'a [Record]) -> Vec<records::Record<'a>> {
         let read = |it: &'a Record| {
-            self.reading.record(&self.table, it.key.as_deref(), it.value.as_deref())
+            let mut own = self.reading.record(&self.table, it.key.as_deref(), it.value.as_deref());
+            (own.arrays, own.is_moved) = (self.arrays, events::is_moved(&self.context.source, it));
+            own
         };
-        let mut all = records.iter().map(read).collect_vec();
-        all.iter_mut().for_each(|it| it.arrays = self.arrays);
-        all
+        records.iter().map(read).collect()
     }
 
     fn decoder(&self) -> impl Decode {
@@ -143,15 +162,17 @@ impl Encoder {
         let mut found = signs.follow(records, self.habits.clone(), source);
         let again = |so_far: Decoded, end: usize| {
             drop(so_far);
-            let mut records = self.bytes_of(&records[..end]);
+            let mut own = self.bytes_of(&records[..end]);
             for at in found.binary.iter().filter(|at| **at < end) {
-                records[*at].has_binary_key = true;
+                own[*at].has_binary_key = true;
             }
-            earlier.clone().decode(
-                (&self.table, &self.decoder()),
-                &records,
-                (dependents, &found.keep_quotes),
-            )
+            let target = (&*self.table, &self.decoder());
+            let mut all = earlier.clone().decode(target, &own, (dependents, &found.keep_quotes))?;
+            all.rejects.retain(|(at, cause)| {
+                *cause != records::lacks_long_value()
+                    || !self.repeats.contains(&(records[*at].partition, records[*at].offset))
+            });
+            Ok::<_, Error>(all)
         };
         let (count, mut decoded) = (plain.count, plain);
         if !dependents.is_empty() || !found.binary.is_empty() {
@@ -215,6 +236,6 @@ impl Encoder {
         write
             .bindings
             .insert(table.id, Binding { width: Some(table.columns.len()), ..Binding::to(table) });
-        Ok(Batch { write, records: count, rejects, _memory: memory })
+        Ok(Batch { write, records: count, rejects, turn: None, _memory: memory })
     }
 }

@@ -15,7 +15,9 @@
 //! | `compaction` | whether a tombstone may have gone unread |
 //! | `encoding` | from fetched records to one write |
 //! | `earlier` | records that depend on the row before them |
+//! | `losses` | when a reader has the table's other writers wait |
 //! | `events` | change events that cannot be applied |
+//! | `repeats` | whether such an event has been read before |
 //! | `habits` | what a partition's earlier records tell of one |
 //! | `versions` | whether a new Avro schema has renamed a field |
 //! | `stopped` | sources that wait for an operator |
@@ -29,11 +31,13 @@ mod earlier;
 mod encoding;
 mod events;
 mod habits;
+mod losses;
 mod options;
 mod progress;
 mod reader;
 mod registry;
 mod rejects;
+mod repeats;
 mod running;
 mod sink;
 mod status;

@@ -1,6 +1,7 @@
 //! From the partitions of one region to its writes. The next is made while the last is saved.
 //!
-//! An epoch rejects a write in which a keyed row has expired meanwhile. Its records are then read again.
+//! An epoch rejects a write in which a keyed row has expired meanwhile, or has changed since it was
+//! read back. Its records are then read again.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_base::Timestamp;
-use tidemark_base::{Code, RegionId, Result};
+use tidemark_base::{Code, Error, RegionId, Result};
 use tidemark_catalog::{Offset, Offsets, SourceStop};
 use tidemark_ingest::records::{self, Format, Reading};
 use tidemark_node::{Node, Snapshot};
@@ -20,8 +21,10 @@ use crate::compaction::Gaps;
 use crate::encoding::{Batch, Encoded, Encoder};
 use crate::events;
 use crate::habits::{self, habits_in};
+use crate::losses::{HeldTurn, Losses};
 use crate::options::SourceOptions;
 use crate::registry::Registry;
+use crate::repeats::{self, Repeats};
 use crate::running::{Context, cluster_time};
 use crate::status::Health;
 use crate::stopped::{Failure, can_stop, check_not_stopped, stop};
@@ -66,6 +69,11 @@ struct Fetcher {
     left: Option<(Vec<Record>, Offsets)>,
     /// What the record after those writes has been found to cause.
     ending: Option<Failure>,
+    /// Or why that event cannot be applied.
+    obstacle: Option<Error>,
+    /// Those that have been found among the records that are left.
+    repeats: Repeats,
+    losses: Losses,
 }
 
 /// Ends only with an error.
@@ -76,10 +84,10 @@ pub async fn run(
     health: Arc<Health>,
 ) -> Result<()> {
     let (mut margin, mut doubts) = (Margin::default(), (0, Instant::now()));
-    let could_stop = can_stop();
+    let (could_stop, mut losses) = (can_stop(), Losses::default());
     let found = loop {
         let began = Instant::now();
-        match read(&context, (region, &partitions), &health, &margin).await {
+        match read(&context, (region, &partitions), &health, (&margin, &mut losses)).await {
             Ok(()) => return Ok(()),
             Err(Failure::Passing(error)) if error == Node::rejection() => {
                 // The cause may be another writer, against whom no margin helps.
@@ -113,7 +121,7 @@ async fn read(
     context: &Arc<Context>,
     (region, partitions): (RegionId, &[u32]),
     health: &Health,
-    margin: &Margin,
+    (margin, losses): (&Margin, &mut Losses),
 ) -> Result<(), Failure> {
     let Context { node, source, counts, .. } = &**context;
     check_not_stopped(&node.known_catalog(), source)?;
@@ -144,6 +152,9 @@ async fn read(
         region,
         left: None,
         ending: None,
+        obstacle: None,
+        repeats: Repeats::new(),
+        losses: losses.clone(),
     };
     let (sender, mut batches) = mpsc::channel(1);
     let fetch = async {
@@ -164,14 +175,22 @@ async fn read(
     let save = async {
         let (mut awaited, mut records_since) = (None, 0);
         while let Some(batch) = batches.recv().await {
-            if let Some(Batch { mut write, records, rejects, _memory }) = batch? {
+            if let Some(Batch { mut write, records, rejects, turn, _memory }) = batch? {
                 let ticket = match write.appended().and_then(|it| node.lateness(it)) {
                     Some(lateness) => node.admit(lateness).await,
                     None => None,
                 };
                 write.ticket = ticket.as_ref().map(|it| it.id());
-                let is_guarded = write.is_guarded();
-                let at = node.save_in(region, write).await?;
+                if write.touches_keyed() && turn.is_none() {
+                    node.turn(source.table, false).wait().await;
+                }
+                let (is_guarded, advance) = (write.is_guarded(), write.advance.clone());
+                let at = node.save_in(region, write).await.inspect_err(|error| {
+                    if let Some(lost) = advance.filter(|_| *error == Node::rejection()) {
+                        losses.note(&lost.steps);
+                    }
+                })?;
+                drop(turn);
                 ticket.into_iter().for_each(|it| it.spend());
                 // Until then the region would send the next write back.
                 while is_guarded && node.lacks_verdict(at)? {
@@ -216,6 +235,7 @@ impl Fetcher {
         margin: Duration,
     ) -> Result<Option<Batch>, Failure> {
         self.ending.take().map_or(Ok(()), Err)?;
+        self.pass_obstacle().await?;
         let is_rest = self.left.is_some();
         let (before, context) = (self.cursor.positions.clone(), self.context.clone());
         let (Context { node, source, .. }, records) = (&*context, self.fetch(&before).await?);
@@ -241,7 +261,7 @@ impl Fetcher {
             context.clone(),
             (self.reading.clone(), schemas.clone()),
             (margin, DECODED_PER_FETCHED * self.fetch_bytes),
-            habits_in(&before),
+            (habits_in(&before), self.repeats.clone()),
         )?;
         let bound = renamed.as_ref().map_or(records.len(), |it| first + it.0);
         let records = Arc::new(records);
@@ -258,15 +278,31 @@ impl Fetcher {
         }
         self.ending = renamed.filter(|_| end == bound).map(|it| Failure::Stop(it.1));
         habits::keep(&habits, &mut self.cursor.positions);
-        if let Some(cause) = obstacle {
-            self.ending =
-                Some(events::stop_at(&records[end], cause, source, &self.cursor.topic).await?);
-        }
+        self.obstacle = obstacle;
         let steps = self.steps();
         self.saved.extend(steps.iter().map(|it| (it.partition, it.to)));
         batch.write.advance = Some(Advance { source: source.id, steps });
         batch.write.source = Some(source.clone());
         Ok(Some(batch))
+    }
+
+    /// Stops at an event that cannot be applied, unless that is a repeat which has nothing to change.
+    async fn pass_obstacle(&mut self) -> Result<(), Failure> {
+        let (Some(cause), Some((left, _))) = (self.obstacle.take(), &self.left) else {
+            return Ok(());
+        };
+        let (Context { node, source, .. }, topic) = (&*self.context, &self.cursor.topic);
+        if cause == records::lacks_long_value() && self.reading.is_debezium && can_stop() {
+            let table = node.known_catalog().get(source.table)?.clone();
+            let schemas = self.registry.as_ref().map(|it| it.schemas.clone()).unwrap_or_default();
+            let position =
+                |it: &Record| self.reading.position_of_update(&table, &schemas, &bytes_of(it));
+            self.repeats.extend(repeats::find(left, (source, topic), position).await?);
+            if self.repeats.contains(&(left[0].partition, left[0].offset)) {
+                return Ok(());
+            }
+        }
+        Err(events::stop_at(&left[0], cause, (source, &self.reading), topic).await?)
     }
 
     /// The records that follow the cursor's positions, which are `before`. Unwanted ones come first.
@@ -276,6 +312,7 @@ impl Fetcher {
             self.cursor.positions = positions;
             return Ok(records);
         }
+        self.repeats.clear();
         let now = cluster_time(node);
         let mut records = self.cursor.fetch(now).await.map_err(|error| match error.code {
             Code::WRONG_STATE | LOST_MARK => Failure::Broken(error),
@@ -294,14 +331,15 @@ impl Fetcher {
         !self.context.source.unwanted.contains(record.partition as u32, record.offset as u64)
     }
 
-    /// An epoch that has the writes so far.
-    async fn await_saved(&self) -> Result<Arc<Snapshot>> {
+    /// An epoch that has the writes so far, and the turn that the next is due.
+    async fn await_saved(&self) -> Result<(Arc<Snapshot>, Option<HeldTurn>)> {
         let Context { node, source, .. } = &*self.context;
         let lacks = |own: Offsets| self.saved.iter().any(|(it, at)| own.get(it) < Some(at));
         while lacks(node.offsets_in(self.region, source.id)?) {
             sleep(VERDICT_PAUSE).await;
         }
-        node.snapshot_covering(self.region).await
+        let turn = self.losses.take_turn((node, source.table), &self.saved).await?;
+        Ok((node.snapshot_covering(self.region).await?, turn))
     }
 
     /// From what the region will have to the cursor's positions.

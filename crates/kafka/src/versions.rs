@@ -95,14 +95,15 @@ impl Versions {
 }
 
 fn stop_at(record: &Record, (from, to): (u32, u32), found: Renaming) -> SourceStop {
+    let (lost, spare) = (found.lost.join(", "), found.spare.join(", "));
+    let cause = match found.lost.iter().find(|it| found.spare.contains(it)) {
+        Some(name) => format!("the alias by which {name} filled a column in the schema {from}"),
+        None => format!("{lost} of the schema {from}, and no column takes its new {spare}"),
+    };
     let error = RENAMED.error(format!(
         "the producer seems to have renamed a field at offset {} of partition {}, since the schema \
-         {to} lacks {} of the schema {from}, and no column takes its new {}. If so, rename the \
-         table's column too. ALTER SOURCE ... ACCEPT goes on",
-        record.offset,
-        record.partition,
-        found.lost.join(", "),
-        found.spare.join(", "),
+         {to} lacks {cause}. If so, rename the table's column too. ALTER SOURCE ... ACCEPT goes on",
+        record.offset, record.partition,
     ));
     SourceStop { schema: Some(to), ..SourceStop::new(error, Default::default()) }
 }

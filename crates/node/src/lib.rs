@@ -85,7 +85,7 @@ pub use tidemark_meta::MAX_PARTITIONS;
 pub use tidemark_meta::{EpochRecord, Recovery, Setting};
 pub use tidemark_views::{types_after, used_columns};
 pub use transactions::OpenTransaction;
-pub use turns::{LONGEST_TURN, Renewal, Turn};
+pub use turns::{CONFLICTS_BEFORE_TURN, LONGEST_TURN, Renewal, Turn};
 pub use usage::{Files, Traffic};
 pub use writes::{Saved, check_bindings};
 

@@ -20,6 +20,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Node;
 
+/// A single conflict is usually chance, and is not worth holding up a table's writers for.
+pub const CONFLICTS_BEFORE_TURN: u32 = 2;
 /// A place is lost if its writer does not ask again for this long.
 const LEASE: Duration = Duration::from_secs(1);
 const ASK_EVERY: Duration = Duration::from_millis(250);

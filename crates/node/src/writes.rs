@@ -202,17 +202,10 @@ impl Node {
         })
     }
 
-    /// Saves a write without a name. A source's waits for its turns, as a connection's has.
+    /// Saves a write without a name. Its writer must have waited for its turns.
     pub async fn save_in(&self, region: RegionId, write: Write) -> Result<WriteAt> {
         if write.advance.is_some() {
             self.refuse_if_being_restored(&write.bindings).await?;
-        }
-        if write.advance.is_some() && write.touches_keyed() {
-            for &table in write.bindings.keys() {
-                if self.known_catalog().get(table).is_ok_and(|it| !it.is_stream()) {
-                    self.turn(table, false).wait().await;
-                }
-            }
         }
         Ok(self.save_for(region, write, None, "", Duration::ZERO).await?.at)
     }

@@ -2,6 +2,7 @@
 
 Promise: a source loses no value unasked.
 Trigger: Debezium sends that change as a delete and a create, which lacks the unchanged long value.
+The header that marks such a create, `__debezium.oldkey`, has been dropped on the way.
 Right: the new row has the value, or the source stops.
 Control: the create has the value, as under REPLICA IDENTITY FULL.
 """

@@ -9,15 +9,13 @@ use parking_lot::Mutex;
 use tidemark_base::{RelationId, Result};
 use tidemark_catalog::Relation;
 use tidemark_catalog::access::RoleId;
-use tidemark_node::{LONGEST_TURN, Node, Renewal, Turn};
+use tidemark_node::{CONFLICTS_BEFORE_TURN, LONGEST_TURN, Node, Renewal, Turn};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, timeout};
 
 use super::Connection;
 use super::draft::is_provisional;
 
-/// A single conflict is usually chance, and is not worth holding up a table's writers for.
-const CONFLICTS_BEFORE_TURN: u32 = 2;
 /// A hold, or a block's turn, lasts this many times as long as a lost try took, and the slack.
 const TRIES_PER_HOLD: u32 = 3;
 const HOLD_SLACK: Duration = Duration::from_secs(1);

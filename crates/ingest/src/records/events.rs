@@ -8,7 +8,7 @@ use tidemark_sql::batch::columns_bytes;
 use tidemark_sql::round_times;
 use tidemark_sql::value::json;
 
-use super::named::{Rows, Syntax};
+use super::named::{Fields, Rows, Syntax};
 use super::*;
 use crate::names::Difference;
 
@@ -80,6 +80,13 @@ impl<'a, S: Syntax<'a>> Rows<'a, S> {
         Ok((op, lacks_old_row))
     }
 
+    /// Whether a record's key has all of the table's, as it has not in a table of history.
+    pub(super) fn has_tables_key(&self, record: &Record<'a>) -> bool {
+        let named = record.key.map(|it| self.fields_in_key(it)).unwrap_or_default();
+        matches!(&self.table.kind, Kind::Keyed { primary_key }
+            if primary_key.iter().all(|at| named.iter().any(|it| it.0 == *at)))
+    }
+
     /// The columns that a record's key has, each with the index of its field in the row.
     fn fields_in_key(&self, key: &'a [u8]) -> Vec<(usize, usize)> {
         let (mut own, fields) = (Vec::new(), self.fields.iter());
@@ -110,6 +117,16 @@ impl<'a, S: Syntax<'a>> Rows<'a, S> {
     }
 }
 
+/// As [`Reading::position_of_update`].
+pub(super) fn position<'a>(mut syntax: impl Syntax<'a>, record: &Record<'a>) -> Option<i64> {
+    let mut fields = Vec::new();
+    let get = |all: &Fields<_>, name| all.iter().find(|it| it.0 == name).map(|it| it.1);
+    syntax.open(record, &mut fields).ok()?;
+    let is_update = syntax.string(get(&fields, "op")?)? == "u";
+    (is_update && syntax.enter(get(&fields, "source")?, &mut fields)).then_some(())?;
+    syntax.integer(get(&fields, "lsn")?)
+}
+
 impl<'a> Record<'a> {
     /// The values of the row before it, or none if there is no such row.
     fn earlier(&self) -> Result<&'a [Option<ArrayRef>]> {
@@ -121,11 +138,7 @@ impl<'a> Record<'a> {
 
     /// The value that a column keeps, since the event has Debezium's placeholder for it.
     pub(super) fn kept(&self, place: usize) -> Result<ArrayRef> {
-        self.earlier()?.get(place).cloned().flatten().ok_or_else(|| {
-            malformed(
-                "the event lacks a long value, and no row has it; give its table REPLICA IDENTITY FULL",
-            )
-        })
+        self.earlier()?.get(place).cloned().flatten().ok_or_else(lacks_long_value)
     }
 
     /// For most arrays Debezium has no placeholder, and sends NULL if one that PostgreSQL has moved
@@ -165,6 +178,13 @@ impl<'a> Record<'a> {
 /// Why an event gives no rows by itself: it may lack a long value, or change its row's key.
 pub fn needs_earlier_row() -> Error {
     malformed("the event can be applied only to the row before it")
+}
+
+/// Why an event with Debezium's placeholder gives no rows if the table lacks its row.
+pub fn lacks_long_value() -> Error {
+    malformed(
+        "the event lacks a long value, and no row has it; give its table REPLICA IDENTITY FULL",
+    )
 }
 
 /// Why an event gives no rows if the table's key is not its origin's, and may have changed.

@@ -238,6 +238,10 @@ impl<'a> Syntax<'a> for Json<'a> {
         unquote(value).ok()
     }
 
+    fn integer(&self, value: &'a str) -> Option<i64> {
+        value.parse().ok()
+    }
+
     fn is_placeholder(&self, value: &'a str) -> bool {
         connect::is_placeholder(value)
     }

@@ -33,7 +33,7 @@ use tidemark_sql::{Writer, Zone};
 use tidemark_storage::{MAX_ROW_BYTES, WriteBuilder};
 
 pub use self::avro::{AvroSchemas, Renaming, schema_id};
-pub use self::events::{lacks_old_key, needs_earlier_row, truncation};
+pub use self::events::{lacks_long_value, lacks_old_key, needs_earlier_row, truncation};
 pub use self::places::check_fields_stay;
 use crate::{copy, rows};
 
@@ -79,6 +79,8 @@ pub struct Record<'a> {
     /// What other records have shown: as in [`tidemark_catalog::Habits`].
     pub arrays: RoughSet,
     pub has_binary_key: bool,
+    /// Whether its row has had another key at its origin, and must keep its long values.
+    pub is_moved: bool,
 }
 
 /// What to make of a record whose effect depends on the row before it. Such a one is decoded alone.
@@ -124,6 +126,7 @@ impl<'a> Record<'a> {
             aspect: Aspect::Plain,
             arrays: RoughSet::default(),
             has_binary_key: false,
+            is_moved: false,
         }
     }
 
@@ -181,6 +184,20 @@ impl Reading {
             _ if !self.is_debezium || record.is_tombstone => false,
             Format::Avro => schema_id(record.bytes).is_some_and(|id| schemas.may_be_of_events(id)),
             _ => json::is_event(record),
+        }
+    }
+
+    /// Where PostgreSQL has logged it, if a record is the change event of an update.
+    pub fn position_of_update(
+        &self,
+        table: &Relation,
+        schemas: &AvroSchemas,
+        record: &Record,
+    ) -> Option<i64> {
+        match self.format {
+            _ if record.is_tombstone => None,
+            Format::Avro => events::position(avro::Avro::new(self, table, schemas), record),
+            _ => events::position(json::Json::new(self, table), record),
         }
     }
 

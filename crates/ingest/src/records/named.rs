@@ -27,6 +27,7 @@ pub trait Syntax<'a> {
     /// In bytes, as it was sent.
     fn length(&self, value: Self::Value) -> usize;
     fn string(&self, value: Self::Value) -> Option<Cow<'a, str>>;
+    fn integer(&self, value: Self::Value) -> Option<i64>;
     /// Whether it is Debezium's for a long value that has not changed.
     fn is_placeholder(&self, value: Self::Value) -> bool;
     /// Whether the last record has a schema by which a field that is NULL is otherwise an array.
@@ -147,17 +148,17 @@ impl<'a, S: Syntax<'a>> Rows<'a, S> {
             false => (Op::Insert, false),
         };
         self.places.find(&self.fields)?;
+        // Without an envelope or a row to keep a long value from, a record is saved as it was sent.
+        let is_as_sent =
+            record.aspect == Aspect::Over(&[]) && !(record.is_moved && self.has_tables_key(record));
         let (table, row, mut filled) = (self.table, self.removes.len(), 0);
         for ((name, value), place) in self.fields.iter().zip(&self.places.columns) {
             let Some(place) = place.filter(|it| is_needed(table, op, *it)) else { continue };
             let (own, column) = (&mut self.columns[place], &table.columns[place]);
             (own.count, filled) = (row + 1, filled + 1);
-            // Without an envelope or a row to keep it from, the record is saved as it was sent.
             let may_be_kept = || {
                 self.reading.is_debezium
-                    || self.may_be_flattened
-                        && !is_needed(table, Op::Remove, place)
-                        && record.aspect != Aspect::Over(&[])
+                    || self.may_be_flattened && !is_needed(table, Op::Remove, place) && !is_as_sent
             };
             if may_be_kept() && self.syntax.is_placeholder(*value) {
                 own.kept = Some(record.kept(place)?);

@@ -69,7 +69,7 @@ impl Topic {
     }
 
     /// Among the committed records at some offsets, the first that is sought, or else the last.
-    pub(super) async fn find(
+    pub async fn find(
         &self,
         topic_id: [u8; 16],
         (partition, offsets): (u32, Range<u64>),

@@ -48,7 +48,7 @@ async fn an_event_that_cannot_be_applied_stops_the_source_just_before_it() {
     await_text(&cluster, STATE, "failed the change event at offset 9").await;
 }
 
-const MARK: &str = "__debezium_unavailable_value";
+pub const MARK: &str = "__debezium_unavailable_value";
 
 #[tokio::test]
 #[ignore = "needs Kafka"]
@@ -408,5 +408,38 @@ async fn a_table_equals_its_origin_if_the_events_are_flattened() {
         let sql = "SELECT n, payload, kafka_offset FROM t, s_rejects WHERE id = 50";
         assert_eq!(answer(&cluster, sql).await, [format!("2 {MARK} 302")]);
         run(&cluster, &["DROP TABLE t CASCADE", "DROP TABLE s_rejects"]).await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_flattened_change_of_a_key_that_lacks_a_long_value_stops_the_source() {
+    let (_broker, cluster, topic) = (BROKER.read().await, one_node().await, Topic::new(1).await);
+    let key = |id: i32| json!({"id": id}).to_string();
+    let row =
+        |id, long| topic.record(json!({"id": id, "n": id, "long": long}).to_string()).key(key(id));
+    let moved = |id: i32, long| {
+        let new = row(id, long).header("__debezium.oldkey", key(id - 1));
+        [topic.record("null").key(key(id - 1)), new]
+    };
+    topic.send([row(1, "a")].into_iter().chain(moved(2, "a")).chain(moved(3, MARK))).await;
+    let source = topic.source("format = 'json'");
+    run(&cluster, &["CREATE TABLE t (id int PRIMARY KEY, n int, long text)", &source]).await;
+    await_text(&cluster, STATE, "failed the origin has changed a row's key at offset 4").await;
+    run(&cluster, &["INSERT INTO t VALUES (3, 0, 'a')", "ALTER SOURCE s ACCEPT"]).await;
+    catch_up(&cluster).await;
+    assert_eq!(answer(&cluster, "TABLE t").await, ["3 3 a"]);
+    // The row is not lost if nobody gives the value.
+    topic.send(moved(4, MARK)).await;
+    await_text(&cluster, STATE, "failed the origin has changed a row's key at offset 6").await;
+    run(&cluster, &["ALTER SOURCE s ACCEPT"]).await;
+    catch_up(&cluster).await;
+    assert_eq!(answer(&cluster, "TABLE t").await, [format!("4 4 {MARK}")]);
+    // No record has an earlier row in a table of history or a stream, and this one lacks that column.
+    for columns in ["long text, PRIMARY KEY (id, n)", "long text", "PRIMARY KEY (id)"] {
+        let table = format!("CREATE TABLE t (id int, n int, {columns})");
+        run(&cluster, &["DROP TABLE t CASCADE", &table, &source]).await;
+        catch_up(&cluster).await;
+        assert_eq!(answer(&cluster, "SELECT max(n) FROM t").await, ["4"]);
     }
 }

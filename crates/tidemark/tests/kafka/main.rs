@@ -16,6 +16,7 @@ mod guide;
 mod harness;
 mod memory;
 mod names;
+mod repeats;
 mod rights;
 mod security;
 mod sinks;
@@ -23,6 +24,7 @@ mod snapshots;
 mod statements;
 mod stops;
 mod topics;
+mod turns;
 mod versions;
 mod workload;
 

@@ -30,19 +30,24 @@ fn schema(words: &str) -> Value {
     record
 }
 
+/// Starts a registry whose schemas have the ids from 1 on, and gives a source's options for it.
+pub async fn registry(known: Vec<Value>) -> String {
+    let by_id =
+        async move |Path(id): Path<usize>| Json(json!({"schema": known[id - 1].to_string()}));
+    let routes = Router::new()
+        .route("/schemas/types", get(Json(["AVRO"])))
+        .route("/schemas/ids/{id}", get(by_id));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let options =
+        format!("format = 'avro', registry = 'http://{}'", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    options
+}
+
 impl Producer {
     async fn new(partitions: i32, schemas: &[&str]) -> Self {
         let schemas = Vec::from_iter(schemas.iter().map(|it| schema(it)));
-        let known = schemas.clone();
-        let by_id =
-            async move |Path(id): Path<usize>| Json(json!({"schema": known[id - 1].to_string()}));
-        let routes = Router::new()
-            .route("/schemas/types", get(Json(["AVRO"])))
-            .route("/schemas/ids/{id}", get(by_id));
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let options =
-            format!("format = 'avro', registry = 'http://{}'", listener.local_addr().unwrap());
-        tokio::spawn(axum::serve(listener, routes).into_future());
+        let options = registry(schemas.clone()).await;
         let topic = Topic::new(partitions).await;
         Self { source: topic.source(&options), topic, schemas }
     }
@@ -126,6 +131,23 @@ async fn other_changes_of_a_schema_stop_nothing_and_an_alias_keeps_a_column() {
         run(&cluster, &[TABLE, &producer.source]).await;
         catch_up(&cluster).await;
         assert_eq!(answer(&cluster, SUMS).await, [sums], "{schemas:?}");
+        run(&cluster, &["DROP TABLE t CASCADE"]).await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_schema_that_drops_the_alias_by_which_a_field_filled_a_column_stops_the_source() {
+    let (_broker, cluster) = (BROKER.read().await, one_node().await);
+    for (last, name) in [("a id energy", "energy"), ("a id work=energy", "work")] {
+        let producer = Producer::new(1, &["a id kwh", "a id energy=kwh", last]).await;
+        producer.send(0, &[1, 2, 3, 2, 1]).await;
+        run(&cluster, &[TABLE, &producer.source]).await;
+        await_text(&cluster, STATE, "renamed a field at offset 2").await;
+        run(&cluster, &[&format!("ALTER TABLE t RENAME kwh TO {name}"), "ALTER SOURCE s ACCEPT"])
+            .await;
+        catch_up(&cluster).await;
+        assert_eq!(answer(&cluster, &format!("SELECT sum({name}) FROM t")).await, ["5"]);
         run(&cluster, &["DROP TABLE t CASCADE"]).await;
     }
 }

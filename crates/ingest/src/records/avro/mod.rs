@@ -180,6 +180,13 @@ impl<'a> Syntax<'a> for Avro<'a> {
         }
     }
 
+    fn integer(&self, value: Value<'a>) -> Option<i64> {
+        match value.input().read(value.of, 0) {
+            Ok(Sent::Integer(number)) => Some(number),
+            _ => None,
+        }
+    }
+
     fn is_placeholder(&self, value: Value<'a>) -> bool {
         match value.schema[value.of].form {
             _ if value.bytes.len() > PLACEHOLDER_BYTES => false,

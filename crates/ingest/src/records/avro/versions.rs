@@ -14,7 +14,7 @@ use crate::records::places::Places;
 pub struct Renaming {
     /// The earlier one's fields for columns that it leaves unfilled.
     pub lost: Vec<String>,
-    /// Its new fields that fill no column.
+    /// Its fields that fill no column, and are new or have filled one.
     pub spare: Vec<String>,
 }
 
@@ -83,8 +83,7 @@ impl AvroSchemas {
             let (old, new) = (columns(old, table)?, columns(new, table)?);
             let lost =
                 old.iter().filter(|it| it.1.is_some() && new.iter().all(|own| own.1 != it.1));
-            let spare =
-                new.iter().filter(|it| it.1.is_none() && old.iter().all(|own| own.0 != it.0));
+            let spare = new.iter().filter(|it| it.1.is_none() && !old.contains(it));
             let (lost, spare) = (
                 lost.map(|it| it.0.into()).collect_vec(),
                 spare.map(|it| it.0.into()).collect_vec(),
