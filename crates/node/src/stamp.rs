@@ -29,6 +29,8 @@ const FILE: &str = "stamp";
 const LINK: &str = "stamp.link";
 /// There from when a copy is accepted, or found out by its claims, until its cluster has been told.
 const ACCEPTED: &str = "accepted";
+/// There while an accepted copy has yet to fork, since 0.3.0 writes the stamp without a lineage.
+const UNFORKED: &str = "unforked";
 const RENEW_EVERY: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(100);
 
@@ -41,8 +43,23 @@ fn read(path: &Path) -> Option<Duration> {
 }
 
 pub(crate) fn lineage(dir: &Path) -> Lineage {
-    let stamp = std::fs::read(dir.join(FILE)).unwrap_or_default();
-    codec::decode::<(Duration, Lineage)>(&stamp).unwrap_or_default().1
+    let read = |file| std::fs::read(dir.join(file)).unwrap_or_default();
+    let stamped = codec::decode::<(Duration, Lineage)>(&read(FILE)).map(|it| it.1);
+    stamped.or_else(|_| codec::decode(&read(UNFORKED))).unwrap_or_default()
+}
+
+/// Saves only the fork that is due. The rest of a lineage would be outdated by a run of 0.3.0.
+fn note_fork(dir: &Path, lineage: &Lineage) -> io::Result<()> {
+    let (path, mut due) = (dir.join(UNFORKED), Lineage::default());
+    due.take_name_from(lineage);
+    let due = lineage.must_fork.then(|| codec::encode(&due));
+    match (fs::read_if_present(&path)?, due) {
+        (saved, Some(due)) if saved.as_deref() != Some(&due[..]) => {
+            fs::write_atomically(&path, &due)
+        }
+        (Some(_), None) => std::fs::remove_file(path),
+        _ => Ok(()),
+    }
 }
 
 /// Whether a folder's files were copied since a node last served from it.
@@ -75,6 +92,7 @@ pub(crate) fn is_missing(dir: &Path) -> bool {
 
 /// Makes a folder an original.
 fn renew(dir: &Path, lineage: &Lineage) -> io::Result<()> {
+    note_fork(dir, lineage)?;
     let path = dir.join(FILE);
     let draft = path.with_added_extension("draft");
     let mut file = File::create(&draft)?;
