@@ -181,8 +181,7 @@ impl Lanes {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let environment = |is_cheap| {
             let spills = Factory::new(&node.scratch_dir().join("spill"), node.unsynced_budget());
-            let disk =
-                DiskManager::builder().with_temp_file_factory(Arc::new(spills.map_err(error)?));
+            let disk = DiskManager::builder().with_temp_file_factory(Arc::new(spills));
             RuntimeEnvBuilder::new()
                 .with_memory_pool(Arc::new(Pool::new(node.query_budget(), is_cheap)))
                 .with_disk_manager_builder(disk)

@@ -11,27 +11,44 @@ use datafusion::error::Result;
 use datafusion::execution::disk_manager::{DiskManager, DiskManagerMode};
 use datafusion::execution::spill_file::{SpillFile, SpillWriter, TempFileFactory};
 use futures::Stream;
+use parking_lot::Mutex;
 use tidemark_base::Budget;
 use tidemark_base::fs::PacedFile;
 use tidemark_base::room::Room;
 
 /// Makes DataFusion's own files, and paces their writers.
-pub(crate) struct Factory(Arc<DiskManager>, Budget);
+pub(crate) struct Factory {
+    dir: PathBuf,
+    /// It makes a folder, so it waits for the first spill: a node must start on a full disk.
+    manager: Mutex<Option<Arc<DiskManager>>>,
+    budget: Budget,
+}
+
 struct Spill(Arc<dyn SpillFile>, Arc<PacedFile>);
 struct Writer(Box<dyn SpillWriter>, Arc<PacedFile>, PathBuf);
 
 impl Factory {
-    pub fn new(dir: &Path, budget: &Budget) -> Result<Self> {
-        let mode = DiskManagerMode::Directories(vec![dir.to_owned()]);
-        Ok(Self(Arc::new(DiskManager::builder().with_mode(mode).build()?), budget.clone()))
+    pub fn new(dir: &Path, budget: &Budget) -> Self {
+        Self { dir: dir.to_owned(), manager: Mutex::default(), budget: budget.clone() }
+    }
+
+    fn manager(&self) -> Result<Arc<DiskManager>> {
+        let mut manager = self.manager.lock();
+        if let Some(manager) = &*manager {
+            return Ok(manager.clone());
+        }
+        // DataFusion fails if another factory makes it at the same time.
+        std::fs::create_dir_all(&self.dir)?;
+        let mode = DiskManagerMode::Directories(vec![self.dir.clone()]);
+        Ok(manager.insert(DiskManager::builder().with_mode(mode).build()?.into()).clone())
     }
 }
 
 impl TempFileFactory for Factory {
     fn create_temp_file(&self, description: &str) -> Result<Arc<dyn SpillFile>> {
-        let spill = self.0.create_tmp_file(description)?;
+        let spill = self.manager()?.create_tmp_file(description)?;
         let file = File::open(spill.path().ok_or(io::Error::from(io::ErrorKind::NotFound))?)?;
-        Ok(Arc::new(Spill(spill, Arc::new(PacedFile::new(file, &self.1)))))
+        Ok(Arc::new(Spill(spill, Arc::new(PacedFile::new(file, &self.budget)))))
     }
 }
 
@@ -80,7 +97,7 @@ mod tests {
     #[test]
     fn a_large_spill_leaves_no_more_unsynced_than_its_budget() {
         let (dir, budget) = (tempfile::tempdir().unwrap(), Budget::new("tests", 2 << 20));
-        let spill = Factory::new(dir.path(), &budget).unwrap().create_temp_file("").unwrap();
+        let spill = Factory::new(dir.path(), &budget).create_temp_file("").unwrap();
         let mut writer = spill.open_writer().unwrap();
         for _ in 0..50 {
             writer.write_all(&[7; 100_000]).unwrap();
