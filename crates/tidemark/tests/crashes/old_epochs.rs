@@ -51,7 +51,7 @@ async fn history_in_the_logs_files_outlasts_restarts_damage_and_an_emptied_node(
 
     // This spoils the node's log too.
     cluster.kill(&[0]).await;
-    let damaged = files(&cluster.nodes[0].dir, "link").remove(0);
+    let damaged = files(&cluster.nodes[0].dir.join("replicas"), "link").remove(0);
     let mut contents = std::fs::read(&damaged).unwrap();
     contents.iter_mut().skip(4096).step_by(1000).for_each(|byte| *byte ^= 1);
     std::fs::write(&damaged, contents).unwrap();
