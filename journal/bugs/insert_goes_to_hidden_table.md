@@ -14,6 +14,15 @@
 
 **Still open.** A lone `CREATE MATERIALIZED VIEW` tells the regions afterwards. As a transaction it would leave a suspended view after a failed fill, and views are often named after a table of another schema. The write that slips through should have been refused, as its name means a view. The same order holds for a table whose namesake is created in the very moment before it is logged.
 
+[A script](../../scripts/bugs/open/insert_goes_to_table_that_a_view_has_hidden.py) kills the creator's node during the fill, while the writers' node is frozen. In three runs, 4, 8 and 8 of 8 rows went astray. A client that merely disconnects did not show it. Two fixes were built, and neither was kept:
+
+| fix | the script, three runs | otherwise |
+|---|---|---|
+| Tell the regions before the fill is awaited | 5 or 6 rows astray in each | The name is taken an epoch before that. |
+| Run it as a transaction | Holds | A fill over its `state_limit` gave `40003` for `53400`, and left a suspended view that hid the table for good. A `statement_timeout` gave `40003`, and the view stayed. |
+
+The gateway could drop such a view, but not if it has died. So the second needs a mark in the transaction, by which the meta group gives the view up as it does a lone one. That is a new stored field.
+
 **Not chosen.** A prepared transaction that only claims the name while such a view is defined. It is given up when its gateway fails, and the definition may still be on its way then.
 
 **Cost.** A definition whose name a table has in another schema logs an entry in each region, and takes a few more epochs. It fails with `40001` if a region is away, and with `53100` on full disks. If its gateway dies, the writers that it would affect wait five seconds.

@@ -12,6 +12,7 @@
 
 **Still open.** After an outage a view hides rows by `now()`, and [a new reader takes them](../../scripts/bugs/open/new_reader_counts_held_rows.py) by the trusted time. Going by `now()` would make it drop all changes for as long as wrong clocks had been ahead.
 An exact fix needs an operator that keeps the hidden rows aside, and passes them on if the clocks return. It was not built. [Believing the outage](../hidden-rows.md#why-an-outage-that-is-proved-is-still-a-leap) loses late rows.
+Two ways without a new stored form were weighed, and not built. Refusing the new view would last for up to a day after every true outage. Going by `now()`, and filling the view again if the clocks return, would lose the history that it has gained by then.
 
 **Cost.** Such a view shares no work on that source with older ones. It takes effect when the upgrade finishes.
 
