@@ -10,6 +10,6 @@
 
 **Cost.** A program that creates the sink again after such a transaction gets `42710`.
 
-**What is left.** If the view is made again in a later transaction, `CASCADE` has dropped the sink for good. dbt does so with the readers of a model: `scripts/bugs/open/dbt_full_refresh_drops_a_downstream_sink.py`. To keep those sinks, `CASCADE` would have to leave every sink behind. That was not tried.
+**Later.** [The sinks of the view's readers](dbt_full_refresh_drops_a_downstream_sink.md) were still dropped.
 
 **Test.** `a_sink_outlasts_a_transaction_that_drops_its_view_and_makes_it_again` (`tests/kafka/names.rs`). Only the finder's script was seen to fail without the fix.

@@ -8,7 +8,7 @@ use tidemark_base::release::replays_before;
 use tidemark_base::{Code, Error, RelationId, Result};
 
 use crate::sources::needs_cascade;
-use crate::{Catalog, KafkaOptions, Relation};
+use crate::{Catalog, Change, KafkaOptions, Relation};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sink {
@@ -78,14 +78,24 @@ impl Catalog {
         Ok(())
     }
 
-    /// Takes back the sinks that a transaction has dropped since `before` with a relation that it
-    /// has made again. That is how tools replace one.
-    pub(crate) fn keep_sinks_of_names_made_again(&mut self, before: &Self) {
-        for (name, sink) in before.sinks.iter().filter(|_| !replays_before(5)) {
-            if self.find_even_pending(&sink.view).is_ok_and(|it| it.check_followable().is_ok())
-                && self.has_passed_on(&sink.view, before)
-            {
+    /// Takes back the sinks that a transaction's `changes` have dropped since `before` with a relation
+    /// that it has made again. That is how tools replace one. They make its readers again later, so the
+    /// sinks of those stay too, and wait for their names.
+    pub(crate) fn keep_sinks_of_names_made_again(&mut self, before: &Self, changes: &[Change]) {
+        if replays_before(5) || self.sinks == before.sinks {
+            return;
+        }
+        let swept = before.swept_by_swaps(changes);
+        for (name, sink) in &before.sinks {
+            let stays = match self.find_even_pending(&sink.view) {
+                Ok(new) => new.check_followable().is_ok() && self.has_passed_on(&sink.view, before),
+                Err(_) => before.find(&sink.view).is_ok_and(|old| swept.contains(&old.id)),
+            };
+            if stays {
                 self.sinks.entry(name.clone()).or_insert_with(|| sink.clone());
+            }
+            if stays && !self.is_taken(&sink.view) {
+                self.keep_name_for_owner_in(before, &sink.view);
             }
         }
     }

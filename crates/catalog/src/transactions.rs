@@ -263,7 +263,7 @@ impl Catalog {
             next.add_empty_cohort(empty);
         }
         next.unfilled.extend(created);
-        next.keep_sinks_of_names_made_again(self);
+        next.keep_sinks_of_names_made_again(self, &transaction.definitions.changes);
         for (table, width) in widths {
             let table = next.get(*table)?;
             if table.columns.len() != *width {

@@ -83,6 +83,12 @@ impl Catalog {
         Arc::make_mut(&mut self.access).last_owners = owners;
     }
 
+    /// For a name that a relation has lost since `before`.
+    pub(crate) fn keep_name_for_owner_in(&mut self, before: &Self, name: &str) {
+        let owner = before.access.grants.get(name).map(|it| (name.into(), it.owner));
+        Arc::make_mut(&mut self.access).last_owners.extend(owner);
+    }
+
     /// Whether a name's owner has the rights of the one that it had before.
     pub(crate) fn has_passed_on(&self, name: &str, before: &Self) -> bool {
         let both = self.access.grants.get(name).zip(before.access.grants.get(name));

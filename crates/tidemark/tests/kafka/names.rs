@@ -118,3 +118,32 @@ async fn a_sink_outlasts_a_transaction_that_drops_its_view_and_makes_it_again() 
     expect(&admin, &[("DROP MATERIALIZED VIEW v", "2BP01"), (plain, "")]).await;
     assert!(answer(&cluster, "SELECT name FROM system.sinks").await.is_empty());
 }
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_sink_waits_for_a_view_that_went_only_as_its_source_was_made_again() {
+    let _broker = BROKER.read().await;
+    let (cluster, topic) = (one_node().await, Topic::new(1).await);
+    let (ann, bob) = (analyst(&cluster, "ann").await, analyst(&cluster, "bob").await);
+    let source = |name, n| format!("CREATE MATERIALIZED VIEW {name} AS SELECT n + {n} AS n FROM t");
+    let reader = "CREATE MATERIALIZED VIEW v AS SELECT sum(n) AS n FROM a";
+    expect(&ann, &[("CREATE TABLE t (n int); INSERT INTO t VALUES (1)", "")]).await;
+    expect(&ann, &[(&source("a", 0), ""), (reader, "")]).await;
+    run(&cluster, &[&topic.sink()]).await;
+    let mut mirror = Mirror::of(&topic).await;
+    mirror.await_row(json!({"n": 1})).await;
+    let drop = "DROP MATERIALIZED VIEW a CASCADE";
+    for (again, n) in [
+        (format!("{drop}; {}", source("a", 10)), 11),
+        (format!("{}; {drop}; ALTER MATERIALIZED VIEW new RENAME TO a", source("new", 20)), 21),
+    ] {
+        expect(&ann, &[(&again, ""), ("TABLE v", "42P01")]).await;
+        expect(&bob, &[("CREATE TABLE v (n int PRIMARY KEY)", "42501")]).await;
+        expect(&ann, &[(reader, "")]).await;
+        mirror.await_row(json!({"n": n})).await;
+    }
+    // Whoever names the view means its sink too.
+    let both = format!("DROP MATERIALIZED VIEW v, a CASCADE; {}", source("a", 0));
+    expect(&ann, &[(&both, "")]).await;
+    assert!(answer(&cluster, "SELECT name FROM system.sinks").await.is_empty());
+}
