@@ -50,7 +50,7 @@ A match in another shape skips rows only if that shape has all the file's values
 It costs one more pass over each file, in the command alone, for each earlier shape. Each value that a default has given is a shape, but only for a file that fills its column. A record grows by about 35 bytes a column.
 
 If a load filled a column that is now dropped, a file without that field is [known by runs of its rows, or by all in any order](bugs/file_without_a_dropped_column_is_doubled.md).
-A load by 0.3.0 has no shape. We [try the columns that it may have had](bugs/known_older_loads_are_misjudged.md), and take it to have had today's types.
+A load by 0.3.0 has no shape. We [try the columns that it may have had](bugs/known_older_loads_are_misjudged.md), and [the types](bugs/older_load_is_doubled_after_a_widening.md).
 
 ## Loads that race
 

@@ -12,6 +12,10 @@
 
 **What is left.** A file with only some of those rows, or with more, in another order. The script shows that. Samples of single rows would find it, but a hash of what is left of a row can give a value away. That rest is also often alike by chance, and would refuse new files for good.
 
+**No exact rule exists.** Let a load have `n,volts` for the meters 0 to 999, and let `volts` be dropped. A file with the meters 999 down to 500 is an export of those rows, or the next day's list of the meters that answered.
+Both give the same bytes, flags, records and table. The first must be skipped or refused, and the second must load. What told them apart may have been the dropped column itself, as with a date.
+A long run in the same order, or the very same set of rows, is evidence. A shared part alone is not. We considered a sample of single rows for each set of columns again, and did not build it: it is one more guess, and refuses the second file.
+
 **Test.** `a_file_is_not_saved_again_without_any_columns_that_were_dropped` and `a_part_of_a_load_is_refused_without_a_dropped_column_and_new_rows_are_not` (`tidemark/tests/commands/files/repeats.rs`), which failed without the fix.
 
 **Cost.** About 8,000 bytes at most for each record, or 125 for each column of a wide table, and as many hashes for each row as there are sets. That was not timed.

@@ -21,7 +21,7 @@ And a keyed file was refused if its field for a dropped column could not be read
 
 **Cost.** A file whose last line has no end, and ends in its key, gets one more row in the ledger. It is read once more if it replaces a row.
 
-**What is left.** A role without `SELECT` cannot keep the row: `scripts/bugs/open/half_key_of_a_role_that_cannot_read_loses_a_row.py`. Refusing it would refuse finished files.
+**What is left.** A role without `SELECT` [cannot keep the row](half_key_of_a_role_that_cannot_read_loses_a_row.md).
 If the half row has been updated meanwhile, it stays as it is.
 
 **Test.** `a_row_that_half_a_key_has_replaced_comes_back` and the two after it (`tidemark/tests/commands/files/unended.rs`), which failed without the fix.

@@ -15,10 +15,12 @@ The file is read again only under a set that has given one, and is then judged a
 
 **Cost.** In a table with such loads, each row is hashed twice for each set. That was not timed. Two tests expected a refusal for the path, and now get one for the rows.
 
-**What is left.** The old records do not say how values were read, and the choices cannot be listed as columns can.
+**What is left.** The old records do not say how values were read. [Former types](older_load_is_doubled_after_a_widening.md) can be listed, but flags cannot.
 
-- An excerpt of a load by 0.1.0 that fills a column which came later.
+- An excerpt of a load by 0.1.0 that fills a column which came later. Its rows are those of a new file that has the same values in the older columns, and the record does not say which columns there were.
 - A file that 0.1.0 loaded with `--null`, which comes in another spelling without it, if nearly every row has that word before its last value: `scripts/bugs/open/known_older_loads_are_misjudged.py`.
-- Another spelling of numbers or times that a column had rounded before it was widened: `scripts/bugs/open/older_load_is_doubled_after_a_widening.py`.
+
+**No exact rule exists for the second.** We had 0.1.0 load `1,-999,1` and 99 such rows with `--null=-999`, and into a second table `1,,1` and so on without a flag. The two records and the two tables were equal in every byte.
+Now a file comes with `1;-999;1`. After the first load its rows are old. After the second they are new, since they have values that no file had. Trying each of a file's values as the word would refuse both.
 
 **Test.** `a_load_by_an_earlier_release_is_known_between_any_drops` and `a_load_by_the_first_release_is_known_though_a_file_fills_columns_that_came_later` (`tidemark/tests/commands/files/altered.rs`), which failed without the fix.

@@ -6,12 +6,10 @@
 
 **Cause.** Fields were matched only with the columns' present names.
 
-**Fix.** A field also fills the column that had its name at an earlier load, unless another field has that column's present name. Each load's record already had those names.
+**Fix.** A field also fills the column that has had its name, unless another field has that column's present name.
 
 **A bug of the fix.** An independent test of it, run by a model, found that a load by a former name was not known once the column was dropped, or another had taken the name. A load now records its columns' former names too, and a file is compared with it under those (`a_load_by_a_former_name_is_known_after_the_next_change`).
 
-**Not chosen.** The catalog's own list of former names, which sources use. No client can read it.
-
-**Cost.** Each command reads its table's records once more. A name is not known if only an earlier release has loaded under it, or if `TRUNCATE` has removed the records: `scripts/bugs/open/load_forgets_a_former_name.py`.
+**Wrong guess.** That the records of loads would do as the list of names. [They did not](load_forgets_a_former_name.md).
 
 **Test.** `a_field_goes_on_filling_a_column_that_is_renamed` (`tidemark/tests/commands/files/altered.rs`), which failed without the fix.

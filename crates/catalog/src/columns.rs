@@ -108,6 +108,29 @@ impl Relation {
         })
     }
 
+    /// The names that a column has had, unless another has them now, or a newer one was dropped with them.
+    pub fn former_names_of(&self, id: usize) -> Vec<&str> {
+        let is_taken = |name: &str| {
+            self.position_of(name).is_ok()
+                || self.dropped_columns().any(|(other, own)| other > id && own == name)
+        };
+        let names = self.design.former_names.iter().filter(|it| *it.1 == id);
+        names.map(|it| &**it.0).filter(|name| !is_taken(name)).collect()
+    }
+
+    /// The types as which a column has been stored, the oldest first. Each is with the position that
+    /// took its place, and those rise with the table's changes.
+    pub fn former_types_of(&self, id: usize) -> Vec<(usize, ColumnType)> {
+        let (mut types, mut at) = (Vec::new(), self.position_of_id(id));
+        while let Some(&Fallback::Position(earlier)) = self.design.fallbacks.get(&at) {
+            let of = self.columns[earlier].data_type;
+            types.extend((of != self.columns[at].data_type).then_some((at, of)));
+            at = earlier;
+        }
+        types.reverse();
+        types
+    }
+
     /// The column at a visible position, as SQL sees it.
     pub fn declared(&self, position: usize) -> Column {
         Column { nullable: !self.is_required(position), ..self.columns[position].clone() }

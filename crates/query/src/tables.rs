@@ -208,7 +208,8 @@ impl Tables for Names<'_> {
     }
 }
 
-/// Every column of the catalog, which the gateway shows as `pg_attribute`.
+/// Every column of the catalog, which the gateway shows as `pg_attribute`. `tidemark load` also reads
+/// what each has been.
 fn all_columns(catalog: &Catalog) -> Result<Table> {
     let listed =
         catalog.listed().flat_map(|of| of.declared_columns().map(move |it| (of, it.0, it.1)));
@@ -229,6 +230,8 @@ fn all_columns(catalog: &Catalog) -> Result<Table> {
         Arc::new(Int32Array::from_iter(
             all().map(|(of, number, _)| of.digits_at(*number as usize - 1).map(i32::from)),
         )),
+        lists(all().map(|(of, number, _)| of.former_names_of(*number as usize - 1)))?,
+        lists(all().map(|(of, number, _)| of.former_types_of(*number as usize - 1)))?,
     ];
     let columns = [
         ("attrelid", oid_type),
@@ -238,10 +241,18 @@ fn all_columns(catalog: &Catalog) -> Result<Table> {
         ("attnotnull", ColumnType::Boolean),
         ("default_sql", ColumnType::Text),
         ("digits", ColumnType::Int),
+        ("former_names", ColumnType::Text),
+        ("former_types", ColumnType::Text),
     ];
     let columns = columns.map(|(name, data_type)| Column::new(name, data_type, true)).to_vec();
     let rows = RecordBatch::try_new(schema_of(&columns), arrays).map_err(Error::internal)?;
     Ok(Table::system(Arc::new(Source::Listed(rows)), columns))
+}
+
+/// Each as JSON, or NULL if it is empty.
+fn lists(all: impl Iterator<Item = Vec<impl serde::Serialize>>) -> Result<ArrayRef> {
+    let texts = all.map(|it| (!it.is_empty()).then(|| serde_json::to_string(&it)).transpose());
+    Ok(Arc::new(texts.collect::<serde_json::Result<StringArray>>().map_err(Error::internal)?))
 }
 
 /// Calls `f` on each node of a plan and of its subqueries.

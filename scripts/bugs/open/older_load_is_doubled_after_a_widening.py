@@ -1,7 +1,8 @@
 """A load by 0.3.0 (BINARY_0_3) is not known in another spelling once its column is wider.
 
 Promise: a file is known by its rows, whatever its format or name, also after `ALTER TABLE`.
-Trigger: a `real` has rounded the file's numbers, and becomes `float8`. They come again with a zero more.
+Trigger: four columns are widened before the load. A `real` rounds its numbers, and then becomes
+`float8`. They come again with a zero more.
 Right: the second file is refused or skipped.
 Control: this release makes the first load too.
 """
@@ -16,10 +17,12 @@ from _upgrade import finish_upgrade
 new = str(Path(sys.argv[1]).resolve())
 sys.argv[1] = new if CONTROL else os.environ["BINARY_0_3"]
 with bench("the older load is known") as b:
-    text = "n,kw\n" + "".join(f"{n},{n}.123456789\n" for n in range(100))
+    text = "n,d,kw\n" + "".join(f"{n},0.123456789,{n}.123456789\n" for n in range(100))
     write("a.csv", text)
     write("b.csv", text.replace("789\n", "7890\n"))
-    b.sql("CREATE TABLE t (n int, kw real)")
+    b.sql("CREATE TABLE t (n int, kw real, a real, b real, c real, d real)")
+    for column in "abcd":
+        b.sql(f"ALTER TABLE t ALTER {column} TYPE float8")
     assert b.run("load", "t", "a.csv") == 0
 
     sys.argv[1] = new

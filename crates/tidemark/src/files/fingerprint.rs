@@ -323,13 +323,22 @@ impl Fingerprint {
     pub fn doubt(&self, load: &Record) -> Option<usize> {
         let (own, theirs) = (self.of_values.as_ref()?, by_values(load)?);
         let largest = sample_of(&theirs).nth(SAMPLE_ROWS - 1)?;
-        let hashes = sample_of(&theirs).chain(ends_of(&theirs));
-        let found = hashes.filter_map(|hash| own.first_row(hash)).count();
+        let found = own.count_sampled(&theirs);
         let is_thin = own.sample.range(..=largest).nth(SAMPLE_ROWS / 2).is_none();
         // Its ends have not been sought among all these rows.
         let is_late = !self.compared.contains(&load.digest);
         let is_open = !self.begins_with(load) && BEYOND_CHANCE * own.chance(&theirs) < 1.0;
         (is_open && (found > 0 || is_thin || is_late)).then_some(found)
+    }
+
+    /// How many rows of a load's small sample these have, by their values.
+    pub fn values_shared(&self, load: &Record) -> usize {
+        let both = self.of_values.as_ref().zip(by_values(load));
+        both.map_or(0, |(own, theirs)| own.count_sampled(&theirs))
+    }
+
+    fn count_sampled(&self, load: &Record) -> usize {
+        sample_of(load).chain(ends_of(load)).filter_map(|hash| self.first_row(hash)).count()
     }
 
     pub fn has_an_end_of(&self, load: &Record) -> bool {

@@ -1,5 +1,6 @@
 //! A file's fingerprints: under its table's columns, and under those that earlier loads had.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 
 use super::fingerprint::Fingerprint;
@@ -35,21 +36,27 @@ impl Prints<'_> {
     }
 
     /// `None` if the load is compared with the file's own fingerprint. Of the shapes that it may
-    /// have had, one that shows its rows is right.
+    /// have had, the one that shows its rows best is right.
     pub fn shape_of(&self, load: &Record) -> Option<Shape> {
         if self.former.is_empty() {
             return None;
         }
         let shapes = self.shapes_of(load).ok()?;
         let likely = Shape::of_load(load, self.table).ok()?;
+        let print_of = |shape: &Shape| self.former.get(shape).unwrap_or(&self.own);
         let shows_rows = |shape: &&Shape| {
-            let print = self.former.get(shape).unwrap_or(&self.own);
+            let print = print_of(shape);
             // Some rows that end in NULL do not show that the table had fewer columns.
             let may_share = likely.contains(shape) || Shape::width_of(load).is_some();
             print.begins_with(load)
                 || may_share && (print.shares_rows_with(load) || print.has_an_end_of(load))
         };
-        let shape = shapes.iter().find(shows_rows).or(shapes.first())?;
+        let fit = |shape: &&Shape| {
+            let print = print_of(shape);
+            Reverse((print.begins_with(load) && !print.rereads(load), print.values_shared(load)))
+        };
+        let others = shapes.iter().filter(|_| shapes.len() > 1);
+        let shape = others.filter(shows_rows).min_by_key(fit).or(shapes.first())?;
         self.former.contains_key(shape).then(|| shape.clone())
     }
 

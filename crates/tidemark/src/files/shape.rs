@@ -5,7 +5,7 @@
 
 use anyhow::Context;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use itertools::{EitherOrBoth, Itertools};
+use itertools::{EitherOrBoth, Itertools, iproduct};
 use serde::{Deserialize, Serialize};
 use tidemark_catalog::ColumnType;
 
@@ -18,6 +18,10 @@ const MARK: &str = "%{";
 const WIDTH: char = '|';
 /// So many sets of dropped columns are tried for a load that has recorded no columns.
 const MAX_GUESSED_DROPS: usize = 16;
+/// It is also tried before so many of the table's first widenings. Each takes a pass over the file.
+const MAX_GUESSED_WIDENINGS: usize = 4;
+/// The last of a table's [`ages`].
+const NOW: usize = usize::MAX;
 
 /// For each cell of a row, the column that fills it. The others count as NULL.
 #[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -87,7 +91,8 @@ impl Shape {
         ]
     }
 
-    /// A load's own. An earlier release's has none, and came before or after the table lost columns.
+    /// A load's own. An earlier release's has none. It came before or after the table lost columns,
+    /// and before or after each widening.
     pub fn of_load(load: &Record, table: &Table) -> anyhow::Result<Vec<Self>> {
         if let Some(word) = load.sample.split(' ').find_map(|word| word.strip_prefix(MARK)) {
             let json = BASE64_URL_SAFE_NO_PAD.decode(word).unwrap_or_default();
@@ -95,8 +100,8 @@ impl Shape {
             return Ok(vec![serde_json::from_slice(&json).with_context(damaged)?]);
         }
         let width = Self::width_of(load).unwrap_or(usize::MAX);
-        let shapes = [Vec::new(), dropped_ids(table)].map(|ids| Self::former(table, &ids, width));
-        Ok(shapes.into_iter().dedup().collect())
+        let pasts = iproduct!(ages(table), [Vec::new(), dropped_ids(table)]);
+        Ok(pasts.map(|(age, ids)| Self::former(table, &ids, width, age)).unique().collect())
     }
 
     /// The others that it may have had: between two drops, or before the table gained columns.
@@ -108,34 +113,23 @@ impl Shape {
         for dropped in dropped_ids(table).into_iter().powerset().take(MAX_GUESSED_DROPS) {
             let all = 1..=table.columns.len() + dropped.len();
             let widths = Self::width_of(load).map_or(all, |width| width..=width);
-            shapes.extend(widths.map(|width| Self::former(table, &dropped, width)));
+            shapes.extend(widths.map(|width| Self::former(table, &dropped, width, NOW)));
         }
         shapes.into_iter().unique().filter(|it| !likely.contains(it)).collect()
-    }
-
-    /// Gives each name that the loads have recorded to the newest column that has had it.
-    pub fn note_former_names(table: &mut Table, loads: &[Record]) {
-        let shapes = loads.iter().filter(|it| Self::is_recorded_by(it));
-        let shapes = shapes.flat_map(|it| Self::of_load(it, table).unwrap_or_default());
-        let names = shapes.flat_map(|it| it.0).flatten().map(|Cell(id, name, ..)| (name, id));
-        for (name, id) in names.into_grouping_map().max().into_iter().sorted() {
-            if let Some(column) = table.columns.iter_mut().find(|it| it.id == id && it.name != name)
-            {
-                column.former_names.push(name);
-            }
-        }
     }
 
     pub fn width_of(load: &Record) -> Option<usize> {
         load.words(WIDTH).find_map(|it| it.parse().ok())
     }
 
-    /// The table's first columns, as an earlier release read them while it still had those of these ids.
-    fn former(table: &Table, dropped: &[i32], width: usize) -> Self {
+    /// The table's first columns, as an earlier release read them at one of its [`ages`], while it
+    /// still had those of these ids.
+    fn former(table: &Table, dropped: &[i32], width: usize, age: usize) -> Self {
         let was_read =
             |it: &_| !matches!(it, ColumnType::Uuid | ColumnType::Jsonb | ColumnType::Array(_));
         let cell = |it: &Column| {
-            let of = it.data_type.filter(was_read);
+            let then = telling_types(it).find(|(until, _)| age <= *until).map(|it| it.1);
+            let of = then.or(it.data_type).filter(was_read);
             Cell(it.id, it.name.clone(), of, None, None, Blanks::of(it), Vec::new())
         };
         let ids = table.columns.iter().map(|it| it.id).merge(dropped.iter().copied());
@@ -216,6 +210,18 @@ impl Shape {
         columns.extend(rest.into_iter().map(|it| Column { is_left_out: true, ..it }));
         Table { columns, ..table.clone() }
     }
+}
+
+/// The times at which a table's types gave rows other hashes, the newest first.
+fn ages(table: &Table) -> impl Iterator<Item = usize> + Clone {
+    let ends = table.columns.iter().flat_map(telling_types).map(|it| it.0).sorted();
+    ends.take(MAX_GUESSED_WIDENINGS).chain([NOW]).rev()
+}
+
+/// A column's former types but for integers, which round nothing and are spelled alike in any other.
+fn telling_types(column: &Column) -> impl Iterator<Item = (usize, ColumnType)> {
+    use ColumnType::{BigInt, Int, SmallInt};
+    column.former_types.iter().copied().filter(|it| !matches!(it.1, SmallInt | Int | BigInt))
 }
 
 /// Those of the columns that stood before the table's last.

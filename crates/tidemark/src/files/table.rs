@@ -28,8 +28,9 @@ pub struct Column {
     /// It outlasts renames and changes of type. A dropped column has 0.
     pub id: i32,
     pub name: String,
-    /// Those that it had at earlier loads.
     pub former_names: Vec<String>,
+    /// The oldest first, each with a number for when it ended.
+    pub former_types: Vec<(usize, ColumnType)>,
     pub kind: Kind,
     pub data_type: Option<ColumnType>,
     /// The digits of a second that it rounds to.
@@ -137,6 +138,7 @@ impl Table {
             let (id, is_keyed) = (id_of(first), first.get(4));
             let (schema, name): (&str, &str) = (first.get(11), first.get(12));
             let mut columns = rows.iter().map(column).collect_vec();
+            note_pasts(&mut columns, first.get("id"), client).await?;
             defaults::evaluate(&mut columns, client).await?;
             return Ok(Self {
                 name: if schema == "public" { name.into() } else { format!("{schema}.{name}") },
@@ -238,6 +240,19 @@ impl Table {
         }
         Ok(())
     }
+}
+
+/// Gives the columns their former names and types. A node of 0.3.0 shows none.
+async fn note_pasts(columns: &mut [Column], oid: i64, client: &Client) -> anyhow::Result<()> {
+    let sql = "SELECT * FROM pg_catalog.pg_tidemark_columns WHERE attrelid = $1";
+    for row in client.query_typed(sql, &[(&oid, Type::INT8)]).await.map_err(explain)? {
+        let list = |name| row.try_get(name).ok().flatten().unwrap_or("[]");
+        if let Some(column) = columns.iter_mut().find(|it| it.id == row.get::<_, i32>("attnum")) {
+            column.former_names = serde_json::from_str(list("former_names"))?;
+            column.former_types = serde_json::from_str(list("former_types"))?;
+        }
+    }
+    Ok(())
 }
 
 fn numbers_in(name: &str) -> impl Iterator<Item = &str> {

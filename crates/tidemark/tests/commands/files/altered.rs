@@ -50,8 +50,8 @@ async fn after_any_change_of_its_table_a_file_adds_only_its_new_rows() {
         ("ADD spare int DEFAULT 7", true),
         ("DROP tag", false),
         ("DROP day, DROP unused", false),
-        ("ALTER kw TYPE float8", false),
-        ("ALTER day TYPE timestamp", false),
+        ("ALTER kw TYPE float8", true),
+        ("ALTER day TYPE timestamp", true),
         ("ALTER n TYPE numeric, DROP tag", false),
     ];
     for ((change, holds_for_old), is_old) in iproduct!(changes, [false, true]) {
@@ -320,4 +320,81 @@ async fn new_rows_are_not_taken_for_old_ones_without_a_column_that_is_still_ther
     .await;
     load(5, 0..0);
     assert_eq!(desk.rows(COUNTS).await, ["600 300"]);
+}
+
+#[tokio::test]
+async fn a_former_name_is_known_without_a_record_of_it() {
+    let desk = Desk::start("CREATE TABLE t (n int); CREATE USER ann PASSWORD 'a'").await;
+    let url = desk.cluster.nodes[0].url_for("ann", "a");
+    desk.write("a.csv", "n,kw,extra\n1,5,0\n");
+    desk.write("b.csv", "n,kw,extra\n2,7,0\n");
+    let forgettings = ["TRUNCATE t", FORGET_SHAPES, "DELETE FROM tidemark_loads"];
+    for (key, forget) in iproduct!(["", "PRIMARY KEY"], forgettings) {
+        desk.rows(&format!("DROP TABLE t; CREATE TABLE t (n int {key}, kw int)")).await;
+        desk.run(&["load", "t", "a.csv", "--skip-extra-columns"]).unwrap();
+        desk.rows("GRANT INSERT ON t TO ann; GRANT ALL ON tidemark_loads TO ann").await;
+        desk.rows("ALTER TABLE t RENAME kw TO power").await;
+        desk.rows("ALTER TABLE t ALTER power TYPE bigint").await;
+        desk.rows(forget).await;
+        desk.run(&["load", "t", "b.csv", "--skip-extra-columns", "--connect", &url]).unwrap();
+        assert_eq!(desk.rows("SELECT * FROM t WHERE n = 2").await, ["2 7"], "{key} {forget}");
+    }
+}
+
+#[tokio::test]
+async fn a_name_means_the_column_that_has_had_it_last() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    desk.write("t.csv", "n,kw\n1,5\n");
+    for (changes, expected) in [
+        (&["RENAME kw TO a", "RENAME a TO b"][..], r#"{"n":1,"b":5}"#),
+        (&["RENAME kw TO a", "ADD kw int"], r#"{"n":1,"a":null,"kw":5}"#),
+        (&["RENAME kw TO a", "ADD kw int", "DROP kw"], r#"{"n":1,"a":null}"#),
+        (&["RENAME kw TO a", "ADD kw int", "RENAME kw TO b"], r#"{"n":1,"a":null,"b":5}"#),
+        (&["RENAME kw TO a", "DROP a", "ADD a int"], r#"{"n":1,"a":null}"#),
+        (&["DROP kw", "ADD kw int", "RENAME kw TO a"], r#"{"n":1,"a":5}"#),
+    ] {
+        desk.rows("DROP TABLE t; CREATE TABLE t (n int, kw int)").await;
+        for change in changes {
+            desk.rows(&format!("ALTER TABLE t {change}")).await;
+        }
+        desk.run(&["load", "t", "t.csv", "--skip-extra-columns"]).unwrap();
+        desk.rows("FLUSH").await;
+        let rows = desk.run(&["export", "t", "-", "--format=jsonl"]).unwrap();
+        assert_eq!(rows.lines().find(|it| it.starts_with('{')), Some(expected), "{changes:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_load_by_an_earlier_release_is_known_between_any_widenings() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    let changes = ["kw TYPE float8", "cost TYPE numeric(9,4)", "day TYPE timestamp"];
+    let load = |name: &str, numbers: Range<u32>, zero: &str| {
+        let line = |n| format!("{n},{n}.123456789{zero},1.23456{zero},2027-01-05 12:00\n");
+        desk.write(name, format!("n,kw,cost,day\n{}", numbers.map(line).join("")));
+        desk.run(&["load", "t", name])
+    };
+    for done in 0..=changes.len() {
+        desk.rows("DROP TABLE t; CREATE TABLE t (n int, kw real, cost numeric(4,1), day date)")
+            .await;
+        for change in &changes[..done] {
+            desk.rows(&format!("ALTER TABLE t ALTER {change}")).await;
+        }
+        load("a.csv", 0..500, "").unwrap();
+        desk.rows(FORGET_SHAPES).await;
+        for change in &changes[done..] {
+            desk.rows(&format!("ALTER TABLE t ALTER {change}")).await;
+        }
+        // The table lacks digits that this spelling may have added.
+        let respelled = load("b.csv", 0..500, "0");
+        assert_eq!(respelled.is_ok(), done == changes.len(), "{done}: {respelled:?}");
+        assert_eq!(desk.rows(COUNTS).await, ["500 500"], "{done}");
+        assert!(load("meets.csv", 450..900, "0").unwrap_err().contains("twice"), "{done}");
+        assert!(load("a.csv", 0..500, "").unwrap().contains("already"), "{done}");
+        assert!(load("a.csv", 0..600, "").unwrap().contains(" 100 rows"), "{done}");
+        assert!(load("new.csv", 600..1000, "0").unwrap().contains(" 400 rows"), "{done}");
+        // No former type holds these.
+        desk.write("large.csv", "n,kw,cost,day\n1000,1e300,12345.6789,2027-01-05 12:00:01\n");
+        desk.run(&["load", "t", "large.csv"]).unwrap();
+        assert_eq!(desk.rows(COUNTS).await, ["1001 1001"], "{done}");
+    }
 }
