@@ -16,3 +16,4 @@ From format 5, a new kernel estimates a power's size as PostgreSQL does: it roun
 
 **Test.** `a_quoted_default_is_rounded_only_by_its_columns_present_type` and `a_check_may_name_its_table`.
 `generated_powers_near_a_power_of_ten_have_postgres_scales` compares 4,224 powers. All three were seen to fail without their fixes, the last when it still compared all digits.
+It now compares scales and only the first digits, so `numbers.slt` has the finder's case with all of them.

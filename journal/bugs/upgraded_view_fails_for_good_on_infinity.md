@@ -11,7 +11,7 @@
 A view that 0.3.0 has already run cannot be given the old cast back, since it may have taken such rows as values too. If it still has the old error once the upgrade is finished, it is
 fenced, and filled again if it has no history.
 
-**Not fixed.** If such a view has history, only `forget_expired` mends it. Its state has had the deleted rows subtracted, and nothing says which they were.
+**Not fixed.** If such a view [has history](../../scripts/bugs/open/view_that_failed_on_infinity_loses_history.py), only `forget_expired` mends it. Its state has had the deleted rows subtracted, and nothing says which they were.
 
 **Wrong guesses.** Dropping the old errors would have served those subtracted rows as groups. Giving the old cast to every graph of format 3 would have broken sound views that 0.3.0 has run,
 and parted nodes of two releases. A new field could not mark the others, as format 4 is in force during their first epochs. So the mark is their standing.
