@@ -41,6 +41,12 @@ struct Cell(
     #[serde(default)] Vec<String>,
 );
 
+impl Cell {
+    fn has_name_of(&self, column: &Column) -> bool {
+        self.1 == column.name || self.6.contains(&column.name)
+    }
+}
+
 /// What else decides how a column reads a field, above all an empty one or `null`.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Blanks {
@@ -159,10 +165,14 @@ impl Shape {
         })
     }
 
-    /// Whether the file has values that this leaves out.
+    /// Whether the file has values that this leaves out. A field whose name a new column has taken
+    /// fills its old cell, unless another field does.
     pub fn lacks_values(&self, table: &Table, has_values: &[bool]) -> bool {
-        let is_own = |column: &Column| self.0.iter().flatten().any(|it| it.0 == column.id);
-        table.columns.iter().zip(has_values).any(|(column, has)| *has && !is_own(column))
+        let filled = || table.columns.iter().zip(has_values).filter(|it| *it.1).map(|it| it.0);
+        let takes = |cell: &Cell, column: &Column| {
+            cell.0 == column.id || cell.has_name_of(column) && filled().all(|it| it.id != cell.0)
+        };
+        filled().any(|column| !self.0.iter().flatten().any(|cell| takes(cell, column)))
     }
 
     /// The places of the cells whose columns are gone.
@@ -173,10 +183,11 @@ impl Shape {
 
     /// Whether a column has since got a type that tells more values apart.
     pub fn is_narrower_than(&self, table: &Table) -> bool {
-        self.0.iter().flatten().any(|Cell(id, _, of, digits, ..)| {
+        self.0.iter().flatten().any(|cell @ Cell(id, _, of, digits, ..)| {
+            let is_own = |it: &&Column| it.id == *id || cell.has_name_of(it);
             let differs =
                 |it: &Column| it.data_type != *of || digits.is_some() && it.digits != *digits;
-            of.is_some() && table.columns.iter().any(|it| it.id == *id && differs(it))
+            of.is_some() && table.columns.iter().filter(is_own).any(differs)
         })
     }
 

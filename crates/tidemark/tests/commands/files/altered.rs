@@ -281,7 +281,7 @@ async fn a_field_goes_on_filling_a_column_that_is_renamed() {
 #[tokio::test]
 async fn a_load_by_a_former_name_is_known_after_the_next_change() {
     let desk = Desk::start("CREATE TABLE t (n int)").await;
-    for (change, is_known) in [("DROP power", true), ("ADD kw real", false)] {
+    for change in ["DROP power", "ADD kw real"] {
         desk.rows("DROP TABLE t; CREATE TABLE t (kw real, n int)").await;
         desk.load_rows("0.csv", &["n", "kw"], 0..100).unwrap();
         desk.rows("ALTER TABLE t RENAME kw TO power").await;
@@ -289,7 +289,7 @@ async fn a_load_by_a_former_name_is_known_after_the_next_change() {
         desk.rows(&format!("ALTER TABLE t {change}")).await;
         for rows in [0..100, 100..200] {
             let said = desk.load_rows("copy.jsonl", &["n", "kw"], rows);
-            assert_eq!(said.is_ok(), is_known, "{change}: {said:?}");
+            assert!(said.unwrap().contains("already"), "{change}");
         }
         desk.load_rows("2.csv", &["n", "kw"], 200..300).unwrap();
         assert_eq!(desk.rows(COUNTS).await, ["300 300"], "{change}");
@@ -396,5 +396,31 @@ async fn a_load_by_an_earlier_release_is_known_between_any_widenings() {
         desk.write("large.csv", "n,kw,cost,day\n1000,1e300,12345.6789,2027-01-05 12:00:01\n");
         desk.run(&["load", "t", "large.csv"]).unwrap();
         assert_eq!(desk.rows(COUNTS).await, ["1001 1001"], "{done}");
+    }
+}
+
+#[tokio::test]
+async fn a_folder_goes_on_loading_after_a_column_is_replaced() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    for (of, drops) in iproduct!(["text", "float8"], [true, false]) {
+        desk.rows(&format!("DROP TABLE t; CREATE TABLE t (kw {of}, n int)")).await;
+        let load = |name, numbers| desk.load_rows(name, &["n", "kw"], numbers);
+        load("a.csv", 0..100).unwrap();
+        desk.rows("ALTER TABLE t RENAME kw TO old").await;
+        desk.rows("ALTER TABLE t ADD kw numeric(8,2)").await;
+        desk.rows("UPDATE t SET kw = old::numeric").await;
+        if drops {
+            desk.rows("ALTER TABLE t DROP old").await;
+        } else {
+            // One of these fields was never loaded.
+            let lines = (0..100).map(|n| format!("{n},{}.123456789,7\n", n % 97)).join("");
+            desk.write("both.csv", format!("n,old,kw\n{lines}"));
+            assert!(desk.run(&["load", "t", "both.csv"]).unwrap_err().contains("twice"), "{of}");
+        }
+        assert!(load("a.csv", 0..100).unwrap().contains("already"), "{of} {drops}");
+        assert!(load("a.csv", 0..150).unwrap().contains(" 50 rows"), "{of} {drops}");
+        assert!(load("b.csv", 150..200).unwrap().contains(" 50 rows"), "{of} {drops}");
+        let counts = desk.rows("SELECT count(*), count(DISTINCT n), count(kw) FROM t").await;
+        assert_eq!(counts, ["200 200 200"], "{of} {drops}");
     }
 }
