@@ -38,6 +38,7 @@ use super::session::{Server, Session};
 use super::shape::Shape;
 use super::source::{self, Chunk, Findings, Format, KeyIsGenerated, Options, Pass, cells};
 use super::table::Table;
+use super::totals::Totals;
 use super::unended::{FinishedLine, Risk, Unended, is_closed, query_like};
 use super::values::Export;
 use super::writers::FINISHED_AFTER;
@@ -593,6 +594,11 @@ impl<'a> Load<'a> {
             }
             self.session.client.batch_execute("ROLLBACK").await.map_err(explain)
         })?;
+        // To refuse a file that is in the table would only stop those behind it.
+        let is_known = |it: &Record| print.is_same_as(it) || print.has_bytes_of(it);
+        if again || !earlier.iter().any(is_known) {
+            self.check_totals(&last_row, &chunks)?;
+        }
         let digest_above = print.digest_above_last.clone();
         let mut unended =
             findings.unended_bytes.map(|text_bytes| Unended { text_bytes, digest_above });
@@ -637,6 +643,24 @@ impl<'a> Load<'a> {
             newest_expired,
             notes,
         })
+    }
+
+    fn check_totals(&self, last_row: &[u8], chunks: &[(usize, u128)]) -> anyhow::Result<()> {
+        let is_csv = self.options.format_of(self.input.path) == Format::Csv;
+        let totals = Totals::suspect(last_row, self.table);
+        let Some(mut totals) = totals.filter(|_| is_csv && !self.options.keep_totals) else {
+            return Ok(());
+        };
+        self.read_checked(Pass::Comparing, chunks, async |chunk| {
+            chunk.rows().for_each(|row| totals.add(row));
+            Ok(())
+        })?;
+        ensure!(
+            !totals.add_up(),
+            "its last row has the totals of the others, and would double every sum. Nothing is \
+             loaded; remove that line, or say --keep-totals"
+        );
+        Ok(())
     }
 
     /// Reads the rows that were checked. Those that have been appended since are left out.

@@ -57,6 +57,7 @@ mod shown;
 mod source;
 mod spelling;
 mod table;
+mod totals;
 mod unended;
 mod values;
 mod writers;

@@ -70,6 +70,9 @@ pub struct Options {
     /// A quoted value of CSV is one value, even if its lines look like rows
     #[arg(long)]
     pub trust_quotes: bool,
+    /// A last line of CSV that adds up the others is a row like them
+    #[arg(long)]
+    pub keep_totals: bool,
     /// The zone of times that name none, such as Europe/Oslo or +01:00
     #[arg(long, value_name = "ZONE", default_value = "UTC", allow_hyphen_values = true)]
     #[arg(value_parser = parse_zone)]

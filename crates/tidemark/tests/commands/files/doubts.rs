@@ -309,3 +309,29 @@ async fn the_end_of_a_period_is_not_taken_for_an_offset() {
         assert_eq!(loaded, utc.as_slice(), "{value}");
     }
 }
+
+#[tokio::test]
+async fn a_last_row_of_totals_is_refused_and_one_that_only_looks_so_is_not() {
+    let desk = Desk::start("CREATE TABLE t (site text, price numeric(8,2), qty int)").await;
+    for (rows, is_refused) in [
+        ("a,0.1,1 b,0.2,2 Total,0.3,3", true),
+        ("a,0.1,1 b,,2 c,-0.4,3 SUM:,-0.3,", true),
+        ("a,0.1,1 b,0.2,2 Total,0.3,4", false),
+        ("a,0.1,1 b,0.2,2 c,0.3,3", false),
+        ("Total,0.1,1 b,0.2,2 Total,0.3,3", false),
+        ("a,0.1,1 Total,0.1,1", false),
+        ("a,0,0 b,0,0 Total,0,0", false),
+    ] {
+        desk.rows("TRUNCATE t").await;
+        desk.write("t.csv", format!("site,price,qty {rows} ").replace(' ', "\n"));
+        let said = desk.run(&["load", "t", "t.csv"]);
+        assert_eq!(said.is_err_and(|it| it.contains("--keep-totals")), is_refused, "{rows}");
+        if is_refused {
+            assert_eq!(desk.rows("SELECT count(*) FROM t").await, ["0"]);
+            desk.run(&["load", "t", "t.csv", "--keep-totals"]).unwrap();
+        }
+        assert!(desk.run(&["load", "t", "t.csv"]).unwrap().contains("already"), "{rows}");
+        let count = rows.split(' ').count().to_string();
+        assert_eq!(desk.rows("SELECT count(*) FROM t").await, [count], "{rows}");
+    }
+}
