@@ -1,12 +1,15 @@
 //! `system.views`: what each view is doing, and what it costs.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Float64Array};
 use tidemark_base::{Error, RelationId, Result};
-use tidemark_catalog::{Backlog, Catalog};
+use tidemark_catalog::{Backlog, Catalog, Standing};
 use tidemark_cluster::Cluster;
+use tidemark_epoch::compute_off_thread;
 use tidemark_meta::{Progress, RelationStats, expired};
+use tidemark_views::lasting_fault;
 
 use crate::system::{numbers, texts};
 
@@ -39,6 +42,7 @@ pub(crate) async fn views(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
         tokio::try_join!(cluster.current(), cluster.relation_stats(), cluster.fill_progress())?;
     let catalog = &current.catalog;
     let expired = expired(catalog, &stats, current.record.pinned_at);
+    let mut faults = lasting_faults(catalog.clone()).await?;
     let is_listed = |id| catalog.unfilled.get(&id).is_none_or(|it| it.replaces().is_none());
     let views = catalog.defined().filter(|view| view.is_materialized() && is_listed(view.id));
     let rows: Vec<_> = views
@@ -59,7 +63,7 @@ pub(crate) async fn views(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
                 stats: stats.get(&view.id).cloned().unwrap_or_default(),
                 cohort: catalog.home(view.id).map(|cohort| cohort.0),
                 progress: filling.and_then(|(cohort, _)| progress.get(&cohort).copied()),
-                outdated: catalog.outdated(view, &expired),
+                outdated: catalog.outdated(view, &expired).or(faults.remove(&view.id)),
             }
         })
         .collect();
@@ -83,6 +87,17 @@ pub(crate) async fn views(cluster: &Cluster) -> Result<Vec<ArrayRef>> {
         }),
         texts(&rows, |row| row.outdated.clone()),
     ])
+}
+
+/// Finding one takes the view's graph, and binds its query.
+async fn lasting_faults(catalog: Arc<Catalog>) -> Result<BTreeMap<RelationId, String>> {
+    if catalog.live().all(|it| it.standing != Standing::Doubted) {
+        return Ok(BTreeMap::new());
+    }
+    compute_off_thread(move || {
+        Ok(catalog.live().filter_map(|it| Some((it.id, lasting_fault(&catalog, it)?))).collect())
+    })
+    .await
 }
 
 fn floats(rows: &[Row], value: impl Fn(&Row) -> Option<f64>) -> ArrayRef {

@@ -57,6 +57,7 @@ use crate::explain::Explainer;
 pub use crate::following::{types_after, used_columns};
 pub use crate::lineage::mean_the_same;
 use crate::normal::{Normal, normal_form, normalize, origins};
+pub use crate::recall::lasting_fault;
 use crate::rules::Rules;
 pub use crate::unnest::unnest;
 

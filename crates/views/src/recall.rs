@@ -4,6 +4,7 @@
 //! that loses no history. So is a view that is right, and whose graph could make its readers lose history,
 //! but that one is not fenced. The others stay as they are.
 
+use bytes::Bytes;
 use tidemark_base::{CohortId, env};
 use tidemark_catalog::{Catalog, Cohort, PlanReport, Relation, Standing};
 use tidemark_dataflow::VertexId;
@@ -33,15 +34,13 @@ pub fn recall(catalog: &Catalog, graphs: &Graphs, report: &mut PlanReport) {
         }
         let graph = graphs.get(&home).map(|it| &it.1).or(cohort.graph.as_ref());
         let Some(graph) = graph.filter(|_| cohort.is_before_format_5()) else { continue };
-        let fault = env::contain(|| {
-            let draft = stored::decode(graph, catalog, cohort, Rules::of(cohort)?)?;
-            report.respelled.extend(respelled(view, &draft).map(|it| (view.id, it)));
-            if *standing == Standing::Current && shares_a_filter(catalog, home, view, &draft) {
+        let fault = find_fault(catalog, view, (cohort, graph), |draft| {
+            report.respelled.extend(respelled(view, draft).map(|it| (view.id, it)));
+            if *standing == Standing::Current && shares_a_filter(catalog, home, view, draft) {
                 *standing = Standing::Doubted;
             }
-            Ok(RECALLS.iter().find_map(|recall| recall(catalog, view, cohort, &draft)))
         });
-        if let Some(what) = fault.unwrap_or(Some("have given it a graph that cannot be checked")) {
+        if let Some(what) = fault {
             report.fences.entry(view.id).or_insert(format!("an earlier release may {what}"));
             faulty.push(view);
         }
@@ -57,6 +56,31 @@ pub fn recall(catalog: &Catalog, graphs: &Graphs, report: &mut PlanReport) {
             }
         }
     }
+}
+
+/// Why a recalled view may go on differing from its query. Accepting it lifts its fence, and leaves its graph.
+pub fn lasting_fault(catalog: &Catalog, view: &Relation) -> Option<String> {
+    let cohort = &catalog.cohorts[&catalog.home(view.id)?];
+    let is_recalled =
+        view.standing == Standing::Doubted && view.reviewed_in >= 5 && cohort.is_before_format_5();
+    let graph = cohort.graph.as_ref().filter(|_| is_recalled)?;
+    let what = find_fault(catalog, view, (cohort, graph), |_| {})?;
+    Some(format!("it is computed as in an earlier release, which may {what}"))
+}
+
+/// What the first [`Recall`] that applies says. `inspect` is shown the graph too.
+fn find_fault(
+    catalog: &Catalog,
+    view: &Relation,
+    (cohort, graph): (&Cohort, &Bytes),
+    inspect: impl FnOnce(&Draft),
+) -> Option<&'static str> {
+    let fault = env::contain(|| {
+        let draft = stored::decode(graph, catalog, cohort, Rules::of(cohort)?)?;
+        inspect(&draft);
+        Ok(RECALLS.iter().find_map(|recall| recall(catalog, view, cohort, &draft)))
+    });
+    fault.unwrap_or(Some("have given it a graph that cannot be checked"))
 }
 
 /// Whether a view with a retention has a filter by `now()` that cannot go by its clock, since another view

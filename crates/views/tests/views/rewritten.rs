@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use tidemark_catalog::{Expired, Kind, PlanReport};
+use tidemark_catalog::{Change, Expired, Kind, PlanReport};
 use tidemark_sql::Zone;
-use tidemark_views::{Planner, columns_without_history};
+use tidemark_views::{Planner, columns_without_history, lasting_fault};
 
 use crate::format_4::{with_tables, with_view};
 use crate::generator::{Generator, Table};
@@ -21,7 +21,13 @@ const OPEN: &str =
 fn is_recalled(query: &str) -> bool {
     let mut catalog = with_view(&with_tables(TABLES), "v", query, false).unwrap();
     catalog.record(&Planner::default().report(&catalog).unwrap().unwrap());
-    catalog.fenced().count() == 1
+    let is_fenced = catalog.fenced().count() == 1;
+    if is_fenced {
+        catalog = catalog.altered(Change::Accept(catalog.find("v").unwrap().id)).unwrap();
+    }
+    let is_marked = lasting_fault(&catalog, catalog.find("v").unwrap()).is_some();
+    assert_eq!((catalog.fenced().count(), is_marked), (0, is_fenced), "once accepted: {query}");
+    is_fenced
 }
 
 #[test]
@@ -106,6 +112,8 @@ fn the_readers_of_a_recalled_view_are_recalled() {
     }
     catalog.record(&Planner::default().report(&catalog).unwrap().unwrap());
     assert_eq!(Vec::from_iter(catalog.fenced().map(|it| &*it.name)), ["v", "reader", "total"]);
+    let marked = catalog.live().filter(|it| lasting_fault(&catalog, it).is_some());
+    assert_eq!(Vec::from_iter(marked.map(|it| &*it.name)), ["v"]);
 }
 
 #[test]
