@@ -18,4 +18,4 @@
 
 **Cost.** Such a source ran on in 0.3.0, and now waits for an operator.
 
-**Test.** `a_flattened_change_of_a_key_that_lacks_a_long_value_stops_the_source` (`tests/kafka/events.rs`). Its records are made up. The header's name is from Debezium's code, and no real Debezium was run.
+**Test.** `a_flattened_change_of_a_key_that_lacks_a_long_value_stops_the_source` (`tests/kafka/events.rs`). It was seen to fail with the header ignored. Its records are made up. The header's name is from Debezium's code, and no real Debezium was run.

@@ -12,6 +12,8 @@
 
 **Why this is a known issue, and no limit.** Take two Kafkas with the same groups, epochs and ends, whose logs differ in one record. Every answer but a fetch of that offset is the same. So a source must fetch all of the epoch whenever it connects, which can be days of a topic after each lost connection. It would then stand still for hours, and lose records to the topic's retention instead. That is too dear, but it is possible. Nothing can tell once Kafka has dropped the record that differs.
 
+**Failed attempt.** A build kept a digest of the whole leader epoch, and compared that at each connection. It stopped the script's source, as it should. But each new reader then stood still: after an `ALTER SOURCE`, the next record took 15 s with 500,000 earlier ones of 215 bytes, and 26 s with a million, against at most 0.5 s (debug builds on a busy machine, two runs each). A reader also connects anew after each election of its region and each rejected write, and an epoch can last weeks. Nor would it close the case, since the digest is void once retention or compaction has taken one record. It was not kept.
+
 Two cheaper ways were weighed, and not built. To read the epoch again only while it is short moves the hundred records to another number. To read it beside the source, at leisure, costs the same fetches after each lost connection, and fails once compaction or retention has taken one record of the digest.
 
 **Cost.** Four bytes with each offset.

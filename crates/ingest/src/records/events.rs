@@ -1,5 +1,7 @@
 //! Debezium's change events, and what one leaves open if its origin does not log whole rows.
 
+use std::borrow::Cow;
+
 use arrow::array::AsArray;
 use bytes::BytesMut;
 use itertools::Itertools;
@@ -48,10 +50,7 @@ impl<'a, S: Syntax<'a>> Rows<'a, S> {
             let Some(place) = place.filter(|it| is_needed(self.table, Op::Remove, *it)) else {
                 continue;
             };
-            let is_filler = || {
-                self.syntax.is_default(name, *value)
-                    || self.syntax.sent(name, *value, place).is_ok_and(|it| connect::is_filler(&it))
-            };
+            let is_filler = || self.is_filler((name, *value), place);
             match record.aspect {
                 Aspect::KeyIn(_) => {}
                 Aspect::Plain
@@ -78,6 +77,39 @@ impl<'a, S: Syntax<'a>> Rows<'a, S> {
             }
         }
         Ok((op, lacks_old_row))
+    }
+
+    /// Whether a delete may have this value because its origin has not logged the column.
+    fn is_filler(&self, (name, value): (&str, S::Value), place: usize) -> bool {
+        self.syntax.is_default(name, value)
+            || self.syntax.sent(name, value, place).is_ok_and(|it| connect::is_filler(&it))
+    }
+
+    /// Whether a flattened event is a delete in the form of a row, which no column can mark as one.
+    pub(super) fn is_rewritten_delete(&self, record: &Record<'a>) -> Result<bool> {
+        let fields = || self.fields.iter().zip(&self.places.columns);
+        let is_true = |value| self.syntax.string(value).is_some_and(|it| it == "true");
+        if !self.fields.iter().any(|it| it.0 == "__deleted" && is_true(it.1))
+            || fields().any(|(it, at)| at.is_some() && matches!(&*it.0, "__deleted" | "__op"))
+        {
+            return Ok(false);
+        }
+        let named = record.key.map(|it| self.fields_in_key(it)).unwrap_or_default();
+        let is_open = |at: &usize| {
+            !named.is_empty()
+                && is_needed(self.table, Op::Remove, *at)
+                && named.iter().all(|it| it.0 != *at)
+        };
+        let is_unlogged = |(it, at): (&(Cow<str>, _), &Option<usize>)| {
+            at.filter(is_open).is_some_and(|at| self.is_filler((&it.0, it.1), at))
+        };
+        match fields().any(is_unlogged) {
+            true => Err(malformed(
+                "the delete may lack its row's values for the columns of the table's key that the \
+                 record's has not; delete that row, and have Debezium send its envelope",
+            )),
+            false => Ok(true),
+        }
     }
 
     /// Whether a record's key has all of the table's, as it has not in a table of history.

@@ -141,13 +141,16 @@ impl<'a, S: Syntax<'a>> Rows<'a, S> {
         // Only a keyed table has a use for a tombstone.
         self.table.is_stream().then(|| record.value()).transpose()?;
         self.syntax.open(record, &mut self.fields)?;
-        let (op, lacks_old_row) = match record.is_tombstone {
+        let (mut op, lacks_old_row) = match record.is_tombstone {
             true => (Op::Remove, false),
             false if self.reading.is_debezium => self.enter_event(record)?,
             false if record.aspect == Aspect::KeyIn("after") => (Op::Remove, false),
             false => (Op::Insert, false),
         };
         self.places.find(&self.fields)?;
+        if self.may_be_flattened && !self.reading.is_debezium && self.is_rewritten_delete(record)? {
+            op = Op::Remove;
+        }
         // Without an envelope or a row to keep a long value from, a record is saved as it was sent.
         let is_as_sent =
             record.aspect == Aspect::Over(&[]) && !(record.is_moved && self.has_tables_key(record));

@@ -443,3 +443,30 @@ async fn a_flattened_change_of_a_key_that_lacks_a_long_value_stops_the_source() 
         assert_eq!(answer(&cluster, "SELECT max(n) FROM t").await, ["4"]);
     }
 }
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_rewritten_delete_removes_its_row_unless_a_column_can_mark_it() {
+    let (_broker, cluster, topic) = (BROKER.read().await, one_node().await, Topic::new(1).await);
+    // The origin has logged only the key of row 2, and all of row 3.
+    let all = [(1, 7, "c"), (2, 7, "c"), (3, 7, "c"), (2, 0, "d"), (3, 7, "d"), (4, 0, "d")];
+    let record = |(id, n, op): (i32, i32, &str)| {
+        let row = json!({"id": id, "n": n, "__op": op, "__deleted": (op == "d").to_string()});
+        topic.record(row.to_string()).key(json!({"id": id}).to_string())
+    };
+    topic.send(all.map(record)).await;
+    for (rest, rows, rejects) in [
+        (", PRIMARY KEY (id), CHECK (n > 0)", "17", "0"),
+        (", PRIMARY KEY (id, n)", "17,27", "2"),
+        (", PRIMARY KEY (id), __deleted boolean", "17,20,37,40", "0"),
+        (", PRIMARY KEY (id, op), op text", "17,20,27,37,37,40", "0"),
+        ("", "17,20,27,37,37,40", "0"),
+    ] {
+        let table = format!("CREATE TABLE t (id int, n int {rest})");
+        run(&cluster, &[&table, &topic.source("format = 'json'")]).await;
+        catch_up(&cluster).await;
+        assert_eq!(answer(&cluster, "SELECT 10 * id + n FROM t ORDER BY 1").await.join(","), rows);
+        assert_eq!(answer(&cluster, "SELECT count(*) FROM s_rejects").await, [rejects], "{rest}");
+        run(&cluster, &["DROP TABLE t CASCADE", "DROP TABLE s_rejects"]).await;
+    }
+}
