@@ -166,6 +166,9 @@ impl Encoder {
             for at in found.binary.iter().filter(|at| **at < end) {
                 own[*at].has_binary_key = true;
             }
+            for (at, is_local) in found.local_keys.iter().filter(|it| it.0 < end) {
+                own[*at].has_local_key = Some(*is_local);
+            }
             let target = (&*self.table, &self.decoder());
             let mut all = earlier.clone().decode(target, &own, (dependents, &found.keep_quotes))?;
             all.rejects.retain(|(at, cause)| {
@@ -175,7 +178,7 @@ impl Encoder {
             Ok::<_, Error>(all)
         };
         let (count, mut decoded) = (plain.count, plain);
-        if !dependents.is_empty() || !found.binary.is_empty() {
+        if !dependents.is_empty() || !found.binary.is_empty() || !found.local_keys.is_empty() {
             decoded = again(decoded, count)?;
         }
         let stops = |(at, cause): &&(usize, Error)| {

@@ -1,5 +1,5 @@
 //! What only a partition's earlier records tell of one: whether its origin has renamed a column,
-//! and whether a tombstone's key is a JSON string, a text or an integer in binary.
+//! and whether a tombstone's key is a JSON string, a text, an integer in binary or a local time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use arrow::array::AsArray;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use tidemark_base::{Code, Error};
-use tidemark_catalog::{Habits, Kind, Offsets, Relation, Shape, Source};
+use tidemark_catalog::{ColumnType, Habits, Kind, Offsets, Relation, Shape, Source};
 use tidemark_ingest::json::unquote;
 use tidemark_ingest::records::{self, Decoded};
 
@@ -21,7 +21,11 @@ pub const RENAMED: Code = Code(*b"55K04");
 pub type AllHabits = BTreeMap<u32, Habits>;
 
 /// What each of some records shows.
-pub struct Signs(Vec<Sign>);
+pub struct Signs {
+    all: Vec<Sign>,
+    /// Whether the table's key has a `timestamptz`, of which [`Habits::keeps_quotes`] then tells.
+    has_time_key: bool,
+}
 
 #[derive(Clone, Default)]
 struct Sign {
@@ -36,6 +40,8 @@ pub struct Findings {
     pub keep_quotes: Vec<Option<bool>>,
     /// The indexes of the tombstones whose keys are in binary.
     pub binary: Vec<usize>,
+    /// The index of each tombstone with such a key, and whether the last row's was a local time.
+    pub local_keys: Vec<(usize, bool)>,
     /// The first that stops the source.
     pub obstacle: Option<(usize, Error)>,
     pub habits: AllHabits,
@@ -90,17 +96,24 @@ impl Signs {
                 all[at].is_binary = key.map(|it| in_binary(it) == Some(*own));
             }
         }
-        Self(all)
+        plain.local_keys.iter().for_each(|(at, it)| all[*at].keeps_quotes = Some(*it));
+        let is_time = |at: &usize| table.columns[*at].data_type == ColumnType::TimestampTz;
+        let has_time_key =
+            matches!(&table.kind, Kind::Keyed { primary_key } if primary_key.iter().any(is_time));
+        Self { all, has_time_key }
     }
 
     /// Goes through the first of the records, from the habits before them.
     pub fn follow(&self, records: &[Record], mut habits: AllHabits, source: &Source) -> Findings {
         let (mut keep_quotes, mut binary, mut first) = (Vec::new(), Vec::new(), None);
-        for (at, (record, sign)) in records.iter().zip(&self.0).enumerate() {
+        let mut local_keys = Vec::new();
+        for (at, (record, sign)) in records.iter().zip(&self.all).enumerate() {
             let (partition, offset) = (record.partition as u32, record.offset as u64);
             let own = habits.entry(partition).or_default();
             own.keeps_quotes = sign.keeps_quotes.or(own.keeps_quotes);
-            keep_quotes.push(own.keeps_quotes);
+            keep_quotes.push(own.keeps_quotes.filter(|_| !self.has_time_key));
+            let is_local = own.keeps_quotes.filter(|_| self.has_time_key && sign.is_tombstone);
+            local_keys.extend(is_local.map(|it| (at, it)));
             own.has_binary_keys = sign.is_binary.unwrap_or(own.has_binary_keys);
             let fits = || record.key.as_deref().and_then(in_binary).is_some();
             binary.extend((own.has_binary_keys && sign.is_tombstone && fits()).then_some(at));
@@ -116,6 +129,7 @@ impl Signs {
         Findings {
             keep_quotes,
             binary,
+            local_keys,
             obstacle: first.map(|at| (at, RENAMED.error(cause))),
             habits,
         }

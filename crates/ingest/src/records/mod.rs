@@ -79,6 +79,8 @@ pub struct Record<'a> {
     /// What other records have shown: as in [`tidemark_catalog::Habits`].
     pub arrays: RoughSet,
     pub has_binary_key: bool,
+    /// For a tombstone, what the last row had for [`Decoded::local_keys`].
+    pub has_local_key: Option<bool>,
     /// Whether its row has had another key at its origin, and must keep its long values.
     pub is_moved: bool,
 }
@@ -110,6 +112,9 @@ pub struct Decoded {
     pub shapes: Vec<(usize, Arc<Shape>)>,
     /// The index of each event that may not tell its row's old key, and what else tells that row.
     pub origin_keys: Vec<(usize, OriginKey)>,
+    /// The index of each plain row whose key has numbers for `timestamptz`, and whether a schema has
+    /// said that they are local times. Otherwise they count as UTC.
+    pub local_keys: Vec<(usize, bool)>,
     /// The ids of the text columns for which events have had arrays.
     pub arrays: RoughSet,
     /// How many of the records it covers, and about what their runs take.
@@ -126,6 +131,7 @@ impl<'a> Record<'a> {
             aspect: Aspect::Plain,
             arrays: RoughSet::default(),
             has_binary_key: false,
+            has_local_key: None,
             is_moved: false,
         }
     }
@@ -286,7 +292,7 @@ impl Decoded {
     /// Adds what the next records give.
     pub fn append(
         &mut self,
-        Self { runs, rejects, shapes, origin_keys, arrays, count, bytes }: Self,
+        Self { runs, rejects, shapes, origin_keys, local_keys, arrays, count, bytes }: Self,
     ) {
         self.arrays = self.arrays.union(arrays);
         let first = self.count;
@@ -294,6 +300,7 @@ impl Decoded {
         self.rejects.extend(rejects.into_iter().map(|(at, error)| (first + at, error)));
         self.shapes.extend(shapes.into_iter().map(|(at, shape)| (first + at, shape)));
         self.origin_keys.extend(origin_keys.into_iter().map(|(at, key)| (first + at, key)));
+        self.local_keys.extend(local_keys.into_iter().map(|(at, it)| (first + at, it)));
         (self.count, self.bytes) = (first + count, self.bytes + bytes);
     }
 

@@ -3,11 +3,12 @@
 use std::borrow::Cow;
 
 use bytes::BytesMut;
+use itertools::Itertools;
 use tidemark_base::release;
 use tidemark_catalog::ColumnType;
 
 use super::places::Places;
-use super::values::{Sent, is_text};
+use super::values::{Clock, Sent, is_text};
 use super::*;
 
 pub type Fields<'a, V> = Vec<(Cow<'a, str>, V)>;
@@ -48,6 +49,8 @@ pub(super) struct Rows<'a, S: Syntax<'a>> {
     /// What the last event has for [`Decoded::origin_keys`] and [`Decoded::shapes`].
     pub origin_key: Option<OriginKey>,
     pub shape: Option<Arc<Shape>>,
+    /// For [`Decoded::local_keys`], of each such number in the last record.
+    local_keys: Vec<bool>,
     /// For [`Decoded::arrays`].
     arrays: RoughSet,
     /// Whether a record may be a change event without its envelope, and can have its row read back.
@@ -93,6 +96,7 @@ pub fn decode<'a>(
         places,
         origin_key,
         shape,
+        local_keys: Vec::new(),
         arrays,
         may_be_flattened: !table.is_stream() && release::in_force() >= 5,
         columns,
@@ -104,6 +108,8 @@ pub fn decode<'a>(
         let outcome = rows.push(record);
         out.shapes.extend(rows.shape.take().map(|it| (index, it)));
         out.origin_keys.extend(rows.origin_key.take().map(|it| (index, it)));
+        out.local_keys
+            .extend(rows.local_keys.drain(..).all_equal_value().ok().map(|it| (index, it)));
         if let Err(error) = outcome {
             rows.columns.iter_mut().for_each(|column| column.truncate(rows.removes.len()));
             out.rejects.push((index, error));
@@ -126,6 +132,15 @@ pub fn decode<'a>(
         first += run.len();
     }
     Ok(())
+}
+
+/// A time's unit and count, if it is a local one or a bare number, and whether it is the first.
+fn counted_time(sent: &Sent, reading: &Reading) -> Option<(TimeUnit, i64, bool)> {
+    match sent {
+        Sent::Time(Clock::Local(unit), count) => Some((*unit, *count, true)),
+        Sent::Number(digits) => Some((reading.time_unit?, digits.parse().ok()?, false)),
+        _ => None,
+    }
 }
 
 impl Filling {
@@ -168,7 +183,21 @@ impl<'a, S: Syntax<'a>> Rows<'a, S> {
                 continue;
             }
             let locate = |error| in_column(column, error);
-            let sent = self.syntax.sent(name, *value, place).map_err(locate)?;
+            let mut sent = self.syntax.sent(name, *value, place).map_err(locate)?;
+            if column.data_type == ColumnType::TimestampTz
+                && self.may_be_flattened
+                && !self.reading.is_debezium
+                && self.reading.zone != Zone::UTC
+                && is_needed(table, Op::Remove, place)
+                && let Some((unit, count, is_local)) = counted_time(&sent, self.reading)
+            {
+                // Only one of a record's key and value may have a schema.
+                match record.has_local_key {
+                    Some(true) if !is_local => sent = Sent::Time(Clock::Local(unit), count),
+                    Some(false) if is_local => sent = Sent::Time(Clock::Instant(unit), count),
+                    _ => self.local_keys.extend((!record.is_tombstone).then_some(is_local)),
+                }
+            }
             let id = || table.design.id_at(place) as u64;
             let may_be_array = || match column.data_type {
                 of if is_text(of) => {

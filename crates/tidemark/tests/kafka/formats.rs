@@ -285,3 +285,32 @@ async fn a_key_in_binary_is_not_taken_for_its_digits() {
     assert_eq!(answer(&cluster, "TABLE t ORDER BY 1").await, ["1234", "825373492"]);
     assert_eq!(answer(&cluster, "SELECT kafka_offset FROM s_rejects ORDER BY 1").await, ["2", "3"]);
 }
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_tombstone_deletes_its_own_hour_whichever_of_key_and_value_has_a_schema() {
+    let (_broker, cluster) = (BROKER.read().await, one_node().await);
+    let ts = json!({"field": "ts", "type": "int64", "name": "io.debezium.time.MicroTimestamp"});
+    let text = |n: i64, has_schema| {
+        let row = json!({"ts": 1_801_396_800_000_000 + n * 3_600_000_000, "n": n});
+        let wrapped = json!({"schema": {"type": "struct", "fields": [ts]}, "payload": row});
+        if has_schema { wrapped } else { row }.to_string()
+    };
+    for (in_key, in_value) in itertools::iproduct!([false, true], [false, true]) {
+        let topic = Topic::new(1).await;
+        let row = |n| topic.record(text(n, in_value)).key(text(n, in_key));
+        let tombstone = |n| topic.record("null").key(text(n, in_key));
+        topic.send((1..=6).map(row).chain([tombstone(2)])).await;
+        let source = topic.source("format = 'json', time_unit = 'us', time_zone = 'Europe/Oslo'");
+        run(&cluster, &["CREATE TABLE t (ts timestamptz PRIMARY KEY, n int)", &source]).await;
+        catch_up(&cluster).await;
+        // A new reader knows the rows only by what was saved with the offset.
+        run(&cluster, &["ALTER SOURCE s SET (time_zone = 'Europe/Paris')"]).await;
+        topic.send([tombstone(5)]).await;
+        catch_up(&cluster).await;
+        let sql = "SELECT n, extract(hour FROM ts AT TIME ZONE 'UTC')::int FROM t ORDER BY 1";
+        let rows = [1, 3, 4, 6].map(|n| format!("{n} {}", 12 + n - i32::from(in_value)));
+        assert_eq!(answer(&cluster, sql).await, rows, "{in_key} {in_value}");
+        run(&cluster, &["DROP TABLE t CASCADE"]).await;
+    }
+}
