@@ -25,6 +25,8 @@ pub struct Signs {
     all: Vec<Sign>,
     /// Whether the table's key has a `timestamptz`, of which [`Habits::keeps_quotes`] then tells.
     has_time_key: bool,
+    /// Whether a key has the form of which [`Habits::has_binary_keys`] tells for this table.
+    may_be_binary: fn(&[u8]) -> bool,
 }
 
 #[derive(Clone, Default)]
@@ -38,7 +40,7 @@ struct Sign {
 pub struct Findings {
     /// For each record, what [`Habits::keeps_quotes`] was then.
     pub keep_quotes: Vec<Option<bool>>,
-    /// The indexes of the tombstones whose keys are in binary.
+    /// The indexes of the tombstones whose keys are in binary, or printed.
     pub binary: Vec<usize>,
     /// The index of each tombstone with such a key, and whether the last row's was a local time.
     pub local_keys: Vec<(usize, bool)>,
@@ -65,6 +67,11 @@ fn in_binary(key: &[u8]) -> Option<i64> {
     int.or(key.try_into().map(i64::from_be_bytes)).ok()
 }
 
+/// As Kafka Connect's `StringConverter` writes a key with fields, which cannot be read back.
+fn is_printed(key: &[u8]) -> bool {
+    key.starts_with(b"Struct{")
+}
+
 impl Signs {
     /// `plain` is what the records give by themselves.
     pub fn new(table: &Relation, records: &[records::Record], plain: &Decoded) -> Self {
@@ -80,6 +87,9 @@ impl Signs {
             let has_row = |at: &usize| plain.rejects.binary_search_by_key(at, |it| it.0).is_err();
             for (at, text) in (0..plain.count).filter(has_row).zip(texts.flatten()) {
                 let key = records[at].key.and_then(|it| str::from_utf8(it).ok());
+                let own = key.zip(text).filter(|_| !records[at].is_tombstone);
+                all[at].is_binary =
+                    own.map(|(key, text)| is_printed(key.as_bytes()) && key != text);
                 let key = key.filter(|it| it.trim_ascii_start().starts_with('"'));
                 all[at].keeps_quotes = match key.filter(|_| !records[at].is_tombstone).zip(text) {
                     Some((key, text)) if key == text => Some(true),
@@ -100,7 +110,11 @@ impl Signs {
         let is_time = |at: &usize| table.columns[*at].data_type == ColumnType::TimestampTz;
         let has_time_key =
             matches!(&table.kind, Kind::Keyed { primary_key } if primary_key.iter().any(is_time));
-        Self { all, has_time_key }
+        let has_text_key = matches!(&table.kind, Kind::Keyed { primary_key }
+            if table.columns[primary_key[0]].data_type.arrow() == DataType::Utf8);
+        let may_be_binary =
+            if has_text_key { is_printed } else { |it: &[u8]| in_binary(it).is_some() };
+        Self { all, has_time_key, may_be_binary }
     }
 
     /// Goes through the first of the records, from the habits before them.
@@ -115,7 +129,7 @@ impl Signs {
             let is_local = own.keeps_quotes.filter(|_| self.has_time_key && sign.is_tombstone);
             local_keys.extend(is_local.map(|it| (at, it)));
             own.has_binary_keys = sign.is_binary.unwrap_or(own.has_binary_keys);
-            let fits = || record.key.as_deref().and_then(in_binary).is_some();
+            let fits = || record.key.as_deref().is_some_and(self.may_be_binary);
             binary.extend((own.has_binary_keys && sign.is_tombstone && fits()).then_some(at));
             if sign.shape.as_ref().is_some_and(|it| own.sees_renaming(it))
                 && can_stop()

@@ -256,9 +256,10 @@ impl Reading {
         let mut keys = ColumnReader::new(table.columns[key].data_type, self.zone);
         for record in records {
             if record.has_binary_key {
-                return Err(malformed(
-                    "the partition's keys are integers in binary; send them as text",
-                ));
+                return Err(malformed(match values::is_text(table.columns[key].data_type) {
+                    true => "the partition's keys are from StringConverter; send them as JSON",
+                    false => "the partition's keys are integers in binary; send them as text",
+                }));
             }
             let text = utf8(record.bytes)?;
             let is_json = record.has_quoted_key() && record.aspect != Aspect::Verbatim;

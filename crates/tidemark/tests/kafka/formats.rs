@@ -314,3 +314,19 @@ async fn a_tombstone_deletes_its_own_hour_whichever_of_key_and_value_has_a_schem
         run(&cluster, &["DROP TABLE t CASCADE"]).await;
     }
 }
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_key_that_connect_has_printed_is_not_taken_for_a_text() {
+    let (_broker, cluster, topic) = (BROKER.read().await, one_node().await, Topic::new(1).await);
+    let row = |key, id| topic.record(json!({"id": id}).to_string()).key(key);
+    let tombstone = |key| topic.record("null").key(key);
+    let (own, printed) = ("Struct{id=own}", "Struct{id=a}");
+    topic.send([row(own, own), tombstone(own), row("four", "four")]).await;
+    topic.send([row(printed, "a"), tombstone(printed), tombstone("four")]).await;
+    run(&cluster, &["CREATE TABLE t (id text PRIMARY KEY)", &topic.source("format = 'json'")])
+        .await;
+    catch_up(&cluster).await;
+    let sql = "SELECT id, kafka_offset, error LIKE '%StringConverter%' FROM t, s_rejects";
+    assert_eq!(answer(&cluster, sql).await, ["a 4 t"]);
+}
