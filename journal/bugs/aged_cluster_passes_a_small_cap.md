@@ -8,4 +8,4 @@
 
 **Attempts.** [Four changes](../ageing.md#an-aged-cluster-with-little-memory) took the peak from 325 to 300 MiB. A step that keeps only its layers' places in the log was not built.
 
-**Open.** It has no script. The benchmark shows it.
+**Open.** It has no script, as a gigabyte of state is too heavy for one. The benchmark shows it.

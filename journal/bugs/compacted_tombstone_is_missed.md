@@ -15,3 +15,5 @@
 **Without the right `DescribeConfigs`** it first passed every gap. Now it waits at one, and names the right. A source that 0.3.0 created did not need it, so it goes by Kafka's default of a day, and misses a tombstone that is kept for less.
 
 **Test.** `a_source_stops_if_a_tombstone_may_have_gone_unread` (`tests/kafka/stops.rs`), and `a_keyed_source_that_may_not_ask_how_long_tombstones_stay_waits_at_a_gap` (`rights.rs`), which was seen to fail without its fix.
+
+**Open.** [A script](../../scripts/bugs/open/compacted_tombstone_is_missed.py) shows it for a source of 0.3.0.

@@ -13,3 +13,5 @@
 **Test.** `damage_to_the_only_copy_of_a_view_suspends_only_that_view` (limits). The finder's script showed the bug without the fix, and held with it. The test fails on a build from before the fix.
 
 **Not fixed.** A view with history from expired rows keeps its state, and may stop its cohort. Damage to a keyed table's rows, or to a queue, still fails every attempt that reads it.
+
+**Open.** [A script](../../scripts/bugs/open/damaged_keyed_table_stops_all_epochs.py) shows it for a keyed table.

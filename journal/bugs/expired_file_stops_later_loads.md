@@ -18,3 +18,5 @@ So does a corrected row in the very span that is expiring, which must go in a fi
 It costs two queries for each file of a keyed table, one more reading of each row's time, and up to 2,200 bytes a record.
 
 **Not chosen.** Leaving out every expired row under a known path, which would drop a correction in silence. Digests of the first rows, which fail for a file that is sorted by meter.
+
+**Open.** [A script](../../scripts/bugs/open/expired_file_stops_later_loads.py) shows it for a file that 0.3.0 loaded.

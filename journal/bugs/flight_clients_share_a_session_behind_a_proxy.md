@@ -16,3 +16,5 @@
 
 **Test.** `clients_of_one_socket_share_no_transaction_or_setting`.
 The finder's script showed the bug. The test was written with the fix, and was not run without it.
+
+**Open.** [A script](../../scripts/bugs/open/flight_clients_share_a_session_behind_a_proxy.py) shows a time zone that is shared without a handshake. A transaction that spans calls is refused there.

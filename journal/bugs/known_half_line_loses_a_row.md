@@ -13,3 +13,5 @@
 **Test.** `a_line_that_could_not_be_taken_back_waits_until_its_file_is_finished` (`tidemark/tests/commands/files/unended.rs`), which failed without the fix.
 
 **Cost.** Up to a second for such a file. A new, finished file is refused for ten minutes if its last line has no end and is of those two kinds. That is spared if the line ends in a value that cannot go on, such as a whole date (`a_last_line_whose_value_cannot_go_on_does_not_wait`, which failed without that). For any other, a finished file and a paused one have the same bytes and times.
+
+**Open.** [A script](../../scripts/bugs/open/finished_file_without_a_line_end_is_refused.py) shows the refusal of a finished file.

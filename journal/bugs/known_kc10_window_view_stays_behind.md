@@ -41,3 +41,5 @@ The limit of 16 GiB would have suspended the view after some hundred passes, so 
 - The reader must be allowed to read the sources. Its conditions are pushed into the query, where an error could quote a row that the view leaves out.
 - The view itself is still behind, and goes on making passes. Ranking in the read, from the window's stored input, would end that and serve views with history too.
   But imports, subscriptions and skip scans all take a view's entries one at a time. It was not built.
+
+**Open.** [A script](../../scripts/bugs/open/window_view_under_a_retention_stays_behind.py) shows it for a stream with a retention.

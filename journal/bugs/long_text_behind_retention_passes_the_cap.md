@@ -26,3 +26,5 @@ An aggregate or a top had the same fault, with readers in its own cohort. It get
 **Left.** The release before has no such queue, so only cohorts that format 5 has planned have it. An older one gets it when it is merged or filled again.
 
 **Test.** `a_long_value_is_counted_again_after_whatever_makes_its_row` (views). It was not run without the fix. The tests of the two losses still pass.
+
+**Open.** [A script](../../scripts/bugs/open/long_text_behind_retention_passes_the_cap.py) shows it for views of 0.3.0.

@@ -19,3 +19,6 @@ A highest number for each producer is no way out: producers are as many as names
 
 **Test.** `a_producers_latest_names_are_refused_once_they_have_expired` and `expired_names_are_refused_after_a_split_or_a_restore`.
 The script showed the bug on 0.3.0. The tests were written with the fixes, and were not run without it.
+
+**Open.** It has no script, as that takes four minutes: a name outlasts its retention by three, on the cluster's own clock. Putting the node's time of day forward did not shorten that.
+One such run, with a name that has no number, gave two rows.

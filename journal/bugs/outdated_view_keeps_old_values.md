@@ -63,3 +63,5 @@ These other designs were worked out on paper:
 | Choose it by a row's time | Rows of the far future put the change off for good, and late rows get the old values. |
 | Change only the last expressions | Stored errors, subscribers and readers all rest on the old ones. It mends no filter or argument. |
 | Keep the old view for old buckets, under a union | It computes and stores everything twice for good, and mends no total. |
+
+**Open.** [A script](../../scripts/bugs/open/outdated_view_keeps_old_values.py) shows it for a maximum of 0.1.0. The same view of 0.2.0 equals its query.

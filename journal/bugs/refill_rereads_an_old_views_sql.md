@@ -13,3 +13,5 @@
 **Cost.** A field of the planner's report, in format 5. An old view with that alias keeps the bug if it has a window, or if 0.3.0 has already refilled it.
 
 **Test.** `an_alias_asof_from_before_it_was_a_keyword_keeps_its_meaning` (views), which was not run without the fix. `scripts/bugs/mended/refill_rereads_an_old_views_sql.py` was seen to fail without it, and needs a build of 0.2.0.
+
+**Open.** [A script](../../scripts/bugs/open/refill_rereads_an_old_view_with_a_window.py) shows it for a view with a window.

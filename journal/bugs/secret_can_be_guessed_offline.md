@@ -16,3 +16,5 @@ A salt would be in the certificate too.
 **Cost.** Scripts that found a cluster on a short phrase fail, as do some with only 16 random characters. No estimate knows a famous sentence, and a running cluster keeps its secret.
 
 **Test.** `a_node_waits_for_init_and_checks_the_secret_and_the_password`. It got these cases with the fix, so only the script was seen to fail.
+
+**Open.** [A script](../../scripts/bugs/open/secret_can_be_guessed_offline.py) shows it for a cluster that 0.3.0 founded.

@@ -17,3 +17,5 @@ A `text` column is checked too, if the event's schema says that its field is an 
 **Cost.** A true NULL for a long `text[]`, or a long array in `jsonb`, stops a source too. Each update without its old row that has NULL for an array or a document reads its row back. Eight bytes with each offset.
 
 **Test.** `null_stops_a_source_for_any_array_that_its_origin_may_have_moved` and `a_source_remembers_which_texts_are_arrays_at_its_origin` (`tests/kafka/events.rs`), and `a_schema_tells_which_null_for_a_text_may_be_an_array` (`ingest/src/records/tests/crossed.rs`). All were seen to fail without the fix.
+
+**Open.** [A script](../../scripts/bugs/open/unchanged_long_array_becomes_null.py) shows the case without schemas.

@@ -14,3 +14,5 @@ If the view fails only by that release's values, as through a `real` in an `IN` 
 **Still open** for a view that already fails when it is upgraded from format 3 or earlier. Its rows have gone on expiring, and nothing stored tells the oldest time of those that it fails on.
 
 **Test.** `a_failing_view_is_replaced_and_its_readers_get_what_it_owed_them` in `keeping`.
+
+**Open.** [A script](../../scripts/bugs/open/upgrade_leaves_view_failing_on_old_values.py) shows the refused replacement for a view of 0.2.0. The same view of 0.3.0 is replaced.

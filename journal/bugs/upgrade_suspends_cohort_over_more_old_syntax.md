@@ -16,6 +16,8 @@
 - `interval ('2 days')`, `interval ('2') day`, `interval (col)` and `interval col`
 - `= ANY([1,2])`, `FROM 't'` and `FROM t q('a')`
 
-Each needs a rule of its own, and a wrong one would misread ordinary views of format 1. There was no time to try and check them. They have no script, as that needs the program of 0.1.0.
+Each needs a rule of its own, and a wrong one would misread ordinary views of format 1. There was no time to try and check them.
 
 **Test.** `a_view_of_format_1_is_grouped_as_its_release_grouped_it` (sql). Only the finder's script was run without the fix.
+
+**Open.** [A script](../../scripts/bugs/open/upgrade_suspends_cohort_over_more_old_syntax.py) shows it for `substr`.

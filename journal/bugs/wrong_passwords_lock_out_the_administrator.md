@@ -16,3 +16,5 @@ therefore answers every guess. For a password that can be guessed it must choose
 **Cost.** A password that a person chose can still be held up. The digits of a hash of a common word would pass for random.
 
 **Test.** [Its script](../../scripts/bugs/mended/wrong_passwords_lock_out_the_administrator.py), and `a_flood_of_wrong_passwords_holds_up_the_administrator_only_if_it_could_guess` in `gateway/tests/clients/sessions.rs`. Only the script was seen to fail.
+
+**Open.** [A script](../../scripts/bugs/open/wrong_passwords_hold_up_a_chosen_password.py) shows it for a password that a person chose.
