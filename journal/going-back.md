@@ -57,7 +57,7 @@ Likewise no survivor can know of a `REVOKE` that came while all survivors were d
 
 ## What is left
 
-- A copy's fork needs format 5. During an upgrade it has only the skipped terms, its suspended sinks and its name in backups. A recovery that a node of 0.3.0 runs ends no era.
+- A copy's fork needs format 5. During an upgrade it has only the skipped terms, its suspended sinks, its name in backups and [the refusal of `AFTER EPOCH`](bugs/subscriber_resumes_over_copy_in_upgrade.md). A recovery that a node of 0.3.0 runs ends no era.
 - During an upgrade, a node may keep the id of a recovery that was cut short and lost, and join while the next one is halted. It then takes that one for a rival, and both sides exit. This comes from reading the code.
 - A stamp is up to 2 s behind after a kill. An original that ran no longer than that after its copy meets only the guard of terms.
 - A snapshot that only the cold tier notices does not fork, since that suspicion can fall on the original too.

@@ -194,6 +194,17 @@ impl Node {
         }
     }
 
+    /// Fails on a copy that has yet to fork, whose epochs have the numbers of its original's.
+    pub fn check_own_epochs(&self) -> Result<()> {
+        match self.net.lineage().must_fork {
+            true => Err(Code::EPOCH_TOO_OLD.error(
+                "this cluster is a copy, and cannot tell its epochs from its original's until its \
+                 upgrade is finished; subscribe without AFTER EPOCH",
+            )),
+            false => Ok(()),
+        }
+    }
+
     /// Fails while the current epoch is still a copy of the original's, in whose catalog sinks run.
     pub fn check_own_history(&self) -> Result<()> {
         let Lineage { copied_at, must_fork, forks_late, .. } = self.net.lineage();

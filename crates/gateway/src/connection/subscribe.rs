@@ -35,6 +35,7 @@ impl Connection {
             let rows = rows.chain(stream::iter([closing(epoch, &plan.columns)])).boxed();
             return Ok((Output { columns: later.columns(), rows, tag: None }, later));
         };
+        shared.node.check_own_epochs()?;
         let snapshot = shared.node.snapshot_at(after).await?;
         let mut later =
             Subscription::new(shared, user, &snapshot, (view, &self.search_path())).await?;
