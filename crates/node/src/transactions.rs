@@ -84,11 +84,16 @@ fn not_saved(error: Error) -> Error {
 }
 
 impl Node {
+    /// Fails with `53200` if there is no room to prepare what is `planned`, since a transaction that
+    /// only begins and is aborted takes room too.
     pub async fn begin_transaction(
         self: &Arc<Self>,
+        planned: Definitions,
         creates: u32,
         write_bytes: usize,
     ) -> Result<OpenTransaction> {
+        let prepare = TransactionStep::Prepare(TransactionId(CatalogVersion(0)), planned);
+        self.check_room_for_version(&Change::Transaction(prepare)).await.map_err(not_saved)?;
         let patience = PATIENCE + Duration::from_secs((write_bytes / SLOWEST_BYTES_PER_S) as u64);
         let begin = Change::Transaction(TransactionStep::Begin { creates, patience });
         let id = TransactionId(self.alter(begin).await.map_err(not_saved)?);

@@ -172,7 +172,7 @@ async fn a_write_is_checked_again_by_the_catalog_that_it_is_sent_with() {
 async fn only_a_write_whose_table_a_transaction_would_hide_waits_for_that() {
     let (_dir, nodes) = start().await;
     let events = nodes[0].catalog().await.unwrap().find("events").unwrap().clone();
-    let mut open = nodes[1].begin_transaction(1, 0).await.unwrap();
+    let mut open = nodes[1].begin_transaction(Definitions::default(), 1, 0).await.unwrap();
     let new = Relation::new("first", events.columns.clone(), events.kind.clone());
     let changes = vec![Change::Create(Relation { id: open.first_id, ..new })];
     open.prepare(Definitions { changes, ..Definitions::default() }).await.unwrap();

@@ -246,7 +246,7 @@ impl Connection {
         let mut constraints = NewConstraints::of(draft.tables(), &before);
         self.spare_replaced_rows(&mut constraints)?;
         Box::pin(self.test_most_rows(&mut constraints)).await?;
-        let mut open = node.begin_transaction(draft.creates(), bytes).await?;
+        let mut open = node.begin_transaction(draft.definitions(), draft.creates(), bytes).await?;
         let check =
             Box::pin(self.cut_together(&mut open, &emptied, [&before, &after], constraints))
                 .await?;

@@ -64,7 +64,8 @@ impl Connection {
         let lacking = || draft.as_created().filter(|it| oids.get(it).is_none());
         if lacking().next().is_some() && statement.query().is_some_and(may_show_oids) {
             // A transaction that is given up does not return its ids.
-            let begun = self.shared.node.begin_transaction(lacking().count() as u32, 0);
+            let count = lacking().count() as u32;
+            let begun = self.shared.node.begin_transaction(draft.definitions(), count, 0);
             let ids = (Box::pin(begun).await?.first_id.0..).map(RelationId);
             let reserved: Vec<_> = lacking().map(key).zip(ids).collect();
             oids.0.lock().extend(reserved);

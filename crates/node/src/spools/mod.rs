@@ -256,7 +256,7 @@ impl SpoolWriter {
             }
             let holder = match &self.holder {
                 Some(holder) => holder,
-                None => self.holder.insert(node.begin_transaction(1, 0).await?),
+                None => self.holder.insert(node.begin_transaction(Default::default(), 1, 0).await?),
             };
             let (node, write) = (node.clone(), piece.to_spool(holder.first_id)?);
             let save = async move { Ok((save_piece(&node, region, write).await?, memory.bytes())) };

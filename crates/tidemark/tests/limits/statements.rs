@@ -581,3 +581,33 @@ async fn a_sort_waits_for_memory_though_another_branch_of_its_union_has_rows() {
     answer.sort();
     assert_eq!(answer, ["-1", "450150000"]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_definition_that_is_refused_for_memory_takes_none() {
+    let (_cluster, client) = small_node().await;
+    let columns = list(1000, ", ", |n| format!("column_with_a_long_name_{n} int"));
+    let create = format!("CREATE TABLE wide ({columns})");
+    while client.batch_execute(&create).await.is_ok() {
+        run(&client, &["DROP TABLE wide"]).await;
+    }
+    let bytes_taken = async |sql| {
+        let error = client.batch_execute(sql).await.unwrap_err();
+        assert_eq!(code(&error), "53200", "{sql}");
+        let (_, rest) = error.as_db_error().unwrap().message().split_once("minutes take ").unwrap();
+        rest.split(' ').next().unwrap().parse::<usize>().unwrap()
+    };
+    for sql in [
+        "CREATE TABLE t AS SELECT 1 AS x",
+        "CREATE TABLE t (x int); INSERT INTO t VALUES (1)",
+        "CREATE TABLE t (x int); SELECT oid FROM pg_class WHERE relname = 't'",
+    ] {
+        let mut taken = Vec::new();
+        for _ in 0..20 {
+            taken.push(bytes_taken(sql).await);
+        }
+        // The last drop may still be making a version or two.
+        let rises = taken.windows(2).filter(|it| it[1] > it[0]).count();
+        assert!(rises <= 3, "{sql}: {taken:?}");
+    }
+    run(&client, &["CREATE ROLE one; CREATE ROLE two"]).await;
+}
