@@ -118,8 +118,13 @@ pub fn run(args: Args, runtime: &Runtime) -> anyhow::Result<()> {
     let client = &session.client;
     let zone = format!("SET TIME ZONE '{}'", args.options.zone_setting());
     runtime.block_on(client.batch_execute(&zone)).map_err(explain)?;
-    let table = runtime.block_on(Table::find(client, &args.table))?;
-    runtime.block_on(Ledger { client, table: &table }.create())?;
+    let mut table = runtime.block_on(Table::find(client, &args.table))?;
+    let ledger = Ledger { client, table: &table };
+    runtime.block_on(ledger.create())?;
+    if !table.has_pasts {
+        let earlier = runtime.block_on(ledger.find(None)).map_err(ledger::explain)?;
+        Shape::note_former_names(&mut table, &earlier);
+    }
     let unkeyed = &Table { is_keyed: false, ..table.clone() };
     // All the files of `--again` begin before any is saved, so that a run without it can go on.
     for paths in args.files.chunks(if args.again { args.files.len() } else { 1 }) {

@@ -124,6 +124,19 @@ impl Shape {
         shapes.into_iter().unique().filter(|it| !likely.contains(it)).collect()
     }
 
+    /// Gives each name that the loads have recorded to the newest column that has had it.
+    pub fn note_former_names(table: &mut Table, loads: &[Record]) {
+        let shapes = loads.iter().filter(|it| Self::is_recorded_by(it));
+        let shapes = shapes.flat_map(|it| Self::of_load(it, table).unwrap_or_default());
+        let names = shapes.flat_map(|it| it.0).flatten().map(|Cell(id, name, ..)| (name, id));
+        for (name, id) in names.into_grouping_map().max().into_iter().sorted() {
+            if let Some(column) = table.columns.iter_mut().find(|it| it.id == id && it.name != name)
+            {
+                column.former_names.push(name);
+            }
+        }
+    }
+
     pub fn width_of(load: &Record) -> Option<usize> {
         load.words(WIDTH).find_map(|it| it.parse().ok())
     }

@@ -21,6 +21,8 @@ pub struct Table {
     pub columns: Vec<Column>,
     /// Whether a row that is sent again replaces itself.
     pub is_keyed: bool,
+    /// Whether the node has shown its columns' former names and types, as one of 0.3.0 does not.
+    pub has_pasts: bool,
 }
 
 #[derive(Clone, Default)]
@@ -138,7 +140,7 @@ impl Table {
             let (id, is_keyed) = (id_of(first), first.get(4));
             let (schema, name): (&str, &str) = (first.get(11), first.get(12));
             let mut columns = rows.iter().map(column).collect_vec();
-            note_pasts(&mut columns, first.get("id"), client).await?;
+            let has_pasts = note_pasts(&mut columns, first.get("id"), client).await?;
             defaults::evaluate(&mut columns, client).await?;
             return Ok(Self {
                 name: if schema == "public" { name.into() } else { format!("{schema}.{name}") },
@@ -146,6 +148,7 @@ impl Table {
                 id,
                 columns,
                 is_keyed,
+                has_pasts,
             });
         }
         bail!("there is no table \"{name}\"; create it first")
@@ -242,17 +245,18 @@ impl Table {
     }
 }
 
-/// Gives the columns their former names and types. A node of 0.3.0 shows none.
-async fn note_pasts(columns: &mut [Column], oid: i64, client: &Client) -> anyhow::Result<()> {
+/// Gives the columns their former names and types. False if the node does not show those.
+async fn note_pasts(columns: &mut [Column], oid: i64, client: &Client) -> anyhow::Result<bool> {
     let sql = "SELECT * FROM pg_catalog.pg_tidemark_columns WHERE attrelid = $1";
-    for row in client.query_typed(sql, &[(&oid, Type::INT8)]).await.map_err(explain)? {
+    let rows = client.query_typed(sql, &[(&oid, Type::INT8)]).await.map_err(explain)?;
+    for row in &rows {
         let list = |name| row.try_get(name).ok().flatten().unwrap_or("[]");
         if let Some(column) = columns.iter_mut().find(|it| it.id == row.get::<_, i32>("attnum")) {
             column.former_names = serde_json::from_str(list("former_names"))?;
             column.former_types = serde_json::from_str(list("former_types"))?;
         }
     }
-    Ok(())
+    Ok(rows.iter().flat_map(|row| row.columns()).any(|it| it.name() == "former_names"))
 }
 
 fn numbers_in(name: &str) -> impl Iterator<Item = &str> {
