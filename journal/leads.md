@@ -6,7 +6,8 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 
 | part | suspicion |
 |---|---|
-| Writes | A pooler that spells its `SET DateStyle` in a third way is not noticed. |
+| Files | After a rename and a new column of the old name, an excerpt of what 0.3.0 loaded is saved again (seen). `IST` is read as Israel's time. |
+| Writes | During an upgrade, a named transaction of only renames runs twice if either try reaches a node of 0.3.0. A pooler that spells its `SET DateStyle` in a third way is not noticed. |
 | Views | A view that is created just as `status` stops showing an upgrade may still get the earlier format's plan. |
 | Operating | A bare `init` can found a second cluster on two emptied nodes that are cut off together. During an upgrade, a node that is moved beside nodes of 0.3.0 may take its cluster for a clone, and a `recover` that is cut short and run again may make both sides exit. A disk's snapshot that only the cold tier notices keeps its sinks and its backups' name, and two copies that are made during an upgrade share that name. A mount that goes and returns within one upload is missed, and an upload that is over an hour late outlives its table. |
 
@@ -20,15 +21,16 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 | Set-aside folders | If two nodes of three set their data aside, the cluster waits. |
 | Size | A catalog, and a backup's list of streams and regions, must each fit one message of 64 MiB. |
 | Nodes | A node that cannot see the cold store passes `/readyz`. With no free inodes, writes hang and get no `53100`. A node exits when it runs out of open files, and one ran on while every sync failed (each seen once). A node whose clock is behind keeps expired rows on disk that much longer. Restarts and rebuilds copy all of `epoch_history` for busy views. |
-| Queries | `array_agg(... ORDER BY)` under `ROLLUP`, and `count(DISTINCT)` of rows that the client's node makes, get `53200` and do not spill (seen). A `NOT IN` of two columns with NULLs took over 30 s for 30,000 rows (seen). |
+| Queries | `(a, b) IS DISTINCT FROM (c, d)` is refused (seen). An ungrouped `count(DISTINCT)` of three million texts got `53200` at `256MiB` (seen). `array_agg(... ORDER BY)` under `ROLLUP`, and `count(DISTINCT)` of rows that the client's node makes, get `53200` and do not spill (seen). A `NOT IN` of two columns with NULLs took over 30 s for 30,000 rows (seen). |
 | Upgrades | A connection timed out after a restore. It was seen once, and not in twelve more restores. Once a read did not answer after a restore with a long backfill. A view that the upgrade has fenced cannot be erased from or gain columns after `ACCEPT` (seen). |
 | Connectors | A node that reaches its cluster but not Kafka keeps its readers and sinks. A sink whose brokers are all away may say `running` for two minutes. Rows that a source reads back are charged only after they arrive. Debezium's array of plain strings is refused for `jsonb[]`, and Kafka Connect's `Time` for a `timestamp`, though 0.3.0 took both (seen). In a table of over 64 columns, NULL for a long text that looks like an array can stop a source, if another text column has arrays (seen). |
-| Turns | A stream's `UPDATE` with an `ALTER` got `40001` with no other writer (seen once). |
-| Two releases | A plain view, default or `CHECK` may use SQL that a node of 0.3.0 refuses. |
+| Sinks | One that waits for its view outlasts `DROP SCHEMA ... CASCADE`, and then publishes whatever its owner or an administrator makes under that name (seen once). |
+| Turns | Erasing from a view gets `55000` while an unrelated table is truncated (seen). A stream's `UPDATE` with an `ALTER` got `40001` with no other writer (seen once). |
+| Two releases | A view that failed to gain a column also failed an unrelated `CREATE MATERIALIZED VIEW` with `53400` (seen once). A plain view, default or `CHECK` may use SQL that a node of 0.3.0 refuses. |
 | SQL | A `HAVING` on a group's key does not keep a `LATERAL` from failing (seen). |
 | Renewals | If the backfill of a changed view with history fails, neither the log nor `outdated` says why (seen). An old view that is always behind may keep its heir's backfill waiting, and so corrections too. |
 | Clocks | After several outages, `status` announced two days of grace, where the manual says one (seen). |
-| Restores | A restore seems to overwrite `finish_upgrade_after`, which could end a trial early. |
+| Restores | `recover` could not roll tables back in 13 of 24 runs on five nodes, perhaps through their short `compaction_delay` and `cold_after` (seen). A restore seems to overwrite `finish_upgrade_after`, which could end a trial early. |
 | Sources, seen once | After the upgrade, a float of Avro is spelled `10000000000` in text, where 0.3.0 had `1e+10`. An administrator who makes a view again and gives it to another role loses its sink. |
 
 ## Not tried
