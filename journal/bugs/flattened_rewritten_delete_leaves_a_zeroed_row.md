@@ -6,7 +6,7 @@
 
 **Cause.** That mode sends a delete as a row with `"__deleted": "true"`, and no tombstone. The field had no column, and was left out.
 
-**Fix.** In a keyed table such a record removes its row, once format 5 is in force. A table with a column for `__deleted` or `__op` means to keep deletes as rows, and still does. If the table's key has a column that the record's lacks, and the record has what Debezium sends for a value that was not logged, it is rejected. So is a tombstone for such a table.
+**Fix.** In a keyed table such a record removes its row, once format 5 is in force. A table with a column for `__deleted` or `__op` means to keep deletes as rows, and still does. If the table's key has a column that the record's lacks, and the record has what Debezium sends for a value that was not logged, it is rejected. So is a tombstone for such a table. At first that [missed some keys](rewritten_delete_removes_another_row.md).
 
 **Other ways.** To search the table for the row, as [with an envelope](wider_key_keeps_a_deleted_row.md), would spare that reject. It was not built.
 

@@ -88,17 +88,14 @@ impl<'a, S: Syntax<'a>> Rows<'a, S> {
     /// Whether a flattened event is a delete in the form of a row, which no column can mark as one.
     pub(super) fn is_rewritten_delete(&self, record: &Record<'a>) -> Result<bool> {
         let fields = || self.fields.iter().zip(&self.places.columns);
-        let is_true = |value| self.syntax.string(value).is_some_and(|it| it == "true");
-        if !self.fields.iter().any(|it| it.0 == "__deleted" && is_true(it.1))
+        if !self.fields.iter().any(|it| it.0 == "__deleted" && self.syntax.is_true(it.1))
             || fields().any(|(it, at)| at.is_some() && matches!(&*it.0, "__deleted" | "__op"))
         {
             return Ok(false);
         }
         let named = record.key.map(|it| self.fields_in_key(it)).unwrap_or_default();
         let is_open = |at: &usize| {
-            !named.is_empty()
-                && is_needed(self.table, Op::Remove, *at)
-                && named.iter().all(|it| it.0 != *at)
+            is_needed(self.table, Op::Remove, *at) && named.iter().all(|it| it.0 != *at)
         };
         let is_unlogged = |(it, at): (&(Cow<str>, _), &Option<usize>)| {
             at.filter(is_open).is_some_and(|at| self.is_filler((&it.0, it.1), at))
@@ -114,9 +111,14 @@ impl<'a, S: Syntax<'a>> Rows<'a, S> {
 
     /// Whether a record's key has all of the table's, as it has not in a table of history.
     pub(super) fn has_tables_key(&self, record: &Record<'a>) -> bool {
-        let named = record.key.map(|it| self.fields_in_key(it)).unwrap_or_default();
-        matches!(&self.table.kind, Kind::Keyed { primary_key }
-            if primary_key.iter().all(|at| named.iter().any(|it| it.0 == *at)))
+        let (Some(key), Kind::Keyed { primary_key }) = (record.key, &self.table.kind) else {
+            return false;
+        };
+        let named = self.fields_in_key(key);
+        let mut fields = self.fields.iter().zip(&self.places.columns);
+        primary_key.iter().all(|at| named.iter().any(|it| it.0 == *at))
+            || fields
+                .any(|(it, at)| at.as_slice() == &primary_key[..] && self.syntax.is_key(key, it.1))
     }
 
     /// The columns that a record's key has, each with the index of its field in the row.
@@ -125,11 +127,29 @@ impl<'a, S: Syntax<'a>> Rows<'a, S> {
         let named = if self.syntax.open_key(key, &mut own) {
             let is_alike = |one: &str, other: &str| Difference::between(one, other).is_some();
             fields.positions(|it| own.iter().any(|own| is_alike(&own.0, &it.0))).collect_vec()
+        } else if let Some(printed) = self.fields_in_printed_key(key) {
+            printed
         } else {
             // A key of one value has no name, and other fields may equal it by chance.
             Vec::from_iter(fields.positions(|it| self.syntax.is_key(key, it.1)).exactly_one().ok())
         };
         named.into_iter().filter_map(|at| Some((self.places.columns[at]?, at))).collect()
+    }
+
+    /// The indexes of the row's fields in a key like `Struct{site=a,id=1}`, from Kafka Connect's
+    /// `StringConverter`. That escapes nothing, so only the row tells which commas are a text's own.
+    fn fields_in_printed_key(&self, key: &[u8]) -> Option<Vec<usize>> {
+        let inner = str::from_utf8(key).ok()?.strip_prefix("Struct{")?.strip_suffix('}')?;
+        let (mut pieces, mut found) = (inner.split(','), Vec::new());
+        while let Some(piece) = pieces.next() {
+            let (name, _) = piece.split_once('=')?;
+            let at = self.fields.iter().position(|it| it.0 == name)?;
+            for _ in self.syntax.string(self.fields[at].1).unwrap_or_default().matches(',') {
+                pieces.next()?;
+            }
+            found.push(at);
+        }
+        Some(found)
     }
 
     fn values_of(&self, named: &[(usize, usize)]) -> Result<OriginKey> {

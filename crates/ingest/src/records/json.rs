@@ -242,6 +242,10 @@ impl<'a> Syntax<'a> for Json<'a> {
         value.parse().ok()
     }
 
+    fn is_true(&self, value: &'a str) -> bool {
+        matches!(value, "true" | "\"true\"")
+    }
+
     fn is_placeholder(&self, value: &'a str) -> bool {
         connect::is_placeholder(value)
     }

@@ -29,6 +29,8 @@ pub trait Syntax<'a> {
     fn length(&self, value: Self::Value) -> usize;
     fn string(&self, value: Self::Value) -> Option<Cow<'a, str>>;
     fn integer(&self, value: Self::Value) -> Option<i64>;
+    /// As a boolean or as a string.
+    fn is_true(&self, value: Self::Value) -> bool;
     /// Whether it is Debezium's for a long value that has not changed.
     fn is_placeholder(&self, value: Self::Value) -> bool;
     /// Whether the last record has a schema by which a field that is NULL is otherwise an array.

@@ -470,3 +470,95 @@ async fn a_rewritten_delete_removes_its_row_unless_a_column_can_mark_it() {
         run(&cluster, &["DROP TABLE t CASCADE", "DROP TABLE s_rejects"]).await;
     }
 }
+
+/// The key `id` as JSON, from `StringConverter`, and as its bare value.
+const KEY_FORMS: [fn(i32) -> String; 3] =
+    [|id| json!({"id": id}).to_string(), |id| format!("Struct{{id={id}}}"), |id| id.to_string()];
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_rewritten_delete_removes_no_other_row_whatever_its_key_looks_like() {
+    let (_broker, cluster) = (BROKER.read().await, one_node().await);
+    for key in KEY_FORMS {
+        let topic = Topic::new(1).await;
+        // The origin has not logged `n` of row 2.
+        let all = [(1, 0, false), (2, 7, false), (0, 8, false), (2, 0, true), (0, 8, true)];
+        let record = |(id, n, is_gone): (i32, i32, bool)| {
+            let row = json!({"id": id, "n": n, "__deleted": is_gone.to_string()});
+            topic.record(row.to_string()).key(key(id))
+        };
+        topic.send(all.map(record)).await;
+        for (columns, rows, rejects) in [
+            ("n int PRIMARY KEY", "0,7", "3"),
+            ("n int PRIMARY KEY, id int", "0,7", "3"),
+            ("n int, id int, PRIMARY KEY (id, n)", "0,7", "3"),
+            ("n int, id int PRIMARY KEY", "0", ""),
+        ] {
+            let table = format!("CREATE TABLE t ({columns})");
+            run(&cluster, &[&table, &topic.source("format = 'json'")]).await;
+            catch_up(&cluster).await;
+            let found = answer(&cluster, "SELECT n FROM t ORDER BY 1").await.join(",");
+            let rejected = answer(&cluster, "SELECT kafka_offset FROM s_rejects").await.join(",");
+            assert_eq!((&*found, &*rejected), (rows, rejects), "{columns} by {}", key(0));
+            run(&cluster, &["DROP TABLE t CASCADE", "DROP TABLE s_rejects"]).await;
+        }
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_rewritten_delete_may_have_a_boolean_and_a_printed_key_with_commas() {
+    let (_broker, cluster, topic) = (BROKER.read().await, one_node().await, Topic::new(1).await);
+    let record = |(key, site, is_gone): (&str, &str, bool)| {
+        let row = json!({"site": site, "n": 0, "__deleted": is_gone});
+        topic.record(row.to_string()).key(key.to_string())
+    };
+    // The last key only looks as if it had `n`.
+    let (both, one) = ("Struct{site=a,b,n=0}", "Struct{site=c,n=0}");
+    let all =
+        [(both, "a,b", false), (both, "a,b", true), (one, "c,n=0", false), (one, "c,n=0", true)];
+    topic.send(all.map(record)).await;
+    let table = "CREATE TABLE t (site text, n int, PRIMARY KEY (site, n))";
+    run(&cluster, &[table, &topic.source("format = 'json'")]).await;
+    catch_up(&cluster).await;
+    assert_eq!(answer(&cluster, "SELECT site, kafka_offset FROM t, s_rejects").await, ["c,n=0 3"]);
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_flattened_change_of_a_key_stops_the_source_whatever_the_key_looks_like() {
+    let (_broker, cluster) = (BROKER.read().await, one_node().await);
+    for key in KEY_FORMS {
+        let topic = Topic::new(1).await;
+        let row = topic.record(json!({"id": 2, "n": 2, "long": MARK}).to_string());
+        topic.send([row.key(key(2)).header("__debezium.oldkey", key(1))]).await;
+        let table = "CREATE TABLE t (id int PRIMARY KEY, n int, long text)";
+        run(&cluster, &[table, &topic.source("format = 'json'")]).await;
+        await_text(&cluster, STATE, "failed the origin has changed a row's key at offset 0").await;
+        run(&cluster, &["DROP TABLE t CASCADE", "DROP TABLE s_rejects"]).await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn the_tombstone_after_a_delete_with_a_printed_key_is_no_reject() {
+    let (_broker, cluster) = (BROKER.read().await, one_node().await);
+    let event = |id, op| json!({"op": op, "before": {"id": id}, "after": {"id": id}});
+    let flat = |id, op| json!({"id": id, "__deleted": (op == "d").to_string()});
+    let forms: [(_, &dyn Fn(&'static str, &'static str) -> Value); 2] =
+        [("format = 'json', envelope = 'debezium'", &event), ("format = 'json'", &flat)];
+    for (options, form) in forms {
+        let topic = Topic::new(1).await;
+        // Compaction has taken the delete of b.
+        let all = [("a", Some("c")), ("a", Some("d")), ("a", None), ("b", Some("c")), ("b", None)];
+        let record = |(id, op): (_, Option<_>)| {
+            let value = op.map_or(Value::Null, |op| form(id, op));
+            topic.record(value.to_string()).key(format!("Struct{{id={id}}}"))
+        };
+        topic.send(all.map(record)).await;
+        run(&cluster, &["CREATE TABLE t (id text PRIMARY KEY)", &topic.source(options)]).await;
+        catch_up(&cluster).await;
+        assert_eq!(answer(&cluster, "SELECT id, kafka_offset FROM t, s_rejects").await, ["b 4"]);
+        run(&cluster, &["DROP TABLE t CASCADE", "DROP TABLE s_rejects"]).await;
+    }
+}

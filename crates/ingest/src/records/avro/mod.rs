@@ -187,6 +187,14 @@ impl<'a> Syntax<'a> for Avro<'a> {
         }
     }
 
+    fn is_true(&self, value: Value<'a>) -> bool {
+        match value.input().read(value.of, 0) {
+            Ok(Sent::Boolean(own)) => own,
+            Ok(Sent::Text(text)) => text == "true",
+            _ => false,
+        }
+    }
+
     fn is_placeholder(&self, value: Value<'a>) -> bool {
         match value.schema[value.of].form {
             _ if value.bytes.len() > PLACEHOLDER_BYTES => false,
