@@ -23,7 +23,7 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 | Nodes | A node that cannot see the cold store passes `/readyz`. With no free inodes, writes hang and get no `53100`. A node exits when it runs out of open files, and one ran on while every sync failed (each seen once). A node whose clock is behind keeps expired rows on disk that much longer. Restarts and rebuilds copy all of `epoch_history` for busy views. |
 | Queries | `(a, b) IS DISTINCT FROM (c, d)` is refused (seen). An ungrouped `count(DISTINCT)` of three million texts got `53200` at `256MiB` (seen). `array_agg(... ORDER BY)` under `ROLLUP`, and `count(DISTINCT)` of rows that the client's node makes, get `53200` and do not spill (seen). A `NOT IN` of two columns with NULLs took over 30 s for 30,000 rows (seen). |
 | Upgrades | A connection timed out after a restore. It was seen once, and not in twelve more restores. Once a read did not answer after a restore with a long backfill. A view that the upgrade has fenced cannot be erased from or gain columns after `ACCEPT` (seen). |
-| Connectors | A node that reaches its cluster but not Kafka keeps its readers and sinks. A sink whose brokers are all away may say `running` for two minutes. Rows that a source reads back are charged only after they arrive. Debezium's array of plain strings is refused for `jsonb[]`, and Kafka Connect's `Time` for a `timestamp`, though 0.3.0 took both (seen). In a table of over 64 columns, NULL for a long text that looks like an array can stop a source, if another text column has arrays (seen). |
+| Connectors | A node that reaches its cluster but not Kafka keeps its readers and sinks. A sink whose brokers are all away may say `running` for two minutes. Rows that a source reads back are charged only after they arrive. Debezium's array of plain strings is refused for `jsonb[]`, and Kafka Connect's `Time` for a `timestamp`, though 0.3.0 took both (seen). In a table of over 64 columns, NULL for a long text that looks like an array can stop a source, if another text column has arrays (seen). A flattened change of a key to that of a row that is marked as deleted takes that row's NULL for a long value (seen). A long replay of Debezium's updates is slow, as each fetch searches the partition anew (seen). |
 | Sinks | One that waits for its view outlasts `DROP SCHEMA ... CASCADE`, and then publishes whatever its owner or an administrator makes under that name (seen once). |
 | Turns | Erasing from a view gets `55000` while an unrelated table is truncated (seen). A stream's `UPDATE` with an `ALTER` got `40001` with no other writer (seen once). |
 | Two releases | A view that failed to gain a column also failed an unrelated `CREATE MATERIALIZED VIEW` with `53400` (seen once). A plain view, default or `CHECK` may use SQL that a node of 0.3.0 refuses. |

@@ -6,7 +6,7 @@
 
 **Cause.** A schema says that the number is a local time, which a new source reads in its zone. Without a schema or an envelope, a number counts as UTC. So one record's key and value meant different rows.
 
-**Fix.** A partition remembers how its last row's key was read, and a tombstone's is read alike. That is saved with the offset, in the field that tells of quotes for a text key. No table needs both, and the stored type stays as it is.
+**Fix.** A partition remembers how a row's time was read [if its record's key had it otherwise](tombstone_of_another_producer_deletes_another_hour.md), and a tombstone's is read alike. That is saved with the offset, in the field that tells of quotes for a text key. No table needs both, and the stored type stays as it is.
 
 | other way | why not |
 |---|---|
@@ -16,6 +16,6 @@
 
 **Limit.** A tombstone that comes before any row of its partition is read by itself, as is one whose key has both a local time and a bare number.
 
-**Cost.** In a zone other than UTC, a write with such tombstones is decoded twice.
+**Cost.** In a zone other than UTC, a write with such tombstones is decoded twice, and so are the keys of rows with such times.
 
 **Test.** `a_tombstone_deletes_its_own_hour_whichever_of_key_and_value_has_a_schema` (`tests/kafka/formats.rs`). Only the finder's script was seen to fail without the fix.

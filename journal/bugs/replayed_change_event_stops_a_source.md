@@ -14,6 +14,6 @@
 | Pass events up to the partition's highest `source.lsn` | PostgreSQL's positions do not rise across transactions that overlap, so sound events would be dropped. |
 | Remember deleted keys | They would have to be saved with the offsets, without bound. |
 
-**Cost.** A true stop comes after reading up to a million offsets again. A repeat whose original is further back, or has been compacted, still stops the source. Each fetch of a long replay searches anew: 60,000 repeated updates of about 400 bytes, each 120,000 offsets after its original, took about 55 s, where the partition's first 180,000 events had taken 19 s (one run on a busy machine). The table was right.
+**Cost.** A true stop comes after reading up to a million offsets again. A repeat whose original is further back, or has been compacted, still stops the source. Each fetch of a long replay searches anew: 60,000 repeated updates of about 400 bytes, each 120,000 offsets after its original, took 60 s and 108 s, where the partition's first 180,000 events had taken under 20 s (two runs on a busy machine). The table was right.
 
 **Test.** `tests/kafka/repeats.rs`. `a_table_equals_its_origin_whichever_events_come_again` was seen to fail without the fix.

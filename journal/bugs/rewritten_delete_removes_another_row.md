@@ -8,6 +8,8 @@
 
 **Fix.** A zero or the like is doubted in every key column that the record's key does not name. So that the row 0 can still be deleted, the names in a key from `StringConverter` [are now read](flattened_key_change_with_a_string_key_keeps_the_placeholder.md).
 
+**A gap in the first attempt.** Without an envelope, the schemas of Avro keys were not fetched, so those named nothing either, and a sound delete of the row 0 was rejected. They are now fetched for a keyed table's records with `__deleted` or a changed key. `the_key_of_a_flattened_event_names_its_fields_in_avro_too` was seen to fail without that.
+
 **Cost.** A sound delete of such a row is rejected if its record has no key, or a bare one that a second field equals, as `0` often is.
 
 **Test.** `a_rewritten_delete_removes_no_other_row_whatever_its_key_looks_like` (`tests/kafka/events.rs`). It was seen to fail without the fix.

@@ -8,4 +8,4 @@
 
 **Fix.** The boolean counts too, in JSON and Avro.
 
-**Test.** `a_rewritten_delete_may_have_a_boolean_and_a_printed_key_with_commas` (`tests/kafka/events.rs`). It was seen to fail without the fix. It has only JSON.
+**Test.** `a_rewritten_delete_may_have_a_boolean_and_a_printed_key_with_commas` (`tests/kafka/events.rs`). It was seen to fail without the fix.

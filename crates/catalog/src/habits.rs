@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Habits {
     /// Whether the last key in quotes was its row's with them, or else as a JSON string.
-    /// For a key with a `timestamptz` it says instead whether the last row's number was a local time.
+    /// For a key with a `timestamptz` it says instead whether the number was a local time in the last
+    /// row whose record's key had it otherwise.
     pub keeps_quotes: Option<bool>,
     /// Whether the last key was its row's integer in binary.
     pub has_binary_keys: bool,

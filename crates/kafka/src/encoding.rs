@@ -157,7 +157,11 @@ impl Encoder {
         (earlier, dependents): (Earlier, &[Dependent]),
         memory: Reservation,
     ) -> Result<Encoded> {
-        let signs = Signs::new(&self.table, &self.bytes_of(&records[..plain.count]), &plain);
+        let signs = Signs::new(
+            (&self.table, &self.decoder()),
+            &self.bytes_of(&records[..plain.count]),
+            &plain,
+        )?;
         let source = &self.context.source;
         let mut found = signs.follow(records, self.habits.clone(), source);
         let again = |so_far: Decoded, end: usize| {

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use arrow::array::AsArray;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
-use tidemark_base::{Code, Error};
+use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{ColumnType, Habits, Kind, Offsets, Op, Relation, Shape, Source};
 use tidemark_ingest::json::unquote;
 use tidemark_ingest::records::{self, Decoded};
 
+use crate::earlier::Decode;
 use crate::stopped::can_stop;
 use crate::topic::Record;
 
@@ -33,6 +34,8 @@ pub struct Signs {
 struct Sign {
     shape: Option<Arc<Shape>>,
     keeps_quotes: Option<bool>,
+    /// Whether its time is a local one, if its key has the same as its value.
+    agrees_on_local: Option<bool>,
     is_binary: Option<bool>,
     is_tombstone: bool,
 }
@@ -42,7 +45,7 @@ pub struct Findings {
     pub keep_quotes: Vec<Option<bool>>,
     /// The indexes of the tombstones whose keys are in binary, or printed.
     pub binary: Vec<usize>,
-    /// The index of each tombstone with such a key, and whether the last row's was a local time.
+    /// The index of each tombstone with such a key, and whether its row's was a local time.
     pub local_keys: Vec<(usize, bool)>,
     /// The first that stops the source.
     pub obstacle: Option<(usize, Error)>,
@@ -74,7 +77,11 @@ fn is_printed(key: &[u8]) -> bool {
 
 impl Signs {
     /// `plain` is what the records give by themselves.
-    pub fn new(table: &Relation, records: &[records::Record], plain: &Decoded) -> Self {
+    pub fn new(
+        (table, decode): (&Relation, &impl Decode),
+        records: &[records::Record],
+        plain: &Decoded,
+    ) -> Result<Self> {
         let mut all = Vec::from_iter(
             records.iter().map(|it| Sign { is_tombstone: it.is_tombstone, ..Sign::default() }),
         );
@@ -109,7 +116,20 @@ impl Signs {
                 all[at].is_binary = key.map(|it| in_binary(it) == Some(*own));
             }
         }
-        plain.local_keys.iter().for_each(|(at, it)| all[*at].keeps_quotes = Some(*it));
+        let timed =
+            Vec::from_iter(plain.local_keys.iter().filter(|it| !records[it.0].is_tombstone));
+        let keys = timed.iter().map(|it| records::Record::new(records[it.0].key, None));
+        let in_keys = decode(&Vec::from_iter(keys))?.local_keys;
+        for (index, &(at, own)) in timed.into_iter().enumerate() {
+            match in_keys.binary_search_by_key(&index, |it| it.0).map(|it| in_keys[it].1) {
+                // Nothing follows from a key with another number.
+                Ok(key) if key.micros != own.micros => {}
+                Ok(key) if key.is_local == own.is_local => {
+                    all[at].agrees_on_local = Some(own.is_local)
+                }
+                _ => all[at].keeps_quotes = Some(own.is_local),
+            }
+        }
         let is_time = |at: &usize| table.columns[*at].data_type == ColumnType::TimestampTz;
         let has_time_key =
             matches!(&table.kind, Kind::Keyed { primary_key } if primary_key.iter().any(is_time));
@@ -117,7 +137,7 @@ impl Signs {
             if table.columns[primary_key[0]].data_type.arrow() == DataType::Utf8);
         let may_be_binary =
             if has_text_key { is_printed } else { |it: &[u8]| in_binary(it).is_some() };
-        Self { all, has_time_key, may_be_binary }
+        Ok(Self { all, has_time_key, may_be_binary })
     }
 
     /// Goes through the first of the records, from the habits before them.
@@ -128,6 +148,7 @@ impl Signs {
             let (partition, offset) = (record.partition as u32, record.offset as u64);
             let own = habits.entry(partition).or_default();
             own.keeps_quotes = sign.keeps_quotes.or(own.keeps_quotes);
+            own.keeps_quotes.take_if(|it| sign.agrees_on_local == Some(!*it));
             keep_quotes.push(own.keeps_quotes.filter(|_| !self.has_time_key));
             let is_local = own.keeps_quotes.filter(|_| self.has_time_key && sign.is_tombstone);
             local_keys.extend(is_local.map(|it| (at, it)));

@@ -249,6 +249,12 @@ impl Fetcher {
         let (first, mut renamed) = (records.partition_point(|it| !self.wants(it)), None);
         if let Some(registry) = &mut self.registry {
             registry.learn(&records, (source, &self.reading, &self.cursor)).await?;
+            if can_stop()
+                && !self.reading.is_debezium
+                && !node.known_catalog().get(source.table)?.is_stream()
+            {
+                registry.learn_keys(&records, (source, &self.reading)).await?;
+            }
             if let Some(versions) = self.versions.as_mut().filter(|_| can_stop()) {
                 let wanted = (&records[first..], habits_in(&before));
                 renamed = versions.first_stop((&context, &self.reading), registry, wanted).await?;

@@ -13,6 +13,7 @@ use tidemark_catalog::{OffsetBounds, Source};
 use tidemark_ingest::records::{AvroSchemas, Reading, schema_id};
 use tokio::time::{Instant, sleep};
 
+use crate::events::is_moved;
 use crate::options::RegistryAddress;
 use crate::stopped::can_stop;
 use crate::topic::{Cursor, Record};
@@ -121,6 +122,23 @@ impl Registry {
             return Err(refusal("it has no schemas at all"));
         }
         Ok(())
+    }
+
+    /// After [`Self::learn`], fetches the schemas of the keys by which flattened events are judged.
+    /// Any other record's key may be no Avro at all.
+    pub async fn learn_keys(
+        &mut self,
+        records: &[Record],
+        (source, reading): (&Source, &Reading),
+    ) -> Result<()> {
+        let id = |bytes: &Option<Bytes>| schema_id(bytes.as_ref()?);
+        let is_judged = |it: &&Record| {
+            is_moved(source, it)
+                || id(&it.value).is_some_and(|it| self.schemas.has_rewritten_deletes(it))
+        };
+        let ids = records.iter().filter(is_judged).filter_map(|it| id(&it.key));
+        let new = ids.filter(|it| LIKELY_IDS.contains(it) && !self.schemas.has(*it)).collect();
+        self.fetch(new, reading).await.map(drop)
     }
 
     /// Returns those that the registry denies having.

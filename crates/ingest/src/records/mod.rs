@@ -79,7 +79,7 @@ pub struct Record<'a> {
     /// What other records have shown: as in [`tidemark_catalog::Habits`].
     pub arrays: RoughSet,
     pub has_binary_key: bool,
-    /// For a tombstone, what the last row had for [`Decoded::local_keys`].
+    /// For a tombstone, what its row has had for [`KeyTime::is_local`], if its key may not tell.
     pub has_local_key: Option<bool>,
     /// Whether its row has had another key at its origin, and must keep its long values.
     pub is_moved: bool,
@@ -102,6 +102,15 @@ pub enum Aspect<'a> {
 /// The positions of the columns that a record's key names, and their values.
 pub type OriginKey = (Vec<usize>, Vec<ArrayRef>);
 
+/// The numbers that a record has for the `timestamptz` columns of its table's key.
+#[derive(Clone, Copy)]
+pub struct KeyTime {
+    /// Whether a schema has said that they are local times. Otherwise they count as UTC.
+    pub is_local: bool,
+    /// Their sum, before any zone is applied.
+    pub micros: i64,
+}
+
 #[derive(Default)]
 pub struct Decoded {
     /// In the records' order. Each has passed the table's checks.
@@ -112,9 +121,8 @@ pub struct Decoded {
     pub shapes: Vec<(usize, Arc<Shape>)>,
     /// The index of each event that may not tell its row's old key, and what else tells that row.
     pub origin_keys: Vec<(usize, OriginKey)>,
-    /// The index of each plain row whose key has numbers for `timestamptz`, and whether a schema has
-    /// said that they are local times. Otherwise they count as UTC.
-    pub local_keys: Vec<(usize, bool)>,
+    /// The index of each plain row or tombstone whose key has numbers for `timestamptz`.
+    pub local_keys: Vec<(usize, KeyTime)>,
     /// The ids of the text columns for which events have had arrays.
     pub arrays: RoughSet,
     /// How many of the records it covers, and about what their runs take.

@@ -8,7 +8,7 @@ use tidemark_base::release;
 use tidemark_catalog::ColumnType;
 
 use super::places::Places;
-use super::values::{Clock, Sent, is_text};
+use super::values::{Clock, Sent, is_text, micros};
 use super::*;
 
 pub type Fields<'a, V> = Vec<(Cow<'a, str>, V)>;
@@ -52,7 +52,7 @@ pub(super) struct Rows<'a, S: Syntax<'a>> {
     pub origin_key: Option<OriginKey>,
     pub shape: Option<Arc<Shape>>,
     /// For [`Decoded::local_keys`], of each such number in the last record.
-    local_keys: Vec<bool>,
+    local_keys: Vec<KeyTime>,
     /// For [`Decoded::arrays`].
     arrays: RoughSet,
     /// Whether a record may be a change event without its envelope, and can have its row read back.
@@ -110,8 +110,9 @@ pub fn decode<'a>(
         let outcome = rows.push(record);
         out.shapes.extend(rows.shape.take().map(|it| (index, it)));
         out.origin_keys.extend(rows.origin_key.take().map(|it| (index, it)));
-        out.local_keys
-            .extend(rows.local_keys.drain(..).all_equal_value().ok().map(|it| (index, it)));
+        let sum = rows.local_keys.iter().fold(0i64, |sum, it| sum.wrapping_add(it.micros));
+        let is_local = rows.local_keys.drain(..).map(|it| it.is_local).all_equal_value().ok();
+        out.local_keys.extend(is_local.map(|is_local| (index, KeyTime { is_local, micros: sum })));
         if let Err(error) = outcome {
             rows.columns.iter_mut().for_each(|column| column.truncate(rows.removes.len()));
             out.rejects.push((index, error));
@@ -136,10 +137,11 @@ pub fn decode<'a>(
     Ok(())
 }
 
-/// A time's unit and count, if it is a local one or a bare number, and whether it is the first.
+/// A time's unit and count, if it is sent as a number, and whether it is a local time.
 fn counted_time(sent: &Sent, reading: &Reading) -> Option<(TimeUnit, i64, bool)> {
     match sent {
         Sent::Time(Clock::Local(unit), count) => Some((*unit, *count, true)),
+        Sent::Time(Clock::Instant(unit), count) => Some((*unit, *count, false)),
         Sent::Number(digits) => Some((reading.time_unit?, digits.parse().ok()?, false)),
         _ => None,
     }
@@ -197,7 +199,9 @@ impl<'a, S: Syntax<'a>> Rows<'a, S> {
                 match record.has_local_key {
                     Some(true) if !is_local => sent = Sent::Time(Clock::Local(unit), count),
                     Some(false) if is_local => sent = Sent::Time(Clock::Instant(unit), count),
-                    _ => self.local_keys.extend((!record.is_tombstone).then_some(is_local)),
+                    _ => self
+                        .local_keys
+                        .extend(micros(count, unit).map(|micros| KeyTime { is_local, micros })),
                 }
             }
             let id = || table.design.id_at(place) as u64;

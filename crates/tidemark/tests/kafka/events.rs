@@ -562,3 +562,30 @@ async fn the_tombstone_after_a_delete_with_a_printed_key_is_no_reject() {
         run(&cluster, &["DROP TABLE t CASCADE", "DROP TABLE s_rejects"]).await;
     }
 }
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn the_key_of_a_flattened_event_names_its_fields_in_avro_too() {
+    let (_broker, cluster) = (BROKER.read().await, one_node().await);
+    let schema = |more: Option<(&str, &str)>| {
+        let fields = [("id", "int")].into_iter().chain(more);
+        let fields = Vec::from_iter(fields.map(|it| json!({"name": it.0, "type": it.1})));
+        json!({"name": "r", "type": "record", "fields": fields})
+    };
+    let schemas = [None, Some(("__deleted", "boolean")), Some(("long", "string"))].map(schema);
+    let options = versions::registry(schemas.into()).await;
+    let (key, table) =
+        (|id: u8| vec![0, 0, 0, 0, 1, 2 * id], "CREATE TABLE t (id int PRIMARY KEY, long text)");
+    let topic = Topic::new(1).await;
+    let row =
+        |(id, is_gone): (u8, u8)| topic.record(vec![0, 0, 0, 0, 2, 2 * id, is_gone]).key(key(id));
+    topic.send([(0, 0), (1, 0), (0, 1)].map(row)).await;
+    run(&cluster, &[table, &topic.source(&options)]).await;
+    catch_up(&cluster).await;
+    assert_eq!(answer(&cluster, "SELECT id FROM t").await, ["1"]);
+    let topic = Topic::new(1).await;
+    let moved = topic.record([&[0, 0, 0, 0, 3, 4, 2 * MARK.len() as u8], MARK.as_bytes()].concat());
+    topic.send([moved.key(key(2)).header("__debezium.oldkey", key(1))]).await;
+    run(&cluster, &["DROP TABLE t CASCADE", table, &topic.source(&options)]).await;
+    await_text(&cluster, STATE, "failed the origin has changed a row's key at offset 0").await;
+}

@@ -330,3 +330,39 @@ async fn a_key_that_connect_has_printed_is_not_taken_for_a_text() {
     let sql = "SELECT id, kafka_offset, error LIKE '%StringConverter%' FROM t, s_rejects";
     assert_eq!(answer(&cluster, sql).await, ["a 4 t"]);
 }
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn a_tombstone_is_read_by_itself_unless_a_row_has_had_its_time_otherwise_than_its_key() {
+    let (_broker, cluster) = (BROKER.read().await, one_node().await);
+    let [local, instant] =
+        ["io.debezium.time.MicroTimestamp", "org.apache.kafka.connect.data.Timestamp"];
+    let text = |n: i64, name: &str| {
+        let millis = 1_801_396_800_000 + n * 3_600_000;
+        let row = json!({"ts": if name == instant { millis } else { 1000 * millis }, "n": n});
+        let fields = [json!({"field": "ts", "type": "int64", "name": name})];
+        let wrapped = json!({"schema": {"type": "struct", "fields": fields}, "payload": row});
+        if name.is_empty() { row } else { wrapped }.to_string()
+    };
+    // The forms of key and value: of an earlier producer, of the one that deletes, and of a later one.
+    for forms in [
+        [(local, local), (local, local), ("", "")],
+        [("", ""), ("", ""), (local, local)],
+        [("", local), ("", ""), ("", "")],
+        [("", local), ("", local), (local, local)],
+        [(local, instant); 3],
+        [(instant, local); 3],
+    ] {
+        let topic = Topic::new(1).await;
+        let row =
+            |(n, by): (_, usize)| topic.record(text(n, forms[by].1)).key(text(n, forms[by].0));
+        let rows = [(-5, 0), (1, 1), (2, 1), (3, 1), (9, 2)].map(row);
+        topic.send(rows.into_iter().chain([topic.record("null").key(text(2, forms[1].0))])).await;
+        let source = topic.source("format = 'json', time_unit = 'us', time_zone = 'Europe/Oslo'");
+        run(&cluster, &["CREATE TABLE t (ts timestamptz PRIMARY KEY, n int)", &source]).await;
+        catch_up(&cluster).await;
+        let left = answer(&cluster, "SELECT n FROM t ORDER BY 1").await;
+        assert_eq!(left, ["-5", "1", "3", "9"], "{forms:?}");
+        run(&cluster, &["DROP TABLE t CASCADE"]).await;
+    }
+}

@@ -39,8 +39,19 @@ impl AvroSchemas {
 
     /// Also if it is not known.
     pub(super) fn may_be_of_events(&self, id: u32) -> bool {
-        let Some(Some(schema)) = self.0.get(&id) else { return true };
-        matches!(&schema[schema.root].form, Form::Record(all) if all.iter().any(|it| it.name == "op"))
+        self.has_field(id, "op") != Some(false)
+    }
+
+    /// Whether it is known to be of flattened events whose deletes are rows.
+    pub fn has_rewritten_deletes(&self, id: u32) -> bool {
+        self.has_field(id, "__deleted") == Some(true)
+    }
+
+    fn has_field(&self, id: u32, name: &str) -> Option<bool> {
+        let schema = self.0.get(&id)?.as_ref()?;
+        Some(
+            matches!(&schema[schema.root].form, Form::Record(all) if all.iter().any(|it| it.name == name)),
+        )
     }
 
     /// `references` has the schemas that it refers to, with their full names.
