@@ -312,7 +312,8 @@ impl Node {
         tokio::spawn(stamp::keep_renewing(Arc::downgrade(&self)));
         let shelf = Shelf::File(folder.join(remembered::FILE));
         tokio::spawn(remembered::keep_remembering(cluster.known(), shelf, self.remembered.clone()));
-        if self.net.lineage().must_fork {
+        let starts_as_copy = self.net.lineage().must_fork;
+        if starts_as_copy {
             let cluster = cluster.clone();
             let forking = tokio::spawn(async move { cluster.fork_if_copied().await });
             // No epoch may commit under a number of the original's. But an upgrade needs epochs.
@@ -349,6 +350,11 @@ impl Node {
             cluster.known().wait_for(|known| known.has_heard() && known.current.is_some()).await;
         // Once it is ready, an operator may resume them.
         self.suspend_copied_sinks().await;
+        if !starts_as_copy {
+            // It may just have learned that it has joined one, and may lead when the fork is due.
+            let cluster = cluster.clone();
+            tokio::spawn(async move { cluster.fork_if_copied().await });
+        }
         tracing::info!(node = %cluster.id(), "joined the cluster");
         self.phase.send_replace(Phase::Joined);
     }

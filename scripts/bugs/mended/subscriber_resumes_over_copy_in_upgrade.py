@@ -11,6 +11,7 @@ Needs BINARY_0_3.
 """
 
 import sys
+import time
 from collections import Counter
 
 import psycopg
@@ -75,6 +76,8 @@ with Cluster(old_binary("BINARY_0_3")) as cluster:
 
     db.execute("ALTER SYSTEM SET finish_upgrade_after = '1 second'")
     assert until(lambda: ask(db, "SELECT current_epoch() > 1e9") == [(True,)], 120)
+    # A node hears of the fork with its next heartbeat.
+    time.sleep(5)
     rows.clear()
     at = follow(cluster, rows, None, flush(db))
     run(db, "INSERT INTO t VALUES (4)")
