@@ -9,7 +9,7 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 | Files | After a rename and a new column of the old name, an excerpt of what 0.3.0 loaded is saved again (seen). `IST` is read as Israel's time. |
 | Writes | During an upgrade, a named transaction of only renames runs twice if either try reaches a node of 0.3.0. A pooler that spells its `SET DateStyle` in a third way is not noticed. |
 | Views | A view that is created just as `status` stops showing an upgrade may still get the earlier format's plan. |
-| Operating | A bare `init` can found a second cluster on two emptied nodes that are cut off together. During an upgrade, a node that is moved beside nodes of 0.3.0 may take its cluster for a clone, and a `recover` that is cut short and run again may make both sides exit. A disk's snapshot that only the cold tier notices keeps its sinks and its backups' name, and two copies that are made during an upgrade share that name. A mount that goes and returns within one upload is missed, and an upload that is over an hour late outlives its table. |
+| Operating | A copy whose nodes all restart just as its upgrade ends may lose its fork. A bare `init` can found a second cluster on two emptied nodes that are cut off together. During an upgrade, a node that is moved beside nodes of 0.3.0 may take its cluster for a clone, and a `recover` that is cut short and run again may make both sides exit. A disk's snapshot that only the cold tier notices keeps its sinks and its backups' name, and two copies that are made during an upgrade share that name. A mount that goes and returns within one upload is missed, and an upload that is over an hour late outlives its table. |
 
 ## May crash, stall or refuse
 
@@ -25,6 +25,7 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 | Upgrades | A connection timed out after a restore. It was seen once, and not in twelve more restores. Once a read did not answer after a restore with a long backfill. A view that the upgrade has fenced cannot be erased from or gain columns after `ACCEPT` (seen). |
 | Connectors | A node that reaches its cluster but not Kafka keeps its readers and sinks. A sink whose brokers are all away may say `running` for two minutes. Rows that a source reads back are charged only after they arrive. Debezium's array of plain strings is refused for `jsonb[]`, and Kafka Connect's `Time` for a `timestamp`, though 0.3.0 took both (seen). In a table of over 64 columns, NULL for a long text that looks like an array can stop a source, if another text column has arrays (seen). A flattened change of a key to that of a row that is marked as deleted takes that row's NULL for a long value (seen). A long replay of Debezium's updates is slow, as each fetch searches the partition anew (seen). |
 | Sinks | One that waits for its view outlasts `DROP SCHEMA ... CASCADE`, and then publishes whatever its owner or an administrator makes under that name (seen once). |
+| Definitions | When their memory is two thirds full, a transaction of a spooled write and a `GRANT` gets `53200` unless an administrator sends it (seen). |
 | Turns | Erasing from a view gets `55000` while an unrelated table is truncated (seen). A stream's `UPDATE` with an `ALTER` got `40001` with no other writer (seen once). |
 | Two releases | A view that failed to gain a column also failed an unrelated `CREATE MATERIALIZED VIEW` with `53400` (seen once). A plain view, default or `CHECK` may use SQL that a node of 0.3.0 refuses. |
 | SQL | A `HAVING` on a group's key does not keep a `LATERAL` from failing (seen). |

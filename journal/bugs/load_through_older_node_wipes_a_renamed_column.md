@@ -6,7 +6,9 @@
 
 **Cause.** That fix took former names only from the catalog's listing, where 0.3.0 has none.
 
-**Fix.** If the listing has no such column, the names come from the records of loads, as before. A name under which only 0.3.0 has loaded stays unknown through such a node, as it is to that release's own `load`.
+**Fix.** If the listing has no such column, the names come from the records of loads, as before. A second try found that the former names within those records were passed over, and they now count too.
+
+**Still open.** Such a node hides every rename that no record shows, as it does from its own release's `load`. The field is then skipped, or fills the column that a record gave that name. [An expected failure](../../scripts/bugs/open/load_through_older_node_misses_a_former_name.py) shows the first.
 
 **Not chosen.** Refusing every file that has an extra field and lacks a column. That would stop sound loads for the length of an upgrade.
 

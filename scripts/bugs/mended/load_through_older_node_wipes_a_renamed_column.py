@@ -24,11 +24,19 @@ with Cluster(os.environ["BINARY_0_3"]) as cluster:
     cluster.wait_whole()
     db, file = cluster.connect(1), cluster.folder / "meters.csv"
     file.write_text("n,kw,remark\n1,5,\n2,7,\n")
-    argv = [cluster.binary, "load", "t", file, "--skip-extra-columns", "--connect"]
-    argv.append(cluster.url(1 if CONTROL else 2))
-    db.execute("CREATE TABLE t (n int PRIMARY KEY, kw int)")
-    subprocess.run(argv, check=True)
-    db.execute("ALTER TABLE t RENAME kw TO power")
-    subprocess.run(argv, check=False)
-    wiped = count(db, "t WHERE power IS NULL")
-verdict([f"{wiped} rows lost their value"] * bool(wiped), "the column keeps its values")
+
+    def load(table: str, node: int) -> None:
+        flags = ["--skip-extra-columns", "--connect", cluster.url(1 if CONTROL else node)]
+        subprocess.run([cluster.binary, "load", table, file, *flags], check=node == 1)
+
+    db.execute(
+        "CREATE TABLE t (n int PRIMARY KEY, kw int); CREATE TABLE u (n int PRIMARY KEY, kw int)"
+    )
+    load("t", 1)
+    db.execute("ALTER TABLE t RENAME kw TO power; ALTER TABLE u RENAME kw TO power")
+    # This load records the name only as a former one.
+    load("u", 1)
+    load("t", 2)
+    load("u", 2)
+    wrong = [it for it in "tu" if count(db, f"{it} WHERE power IN (5, 7)") != 2]
+verdict([f"rows of {it} lost their values" for it in wrong], "the columns keep their values")

@@ -128,7 +128,9 @@ impl Shape {
     pub fn note_former_names(table: &mut Table, loads: &[Record]) {
         let shapes = loads.iter().filter(|it| Self::is_recorded_by(it));
         let shapes = shapes.flat_map(|it| Self::of_load(it, table).unwrap_or_default());
-        let names = shapes.flat_map(|it| it.0).flatten().map(|Cell(id, name, ..)| (name, id));
+        let names = shapes.flat_map(|it| it.0).flatten().flat_map(|Cell(id, name, .., formers)| {
+            formers.into_iter().chain([name]).map(move |name| (name, id))
+        });
         for (name, id) in names.into_grouping_map().max().into_iter().sorted() {
             if let Some(column) = table.columns.iter_mut().find(|it| it.id == id && it.name != name)
             {
