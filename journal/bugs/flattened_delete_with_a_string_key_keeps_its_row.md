@@ -6,7 +6,7 @@
 
 **Cause.** The tombstone's key `Struct{id=a}` was taken for the text of a row's key, which no row had.
 
-**Fix.** Such a tombstone is rejected if the partition's last row came with such a key, and that was not its own text. It is saved with the offset, as for integers in binary. A key of any other type was rejected already. At first so was [the tombstone after a delete](sound_deletes_with_string_keys_fill_the_rejects.md).
+**Fix.** Such a tombstone is rejected if the partition's last row came with such a key, and that was not its own text. It is saved with the offset, as for integers in binary. A key of any other type was rejected already. So is, needlessly, [the tombstone after a delete](sound_deletes_with_string_keys_fill_the_rejects.md).
 
 **Other ways.** That form escapes nothing, so its value cannot be read back for sure. To reject every tombstone after a key that is not its row's would stop the deletes of a producer that gives keys only to those.
 

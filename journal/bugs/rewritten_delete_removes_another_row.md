@@ -8,7 +8,7 @@
 
 **Fix.** A zero or the like is doubted in every key column that the record's key does not name. So that the row 0 can still be deleted, the names in a key from `StringConverter` [are now read](flattened_key_change_with_a_string_key_keeps_the_placeholder.md).
 
-**A gap in the first attempt.** Without an envelope, the schemas of Avro keys were not fetched, so those named nothing either, and a sound delete of the row 0 was rejected. They are now fetched for a keyed table's records with `__deleted` or a changed key. `the_key_of_a_flattened_event_names_its_fields_in_avro_too` was seen to fail without that.
+**A gap.** Without an envelope, the schemas of Avro keys are not fetched for such a delete, so those name nothing either, and [a sound delete of the row 0 is rejected](rewritten_delete_of_channel_0_is_rejected.md). To fetch them for each record with `__deleted` [stopped sound sources](key_schema_that_may_not_be_read_stops_a_source.md), and was undone.
 
 **Cost.** A sound delete of such a row is rejected if its record has no key, or a bare one that a second field equals, as `0` often is.
 

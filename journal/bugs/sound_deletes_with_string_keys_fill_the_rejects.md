@@ -1,4 +1,4 @@
-# Sound deletes with printed keys filled the rejects
+# Sound deletes with printed keys fill the rejects
 
 **Found by** an independent test with Debezium 3.2.0, run by a model.
 
@@ -6,10 +6,10 @@
 
 **Cause.** [The fix for such tombstones](flattened_delete_with_a_string_key_keeps_its_row.md) took a delete for a row like any other.
 
-**Fix.** Such a tombstone is not rejected if the partition's last row came in a delete, with an envelope or rewritten.
+**Failed attempt.** Such a tombstone was not rejected if the partition's last row came in a delete. That [lost the tombstones of other rows](printed_tombstone_after_another_delete_is_lost.md), and was undone.
 
 **Other way.** To exempt envelopes would miss rewritten deletes, and every tombstone whose delete has been compacted.
 
-**What is left.** Such a lone tombstone does nothing if it directly follows another key's delete. For a key that is no text, each tombstone is a reject, as in 0.3.0.
+**Not fixed.** An exact rule needs the last delete's key, saved with the offset. The table is right, and only the reject is needless. For a key that is no text, each tombstone is a reject in 0.3.0 too.
 
-**Test.** `the_tombstone_after_a_delete_with_a_printed_key_is_no_reject` (`tests/kafka/events.rs`). It was seen to fail without the fix.
+**Test.** `scripts/bugs/open/sound_deletes_with_string_keys_fill_the_rejects.py`.

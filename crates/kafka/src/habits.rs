@@ -8,7 +8,7 @@ use arrow::array::AsArray;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::{ColumnType, Habits, Kind, Offsets, Op, Relation, Shape, Source};
+use tidemark_catalog::{ColumnType, Habits, Kind, Offsets, Relation, Shape, Source};
 use tidemark_ingest::json::unquote;
 use tidemark_ingest::records::{self, Decoded};
 
@@ -89,17 +89,14 @@ impl Signs {
         if let Kind::Keyed { primary_key } = &table.kind
             && let [column] = primary_key[..]
         {
-            let texts = plain.runs.iter().filter_map(|(op, rows)| {
-                Some(rows.column(column).as_string_opt::<i32>()?.iter().map(move |it| (op, it)))
-            });
+            let texts =
+                plain.runs.iter().filter_map(|it| it.1.column(column).as_string_opt::<i32>());
             let has_row = |at: &usize| plain.rejects.binary_search_by_key(at, |it| it.0).is_err();
-            for (at, (op, text)) in (0..plain.count).filter(has_row).zip(texts.flatten()) {
+            for (at, text) in (0..plain.count).filter(has_row).zip(texts.flatten()) {
                 let key = records[at].key.and_then(|it| str::from_utf8(it).ok());
                 let own = key.zip(text).filter(|_| !records[at].is_tombstone);
-                // The tombstone after a delete has nothing left to do.
-                all[at].is_binary = own.map(|(key, text)| {
-                    *op != Op::Remove && is_printed(key.as_bytes()) && key != text
-                });
+                all[at].is_binary =
+                    own.map(|(key, text)| is_printed(key.as_bytes()) && key != text);
                 let key = key.filter(|it| it.trim_ascii_start().starts_with('"'));
                 all[at].keeps_quotes = match key.filter(|_| !records[at].is_tombstone).zip(text) {
                     Some((key, text)) if key == text => Some(true),

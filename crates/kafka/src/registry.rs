@@ -124,19 +124,18 @@ impl Registry {
         Ok(())
     }
 
-    /// After [`Self::learn`], fetches the schemas of the keys by which flattened events are judged.
-    /// Any other record's key may be no Avro at all.
+    /// After [`Self::learn`], fetches the schemas of the keys that tell whether a flattened event has
+    /// lost a long value. Any other record's key may be no Avro at all, or closed to the login.
     pub async fn learn_keys(
         &mut self,
         records: &[Record],
         (source, reading): (&Source, &Reading),
     ) -> Result<()> {
-        let id = |bytes: &Option<Bytes>| schema_id(bytes.as_ref()?);
         let is_judged = |it: &&Record| {
             is_moved(source, it)
-                || id(&it.value).is_some_and(|it| self.schemas.has_rewritten_deletes(it))
+                && it.value.as_ref().is_some_and(|it| self.schemas.has_placeholder(it))
         };
-        let ids = records.iter().filter(is_judged).filter_map(|it| id(&it.key));
+        let ids = records.iter().filter(is_judged).filter_map(|it| schema_id(it.key.as_ref()?));
         let new = ids.filter(|it| LIKELY_IDS.contains(it) && !self.schemas.has(*it)).collect();
         self.fetch(new, reading).await.map(drop)
     }

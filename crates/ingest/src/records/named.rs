@@ -142,6 +142,7 @@ fn counted_time(sent: &Sent, reading: &Reading) -> Option<(TimeUnit, i64, bool)>
     match sent {
         Sent::Time(Clock::Local(unit), count) => Some((*unit, *count, true)),
         Sent::Time(Clock::Instant(unit), count) => Some((*unit, *count, false)),
+        Sent::Integer(count) => Some((reading.time_unit?, *count, false)),
         Sent::Number(digits) => Some((reading.time_unit?, digits.parse().ok()?, false)),
         _ => None,
     }

@@ -541,7 +541,7 @@ async fn a_flattened_change_of_a_key_stops_the_source_whatever_the_key_looks_lik
 
 #[tokio::test]
 #[ignore = "needs Kafka"]
-async fn the_tombstone_after_a_delete_with_a_printed_key_is_no_reject() {
+async fn a_tombstone_with_a_printed_key_is_rejected_after_another_rows_delete() {
     let (_broker, cluster) = (BROKER.read().await, one_node().await);
     let event = |id, op| json!({"op": op, "before": {"id": id}, "after": {"id": id}});
     let flat = |id, op| json!({"id": id, "__deleted": (op == "d").to_string()});
@@ -550,7 +550,7 @@ async fn the_tombstone_after_a_delete_with_a_printed_key_is_no_reject() {
     for (options, form) in forms {
         let topic = Topic::new(1).await;
         // Compaction has taken the delete of b.
-        let all = [("a", Some("c")), ("a", Some("d")), ("a", None), ("b", Some("c")), ("b", None)];
+        let all = [("a", Some("c")), ("b", Some("c")), ("a", Some("d")), ("b", None)];
         let record = |(id, op): (_, Option<_>)| {
             let value = op.map_or(Value::Null, |op| form(id, op));
             topic.record(value.to_string()).key(format!("Struct{{id={id}}}"))
@@ -558,14 +558,14 @@ async fn the_tombstone_after_a_delete_with_a_printed_key_is_no_reject() {
         topic.send(all.map(record)).await;
         run(&cluster, &["CREATE TABLE t (id text PRIMARY KEY)", &topic.source(options)]).await;
         catch_up(&cluster).await;
-        assert_eq!(answer(&cluster, "SELECT id, kafka_offset FROM t, s_rejects").await, ["b 4"]);
+        assert_eq!(answer(&cluster, "SELECT id, kafka_offset FROM t, s_rejects").await, ["b 3"]);
         run(&cluster, &["DROP TABLE t CASCADE", "DROP TABLE s_rejects"]).await;
     }
 }
 
 #[tokio::test]
 #[ignore = "needs Kafka"]
-async fn the_key_of_a_flattened_event_names_its_fields_in_avro_too() {
+async fn the_schema_of_a_flattened_events_key_is_fetched_only_for_a_moved_placeholder() {
     let (_broker, cluster) = (BROKER.read().await, one_node().await);
     let schema = |more: Option<(&str, &str)>| {
         let fields = [("id", "int")].into_iter().chain(more);
@@ -577,12 +577,17 @@ async fn the_key_of_a_flattened_event_names_its_fields_in_avro_too() {
     let (key, table) =
         (|id: u8| vec![0, 0, 0, 0, 1, 2 * id], "CREATE TABLE t (id int PRIMARY KEY, long text)");
     let topic = Topic::new(1).await;
-    let row =
-        |(id, is_gone): (u8, u8)| topic.record(vec![0, 0, 0, 0, 2, 2 * id, is_gone]).key(key(id));
-    topic.send([(0, 0), (1, 0), (0, 1)].map(row)).await;
+    // The registry fails if it is asked for this one.
+    let unreadable = |id: u8| vec![0, 0, 0, 0, 9, 2 * id];
+    let row = |(id, is_gone): (u8, u8)| {
+        topic.record(vec![0, 0, 0, 0, 2, 2 * id, is_gone]).key(unreadable(id))
+    };
+    topic.send([(1, 0), (2, 0), (2, 1)].map(row)).await;
+    let whole = topic.record(vec![0, 0, 0, 0, 3, 6, 2, b'x']).key(unreadable(3));
+    topic.send([whole.header("__debezium.oldkey", unreadable(2))]).await;
     run(&cluster, &[table, &topic.source(&options)]).await;
     catch_up(&cluster).await;
-    assert_eq!(answer(&cluster, "SELECT id FROM t").await, ["1"]);
+    assert_eq!(answer(&cluster, "SELECT id FROM t ORDER BY 1").await, ["1", "3"]);
     let topic = Topic::new(1).await;
     let moved = topic.record([&[0, 0, 0, 0, 3, 4, 2 * MARK.len() as u8], MARK.as_bytes()].concat());
     topic.send([moved.key(key(2)).header("__debezium.oldkey", key(1))]).await;

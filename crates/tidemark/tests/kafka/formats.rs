@@ -366,3 +366,37 @@ async fn a_tombstone_is_read_by_itself_unless_a_row_has_had_its_time_otherwise_t
         run(&cluster, &["DROP TABLE t CASCADE"]).await;
     }
 }
+
+#[tokio::test]
+#[ignore = "needs Kafka"]
+async fn an_avro_tombstone_deletes_its_own_hour_whichever_of_key_and_value_has_a_plain_long() {
+    let (_broker, cluster) = (BROKER.read().await, one_node().await);
+    let schema = |of| {
+        let fields = [json!({"name": "ts", "type": of}), json!({"name": "n", "type": "int"})];
+        json!({"name": "r", "type": "record", "fields": fields})
+    };
+    let local = json!({"type": "long", "connect.name": "io.debezium.time.MicroTimestamp"});
+    let instant = json!({"type": "long", "logicalType": "timestamp-micros"});
+    let options = versions::registry([json!("long"), local, instant].map(schema).into()).await;
+    let bytes = |n: u8, id: u8| {
+        // Twice the time, in eight groups of seven bits.
+        let zigzag = 2 * (1_801_396_800_000_000 + u64::from(n) * 3_600_000_000);
+        let ts = (0..8).map(|at| (zigzag >> (7 * at)) as u8 & 0x7f | u8::from(at < 7) << 7);
+        Vec::from_iter([0, 0, 0, 0, id].into_iter().chain(ts).chain([2 * n]))
+    };
+    for (in_key, in_value) in itertools::iproduct!(1..=3, 1..=3) {
+        let topic = Topic::new(1).await;
+        let row = |n| topic.record(bytes(n, in_value)).key(bytes(n, in_key));
+        let mut tombstone = row(2);
+        tombstone.value = None;
+        topic.send((1..=3).map(row).chain([tombstone])).await;
+        let source =
+            topic.source(&format!("{options}, time_unit = 'us', time_zone = 'Europe/Oslo'"));
+        run(&cluster, &["CREATE TABLE t (ts timestamptz PRIMARY KEY, n int)", &source]).await;
+        catch_up(&cluster).await;
+        let sql = "SELECT n, extract(hour FROM ts AT TIME ZONE 'UTC')::int FROM t ORDER BY 1";
+        let rows = [1, 3].map(|n| format!("{n} {}", 12 + n - i32::from(in_value == 2)));
+        assert_eq!(answer(&cluster, sql).await, rows, "{in_key} {in_value}");
+        run(&cluster, &["DROP TABLE t CASCADE"]).await;
+    }
+}

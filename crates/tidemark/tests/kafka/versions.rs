@@ -32,8 +32,10 @@ fn schema(words: &str) -> Value {
 
 /// Starts a registry whose schemas have the ids from 1 on, and gives a source's options for it.
 pub async fn registry(known: Vec<Value>) -> String {
-    let by_id =
-        async move |Path(id): Path<usize>| Json(json!({"schema": known[id - 1].to_string()}));
+    let by_id = async move |Path(id): Path<usize>| {
+        let schema = known.get(id - 1).ok_or(axum::http::StatusCode::FORBIDDEN);
+        schema.map(|it| Json(json!({"schema": it.to_string()})))
+    };
     let routes = Router::new()
         .route("/schemas/types", get(Json(["AVRO"])))
         .route("/schemas/ids/{id}", get(by_id));

@@ -39,19 +39,27 @@ impl AvroSchemas {
 
     /// Also if it is not known.
     pub(super) fn may_be_of_events(&self, id: u32) -> bool {
-        self.has_field(id, "op") != Some(false)
+        let Some(Some(schema)) = self.0.get(&id) else { return true };
+        matches!(&schema[schema.root].form, Form::Record(all) if all.iter().any(|it| it.name == "op"))
     }
 
-    /// Whether it is known to be of flattened events whose deletes are rows.
-    pub fn has_rewritten_deletes(&self, id: u32) -> bool {
-        self.has_field(id, "__deleted") == Some(true)
+    /// Whether a record's value has Debezium's placeholder in any field.
+    pub fn has_placeholder(&self, value: &[u8]) -> bool {
+        let mut fields = Vec::new();
+        self.unframed(value).and_then(|it| it.split(&mut fields)).is_ok()
+            && fields.iter().any(|it| it.1.is_placeholder())
     }
 
-    fn has_field(&self, id: u32, name: &str) -> Option<bool> {
-        let schema = self.0.get(&id)?.as_ref()?;
-        Some(
-            matches!(&schema[schema.root].form, Form::Record(all) if all.iter().any(|it| it.name == name)),
-        )
+    fn unframed<'a>(&'a self, bytes: &'a [u8]) -> Result<Value<'a>> {
+        let id = schema_id(bytes);
+        let id = id.ok_or_else(|| malformed("the record does not begin with a schema's id"))?;
+        match self.0.get(&id) {
+            Some(Some(schema)) => {
+                Ok(Value { schema, of: schema.root, bytes: &bytes[5..], field: None })
+            }
+            Some(None) => Err(malformed(format!("the registry's schema {id} is not valid Avro"))),
+            None => Err(malformed(format!("the registry has no Avro schema {id}"))),
+        }
     }
 
     /// `references` has the schemas that it refers to, with their full names.
@@ -98,6 +106,18 @@ impl<'a> Value<'a> {
         matches!(self.schema[self.of].form, Form::Record(_))
     }
 
+    fn is_placeholder(self) -> bool {
+        match self.schema[self.of].form {
+            _ if self.bytes.len() > PLACEHOLDER_BYTES => false,
+            Form::String | Form::Bytes => self.input().string().is_ok_and(connect::is_placeholder),
+            Form::Array(_) | Form::Map(_) => matches!(
+                self.input().untyped().read(self.of, PLACEHOLDER_BYTES),
+                Ok(Sent::Json(text)) if connect::is_placeholder(&text)
+            ),
+            _ => false,
+        }
+    }
+
     fn input(self) -> Input<'a> {
         Input::new(self.schema, self.bytes)
     }
@@ -120,25 +140,13 @@ impl<'a> Avro<'a> {
     pub fn new(reading: &'a Reading, table: &'a Relation, schemas: &'a AvroSchemas) -> Self {
         Self { reading, table, schemas, names: HashMap::new() }
     }
-
-    fn unframed(&self, bytes: &'a [u8]) -> Result<Value<'a>> {
-        let id = schema_id(bytes);
-        let id = id.ok_or_else(|| malformed("the record does not begin with a schema's id"))?;
-        match self.schemas.0.get(&id) {
-            Some(Some(schema)) => {
-                Ok(Value { schema, of: schema.root, bytes: &bytes[5..], field: None })
-            }
-            Some(None) => Err(malformed(format!("the registry's schema {id} is not valid Avro"))),
-            None => Err(malformed(format!("the registry has no Avro schema {id}"))),
-        }
-    }
 }
 
 impl<'a> Syntax<'a> for Avro<'a> {
     type Value = Value<'a>;
 
     fn open(&mut self, record: &Record<'a>, fields: &mut Fields<'a, Value<'a>>) -> Result<()> {
-        let whole = self.unframed(record.bytes)?;
+        let whole = self.schemas.unframed(record.bytes)?;
         if record.is_tombstone {
             let mut input = whole.input();
             let key = Value::next(whole.schema, whole.of, &mut input)?;
@@ -160,11 +168,11 @@ impl<'a> Syntax<'a> for Avro<'a> {
     }
 
     fn open_key(&self, key: &'a [u8], fields: &mut Fields<'a, Value<'a>>) -> bool {
-        self.unframed(key).is_ok_and(|it| self.enter(it, fields))
+        self.schemas.unframed(key).is_ok_and(|it| self.enter(it, fields))
     }
 
     fn is_key(&self, key: &'a [u8], value: Value<'a>) -> bool {
-        match self.unframed(key) {
+        match self.schemas.unframed(key) {
             Ok(key) => {
                 Value::next(key.schema, key.of, &mut key.input()).is_ok_and(|it| it == value)
             }
@@ -207,15 +215,7 @@ impl<'a> Syntax<'a> for Avro<'a> {
     }
 
     fn is_placeholder(&self, value: Value<'a>) -> bool {
-        match value.schema[value.of].form {
-            _ if value.bytes.len() > PLACEHOLDER_BYTES => false,
-            Form::String | Form::Bytes => value.input().string().is_ok_and(connect::is_placeholder),
-            Form::Array(_) | Form::Map(_) => matches!(
-                value.input().untyped().read(value.of, PLACEHOLDER_BYTES),
-                Ok(Sent::Json(text)) if connect::is_placeholder(&text)
-            ),
-            _ => false,
-        }
+        value.is_placeholder()
     }
 
     fn is_for_arrays(&self, _: &str, Value { schema, field, .. }: Value<'a>) -> bool {

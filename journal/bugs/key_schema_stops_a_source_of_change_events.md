@@ -1,0 +1,11 @@
+# A key's schema that may not be read stops a source of change events
+
+**Found by** a model that looked for [a mistake with flattened events](key_schema_that_may_not_be_read_stops_a_source.md) elsewhere.
+
+**How it shows.** An Avro source with Debezium's envelope is `failed` while the registry refuses it the keys' schema. 0.3.0 needs that only for tombstones.
+
+**Cause.** The schema of every event's key is fetched, since [it shows the origin's key](other_key_than_the_origins_misapplies_events.md). By the code, keys that are binary `long`s are also asked for as ids.
+
+**Not fixed.** Without the key, a delete could remove another row unnoticed. To fetch it only for the events that it decides was not tried.
+
+**Test.** `scripts/bugs/open/key_schema_stops_a_source_of_change_events.py`.
