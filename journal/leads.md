@@ -47,7 +47,7 @@ Most of [the known issues](../README.md#known-issues) have a script. These have 
 - Blocks that create views over expired rows, under faults; ADBC's `write_id` across reconnects.
 - `uuid`, JSON and arrays from Avro or Debezium, and in the random generators; `MERGE` under kills; the renewal of a source's mark after 12 hours.
 - Flight SQL behind a proxy, and its JDBC driver; Kafka's SASL and access lists; Debezium for MySQL; the alerts on a real cluster.
-- `scripts/all-faults` has not passed on 0.4.0. Its one run had a load average of up to 800 and syncs of up to 31 s, and was cut short. On 3 and 5 nodes waits timed out, a node stayed unready after one was emptied, and one query got `53200`. No answer was wrong.
+- `scripts/all-faults` has passed on 0.4.0 only with 24 nodes, and never ran on a quiet machine. No answer was wrong at any size. With five, three of its five runs failed on [one `53200` each](bugs/union_that_has_sent_rows_is_refused.md). With three, `--timed` saw no majority serve for 3.6 s under a load average of about 40, and held in one further run on the idle machine.
 
 ## Checks that are too lenient
 
