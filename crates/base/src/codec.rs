@@ -17,7 +17,7 @@ use crate::{Code, Result, release};
 
 /// The newest version of the stored format and of the protocol. Every earlier format is read too.
 /// What is written has the version that is [in force](release::in_force).
-pub const FORMAT_VERSION: u8 = 5;
+pub const FORMAT_VERSION: u8 = 6;
 /// What sealing adds to a payload.
 pub const TRAILER_BYTES: usize = 5;
 
