@@ -1,8 +1,8 @@
 """Runs the scripts that show the open bugs, as expected failures.
 
 A script ends with a line that begins with BUG, or with HOLDS if its bug did not show. Several are
-races, so either is accepted. The run fails if the README does not list a script,
-if no bug shows, or if over a tenth of the scripts give no verdict: then the lab is broken.
+races, so either is accepted. The run fails if no bug shows, or if over a tenth of the scripts give
+no verdict: then the lab is broken.
 
 The scripts in mended/ test fixes that need the lab's faults. Each of those must hold.
 
@@ -68,13 +68,6 @@ def judge(script: Path, arguments: list[str]) -> str:
     return outcome
 
 
-def check_known_issues(scripts: list[Path]) -> None:
-    page = (HERE.parents[1] / "README.md").read_text()
-    listed = set(re.findall(r"scripts/bugs/open/(\w+)\.py", page))
-    if unmatched := listed ^ {script.stem for script in scripts}:
-        sys.exit(f"the README's known issues and the scripts differ in {sorted(unmatched)}")
-
-
 def install_tools() -> None:
     jars = [str(HERE.parent / "with-kafka"), "--jars"]
     installers: dict[str, Callable[[], str]] = {
@@ -98,7 +91,6 @@ def main() -> None:
     args = parser.parse_args()
     scripts = args.scripts or sorted((HERE / "open").glob("[!_]*.py"))
     if not args.scripts:
-        check_known_issues(scripts)
         scripts += sorted((HERE / "mended").glob("*.py"))
     install_tools()
     arguments = [str(args.binary.resolve()), *(["--control"] if args.control else [])]

@@ -10,6 +10,9 @@ then resets the stream. The node takes an end for the true one if the user agent
 Right: no row is saved.
 Control: the proxy cancels the stream, as Caddy does.
 Needs node, for a proxy that ends streams so. With HAPROXY set to that program, it is the proxy.
+
+Known issue (Wrong answers): Behind a proxy that speaks HTTP/2, such as HAProxy in `mode http`, a
+failed ADBC ingest with `autocommit=True` [can be saved in part]. Pass TCP through.
 """
 
 import os

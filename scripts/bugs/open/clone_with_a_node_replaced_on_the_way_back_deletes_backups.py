@@ -5,6 +5,10 @@ Promise: accepted copies begin a history of their own, and their backups need a 
 Trigger: while the clone is back on 0.3.0, node 1 starts on an empty disk. It is upgraded first, and
 is the coordinator when the upgrade is finished.
 Control: node 1 keeps its disk.
+
+Known issue (Lost data): A clone that is accepted during an upgrade, goes back to 0.3.0 and gets an
+empty disk for a node there [can delete its original's backups] with `backup --keep`. Give a clone a
+destination of its own.
 """
 
 import signal

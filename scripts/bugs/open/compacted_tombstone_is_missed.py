@@ -6,6 +6,9 @@ tombstones for a second. One comes and goes while the upgraded node is down.
 Right: the row is gone, or the source fails.
 Control: the login has that right.
 Needs BINARY_0_3.
+
+Known issue (Wrong answers): A source that 0.3.0 created, and whose login lacks `DescribeConfigs`,
+[misses a tombstone] that Kafka keeps for less than a day.
 """
 
 import os

@@ -5,6 +5,10 @@ Trigger: on one node, bytes change in the files that have a keyed table's rows. 
 written again.
 Right: an unrelated view shows a new row within 20 s.
 Control: no byte changes.
+
+Known issue (Stalls and full disks): Damage to the only copy of a keyed table or of a backlog [stops
+all epochs] once one reads it. That of a view with history may stop the views that share its work.
+Drop it, or restore a backup.
 """
 
 import contextlib

@@ -4,6 +4,10 @@ Promise: docs/kafka.md, "each event is applied, or the source stops just before 
 Trigger: the table is keyed by a column that the origin does not log, so a delete has zero there.
 Right: the source stops, or only the row 7 is gone.
 Control: the table has the column id too.
+
+Known issue (Lost data): A Debezium delete [can remove the row whose key is zero or empty, and keep
+its own], if the table has another key than its origin, and no column for the origin's. Give the
+origin `REPLICA IDENTITY FULL`.
 """
 
 import sys

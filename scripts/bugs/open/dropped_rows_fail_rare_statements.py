@@ -5,6 +5,9 @@ Trigger: a join, LIMIT or test of `now()` drops the row on which an expression f
 row asks for the key whose aggregate overflows.
 Right: the answer for the other rows.
 Control: as each case lists.
+
+Known issue (Queries): A few statements and views [fail on rows that do not decide their result],
+such as those that a join or `LIMIT` drops.
 """
 
 from cases import Case, judge

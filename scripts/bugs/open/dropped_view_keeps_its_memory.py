@@ -5,6 +5,10 @@ stream expires, so the cohort cannot be filled again. All but the first view are
 control no row expires.
 Expected: soon one more such view can be created.
 Comes: 53200, for good.
+
+Known issue (Memory): [A dropped view still counts] against the memory for definitions (`53200`) if
+the views that shared work with it [cannot be planned again](docs/views.md#sharing), as when rows
+have expired. Raise `--memory`, or drop those views too.
 """
 
 import sys

@@ -5,6 +5,9 @@ Trigger: 0.3.0 loaded the first file, whose row has since passed the table's ret
 Right: the second file's row is saved.
 Control: the first file is loaded after the upgrade.
 Needs BINARY_0_3.
+
+Known issue (Files, backups and the cold tier): `load` [refuses a keyed file with an expired row] if
+an earlier release loaded it, or if a row that is about to expire has been edited.
 """
 
 import os

@@ -4,6 +4,11 @@ Trigger: a row that the view's expression cannot take has no partner in the join
 partner is inserted. No fault. In the control the partner comes before the row expires.
 Expected: the view never fails, or the DELETE finds the row and heals it.
 Comes: the view gives 22012 while its query runs, and the DELETE finds no row.
+
+Known issue (Materialized views): A row that a join's expression cannot take, such as a zero
+divisor, may expire before it has a match. It then [fails the view when the match arrives], and can
+no longer be corrected. Guard such expressions, as with `nullif`. Afterwards, delete the match, or
+replace the view `WITH (forget_expired)`.
 """
 
 import sys

@@ -4,6 +4,8 @@ Trigger: the whole cluster is down for 75 s. Its clocks are right throughout. A 
 Right: afterwards neither the stream nor a view with a retention shows it.
 The stream does, for a day. journal/hidden-rows.md says why every other choice is worse.
 Control: it is down for 30 s.
+
+Known issue (Wrong answers): After an outage, [tables serve expired rows] for a day.
 """
 
 import sys

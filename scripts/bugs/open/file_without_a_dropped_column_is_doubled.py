@@ -5,6 +5,9 @@ Trigger: a load has filled a column. That is dropped, and a later export has hal
 without it, in another order.
 Right: the second file is skipped or refused.
 Control: the second file still has the field.
+
+Known issue (Wrong answers): `load` [does not know a part of a loaded file] that comes again in
+another order, and without a dropped column.
 """
 
 from _load import CONTROL, bench, write

@@ -4,6 +4,10 @@ Promise: a file as people really save it gives the same result as a clean one.
 Trigger: the last line corrects meter 10. It could also be the first half of a line for meter 102.
 Right: both rows are saved.
 Control: the line has an end.
+
+Known issue (Files, backups and the cold tier): `load` [refuses a new file for ten minutes] if its
+last line has no end, and has expired or ends in a key that the table has. End the line, or pipe the
+file in.
 """
 
 from _load import CONTROL, bench, write

@@ -5,6 +5,10 @@ Trigger: Debezium sends that change as a delete and a create, which lacks the un
 The header that marks such a create, `__debezium.oldkey`, has been dropped on the way.
 Right: the new row has the value, or the source stops.
 Control: the create has the value, as under REPLICA IDENTITY FULL.
+
+Known issue (Lost data): If Debezium's events are flattened, a row that is older than its source, or
+whose key changes while the records' headers are dropped, [gets the placeholder for an unchanged
+long value]. Give the origin `REPLICA IDENTITY FULL`.
 """
 
 import sys

@@ -5,6 +5,10 @@ Trigger: ExtractNewRecordState, schemas.enable=false, all else default. These ar
 bytes for timestamp and timestamp(3) '2027-01-31 12:00', jsonb '{"a": 1}' and numeric(12,3) -2654.728.
 Right: the origin's values, or a reject or a stop.
 Control: the same rows within their envelope.
+
+Known issue (Lost data): Flattened events of Debezium without schemas [are misread]: a document
+becomes a JSON string, a time of another unit lands in 1970, and a rare decimal gets another value.
+Have Debezium send schemas, or its envelope.
 """
 
 import sys

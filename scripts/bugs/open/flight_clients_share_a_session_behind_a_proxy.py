@@ -6,6 +6,9 @@ password in a header. One sets its time zone, and the other inserts a time witho
 Right: that time is read in UTC, or the INSERT is refused.
 Control: the clients make a handshake.
 Needs node, for the proxy.
+
+Known issue (Wrong answers): Behind a proxy that speaks HTTP/2, Flight clients that make no
+handshake [can share a session]. Pass TCP through.
 """
 
 import base64

@@ -5,6 +5,10 @@ Trigger: the file ends in `10` of the key `102`, and its writer pauses for ten m
 the key 10. The role may insert and update, so `load` cannot keep the row that it replaces.
 Right: once the whole file is loaded, both rows are there.
 Control: the role has `SELECT` too.
+
+Known issue (Lost data): Half a key at a file's end [can replace a row for good], if `load` gets it
+through a pipe or after its writer has paused for ten minutes, and its role lacks `SELECT`. Half a
+row that has expired then stays in views, whatever the role.
 """
 
 import os

@@ -6,6 +6,10 @@ clocks does the same. So does a condition whose rows do not tell the view's time
 `max(ts)` or on the other side of a join, and a value that is computed from `now()`.
 Right: the other reader keeps the row, as it does without the hold.
 Control: no reader is suspended.
+
+Known issue (Lost data): A hold or a leap of the clocks [makes a reader lose history] if the held
+view's `now()` is in a view beneath, in a value such as `now() - ts`, or in a condition whose rows
+do not tell the view's time.
 """
 
 import sys

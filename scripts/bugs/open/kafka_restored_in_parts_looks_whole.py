@@ -6,6 +6,9 @@ sets timestamps, sends 103 records where as many were lost. Only the 101st and 1
 The same happens if compaction has taken one of the first hundred, whatever the others are.
 Right: the two new records are saved, or the source fails.
 Control: the first hundred are left out.
+
+Known issue (Lost data): A source [can skip records] after Kafka is restored without its consumer
+groups, or from a snapshot of its memory, if the records that it checks come again or are compacted.
 """
 
 import shutil

@@ -3,6 +3,9 @@
 Promise: a program that follows the docs of 0.3.0 keeps working.
 Trigger: the events have an envelope and no tombstones, and the registry gives 403 for the keys' schema.
 Control: the login may read that schema.
+
+Known issue (Writes): An Avro source with Debezium's envelope [waits while its login may not read
+the schema of the keys], even if no event needs it. Grant that right.
 """
 
 import sys

@@ -3,6 +3,10 @@
 Promise: a file is known by its rows. See journal/bugs/known_older_loads_are_misjudged.md.
 Trigger: a file that was loaded with `--null` comes with semicolons, and without the flag.
 Right: 100 rows. In the control this release makes the first load too.
+
+Known issue (Wrong answers): `load` saves another spelling of a file again if [0.1.0 loaded it with
+`--null`] and that flag is left out. So it does an excerpt of a load by 0.1.0 that fills a later
+column.
 """
 
 import os

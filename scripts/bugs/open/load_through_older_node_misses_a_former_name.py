@@ -5,6 +5,10 @@ Trigger: in a rolling upgrade, `load` connects to a node that is not yet upgrade
 Right: the column gets its values, or the file is refused.
 Control: it connects to the upgraded node.
 Needs BINARY_0_3.
+
+Known issue (Lost data): Through a node of 0.3.0, `load` [misses a rename that no load has
+recorded]. With `--skip-extra-columns` it then leaves that column NULL, and a name that two columns
+have had can fill the wrong one. Load through an upgraded node.
 """
 
 import os

@@ -6,6 +6,9 @@ arrives. The stream has an expired row, so the views are not filled again.
 Right: the row waits, or the views are suspended.
 Control: the same views are created after the upgrade.
 Needs BINARY_0_3.
+
+Known issue (Memory): Views that an earlier release made [can take a node past `--memory`] if many
+keep a long text from a join or a view with a retention, until they are merged or filled again.
 """
 
 import os

@@ -6,6 +6,9 @@ every try.
 Right: one of 8 tries commits.
 Cause: each node counts losses for itself, and expects the next try within 10 s.
 Control: all tries have one connection.
+
+Known issue (Stalls and full disks): A transaction whose tries go to different nodes, or a pooled
+`REPEATABLE READ` one that first reads other tables, [can starve].
 """
 
 import sys

@@ -4,6 +4,8 @@ Trigger: a view's row expires while the whole cluster is down for 75 s. A reader
 Right: the new reader equals its query. It has the row as history, as if it were older than the outage.
 Cause: a view hides its rows by now(), and a new reader takes them by the trusted time.
 Control: it is down for 30 s.
+
+Known issue (Wrong answers): After an outage, a new view [counts rows that its source view hides].
 """
 
 import sys

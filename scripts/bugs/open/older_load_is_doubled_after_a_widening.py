@@ -5,6 +5,10 @@ Trigger: four columns are widened before the load. A `real` rounds its numbers, 
 `float8`. They come again with a zero more.
 Right: the second file is refused or skipped.
 Control: this release makes the first load too.
+
+Known issue (Wrong answers): `load` saves another spelling of a file again if a column that rounded
+an earlier release's load [has been widened], and that load came after four other widenings or
+between two drops.
 """
 
 import os

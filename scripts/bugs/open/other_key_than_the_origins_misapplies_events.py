@@ -5,6 +5,9 @@ Trigger: the origin has the default replica identity, so an update has no old ro
 another unique column than the origin's, such as a meter's number, and the update changes it.
 Right: the table is like the origin, or the source fails.
 Control: the events have a whole `before`, as under REPLICA IDENTITY FULL.
+
+Known issue (Wrong answers): A source [doubles an updated row] if the table's key is another column
+than that of Debezium's origin, and changes. Give the origin `REPLICA IDENTITY FULL`.
 """
 
 import sys

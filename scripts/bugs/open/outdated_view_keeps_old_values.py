@@ -6,6 +6,9 @@ matched wrongly. It is fenced at the upgrade, and accepted. A reading of 229.9 t
 Right: the view has it, as its query does.
 Control: no row has expired, so the view is filled again.
 Needs BINARY_0_1.
+
+Known issue (Upgrades): A view with history from 0.2.0 or earlier, whose query now has other values,
+[is fenced unless it only counts or sums]. Once accepted, it goes on giving the old values.
 """
 
 import os

@@ -3,6 +3,10 @@
 Trigger: no fault, only the statements below. Each control is a near statement without the bug.
 Expected: what PostgreSQL 15 gives.
 Comes: 22012.
+
+Known issue (Queries): A subquery in the select list, a window over a series, or a filter on
+`VALUES` [can fail on a row beyond the `LIMIT`]. Put the `LIMIT` in a subquery, or guard the
+expression.
 """
 
 from cases import Case, judge

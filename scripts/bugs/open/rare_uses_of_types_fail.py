@@ -3,6 +3,9 @@
 Trigger: no fault, only the statements below. Each control is a near statement without the bug.
 Expected: what PostgreSQL 15 gives.
 Comes: 0A000.
+
+Known issue (Queries): [`jsonb_agg(DISTINCT ...)` of arrays] is refused. Put the `DISTINCT` in a
+subquery.
 """
 
 from cases import Case, judge

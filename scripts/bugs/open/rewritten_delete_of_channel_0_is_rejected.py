@@ -3,6 +3,10 @@
 Promise: a sound delete removes its row.
 Trigger: Avro values with keys in Avro or JSON, or a printed key with a router's field.
 Control: the channel is 1.
+
+Known issue (Writes): A source [rejects a sound delete] that Debezium has rewritten with
+`__deleted`, if its key has zero or the empty text, and the records are Avro, or `StringConverter`
+has printed a key with a field that the row lacks. Have Debezium send tombstones, or its envelope.
 """
 
 import sys

@@ -6,6 +6,9 @@ without logging in. With the node stopped, it checks that against the authoritie
 Right: the certificate confirms neither.
 Control: the secret is random.
 Needs BINARY_0_3.
+
+Known issue (Security): A cluster that an earlier release founded on a short phrase keeps that
+secret, which [can be guessed offline]. Change it.
 """
 
 import os

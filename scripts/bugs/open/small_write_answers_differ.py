@@ -3,6 +3,9 @@
 Promise: Q1, with AT7 (constraints).
 Trigger and right result: see each case. Its answer is PostgreSQL 15's.
 Control: each case has one part replaced by a spelling with the same answer.
+
+Known issue (Wrong answers): A `CHECK` [runs in its creator's time zone], not its writer's as in
+PostgreSQL, where saved rows can become invalid. Name the zone, with `AT TIME ZONE`.
 """
 
 from cases import Case, judge

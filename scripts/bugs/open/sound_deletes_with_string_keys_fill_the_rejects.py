@@ -3,6 +3,9 @@
 Promise: the rejects have only records that need a person's care.
 Trigger: StringConverter for keys, and a table keyed by one text.
 Control: a JSON key.
+
+Known issue (Writes): With keys from `StringConverter`, each of Debezium's deletes is applied, but
+[its tombstone goes to the rejects]. Send keys as JSON or Avro.
 """
 
 import sys

@@ -5,6 +5,9 @@ Trigger: psycopg2, with autocommit on, sends `SET write_id` and an `executemany`
 10 of 30 rows, and sends all again.
 Right: 30 rows.
 Control: SET LOCAL, with autocommit off.
+
+Known issue (Writes): Under a lone `SET write_id`, a batch that its driver splits [cannot be
+finished by a repeat]. Use `SET LOCAL`.
 """
 
 import contextlib

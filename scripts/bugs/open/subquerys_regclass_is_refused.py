@@ -4,6 +4,10 @@ Trigger: no fault. A distinct result is ordered by a subquery's regclass, named 
 `--control` orders by its bare name.
 Expected: r.
 Comes: 0A000.
+
+Known issue (Queries): [A subquery's `regclass`] is refused in [some
+results](journal/bugs/regclass_in_set_operation_is_refused.md). Cast it to `text` or `oid` in the
+subquery.
 """
 
 from cases import Case, judge

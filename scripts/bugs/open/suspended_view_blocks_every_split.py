@@ -4,6 +4,9 @@ Trigger: the view leaves out the key of the table that it reads, so its rows wai
 operator doubles `partitions`. A few new views do the same while they are behind.
 Right: the split of one row ends within a minute.
 Control: the view is created after the upgrade.
+
+Known issue (Stalls and full disks): A split [waits for some suspended views of 0.3.0], for a few
+that are behind or suspended within one row, and for suspended readers whose source was replaced.
 """
 
 from _change import old_binary

@@ -3,6 +3,9 @@
 Promise: docs/files.md, "A file is known by its rows ... also after ALTER TABLE".
 Trigger: three renames, and then half of the loaded file, byte for byte, under a new name.
 Control: no renames.
+
+Known issue (Wrong answers): After two columns have swapped names, `load` [saves an excerpt of a
+loaded file again].
 """
 
 from _load import CONTROL, bench, write

@@ -4,6 +4,10 @@ Promise: docs/kafka.md, a tombstone deletes the row with its key.
 Trigger: one producer gives a schema to its values alone, and another to nothing. The zone is not UTC.
 Right: only the row 2 is gone.
 Control: the first producer's keys have a schema too.
+
+Known issue (Lost data): In a `time_zone` other than UTC, a tombstone [can delete another hour's
+row] if a partition has two producers, and one gives a schema to only its keys or its values. Give
+both a schema.
 """
 
 import sys

@@ -5,6 +5,10 @@ Trigger: Debezium sends NULL for an unchanged long array, in an event without a 
 older than the source, which has yet to read an array for that column.
 Right: the row keeps its array, or the source stops.
 Control: the source has read the event that created the row.
+
+Known issue (Lost data): An unchanged long array in a `text` column [becomes NULL] if Debezium sends
+no schemas, and the source has yet to read an array for that column. So does one in any column if
+the events are flattened. Give the origin `REPLICA IDENTITY FULL`.
 """
 
 import json

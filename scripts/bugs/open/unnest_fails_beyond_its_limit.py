@@ -5,6 +5,9 @@ Trigger: the second row has no array, and the first fills the limit.
 Right: rows beyond the LIMIT are not computed.
 Control: the second row is filtered out.
 Cause: the sort that keeps the subquery's order lies above the function.
+
+Known issue (Queries): A function that gives rows, over an ordered subquery, [fails on a bad row
+beyond the `LIMIT`].
 """
 
 from cases import Case, judge

@@ -5,6 +5,9 @@ Trigger: two clients take turns on one connection. One repeats a write under a l
 the other's unnamed INSERT comes between the two.
 Right: each confirmed row is there once, or a statement is refused.
 Control: SET LOCAL, in the write's transaction.
+
+Known issue (Lost data): Through a pool that tracks no setting, a lone `SET write_id` [can name
+another client's write], which is then dropped. Use `SET LOCAL`.
 """
 
 import contextlib

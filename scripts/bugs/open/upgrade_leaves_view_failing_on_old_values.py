@@ -6,6 +6,10 @@ replaced with a query that guards the division.
 Right: that succeeds, and the reader has both rows.
 Control: the zero arrives after the upgrade.
 Needs BINARY_0_2.
+
+Known issue (Upgrades): A view that has a retention, is read by other views, and is failing at an
+upgrade from 0.2.0 or earlier [is not rebuilt]. Replacing it gets `55000`, though nothing may have
+expired. Correct the row first. Or say `forget_expired`, which loses nothing if nothing has expired.
 """
 
 import os

@@ -5,6 +5,11 @@ Trigger: one of two views of a stream says `substr(site FROM 1 FOR 1)`.
 Right: both count a new row after the upgrade.
 Control: it says `substr(site, 1, 1)`.
 Needs BINARY_0_1.
+
+Known issue (Upgrades): A 0.1.0 view with [one of a few rare spellings], such as `substr(s FROM 1)`
+or `interval ('2 days')`, is suspended at the upgrade (`53400`). So are the views that share work
+with it. Before the upgrade, drop those views and create them again without it. Afterwards, replace
+them `WITH (forget_expired)`. Either way they lose what expired rows gave them.
 """
 
 import os

@@ -9,6 +9,9 @@ Format 5 gives each its own filter. 0.3.0 shared it, and only a backfill ends th
 has history, as a row of its stream has expired. A view that gets its first retention from
 CREATE OR REPLACE also keeps a shared filter.
 Control: the same views are created after the upgrade.
+
+Known issue (Lost data): So it does if [another view shares that condition], and the held view is
+one of 0.3.0 that has history, or got its first retention from `CREATE OR REPLACE`.
 """
 
 import time

@@ -5,6 +5,9 @@ Trigger: the example of docs/view-history.md, made by 0.1.0 and upgraded. It is 
 Right: both statements succeed, and the other meter keeps its history.
 Control: 0.2.0 makes the view.
 Needs BINARY_0_1 and BINARY_0_2.
+
+Known issue (Upgrades): A view with history that 0.1.0 made [cannot be erased from, or gain
+columns].
 """
 
 import sys

@@ -7,6 +7,9 @@ Right: the view runs, with its history.
 Control: the upgrade skips 0.3.0.
 Cause: 0.3.0 subtracts the deleted row from a state that never had it.
 Needs BINARY_0_2 and BINARY_0_3.
+
+Known issue (Upgrades): A view that 0.2.0 left failing on `'infinity'`, and that 0.3.0 has run,
+[cannot heal with its history].
 """
 
 import os

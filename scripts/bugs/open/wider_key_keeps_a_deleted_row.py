@@ -6,6 +6,10 @@ Trigger: the origin's key is `id`, and the table's `(id, site)`. The deletion's 
 The events have no schema, which would name that default.
 Right: the table is empty, or the source fails.
 Control: the event has a whole `before`, as under REPLICA IDENTITY FULL.
+
+Known issue (Wrong answers): A source [keeps a deleted row] if the table's key adds a column that
+has a constant default at Debezium's origin, and the events have no schemas. Give the origin
+`REPLICA IDENTITY FULL`.
 """
 
 import sys

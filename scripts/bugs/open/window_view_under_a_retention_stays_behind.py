@@ -4,6 +4,10 @@ Promise: a view that is behind catches up unaided.
 Trigger: it gives each of 200,000 readings its rank among all, and low readings keep arriving.
 Right: it can be read within 40 s. After 30 s, its query would stand in if there were no retention.
 Control: the readings that arrive are high, and change no other rank.
+
+Known issue (Materialized views): A view with a window function over a large, changing partition
+[can stay behind for good]. It is then unreadable if [its query cannot stand in for
+it](docs/view-sql.md#windows), as under a retention. Give it a narrower `PARTITION BY`.
 """
 
 import sys

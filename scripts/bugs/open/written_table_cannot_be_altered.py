@@ -4,6 +4,10 @@ Trigger: no fault. A block adds a column, fills it, drops the old one and delete
 when it widens a column of an incremental model with a `unique_key`. The control commits each step.
 Expected: the other row is left, with the new column, as in PostgreSQL.
 Comes: 0A000.
+
+Known issue (Writes): A transaction [cannot correct a table again after it has replaced a column]
+(`0A000`). That stops dbt when it widens a column of a snapshot, or of a model with a `unique_key`.
+Widen the column yourself before dbt runs.
 """
 
 import sys

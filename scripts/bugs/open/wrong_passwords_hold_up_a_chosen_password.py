@@ -4,6 +4,9 @@ Promise: the administrator can log in with the right password.
 Trigger: 12 clients keep trying a stale password from that address, as all do behind a proxy.
 Right: five logins with the right password all succeed.
 Control: the password is random, as the manual advises.
+
+Known issue (Security): Wrong passwords from the administrator's address [can hold up its login], if
+a person chose its password. Use `openssl rand -hex 16`.
 """
 
 import base64
