@@ -18,7 +18,7 @@ Any other error follows them, as before.
 | Run it again, and skip the rows that were sent | A second run may give other rows, as with `LIMIT` or `random()`. |
 | Run only the task again | The query keeps its memory meanwhile, so two can wait for each other. It does not help the gateway's operators. |
 
-**Cost.** A cursor gets the few rows of a quick branch only when a slow one has ended or given more. A query that has sent rows [still cannot wait](union_that_has_sent_rows_is_refused.md).
+**Cost.** A cursor gets the few rows of a quick branch only when a slow one has ended or given more. A query that has sent rows [waits in another way](union_that_has_sent_rows_is_refused.md).
 
 **Test.** `a_sort_waits_for_memory_though_another_branch_of_its_union_has_rows` (limits). Without the fix it failed three times of three. The lack of disk has no test.
 Six clients that ran three of the check's large queries on three nodes for 100 s got no `53200`, with the fix or without it.

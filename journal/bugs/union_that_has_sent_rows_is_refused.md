@@ -6,6 +6,17 @@
 
 **Cause.** A query that is crowded out is run again, unless it has sent rows. Those reads were unions of several queries, and [a union holds back only 64 KiB](sort_beside_large_queries_is_refused.md). That one branch had sent more is inferred: the record does not show it, but the script gets the same refusal that way.
 
-**Open, and no fix was built.** Holding back more would only move the limit past this check's reads. The other ways in that page's table fail for the reasons that it gives.
+**Fix.** A query that cannot start again waits where it is, for up to 30 s. That covers a union, and also a join that streams one share's rows and then builds the next.
 
-**Test.** [An expected failure](../../scripts/bugs/open/union_that_has_sent_rows_is_refused.py).
+- An operator on the gateway, or in a task whose rows are being fetched, blocks in the memory pool. It hands its thread's other work on first.
+- A task that has yet to reply fails as before, and its gateway runs only that task again.
+
+Waiting while holding memory was rejected earlier, since two queries could wait for each other. Now a query may wait on a node only if all who wait there would fit together. The next gets `53200` at once. Two that wait for each other on different nodes still fail after 30 s.
+
+| other way | why not |
+|---|---|
+| Hold back more rows | It only moves the limit. |
+| Spool a union's result to disk | A cursor would wait for all of it, and a streaming join would still fail. |
+| Start each branch again by itself | The same join, and the branches would run one after another. |
+
+**Tests.** `a_join_waits_for_memory_though_its_query_has_sent_rows` (limits), and [the script](../../scripts/bugs/mended/union_that_has_sent_rows_is_refused.py).

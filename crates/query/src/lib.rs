@@ -22,6 +22,7 @@ mod memory;
 mod metering;
 mod own_rows;
 mod packing;
+mod patience;
 mod plan;
 mod prune;
 mod registry;
@@ -188,6 +189,7 @@ impl Engine {
         task::dispatch::serve(&engine);
         task::holdings::serve(&engine);
         task::pile::serve(&engine);
+        task::retaining::serve(&engine);
         engine
     }
 

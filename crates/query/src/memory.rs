@@ -5,7 +5,7 @@
 //! A refusal says if others hold what its query lacks, since that one is worth trying again.
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use datafusion::error::{DataFusionError, Result};
 use datafusion::execution::TaskContext;
@@ -13,6 +13,8 @@ use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservat
 use datafusion::execution::runtime_env::RuntimeEnv;
 use parking_lot::Mutex;
 use tidemark_base::{Budget, Code, Error, Reservation};
+
+use crate::patience::Patience;
 
 /// One part in this many of the budget is kept.
 const KEPT_DIVISOR: usize = 5;
@@ -37,12 +39,21 @@ pub(crate) struct Pool {
     reserved: Mutex<Reservation>,
     /// The node's pool, if this is one query's.
     outer: Option<Arc<dyn MemoryPool>>,
+    patience: Waits,
+}
+
+/// Set once a plan cannot start again, so that its operators wait for memory instead.
+pub(crate) type Waits = Arc<OnceLock<Arc<Patience>>>;
+
+/// What is not kept for cheap queries.
+pub(crate) fn common_bytes(budget: &Budget) -> usize {
+    budget.limit_bytes() - budget.limit_bytes() / KEPT_DIVISOR
 }
 
 /// The same context, whose operators also draw on a budget of their own.
-pub(crate) fn within(task: &TaskContext, own: &Budget) -> Arc<TaskContext> {
-    let memory_pool =
-        Arc::new(Pool { outer: Some(task.memory_pool().clone()), ..Pool::new(own, false) });
+pub(crate) fn within(task: &TaskContext, own: &Budget, patience: Waits) -> Arc<TaskContext> {
+    let outer = Some(task.memory_pool().clone());
+    let memory_pool = Arc::new(Pool { outer, patience, ..Pool::new(own, false) });
     let runtime = RuntimeEnv { memory_pool, ..RuntimeEnv::clone(&task.runtime_env()) };
     crate::batching::context(task, task.session_config().clone(), runtime.into())
 }
@@ -59,7 +70,40 @@ impl Pool {
             is_cheap,
             reserved: Mutex::new(budget.charge(0)),
             outer: None,
+            patience: Waits::default(),
         }
+    }
+
+    /// Reserves in the node's pool.
+    fn try_outer(
+        &self,
+        outer: &dyn MemoryPool,
+        reservation: &MemoryReservation,
+        bytes: usize,
+    ) -> Result<()> {
+        let wanted_bytes = || self.budget.used_bytes() + bytes;
+        let would_fit = || {
+            matches!(outer.memory_limit(), MemoryLimit::Finite(all)
+                if wanted_bytes() <= all / 5 * FITTING_FIFTHS)
+        };
+        let mut outcome = outer.try_grow(reservation, bytes);
+        let can_spill = reservation.consumer().can_spill() && reservation.size() > 0;
+        if let Some(patience) = self.patience.get()
+            && outcome.is_err()
+            && !can_spill
+            && would_fit()
+        {
+            patience.wait(wanted_bytes(), || {
+                outcome = outer.try_grow(reservation, bytes);
+                outcome.is_ok() || !would_fit()
+            });
+        }
+        outcome.map_err(|error| match error {
+            DataFusionError::ResourcesExhausted(why) if would_fit() => {
+                DataFusionError::ResourcesExhausted(why + CROWDED_OUT)
+            }
+            error => error,
+        })
     }
 
     /// Whether an operator that can spill should. Past half the budget the large ones do, which
@@ -119,16 +163,7 @@ impl MemoryPool for Pool {
 
     fn try_grow(&self, reservation: &MemoryReservation, bytes: usize) -> Result<()> {
         let Some(outer) = &self.outer else { return self.try_reserve(reservation, bytes) };
-        outer.try_grow(reservation, bytes).map_err(|error| {
-            match (error, outer.memory_limit()) {
-                (DataFusionError::ResourcesExhausted(why), MemoryLimit::Finite(all))
-                    if self.budget.used_bytes() + bytes <= all / 5 * FITTING_FIFTHS =>
-                {
-                    DataFusionError::ResourcesExhausted(why + CROWDED_OUT)
-                }
-                (error, _) => error,
-            }
-        })?;
+        self.try_outer(&**outer, reservation, bytes)?;
         self.try_reserve(reservation, bytes).map_err(|_| {
             outer.shrink(reservation, bytes);
             let name = reservation.consumer().name();

@@ -24,10 +24,10 @@ use crate::lanes::{Class, Lane, may_be_narrow};
 use crate::leaf::{keeping, relabel};
 use crate::loads::Confinement;
 use crate::registry::Entry;
-use crate::task::Tally;
+use crate::task::{Tally, retaining};
 use crate::turns::Turn;
 use crate::workspace::{SMALL_BATCH_BYTES, WIDE_BATCH_BYTES, Workspace};
-use crate::{Engine, Kept, Prepared, Rows, direct, memory, plan};
+use crate::{Engine, Kept, Prepared, Rows, direct, memory, patience, plan};
 
 /// A task tries every replica by itself. The whole query starts again if a stage's rows are lost.
 const MAX_ATTEMPTS: u32 = 4;
@@ -36,9 +36,6 @@ const WIDEST_ROW_BYTES: usize = 64 << 20;
 /// A query that ran out of memory or disk is planned again as if it had this many times less memory.
 const FRUGALITY: usize = 8;
 const PAUSE_BETWEEN_ATTEMPTS: Duration = Duration::from_millis(20);
-/// For this long a query is tried again while others have the memory that it needs.
-const MEMORY_PATIENCE: Duration = Duration::from_secs(30);
-const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 /// How far a query runs ahead of its client.
 const RESULT_BATCHES: usize = 4;
 /// A query whose client reads nothing for this long gives its turn to another.
@@ -72,6 +69,7 @@ pub(crate) struct Context {
     pub(crate) sizes: tokio::sync::OnceCell<Vec<crate::system::Row>>,
     is_frugal: AtomicBool,
     is_on_trial: AtomicBool,
+    waits: memory::Waits,
     snapshot: Option<Arc<Snapshot>>,
 }
 
@@ -85,8 +83,10 @@ impl Context {
     ) -> Arc<Self> {
         let (stages, tally, shuns_own_replicas, is_frugal, is_on_trial) = Default::default();
         let (workspace, task) = (engine.workspaces.of(id), &engine.lanes.of(class).task);
+        let waits = memory::Waits::default();
         Arc::new(Self {
-            task: memory::within(task, workspace.allowance(most_bytes)),
+            task: memory::within(task, workspace.allowance(most_bytes), waits.clone()),
+            waits,
             most_bytes,
             workspace,
             engine,
@@ -120,6 +120,11 @@ impl Context {
     /// the gateway did by itself it gives to tasks, which work a share at a time, and can move.
     pub(crate) fn become_frugal(&self) {
         self.is_frugal.store(true, Relaxed);
+    }
+
+    /// Its rows are on their way to the client, so from now on its operators [wait](patience) for memory.
+    pub(crate) fn become_patient(&self) {
+        self.waits.get_or_init(|| self.workspace.patience.clone());
     }
 
     /// Fails if the query has yet to wait for a scan's turn.
@@ -345,9 +350,17 @@ impl Run {
 
     /// It is called on the threads of cheap queries.
     async fn finish_in_lane(self) -> Result<()> {
-        match self.context.class {
-            Class::Cheap => self.finish().await,
-            _ => self.context.clone().lane().spawn(self.finish()).await,
+        let (context, prepared) = (self.context.clone(), self.prepared.clone());
+        let run = async {
+            match context.class {
+                Class::Cheap => self.finish().await,
+                _ => context.lane().spawn(self.finish()).await,
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = run => outcome,
+            never = retaining::keep_readable(&context, &prepared.reads) => match never {},
         }
     }
 
@@ -399,8 +412,7 @@ impl Run {
                 outcome => return outcome,
             };
             let waited = self.crowded_out_since.get_or_insert_with(Instant::now).elapsed();
-            let Some(left) = MEMORY_PATIENCE.checked_sub(waited) else { return Err(error) };
-            let pause = (PAUSE_BETWEEN_ATTEMPTS + waited / 2).min(left).min(LONGEST_PAUSE);
+            let Some(pause) = patience::pause_after(waited) else { return Err(error) };
             self.context.become_frugal();
             self.context.stages.lock().clear();
             self.entry.requeue();
@@ -462,6 +474,8 @@ impl Run {
     async fn send(&mut self, batch: RecordBatch) -> Result<()> {
         let Prepared { signals, session, action, .. } = &*self.prepared;
         self.has_sent = true;
+        self.context.workspace.has_sent.store(true, Relaxed);
+        self.context.become_patient();
         let batch = signals.send(&self.context.engine.sessions, batch).await?;
         let batch = checked(&self.prepared, batch)?;
         self.confinement.iter().try_for_each(|it| it.check(action, &batch))?;

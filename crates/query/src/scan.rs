@@ -155,10 +155,7 @@ struct StreamScan {
 
 impl StreamScan {
     async fn pieces_of(&self, region: RegionId) -> Result<Vec<Piece>> {
-        let Self { context, relation, filter, .. } = self;
-        let (node, snapshot) = (&context.engine.node, context.snapshot()?);
-        let pieces = node.scan_region_where(snapshot, region, relation, filter).await;
-        pieces.map_err(|error| context.replica_failed(GroupId::Region(region), error))
+        self.context.pieces_in(region, &self.relation, &self.filter).await
     }
 
     fn is_by_key(&self) -> bool {

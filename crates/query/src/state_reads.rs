@@ -36,9 +36,7 @@ pub(crate) fn read_state(context: Arc<Context>, read: Arc<Read>, partitions: Vec
         let (node, mut states) = (&context.engine.node, VecDeque::new());
         node.note_read(context.snapshot()?, &read, partitions.iter().copied().map(PartitionId));
         for partition in partitions.into_iter().map(PartitionId) {
-            let state = node.read_partition(context.snapshot()?, partition).await;
-            let group = GroupId::State(partition);
-            states.push_back((group, state.map_err(|error| context.replica_failed(group, error))?));
+            states.push_back((GroupId::State(partition), context.state_of(partition).await?));
         }
         let (sender, mut receiver) = mpsc::channel(READ_AHEAD_BATCHES);
         // The queue of the other lanes bounds their reads.

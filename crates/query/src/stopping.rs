@@ -13,6 +13,7 @@ use std::fmt;
 use std::pin::pin;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
+use std::task::{Poll, ready};
 use std::time::Duration;
 
 use arrow::datatypes::DataType::Boolean;
@@ -22,15 +23,15 @@ use datafusion::error::Result;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::{ColumnarValue, Expr, Join, LogicalPlan, Volatility, create_udf};
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
-use datafusion::physical_plan::coop::cooperative;
 use datafusion::physical_plan::execution_plan::EmissionType;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::future::{BoxFuture, poll_fn};
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use nix::time::ClockId;
 use tidemark_base::{Stop, stop};
 use tidemark_sql::external;
+use tokio::task::coop;
 
 /// A task steps aside once it has computed for this long without yielding.
 const SLICE: Duration = Duration::from_millis(20);
@@ -232,8 +233,21 @@ impl ExecutionPlan for Guarded {
         let rows = self.0.execute(partition, task)?;
         let schema = rows.schema();
         let rows = rows.map(|batch| stop::check().map_err(external).and(batch));
-        Ok(Box::pin(cooperative(RecordBatchStreamAdapter::new(schema, rows))))
+        Ok(Box::pin(RecordBatchStreamAdapter::new(schema, cooperative(rows))))
     }
+}
+
+/// Yields when its task has had its share. It pays for an item afterwards, since a poll that paid at
+/// each level on its way down would never reach the leaf of a deep plan.
+fn cooperative<T>(mut items: impl Stream<Item = T> + Unpin) -> impl Stream<Item = T> {
+    stream::poll_fn(move |task| {
+        drop(ready!(coop::poll_proceed(task)));
+        let item = ready!(items.poll_next_unpin(task));
+        if let Poll::Ready(payment) = coop::poll_proceed(task) {
+            payment.made_progress();
+        }
+        Poll::Ready(item)
+    })
 }
 
 #[cfg(test)]
@@ -241,6 +255,15 @@ mod tests {
     use datafusion::common::runtime::SpawnedTask;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_deep_plan_ends_and_an_endless_one_lets_others_run() {
+        let nested = |leaf| (0..500).fold(leaf, |rows, _| cooperative(rows).boxed());
+        assert_eq!(nested(stream::iter(0..3).boxed()).count().await, 3);
+        let endless = tokio::spawn(nested(stream::repeat(1).boxed()).count());
+        tokio::task::yield_now().await;
+        endless.abort();
+    }
 
     #[test]
     fn tasks_that_never_yield_let_others_run_and_end_with_their_signal() {

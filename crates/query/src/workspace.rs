@@ -7,6 +7,7 @@
 //! rows cannot keep a dashboard waiting.
 
 use std::collections::HashMap;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -14,6 +15,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_base::{Budget, Code, Reservation, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::memory;
+use crate::patience::Patience;
+use crate::task::retaining::Retained;
 
 /// A batch of this size needs no reservation, and one of over that size is wide.
 pub(crate) const SMALL_BATCH_BYTES: usize = 64 << 10;
@@ -39,6 +44,8 @@ struct Budgets {
     wide: Budget,
     /// For the batches in the hands of the queries that wait.
     waiting: Budget,
+    /// For the operators of those that cannot start again, and wait.
+    patient: Budget,
 }
 
 impl Budgets {
@@ -56,12 +63,18 @@ pub(crate) struct Workspace {
     allowance: OnceLock<Budget>,
     /// By plan.
     stages: Mutex<HashMap<Bytes, Arc<tokio::sync::Mutex<()>>>>,
+    pub(crate) patience: Arc<Patience>,
+    /// Known only on its gateway.
+    pub(crate) has_sent: AtomicBool,
+    pub(crate) retained: Mutex<Weak<Retained>>,
 }
 
 impl Workspaces {
     pub(crate) fn new(queries: &Budget) -> Self {
         let share = |divisor| Budget::new("queries' batches", queries.limit_bytes() / divisor);
-        let budgets = Budgets { narrow: share(2), wide: share(1), waiting: share(2) }.into();
+        let patient = Budget::new("queries that wait", memory::common_bytes(queries));
+        let budgets =
+            Budgets { narrow: share(2), wide: share(1), waiting: share(2), patient }.into();
         let places = Semaphore::new(queries.limit_bytes().div_ceil(BYTES_PER_PLACE)).into();
         Self { budgets, places, open: Mutex::default() }
     }
@@ -79,8 +92,15 @@ impl Workspaces {
         if open.len() == open.capacity() {
             open.retain(|_, workspace| workspace.strong_count() > 0);
         }
-        let (budgets, (reserved, allowance, stages)) = (self.budgets.clone(), Default::default());
-        let workspace = Arc::new(Workspace { budgets, reserved, allowance, stages });
+        let workspace = Arc::new(Workspace {
+            budgets: self.budgets.clone(),
+            reserved: Default::default(),
+            allowance: OnceLock::new(),
+            stages: Mutex::default(),
+            patience: Patience::new(&self.budgets.patient).into(),
+            has_sent: false.into(),
+            retained: Mutex::default(),
+        });
         open.insert(query, Arc::downgrade(&workspace));
         workspace
     }

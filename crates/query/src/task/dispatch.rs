@@ -9,13 +9,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use futures::future::{BoxFuture, try_join_all};
 use futures::stream::{BoxStream, FuturesUnordered};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, NodeId, RegionId, Result, Set, env};
@@ -25,9 +26,9 @@ use super::holdings::Owner;
 use super::placement::Shares;
 use super::worker::RunTask;
 use super::{Done, Holding, Input, Job, Lease, blocks};
-use crate::Engine;
 use crate::lanes::Class;
 use crate::run::is_transient;
+use crate::{Engine, memory, patience};
 
 /// A gateway calls at most this many nodes itself, unless the read is a cheap one.
 pub(crate) const MAX_DIRECT_TASKS: usize = 24;
@@ -216,7 +217,8 @@ impl Dispatch {
                     _ => std::future::pending().await,
                 }
             };
-            self.race(node, self.call(node, &units), late, elsewhere, &pace).await
+            self.race(node, self.call_until_there_is_room(node, &units), late, elsewhere, &pace)
+                .await
         }
         .boxed()
     }
@@ -242,7 +244,32 @@ impl Dispatch {
             };
             Ok(all.map(|all| all.into_iter().map(leased).collect()))
         };
+        // A relay does not know that the query cannot start again.
+        let call = call.map_ok(|outcome: Outcome| match outcome {
+            Err(error) if self.must_wait(&error) => Err(Code::RETRY.error(error.message)),
+            outcome => outcome,
+        });
         self.race(relay, call, pace.late(), directly, &pace).await
+    }
+
+    /// Whether a task lacked memory that others hold, after its query has sent rows.
+    fn must_wait(&self, error: &Error) -> bool {
+        memory::was_crowded_out(error)
+            && self.engine.workspaces.of(self.job.query).has_sent.load(Relaxed)
+    }
+
+    async fn call_until_there_is_room(&self, node: NodeId, units: &[u32]) -> Result<Outcome> {
+        let mut since = None;
+        loop {
+            let error = match self.call(node, units).await? {
+                Err(error) if self.must_wait(&error) => error,
+                outcome => return Ok(outcome),
+            };
+            match patience::pause_after(since.get_or_insert_with(Instant::now).elapsed()) {
+                Some(pause) => tokio::time::sleep(pause).await,
+                None => return Ok(Err(error)),
+            }
+        }
     }
 
     /// The outer error is the call's, and the inner one the task's.

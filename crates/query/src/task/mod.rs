@@ -17,6 +17,7 @@ pub(crate) mod hash;
 pub(crate) mod holdings;
 pub(crate) mod pile;
 pub(crate) mod placement;
+pub(crate) mod retaining;
 pub(crate) mod runs;
 pub(crate) mod sieve;
 pub(crate) mod worker;

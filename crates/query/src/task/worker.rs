@@ -97,6 +97,9 @@ async fn run(engine: Arc<Engine>, RunTask { job, id, units }: RunTask) -> Result
         Sink::Gather { tasks } => gather(context.lane().merge(streams), reply_bytes, tasks).await?,
         Sink::Hold { keys } => hold(&context, streams, Origin::Plan, keys, reply_bytes).await?,
     };
+    if matches!(rest, Some(Contents::Parked(..))) {
+        context.become_patient();
+    }
     let ran = arrived.elapsed() - queued;
     let mut done = Done {
         blocks: blocks::encode_all(&first)?,

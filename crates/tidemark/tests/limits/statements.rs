@@ -583,6 +583,44 @@ async fn a_sort_waits_for_memory_though_another_branch_of_its_union_has_rows() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_join_waits_for_memory_though_its_query_has_sent_rows() {
+    let cluster = Cluster::start(&["--nodes", "1", "--memory", "256MiB"]).await;
+    let (first, second) = (cluster.connect(0).await, cluster.connect(0).await);
+    let fill = "INSERT INTO t SELECT g, g FROM generate_series(1, 300000) g";
+    run(&second, &["CREATE TABLE t (v int, w int)", fill, "FLUSH"]).await;
+    let series = "generate_series(1::bigint, 300000)";
+    // The first is joined by tasks, and the second by the gateway.
+    for join in ["t a JOIN t b ON a.v = b.w", &format!("{series} a JOIN {series} b ON a = b")] {
+        run(&first, &[&open_join(1_500_000)]).await;
+        let query = format!(
+            "SELECT generate_series(1::bigint, 20000) UNION ALL SELECT count(*) FROM {join}"
+        );
+        let answer = rows_after(&first, &second, &query).await;
+        assert!(answer.len() == 20_001 && answer.contains(&"300000".into()), "{join}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_query_of_many_medians_ranks_or_joins_ends() {
+    let cluster = Cluster::start(&["--nodes", "1"]).await;
+    let client = cluster.connect(0).await;
+    let each = |separator, text: &str| list(48, separator, |n| text.replace('#', &n.to_string()));
+    let table = format!("CREATE TABLE days (day int, {})", each(", ", "h# float8"));
+    let fill =
+        format!("INSERT INTO days SELECT d, {} FROM generate_series(1, 3) d", each(", ", "d * #"));
+    run(&client, &[&table, &fill, "SET statement_timeout = '5min'"]).await;
+    let joins = each(" ", "LEFT JOIN days d# ON d#.day = d.day");
+    for (terms, rest, answer) in [
+        ("percentile_cont(0.5) WITHIN GROUP (ORDER BY h#)", "", &["2256"][..]),
+        ("rank() OVER (ORDER BY h# + day)", "", &["48", "96", "144"]),
+        ("d#.h#", &joins, &["1128", "2256", "3384"]),
+    ] {
+        let query = format!("SELECT {} FROM days d {rest} ORDER BY 1", each(" + ", terms));
+        assert_eq!(rows(&client, &query).await.unwrap(), answer, "{terms}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_definition_that_is_refused_for_memory_takes_none() {
     let (_cluster, client) = small_node().await;
     let columns = list(1000, ", ", |n| format!("column_with_a_long_name_{n} int"));

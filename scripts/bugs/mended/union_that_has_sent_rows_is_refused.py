@@ -3,9 +3,6 @@
 Promise: a query waits up to 30 s for memory that other statements hold.
 Trigger: a cursor holds the node's memory for 3 s, and the union's first branch has over 64 KiB of rows.
 Control: that branch has one row.
-
-Known issue (Memory): Beside other large queries, a join or sort [can get `53200` at once] if its
-query has begun to send rows, as from a long branch of a `UNION ALL`. Run it again.
 """
 
 import sys
