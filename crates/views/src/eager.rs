@@ -387,7 +387,11 @@ fn rollup(tree: &Tree, types: &mut Types, rules: Rules) -> Result<Option<Tree>> 
     // An extreme seldom changes, so a plain join passes on less where the groups stay as many.
     let is_as_fine = lower.keys.iter().all(|(_, ours)| keys.iter().any(|(_, key)| key == ours));
     let is_quiet = calls.iter().all(|(_, call)| ignores_repeats(call.function));
+    // A rollup tests every pair of a key. A join can search a key's periods, and pause among its rows.
+    let compares_sides = filter.iter().any(|it| uses_any(it, &own) && uses_any(it, &theirs));
+    let picks_among_rows = compares_sides && !dimension.is_unique_on(&joined_on);
     let fits = stream.is_append_only()
+        && (rules.before_6() || !picks_among_rows)
         && !joined_on.is_empty()
         && calls.iter().flat_map(|(_, call)| &call.argument).all(|arg| uses_only(arg, &own))
         && !tree.op.exprs().into_iter().any(uses_now);

@@ -118,7 +118,7 @@ pub fn served_by(catalog: &Catalog, view: RelationId) -> Option<(CohortId, Draft
     Some((id, stored::decode(home.graph.as_ref()?, catalog, home, Rules::Current).ok()?))
 }
 
-/// The rules for an heir in a cohort that has these. Where they make other groups than release 0.3.0
+/// The rules for an heir in a cohort that has these. Where they make other groups than an earlier release
 /// has kept the history in, it goes on under that release's, as its predecessor would.
 pub fn rules_for(catalog: &Catalog, [new, old]: [&Relation; 2], rules: Rules) -> Rules {
     let fits = |rules| {
@@ -127,7 +127,10 @@ pub fn rules_for(catalog: &Catalog, [new, old]: [&Relation; 2], rules: Rules) ->
                 || inheritance::mark_calls(catalog, &mut draft, [new.id, old.id]).is_ok()
         })
     };
-    if !rules.before_5() && !fits(rules) && fits(Rules::Format4) { Rules::Format4 } else { rules }
+    if rules.before_5() || fits(rules) {
+        return rules;
+    }
+    [Rules::Format5, Rules::Format4].into_iter().find(|&it| it < rules && fits(it)).unwrap_or(rules)
 }
 
 /// The graph of an heir by itself, if its fill started now.

@@ -25,7 +25,9 @@ pub enum Rules {
     Format2,
     /// Those of release 0.3.0, faults included.
     Format4,
-    /// They accept every view that those of format 4 do, and give it the same types.
+    /// Those of release 0.4.0. They accept every view that those of format 4 do, and give it the same types.
+    Format5,
+    /// They differ from those only in what a view costs.
     Current,
 }
 
@@ -33,7 +35,7 @@ impl Rules {
     pub fn of(cohort: &Cohort) -> Result<Self> {
         match cohort.layout {
             1 => Ok(Self::Format1),
-            2..=Cohort::LAYOUT => Ok(Self::latest(cohort.is_before_format_5())),
+            2..=Cohort::LAYOUT => Ok(Self::latest_of(cohort)),
             layout => Err(Code::NOT_SUPPORTED.error(format!(
                 "its state has layout {layout}, and this release reads layouts 1 to {}",
                 Cohort::LAYOUT
@@ -43,17 +45,29 @@ impl Rules {
 
     /// Those of a cohort that starts now.
     pub fn in_force() -> Self {
-        Self::latest(release::in_force() < 5)
+        Self::of_format(release::in_force())
     }
 
     /// Those that say what a view's state rests on, or would if it had some.
     pub fn of_view(catalog: &Catalog, view: &Relation) -> Self {
-        let of_home = |home| Self::latest(catalog.cohorts[&home].is_before_format_5());
+        let of_home = |home| Self::latest_of(&catalog.cohorts[&home]);
         catalog.home(view.id).map_or_else(Self::in_force, of_home)
     }
 
-    fn latest(is_before_5: bool) -> Self {
-        if is_before_5 { Self::Format4 } else { Self::Current }
+    fn latest_of(cohort: &Cohort) -> Self {
+        if cohort.is_before_format_5() { Self::Format4 } else { Self::of_format(cohort.planned_in) }
+    }
+
+    fn of_format(version: u8) -> Self {
+        match version {
+            ..5 => Self::Format4,
+            5 => Self::Format5,
+            _ => Self::Current,
+        }
+    }
+
+    pub fn before_6(self) -> bool {
+        self <= Self::Format5
     }
 
     pub fn before_5(self) -> bool {
@@ -64,7 +78,7 @@ impl Rules {
         match self {
             Self::Format1 => tidemark_sql::plan_view_of_format_1,
             Self::Format2 | Self::Format4 => tidemark_sql::plan_view_of_format_4,
-            Self::Current => tidemark_sql::plan_view,
+            Self::Format5 | Self::Current => tidemark_sql::plan_view,
         }
     }
 

@@ -4,6 +4,7 @@
 //! An owner keeps this for as long as its part of the dimension stays the same.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 use tidemark_base::{ArrangementId, Result};
 
 use super::Rollups;
-use super::blend::{Kinds, Pair};
+use super::blend::Kinds;
 use crate::row::grouper::Grouper;
 use crate::row::mail::TaskId;
 use crate::{Arrangement, codec, take_rows};
@@ -41,27 +42,26 @@ impl Partners {
         self.starts.len() * KEY_BYTES + self.kinds.iter().map(Kinds::size_bytes).sum::<usize>()
     }
 
-    /// Pairs each `(state, fact)` with the rows of its fact's join key, which is in `keys`.
-    pub(super) fn pairs(
+    /// Numbers the join `keys` of so many facts.
+    pub(super) fn meet(
         &mut self,
         (rollups, dimension): (&Rollups, &Arrangement),
         keys: &[ArrayRef],
-        facts: (usize, &[(u32, u32)]),
-    ) -> Result<Vec<Pair>> {
-        let (mut next, numbers) = (self.keys.len() as u32, self.keys.assign(keys, facts.0));
+        facts: usize,
+    ) -> Result<Vec<u32>> {
+        let (mut next, numbers) = (self.keys.len() as u32, self.keys.assign(keys, facts));
         // Keys are numbered as they come.
         let is_new = |&fact: &u32| (numbers[fact as usize] == next).then(|| next += 1).is_some();
         let new: Vec<u32> = (0..numbers.len() as u32).filter(is_new).collect();
         if !new.is_empty() {
             self.learn(rollups, dimension, &take_rows(keys, &new), new.len())?;
         }
-        let mut pairs = Vec::with_capacity(facts.1.len());
-        for &(state, fact) in facts.1 {
-            let key = numbers[fact as usize] as usize;
-            let partners = self.starts[key]..self.starts[key + 1];
-            pairs.extend(partners.map(|partner| Pair { fact, state, partner }));
-        }
-        Ok(pairs)
+        Ok(numbers)
+    }
+
+    /// The rows of the key with this number.
+    pub(super) fn rows_of(&self, key: u32) -> Range<u32> {
+        self.starts[key as usize]..self.starts[key as usize + 1]
     }
 
     /// Reads the rows of the next keys.

@@ -41,6 +41,8 @@ use crate::{Batch, ByteRows, Context, Multiset, Need, Rollup, codec, position_of
 
 /// Stored facts are joined this many pairs at a time.
 const JOINED_PAIRS: usize = 4096;
+/// New ones are joined this many at a time.
+const PROBED_PAIRS: usize = 32 << 10;
 /// An owner remembers no more than this of one dimension.
 const MAX_PARTNERS_BYTES: usize = 16 << 20;
 
@@ -223,8 +225,9 @@ impl Rollups {
             let known = context.partners.lock().remove(&task).filter(|_| !arrangement.is_edited());
             let new = || Partners::new(&self.facts.1.key_types[..width], self.blends.len());
             let mut partners = known.map_or_else(new, |known| known.1);
-            let pairs = partners.pairs((self, &arrangement), &keys[..width], (facts, targets))?;
-            emit(Dimension::Known(&partners), pairs);
+            let numbers = partners.meet((self, &arrangement), &keys[..width], facts)?;
+            let rows_of = |fact: u32| partners.rows_of(numbers[fact as usize]);
+            pair_up(targets, rows_of, |pairs| emit(Dimension::Known(&partners), pairs));
             if partners.size_bytes() <= MAX_PARTNERS_BYTES {
                 context.partners.lock().insert(task, (self.dimension.0, partners));
             }
@@ -237,18 +240,13 @@ impl Rollups {
         for (dimension, range) in as_met(stored, &wanted, untaken)? {
             let (rows, join_keys) = self.joinable(&dimension);
             let partners = rows.into_iter().into_group_map_by(|&row| join_keys.get(row as usize));
-            let mut pairs = Vec::new();
-            for &(state, fact) in targets {
+            let rows_of = |fact: u32| {
                 let key = whole.get(fact as usize);
                 let partners = partners.get(own.get(fact as usize));
                 let partners = partners.filter(|_| *key >= *range.start && range.reaches(key));
-                pairs.extend(partners.into_iter().flatten().map(|&partner| Pair {
-                    fact,
-                    state,
-                    partner,
-                }));
-            }
-            emit(Dimension::Rows(dimension), pairs);
+                partners.into_iter().flatten().copied()
+            };
+            pair_up(targets, rows_of, |pairs| emit(Dimension::Rows(dimension.clone()), pairs));
         }
         Ok(())
     }
@@ -305,6 +303,26 @@ impl Rollups {
         }
         Ok(())
     }
+}
+
+/// Pairs each `(state, fact)` with its fact's rows of the dimension. A key may have any number of
+/// those, so `emit` gets a bounded number of pairs at a time.
+fn pair_up<R: Iterator<Item = u32>>(
+    targets: &[(u32, u32)],
+    rows_of: impl Fn(u32) -> R,
+    mut emit: impl FnMut(Vec<Pair>),
+) {
+    let room = || Vec::with_capacity(targets.len().min(PROBED_PAIRS));
+    let mut pairs = room();
+    for &(state, fact) in targets {
+        for partner in rows_of(fact) {
+            if pairs.len() == PROBED_PAIRS {
+                emit(std::mem::replace(&mut pairs, room()));
+            }
+            pairs.push(Pair { fact, state, partner });
+        }
+    }
+    emit(pairs);
 }
 
 impl Member {
