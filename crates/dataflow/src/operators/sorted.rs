@@ -56,6 +56,13 @@ impl Revision {
         self.before[row] != self.after[row]
     }
 
+    /// Whether some rows are ones that stay as they were, and after them new ones.
+    pub fn is_append(&self, rows: &Range<usize>) -> bool {
+        let old = rows.clone().take_while(|&row| !self.is_changed(row)).count();
+        (1..rows.len()).contains(&old)
+            && (rows.start + old..rows.end).all(|row| self.before[row] == 0 && self.after[row] > 0)
+    }
+
     /// Stores the new weights of some of its rows.
     pub fn save(&self, rows: Range<usize>, edits: &mut Edits) {
         for row in rows.filter(|&row| self.is_changed(row)) {
@@ -283,9 +290,31 @@ impl Sorted {
 
     /// The part of an entry key that has its group and its order.
     pub fn tie_of<'k>(&self, key: &'k [u8]) -> Result<&'k [u8]> {
-        let (types, mut rest) = (self.keys.iter().map(|&it| self.types[it].clone()), [key]);
-        codec::decode_ordered(&types.collect_vec(), &self.options, &mut rest)?;
-        Ok(&key[..key.len() - rest[0].len()])
+        Ok(self.starts_of(vec![key], self.keys.len())?[0])
+    }
+
+    /// The same for many.
+    pub fn ties_of<'k>(&self, keys: &'k ByteRows) -> Result<Vec<&'k [u8]>> {
+        self.starts_of(keys.slices(), self.keys.len())
+    }
+
+    /// Each group among ascending entry keys, and where its keys are.
+    pub fn groups_in<'k>(&self, keys: &'k ByteRows) -> Result<Vec<(&'k [u8], Range<usize>)>> {
+        let (groups, mut end) = (self.starts_of(keys.slices(), self.group.len())?, 0);
+        let span = |same: &[&'k [u8]]| {
+            end += same.len();
+            (same[0], end - same.len()..end)
+        };
+        Ok(groups.chunk_by(|a, b| codec::same(a, b)).map(span).collect())
+    }
+
+    /// Cuts entry keys after so many columns.
+    fn starts_of<'k>(&self, mut keys: Vec<&'k [u8]>, columns: usize) -> Result<Vec<&'k [u8]>> {
+        let (types, mut rests) =
+            (self.keys[..columns].iter().map(|&it| self.types[it].clone()), keys.clone());
+        codec::decode_ordered(&types.collect_vec(), &self.options, &mut rests)?;
+        keys.iter_mut().zip(rests).for_each(|(key, rest)| *key = &key[..key.len() - rest.len()]);
+        Ok(keys)
     }
 
     fn decode(&self, entries: &Entries) -> Result<Batch> {
@@ -295,7 +324,7 @@ impl Sorted {
         Ok(Batch::new(columns, weights))
     }
 
-    fn decode_columns(&self, rows: &mut [&[u8]]) -> Result<Vec<ArrayRef>> {
+    pub fn decode_columns(&self, rows: &mut [&[u8]]) -> Result<Vec<ArrayRef>> {
         let types = |columns: &[usize]| -> Vec<DataType> {
             columns.iter().map(|&column| self.types[column].clone()).collect()
         };

@@ -59,7 +59,7 @@ impl Block {
         });
     }
 
-    fn decode(partition: &[u8], key: &[u8], mut value: &[u8]) -> Result<Self> {
+    pub fn decode(partition: &[u8], key: &[u8], mut value: &[u8]) -> Result<Self> {
         let end = key[partition.len()..].strip_prefix(&[0]).map(<[u8]>::to_vec);
         let start = codec::take_bytes(&mut value)?.to_vec();
         let (carried, totals) = (take_states(&mut value)?, take_states(&mut value)?);

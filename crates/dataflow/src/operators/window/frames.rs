@@ -64,6 +64,11 @@ impl Frames {
         }
     }
 
+    /// Whether a [check](Self::check) of a few rows can fail.
+    pub fn limits_text(&self) -> bool {
+        !self.texts.is_empty()
+    }
+
     pub fn tally_default(&self, rows: usize) -> Computed<()> {
         self.default.iter().try_for_each(|(value, most)| Run::default().add(value, rows.min(*most)))
     }

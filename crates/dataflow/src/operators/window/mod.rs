@@ -6,10 +6,11 @@
 //! | calls | a change costs | see |
 //! |---|---|---|
 //! | Those that can be computed [in pieces](piecewise) | the blocks whose results change | [`sweep`] |
+//! | The same, for appended rows that change no earlier result | those rows | [`tails`] |
 //! | Percentiles | the changed rows | [`percentiles`] |
 //! | Any other | its window partition | [`whole`] |
 //!
-//! The first two also compute a small partition whole, and store no more for it. So the input alone
+//! All but the last also compute a small partition whole, and store no more for it. So the input alone
 //! is always a valid state, and a large partition gets the rest with its next change.
 
 mod blocks;
@@ -19,6 +20,7 @@ mod piecewise;
 mod results;
 mod stretch;
 mod sweep;
+mod tails;
 mod whole;
 
 use std::sync::Arc;
@@ -142,7 +144,9 @@ impl Operator for Windower {
     }
 
     fn placements(&self) -> Vec<Placement<'_>> {
-        (0..3).map(|_| Placement::by_columns(self.rows.types(), &self.partition)).collect()
+        (0..=tails::TAILS)
+            .map(|_| Placement::by_columns(self.rows.types(), &self.partition))
+            .collect()
     }
 
     fn indivisible_by(&self, _: usize) -> Option<Vec<usize>> {

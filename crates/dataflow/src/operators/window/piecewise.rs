@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::array::{
     ArrayRef, AsArray, BinaryArray, Float64Array, Int64Array, RecordBatch, new_null_array,
 };
-use arrow::compute::{SortOptions, cast, filter, interleave, partition};
+use arrow::compute::{SortOptions, cast, concat, filter, interleave, partition};
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::WindowFunction;
@@ -91,6 +91,15 @@ pub(super) struct Ordered {
     peers: Vec<Range<usize>>,
 }
 
+/// The rows of one partition that are to be computed.
+struct Part<'a> {
+    rows: Range<usize>,
+    partition: Range<usize>,
+    /// Those of a [`Setting`], unless it is all of the partition.
+    carried: Option<&'a States>,
+    totals: Option<&'a States>,
+}
+
 struct Operands {
     args: Vec<ArrayRef>,
     filter: Option<ArrayRef>,
@@ -124,6 +133,24 @@ impl Piecewise {
 
     pub fn has_totals(&self) -> bool {
         self.calls.iter().any(Call::has_total)
+    }
+
+    /// Whether a row after all others changes no result, and fails only by its own.
+    pub fn can_append(&self) -> bool {
+        !self.looks_ahead
+            && !self.has_totals()
+            && !self.calls.iter().any(|it| it.limits.limits_text())
+    }
+
+    /// The last of a partition's rows, and all that a later one could reach.
+    pub fn reach_of_next(&self, rows: &Ordered, own: &Range<usize>) -> Range<usize> {
+        let start = |(call, operands): (&Call, &Operands)| match call.kind {
+            Kind::Shift(by, _) => own.end.saturating_add_signed(by as isize),
+            _ if call.looks().0 => operands.frames[own.end - 1].start,
+            _ => own.end,
+        };
+        let starts = self.calls.iter().zip(&rows.operands).map(start);
+        starts.fold(own.end - 1, usize::min).max(own.start)..own.end
     }
 
     /// The totals of a partition, given what its last row carries over.
@@ -216,7 +243,7 @@ impl Piecewise {
         piece: &Range<usize>,
         setting: Option<&Setting>,
     ) -> Computed<Vec<ArrayRef>> {
-        let evaluate = |(at, call): (usize, &Call)| {
+        for call in &self.calls {
             let check =
                 |own: Range<usize>| call.limits.check(&rows.rows.slice(own.start, own.len()));
             // Only the limit on text grows with the rows, so that several could pass where one fails.
@@ -225,8 +252,35 @@ impl Piecewise {
                 false => check(piece.clone()),
             }
             .map_err(external)?;
-            let states = setting.map(|it| [&it.carried, &it.totals].map(|it| state(it, at)));
-            Ok(cast(&call.evaluate((rows, &rows.operands[at]), piece, states)?, &call.returns)?)
+        }
+        let (carried, totals) = (setting.map(|it| &it.carried), setting.map(|it| &it.totals));
+        let part = |(rows, all): (_, &Range<usize>)| Part {
+            rows,
+            partition: all.clone(),
+            carried,
+            totals,
+        };
+        self.evaluate_parts(rows, &rows.cut(piece).zip(&rows.partitions).map(part).collect_vec())
+    }
+
+    /// The results of some last rows of each partition, given what is carried over to those.
+    pub fn evaluate_ends<'a>(
+        &self,
+        rows: &Ordered,
+        ends: impl Iterator<Item = (Range<usize>, &'a States)>,
+    ) -> Computed<Vec<ArrayRef>> {
+        let part = |((rows, carried), all): (_, &Range<usize>)| Part {
+            rows,
+            partition: all.clone(),
+            carried: Some(carried),
+            totals: None,
+        };
+        self.evaluate_parts(rows, &ends.zip(&rows.partitions).map(part).collect_vec())
+    }
+
+    fn evaluate_parts(&self, rows: &Ordered, parts: &[Part]) -> Computed<Vec<ArrayRef>> {
+        let evaluate = |(at, call): (usize, &Call)| {
+            Ok(cast(&call.evaluate((rows, at), parts)?, &call.returns)?)
         };
         self.calls.iter().enumerate().map(evaluate).collect()
     }
@@ -268,9 +322,24 @@ impl Ordered {
         self.partitions.iter().map(|it| it.start.max(piece.start)..it.end.min(piece.end))
     }
 
+    /// The rows of the partition that has this one.
+    pub fn partition_of(&self, row: usize) -> Range<usize> {
+        self.partitions[self.partitions.partition_point(|it| it.end <= row)].clone()
+    }
+
     fn peers_of(&self, piece: &Range<usize>) -> &[Range<usize>] {
         let at = |row: usize| self.peers.partition_point(|peers| peers.start < row);
         &self.peers[at(piece.start)..at(piece.end)]
+    }
+}
+
+impl Part<'_> {
+    fn carried(&self, call: usize) -> &[u8] {
+        self.carried.map_or(&[], |it| state(it, call))
+    }
+
+    fn total(&self, call: usize) -> Option<&[u8]> {
+        self.totals.map(|it| state(it, call))
     }
 }
 
@@ -363,37 +432,41 @@ impl Call {
         }
     }
 
-    fn evaluate(
-        &self,
-        (rows, operands): (&Ordered, &Operands),
-        piece: &Range<usize>,
-        states: Option<[&[u8]; 2]>,
-    ) -> Computed<ArrayRef> {
+    /// It is the call `at` this place among all.
+    fn evaluate(&self, (rows, at): (&Ordered, usize), parts: &[Part]) -> Computed<ArrayRef> {
+        let operands = &rows.operands[at];
         // `pick` is given a row and its partition.
         let picked = |default: &ScalarValue,
                       pick: &dyn Fn(usize, &Range<usize>) -> Option<usize>| {
-            let parts = rows.cut(piece).zip(&rows.partitions);
-            let picks = parts.flat_map(|(part, all)| part.map(|row| pick(row, all))).collect_vec();
+            let picks =
+                parts.iter().flat_map(|it| it.rows.clone().map(|row| pick(row, &it.partition)));
+            let picks = picks.collect_vec();
             Run::default().add_picks(&operands.args[0], picks.iter().copied(), default)?;
             let picks = picks.into_iter().map(|row| row.map_or((1, 0), |row| (0, row)));
             Ok(interleave(&[&operands.args[0], &default.to_array()?], &picks.collect_vec())?)
         };
         let null = || ScalarValue::try_new_null(operands.args[0].data_type());
-        let for_all = |value: ScalarValue| {
-            Run::default().add(&value, piece.len())?;
-            value.to_array_of_size(piece.len())
+        let for_all = |value_of: &dyn Fn(&Part) -> Computed<ScalarValue>| {
+            let repeated = |part: &Part| {
+                let value = value_of(part)?;
+                Run::default().add(&value, part.rows.len())?;
+                value.to_array_of_size(part.rows.len())
+            };
+            let all: Vec<_> = parts.iter().map(repeated).try_collect()?;
+            Ok(concat(&all.iter().map(|it| &**it).collect_vec())?)
         };
-        let repeated = |bytes: &[u8]| {
+        let value = |bytes: &[u8]| {
             let value = decoded(operands.args[0].data_type(), bytes.get(1..).unwrap_or_default())?;
-            for_all(ScalarValue::try_from_array(&value, 0)?)
+            ScalarValue::try_from_array(&value, 0)
         };
-        let each = |add: &dyn Fn(Range<usize>, &mut Values) -> Computed<()>| {
-            let mut values = Values(Vec::with_capacity(piece.len()), Run::default());
-            rows.cut(piece).try_for_each(|part| add(part, &mut values))?;
+        let each = |add: &dyn Fn(&Part, &mut Values) -> Computed<()>| {
+            let count = parts.iter().map(|it| it.rows.len()).sum();
+            let mut values = Values(Vec::with_capacity(count), Run::default());
+            parts.iter().try_for_each(|part| add(part, &mut values))?;
             ScalarValue::iter_to_array(values.0)
         };
-        let (carried, total) = (states.map_or(&[][..], |it| it[0]), states.map(|it| it[1]));
-        match (&self.kind, total) {
+        let are_whole = parts.iter().all(|it| it.carried.is_none());
+        match (&self.kind, are_whole) {
             (Kind::Shift(by, default), _) => picked(default, &|row, all| {
                 row.checked_add_signed(*by as isize).filter(|it| all.contains(it))
             }),
@@ -404,41 +477,37 @@ impl Call {
                     None => frame.next_back(),
                 }
             }),
-            (Kind::First, None) => picked(&null()?, &|_, all| Some(all.start)),
-            (Kind::First, Some(_)) => repeated(&self.carry((rows, operands), piece, carried)?),
-            (Kind::Last, None) => picked(&null()?, &|_, all| Some(all.end - 1)),
-            (Kind::Last, Some(total)) => repeated(total),
-            (Kind::Total(aggregate), None) => each(&|part, values| {
+            (Kind::First, true) => picked(&null()?, &|_, all| Some(all.start)),
+            (Kind::First, false) => {
+                for_all(&|it| value(&self.carry((rows, operands), &it.rows, it.carried(at))?))
+            }
+            (Kind::Last, true) => picked(&null()?, &|_, all| Some(all.end - 1)),
+            (Kind::Last, false) => for_all(&|it| value(it.total(at).unwrap_or_default())),
+            (Kind::Total(aggregate), true) => each(&|part, values| {
                 let mut accumulator = aggregate.create_accumulator()?;
-                accumulator.update_batch(&operands.of(part.clone())?)?;
-                values.push(accumulator.evaluate()?, part.len())
+                accumulator.update_batch(&operands.of(part.rows.clone())?)?;
+                values.push(accumulator.evaluate()?, part.rows.len())
             }),
-            (Kind::Total(aggregate), Some(total)) => {
-                for_all(resumed(aggregate, total)?.evaluate()?)
+            (Kind::Total(aggregate), false) => {
+                for_all(&|it| resumed(aggregate, it.total(at).unwrap_or_default())?.evaluate())
             }
-            (Kind::Running(aggregate), _) => {
-                each(&|part, values| running(resumed(aggregate, carried)?, operands, part, values))
-            }
+            (Kind::Running(aggregate), _) => each(&|it, values| {
+                running(resumed(aggregate, it.carried(at))?, operands, it.rows.clone(), values)
+            }),
             (Kind::Sliding(aggregate), _) => {
-                each(&|part, values| sliding(aggregate, operands, part, values))
+                each(&|it, values| sliding(aggregate, operands, it.rows.clone(), values))
             }
-            _ => Ok(self.numbers(rows, piece, count(carried)?, total.map(count).transpose()?)),
+            _ => self.numbers((rows, at), parts),
         }
     }
 
-    /// The results of a ranking function, given its count before the piece and, unless the piece has
-    /// them all, the partition's rows.
-    fn numbers(
-        &self,
-        rows: &Ordered,
-        piece: &Range<usize>,
-        earlier: i64,
-        all: Option<i64>,
-    ) -> ArrayRef {
+    /// The results of a ranking function. It carries a count, and its total is the partition's rows.
+    fn numbers(&self, (rows, at): (&Ordered, usize), parts: &[Part]) -> Computed<ArrayRef> {
         // A share is the first over the second.
-        let mut numbers = Vec::with_capacity(piece.len());
-        for part in rows.cut(piece) {
-            let all = all.unwrap_or(part.len() as i64);
+        let mut numbers = Vec::with_capacity(parts.iter().map(|it| it.rows.len()).sum());
+        for own in parts {
+            let (part, earlier) = (own.rows.clone(), count(own.carried(at))?);
+            let all = own.total(at).map_or(Ok(part.len() as i64), count)?;
             let place = |row: usize| earlier + (row - part.start) as i64;
             let peers = rows.peers_of(&part).iter().zip(1..);
             let peers = peers.flat_map(|each| std::iter::repeat_n(each, each.0.len()));
@@ -462,12 +531,12 @@ impl Call {
             }
         }
         let numbers = numbers.into_iter();
-        match self.kind {
+        Ok(match self.kind {
             Kind::PercentRank | Kind::CumeDist => Arc::new(Float64Array::from_iter_values(
                 numbers.map(|(part, of)| part as f64 / of.max(1) as f64),
             )),
             _ => Arc::new(Int64Array::from_iter_values(numbers.map(|it| it.0))),
-        }
+        })
     }
 }
 

@@ -55,12 +55,20 @@ pub(super) struct Results {
     rows: Vec<u32>,
     pieces: Vec<Vec<ArrayRef>>,
     pub text_bytes: usize,
+    /// How often an error has been raised.
+    pub failures: usize,
 }
 
 impl Results {
     /// For the rows before a change, and for those after it.
     pub fn pair() -> [Self; 2] {
-        [-1, 1].map(|sign| Self { sign, rows: Vec::new(), pieces: Vec::new(), text_bytes: 0 })
+        [-1, 1].map(|sign| Self {
+            sign,
+            rows: Vec::new(),
+            pieces: Vec::new(),
+            text_bytes: 0,
+            failures: 0,
+        })
     }
 
     /// Adds what `compute` gives for these rows, or for the first of them, and says whether it has.
@@ -72,6 +80,7 @@ impl Results {
         compute: impl FnOnce() -> Computed<Vec<ArrayRef>>,
     ) -> bool {
         let added = self.try_add(context.meter, places, compute);
+        self.failures += usize::from(added.is_err());
         added.map_err(|error| context.raise(error, self.sign)).unwrap_or(false)
     }
 
@@ -123,6 +132,12 @@ impl Results {
             let columns = [take_rows(&revision.columns, &rows), take_rows(&values[it], picks)];
             Batch::new(columns.concat(), vec![side.sign; picks.len()])
         }))
+    }
+
+    /// All of its rows, which are among these `columns`.
+    pub fn into_rows(self, window: &Windower, columns: &[ArrayRef]) -> Result<Batch> {
+        let columns = [take_rows(columns, &self.rows), self.values(window)?].concat();
+        Ok(Batch::new(columns, vec![self.sign; self.rows.len()]))
     }
 
     fn values(&self, window: &Windower) -> Result<Vec<ArrayRef>> {

@@ -14,18 +14,19 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tidemark_base::Result;
+use tidemark_base::{Result, release};
 use tidemark_state::{KeyRange, Next};
 
 use super::blocks::{Block, key_of, put_states, rows_of, take_states};
 use super::piecewise::{Piecewise, Setting, States};
 use super::results::{Copies, Results};
 use super::stretch::{Side, Stretch};
+use super::tails::TAILS;
 use super::{ROWS, Windower, bytes_of};
-use crate::operators::sorted::{Changes, Revision, span_of, spans_of};
+use crate::operators::sorted::{Changes, Revision, span_of};
 use crate::{Batch, Context, Edits, codec};
 
-const BLOCKS: u8 = 1;
+pub(super) const BLOCKS: u8 = 1;
 /// `a block's key -> the length of its partition's`, if the next block may have a wrong setting. For
 /// the first block it is `partition | 0 -> that length | the totals that it should have`.
 const MARKS: u8 = 2;
@@ -44,17 +45,19 @@ struct Mark {
     totals: Option<States>,
 }
 
-struct Sweep<'a, 'b> {
-    window: &'a Windower,
-    calls: &'a Piecewise,
-    context: &'a mut Context<'b>,
-    block_rows: usize,
+pub(super) struct Sweep<'a, 'b> {
+    pub window: &'a Windower,
+    pub calls: &'a Piecewise,
+    pub context: &'a mut Context<'b>,
+    pub block_rows: usize,
+    pub has_tails: bool,
     /// How many blocks on each side of those to compute are read for their neighbours. It doubles
     /// until that is enough.
     margin: usize,
     /// Edits that are not written yet.
-    rows: Edits,
-    blocks: Edits,
+    pub rows: Edits,
+    pub blocks: Edits,
+    pub tails: Edits,
     marks: BTreeMap<Vec<u8>, Mark>,
     output: Vec<Batch>,
     output_bytes: usize,
@@ -76,15 +79,19 @@ pub(super) fn run(
     let (is_applied, meter) = (context.bookmark.take().is_some(), context.meter);
     let block_rows = meter.allowance().limits.window_block_rows;
     let margin = usize::from(calls.looks_back || calls.looks_ahead);
-    let (rows, blocks, marks, output, output_bytes) = Default::default();
+    // The release before would leave a tail as it is, whatever became of its partition.
+    let has_tails = calls.can_append() && window.constant_bytes == 0 && release::in_force() >= 6;
+    let (rows, blocks, tails, marks, output, output_bytes) = Default::default();
     let mut sweep = Sweep {
         window,
         calls,
         context,
         block_rows,
+        has_tails,
         margin,
         rows,
         blocks,
+        tails,
         marks,
         output,
         output_bytes,
@@ -105,9 +112,11 @@ pub(super) fn run(
 impl Sweep<'_, '_> {
     fn apply(&mut self, input: &Batch) -> Result<()> {
         let (meter, changes) = (self.context.meter, self.window.rows.changes(input));
-        let mut partitions = self.window.rows.groups_of(input);
-        let mut changes_of = spans_of(&changes.keys);
-        partitions.retain(|partition| !changes_of(partition).is_empty());
+        let mut partitions = self.window.rows.groups_in(&changes.keys)?;
+        if self.has_tails {
+            partitions = self.append(&changes, partitions)?;
+        }
+        let partitions = Vec::from_iter(partitions.into_iter().map(|it| KeyRange::prefix(it.0)));
         let lasts: Vec<_> = partitions.iter().map(|it| key_of(&it.start, None)).collect();
         let mut is_listed = vec![false; lasts.len()];
         let lasts: Vec<_> = lasts.iter().map(Vec::as_slice).collect();
@@ -142,6 +151,7 @@ impl Sweep<'_, '_> {
     fn write(&mut self) {
         self.context.arrangement(ROWS).write(std::mem::take(&mut self.rows));
         self.context.arrangement(BLOCKS).write(std::mem::take(&mut self.blocks));
+        self.context.arrangement(TAILS).write(std::mem::take(&mut self.tails));
     }
 
     fn read(&mut self, ranges: &[KeyRange], changes: Option<&Changes>) -> Result<Option<Revision>> {
@@ -151,9 +161,13 @@ impl Sweep<'_, '_> {
 
     fn pass_on(&mut self, revision: &Revision, results: [Results; 2]) -> Result<()> {
         let changes = Results::difference(self.window, revision, results)?;
-        self.output_bytes += changes.iter().map(bytes_of).sum::<usize>();
-        self.output.extend(changes.into_iter().filter(|it| !it.is_empty()));
+        changes.into_iter().for_each(|rows| self.emit(rows));
         Ok(())
+    }
+
+    pub fn emit(&mut self, rows: Batch) {
+        self.output_bytes += bytes_of(&rows);
+        self.output.extend(Some(rows).filter(|it| !it.is_empty()));
     }
 
     fn compute(
@@ -208,7 +222,17 @@ impl Sweep<'_, '_> {
             self.compute_whole(&mut results[0], &copies[0], own)?;
             if small > 0 {
                 revision.save(own[0].start..own[small - 1].end, &mut self.rows);
+                let failures = results[1].failures;
                 self.compute_whole(&mut results[1], &copies[1], own)?;
+                if self.has_tails
+                    && results[1].failures == failures
+                    && own.iter().any(|entries| revision.is_append(entries))
+                {
+                    let new = Side::of_partitions(self.calls, &copies[1], own)?;
+                    for (partition, entries) in partitions[first..].iter().zip(own) {
+                        self.start_tail(&partition.start, (&revision, &new), entries, &Vec::new())?;
+                    }
+                }
             } else {
                 let new = Side::new(self.calls, &copies[1], &own[0])?;
                 let rows = (&revision, &new, own[0].clone());
@@ -271,7 +295,12 @@ impl Sweep<'_, '_> {
         let last = &blocks[targets.end - 1];
         let joined = Block { end: last.end.clone(), ..blocks[targets.start].clone() };
         let rows = (&revision, &sides[1], stretch.entries(&targets));
+        let carried = joined.setting.carried.clone();
         let handed_on = self.rewrite(partition, joined, rows, &mut results[1])?;
+        if last.end.is_none() && results[1].failures == 0 {
+            let entries = stretch.entries(&targets);
+            self.start_tail(partition, (&revision, &sides[1]), &entries, &carried)?;
+        }
         match blocks.get(targets.end).or(beyond.as_ref()) {
             Some(next) if next.setting != handed_on => {
                 self.mark(partition, last.key(partition), None)
@@ -515,6 +544,9 @@ impl Sweep<'_, '_> {
             let block = passed.last.insert(Block { setting, ..block.clone() });
             if is_new {
                 block.save(partition, &mut self.blocks);
+            }
+            if is_new && self.has_tails && block.end.is_none() {
+                self.tails.delete(partition);
             }
             // A stride's results may be far wider than those of the one before.
             let text_bytes = results[0].text_bytes + results[1].text_bytes;
