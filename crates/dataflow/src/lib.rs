@@ -45,6 +45,7 @@ pub use row::expiry::Expiry;
 pub use row::limits::{DeferralPolicy, Limits, Witness};
 pub use row::scalar::{Evaluated, Scalar, col, columns_of, position_of, schema_of};
 pub use runtime::correct;
+pub use runtime::costs::{Cost, Costs, OperatorCost, OperatorStep};
 pub use runtime::deferral::Resident;
 pub use runtime::diff::{Diff, Side};
 pub use runtime::owner::{Outcome, Owner, Threads};

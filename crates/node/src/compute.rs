@@ -91,6 +91,7 @@ impl Dataflow {
         let (crashes, read_whole) =
             (self.crashes.clone(), self.whole_reads.frequent(Instant::now()));
         self.residents.keep_only(job.previous.attempt);
+        let costs = self.residents.costs.clone();
         let limits = Limits {
             longest_step: job.view_time_limit * MAX_SLOW_EPOCHS,
             slice_share: job.backlog_share,
@@ -135,6 +136,7 @@ impl Dataflow {
                 lacks_room: job.lacks_room,
                 leaps: [last_now.since(before), job.open.now().since(now)],
                 split: job.split,
+                costs,
             };
             let step =
                 Step::new(plan, previous, job.open.epoch, now, before, job.partitions(), duties);

@@ -4,6 +4,7 @@ mod chunk;
 mod mirror;
 mod slots;
 
+use std::cell::Cell;
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -23,6 +24,19 @@ pub(crate) use self::slots::{Changed, Found, Mirror, Update};
 use crate::row::byte_rows::ByteRows;
 use crate::row::order::Order;
 use crate::row::{codec, unmetered};
+
+thread_local! {
+    static LOOKUPS: Cell<u64> = const { Cell::new(0) };
+}
+
+/// How many keys and ranges this thread has looked up.
+pub(crate) fn lookups() -> u64 {
+    LOOKUPS.get()
+}
+
+fn note_lookups(count: usize) {
+    LOOKUPS.set(LOOKUPS.get() + count as u64);
+}
 
 /// Puts and deletes, in any order. The last one for a key wins.
 #[derive(Clone, Debug, Default)]
@@ -418,6 +432,7 @@ impl Arrangement<'_> {
     /// Looks up ascending `keys`, and calls `found` with the index and value of each one that is
     /// present, in no particular order.
     pub fn get_many(&self, keys: &[&[u8]], mut found: impl FnMut(usize, &[u8])) -> Result<()> {
+        note_lookups(keys.len());
         let Some(written) = &self.written else {
             return self.state.get_many(self.id, keys, &mut found);
         };
@@ -454,6 +469,7 @@ impl Arrangement<'_> {
 
     /// Scans what was there before this epoch.
     pub fn scan_committed(&self, ranges: &[KeyRange], visit: &mut Visit) -> Result<()> {
+        note_lookups(ranges.len());
         self.state.scan(self.id, ranges, visit)
     }
 
@@ -463,6 +479,7 @@ impl Arrangement<'_> {
         ranges: &[KeyRange],
         mut visit: impl FnMut(usize, &[u8], &[u8]) -> Next,
     ) -> Result<()> {
+        note_lookups(ranges.len());
         let Some(written) = &self.written else {
             return self.state.scan(self.id, ranges, &mut visit);
         };
@@ -482,6 +499,7 @@ impl Arrangement<'_> {
         search: Search,
         visit: &mut Visit,
     ) -> Result<()> {
+        note_lookups(ranges.len());
         let stored = |visit: &mut Visit| self.state.search(self.id, ranges, search, visit);
         match &self.written {
             Some(written) => written.edits().scan_over(stored, ranges, visit),

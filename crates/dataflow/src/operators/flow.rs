@@ -43,6 +43,15 @@ impl Flow {
         }
     }
 
+    /// Its rows, or its groups.
+    pub fn count(&self) -> u64 {
+        (match self {
+            Self::Rows(rows) => rows.len(),
+            Self::Groups(groups) => groups.keys.len(),
+            Self::Gathered(gathering) => gathering.group_count(),
+        }) as u64
+    }
+
     pub fn rows(&self) -> &Batch {
         let Self::Rows(rows) = self else { unreachable!("the plan gives this task rows") };
         rows

@@ -27,6 +27,10 @@ pub fn rows_of_table(table: RelationId) -> ArrangementId {
     ArrangementId(TABLE_BIT | (u64::from(table.0) * VERTEX_ARRANGEMENTS))
 }
 
+pub(crate) fn table_of(rows: ArrangementId) -> RelationId {
+    RelationId(((rows.0 & !TABLE_BIT) / VERTEX_ARRANGEMENTS) as u32)
+}
+
 /// Where a cohort's errors are stored.
 pub(crate) fn errors_of(cohort: CohortId) -> ArrangementId {
     ArrangementId(u64::from(cohort.0) << 32)

@@ -80,6 +80,7 @@ impl Plan {
             cohort: Some(cohort),
             state: errors_of(cohort),
             site: None,
+            vertex: None,
         }
     }
 }

@@ -88,6 +88,8 @@ pub(crate) struct Lowering<'a> {
     compiled: Arc<Compiled>,
     /// The live vertices that have yet to be lowered.
     pending: BTreeSet<VertexId>,
+    /// The vertex that is being lowered.
+    at_hand: Option<VertexId>,
     lifetimes: BTreeMap<VertexId, Lifetime>,
     /// The task whose flow is each vertex's changes.
     tasks: BTreeMap<VertexId, TaskId>,
@@ -144,6 +146,7 @@ impl<'a> Lowering<'a> {
         Self {
             plan: Plan::default(),
             pending: (0..is_live.len()).filter(|id| is_live[*id]).map(VertexId).collect(),
+            at_hand: None,
             lifetimes: lifetimes(graph, &views),
             views,
             graph,
@@ -176,6 +179,7 @@ impl<'a> Lowering<'a> {
                 continue;
             }
             self.pending.remove(&id);
+            self.at_hand = Some(id);
             if !self.tasks.contains_key(&id) {
                 self.lower(id, vertex)?;
             }
@@ -223,8 +227,18 @@ impl<'a> Lowering<'a> {
         let latest = inputs.iter().map(|&input| self.plan.tasks[input].stage).max();
         let stage = latest.unwrap_or(READERS) + usize::from(is_remote);
         let (cohort, state) = (Some(self.graph.cohort), errors_of(self.graph.cohort));
-        let (types, placed_by, site) = (Vec::new(), None, None);
-        self.plan.tasks.push(Task { work, inputs, stage, types, placed_by, cohort, state, site });
+        let (types, placed_by, site, vertex) = (Vec::new(), None, None, self.at_hand);
+        self.plan.tasks.push(Task {
+            work,
+            inputs,
+            stage,
+            types,
+            placed_by,
+            cohort,
+            state,
+            site,
+            vertex,
+        });
         self.plan.tasks.len() - 1
     }
 
@@ -234,6 +248,7 @@ impl<'a> Lowering<'a> {
         let task = &mut self.plan.tasks[task];
         (task.types, task.placed_by) = (self.graph.rows(id).types.clone(), placed_by);
         (task.state, task.site) = (state_of(self.graph.cohort, id), Some(id.0 as u64));
+        task.vertex = Some(id);
     }
 
     fn placed_by(&self, task: TaskId) -> Option<Vec<usize>> {
@@ -424,6 +439,7 @@ impl<'a> Lowering<'a> {
             self.live().filter_map(over_input).unzip();
         let combined =
             self.compiled.combines.get_or(input, || self.compile(input, &ids, &aggregates))?;
+        self.at_hand = Some(input);
         let (Combined { combine, tops, readers, units, layout }, input) =
             (&*combined, self.counted_rows_of(input)?);
         let send = self.push(Work::Send(Sender::Combine(Arc::clone(combine))), vec![input], false);
@@ -446,6 +462,7 @@ impl<'a> Lowering<'a> {
         let mut gathers = BTreeMap::new();
         for (index, (id, aggregate)) in ids.into_iter().zip(aggregates).enumerate() {
             let family = combine.members[index].family;
+            self.at_hand = Some(id);
             let gather = *gathers.entry(family).or_insert_with(|| {
                 let is_local =
                     self.is_placed_by(input, &aggregate.keys[..aggregate.partition_keys]);
@@ -562,6 +579,7 @@ impl<'a> Lowering<'a> {
         let probe = self.push(Work::Probe(Probe(Arc::clone(&rollups))), inputs, false);
         self.plan.gates.push(Gate::new(cohort, Name::Facts(first), probe, Vec::new()));
         for (member, &id) in ids.iter().enumerate() {
+            self.at_hand = Some(id);
             let work = Work::RollupMerge(RollupMerge { rollups: Arc::clone(&rollups), member });
             let merge = self.push(work, vec![reprobe, probe], true);
             self.bind_groups(id, merge, &rollups.members[member].schema);
@@ -649,6 +667,7 @@ impl<'a> Lowering<'a> {
             is_imported: false,
         });
         let inputs = [input].into_iter().chain(output.index.map(|id| self.tasks[&id])).collect();
+        self.at_hand = Some(output.vertex);
         let id = self.push(work, inputs, false);
         self.ends.insert(view.id, id);
         let whole = || Layout::whole(self.graph.rows(output.vertex).types.clone());

@@ -159,6 +159,7 @@ impl Plan {
             cohort: None,
             state,
             site: None,
+            vertex: None,
         });
         Ok(())
     }

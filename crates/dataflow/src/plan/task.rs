@@ -12,7 +12,7 @@ use crate::operators::table::Table;
 use crate::operators::top::Ranking;
 use crate::plan::import::Import;
 use crate::row::mail::TaskId;
-use crate::{Batch, Multiset, Need, Operator};
+use crate::{Batch, Multiset, Need, Operator, VertexId};
 
 /// The stage of the tasks that readers run. Owners spend theirs judging guarded writes.
 pub(crate) const READERS: usize = 0;
@@ -36,6 +36,8 @@ pub(crate) struct Task {
     pub state: ArrangementId,
     /// Names its errors within its cohort, in this plan and every later one.
     pub site: Option<u64>,
+    /// The vertex that its [cost](crate::Costs) is shown under.
+    pub vertex: Option<VertexId>,
 }
 
 impl Task {

@@ -72,6 +72,7 @@ impl Plan {
             cohort: Some(cohort),
             state: errors_of(cohort),
             site: None,
+            vertex: None,
         });
         self.gates.push(Gate { mode: Mode::Paused, ..gate });
     }

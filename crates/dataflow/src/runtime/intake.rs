@@ -74,10 +74,10 @@ pub(crate) fn take_in(
             .into_iter()
             .try_for_each(|(drain, outcome)| deferring.settle(step, drain, outcome))?;
         outbox.absorb(own);
-        std::mem::replace(&mut last_bill, bill).post(outbox);
+        std::mem::replace(&mut last_bill, bill).post(step, outbox);
     }
     deferring.finish((step, threads.most), workspace, (&mut last_bill, outbox))?;
-    last_bill.post(outbox);
+    last_bill.post(step, outbox);
     post_fatal(step, outbox);
     Ok(())
 }

@@ -22,7 +22,7 @@ use crate::row::meter::Meter;
 use crate::runtime::backlog::{Combining, Copiers};
 use crate::runtime::deferral::Splitter;
 use crate::runtime::forward::Forwarder;
-use crate::{Batch, Errors, Step, codec};
+use crate::{Batch, Cost, Errors, Step, codec};
 
 /// Wide rows make a batch at this size, however few they are.
 const MAX_WAITING_BYTES: usize = 4 << 20;
@@ -49,12 +49,20 @@ pub(crate) struct Bill(BTreeMap<TaskId, Account>);
 struct Account {
     meter: Meter,
     spent: Duration,
+    rows_in: usize,
+    rows_out: usize,
+}
+
+impl Account {
+    fn new(meter: Meter) -> Self {
+        Self { meter, spent: Duration::ZERO, rows_in: 0, rows_out: 0 }
+    }
 }
 
 impl Bill {
     /// With a meter of its own for one task.
     pub fn with(task: TaskId, meter: Meter) -> Self {
-        Self([(task, Account { meter, spent: Duration::ZERO })].into())
+        Self([(task, Account::new(meter))].into())
     }
 
     pub fn meter(&self, task: TaskId) -> &Meter {
@@ -75,11 +83,17 @@ impl Bill {
     }
 
     fn account(&mut self, step: &Step, task: TaskId) -> &mut Account {
-        let open = || Account { meter: Meter::new(&step.allowance), spent: Duration::ZERO };
-        self.0.entry(task).or_insert_with(open)
+        self.0.entry(task).or_insert_with(|| Account::new(Meter::new(&step.allowance)))
     }
 
-    pub fn post(self, outbox: &mut Outbox) {
+    pub fn post(self, step: &Step, outbox: &mut Outbox) {
+        let cost = |(&task, it): (_, &Account)| {
+            let [rows_in, rows_out] = [it.rows_in, it.rows_out].map(|rows| rows as u64);
+            (task, Cost { cpu: it.spent, rows_in, rows_out, ..Cost::default() })
+        };
+        if !self.0.is_empty() {
+            step.duties.costs.add(&step.plan, self.0.iter().map(cost), &BTreeMap::new());
+        }
         let charges = |(task, it): (TaskId, Account)| it.meter.charges(task, it.spent);
         let charges: Vec<_> = self.0.into_iter().flat_map(charges).collect();
         if !charges.is_empty() {
@@ -246,9 +260,10 @@ impl Lane {
         let mut flows: BTreeMap<TaskId, Cow<Batch>> = BTreeMap::new();
         for &id in route.iter().filter(|&&id| only.is_none() || plan.tasks[id].cohort == only) {
             let (task, stopwatch) = (&plan.tasks[id], Stopwatch::start());
-            let Account { meter, spent } = desk.bill.account(step, id);
+            let Account { meter, spent, rows_in, rows_out } = desk.bill.account(step, id);
             let inputs = task.inputs.iter().filter_map(|input| flows.get(input).map(|it| &**it));
             let mut inputs = (first == Some(id)).then_some(rows).into_iter().chain(inputs);
+            *rows_in += inputs.clone().map(Batch::len).sum::<usize>();
             let work = (step, id, &*meter);
             let flow = match &task.work {
                 Work::Stream(_) => {
@@ -286,6 +301,7 @@ impl Lane {
                 }
                 _ => unreachable!("readers run only stateless tasks"),
             };
+            *rows_out += flow.as_ref().map_or(0, |flow| flow.len());
             flows.extend(flow.filter(|flow| !flow.is_empty()).map(|flow| (id, flow)));
             *spent += stopwatch.elapsed();
         }

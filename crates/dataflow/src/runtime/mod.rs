@@ -4,6 +4,7 @@ pub(crate) mod backlog;
 pub(crate) mod clocks;
 pub(crate) mod column_test;
 pub mod correct;
+pub(crate) mod costs;
 pub(crate) mod deferral;
 pub(crate) mod diff;
 pub(crate) mod forward;

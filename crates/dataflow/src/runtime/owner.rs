@@ -201,6 +201,7 @@ impl Owner {
         let queues = queues
             .chain(run.ledger.unknown.iter().chain(&run.workspace.deferrals.active).copied())
             .collect();
+        let costs = std::mem::take(&mut run.tally.costs);
         let (views, errors, has_errors) =
             run.tally.reports(&run.step, &mut run.workspace, &run.ledger)?;
         let effects = Corrections::finish(&mut run.workspace);
@@ -214,6 +215,7 @@ impl Owner {
         let mut runs = run.workspace.overlay.finish();
         resident.partners.get_mut().retain(|_, (dimension, _)| !runs.contains_key(dimension));
         resident.settle(&run.step.duties.limits.memory, run.step.now);
+        run.step.duties.costs.add(plan, costs, &runs);
         let internal = run.step.internal(runs.keys());
         runs.extend(transplants);
         let rejected = run.rejected.into_iter().filter(|_| self.partition.0 == 0).collect();

@@ -118,7 +118,7 @@ impl Reader {
         let desk = &mut Desk { step: &self.step, outbox: &mut self.outbox, bill: &mut self.bill };
         self.live.finish(desk);
         self.history.into_values().for_each(|lane| drop(lane.finish(desk)));
-        self.bill.post(&mut self.outbox);
+        self.bill.post(&self.step, &mut self.outbox);
         post_fatal(&self.step, &mut self.outbox);
         Ok(self.outbox.take_all())
     }
@@ -165,7 +165,7 @@ pub(crate) fn work_off_backlogs(
         if has_stopped {
             header.shrink(slice.queued.len());
         }
-        bill.post(outbox);
+        bill.post(step, outbox);
     }
     Ok(())
 }

@@ -17,7 +17,7 @@ use crate::row::mail::TaskId;
 use crate::row::meter::Charge;
 use crate::runtime::backlog::Ledger;
 use crate::runtime::workspace::Workspace;
-use crate::{Plan, Step};
+use crate::{Cost, Plan, Step};
 
 type ViewErrors = Vec<(RelationId, Error)>;
 
@@ -35,6 +35,7 @@ pub(crate) struct Tally {
     faults: BTreeMap<TaskId, Error>,
     /// The tasks that failed and have no queue, so that this attempt must not commit.
     lost: BTreeSet<TaskId>,
+    pub costs: Vec<(TaskId, Cost)>,
 }
 
 impl Tally {
@@ -46,6 +47,7 @@ impl Tally {
             oldest: BTreeMap::new(),
             faults: BTreeMap::new(),
             lost: BTreeSet::new(),
+            costs: Vec::new(),
         }
     }
 

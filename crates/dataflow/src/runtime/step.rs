@@ -17,7 +17,7 @@ use crate::plan::gates::{Gate, GateId, Mode};
 use crate::plan::task::{Task, View, Work};
 use crate::row::limits::Allowance;
 use crate::row::mail::{Outbox, TaskId};
-use crate::{Limits, Plan, Witness};
+use crate::{Costs, Limits, Plan, Witness};
 
 /// Bundles are larger than letters, so a thread's take at most this part of what a task may make.
 const BUNDLES_DIVISOR: usize = 4;
@@ -47,6 +47,8 @@ pub struct Duties {
     pub leaps: [Duration; 2],
     /// Then every child has an owner. If it is ready, they begin on their promoted state.
     pub split: Option<PartitionSplit>,
+    /// Where the work is accounted for.
+    pub costs: Arc<Costs>,
 }
 
 impl Duties {

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tidemark_base::{ArrangementId, Error, PartitionId, Result, WriteAt, codec as stored, env};
 use tidemark_catalog::SUSPENDED;
 
-use crate::operators::arrangement::Overlay;
+use crate::operators::arrangement::{Overlay, lookups};
 use crate::operators::errors;
 use crate::operators::flow::{Flow, Flows};
 use crate::operators::operator::Mender;
@@ -22,7 +22,7 @@ use crate::runtime::correct::Mending;
 use crate::runtime::report::Tally;
 use crate::runtime::tasks::Turn;
 use crate::runtime::workspace::Workspace;
-use crate::{Context, Errors, Plan, Step};
+use crate::{Context, Cost, Errors, Plan, Step};
 
 /// A move is large while so many changes to a dimension wait in one partition.
 const LARGE_MOVE_ROWS: u64 = 128;
@@ -99,7 +99,8 @@ impl Tasks<'_> {
             previous_now: (!step.is_new(id)).then_some(revived.unwrap_or(step.previous_sql_now())),
             bookmark: None,
         };
-        let started = terms.meter.stopwatch();
+        let (started, earlier_lookups) = (terms.meter.stopwatch(), lookups());
+        let rows_in = flows.iter().flatten().map(|flow| flow.count()).sum();
         let _watch = Watch::allowing(|| {
             let rows: usize = flows.iter().flatten().map(|flow| flow.len()).sum();
             step.allowance.limits.unmetered_entries + rows * UNMETERED_ENTRIES_PER_ROW
@@ -119,6 +120,7 @@ impl Tasks<'_> {
             (Work::View(_), Some(flow)) => flow.rows().weights.iter().sum(),
             _ => 0,
         };
+        let rows_out = flow.as_ref().map_or(0, Flow::count);
         let is_empty = |flow: &Flow| matches!(flow, Flow::Rows(rows) if rows.is_empty());
         let flow = flow.filter(|flow| step.plan.consumers[id] > 0 && !is_empty(flow));
 
@@ -128,7 +130,9 @@ impl Tasks<'_> {
         shared.inbox.receive_own(outbox, self.partition)?;
         shared.flows[id] = flow.map(Arc::new);
         shared.tally.row_deltas[id] = row_delta;
-        shared.tally.charge(&step.plan, terms.meter.charges(id, started.elapsed()));
+        let (cpu, lookups) = (started.elapsed(), lookups() - earlier_lookups);
+        shared.tally.charge(&step.plan, terms.meter.charges(id, cpu));
+        shared.tally.costs.push((id, Cost { cpu, rows_in, rows_out, lookups, ..Cost::default() }));
         Ok(())
     }
 

@@ -72,6 +72,7 @@ pub struct Engine {
     /// Reads the next epoch's corrections.
     pub corrections: Option<Box<MoreParcels>>,
     pub costs: Costs,
+    pub operator_costs: Arc<tidemark_dataflow::Costs>,
     random: fastrand::Rng,
     readers: usize,
     counts: BTreeMap<(CohortId, RelationId), i64>,
@@ -207,6 +208,7 @@ impl Engine {
             judged: None,
             corrections: None,
             costs: Costs::default(),
+            operator_costs: Arc::default(),
             random: fastrand::Rng::with_seed(seed),
             readers,
             counts: BTreeMap::new(),
@@ -248,6 +250,12 @@ impl Engine {
     /// Saves a write for the next epoch.
     pub fn write(&mut self, table: &str, op: Op, rows: RecordBatch) {
         self.writes.push((self.id(table), op, rows));
+    }
+
+    /// How many rows the next epoch will take.
+    #[allow(dead_code, reason = "only the profile uses it")]
+    pub fn written_rows(&self) -> usize {
+        self.writes.iter().map(|it| it.2.num_rows()).sum()
     }
 
     /// Notes the history of a cohort that has just started to fill. Epochs give it out in slices.
@@ -369,6 +377,7 @@ impl Engine {
             read_whole,
             leaps,
             lacks_room: self.lacks_room,
+            costs: Arc::clone(&self.operator_costs),
             ..Duties::default()
         };
         let (then, partitions) =

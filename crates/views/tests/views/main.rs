@@ -9,6 +9,7 @@ mod bulk;
 mod cases;
 mod copies;
 mod corrections;
+mod costs;
 mod deferral;
 mod digests;
 mod engine;

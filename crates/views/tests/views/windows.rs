@@ -8,6 +8,7 @@ use tidemark_dataflow::Limits;
 
 use crate::backlogs::{with_little_room, work_off};
 use crate::cases::{after_epoch, append, world_with};
+use crate::costs::{calm, cost_of};
 use crate::schema;
 use crate::world::World;
 
@@ -108,6 +109,68 @@ pub fn windows_are_right_however_their_partitions_are_cut_and_sliced() {
             }
             world.catch_up_and_check();
         }
+    }
+}
+
+/// Each order's values mostly rise with `id`, and some tie.
+fn rising_row(id: i32, random: &mut fastrand::Rng) -> Vec<ScalarValue> {
+    let (k, n) = (random.i32(0..3), Some(id * 2 / 3).filter(|_| random.u8(..60) > 0));
+    let f = Some(f64::from(id / 2 - 9) / 4.0).filter(|_| random.u8(..60) > 0);
+    vec![id.into(), k.into(), n.into(), f.into(), format!("{:04}", id / 2).into()]
+}
+
+#[test]
+pub fn appended_rows_are_right_between_late_rows_and_deletions() {
+    let more = [
+        "lag(f, 3) OVER o AS a, lag(x) OVER o AS b, first_value(n) OVER o AS c",
+        "avg(f) OVER (o ROWS 4 PRECEDING) AS a, nth_value(n, 2) OVER (o ROWS 2 PRECEDING) AS b",
+        "sum(interval '1 hour' * n) OVER o AS a, row_number() OVER o AS b",
+    ];
+    let more =
+        more.map(|it| format!("SELECT id, {it} FROM w WINDOW o AS (PARTITION BY k ORDER BY id)"));
+    let ranks = "SELECT id, rank() OVER o AS a, dense_rank() OVER o AS b, count(*) OVER
+                 (o GROUPS 2 PRECEDING) AS c FROM w WINDOW o AS (ORDER BY n)";
+    for seed in crate::seeds(1) {
+        let mut world = with_views(seed, queries().chain(more.clone()).chain([ranks.into()]));
+        let (mut random, mut next) = (fastrand::Rng::with_seed(seed), 0);
+        for round in 0..40 {
+            let window_block_rows = [2, 3, 5, 1000][round / 10 % 4];
+            world.engine.limits = Limits { window_block_rows, ..Limits::default() };
+            world.engine.is_strained = random.u8(..6) == 0;
+            let (doomed, late) = (random.i32(0..=8 * next), 2 * random.i32(0..=4 * next) + 1);
+            world.delete("w", |row| row[0] == doomed.into());
+            let ids = (next..next + random.i32(1..6)).map(|it| 2 * it);
+            let ids =
+                Vec::from_iter(ids.chain(Some(late).filter(|it| *it < 2 * next && *it != doomed)));
+            next += ids.len() as i32;
+            world.insert("w", ids.into_iter().map(|id| rising_row(id, &mut random)).collect());
+            world.engine.commit(SECOND);
+            if round % 4 == 3 {
+                world.catch_up_and_check();
+            }
+        }
+    }
+}
+
+#[test]
+fn an_appended_row_looks_up_one_entry_however_old_its_partition_is() {
+    for call in ["lag(n)", "sum(n)", "rank()"] {
+        let query = format!("SELECT k, {call} OVER (PARTITION BY k ORDER BY n) AS a FROM s");
+        let mut world = calm(world_with(&[("v", &query)]));
+        world.engine.limits.window_block_rows = 10;
+        let mut lookups_in = |readings: std::ops::Range<i32>| {
+            for n in readings {
+                append(&mut world, (0..5).map(|k| (k, n)));
+                world.engine.commit(SECOND);
+            }
+            world.check();
+            cost_of(&world, "v", "apply").lookups
+        };
+        let at_first = lookups_in(0..10);
+        // Each block that is started looks up the one before. Carried states have marks to look for.
+        let marks = if call == "lag(n)" { 0 } else { 50 * 5 };
+        let lookups = lookups_in(10..60) - at_first;
+        assert!((50 * 5..=50 * 5 + 5 * 5 + marks).contains(&lookups), "{call}: {lookups}");
     }
 }
 

@@ -106,6 +106,11 @@ pub(crate) struct Gathering {
 }
 
 impl Gathering {
+    pub fn group_count(&self) -> usize {
+        let all = [Some(&self.all), self.owed.as_ref(), self.others.as_ref()];
+        all.into_iter().flatten().map(|it| it.keys.len()).max().unwrap_or(0)
+    }
+
     /// Absent if there are no letters, unless it is `needed`.
     pub fn new(
         layout: &Arc<Layout>,

@@ -3,16 +3,17 @@
 //! Arguments are `name=value`: `rate` (a second), `ms` (of an epoch), `epochs`, `partitions`, `readers`, `producers`, `writes` (a
 //! second, of each producer), `mixed=1`, `substations`, `cycle` (of deferral, in seconds), `views` and `without` (parts of their names, with commas between), and
 //! `rereads`, which times only the readers' work, that many times over one epoch's rows. It ends with
-//! the last epoch's largest arrangements, and its costliest views.
+//! the costliest `operators`, counted `from` an epoch on.
 //!
-//! For another workload, `sql` names a script of tables and then views, and `rows` a folder with an Arrow stream
+//! `meters=N` runs so many scattered meters instead, under the views of `meters.sql`. For another workload, `sql` names a script of tables and then views, and `rows` a folder with an Arrow stream
 //! `TABLE.arrows` for each table. An epoch takes `batches` of each stream's.
 
 #![allow(dead_code, reason = "the tests' engine has more than a profile needs")]
 
-#[path = "../tests/views/engine.rs"]
+#[path = "../../tests/views/engine.rs"]
 mod engine;
-#[path = "../tests/views/schema.rs"]
+mod meters;
+#[path = "../../tests/views/schema.rs"]
 mod schema;
 
 use std::fs::File;
@@ -26,9 +27,10 @@ use arrow::ipc::reader::StreamReader;
 use engine::Engine;
 use fastrand::Rng;
 use itertools::Itertools;
+use meters::Meters;
 use tidemark_base::{Budget, Timestamp};
 use tidemark_catalog::{Op, UTC};
-use tidemark_dataflow::Context;
+use tidemark_dataflow::OperatorCost;
 use tidemark_state::Store;
 
 const DISTRICTS: i32 = 240;
@@ -58,11 +60,13 @@ fn main() {
     (engine.is_unruly, engine.history) = (false, None);
     engine.limits = Default::default();
     engine.limits.deferral.cycle = Duration::from_secs(number("cycle", 12) as u64);
-    let (dir, budget) = (tempfile::tempdir().unwrap(), Budget::new("state", 8 << 30));
+    let (dir, budget) =
+        (tempfile::tempdir().unwrap(), Budget::new("state", number("state_mib", 8192) << 20));
     let open =
         |name: usize| Store::open(dir.path().join(name.to_string()), budget.clone()).unwrap();
     engine.stores = (0..number("partitions", 12)).map(open).collect();
     let script = argument("sql").map(|path| std::fs::read_to_string(path).unwrap());
+    let script = script.or(argument("meters").map(|_| meters::SCRIPT.into()));
     let (tables, views) = match &script {
         Some(script) => script.split_at(script.find("CREATE MATERIALIZED").unwrap()),
         None => (schema::HALVARD_TABLES, schema::HALVARD_VIEWS),
@@ -78,9 +82,13 @@ fn main() {
     }
     println!("created the views one by one in {:.0?}", started.elapsed());
 
+    if number("explain", 0) == 1 {
+        println!("{}", engine.planner.explain_cohorts(&engine.catalog).unwrap());
+    }
     let mut random = Rng::with_seed(1);
     let mut streams = argument("rows").map(|folder| open_rows(&mut engine, &folder, tables));
-    if streams.is_none() {
+    let mut meters = argument("meters").map(|_| Meters::load(&mut engine, number("meters", 0)));
+    if script.is_none() {
         load_dimensions(&mut engine, &mut random);
     }
     let shares = traffic_shares(&mut random);
@@ -90,18 +98,29 @@ fn main() {
         let nanos = best.as_nanos() as f64 / number("rate", 3_000_000) as f64;
         return println!("readers: {nanos:.0} ns a row at best; parcels {} KiB", bytes >> 10);
     }
-    for epoch in 0..number("epochs", 8) {
-        match &mut streams {
-            Some(all) => all.iter_mut().for_each(|it| it.write(&mut engine, number("batches", 1))),
-            None => write_readings(&mut engine, &mut random, &shares),
+    let (epochs, mut rows, mut spent) = (number("epochs", 8), 0, [Duration::ZERO; 2]);
+    for epoch in 0..epochs {
+        if epoch == number("from", epochs / 2) {
+            (engine.operator_costs, rows, spent) = Default::default();
         }
-        if streams.is_none() && (epoch + 1) % (5000 / number("ms", 1000)).max(1) == 0 {
+        match (&mut streams, &mut meters) {
+            (Some(all), _) => {
+                all.iter_mut().for_each(|it| it.write(&mut engine, number("batches", 1)))
+            }
+            (_, Some(it)) => {
+                it.write(&mut engine, number("rate", 100_000) * number("ms", 1000) / 1000)
+            }
+            _ => write_readings(&mut engine, &mut random, &shares),
+        }
+        if script.is_none() && (epoch + 1) % (5000 / number("ms", 1000)).max(1) == 0 {
             let id = random.i32(0..substation_count() as i32);
             write(&mut engine, "substations", substations(&mut random, id..id + 1));
         }
+        rows += engine.written_rows();
         engine.commit(Duration::from_millis(number("ms", 1000) as u64));
         let costs = &engine.costs;
         let total = costs.readers + costs.stages.iter().sum::<Duration>() + costs.finish;
+        spent = [spent[0] + total, spent[1] + costs.upkeep];
         println!(
             "epoch {epoch}: {total:.2?} = readers {:.2?} + stages {:.0?} + finish {:.0?}; parcels {} KiB, changes {} entries, {} KiB; critical path {:.0?}; upkeep {:.0?}",
             costs.readers,
@@ -114,17 +133,29 @@ fn main() {
             costs.upkeep,
         );
     }
+    report(&engine, rows);
+    let [operators, store] = spent.map(|it| it.as_nanos() as usize / rows);
+    println!("ns a row: {operators} in readers and owners, and {store} in one replica's store");
+}
+
+/// What the costliest operators took for each row of the streams.
+fn report(engine: &Engine, rows: usize) {
     let graph = engine.planner.explain_cohorts(&engine.catalog).unwrap();
-    let changes = engine.costs.changes.iter().sorted_by_key(|(_, size)| size.0).rev();
-    for (id, (entries, bytes)) in changes.take(32) {
-        let vertex = (id.0 as u32 / u32::from(Context::ARRANGEMENTS)).checked_sub(1);
-        let line = vertex.and_then(|vertex| graph.lines().nth(vertex as usize));
-        println!("{entries:>8} entries {:>6} KiB {:.100}", bytes >> 10, line.unwrap_or_default());
-    }
-    let mut views: Vec<_> = engine.costs.views.iter().map(|(&id, &cpu)| (cpu, id)).collect();
-    views.sort();
-    for (cpu, id) in views.into_iter().rev().take(24) {
-        println!("{cpu:>8.1?} {}", engine.catalog.get(id).unwrap().name);
+    let (mut all, each) = (engine.operator_costs.all(), |amount: u64| amount as f64 / rows as f64);
+    all.sort_by_key(|it| std::cmp::Reverse(it.cost.cpu));
+    println!("      ns rows in lookups entries   bytes");
+    for OperatorCost { step, cost, .. } in all.iter().take(number("operators", 32)) {
+        let line = step.vertex.and_then(|vertex| graph.lines().nth(vertex));
+        println!(
+            "{:8.0} {:7.2} {:7.2} {:7.2} {:7.1} {:8} {:.110}",
+            each(cost.cpu.as_nanos() as u64),
+            each(cost.rows_in),
+            each(cost.lookups),
+            each(cost.entries_written),
+            each(cost.bytes_written),
+            step.name,
+            line.unwrap_or_default(),
+        );
     }
 }
 

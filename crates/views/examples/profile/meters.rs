@@ -1,0 +1,69 @@
+//! A utility's meters. Each reports once in a quarter of an hour, and they come in a scattered order.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::*;
+use fastrand::Rng;
+use tidemark_catalog::UTC;
+
+use crate::engine::Engine;
+use crate::write;
+
+pub const SCRIPT: &str = include_str!("meters.sql");
+const TARIFFS: i32 = 20;
+const WAVE_MICROS: i64 = 900_000_000;
+const WRITE_ROWS: usize = 20_000;
+const LOADED_PER_EPOCH: usize = 500_000;
+
+pub struct Meters {
+    ids: Vec<i32>,
+    first_wave: i64,
+    sent: usize,
+    random: Rng,
+}
+
+impl Meters {
+    pub fn load(engine: &mut Engine, count: usize) -> Self {
+        let (mut random, mut ids) = (Rng::with_seed(1), Vec::from_iter(0..count as i32));
+        let prices =
+            Float64Array::from_iter_values((0..TARIFFS).map(|it| f64::from(it + 8) / 64.0));
+        write(engine, "prices", vec![integers(0..TARIFFS), Arc::new(prices)]);
+        for ids in ids.chunks(LOADED_PER_EPOCH) {
+            let mut below = |end: i32| integers(ids.iter().map(|_| random.i32(0..end)));
+            let (feeders, tariffs) = (below((count as i32 / 500).max(1)), below(TARIFFS));
+            let serials = StringArray::from_iter_values(ids.iter().map(|id| format!("{id:011}")));
+            let ids = integers(ids.iter().copied());
+            write(engine, "meters", vec![ids, feeders, tariffs, Arc::new(serials)]);
+            engine.commit(Duration::from_secs(1));
+            engine.catch_up();
+        }
+        random.shuffle(&mut ids);
+        Self { ids, first_wave: engine.now.0 / WAVE_MICROS, sent: 0, random }
+    }
+
+    pub fn write(&mut self, engine: &mut Engine, rows: usize) {
+        let end = self.sent + rows;
+        for start in (self.sent..end).step_by(WRITE_ROWS) {
+            let (places, count) = (start..end.min(start + WRITE_ROWS), self.ids.len());
+            let waves = places.clone().map(|at| (at / count) as i64);
+            let times = waves.clone().map(|wave| (self.first_wave + wave) * WAVE_MICROS);
+            let wh = Vec::from_iter(places.clone().map(|_| self.random.i64(40..800)));
+            let registers = waves.zip(&wh).map(|(wave, wh)| 800 * wave + wh);
+            let volts = places.clone().map(|_| f64::from(self.random.i32(2200..2400)) / 10.0);
+            let columns: Vec<ArrayRef> = vec![
+                Arc::new(TimestampMicrosecondArray::from_iter_values(times).with_timezone(UTC)),
+                integers(places.map(|at| self.ids[at % count])),
+                Arc::new(Float64Array::from_iter_values(wh.iter().map(|it| *it as f64 / 1000.0))),
+                Arc::new(Int64Array::from_iter_values(registers)),
+                Arc::new(Float64Array::from_iter_values(volts)),
+            ];
+            write(engine, "reads", columns);
+        }
+        self.sent = end;
+    }
+}
+
+fn integers(values: impl Iterator<Item = i32>) -> ArrayRef {
+    Arc::new(Int32Array::from_iter_values(values))
+}

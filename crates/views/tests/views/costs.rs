@@ -1,0 +1,82 @@
+//! What operators are said to cost, and plans that must not cost more than their rows.
+
+use std::time::Duration;
+
+use tidemark_base::release;
+use tidemark_catalog::{Change, Relation};
+use tidemark_dataflow::Cost;
+use tidemark_sql::Zone;
+
+use crate::cases::{append, world_with};
+use crate::schema;
+use crate::world::World;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// The cost of the steps of a name that a view rests on.
+pub fn cost_of(world: &World, view: &str, step: &str) -> Cost {
+    let (view, mut total) = (world.engine.id(view), Cost::default());
+    let all = world.engine.operator_costs.all().into_iter();
+    all.filter(|it| it.views.contains(&view) && it.step.name == step)
+        .for_each(|it| total += it.cost);
+    total
+}
+
+/// Has no attempt lost and no row deferred, so that counts are exact.
+pub fn calm(mut world: World) -> World {
+    (world.engine.is_unruly, world.engine.limits) = (false, Default::default());
+    world
+}
+
+#[test]
+fn each_operator_has_its_rows_and_entries_through_changes_of_the_plan() {
+    let mut world = calm(world_with(&[
+        ("sums", "SELECT k, sum(n) AS n FROM s GROUP BY 1"),
+        ("large", "SELECT k, n FROM s WHERE n > 7"),
+    ]));
+    for round in 1..=2 {
+        append(&mut world, (0..100).map(|row| (row % 20, row / 10)));
+        world.commit_and_check(SECOND);
+        let (merge, map) = (cost_of(&world, "sums", "merge"), cost_of(&world, "large", "map"));
+        assert_eq!([merge.rows_in, merge.lookups, merge.entries_written], [20 * round; 3]);
+        assert_eq!([map.rows_in, map.rows_out], [100 * round, 20 * round]);
+        assert_eq!(cost_of(&world, "large", "store").entries_written, 20 * round);
+        assert!(merge.cpu > Duration::ZERO && merge.bytes_written > merge.entries_written);
+        assert_eq!(cost_of(&world, "large", "merge"), Cost::default());
+        world.engine.shares_cohort = false;
+        world.create_view(&format!("other{round}"), "SELECT count(*) AS n FROM t");
+    }
+}
+
+fn with_bill(format: u8, readings: i32) -> World {
+    let mut world = calm(world_with(&[]));
+    let prices = "CREATE TABLE prices (since int PRIMARY KEY, until int, k int, cents int)";
+    world.create_table(schema::tables(prices).remove(0));
+    let query = "SELECT cents, count(*) AS n FROM s JOIN prices p
+                 ON p.k = s.k AND s.n >= since AND s.n < until GROUP BY 1";
+    let engine = &mut world.engine;
+    let view = engine.planner.define(&engine.catalog, "bill", query, Zone::UTC).unwrap();
+    let view = Relation { reviewed_in: format, ..view };
+    let create = || engine.catalog.with(Change::Create(view), |_| false);
+    engine.catalog = release::applying(format, create).unwrap();
+    let price = |it: i32| [4 * it, 4 * it + 4, 0, it % 37].map(Into::into).to_vec();
+    world.insert("prices", (0..readings / 4).map(price).collect());
+    world.engine.commit(SECOND);
+    append(&mut world, (0..readings).map(|n| (0, n)));
+    world.catch_up_and_check();
+    world
+}
+
+#[test]
+fn a_bill_searches_the_periods_of_its_tariff() {
+    let engine = with_bill(6, 800).engine;
+    let plan = engine.planner.explain(&engine.catalog, engine.id("bill")).unwrap();
+    assert!(plan.contains("by period"), "{plan}");
+}
+
+#[test]
+fn a_bill_of_format_5_tests_its_pairs_some_at_a_time() {
+    let engine = with_bill(5, 800).engine;
+    let plan = engine.planner.explain(&engine.catalog, engine.id("bill")).unwrap();
+    assert!(plan.contains("Join and aggregate"), "{plan}");
+}
