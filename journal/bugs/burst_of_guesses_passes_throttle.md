@@ -15,4 +15,4 @@ counts as wrong. The administrator has a queue of its own.
 **Cost.** A login can wait for the hashing of earlier ones from its address.
 
 **Test.** `a_known_password_does_not_overtake_the_guesses_before_it` in `gateway/tests/clients/http.rs`, and
-`a_guess_whose_verdict_is_not_awaited_counts` in `gateway/src/login/throttle.rs`.
+`a_guess_whose_verdict_is_not_awaited_counts` in `session/src/login/throttle.rs`.

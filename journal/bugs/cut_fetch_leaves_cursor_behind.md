@@ -6,7 +6,7 @@
 
 **Cause.** A `FETCH` took rows from its cursor only as its client read them. PostgreSQL runs it to its end first.
 
-**Fix.** Each `FETCH` claims a range of rows, and passes over those before it (`gateway/src/connection/cursor.rs`).
+**Fix.** Each `FETCH` claims a range of rows, and passes over those before it (`session/src/connection/cursor.rs`).
 
 **Cost.** A client that then reads on in the earlier `FETCH` gets `0A000`. To keep those rows would take memory without a bound.
 

@@ -13,7 +13,7 @@ meanwhile left it out too. A definition outside a block took effect at once.
 the fill. It keeps its grants, its readers and its start, so once resumed it has every row of its block. A backup has it as a
 view to rebuild.
 
-**Fix outside blocks.** Definitions that come with other statements are [drafted](../../crates/gateway/src/connection/tentative.rs)
+**Fix outside blocks.** Definitions that come with other statements are [drafted](../../crates/session/src/connection/tentative.rs)
 as a block's are. A block refuses some things that worked here, so two rules are added:
 
 - If a later statement needs the definitions, as a query of a new view does, they are made first, as before. They then

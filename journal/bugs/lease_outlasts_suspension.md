@@ -10,4 +10,4 @@
 
 **What is left.** A machine on which every clock stands still cannot tell. Only a question for every statement would help, and each write would then need the meta group.
 
-**Test.** `a_lease_ends_by_whichever_clock_has_gone_on` in `gateway/src/lease.rs`.
+**Test.** `a_lease_ends_by_whichever_clock_has_gone_on` in `session/src/lease.rs`.

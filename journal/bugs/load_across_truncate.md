@@ -13,7 +13,7 @@ Its `COPY` named no columns.
 stream is being truncated (`node/src/admission.rs`). The command names its columns, checks the id in each part, and
 stops if it has changed. A `TRUNCATE` that runs as a `DELETE` misses what is saved after its read, so it also deletes
 the stream's records and writes the ticket that a load takes to start. A load in between then makes it fail with `40001`
-(`gateway/src/connection/loads.rs`). That cannot see a cluster's very first load, which creates the table of records.
+(`session/src/connection/loads.rs`). That cannot see a cluster's very first load, which creates the table of records.
 
 **Wrong guesses.** The command's own check is not enough. A truncation chooses its rows when it starts, and the id
 changes only when the views are filled. The guard that corrections have would have made loads wait for every view that

@@ -6,7 +6,7 @@
 
 **Cause.** `load` knew a file by its text or by its rows, and here both differ in every row.
 
-**Fix.** Each value that can be read in two ways is noted with both, and the rows are hashed in all four readings (`tidemark/src/files/literal.rs`).
+**Fix.** Each value that can be read in two ways is noted with both, and the rows are hashed in all four readings (`files/src/literal.rs`).
 A file that begins with a whole earlier load in the same reading, but not with its rows, is refused. These hashes never make `load` skip a row.
 
 **Not chosen.** Comparing a file's other readings with the rows that were loaded. That records nothing, but refuses the file of `02/01` after that of `01/02` if their other values are alike.

@@ -7,7 +7,7 @@ Its sum fell from 107 to 7, and the report named no view. A view that was create
 
 **Cause.** The report judged the newest catalog by the survivor's old statistics, in which no row had expired.
 
-**Fix.** If the cluster goes on from beyond the meta group's last epoch, the report counts everything with a retention as having expired rows (`describe` in `node/src/recovery.rs`).
+**Fix.** If the cluster goes on from beyond the meta group's last epoch, the report counts everything with a retention as having expired rows (`describe` in `recovery/src/lib.rs`).
 [The views' fills](recover_forgets_oldest_row.md) had a like gap, and were mended with it.
 
 **Cost.** Views can be named that have lost nothing.

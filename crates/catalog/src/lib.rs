@@ -26,6 +26,7 @@ mod replacing;
 mod restoring;
 mod retention;
 mod rewiring;
+mod settings;
 mod sinks;
 mod sources;
 mod spools;
@@ -67,6 +68,7 @@ pub use plain_views::Referent;
 pub use premises::Premises;
 pub use restoring::Origin;
 pub use retention::Retention;
+pub use settings::{Setting, Settings};
 pub use sinks::{Sink, SinkChange};
 pub use sources::{
     EarlierOffsets, KafkaMark, KafkaOptions, LastRecord, Offset, OffsetBounds, Offsets, RecordRun,

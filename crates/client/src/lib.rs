@@ -3,6 +3,7 @@
 //!
 //! No message repeats a URL, because it may hold a password.
 
+pub mod output;
 pub mod passfile;
 mod security;
 mod server;

@@ -31,8 +31,8 @@ struct Looks {
 pub async fn watch(shared: Arc<Shared>) {
     let mut ticks = interval(LOOK_EVERY);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    while shared.closing.run_until_cancelled(ticks.tick()).await.is_some() {
-        if let Some(age) = shared.node.epoch_age() {
+    while shared.sessions.closing.run_until_cancelled(ticks.tick()).await.is_some() {
+        if let Some(age) = shared.sessions.node.epoch_age() {
             shared.metrics.freshness.add(age.as_secs_f64());
         }
     }

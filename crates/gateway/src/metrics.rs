@@ -2,7 +2,6 @@
 
 use std::fmt::Write;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use nix::sys::resource::{UsageWho, getrusage};
@@ -28,25 +27,9 @@ struct FileCount {
 }
 
 #[derive(Default)]
-pub struct Counter(AtomicU64);
-
-#[derive(Default)]
 pub struct Metrics {
-    pub statements: Counter,
-    pub errors: Counter,
-    pub failed_logins: Counter,
-    pub writes: Counter,
-    pub rows_written: Counter,
-    pub rows_returned: Counter,
-    pub conflict_retries: Counter,
     pub freshness: Freshness,
     files: Mutex<FileCount>,
-}
-
-impl Counter {
-    pub fn add(&self, amount: u64) {
-        self.0.fetch_add(amount, Relaxed);
-    }
 }
 
 /// The files in the node's folder, and those that the process has open.
@@ -56,7 +39,7 @@ fn files(shared: &Arc<Shared>) -> (Option<Files>, Option<usize>) {
         count.is_running = true;
         let shared = shared.clone();
         tokio::task::spawn_blocking(move || {
-            let stored = Some(shared.node.files());
+            let stored = Some(shared.sessions.node.files());
             let open = std::fs::read_dir("/dev/fd").ok().map(Iterator::count);
             let ended = Some(Instant::now());
             *shared.metrics.files.lock() = FileCount { ended, is_running: false, stored, open };
@@ -69,8 +52,8 @@ fn files(shared: &Arc<Shared>) -> (Option<Files>, Option<usize>) {
 pub fn render(shared: &Arc<Shared>) -> String {
     let mut page = Page::default();
     page.put_clients(shared);
-    page.put_epoch(&shared.node);
-    page.put_kafka(shared.connectors.totals());
+    page.put_epoch(&shared.sessions.node);
+    page.put_kafka(shared.sessions.connectors.totals());
     page.put_resources(shared);
     shared.metrics.freshness.render(&mut page.0).expect("a string grows");
     page.0
@@ -87,7 +70,7 @@ impl Page {
     }
 
     fn put_clients(&mut self, shared: &Shared) {
-        let (node, metrics) = (&shared.node, &shared.metrics);
+        let (node, metrics) = (&shared.sessions.node, &shared.sessions.counters);
         let counters = [
             ("tidemark_statements_total", "Statements run", &metrics.statements),
             ("tidemark_errors_total", "Errors sent to clients", &metrics.errors),
@@ -106,7 +89,7 @@ impl Page {
             ),
         ];
         for (name, help, counter) in counters {
-            self.put(name, help, counter.0.load(Relaxed) as f64);
+            self.put(name, help, counter.get() as f64);
         }
         self.put(
             "tidemark_moved_rows_total",
@@ -126,11 +109,15 @@ impl Page {
             "Groups in which it votes for a node that is away",
             node.witness_votes() as f64,
         );
-        self.put("tidemark_ready", "Whether this node has caught up", shared.is_ready().into());
+        self.put(
+            "tidemark_ready",
+            "Whether this node has caught up",
+            shared.sessions.is_ready().into(),
+        );
         self.put(
             "tidemark_connections",
             "Open PostgreSQL connections",
-            shared.places.postgres.taken() as f64,
+            shared.sessions.places.postgres.taken() as f64,
         );
         self.put(
             "tidemark_unsaved_write_bytes",
@@ -145,7 +132,7 @@ impl Page {
         let [tail_bytes, state_bytes] = node.stored_memory_bytes().map(|bytes| bytes as f64);
         self.put("tidemark_unflushed_bytes", "Memory held by rows not yet in segments", tail_bytes);
         self.put("tidemark_view_state_bytes", "Memory held by view state and history", state_bytes);
-        let kept_bytes = shared.engine.sessions().kept_bytes();
+        let kept_bytes = shared.sessions.engine.sessions().kept_bytes();
         self.put(
             "tidemark_connection_bytes",
             "Memory held by prepared statements and unfetched rows",

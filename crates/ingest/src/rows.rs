@@ -7,25 +7,9 @@ use arrow::datatypes::{DataType, Int64Type};
 use tidemark_base::{Code, Error, Result, Timestamp};
 use tidemark_catalog::{Op, Relation};
 use tidemark_sql::batch::nulls;
+pub use tidemark_sql::statement::find_columns;
 use tidemark_sql::{Writer, round_times};
 use tidemark_storage::WriteBuilder;
-
-/// The indexes of the named columns, or of all if none is named.
-pub fn find_columns(table: &Relation, names: &[String]) -> Result<Vec<usize>> {
-    if names.is_empty() {
-        return Ok(table.visible());
-    }
-    let mut found = Vec::new();
-    for name in names {
-        let index = table.position_of(name)?;
-        if found.contains(&index) {
-            let message = format!("column \"{name}\" specified more than once");
-            return Err(Code::DUPLICATE_COLUMN.error(message));
-        }
-        found.push(index);
-    }
-    Ok(found)
-}
 
 /// Whether a writer may leave the column out.
 pub fn may_omit(table: &Relation, index: usize) -> bool {

@@ -13,6 +13,7 @@ use tidemark_ingest::records::Format;
 use tidemark_node::Node;
 use tidemark_sql::Zone;
 use tidemark_sql::lexer::quote;
+use tidemark_sql::statement::kafka::{Action, Command, Object};
 use tokio::time::timeout;
 
 use crate::options::{SourceOptions, Start, check_known, invalid, sink_address};
@@ -24,242 +25,180 @@ use crate::stopped::{can_stop, check_not_stopped};
 use crate::topic::{Cleanup, Description, LOST_MARK, Right, Topic};
 use crate::{compaction, rejects};
 
-#[derive(Clone, Debug)]
-pub struct Command {
-    pub object: Object,
-    pub name: String,
-    pub action: Action,
-    /// Whether it says `IF EXISTS` or `IF NOT EXISTS`.
-    pub may_skip: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Object {
-    Source,
-    Sink,
-}
-
-#[derive(Clone, Debug)]
-pub enum Action {
-    CreateSink {
-        view: String,
-        options: KafkaOptions,
-    },
-    CreateSource {
-        table: String,
-        rejects: String,
-        options: KafkaOptions,
-    },
-    Set(KafkaOptions),
-    Reset(Vec<String>),
-    /// Goes on despite what has stopped a source.
-    Accept,
-    /// Starts a sink that has come from a backup.
-    Resume,
-    Drop,
-}
-
-impl Command {
-    pub fn tag(&self) -> &'static str {
-        match (&self.action, self.object) {
-            (Action::CreateSource { .. }, _) => "CREATE SOURCE",
-            (Action::CreateSink { .. }, _) => "CREATE SINK",
-            (Action::Drop, Object::Source) => "DROP SOURCE",
-            (Action::Drop, Object::Sink) => "DROP SINK",
-            (_, Object::Source) => "ALTER SOURCE",
-            (_, Object::Sink) => "ALTER SINK",
+/// `author` must be an administrator, whose session is in `zone`.
+pub fn run<'a>(
+    command: &'a Command,
+    node: &'a Node,
+    author: RoleId,
+    zone: Zone,
+) -> BoxFuture<'a, Result<()>> {
+    Box::pin(async move {
+        let catalog = node.catalog().await?;
+        command.check_name(&catalog)?;
+        if let Action::Reset(names) = &command.action {
+            names.iter().try_for_each(|name| check_known(name))?;
         }
-    }
-
-    /// Fails if its name is taken, or is not, when it should be.
-    pub fn check_name(&self, catalog: &Catalog) -> Result<()> {
-        let (name, is_new) = (&self.name, self.tag().starts_with("CREATE"));
-        let (noun, exists) = match self.object {
-            Object::Source => ("source", catalog.find_source(name).is_ok()),
-            Object::Sink => ("sink", catalog.sinks.contains_key(name)),
+        if command.object == Object::Sink {
+            let (name, old) = (command.name.clone(), catalog.sinks.get(&command.name).cloned());
+            let new = sink_after(command, &catalog).await?.map(Arc::new);
+            // A suspended sink's id is that of another cluster's.
+            let dropped = old.clone().filter(|old| new.is_none() && !old.is_suspended);
+            node.change_sink(SinkChange { name, old, new }).await?;
+            if let Some(sink) = dropped {
+                // It commits no later epoch anyway, so brokers that are away need not stop this.
+                _ = timeout(PATIENCE, take_over(&sink)).await;
+            }
+            return Ok(());
+        }
+        let Action::CreateSource { table, rejects, options } = &command.action else {
+            return node.change_source(alter(command, node, &catalog, zone).await?).await;
         };
-        match (is_new, exists) {
-            (true, true) => {
-                Err(Code::DUPLICATE_OBJECT.error(format!("{noun} \"{name}\" already exists")))
-            }
-            (false, false) => {
-                Err(Code::UNDEFINED_OBJECT.error(format!("{noun} \"{name}\" does not exist")))
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// `author` must be an administrator, whose session is in `zone`.
-    pub fn run<'a>(
-        &'a self,
-        node: &'a Node,
-        author: RoleId,
-        zone: Zone,
-    ) -> BoxFuture<'a, Result<()>> {
-        Box::pin(async move {
-            let catalog = node.catalog().await?;
-            self.check_name(&catalog)?;
-            if let Action::Reset(names) = &self.action {
-                names.iter().try_for_each(|name| check_known(name))?;
-            }
-            if self.object == Object::Sink {
-                let (name, old) = (self.name.clone(), catalog.sinks.get(&self.name).cloned());
-                let new = self.sink_after(&catalog).await?.map(Arc::new);
-                // A suspended sink's id is that of another cluster's.
-                let dropped = old.clone().filter(|old| new.is_none() && !old.is_suspended);
-                node.change_sink(SinkChange { name, old, new }).await?;
-                if let Some(sink) = dropped {
-                    // It commits no later epoch anyway, so brokers that are away need not stop this.
-                    _ = timeout(PATIENCE, take_over(&sink)).await;
-                }
-                return Ok(());
-            }
-            let Action::CreateSource { table, rejects, options } = &self.action else {
-                return node.change_source(self.alter(node, &catalog, zone).await?).await;
-            };
-            let mut source = self
-                .create(catalog.find(table)?, options.clone(), zone, cluster_time(node))
+        let mut source =
+            create_source(command, catalog.find(table)?, options.clone(), zone, cluster_time(node))
                 .await?;
-            source.rejects =
-                find_or_create_rejects(node, rejects, catalog.find(table)?, author).await?;
-            source.regions = node.regions();
-            node.change_source(SourceChange::Create(Arc::new(source))).await
-        })
-    }
+        source.rejects =
+            find_or_create_rejects(node, rejects, catalog.find(table)?, author).await?;
+        source.regions = node.regions();
+        node.change_source(SourceChange::Create(Arc::new(source))).await
+    })
+}
 
-    async fn sink_after(&self, catalog: &Catalog) -> Result<Option<Sink>> {
-        let old = || Sink::clone(&catalog.sinks[&self.name]);
-        let (id, name) = (env::random(), self.name.clone());
-        let mut sink = match self.action.clone() {
-            Action::Drop => return Ok(None),
-            Action::CreateSink { view, options } => {
-                Sink { id, name, view, options, is_suspended: false }
-            }
-            // The epochs that the topic has under the old id are another cluster's.
-            Action::Resume if old().is_suspended => Sink { id, is_suspended: false, ..old() },
-            _ => old(),
-        };
-        self.change_options(&mut sink.options);
-        let topic = Topic::connect(&sink_address(&sink.options)?).await?;
-        topic.describe().await?.check_allows(Right::Write)?;
-        if let Cleanup::Compaction { .. } = topic.cleanup().await? {
-            return Err(invalid(
-                "a sink's topic must not be compacted, since each change counts; give it cleanup.policy=delete",
-            ));
+async fn sink_after(command: &Command, catalog: &Catalog) -> Result<Option<Sink>> {
+    let old = || Sink::clone(&catalog.sinks[&command.name]);
+    let (id, name) = (env::random(), command.name.clone());
+    let mut sink = match command.action.clone() {
+        Action::Drop => return Ok(None),
+        Action::CreateSink { view, options } => {
+            Sink { id, name, view, options, is_suspended: false }
         }
-        Ok(Some(sink))
+        // The epochs that the topic has under the old id are another cluster's.
+        Action::Resume if old().is_suspended => Sink { id, is_suspended: false, ..old() },
+        _ => old(),
+    };
+    change_options(command, &mut sink.options);
+    let topic = Topic::connect(&sink_address(&sink.options)?).await?;
+    topic.describe().await?.check_allows(Right::Write)?;
+    if let Cleanup::Compaction { .. } = topic.cleanup().await? {
+        return Err(invalid(
+            "a sink's topic must not be compacted, since each change counts; give it cleanup.policy=delete",
+        ));
     }
+    Ok(Some(sink))
+}
 
-    fn change_options(&self, KafkaOptions(options): &mut KafkaOptions) {
-        match &self.action {
-            Action::Set(given) => {
-                // RESET would only give CSV its default list again.
-                if given.0.get("format").is_some_and(|it| !it.eq_ignore_ascii_case("csv")) {
-                    options.remove("columns");
-                }
-                options.extend(given.0.clone())
+fn change_options(command: &Command, KafkaOptions(options): &mut KafkaOptions) {
+    match &command.action {
+        Action::Set(given) => {
+            // RESET would only give CSV its default list again.
+            if given.0.get("format").is_some_and(|it| !it.eq_ignore_ascii_case("csv")) {
+                options.remove("columns");
             }
-            Action::Reset(names) => options.retain(|name, _| !names.contains(name)),
-            _ => {}
+            options.extend(given.0.clone())
         }
+        Action::Reset(names) => options.retain(|name, _| !names.contains(name)),
+        _ => {}
     }
+}
 
-    async fn create(
-        &self,
-        table: &Relation,
-        mut options: KafkaOptions,
-        zone: Zone,
-        now: Timestamp,
-    ) -> Result<Source> {
-        if table.is_view() || table.is_load_ledger() {
-            let message = format!("a source cannot write to \"{}\"", table.name);
-            return Err(Code::WRONG_OBJECT_TYPE.error(message));
-        }
-        let start = Start::new(options.0.remove("start").as_deref())?;
-        add_defaults(&mut options, table, zone)?;
-        let topic = try_options(&options, table).await?;
-        let found @ Description { id: topic_id, partitions, .. } = topic.describe().await?;
-        found.check_allows(Right::Read)?;
-        topic.check_may_mark().await?;
-        let (mut unwanted, mut overdue) = (Offsets::new(), Offsets::new());
-        let earliest = topic.starts(0..partitions).await?;
-        let mut starts = match start {
-            Start::Latest => {
-                let ends = topic.ends(0..partitions).await?;
-                unwanted = topic.log_ends(0..partitions).await?;
-                unwanted.retain(|partition, end| ends.get(partition) != Some(end));
-                ends
-            }
-            Start::At(given) if given.keys().any(|partition| *partition >= partitions) => {
-                return Err(invalid(format!("the topic has only {partitions} partitions")));
-            }
-            Start::At(given) => {
-                topic.check_has(&given).await?;
-                overdue = compaction::overdue((&topic, topic_id), &given, now).await?;
-                earliest.clone().into_iter().chain(given).collect()
-            }
-        };
-        for (partition, at) in starts.iter_mut().filter(|(it, at)| **at > earliest[it]) {
-            *at = topic.place(topic_id, *partition, at.next).await?;
-        }
-        topic.mark(&mut starts, now, None).await?;
-        let (id, rejects, regions, stuck_table, stop, accepted, accepted_schemas) =
-            Default::default();
-        let (name, table, unwanted) = (self.name.clone(), table.id, unwanted.into());
-        Ok(Source {
-            id,
-            name,
-            table,
-            rejects,
-            options,
-            topic_id,
-            starts,
-            regions,
-            stuck_table,
-            stop,
-            accepted,
-            accepted_schemas,
-            unwanted,
-            overdue: overdue.into(),
-            is_strict: can_stop(),
-        })
+async fn create_source(
+    command: &Command,
+    table: &Relation,
+    mut options: KafkaOptions,
+    zone: Zone,
+    now: Timestamp,
+) -> Result<Source> {
+    if table.is_view() || table.is_load_ledger() {
+        let message = format!("a source cannot write to \"{}\"", table.name);
+        return Err(Code::WRONG_OBJECT_TYPE.error(message));
     }
+    let start = Start::new(options.0.remove("start").as_deref())?;
+    add_defaults(&mut options, table, zone)?;
+    let topic = try_options(&options, table).await?;
+    let found @ Description { id: topic_id, partitions, .. } = topic.describe().await?;
+    found.check_allows(Right::Read)?;
+    topic.check_may_mark().await?;
+    let (mut unwanted, mut overdue) = (Offsets::new(), Offsets::new());
+    let earliest = topic.starts(0..partitions).await?;
+    let mut starts = match start {
+        Start::Latest => {
+            let ends = topic.ends(0..partitions).await?;
+            unwanted = topic.log_ends(0..partitions).await?;
+            unwanted.retain(|partition, end| ends.get(partition) != Some(end));
+            ends
+        }
+        Start::At(given) if given.keys().any(|partition| *partition >= partitions) => {
+            return Err(invalid(format!("the topic has only {partitions} partitions")));
+        }
+        Start::At(given) => {
+            topic.check_has(&given).await?;
+            overdue = compaction::overdue((&topic, topic_id), &given, now).await?;
+            earliest.clone().into_iter().chain(given).collect()
+        }
+    };
+    for (partition, at) in starts.iter_mut().filter(|(it, at)| **at > earliest[it]) {
+        *at = topic.place(topic_id, *partition, at.next).await?;
+    }
+    topic.mark(&mut starts, now, None).await?;
+    let (id, rejects, regions, stuck_table, stop, accepted, accepted_schemas) = Default::default();
+    let (name, table, unwanted) = (command.name.clone(), table.id, unwanted.into());
+    Ok(Source {
+        id,
+        name,
+        table,
+        rejects,
+        options,
+        topic_id,
+        starts,
+        regions,
+        stuck_table,
+        stop,
+        accepted,
+        accepted_schemas,
+        unwanted,
+        overdue: overdue.into(),
+        is_strict: can_stop(),
+    })
+}
 
-    async fn alter(&self, node: &Node, catalog: &Catalog, zone: Zone) -> Result<SourceChange> {
-        let old = catalog.find_source(&self.name)?.clone();
-        let mut new = Source::clone(&old);
-        if let Action::Drop = self.action {
-            return Ok(SourceChange::Drop(old.id));
-        }
-        check_not_stopped(catalog, &old)?;
-        self.change_options(&mut new.options);
-        // Without that option, its zone is UTC.
-        let has_lost_zone = old.options.0.contains_key("time_zone");
-        add_defaults(
-            &mut new.options,
-            catalog.get(old.table)?,
-            if has_lost_zone { zone } else { Zone::UTC },
-        )?;
-        let topic = try_options(&new.options, catalog.get(new.table)?).await?;
-        let partitions = topic.partitions(new.topic_id).await?;
-        if let Action::Accept = self.action {
-            match new.stop.take() {
-                Some(stop) if stop.error.code == LOST_MARK => {
-                    new.skip_to(&marked_anew(node, &old, &topic).await?);
-                }
-                Some(SourceStop { schema: Some(id), .. }) => _ = new.accepted_schemas.insert(id),
-                Some(SourceStop { error, covers, .. }) if !covers.0.is_empty() => {
-                    new.accepted.entry(error.code.as_str().into()).or_default().0.extend(covers.0);
-                }
-                None if awaits_schema(node, &old).await => {
-                    let ends = topic.log_ends(0..partitions).await?;
-                    new.accepted.insert(NO_SCHEMA.as_str().into(), ends.into());
-                }
-                _ => new.skip_to(&topic.starts(0..partitions).await?),
-            }
-        }
-        Ok(SourceChange::Replace { old, new: Arc::new(new) })
+async fn alter(
+    command: &Command,
+    node: &Node,
+    catalog: &Catalog,
+    zone: Zone,
+) -> Result<SourceChange> {
+    let old = catalog.find_source(&command.name)?.clone();
+    let mut new = Source::clone(&old);
+    if let Action::Drop = command.action {
+        return Ok(SourceChange::Drop(old.id));
     }
+    check_not_stopped(catalog, &old)?;
+    change_options(command, &mut new.options);
+    // Without that option, its zone is UTC.
+    let has_lost_zone = old.options.0.contains_key("time_zone");
+    add_defaults(
+        &mut new.options,
+        catalog.get(old.table)?,
+        if has_lost_zone { zone } else { Zone::UTC },
+    )?;
+    let topic = try_options(&new.options, catalog.get(new.table)?).await?;
+    let partitions = topic.partitions(new.topic_id).await?;
+    if let Action::Accept = command.action {
+        match new.stop.take() {
+            Some(stop) if stop.error.code == LOST_MARK => {
+                new.skip_to(&marked_anew(node, &old, &topic).await?);
+            }
+            Some(SourceStop { schema: Some(id), .. }) => _ = new.accepted_schemas.insert(id),
+            Some(SourceStop { error, covers, .. }) if !covers.0.is_empty() => {
+                new.accepted.entry(error.code.as_str().into()).or_default().0.extend(covers.0);
+            }
+            None if awaits_schema(node, &old).await => {
+                let ends = topic.log_ends(0..partitions).await?;
+                new.accepted.insert(NO_SCHEMA.as_str().into(), ends.into());
+            }
+            _ => new.skip_to(&topic.starts(0..partitions).await?),
+        }
+    }
+    Ok(SourceChange::Replace { old, new: Arc::new(new) })
 }
 
 async fn awaits_schema(node: &Node, source: &Source) -> bool {

@@ -45,7 +45,7 @@ mod stopped;
 mod topic;
 mod versions;
 
-pub use commands::{Action, Command, Object};
+pub use commands::run as run_command;
 pub use rejects::check_table as check_rejects_table;
 pub use running::Connectors;
 pub use status::Totals;

@@ -33,11 +33,11 @@ impl Cutoff {
     }
 
     /// The rows that a stream need not keep at an epoch that was pinned at `now`.
-    pub(crate) fn of_unheld(stream: &Relation, now: Timestamp) -> Option<Self> {
+    pub fn of_unheld(stream: &Relation, now: Timestamp) -> Option<Self> {
         Self::under(stream, stream.hold.as_ref(), now)
     }
 
-    pub(crate) fn of_omission(stream: &Relation, omitted: &Arc<Omission>) -> Option<Self> {
+    pub fn of_omission(stream: &Relation, omitted: &Arc<Omission>) -> Option<Self> {
         Self::under(stream, Some(omitted), omitted.expired_at)
     }
 
@@ -159,7 +159,7 @@ impl Cutoff {
     }
 
     /// Which rows count as expired, given their times and identities.
-    pub(crate) fn covered(&self, times: &ArrayRef, identity: &[ArrayRef]) -> Result<BooleanBuffer> {
+    pub fn covered(&self, times: &ArrayRef, identity: &[ArrayRef]) -> Result<BooleanBuffer> {
         let times = cast(times, &DataType::Int64).map_err(Error::internal)?;
         let all = identities(identity).zip(times.as_primitive::<Int64Type>());
         Ok(all.map(|((at, _), time)| time.is_some_and(|time| self.covers(time, at))).collect())
@@ -174,7 +174,7 @@ impl Cutoff {
 }
 
 /// All columns of a piece's rows, without those that a cutoff covers.
-pub(crate) fn read_unexpired(piece: &Piece, stream: &Relation, cutoff: Option<&Cutoff>) -> Batches {
+pub fn read_unexpired(piece: &Piece, stream: &Relation, cutoff: Option<&Cutoff>) -> Batches {
     let (columns, filter) = (Vec::from_iter(0..stream.columns.len()), Filter::default());
     match cutoff {
         Some(cutoff) => cutoff.read(piece, stream, &columns, &filter),

@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use tidemark_base::{CatalogVersion, Code, Error, NodeId, RelationId, Result, release};
 use tidemark_catalog::access::{AccessChange, RoleId};
-use tidemark_catalog::names::SearchPath;
 use tidemark_catalog::{
-    Catalog, Change, Column, ColumnType, Emptying, Kind, Premises, Relation, Retention, Transaction,
+    Catalog, Change, Column, ColumnType, Emptying, Kind, Premises, Relation, Transaction,
 };
 use tidemark_cluster::Need;
 use tidemark_epoch::compute_off_thread;
 use tidemark_meta::{Command, Reply, Setting, expired, waiting_history};
+use tidemark_sql::statement::ViewOptions;
 use tidemark_sql::{PlannedView, Zone, allowing_for_zones_of_view, plan_view};
 use tidemark_views::{Planner, mean_the_same, used_columns};
 
@@ -29,77 +29,57 @@ const BUSY_PAUSE: Duration = Duration::from_millis(50);
 const NEWS_PATIENCE: Duration = Duration::from_secs(2);
 const MAX_BINDINGS: u32 = 8;
 
-#[derive(Clone, Debug, Default)]
-pub struct ViewOptions {
-    pub time_column: Option<String>,
-    pub retention: Option<Retention>,
-    pub state_limit_bytes: Option<u64>,
-    /// It takes the place of the view with its name, if there is one.
-    pub replaces: bool,
-    /// Whether that may lose what expired rows gave it, or gave its readers.
-    pub forgets_expired: bool,
-    /// Whether it may gain aggregates that go without the expired rows which its others have.
-    pub partial_columns: bool,
-    pub creator: RoleId,
-    pub search_path: SearchPath,
-    pub premises: Premises,
+/// The view that these options and a query make, if it can be kept.
+pub fn describe_view(
+    options: ViewOptions,
+    catalog: &Catalog,
+    name: &str,
+    query: &str,
+    zone: Zone,
+) -> Result<Relation> {
+    let searched = catalog.searched_by(&options.search_path);
+    let mut view = Planner::default().define(&searched, name, query, zone)?;
+    keep_text_types(catalog, &mut view);
+    apply(options, &mut view).map(|()| allowing_for_zones_of_view(view, catalog, zone))
+}
+
+/// Whether replacing the view of that name would leave it as it is.
+pub fn changes_nothing(
+    options: ViewOptions,
+    catalog: &Catalog,
+    name: &str,
+    query: &str,
+    zone: Zone,
+) -> Result<bool> {
+    let forgets_expired = options.forgets_expired;
+    let view = describe_view(options, catalog, name, query, zone)?;
+    let same_as @ Some(_) = twin_of(catalog, &view).filter(|_| !forgets_expired) else {
+        return Ok(false);
+    };
+    let change = Change::Redefine { view, same_as, forgets_expired };
+    let after = catalog.altered_keeping_id(change, &Default::default())?;
+    Ok((&after.relations, &after.suspended) == (&catalog.relations, &catalog.suspended))
+}
+
+fn apply(options: ViewOptions, view: &mut Relation) -> Result<()> {
+    view.creator = options.creator;
+    (view.retention, view.state_limit_bytes) = (options.retention, options.state_limit_bytes);
+    let Some(name) = options.time_column else { return Ok(()) };
+    view.time_column = view.columns.iter().position(|column| column.name == name);
+    match view.time_column.map(|index| view.columns[index].data_type) {
+        Some(ColumnType::Date | ColumnType::Timestamp | ColumnType::TimestampTz) => Ok(()),
+        Some(_) => Err(Code::DATATYPE_MISMATCH.error("time_column must be a date or timestamp")),
+        None => Err(Code::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist"))),
+    }
 }
 
 /// A view that has been defined, and may not be filled yet.
 #[derive(Debug)]
 pub struct NewView {
     pub id: RelationId,
-    pub(crate) need: Need,
+    pub need: Need,
     /// The columns that it has gained, and that go without the history of its others.
     pub without_history: Vec<String>,
-}
-
-impl ViewOptions {
-    /// The view that these options and a query make, if it can be kept.
-    pub fn describe(
-        self,
-        catalog: &Catalog,
-        name: &str,
-        query: &str,
-        zone: Zone,
-    ) -> Result<Relation> {
-        let searched = catalog.searched_by(&self.search_path);
-        let mut view = Planner::default().define(&searched, name, query, zone)?;
-        keep_text_types(catalog, &mut view);
-        self.apply(&mut view).map(|()| allowing_for_zones_of_view(view, catalog, zone))
-    }
-
-    /// Whether replacing the view of that name would leave it as it is.
-    pub fn changes_nothing(
-        self,
-        catalog: &Catalog,
-        name: &str,
-        query: &str,
-        zone: Zone,
-    ) -> Result<bool> {
-        let forgets_expired = self.forgets_expired;
-        let view = self.describe(catalog, name, query, zone)?;
-        let same_as @ Some(_) = twin_of(catalog, &view).filter(|_| !forgets_expired) else {
-            return Ok(false);
-        };
-        let change = Change::Redefine { view, same_as, forgets_expired };
-        let after = catalog.altered_keeping_id(change, &Default::default())?;
-        Ok((&after.relations, &after.suspended) == (&catalog.relations, &catalog.suspended))
-    }
-
-    fn apply(self, view: &mut Relation) -> Result<()> {
-        view.creator = self.creator;
-        (view.retention, view.state_limit_bytes) = (self.retention, self.state_limit_bytes);
-        let Some(name) = self.time_column else { return Ok(()) };
-        view.time_column = view.columns.iter().position(|column| column.name == name);
-        match view.time_column.map(|index| view.columns[index].data_type) {
-            Some(ColumnType::Date | ColumnType::Timestamp | ColumnType::TimestampTz) => Ok(()),
-            Some(_) => {
-                Err(Code::DATATYPE_MISMATCH.error("time_column must be a date or timestamp"))
-            }
-            None => Err(Code::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist"))),
-        }
-    }
 }
 
 fn bound(catalog: &Catalog, view: &Relation) -> Option<PlannedView> {
@@ -185,7 +165,7 @@ impl Node {
             let (own_name, query) = (name.to_owned(), query.to_owned());
             let ViewOptions { replaces, forgets_expired, partial_columns, .. } = options;
             let describe = move || {
-                let mut view = own.describe(&catalog, &own_name, &query, zone)?;
+                let mut view = describe_view(own, &catalog, &own_name, &query, zone)?;
                 let same_as = replaces.then(|| twin_of(&catalog, &view)).flatten();
                 let offer = (replaces && !forgets_expired)
                     .then(|| offer_history(&catalog, &mut view, partial_columns));
@@ -216,7 +196,7 @@ impl Node {
         Err(Code::RETRY.error("the view's sources keep being replaced"))
     }
 
-    pub(crate) async fn add_view(
+    pub async fn add_view(
         &self,
         name: &str,
         change: Change,
@@ -386,7 +366,7 @@ impl Node {
     }
 
     /// Waits for an epoch whose catalog passes a test, for as long as epochs are not stuck.
-    pub(crate) async fn await_catalog(
+    pub async fn await_catalog(
         &self,
         mut need: Need,
         is_awaited: impl Fn(&Catalog) -> bool,

@@ -61,7 +61,7 @@ impl Node {
         self.outdate(&tables).await.map_err(in_doubt)
     }
 
-    pub(crate) async fn tell_regions(&self, entry: Bytes) -> Result<()> {
+    pub async fn tell_regions(&self, entry: Bytes) -> Result<()> {
         let (cluster, entries) = (self.cluster()?, &[entry]);
         let tell = |regions: Range<u32>| {
             let tell = |id| self.log_in(RegionId(id), entries).map_ok(drop);

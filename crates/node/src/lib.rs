@@ -6,13 +6,12 @@
 mod admission;
 mod asking;
 mod backlog;
-pub mod backup;
 mod changes;
 mod cold;
 mod compute;
-mod corrections;
+pub mod corrections;
 mod crashes;
-mod cutoff;
+pub mod cutoff;
 mod definitions;
 mod fences;
 mod history;
@@ -28,10 +27,11 @@ mod plans;
 mod readable;
 mod reading;
 mod reads;
-mod recovery;
+pub mod remembered;
 mod repair;
-mod replicas;
+pub mod replicas;
 mod residents;
+pub mod restored;
 mod shipping;
 mod sight;
 mod sizes;
@@ -41,8 +41,8 @@ mod spools;
 pub mod stamp;
 mod status;
 mod system;
-#[cfg(test)]
-mod testing;
+#[doc(hidden)]
+pub mod testing;
 mod transactions;
 mod turns;
 mod upkeep;
@@ -69,13 +69,12 @@ use tokio::time::timeout;
 pub use changes::Changes;
 pub use corrections::Deletions;
 pub use cutoff::Cutoff;
-pub use definitions::{NewView, ViewOptions, twin_of};
+pub use definitions::{NewView, changes_nothing, describe_view, twin_of};
 pub use kafka::{ListSinks, ListSources, TextRow};
 pub use keyed::keys_of;
 pub use memory::resident_bytes;
 pub use paces::Periods;
 pub use reads::{Placement, Snapshot};
-pub use recovery::{Recoveries, recover, running_nodes};
 pub use sight::Sight;
 pub use spools::{SpoolMark, SpoolWriter};
 pub use status::{NodeStatus, Status, status};
@@ -83,6 +82,7 @@ pub use system::{Conditions, SystemTable, Wanted};
 pub use tidemark_cluster::{Found as Founding, LONGEST_HOLD, REMOVED, Ticket};
 pub use tidemark_meta::MAX_PARTITIONS;
 pub use tidemark_meta::{EpochRecord, Recovery, Setting};
+pub use tidemark_sql::statement::ViewOptions;
 pub use tidemark_views::{types_after, used_columns};
 pub use transactions::OpenTransaction;
 pub use turns::{CONFLICTS_BEFORE_TURN, LONGEST_TURN, Renewal, Turn};
@@ -93,7 +93,6 @@ use crate::compute::Dataflow;
 use crate::memory::Budgets;
 use crate::paces::Paces;
 use crate::plans::Plans;
-use crate::recovery::remembered;
 use crate::replicas::Replicas;
 use crate::writes::Tokens;
 
@@ -141,10 +140,10 @@ pub fn check_format(dir: &Path) -> Result<()> {
 pub struct Node {
     net: Net,
     exchange: Exchange,
-    budgets: Budgets,
+    pub budgets: Budgets,
     crashes: Arc<crashes::Crashes>,
     scratch_dir: PathBuf,
-    replicas: Arc<Replicas>,
+    pub replicas: Arc<Replicas>,
     plans: Arc<Plans>,
     whole_reads: Arc<whole_reads::WholeReads>,
     residents: Arc<residents::Residents>,
@@ -152,13 +151,12 @@ pub struct Node {
     moved_rows: AtomicU64,
     paces: Paces,
     unasked: late_writes::Unasked,
-    holds: backup::Holds,
     claims: cold::Claims,
     /// Its folder was a copy when it started.
     is_copy: bool,
-    stamp: Arc<stamp::Keeper>,
+    pub stamp: Arc<stamp::Keeper>,
     dir: PathBuf,
-    remembered: Arc<parking_lot::Mutex<Option<remembered::Remembered>>>,
+    pub remembered: Arc<parking_lot::Mutex<Option<remembered::Remembered>>>,
     cluster: OnceLock<Arc<Cluster>>,
     participant: OnceLock<Arc<tidemark_epoch::Participant>>,
     phase: watch::Sender<Phase>,
@@ -230,7 +228,6 @@ impl Node {
             moved_rows: AtomicU64::new(0),
             paces: Paces::default(),
             unasked: Default::default(),
-            holds: Default::default(),
             claims: cold::Claims::new(dir.clone()),
             is_copy,
             dir: dir.clone(),
@@ -242,7 +239,6 @@ impl Node {
         });
         node.serve_status();
         node.serve_set_aside();
-        node.serve_recovery();
         node.serve_rescans();
         node.serve_turns();
         node.serve_changes();
@@ -252,7 +248,6 @@ impl Node {
         node.serve_sizes();
         node.serve_room();
         node.serve_splits();
-        node.serve_backups();
         node.serve_cold();
         node.serve_exchange_stats();
         let is_member = dir.join(IDENTITY).exists();
@@ -335,7 +330,6 @@ impl Node {
             tidemark_epoch::start(cluster.clone(), self.exchange.clone(), dataflow.clone())
         });
         repair::start(cluster.clone(), replicas.clone());
-        tokio::spawn(recovery::keep_noting_stalls(cluster.clone(), replicas.clone()));
         let expirer = Arc::new(corrections::Expirer::new(self.plans.clone(), &self.budgets));
         tokio::spawn(upkeep::run(cluster.clone(), replicas, dataflow, reserve, expirer.clone()));
         tokio::spawn(cold::keep_tending(Arc::downgrade(&self), (cluster.clone(), expirer)));
@@ -343,7 +337,6 @@ impl Node {
         tokio::spawn(corrections::move_strays(Arc::downgrade(&self), cluster.clone()));
         tokio::spawn(spools::keep_applying(Arc::downgrade(&self), cluster.clone()));
         tokio::spawn(splitting::keep_splitting(Arc::downgrade(&self), cluster.clone()));
-        tokio::spawn(backup::keep_founding(Arc::downgrade(&self)));
         self.phase.send_replace(Phase::Open);
         // The sender lives as long as the cluster does.
         let _ =
@@ -359,7 +352,7 @@ impl Node {
         self.phase.send_replace(Phase::Joined);
     }
 
-    fn cluster(&self) -> Result<&Arc<Cluster>> {
+    pub fn cluster(&self) -> Result<&Arc<Cluster>> {
         let unfounded = "this node is waiting to hear from its cluster, or for one to be founded";
         let why = if self.is_copy { COPIED } else { unfounded };
         self.cluster.get().ok_or_else(|| Code::NOT_READY.error(why))

@@ -39,7 +39,7 @@ const BYTES_PER_GRAPH_BYTE: usize = 4;
 
 /// The shares leave a fifth for the exchange, the log's buffers, and flushes and merges.
 #[derive(Clone)]
-pub(crate) struct Budgets {
+pub struct Budgets {
     /// Writes that are saved but not yet in segments.
     pub tails: Budget,
     /// Recent versions of view state.
@@ -58,7 +58,7 @@ pub(crate) struct Budgets {
     /// What has been spilled, and the kernel may not have written yet.
     pub unsynced: Budget,
     /// The regions' lists of their segments.
-    pub segments: Arc<SegmentLists>,
+    pub(crate) segments: Arc<SegmentLists>,
     /// The most that definitions may take.
     catalog_bytes: usize,
     /// The longest row that a client may write.

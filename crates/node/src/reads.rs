@@ -76,7 +76,7 @@ impl Snapshot {
     }
 
     /// Whether a view has just failed or fallen behind, so that its streams are on hold from the next epoch.
-    pub(crate) fn lacks_holds(&self) -> bool {
+    pub fn lacks_holds(&self) -> bool {
         !self.catalog.missing_holds(&self.committed.record.view_errors).is_empty()
     }
 
@@ -253,7 +253,7 @@ impl Node {
     }
 
     /// The names of the writes that an epoch has, from the local replica of a region.
-    pub(crate) async fn names_in(
+    pub async fn names_in(
         &self,
         snapshot: &Snapshot,
         region: RegionId,

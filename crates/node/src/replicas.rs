@@ -17,7 +17,7 @@ use tidemark_storage::Region;
 
 use crate::memory::{Budgets, resident_bytes};
 
-pub(crate) struct Replicas {
+pub struct Replicas {
     dir: PathBuf,
     tails: Budget,
     state: Budget,
@@ -29,13 +29,13 @@ pub(crate) struct Replicas {
 }
 
 #[derive(Clone)]
-pub(crate) struct Replica {
+pub struct Replica {
     pub machine: Machine,
     pub life: Arc<Life>,
 }
 
 /// What is known of a replica from when it is opened. One that takes its place starts afresh.
-pub(crate) struct Life {
+pub struct Life {
     /// Locked during upkeep. False once the replica is closed, and must write no more files.
     pub is_open: Mutex<bool>,
     /// Damage has been reported since the last clean scrub or repair.
@@ -87,7 +87,7 @@ impl Replica {
 }
 
 #[derive(Clone)]
-pub(crate) enum Machine {
+pub enum Machine {
     Region(RegionId, Arc<Region>),
     State(PartitionId, Arc<Store>),
 }

@@ -43,7 +43,7 @@ requests! {
 
 /// The region that a write goes to.
 #[derive(Clone, Copy)]
-pub(crate) struct Route {
+pub struct Route {
     pub region: RegionId,
     /// By how many splits that is its producer's home, unless it was chosen otherwise.
     pub splits: Option<u32>,
@@ -98,7 +98,7 @@ impl Node {
     }
 
     /// Its patience counts from the last epoch that has copied a slice.
-    pub(crate) async fn await_partitions(&self, partitions: u32) -> Result<()> {
+    pub async fn await_partitions(&self, partitions: u32) -> Result<()> {
         let (mut updates, mut copied_in) = (self.cluster()?.known(), Epoch(0));
         loop {
             let record_of = |known: &Known| Some(known.current.as_ref()?.0.record.clone());
@@ -125,14 +125,14 @@ impl Node {
     }
 
     /// As far as this node has heard.
-    pub(crate) fn homes(&self) -> Result<Homes> {
+    pub fn homes(&self) -> Result<Homes> {
         let cluster = self.cluster()?;
         Ok(cluster
             .newest_known()
             .map_or_else(|| cluster.topology().homes(), |it| it.record.homes()))
     }
 
-    pub(crate) fn route_of(&self, producer: &str) -> Result<Route> {
+    pub fn route_of(&self, producer: &str) -> Result<Route> {
         let homes = self.homes()?;
         Ok(Route { region: homes.of(HomeKey::of(producer)), splits: Some(homes.split_count()) })
     }

@@ -127,7 +127,7 @@ pub(crate) fn forget_acceptance(dir: &Path) -> io::Result<()> {
 }
 
 /// Renews a running node's stamp. It has no folder once the node has stopped.
-pub(crate) struct Keeper(Mutex<Option<PathBuf>>);
+pub struct Keeper(Mutex<Option<PathBuf>>);
 
 impl Keeper {
     pub fn new(dir: PathBuf) -> Self {
@@ -166,7 +166,7 @@ pub(crate) async fn keep_renewing(node: Weak<Node>) {
 
 impl Node {
     /// What backups know this cluster by. A copy has another name than its original.
-    pub(crate) fn name_in_backups(&self) -> Result<ClusterId> {
+    pub fn name_in_backups(&self) -> Result<ClusterId> {
         let Lineage { name, must_fork, .. } = self.net.lineage();
         Ok(ClusterId(self.cluster()?.cluster_id().0 ^ (name + u64::from(must_fork))))
     }

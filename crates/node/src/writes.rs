@@ -211,7 +211,7 @@ impl Node {
     }
 
     /// Saves a write in a region, and keeps its name for this long.
-    pub(crate) async fn save_for(
+    pub async fn save_for(
         &self,
         route: impl Into<Route>,
         write: Write,
@@ -325,7 +325,7 @@ impl Node {
         self.find_repeat_at(self.route_of(producer_of(name))?, name, bindings).await
     }
 
-    pub(crate) async fn find_repeat_at(
+    pub async fn find_repeat_at(
         &self,
         mut route: Route,
         name: &str,
@@ -364,7 +364,7 @@ impl Node {
 
     /// Names expire by the cluster's own clock, which no node's wall clock can move. For them it has
     /// not started until a restore ends, as no client could send a write again before.
-    pub(crate) fn log_time(&self) -> Result<Timestamp> {
+    pub fn log_time(&self) -> Result<Timestamp> {
         if self.known_catalog().is_restoring() {
             return Ok(Timestamp(0));
         }

@@ -16,6 +16,7 @@ mod parse;
 mod regex;
 mod retention;
 mod short_circuit;
+pub mod statement;
 mod types;
 pub mod value;
 mod view;

@@ -7,7 +7,8 @@ use anyhow::{Context, anyhow, bail};
 use bytesize::ByteSize;
 use serde::Serialize;
 use tidemark_base::{Code, SLOTS, Timestamp};
-use tidemark_node::{Founding, Recoveries, Recovery, Status};
+use tidemark_node::{Founding, Recovery, Status};
+use tidemark_recovery::Recoveries;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::credentials::{SecretArgs, check_unguessable, read_secret};
@@ -200,8 +201,8 @@ pub struct RecoverArgs {
 
 pub async fn recover(args: RecoverArgs) -> anyhow::Result<()> {
     let (addresses, secret) = args.target.resolve()?;
-    let running = tidemark_node::running_nodes(&addresses, &secret).await;
-    let recover = |node| tidemark_node::recover(node, &secret, running.clone());
+    let running = tidemark_recovery::running_nodes(&addresses, &secret).await;
+    let recover = |node| tidemark_recovery::recover(node, &secret, running.clone());
     let asked = first_answer(&addresses, RECOVERY_PATIENCE, recover);
     let Recoveries { earlier, own } = asked.await.context("no node could recover the cluster")?;
     if let Some(earlier) = &earlier {

@@ -3,7 +3,6 @@
 mod admin;
 mod backup;
 mod credentials;
-mod files;
 mod lock;
 mod logs;
 mod machine;
@@ -39,9 +38,9 @@ enum Command {
     /// Gives a new cluster, of any size, all that a backup holds. Safe to run again.
     Restore(backup::restore::Args),
     /// Loads files of CSV, JSON Lines or Parquet into a table. Safe to run again.
-    Load(files::load::Args),
+    Load(tidemark_files::load::Args),
     /// Writes the result of a query to a file of CSV or Parquet.
-    Export(files::export::Args),
+    Export(tidemark_files::export::Args),
     /// Measures freshness and cost under a fixed workload, and checks the answers.
     Bench(Box<tidemark_bench::Args>),
     /// Prints a script that completes commands and flags in a shell.
@@ -62,12 +61,15 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
     tidemark_base::release::hold_back();
     let one_thread = || tokio::runtime::Builder::new_current_thread().enable_all().build();
     let all_threads = tokio::runtime::Runtime::new;
+    let urls_in = |dir: &std::path::Path| up::Layout::existing(dir)?.urls();
     match command {
         Command::Demo(args) => return all_threads()?.block_on(tidemark_bench::demo(args)),
         Command::Bench(args) => return all_threads()?.block_on(tidemark_bench::run(*args)),
         Command::Up(args) => one_thread()?.block_on(up::run(args))?,
-        Command::Load(args) => files::load::run(args, &one_thread()?)?,
-        Command::Export(args) => one_thread()?.block_on(files::export::run(args))?,
+        Command::Load(args) => tidemark_files::load::run(args, urls_in, &one_thread()?)?,
+        Command::Export(args) => {
+            one_thread()?.block_on(tidemark_files::export::run(args, urls_in))?
+        }
         Command::Node(args) => node::run(*args)?,
         Command::Authority(args) => tls::print_authority(args)?,
         Command::Backup(args) => all_threads()?.block_on(backup::take::run(args))?,

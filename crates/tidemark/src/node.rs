@@ -11,10 +11,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use tidemark_backup::Backups;
 use tidemark_base::env::STACK_BYTES;
 use tidemark_gateway::Gateway;
 use tidemark_node::{Node, stamp};
 use tidemark_query::Engine;
+use tidemark_recovery::Recoverer;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::credentials::{self, PASSWORD_VARIABLE, SecretArgs};
@@ -223,6 +225,8 @@ async fn start(
 ) -> anyhow::Result<(Arc<Node>, Gateway)> {
     let dir = node.dir.clone();
     let node = Node::start(node, start_raft_thread()?).await.context("cannot start the node")?;
+    Backups::start(node.clone());
+    Recoverer::start(node.clone());
     let served = node.clone();
     let gateway = clients.spawn(async move {
         let engine = Engine::start(served.clone());

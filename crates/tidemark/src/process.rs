@@ -2,24 +2,20 @@
 
 use std::backtrace::{Backtrace, BacktraceStatus};
 use std::fmt::Display;
-use std::io::{self, Write};
+use std::io;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+pub use tidemark_client::output::say;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 /// The name of the threads that serve clients and run queries.
 pub const CLIENT_THREADS: &str = "client";
 
-/// Prints a line. A reader that has gone away is no reason to stop a cluster.
-pub fn say(line: impl Display) {
-    let _ = writeln!(io::stdout(), "{line}");
-}
-
 /// Goes to the log, in a process that has one.
 pub fn warn(line: impl Display) {
     match crate::logs::is_started() {
         true => tracing::error!("{line}"),
-        false => _ = writeln!(io::stderr(), "tidemark: {line}"),
+        false => tidemark_client::output::warn(line),
     }
 }
 

@@ -7,7 +7,7 @@ Trigger: `recover` has fenced a table, and a backup was taken before it was corr
 Right: the copy can be corrected behind its fence, and a restore of another table to its name fails.
 Control: the fence is lifted before the backup.
 Cause: `finish_table` leaves the restore's own fence in place of the backup's
-(crates/node/src/backup/one_table.rs:136), and that text is all that marks an unfinished table.
+(crates/backup/src/one_table.rs:136), and that text is all that marks an unfinished table.
 """
 
 import contextlib

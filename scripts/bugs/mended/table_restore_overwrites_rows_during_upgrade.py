@@ -6,7 +6,7 @@ Trigger: two nodes of three and the command are of this release. A client of the
 writing to a keyed table while that is restored.
 Right: the write or the command fails, or the row keeps its new value.
 Control: the client writes through a node of this release.
-Cause: `FinishTable::rows` needs format 5 (crates/node/src/backup/mod.rs:228), so no count is
+Cause: `FinishTable::rows` needs format 5 (crates/backup/src/mod.rs:228), so no count is
 made in just the case that needs it (one_table.rs:125).
 Needs BINARY_0_3.
 """

@@ -6,7 +6,7 @@ Trigger: during the restore one node is down, and then two others are lost. The 
 Right: the restore fails, as a whole one does, or the table has all its rows.
 Control: that node is not down, so nothing is lost.
 Cause: the count is the meta group's total of rows that were ever taken in, which a recovery does
-not lower (crates/node/src/backup/one_table.rs:124). `spoil_restore` covers only whole restores.
+not lower (crates/backup/src/one_table.rs:124). `spoil_restore` covers only whole restores.
 """
 
 import signal

@@ -6,7 +6,7 @@ file is skipped. The refusal keeps out all later files, and its `--again` double
 - next_day: the second day's file equals the first's, and is loaded with `--again` as it is told to.
 - fetched: a file is fetched anew and loaded again within its day, and is then left alone.
 - bucket: the file is an object, whose time is that of its temporary copy.
-Cause: `is_saved` in crates/tidemark/src/files/dated.rs wants the path and time of the one record
+Cause: `is_saved` in crates/files/src/dated.rs wants the path and time of the one record
 that all files with those rows share, and `of_keyed` in history.rs does not renew that.
 Control: one local file.
 """

@@ -64,7 +64,7 @@ pub fn fetch(
             peer.session().await.take_result(&ticket.statement_handle).map_err(refusal)?;
         let (own, sent) = (peer.clone(), schema.clone());
         let rows = rows.and_then(move |batch| {
-            own.shared().metrics.rows_returned.add(batch.num_rows() as u64);
+            own.shared().sessions.counters.rows_returned.add(batch.num_rows() as u64);
             std::future::ready(as_sent(&batch, &sent))
         });
         let rows = rows.or_else(move |error| {

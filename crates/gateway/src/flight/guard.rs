@@ -17,7 +17,7 @@ use super::receipt::Receipt;
 use super::session::stage_of;
 use super::socket::Caller;
 use super::{adbc, status};
-use crate::connection::Stage;
+use tidemark_session::connection::Stage;
 
 /// The messages of a driver's own calls are shorter than this.
 const MAX_PEEKED_BYTES: usize = 1024;

@@ -16,8 +16,8 @@ use tidemark_sql::batch::batch_of;
 use super::batches::Incoming;
 use super::metadata::check_catalog;
 use super::session::Call;
-use crate::connection::{Block, WRONG_ROW_COUNT, offload};
-use crate::statement::{name_of_parts, quote, quote_written};
+use tidemark_session::connection::{Block, WRONG_ROW_COUNT, offload};
+use tidemark_sql::statement::{name_of_parts, quote, quote_written};
 
 pub async fn run(
     call: &mut Call,

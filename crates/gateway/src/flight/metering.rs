@@ -6,7 +6,7 @@ use tidemark_base::{Budget, Reservation, Result};
 use tonic::body::Body;
 
 use super::{MAX_MESSAGE_BYTES, status};
-use crate::places::SMALL_BYTES;
+use tidemark_session::places::SMALL_BYTES;
 
 /// A flag, then the message's length.
 pub const PREFIX_BYTES: usize = 5;

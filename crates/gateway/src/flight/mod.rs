@@ -63,13 +63,18 @@ struct Service;
 /// Serves calls until the gateway closes.
 pub async fn listen(listener: TcpListener, shared: Arc<Shared>) {
     let service = FlightServiceServer::new(Service).max_decoding_message_size(MAX_MESSAGE_BYTES);
-    let memory = shared.node.connection_budget().clone();
+    let memory = shared.sessions.node.connection_budget().clone();
     let service = Guarded(WithReceipts(service, memory));
-    let max_sockets = shared.places.flight.max_sockets;
+    let max_sockets = shared.sessions.places.flight.max_sockets;
     let mut acceptor = Acceptor::new(listener, max_sockets, Protocol::Grpc, shared.tls.clone());
-    while let Some(socket) = shared.closing.run_until_cancelled(acceptor.next()).await {
+    while let Some(socket) = shared.sessions.closing.run_until_cancelled(acceptor.next()).await {
         Batching::spawn(&shared.batcher, |batching| {
-            Box::pin(shared.track(server::serve(socket, batching, service.clone(), shared.clone())))
+            Box::pin(shared.sessions.track(server::serve(
+                socket,
+                batching,
+                service.clone(),
+                shared.clone(),
+            )))
         });
     }
 }
@@ -284,7 +289,7 @@ fn as_sent(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
                 tidemark_sql::as_texts(column)
             }
             (own @ DataType::List(_), sent) if own != sent => {
-                crate::value::array::map_elements(column, tidemark_sql::as_texts)
+                tidemark_sql::value::array::map_elements(column, tidemark_sql::as_texts)
             }
             _ => Ok(column.clone()),
         }

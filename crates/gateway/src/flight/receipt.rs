@@ -21,7 +21,7 @@ use tonic::{Request, Status};
 
 use super::metering::metered;
 use crate::batching::Place;
-use crate::connection::Notice;
+use tidemark_session::connection::Notice;
 
 /// Clients refuse a reply whose headers are large.
 const MAX_NOTICES: usize = 8;

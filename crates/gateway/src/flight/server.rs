@@ -104,7 +104,7 @@ where
             sleep(MAX_IDLE).await;
         }
     };
-    let closing = shared.closing.child_token();
+    let closing = shared.sessions.closing.child_token();
     loop {
         tokio::select! {
             biased;

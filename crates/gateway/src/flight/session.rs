@@ -24,9 +24,11 @@ use super::receipt::Receipt;
 use super::socket::Peer;
 use super::transaction::Transaction;
 use super::{parameters, status};
-use crate::connection::{Block, Connection, MAX_PREPARED, Output, Prepared, Reply, Stage};
-use crate::interrupt::Interrupt;
-use crate::statement::{Statement, attempts_write};
+use tidemark_session::connection::{
+    Block, Connection, MAX_PREPARED, Output, Prepared, Reply, Stage,
+};
+use tidemark_session::interrupt::Interrupt;
+use tidemark_sql::statement::{Statement, attempts_write};
 
 /// How many results may wait to be fetched. The oldest is dropped for a new one.
 const MAX_RESULTS: usize = 100;
@@ -718,5 +720,5 @@ pub fn name_in<T>(request: &Request<T>) -> Result<Option<String>> {
              ADBC keeps a header's earlier values until it is set to the empty text",
         ));
     }
-    crate::value::utf8(first.as_bytes()).map(|name| Some(name.into()))
+    tidemark_sql::value::utf8(first.as_bytes()).map(|name| Some(name.into()))
 }

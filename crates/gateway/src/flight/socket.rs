@@ -16,8 +16,8 @@ use super::guard::Purpose;
 use super::session::Session;
 use crate::Shared;
 use crate::accept::{Socket, tls_required};
-use crate::connection::Connection;
 use crate::idle::Deadline;
+use tidemark_session::connection::Connection;
 
 /// How long a terminated session's socket stays open, for the running call to report its error.
 const CLOSE_AFTER: Duration = Duration::from_millis(200);
@@ -111,24 +111,28 @@ impl Caller {
         };
         if purpose == Purpose::Other {
             self.check_open()?;
-            self.shared.authorize(user, |_| Ok(())).await?;
+            self.shared.sessions.authorize(user, |_| Ok(())).await?;
         }
         Ok(Some(Peer { has_token: true, handshake, ..peer.clone() }))
     }
 
     fn check_open(&self) -> Result<()> {
-        if self.shared.closed.is_cancelled() { Err(crate::shutting_down()) } else { Ok(()) }
+        if self.shared.sessions.closed.is_cancelled() {
+            Err(tidemark_session::shutting_down())
+        } else {
+            Ok(())
+        }
     }
 
     async fn log_in(&self, header: Option<&str>) -> Result<Peer> {
         let Self { shared, address, deadline, login, .. } = self;
         self.check_open()?;
-        let user = shared.log_in(header, *address).await?;
+        let user = shared.sessions.log_in(header, *address).await?;
         if login.get().is_none() {
             let protocol = tidemark_query::Protocol::Flight;
             let client = Client { user: user.clone(), protocol, address: *address };
-            let (admitted, settings) = shared.admit(client).await?;
-            let connection = Connection::new(shared.clone(), admitted, settings);
+            let (admitted, settings) = shared.sessions.admit(client).await?;
+            let connection = Connection::new(shared.sessions.clone(), admitted, settings);
             login.get_or_init(|| (user.clone(), Peer::new(shared, connection, deadline.clone())));
         }
         match login.get() {

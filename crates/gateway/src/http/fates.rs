@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use crate::statement::Statement;
+use tidemark_sql::statement::Statement;
 
 #[derive(Clone, Copy, Serialize)]
 #[serde(rename_all = "lowercase")]

@@ -19,7 +19,7 @@ use tidemark_base::{Code, Error};
 use tidemark_catalog::access::User;
 
 use crate::Shared;
-use crate::login::THROTTLED;
+use tidemark_session::login::THROTTLED;
 
 pub type Refusal = (StatusCode, Error);
 
@@ -41,13 +41,15 @@ pub async fn admit(
     if !is_same_site {
         return forbidden("a page on another site cannot send SQL");
     }
-    if !shared.logins.has_password() && !is_loopback(host) {
+    if !shared.sessions.logins.has_password() && !is_loopback(host) {
         return forbidden("a node without a password takes SQL only at a loopback address");
     }
-    shared.log_in(text(AUTHORIZATION.as_str()), from).await.map_err(|error| match error.code {
-        Code::INVALID_PASSWORD => (StatusCode::UNAUTHORIZED, error),
-        THROTTLED => (StatusCode::TOO_MANY_REQUESTS, error),
-        _ => (StatusCode::SERVICE_UNAVAILABLE, error),
+    shared.sessions.log_in(text(AUTHORIZATION.as_str()), from).await.map_err(|error| {
+        match error.code {
+            Code::INVALID_PASSWORD => (StatusCode::UNAUTHORIZED, error),
+            THROTTLED => (StatusCode::TOO_MANY_REQUESTS, error),
+            _ => (StatusCode::SERVICE_UNAVAILABLE, error),
+        }
     })
 }
 

@@ -28,8 +28,8 @@ use crate::{Shared, metrics};
 
 /// Serves requests until the gateway closes.
 pub async fn listen(listener: TcpListener, shared: Arc<Shared>) {
-    let closing = shared.closing.clone().cancelled_owned();
-    let max_sockets = shared.places.http.max_sockets;
+    let closing = shared.sessions.closing.clone().cancelled_owned();
+    let max_sockets = shared.sessions.places.http.max_sockets;
     let acceptor = Acceptor::new(listener, max_sockets, Protocol::Http, shared.tls.clone());
     let routes = console::routes()
         .route("/sql", post(sql::post))
@@ -105,7 +105,7 @@ fn refusal(status: StatusCode, error: Error) -> Response {
 }
 
 async fn ready(State(shared): State<Arc<Shared>>) -> (StatusCode, &'static str) {
-    match shared.is_ready() {
+    match shared.sessions.is_ready() {
         true => (StatusCode::OK, "ready\n"),
         false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
     }
@@ -118,7 +118,12 @@ async fn status(
 ) -> Response {
     let status = async {
         guard::admit(&shared, &headers, peer.address).await?;
-        shared.node.status().await.map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error))
+        shared
+            .sessions
+            .node
+            .status()
+            .await
+            .map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error))
     };
     match status.await {
         Ok(status) => Json(status).into_response(),

@@ -22,10 +22,10 @@ use super::Peer;
 use super::fates::{Fate, Fates};
 use super::guard::{self, Refusal};
 use crate::Shared;
-use crate::connection::{Block, Connection, Output, Prepared, Reply, Stage, tag_of};
-use crate::places::SMALL_BYTES;
-use crate::statement::Statement;
-use crate::value::{ColumnWriter, Format};
+use tidemark_session::connection::{Block, Connection, Output, Prepared, Reply, Stage, tag_of};
+use tidemark_session::places::SMALL_BYTES;
+use tidemark_sql::statement::Statement;
+use tidemark_sql::value::{ColumnWriter, Format};
 
 const MAX_REQUEST_BYTES: usize = 1 << 20;
 const MAX_KEY_BYTES: usize = 200;
@@ -142,11 +142,12 @@ async fn question(
     let (head, body) = request.into_parts();
     let user = guard::admit(shared, &head.headers, address).await?;
     guard::check_json(&head.headers)?;
-    let admitted = shared.admit(Client { user, protocol: Protocol::Http, address }).await;
+    let admitted = shared.sessions.admit(Client { user, protocol: Protocol::Http, address }).await;
     let (admitted, mut settings) =
         admitted.map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error))?;
     let bytes = body.size_hint().upper().unwrap_or(u64::MAX).min(MAX_REQUEST_BYTES as u64) as usize;
-    let memory = (bytes > SMALL_BYTES).then(|| shared.node.connection_budget().try_reserve(bytes));
+    let memory =
+        (bytes > SMALL_BYTES).then(|| shared.sessions.node.connection_budget().try_reserve(bytes));
     let memory = memory.transpose().map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error))?;
     let Ok(Ok(body)) = timeout(BODY_LIMIT, to_bytes(body, MAX_REQUEST_BYTES)).await else {
         let message =
@@ -163,7 +164,7 @@ async fn question(
         let message = format!("an Idempotency-Key has 1 to {MAX_KEY_BYTES} characters of ASCII");
         return Err((StatusCode::BAD_REQUEST, Code::PROTOCOL_VIOLATION.error(message)));
     }
-    let mut connection = Connection::new(shared.clone(), admitted, settings);
+    let mut connection = Connection::new(shared.sessions.clone(), admitted, settings);
     connection.settle(false);
     Ok((connection, Question { memory, key: key.map(Into::into), ..question }))
 }
@@ -177,11 +178,12 @@ async fn answer(shared: Arc<Shared>, connection: Connection, question: Question)
         changes_left: 0,
         splits: question.splits,
         fates: Fates::default(),
-        memory: shared.node.connection_budget().charge(0),
+        memory: shared.sessions.node.connection_budget().charge(0),
     };
     let mut answer = Answer::default();
-    let ran = shared.closed.run_until_cancelled(run.text(&question, &mut answer.results)).await;
-    if let Err(error) = ran.unwrap_or_else(|| Err(crate::shutting_down())) {
+    let ran =
+        shared.sessions.closed.run_until_cancelled(run.text(&question, &mut answer.results)).await;
+    if let Err(error) = ran.unwrap_or_else(|| Err(tidemark_session::shutting_down())) {
         run.connection.withdraw(&error).await;
         let is_committed = run.connection.stage() == Stage::Committed;
         let error = run.connection.fail(error);
@@ -196,7 +198,11 @@ async fn answer(shared: Arc<Shared>, connection: Connection, question: Question)
         answer.results[result].change = fate;
     }
     answer.notices = run.connection.take_notices().into_iter().map(|it| it.message).collect();
-    shared.metrics.rows_returned.add(answer.results.iter().map(|it| it.rows.len() as u64).sum());
+    shared
+        .sessions
+        .counters
+        .rows_returned
+        .add(answer.results.iter().map(|it| it.rows.len() as u64).sum());
     drop(question.memory);
     Answer { memory: Some(run.memory), ..answer }
 }

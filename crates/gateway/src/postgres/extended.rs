@@ -17,9 +17,9 @@ use super::reply::{Completion, Cursor};
 use super::types::{self, Formats};
 use super::wire::{Body, violation};
 use super::{Client, asyncpg, padding, wait};
-use crate::connection::{Block, MAX_PREPARED, Prepared, Reply, list_parameters};
-use crate::statement::Statement;
-use crate::value::excerpt;
+use tidemark_session::connection::{Block, MAX_PREPARED, Prepared, Reply, list_parameters};
+use tidemark_sql::statement::Statement;
+use tidemark_sql::value::excerpt;
 
 /// The most open portals on one connection.
 const MAX_PORTALS: usize = 100;

@@ -4,8 +4,8 @@
 use tidemark_base::{Code, Error, Result};
 
 use super::Client;
-use crate::connection::Block;
-use crate::statement::Statement;
+use tidemark_session::connection::Block;
+use tidemark_sql::statement::Statement;
 
 /// The driver sends a Sync after about 255.
 const MAX_NAMED_STATEMENTS: usize = 250;

@@ -9,10 +9,10 @@ use super::jdbc;
 use super::wire::{Body, Wire, violation};
 use crate::Shared;
 use crate::accept::tls_required;
-use crate::admission::Admitted;
-use crate::connection::Settings;
-use crate::login::scram::{BOUND_MECHANISM, Exchange, MECHANISM};
-use crate::login::{Challenge, wrong_password};
+use tidemark_session::admission::Admitted;
+use tidemark_session::connection::Settings;
+use tidemark_session::login::scram::{BOUND_MECHANISM, Exchange, MECHANISM};
+use tidemark_session::login::{Challenge, wrong_password};
 
 const PROTOCOL_3_0: i32 = 3 << 16;
 const CANCEL_REQUEST: i32 = 80_877_102;
@@ -58,19 +58,19 @@ pub async fn greet(wire: &mut Wire, shared: &Shared) -> Result<Request> {
     let name = parameters.iter().find(|(parameter, _)| parameter == "user");
     let (_, name) = name.ok_or_else(|| Code(*b"28000").error("no user name was given"))?;
     let address = wire.socket.address;
-    let user = match shared.challenge(name).await? {
+    let user = match shared.sessions.challenge(name).await? {
         Challenge::None(user) => user,
         Challenge::Password(verifier, user) => {
             let proven = scram(wire, verifier).await;
             let verdict = proven.and_then(|proof| user.zip(Some(proof)).ok_or_else(wrong_password));
-            let (user, own_proof) = shared.judge(address, name, verdict).await?;
+            let (user, own_proof) = shared.sessions.judge(address, name, verdict).await?;
             wire.send(Authentication::SASLFinal(own_proof.into()));
             user
         }
     };
     wire.send(Authentication::Ok);
     let client = Client { user, protocol: Protocol::Postgres, address };
-    let (admitted, of_role) = shared.admit(client).await?;
+    let (admitted, of_role) = shared.sessions.admit(client).await?;
     let settings = settings(of_role, &parameters)?;
     Ok(Request::Connect { admitted, settings, is_jdbc: jdbc::has_sent(&parameters) })
 }

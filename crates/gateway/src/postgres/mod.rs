@@ -14,8 +14,6 @@ mod reply;
 mod types;
 mod wire;
 
-pub use wire::{COPY_DATA, put_message};
-
 use std::collections::HashMap;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -33,15 +31,13 @@ use tokio_util::sync::CancellationToken;
 use crate::Shared;
 use crate::accept::{Acceptor, Socket};
 use crate::batching::{self, Batching};
-use crate::connection::{Block, Connection, NOTICE, Reply, Settings};
-use crate::interrupt::Interrupt;
-use crate::statement::{Statement, attempts_write};
-pub use arrays::{array_of, element_of};
 use extended::{Named, Portal};
 use login::Request;
 use reply::Cursor;
+use tidemark_session::connection::{Block, Connection, NOTICE, Reply, Settings};
+use tidemark_session::interrupt::Interrupt;
+use tidemark_sql::statement::{Statement, attempts_write};
 use types::Formats;
-pub use types::describe;
 use wire::{Body, Wire, violation};
 
 /// How long a client has to read the error that closes its connection.
@@ -80,30 +76,32 @@ enum State {
 
 /// Accepts connections until the gateway closes.
 pub async fn listen(listener: TcpListener, shared: Arc<Shared>) {
-    let max_sockets = shared.places.postgres.max_sockets;
+    let max_sockets = shared.sessions.places.postgres.max_sockets;
     let mut acceptor = Acceptor::new(listener, max_sockets, Protocol::Postgres, shared.tls.clone());
-    while let Some(socket) = shared.closing.run_until_cancelled(acceptor.next()).await {
+    while let Some(socket) = shared.sessions.closing.run_until_cancelled(acceptor.next()).await {
         Batching::spawn(&shared.batcher, |batching| {
-            Box::pin(shared.track(serve(socket, batching, shared.clone())))
+            Box::pin(shared.sessions.track(serve(socket, batching, shared.clone())))
         });
     }
 }
 
 async fn serve(socket: Socket, batching: Batching, shared: Arc<Shared>) {
-    let (deadline, mut wire) =
-        (socket.deadline.clone(), Wire::new(socket, batching, shared.node.connection_budget()));
+    let (deadline, mut wire) = (
+        socket.deadline.clone(),
+        Wire::new(socket, batching, shared.sessions.node.connection_budget()),
+    );
     let request = tokio::select! {
         request = login::greet(&mut wire, &shared) => request,
         () = deadline.passed() => return,
-        () = shared.closing.cancelled() => return,
+        () = shared.sessions.closing.cancelled() => return,
     };
     let error = match request {
         Ok(Request::Cancel { pid, secret }) => {
-            return shared.engine.sessions().cancel(pid, secret).await;
+            return shared.sessions.engine.sessions().cancel(pid, secret).await;
         }
         Ok(Request::Connect { admitted, settings, is_jdbc }) => {
             deadline.lift();
-            let connection = Connection::new(shared.clone(), admitted, settings);
+            let connection = Connection::new(shared.sessions.clone(), admitted, settings);
             let error;
             (wire, error) = Client::new(wire, shared, connection, is_jdbc).serve().await;
             error
@@ -160,14 +158,14 @@ impl Client {
         self.ready();
         self.connection.settle(false);
         // A token of its own spares every connection's waits from sharing one lock.
-        let closing = self.shared.closing.child_token();
+        let closing = self.shared.sessions.closing.child_token();
         let mut leaves_at = None;
         while !self.wire.is_broken {
             let is_idle = self.state == State::Ready && !self.connection.has_changes();
             let is_between = is_idle && self.connection.block() == Block::None;
             let (tag, body) = tokio::select! {
                 biased;
-                () = farewell(&closing, &mut leaves_at), if is_idle => return Err(crate::shutting_down()),
+                () = farewell(&closing, &mut leaves_at), if is_idle => return Err(tidemark_session::shutting_down()),
                 message = next_message(&mut self.wire, is_between) => message?,
             };
             let refusal = self.wire.refusal();

@@ -16,9 +16,9 @@ use super::extended::no_such_statement;
 use super::types::Formats;
 use super::wire::{COPY_DATA, violation};
 use super::{Client, wait};
-use crate::connection::{Output, Reply};
-use crate::subscription::Subscription;
-use crate::value::{ColumnWriter, Format, excerpt};
+use tidemark_session::connection::{Output, Reply};
+use tidemark_session::subscription::Subscription;
+use tidemark_sql::value::{ColumnWriter, Format, excerpt};
 
 const DATA_ROW: u8 = b'D';
 
@@ -158,7 +158,7 @@ impl Client {
                     tokio::select! {
                         next = subscription.next_messages(options, zone) => next,
                         error = self.wire.closed() => Err(error),
-                        () = self.shared.closing.cancelled() => {
+                        () = self.shared.sessions.closing.cancelled() => {
                             Err(Code::SHUTTING_DOWN.error("this node is stopping; resume on another"))
                         }
                     }
@@ -206,7 +206,7 @@ impl Client {
             let left = batch.num_rows() - count;
             cursor.unsent = (left > 0).then(|| batch.slice(count, left));
         }
-        self.shared.metrics.rows_returned.add(sent);
+        self.shared.sessions.counters.rows_returned.add(sent);
         Ok(sent)
     }
 

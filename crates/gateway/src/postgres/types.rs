@@ -6,9 +6,10 @@ use pgwire::messages::data::{FieldDescription, RowDescription};
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{Column, ColumnType, Element};
 
-use super::arrays::element_of;
 use super::wire::violation;
-use crate::value::{Format, Zone, array, read_parameter};
+pub use tidemark_session::oids::describe;
+use tidemark_session::oids::element_of;
+use tidemark_sql::value::{Format, Zone, read_parameter};
 
 /// The formats of a list of values: none for all text, one for all, or one each.
 #[derive(Clone, Default)]
@@ -33,34 +34,6 @@ impl Formats {
     pub fn of(&self, index: usize) -> Format {
         self.0.get(index).or(self.0.first()).copied().unwrap_or(Format::Text)
     }
-}
-
-/// A type's OID, its size in bytes or -1, and its modifier or -1.
-pub fn describe(data_type: ColumnType) -> (u32, i16, i32) {
-    let (known, size, modifier) = match data_type {
-        ColumnType::Boolean => (Type::BOOL, 1, None),
-        ColumnType::SmallInt => (Type::INT2, 2, None),
-        ColumnType::Int => (Type::INT4, 4, None),
-        ColumnType::BigInt => (Type::INT8, 8, None),
-        ColumnType::Real => (Type::FLOAT4, 4, None),
-        ColumnType::Double => (Type::FLOAT8, 8, None),
-        ColumnType::Numeric { precision, scale } => {
-            (Type::NUMERIC, -1, Some(i32::from(precision) << 16 | i32::from(scale) & 0x7ff))
-        }
-        ColumnType::AnyNumeric => (Type::NUMERIC, -1, None),
-        ColumnType::Text => (Type::TEXT, -1, None),
-        ColumnType::Uuid => (Type::UUID, 16, None),
-        ColumnType::Json => (Type::JSON, -1, None),
-        ColumnType::Jsonb => (Type::JSONB, -1, None),
-        ColumnType::Array(element) => return (array::oids(element).1, -1, -1),
-        ColumnType::Varchar { max_chars } => (Type::VARCHAR, -1, max_chars.map(|n| n as i32)),
-        ColumnType::Date => (Type::DATE, 4, None),
-        ColumnType::Timestamp => (Type::TIMESTAMP, 8, None),
-        ColumnType::TimestampTz => (Type::TIMESTAMPTZ, 8, None),
-        ColumnType::Time => (Type::TIME, 8, None),
-        ColumnType::Interval => (Type::INTERVAL, 16, None),
-    };
-    (known.oid(), size, modifier.map_or(-1, |modifier| modifier.saturating_add(4)))
 }
 
 /// The type that a client declares for a parameter, or `None` if it leaves that to the server.

@@ -16,13 +16,15 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use futures::future::poll_immediate;
 use pgwire::messages::Message;
 use tidemark_base::{Budget, Code, Error, Reservation, Result};
+use tidemark_session::message::HEADER_BYTES;
+pub use tidemark_session::message::{COPY_DATA, put_message};
 use tidemark_tls::Protocol;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::accept::Socket;
 use crate::batching::Batching;
-use crate::places::SMALL_BYTES;
-use crate::value::utf8;
+use tidemark_session::places::SMALL_BYTES;
+use tidemark_sql::value::utf8;
 
 /// The longest message, other than COPY's data.
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
@@ -33,9 +35,6 @@ const READ_BYTES: usize = 8 << 10;
 const COPY_READ_BYTES: usize = 128 << 10;
 /// A buffer that has grown past this is given back after use.
 const MAX_KEPT_BYTES: usize = 512 << 10;
-const HEADER_BYTES: usize = 5;
-pub const COPY_DATA: u8 = b'd';
-
 thread_local! {
     /// The connections of a batch read their COPY's data into this in turn, so it stays in the cache.
     static SHARED_INPUT: Cell<BytesMut> = Cell::default();
@@ -65,21 +64,6 @@ pub struct Wire {
     pub is_awaited: bool,
     /// Whether the connection has to be closed.
     pub is_broken: bool,
-}
-
-/// Appends a message whose body is written in place. If that fails, nothing is appended.
-#[inline]
-pub fn put_message(
-    out: &mut BytesMut,
-    tag: u8,
-    body: impl FnOnce(&mut BytesMut) -> Result<()>,
-) -> Result<()> {
-    let start = out.len();
-    out.put_slice(&[tag, 0, 0, 0, 0]);
-    body(out).inspect_err(|_| out.truncate(start))?;
-    let length = (out.len() - start - 1) as u32;
-    out[start + 1..start + HEADER_BYTES].copy_from_slice(&length.to_be_bytes());
-    Ok(())
 }
 
 /// What follows a message's tag and length.

@@ -6,8 +6,6 @@
 mod binary;
 mod delimited;
 mod encode;
-mod options;
-mod syntax;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -23,8 +21,7 @@ use crate::records::in_column;
 use crate::rows::{check, complete, find_columns, may_omit, rounded, with_defaults};
 use delimited::LineEnd;
 pub use encode::Encoder;
-pub use options::{Columns, Header, Layout, Options, is_utf8};
-pub use syntax::read_options;
+pub use tidemark_sql::statement::copy::{Columns, Header, Layout, Options, is_utf8, read_options};
 
 /// The longest row, as it is sent.
 pub const MAX_ROW_BYTES: usize = 8 << 20;

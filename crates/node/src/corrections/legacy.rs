@@ -64,7 +64,7 @@ pub(super) fn gap_for(
 }
 
 /// A region's rows of one stream that a backup leaves out.
-pub(crate) struct Bequest {
+pub struct Bequest {
     backup: BackupId,
     region: RegionId,
     catalog: Arc<Catalog>,
@@ -119,7 +119,7 @@ impl Bequest {
 
 impl Node {
     /// `None` if no cohort that is `kept` can need anything of this region's expired rows.
-    pub(crate) async fn bequest(
+    pub async fn bequest(
         &self,
         (snapshot, plan): (&Snapshot, &Arc<Plan>),
         (backup, kept): (BackupId, &Catalog),

@@ -37,9 +37,10 @@ use tidemark_storage::{Intent, Write, guests_of, identities, intend_entry, map_k
 use tokio::time::{Instant, sleep};
 
 pub(crate) use expiring::Expirer;
-pub(crate) use legacy::Bequest;
+pub use legacy::Bequest;
 pub(crate) use moving::run as move_strays;
-pub(crate) use reading::{note_of, read_note};
+pub use reading::note_of;
+pub(crate) use reading::read_note;
 pub(crate) use sparing::Spared;
 
 use crate::{Cutoff, Node, Saved, Snapshot};

@@ -56,7 +56,7 @@ pub(crate) fn read_note(
 }
 
 /// The note of a correction or a move.
-pub(crate) fn note_of(write: &SavedWrite) -> Result<Option<Note>> {
+pub fn note_of(write: &SavedWrite) -> Result<Option<Note>> {
     let note = write.parts.last().and_then(|part| part.note()).filter(|_| write.guarded);
     note.map(|note| Ok(codec::split::<Envelope>(note)?.0.note)).transpose()
 }

@@ -153,7 +153,7 @@ impl SpoolWriter {
         op: Op,
         rows: &RecordBatch,
     ) -> Result<()> {
-        crate::backup::check_writable(table)?;
+        crate::restored::check_writable(table)?;
         let (count, bytes) = (rows.num_rows(), working_bytes(rows));
         let max_bytes = PIECE_BYTES.min(self.budget.limit_bytes() / PIECES_PER_BUDGET);
         let max_rows =

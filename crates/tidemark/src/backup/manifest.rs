@@ -8,9 +8,9 @@ use bytes::Bytes;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use tidemark_backup::{Contents, Outline, Stretch};
 use tidemark_base::codec::FORMAT_VERSION;
 use tidemark_base::{RegionId, RelationId, env};
-use tidemark_node::backup::{Contents, Outline, Stretch};
 
 use super::place::Place;
 

@@ -8,15 +8,15 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use tidemark_backup::{
+    AdoptLoads, BeginRestore, BeginTable, Contents, EndTier, FindRestored, FinishRestore,
+    FinishTable, LoadFile, Restoring, RoomForFiles, is_old, newest_in, views_over,
+};
 use tidemark_base::release::{self, Since};
 use tidemark_base::{Code, RelationId, Timestamp};
 use tidemark_catalog::access::load_id;
 use tidemark_catalog::{Catalog, Relation};
 use tidemark_net::{Net, Request};
-use tidemark_node::backup::{
-    AdoptLoads, BeginRestore, BeginTable, Contents, EndTier, FindRestored, FinishRestore,
-    FinishTable, LoadFile, Restoring, RoomForFiles, is_old, newest_in, views_over,
-};
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 use tokio::time::sleep;
 

@@ -11,12 +11,12 @@ use anyhow::{Context, anyhow, bail};
 use bytesize::ByteSize;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_base::{Code, Error};
-use tidemark_net::{Net, Request};
-use tidemark_node::backup::{
+use tidemark_backup::{
     BeginBackup, Begun, Compare, Contents, File, LEASE, NextFile, Outline, Release, Renew, Share,
     Stretch,
 };
+use tidemark_base::{Code, Error};
+use tidemark_net::{Net, Request};
 use tokio::time::{sleep, timeout};
 
 use super::claim::Claim;

@@ -220,8 +220,8 @@ fn stored_and_sent_types_extend_those_of_each_release_that_serves_beside_this_on
         let name = folder.file_name().into_string().unwrap();
         for file in files(&folder.path().join("src"), "rs") {
             let source = fs::read_to_string(file).unwrap();
-            // The gateway's other types are for its clients.
-            if name == "gateway" && calls(&source).is_empty() {
+            // Their other types are for clients.
+            if ["gateway", "session"].contains(&&*name) && calls(&source).is_empty() {
                 continue;
             }
             let found = declarations(&source).into_iter().chain(calls(&source));
