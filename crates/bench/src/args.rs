@@ -1,6 +1,7 @@
 //! The command lines of `tidemark bench` and `tidemark demo`, and the profiles that they name.
 
 use std::num::NonZero;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -11,11 +12,15 @@ use crate::handover::Handover;
 use crate::measure::{Review, ReviewArgs};
 use crate::target::Target;
 use crate::team::Share;
-use crate::workload::SUBSTATIONS;
 
 /// To see what freshness is normal before an outage, and that it comes back.
 const SECONDS_AROUND_OUTAGE: u32 = 12;
 const THINK_S: u16 = 60;
+
+const SUBSTATIONS: u32 = 48_000;
+const METERS: u32 = 1_000_000;
+const KEYS: RangeInclusive<i64> = 1000..=1_000_000_000;
+const CONNECTION_ROWS_PER_S: u64 = 100_000;
 
 const AGED_S: u64 = 30 * 86_400;
 const AGED_ONE_IN: u32 = 200_000;
@@ -32,6 +37,18 @@ pub enum Profile {
     Fleet,
     /// As dense, after 30 days of thinned history whose oldest rows expire during the run.
     Aged,
+    /// 3 nodes, 100,000 rows/s from a million meters under twelve views: the cost of many keys.
+    Meters,
+}
+
+/// When the meters' readings claim to have been taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Stamps {
+    /// Before they are sent, as real ones are. The cluster admits them as late rows.
+    Past,
+    /// After that, so that the cluster takes them for current rows.
+    Future,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
@@ -81,7 +98,7 @@ pub enum After {
     Review(ReviewArgs),
 }
 
-/// Runs the Halvard workload, measures it and checks its answers. Exits with 0 if the run is valid
+/// Runs a workload, measures it and checks its answers. Exits with 0 if the run is valid
 /// and no dashboard was over 10 s stale.
 #[derive(Clone, Debug, clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -98,6 +115,18 @@ pub struct Args {
     /// Rows a second, in place of the profile's.
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=100_000_000))]
     pub rate: Option<u64>,
+    /// Substations, in place of 48,000.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(KEYS))]
+    pub substations: Option<u32>,
+    /// With --profile meters: meters, in place of a million.
+    #[arg(long, value_name = "N", conflicts_with = "substations", value_parser = clap::value_parser!(u32).range(KEYS))]
+    pub meters: Option<u32>,
+    /// With --profile meters: the times of the readings. The default is past.
+    #[arg(long, value_enum)]
+    pub stamps: Option<Stamps>,
+    /// With --profile meters: reads of one meter a second, in place of 200.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(0..=1_000_000))]
+    pub point_reads: Option<u32>,
     /// Seeds all data and all choices.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -164,6 +193,9 @@ pub struct Args {
     /// Each producer's writes a second, in place of the profile's. It may be a fraction.
     #[arg(long, value_name = "N", value_parser = write_rate)]
     pub writes_per_second: Option<f64>,
+    /// A producer has one connection for each so many of its rows a second.
+    #[arg(long, value_name = "N", default_value_t = CONNECTION_ROWS_PER_S, value_parser = clap::value_parser!(u64).range(100..))]
+    pub connection_rate: u64,
     /// Analysts, in place of the profile's.
     #[arg(long, value_parser = clap::value_parser!(u32).range(0..=10_000))]
     pub analysts: Option<u32>,
@@ -181,10 +213,10 @@ pub struct Args {
     pub flight: Vec<String>,
     #[command(flatten)]
     pub kafka: crate::kafka::Args,
-    /// Runs no dashboards and no analysts. The views are still checked at the end.
-    #[arg(long, conflicts_with_all = ["analysts", "fault"])]
+    /// Runs no dashboards, analysts or point reads. The views are still checked at the end.
+    #[arg(long, conflicts_with_all = ["analysts", "point_reads", "fault"])]
     pub no_readers: bool,
-    /// Leaves the keyed tables as they are first loaded.
+    /// Leaves the keyed tables as they are first loaded, and corrects no reading.
     #[arg(long, conflicts_with = "corrections")]
     pub no_changes: bool,
     /// Creates only these views.
@@ -193,6 +225,9 @@ pub struct Args {
     /// Sets the cluster's epoch_interval, such as 400ms.
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub epoch_interval: Option<Duration>,
+    /// First changes a setting of the cluster, such as epoch_history=5s. It may be repeated.
+    #[arg(long, value_name = "NAME=VALUE", value_parser = setting)]
+    pub set: Vec<(String, String)>,
     /// Goes on counting CPU for this long after the last FLUSH, for work that was put off.
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub linger: Option<Duration>,
@@ -225,7 +260,13 @@ pub(crate) struct Settings {
     pub seed: u64,
     pub seconds: u32,
     pub offered_rows_per_s: u64,
+    /// Substations or meters.
+    pub keys: u32,
+    pub stamps: Stamps,
     pub producers: u32,
+    pub connection_rows_per_s: u64,
+    pub dashboards_per_view: u32,
+    pub point_reads_per_s: u32,
     pub writes_per_producer_per_s: f64,
     pub analysts: u32,
     pub think_s: u16,
@@ -242,6 +283,7 @@ pub(crate) struct Settings {
     /// Empty for all.
     pub views: Vec<String>,
     pub epoch_interval_ms: Option<u64>,
+    pub set: Vec<(String, String)>,
     pub linger_ms: u64,
     #[serde(skip)]
     pub fault: Option<Fault>,
@@ -252,24 +294,36 @@ fn write_rate(text: &str) -> Result<f64, &'static str> {
     rate.ok_or("give a number from 0.1 to 100")
 }
 
+fn setting(text: &str) -> Result<(String, String), &'static str> {
+    let (name, value) = text.split_once('=').ok_or("give NAME=VALUE")?;
+    Ok((name.into(), value.into()))
+}
+
 impl Settings {
     pub fn of(profile: Profile, seconds: u32) -> Self {
         let (offered_rows_per_s, producers, writes_per_producer_per_s, analysts) = match profile {
             Profile::Small => (50_000, 48, 5.0, 4),
             Profile::Dense | Profile::Aged => (3_000_000, 480, 5.0, 40),
             Profile::Fleet => (3_000_000, 48_000, 1.0, 400),
+            Profile::Meters => (100_000, 48, 2.0, 12),
         };
+        let is_meters = profile == Profile::Meters;
         Self {
             profile,
             seed: 1,
             seconds,
             offered_rows_per_s,
+            keys: if is_meters { METERS } else { SUBSTATIONS },
+            stamps: Stamps::Past,
             producers,
+            connection_rows_per_s: CONNECTION_ROWS_PER_S,
+            dashboards_per_view: if is_meters { 10 } else { 1 },
+            point_reads_per_s: if is_meters { 200 } else { 0 },
             writes_per_producer_per_s,
             analysts,
             think_s: THINK_S,
             mixed: false,
-            corrections: false,
+            corrections: is_meters,
             preload_s: if profile == Profile::Aged { AGED_S } else { 0 },
             preload_one_in: if profile == Profile::Aged { AGED_ONE_IN } else { 1 },
             writer: Writer::Copy,
@@ -279,6 +333,7 @@ impl Settings {
             no_changes: false,
             views: Vec::new(),
             epoch_interval_ms: None,
+            set: Vec::new(),
             linger_ms: 0,
             fault: None,
         }
@@ -303,33 +358,40 @@ impl Args {
             "this fault needs --seconds {needed} or more"
         );
         ensure!((0.001..=30.0).contains(&self.scale), "--scale must be from 0.001 to 30");
-        let known = crate::workload::views();
+        let known = crate::workload::views(self.profile);
         for view in &self.views {
             ensure!(known.iter().any(|(name, _)| name == view), "the workload has no view {view}");
         }
         let millis = |length: Duration| length.as_millis() as u64;
         let (leader_moves, victim, seconds) = (self.leader_moves, self.victim, self.fault_seconds);
         let profile = Settings::of(self.profile, self.seconds);
+        self.suits_profile()?;
+        let keys = self.substations.or(self.meters).unwrap_or(profile.keys);
+        // A producer of meters needs some that are not busy.
+        let most_producers = if self.profile == Profile::Meters { keys / 2 } else { keys };
+        let producers =
+            self.producers.unwrap_or(self.scaled(profile.producers).min(most_producers));
+        ensure!(producers <= most_producers, "{keys} keys are too few for {producers} producers");
+        let readers = |count: u32| if self.no_readers { 0 } else { count };
         Ok(Settings {
             fault: self.fault.map(|kind| Fault { kind, leader_moves, victim, seconds }),
             seed: self.seed,
             offered_rows_per_s: self
                 .rate
                 .unwrap_or(self.scaled(profile.offered_rows_per_s as u32).into()),
-            producers: self
-                .producers
-                .unwrap_or(self.scaled(profile.producers).min(SUBSTATIONS as u32)),
+            keys,
+            stamps: self.stamps.unwrap_or(profile.stamps),
+            producers,
+            connection_rows_per_s: self.connection_rate,
+            dashboards_per_view: readers(profile.dashboards_per_view),
+            point_reads_per_s: readers(self.point_reads.unwrap_or(profile.point_reads_per_s)),
             writes_per_producer_per_s: self
                 .writes_per_second
                 .unwrap_or(profile.writes_per_producer_per_s),
-            analysts: if self.no_readers {
-                0
-            } else {
-                self.analysts.unwrap_or(self.scaled(profile.analysts))
-            },
+            analysts: readers(self.analysts.unwrap_or(self.scaled(profile.analysts))),
             think_s: self.think,
             mixed: self.mixed,
-            corrections: self.corrections,
+            corrections: self.corrections || profile.corrections && !self.no_changes,
             preload_s: self.preload.map_or(profile.preload_s, |preload| preload.as_secs()),
             preload_one_in: self.preload_one_in.map_or(profile.preload_one_in, NonZero::get),
             writer: self.writer,
@@ -339,9 +401,28 @@ impl Args {
             no_changes: self.no_changes,
             views: self.views.clone(),
             epoch_interval_ms: self.epoch_interval.map(millis),
+            set: self.set.clone(),
             linger_ms: self.linger.map_or(0, millis),
             ..profile
         })
+    }
+
+    /// Refuses the flags that only the other workload has.
+    fn suits_profile(&self) -> anyhow::Result<()> {
+        let is_meters = self.profile == Profile::Meters;
+        for (flag, is_given, is_for_meters) in [
+            ("--meters", self.meters.is_some(), true),
+            ("--stamps", self.stamps.is_some(), true),
+            ("--point-reads", self.point_reads.is_some(), true),
+            ("--substations", self.substations.is_some(), false),
+            ("--mixed", self.mixed, false),
+            ("--writer kafka", self.writer == Writer::Kafka, false),
+            ("--started-at-us", self.handover.started_at_us.is_some(), false),
+        ] {
+            let verb = if is_for_meters { "needs" } else { "does not go with" };
+            ensure!(!is_given || is_meters == is_for_meters, "{flag} {verb} --profile meters");
+        }
+        Ok(())
     }
 
     fn scaled(&self, number: u32) -> u32 {

@@ -32,7 +32,7 @@ use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{SimpleQueryMessage, Statement};
 
 pub use self::pipe::{NamedCopy, Pipe};
-pub use self::requests::{AtEpoch, Copy, Execute, Read, Request, Select, Write};
+pub use self::requests::{AtEpoch, Execute, Read, Request, Select, Write};
 use crate::args::Failover;
 use crate::flight::Flight;
 use crate::value::{Row, Value};
@@ -381,7 +381,7 @@ impl<L: Link> Client<L> {
 }
 
 pub struct Connection {
-    client: tokio_postgres::Client,
+    pub client: tokio_postgres::Client,
     driver: JoinHandle<Result<(), tokio_postgres::Error>>,
     prepared: HashMap<String, Statement>,
     pub flight: Option<Flight>,

@@ -12,6 +12,7 @@ pub type Micros = i64;
 
 pub const SECOND: Micros = 1_000_000;
 pub const MINUTE: Micros = 60 * SECOND;
+pub const QUARTER: Micros = 15 * MINUTE;
 pub const HOUR: Micros = 60 * MINUTE;
 pub const DAY: Micros = 24 * HOUR;
 

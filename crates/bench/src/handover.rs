@@ -19,7 +19,8 @@ use crate::check::Outside;
 use crate::clock::{Micros, SECOND};
 use crate::load::{Content, Entry};
 use crate::value::{Row, Value};
-use crate::workload::{self, Batch, READINGS, Workload, encode_columns};
+use crate::workload::halvard::{Halvard, READINGS, encode_columns};
+use crate::workload::{self, Batch};
 
 /// How many views are compared at once. The largest take a gigabyte each.
 const COMPARERS: usize = 6;
@@ -51,19 +52,20 @@ impl Handover {
     }
 }
 
-fn writes_of_second(workload: &Workload, start: Micros, second: i64) -> Vec<Batch> {
-    let generator = &workload.generator;
-    let of_producer = |producer| generator.batches(producer, start, second..second + 1);
-    let mut batches: Vec<_> = generator.producers().flat_map(of_producer).collect();
+fn writes_of_second(workload: &Halvard, start: Micros, second: i64) -> Vec<Batch> {
+    let pace = &workload.generator.pace;
+    let of_producer = |producer| pace.batches(producer, start, second..second + 1);
+    let mut batches: Vec<_> = pace.producers().flat_map(of_producer).collect();
     batches.sort_by_key(|batch| batch.due);
     batches
 }
 
 fn export(settings: &Settings, start: Micros, dir: &Path) -> anyhow::Result<()> {
-    let workload = Workload::new(settings, start);
-    for (table, csv) in workload.grid.csv() {
+    let workload = Halvard::new(settings, start);
+    for (table, ids) in workload.grid.tables() {
         let path = dir.join(format!("{table}.csv"));
-        fs::write(&path, csv).with_context(|| format!("writing {}", path.display()))?;
+        fs::write(&path, workload.grid.csv(table, ids))
+            .with_context(|| format!("writing {}", path.display()))?;
     }
     let mut stream = StreamWriter::try_new(BufWriter::new(std::io::stdout().lock()), &READINGS)?;
     for second in 0..settings.seconds.into() {
@@ -77,7 +79,7 @@ fn export(settings: &Settings, start: Micros, dir: &Path) -> anyhow::Result<()> 
 }
 
 fn check(settings: &Settings, start: Micros, dir: &Path) -> anyhow::Result<bool> {
-    let (workload, seconds) = (Workload::new(settings, start), i64::from(settings.seconds));
+    let (workload, seconds) = (Halvard::new(settings, start), i64::from(settings.seconds));
     let writes = (0..seconds).flat_map(|second| writes_of_second(&workload, start, second));
     let entries: Vec<_> =
         writes.map(|write| Entry::new(write.due, Content::Readings(write))).collect();

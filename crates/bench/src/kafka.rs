@@ -17,7 +17,7 @@ use tokio::sync::Mutex;
 
 use crate::client::{AtEpoch, Client, Execute, Failure, Place, Select};
 use crate::team::Share;
-use crate::workload::Reading;
+use crate::workload::halvard::Reading;
 
 /// The number that the first partition has among the regions.
 pub const FIRST_REGION: u32 = 1 << 31;

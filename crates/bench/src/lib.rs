@@ -1,4 +1,4 @@
-//! The Halvard workload: `tidemark bench` and `tidemark demo`.
+//! The workloads of `tidemark bench` and `tidemark demo`.
 //!
 //! This is an ordinary PostgreSQL client. It depends on no crate of the engine, so it cannot
 //! share a mistake with it. `docs/benchmark.md` describes the workload and the method.
@@ -39,7 +39,7 @@ use std::process::ExitCode;
 use anyhow::{Context, bail};
 use tokio::signal::unix::{SignalKind, signal};
 
-pub use args::{Args, DemoArgs, FaultKind, Profile, Victim, Writer};
+pub use args::{Args, DemoArgs, FaultKind, Profile, Stamps, Victim, Writer};
 
 use crate::args::{After, Settings, Shape};
 use crate::cluster::{Cluster, Node};
@@ -115,7 +115,7 @@ pub async fn demo(args: DemoArgs) -> anyhow::Result<ExitCode> {
     let report = report.await?;
     let (views, rows) =
         (report.checked.views_checked, grouped(report.checked.view_rows_checked as u64));
-    let is_right = views == workload::views().len() && report.wrong_answers == 0;
+    let is_right = views == workload::views(Profile::Small).len() && report.wrong_answers == 0;
     say(&format!("\n{}{}", report.headline(), report.complaints()));
     if is_right {
         say(&format!("All {views} views checked: their {rows} rows match the input."));

@@ -90,7 +90,10 @@ fn status(load: &Load, since: Micros, now: Micros, has_pins: bool) -> String {
     let rows = load.rows_saved.load(Ordering::Relaxed);
     let watched: Vec<_> = load.dashboards.iter().map(|board| board.watched(since..now)).collect();
     let oldest = load.epochs.lock().oldest(recent());
-    let ages = freshness::ages(oldest, &watched, now).into_iter().filter(|age| age.at >= since);
+    let ages = freshness::ages(oldest, &watched, now)
+        .into_values()
+        .flatten()
+        .filter(|age| age.at >= since);
     let p99 = ages.map(|age| age.age).collect::<Spread>().percentile(99);
     let p99 = p99.filter(|_| has_pins).map_or("unknown".into(), |p99| format!("{p99:.2} s"));
     let (rate, rows, epoch) = (grouped(rate as u64), grouped(rows), load.bench.newest_epoch());

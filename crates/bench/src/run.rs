@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::Instant;
 
 use crate::args::Settings;
 use crate::check::{self, Checked};
-use crate::client::{Client, Copy, Execute, Failure, Read};
+use crate::client::{Client, Execute, Failure, Read, Select};
 use crate::clock::{self, Micros};
 use crate::fault;
 use crate::load::{self, Bench, Load, Record};
@@ -23,6 +24,7 @@ const STATEMENT_LIMIT: Duration = Duration::from_secs(60);
 const GLANCE_LIMIT: Duration = Duration::from_secs(2);
 /// How long a step before or after the load is retried.
 const PATIENCE: Duration = Duration::from_secs(90);
+const CATCH_UP_LIMIT: Duration = Duration::from_secs(1800);
 
 /// Does this share's part of the run. Only the first share has a report.
 pub async fn run(
@@ -96,6 +98,7 @@ async fn prepare(
     progress.say("Creating the tables and views.");
     let created = async { Ok((create(bench, client).await?, clock::now())) };
     let (views, now) = bench.team.announce(created).await?;
+    load::fill(bench, now).await?;
     if let Some(kafka) = &bench.settings.kafka {
         let name = bench.team.announce(kafka.create(client, bench.team.share.count)).await?;
         _ = bench.topic.set(kafka.open(name, bench.team.share).await?);
@@ -107,7 +110,7 @@ async fn prepare(
     bench.team.wait().await?;
     let flush = async {
         flush(bench, client).await?;
-        Ok(client.insist(&Read("SELECT count(*) FROM districts", &[]), PATIENCE).await?.1)
+        Ok(client.insist(&Read(bench.workload.cheap_query(), &[]), PATIENCE).await?.1)
     };
     let epoch = bench.team.announce(flush).await.context("FLUSH before the load")?;
     Load::new(bench.clone(), history, views, epoch).await
@@ -117,17 +120,26 @@ async fn flush(bench: &Bench, client: &mut Client) -> Result<(), Failure> {
     if bench.topic.get().is_some() {
         crate::kafka::drain(client).await?;
     }
-    client.insist(&Execute("FLUSH"), PATIENCE).await
+    client.insist(&Execute("FLUSH"), PATIENCE).await?;
+    // What a view has put off is work of the run too.
+    let behind = Select("SELECT name FROM system.views WHERE state = 'catching_up'", &[]);
+    let deadline = Instant::now() + CATCH_UP_LIMIT;
+    while !client.insist(&behind, PATIENCE).await?.rows.is_empty() && Instant::now() < deadline {
+        tokio::time::sleep(GLANCE_LIMIT / 10).await;
+    }
+    Ok(())
 }
 
-/// Creates the tables and the views, and fills the keyed tables. Returns the views that exist.
+/// Creates the tables and the views. Returns the views that exist.
 async fn create(bench: &Bench, client: &mut Client) -> anyhow::Result<Vec<String>> {
     client.connect().await.context("connecting to the first node")?;
-    if let Some(interval_ms) = bench.settings.epoch_interval_ms {
-        let sql = format!("ALTER SYSTEM SET epoch_interval = '{interval_ms}ms'");
+    let interval =
+        bench.settings.epoch_interval_ms.map(|ms| ("epoch_interval".into(), format!("{ms}ms")));
+    for (name, value) in bench.settings.set.iter().chain(&interval) {
+        let sql = format!("ALTER SYSTEM SET {name} = '{}'", value.replace('\'', "''"));
         client.insist(&Execute(&sql), PATIENCE).await.context(sql.clone())?;
     }
-    for table in workload::tables_for(&bench.settings) {
+    for table in workload::tables(&bench.settings) {
         match define(client, &table).await {
             Err(failure) if failure.has_code("42P07") => {
                 bail!("the cluster already has the workload's tables; use a new one ({failure})")
@@ -142,9 +154,6 @@ async fn create(bench: &Bench, client: &mut Client) -> anyhow::Result<Vec<String
             Err(failure) if failure.is_transient() => bail!("creating {name}: {failure}"),
             Err(failure) => bench.note_problem(format!("the view {name} was refused: {failure}")),
         }
-    }
-    for (sql, csv) in bench.workload.grid.copies() {
-        client.insist(&Copy(&sql, csv.into()), PATIENCE).await.context(sql)?;
     }
     Ok(views)
 }

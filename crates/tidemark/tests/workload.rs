@@ -9,6 +9,8 @@ use std::net::TcpListener;
 use std::time::Duration;
 
 use harness::{Cluster, Process, eventually, tidemark};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::sync::Mutex;
@@ -64,7 +66,7 @@ impl Bench {
         eprintln!("{}", self.read("log"));
         let report: Value = serde_json::from_str(&self.read("report.json")).unwrap();
         assert_eq!(report["wrong_answers"], 0);
-        assert_eq!(report["views_checked"], 150);
+        assert_eq!(report["views_checked"], if report["profile"] == "meters" { 12 } else { 150 });
         assert!(report["dashboard_totals_checked"].as_u64() > Some(0));
         assert!(report["analyst_answers_checked"].as_u64() >= Some(6));
         let is_fresh = report["freshness_max_s"].as_f64() <= Some(10.0);
@@ -77,10 +79,53 @@ impl Bench {
 #[tokio::test]
 async fn a_short_run_is_valid() {
     let _turn = TURN.lock().await;
-    let bench = Bench::start(&["--seconds", "8", "--mixed", "--preload", "5s"]).await;
+    let flags = ["--seconds", "8", "--mixed", "--preload", "5s", "--substations", "30000"];
+    let bench = Bench::start(&flags).await;
     let report = bench.finish().await;
     assert_eq!(report["valid"], true);
     assert_eq!(report["rows_saved"], report["rows_offered"]);
+}
+
+/// The flags of one of `count` shares on a running cluster.
+fn share_flags(cluster: &Cluster, count: usize) -> impl Fn(usize) -> Vec<String> + use<> {
+    let lines = cluster.nodes.iter().map(|node| format!("{} {}\n", node.sql, node.http));
+    let nodes = cluster.dir.path().join("nodes.txt");
+    fs::write(&nodes, lines.collect::<String>()).unwrap();
+    let meet = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    move |number| {
+        let (nodes, share) = (nodes.display(), format!("--share={number}/{count}"));
+        vec![format!("--connect-file={nodes}"), format!("--meet={meet}"), share]
+    }
+}
+
+async fn share(spread: Vec<String>, run: &str) -> Bench {
+    Bench::start(&Vec::from_iter(spread.iter().map(String::as_str).chain(run.split(' ')))).await
+}
+
+#[tokio::test]
+async fn the_meters_are_checked_in_shares_and_a_stalled_share_shows() {
+    let _turn = TURN.lock().await;
+    let cluster = Cluster::start(&[]).await;
+    let flags = share_flags(&cluster, 2);
+    let run = "--profile meters --meters 2000 --seconds 10 --preload 3s --point-reads 20 \
+               --connection-rate 100 --think 5";
+    let (first, second) = tokio::join!(share(flags(1), run), share(flags(2), run));
+    let pid = Pid::from_raw(second.process.id() as i32);
+    sleep(Duration::from_secs(3)).await;
+    kill(pid, Signal::SIGSTOP).unwrap();
+    sleep(Duration::from_secs(2)).await;
+    kill(pid, Signal::SIGCONT).unwrap();
+    let report = first.finish().await;
+    assert_eq!(report["rows_saved"], report["rows_offered"]);
+    assert!(report["dashboard_answers_checked"].as_u64() > Some(0));
+    assert_eq!(report["point_reads"], 200);
+    assert_eq!(report["per_view"].as_array().unwrap().len(), 12);
+    assert!(report["worst_view"]["p99_s"].as_f64() >= report["freshness_p99_s"].as_f64());
+    assert!(report["per_share"][1]["stall_max_s"].as_f64() > Some(1.9));
+    assert!(report["per_share"][1]["send_delay_max_s"].as_f64() > Some(0.0));
+    let sql = cluster.connect(0).await;
+    let corrected = sql.query_one("SELECT count(*) FROM reads WHERE quality = 2", &[]).await;
+    assert_eq!(corrected.unwrap().get::<_, i64>(0), 2);
 }
 
 #[tokio::test]
@@ -125,16 +170,9 @@ async fn a_run_can_use_tls_on_all_three_ports() {
 async fn three_shares_give_one_checked_report() {
     let _turn = TURN.lock().await;
     let (cluster, dir) = (Cluster::start(&[]).await, TempDir::new().unwrap());
-    let lines = cluster.nodes.iter().map(|node| format!("{} {}\n", node.sql, node.http));
-    let nodes = dir.path().join("nodes");
-    fs::write(&nodes, lines.collect::<String>()).unwrap();
-    let meet = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
-    let share = |share| {
-        let spread = ["--connect-file", nodes.to_str().unwrap(), "--meet", &meet, "--share", share];
-        let run = ["--seconds", "6", "--preload", "1min", "--preload-one-in", "20"];
-        async move { Bench::start(&[&spread[..], &run].concat()).await }
-    };
-    let (first, _second, _third) = tokio::join!(share("1/3"), share("2/3"), share("3/3"));
+    let (flags, run) = (share_flags(&cluster, 3), "--seconds 6 --preload 1min --preload-one-in 20");
+    let (first, _second, _third) =
+        tokio::join!(share(flags(1), run), share(flags(2), run), share(flags(3), run));
     let report = first.finish().await;
     assert_eq!(report["valid"], true);
     assert!(report["rows_saved"].as_i64().unwrap().abs_diff(12_000) <= 8);

@@ -3,29 +3,26 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::task::spawn_blocking;
-
 use super::expected::{ROUNDED_OFTEN, compare_in_order};
-use super::input::Input;
-use super::queries::Gathered;
-use super::{PATIENCE, READ_LIMIT};
+use super::written::Written;
+use super::{PATIENCE, READ_LIMIT, halvard, meters};
 use crate::client::Failure;
 use crate::clock::{self, Micros};
-use crate::load::{Asked, Load, ask, question};
-use crate::workload::{Purpose, Query, random};
+use crate::load::{Asked, Load, ask};
+use crate::workload::{Purpose, Workload, random};
 
-/// How many answers to each of the six queries are checked, and how many are tried to find them.
+/// How many answers to each query are checked, and how many are tried to find them.
 const ANSWERS_PER_QUERY: usize = 2;
 const TRIES_PER_QUERY: usize = 8;
 
-/// Asks each query once more, untimed, so that even a short run checks all six.
+/// Asks each query once more, untimed, so that even a short run checks them all.
 pub async fn closing_round(load: &Load) -> Vec<Asked> {
     let bench = &load.bench;
     let mut client = bench.nodes.client(0, READ_LIMIT);
     let mut rng = random(bench.settings.seed, Purpose::Analyst, &[]);
     let mut round = Vec::new();
-    for query in Query::ALL {
-        let question = question(&mut rng, query, load.end);
+    for &query in &bench.queries {
+        let question = bench.workload.question(&mut rng, query, load.start, load.end - load.start);
         let deadline = clock::now() + PATIENCE.as_micros() as Micros;
         let mut asked = ask(bench, &mut client, question).await;
         while asked.answer.as_ref().is_err_and(Failure::is_transient) && clock::now() < deadline {
@@ -33,7 +30,7 @@ pub async fn closing_round(load: &Load) -> Vec<Asked> {
             asked = ask(bench, &mut client, question).await;
         }
         if let Err(failure) = &asked.answer {
-            bench.note_problem(format!("the query {query:?} fails on an idle cluster: {failure}"));
+            bench.note_problem(format!("{question:?} fails on an idle cluster: {failure}"));
         }
         round.push(asked);
     }
@@ -43,7 +40,7 @@ pub async fn closing_round(load: &Load) -> Vec<Asked> {
 /// Checks the first share's choice of `asked`, the last first, and counts them.
 pub async fn sample(load: &Arc<Load>, asked: &[Asked]) -> anyhow::Result<usize> {
     let (team, mut total) = (&load.bench.team, 0);
-    for query in Query::ALL {
+    for query in 0..load.bench.workload.queries().len() {
         let answered = asked.iter().rev().filter(|a| a.question.query == query && a.answer.is_ok());
         let (mut candidates, mut checked) = (answered.take(TRIES_PER_QUERY), 0);
         loop {
@@ -61,12 +58,12 @@ async fn check(load: &Arc<Load>, asked: Asked) -> anyhow::Result<bool> {
     let Asked { question, finished, answer: Ok((table, epoch)), .. } = asked else {
         return Ok(false);
     };
-    let Some(input) = Input::at(load, epoch, finished).await? else { return Ok(false) };
-    let (own, input) = spawn_blocking(move || (input.gather(&question), input)).await?;
-    let Some(all) = load.bench.team.gather(own).await?.into_iter().reduce(Gathered::merge) else {
-        return Ok(false);
+    let Some(written) = Written::at(load, epoch, finished).await? else { return Ok(false) };
+    let expected = match &load.bench.workload {
+        Workload::Halvard(it) => halvard::answer(&load.bench.team, it, written, question).await?,
+        Workload::Meters(it) => meters::answer(&load.bench.team, it, written, question).await?,
     };
-    let Some(expected) = all.answer(question.query, &input.grid) else { return Ok(false) };
+    let Some(expected) = expected else { return Ok(false) };
     if let Err(difference) = compare_in_order(&expected, &table.rows, ROUNDED_OFTEN) {
         load.bench.note_wrong(format!("{question:?} at epoch {epoch} {difference}"));
     }

@@ -22,8 +22,8 @@ pub async fn totals(load: &Arc<Load>, record: &Record) -> anyhow::Result<usize> 
     let (team, owned) = (&load.bench.team, load.clone());
     let seen_at = team.announce(async { Ok(seen_at) }).await?;
     let own = spawn_blocking(move || bounds(&owned, &seen_at)).await?;
-    // From the first correction on, the number of rows no longer follows from the writes' sizes.
-    let corrections = load.entries().filter(|entry| entry.is_correction());
+    // From the first correction that may delete, the number of rows no longer follows from the writes' sizes.
+    let corrections = load.entries().filter(|entry| entry.may_delete_readings());
     let sent = corrections.filter(|e| e.saved.get().is_some() || e.is_in_doubt());
     let shares = team.gather((own, sent.map(|entry| entry.due).min())).await?;
     let corrected_from = shares.iter().filter_map(|(_, from)| *from).min().unwrap_or(Micros::MAX);

@@ -1,9 +1,5 @@
 //! What a client can ask of a node.
 
-use std::pin::pin;
-
-use bytes::Bytes;
-use futures::SinkExt;
 use futures::future::try_join;
 
 use super::{Connection, Failure, Parameter, Place, Table};
@@ -65,20 +61,6 @@ impl<R: Request> Request for AtEpoch<R> {
     async fn send(&self, connection: &mut Connection) -> Result<R::Reply, Failure> {
         connection.execute(&format!("SET read_epoch = {}", self.0)).await?;
         self.1.send(connection).await
-    }
-}
-
-/// A COPY with its data.
-pub struct Copy<'a>(pub &'a str, pub Bytes);
-
-impl Request for Copy<'_> {
-    type Reply = ();
-
-    async fn send(&self, connection: &mut Connection) -> Result<(), Failure> {
-        let mut sink = pin!(connection.client.copy_in(self.0).await?);
-        sink.send(self.1.clone()).await?;
-        sink.finish().await?;
-        Ok(())
     }
 }
 

@@ -11,8 +11,8 @@ use tokio_postgres::types::Type;
 
 use super::{Bench, Load};
 use crate::client::{Client, Failure, Table};
-use crate::clock::{self, MINUTE, Micros, SECOND};
-use crate::workload::{DISTRICTS, Purpose, Query, Question, SUBSTATIONS, random};
+use crate::clock::{self, Micros, SECOND};
+use crate::workload::{Purpose, Question, random};
 
 const LIMIT: Duration = Duration::from_secs(120);
 
@@ -42,37 +42,27 @@ pub(super) async fn run(load: Arc<Load>, number: u32) {
     let mut asks_at = after(load.start, turn);
     while asks_at < load.end {
         clock::sleep_until(asks_at).await;
-        let query =
-            *Query::ALL.choose_weighted(&mut rng, |query| query.class().1).expect("weights");
-        let asked = ask(bench, &mut client, question(&mut rng, query, asks_at)).await;
+        let weight = |query: &usize| bench.workload.queries()[*query].weight;
+        let query = *bench.queries.choose_weighted(&mut rng, weight).expect("weights");
+        let question = bench.workload.question(&mut rng, query, load.start, asks_at - load.start);
+        let asked = ask(bench, &mut client, question).await;
         asks_at = after(asked.finished, rng.sample(Exp1));
         load.asked.lock().push(asked);
-    }
-}
-
-/// The query about a random substation and district, over its period up to `to`.
-pub fn question(rng: &mut impl Rng, query: Query, to: Micros) -> Question {
-    Question {
-        query,
-        substation: rng.random_range(1..=SUBSTATIONS),
-        district: rng.random_range(1..=DISTRICTS),
-        from: to - query.class().2 * MINUTE,
-        to,
     }
 }
 
 pub async fn ask(bench: &Bench, client: &mut Client, question: Question) -> Asked {
     let (from, to) = (clock::date_time(question.from), clock::date_time(question.to));
     let parameters = [
-        (&question.substation as _, Type::INT4),
-        (&question.district as _, Type::INT4),
+        (&question.key as _, Type::INT4),
+        (&question.group as _, Type::INT4),
         (&from as _, Type::TIMESTAMPTZ),
         (&to as _, Type::TIMESTAMPTZ),
     ];
-    let began = clock::now();
-    let answer = bench.read(client, &question.query.sql(), &parameters).await;
+    let (query, began) = (&bench.workload.queries()[question.query], clock::now());
+    let answer = bench.read(client, &query.sql, &parameters).await;
     if let Err(failure) = &answer {
-        bench.note_failure("analyst", failure);
+        bench.note_failure(if query.weight > 0 { "analyst" } else { "point read" }, failure);
     }
     Asked { question, began, finished: clock::now(), answer }
 }

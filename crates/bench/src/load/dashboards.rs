@@ -2,6 +2,7 @@
 //!
 //! A dashboard finds its view's size by itself. It asks for one row more than it would show. If it
 //! gets that row, it reads one substation or district instead, at once and for the next half minute.
+//! A view by meter or by feeder is always read for one of them.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use crate::client::{Client, Failure, RETRY_PAUSE, Table};
 use crate::clock::{self, Micros, SECOND};
 use crate::team::Share;
 use crate::value::Value;
-use crate::workload::{DISTRICTS, Purpose, SUBSTATIONS, district_name, random};
+use crate::workload::{Purpose, Workload, random};
 
 const MAX_WHOLE_ROWS: usize = 10_000;
 /// Results of up to this many rows have their own figure for latency.
@@ -94,26 +95,27 @@ impl Dashboard {
         let glances = glances[good.unwrap_or(0)..before(times.end)].to_vec();
         Watched { view: self.view.clone(), first_tick, glances }
     }
+}
 
-    /// The sum of the result's `readings`, for the views that count every reading once.
-    fn readings(&self, sample: &Sample) -> Option<u64> {
-        let counts = self.view.contains("_load_by_") || self.view.contains("_trust_by_");
-        let filters = self.view.starts_with("large_") || self.view.starts_with("rural_");
-        let column = sample.table.columns.iter().position(|name| name == "readings")?;
-        let total = || sample.table.rows.iter().map(|row| row[column].integer() as u64).sum();
-        (counts && !filters && sample.narrowed.is_none()).then(total)
+impl Sample {
+    /// How many readings there are in all, if the result counts every one once.
+    fn readings(&self, workload: &Workload) -> Option<u64> {
+        let counter = workload.counter_of(&self.view).filter(|_| self.narrowed.is_none())?;
+        let column = self.table.columns.iter().position(|name| name == counter)?;
+        Some(self.table.rows.iter().map(|row| row[column].integer() as u64).sum())
     }
 }
 
 pub(super) async fn run(load: Arc<Load>, number: usize) {
     let dashboard = &load.dashboards[number];
+    let key = load.bench.workload.key_of(&dashboard.view);
     let mut reader = Reader {
         load: &load,
         view: &dashboard.view,
         client: load.bench.reader(dashboard.number, FIRST_LIMIT),
         rng: random(load.bench.settings.seed, Purpose::Dashboard, &[dashboard.number as u64]),
-        narrowing: None,
-        narrow_reads_left: 0,
+        narrowing: key.map(|column| (0, column)),
+        narrow_reads_left: if key.is_some() { u32::MAX } else { 0 },
         asked_at: 0,
     };
     // A failure here is met again, and counted, by the first read.
@@ -133,7 +135,8 @@ pub(super) async fn run(load: Arc<Load>, number: usize) {
         let mut glance = Glance { began, finished, epoch: None, readings: None, small_read };
         match result {
             Ok(sample) => {
-                (glance.epoch, glance.readings) = (Some(sample.epoch), dashboard.readings(&sample));
+                glance.epoch = Some(sample.epoch);
+                glance.readings = sample.readings(&load.bench.workload);
                 let mut samples = dashboard.samples.lock();
                 if sampled_at.get(samples.len()).is_some_and(|time| began >= *time) {
                     samples.push(sample);
@@ -190,13 +193,11 @@ impl Reader<'_> {
             let sql = format!("SELECT * FROM {view}");
             return bench.read(&mut self.client, &sql, &[]).await.map(whole);
         };
-        let id = self
-            .rng
-            .random_range(1..=if column == "substation_id" { SUBSTATIONS } else { DISTRICTS });
-        let name = district_name(id);
-        let (parameter, value) = match column {
-            "name" => ((&name as _, Type::TEXT), Value::Text(name.as_str().into())),
-            _ => ((&id as _, Type::INT4), Value::Number(id.into())),
+        let value = bench.workload.draw(column, &mut self.rng);
+        let (id, name) = (value.integer() as i32, value.to_string());
+        let parameter = match value {
+            Value::Text(_) => (&name as _, Type::TEXT),
+            _ => (&id as _, Type::INT4),
         };
         let sql = format!("SELECT * FROM {view} WHERE {column} = $1");
         let answer = bench.read(&mut self.client, &sql, &[parameter]).await?;

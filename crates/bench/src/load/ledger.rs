@@ -12,25 +12,27 @@ use rayon::prelude::*;
 use super::Bench;
 use crate::client::{Failure, Place};
 use crate::clock::Micros;
-use crate::workload::{Batch, Change, Scheduled};
+use crate::workload::{Batch, Scheduled, Statement};
 
 #[derive(Default)]
 pub struct Ledger {
     pub lanes: Vec<Lane>,
 }
 
-/// One producer's writes, which it sends in order.
+/// The writes that one of a producer's connections sends, in order.
 pub struct Lane {
     pub producer: String,
     /// The number in the first write's name. It comes from the time, so that no earlier run or
     /// preload on the same cluster has used these names.
     pub first_name: i64,
+    /// The numbers in between are those of the producer's other lanes.
+    pub name_step: i64,
     pub entries: Box<[Entry]>,
 }
 
 pub enum Content {
     Readings(Batch),
-    Statement(Box<Change>),
+    Statement(Box<Statement>),
 }
 
 pub struct Entry {
@@ -69,8 +71,8 @@ impl Entry {
         }
     }
 
-    pub fn is_correction(&self) -> bool {
-        matches!(&self.content, Content::Statement(change) if matches!(**change, Change::Correction(_)))
+    pub fn may_delete_readings(&self) -> bool {
+        matches!(&self.content, Content::Statement(it) if it.may_delete_readings())
     }
 
     /// Whether a try got no verdict. That try may have been saved, before the known place if any.
@@ -106,40 +108,52 @@ impl Ledger {
 
     pub fn live(bench: &Bench, start: Micros) -> Self {
         let mut ledger = Self::of_readings(bench, start, 0..bench.settings.seconds.into(), 1);
-        // The first share has other work of its own.
         let share = bench.team.share;
-        if share.index + 1 < share.count {
-            return ledger;
-        }
         let entry = |Scheduled { offset, change }| {
             Entry::new(start + offset, Content::Statement(Box::new(change)))
         };
         for (number, changes) in bench.workload.changes(start).into_iter().enumerate() {
-            let entries = changes.into_iter().map(entry).collect();
-            ledger.lanes.push(Lane {
-                producer: format!("clerk-{number}"),
-                first_name: start,
-                entries,
-            });
+            // Only a producer's own share knows when its writes are saved. The other lanes go to
+            // the last share, for the first has other work of its own.
+            let awaited = changes.first().and_then(|first| first.change.awaits());
+            if share.owns(awaited.map_or(share.count - 1, |(producer, _)| producer as usize)) {
+                ledger.lanes.push(Lane {
+                    producer: format!("clerk-{number}"),
+                    first_name: start,
+                    name_step: 1,
+                    entries: changes.into_iter().map(entry).collect(),
+                });
+            }
         }
         ledger
     }
 
     /// Keeps one write of each producer's `one_in`.
     fn of_readings(bench: &Bench, start: Micros, seconds: Range<i64>, one_in: u32) -> Self {
-        let generator = &bench.workload.generator;
-        let lane = |producer: u32| Lane {
-            // A producer goes by the id of its first substation.
-            producer: (producer + 1).to_string(),
-            first_name: start,
-            entries: generator
-                .thinned(producer, start, seconds.clone(), one_in)
-                .map(|batch| Entry::new(batch.due, Content::Readings(batch)))
-                .collect(),
+        let pace = bench.workload.pace();
+        let lanes = |producer: u32| {
+            let (seconds, connections) = (seconds.clone(), pace.connections(producer) as usize);
+            (0..connections).map(move |turn| {
+                let all = pace.thinned(producer, start, seconds.clone(), one_in);
+                let own = all.skip(turn).step_by(connections);
+                Lane {
+                    // A producer goes by the id of its first substation.
+                    producer: (producer + 1).to_string(),
+                    first_name: start + turn as i64,
+                    name_step: connections as i64,
+                    entries: own.map(|it| Entry::new(it.due, Content::Readings(it))).collect(),
+                }
+            })
         };
-        let own =
-            generator.producers().into_par_iter().filter(|p| bench.team.share.owns(*p as usize));
-        Self { lanes: own.map(lane).collect() }
+        let own = pace.producers().into_par_iter().filter(|p| bench.team.share.owns(*p as usize));
+        Self { lanes: own.flat_map_iter(lanes).collect() }
+    }
+
+    /// A producer's write of this number.
+    pub fn find(&self, (producer, number): (u32, i64)) -> Option<&Entry> {
+        let name = (producer + 1).to_string();
+        let mut own = self.lanes.iter().filter(|it| it.producer == name).flat_map(|it| &it.entries);
+        own.find(|entry| matches!(entry.content, Content::Readings(it) if it.number == number))
     }
 
     pub fn entries(&self) -> impl Iterator<Item = &Entry> {

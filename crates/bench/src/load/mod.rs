@@ -7,13 +7,14 @@ mod analysts;
 mod dashboards;
 mod epochs;
 mod ledger;
+mod points;
 mod record;
 mod regions;
 mod writers;
 
 use std::collections::BTreeMap;
 use std::mem::take;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -21,19 +22,20 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::task::{JoinSet, spawn_blocking};
 
-pub use analysts::{Asked, ask, question};
+pub use analysts::{Asked, ask};
 pub use dashboards::{Dashboard, Glance, Sample, Watched};
 pub use epochs::{Epochs, Presence};
 pub use ledger::{Content, Entry, Ledger};
-pub use record::{Record, Writes};
+pub use record::{Effort, Record, Writes};
 pub use regions::Census;
-pub use writers::{SAVE_WITHIN, preload};
+pub use writers::{SAVE_WITHIN, fill, preload};
 
+use self::points::Points;
 use crate::args::{Failover, Settings, Writer};
 use crate::client::{Client, Execute, Failure, Nodes, Parameter, Read, Table};
 use crate::clock::{self, Micros, SECOND};
 use crate::team::{Share, Team};
-use crate::workload::Workload;
+use crate::workload::{Workload, chosen_queries};
 
 /// How long a writer or a dashboard first waits before it tries another node.
 const FIRST_LIMIT: Duration = Duration::from_secs(2);
@@ -41,6 +43,8 @@ const FIRST_LIMIT: Duration = Duration::from_secs(2);
 const PROBES_PER_LIMIT: Micros = 4;
 /// One connection is opened ahead for so many producers. More are opened when all are in use.
 const PRODUCERS_PER_PIPE: usize = 4;
+/// Between two looks at whether this process runs.
+const PULSE: Micros = SECOND / 50;
 /// How many wrong answers are described. All are counted.
 const MAX_EXAMPLES: usize = 200;
 
@@ -48,6 +52,8 @@ const MAX_EXAMPLES: usize = 200;
 pub struct Bench {
     pub settings: Settings,
     pub workload: Workload,
+    /// The places of the queries that can be asked.
+    pub queries: Vec<usize>,
     /// The nodes that this share's clients use.
     pub nodes: Nodes,
     pub team: Team,
@@ -97,6 +103,7 @@ impl Bench {
         let (workload, findings) = (Workload::new(&settings, now), Mutex::default());
         let nodes = nodes.with_failover(settings.failover);
         Self {
+            queries: chosen_queries(&settings, workload.queries()),
             settings,
             workload,
             nodes,
@@ -194,6 +201,9 @@ pub struct Load {
     pub views: Vec<String>,
     pub dashboards: Vec<Dashboard>,
     pub asked: Mutex<Vec<Asked>>,
+    points: Mutex<Points>,
+    /// The longest time for which this process did not run a timer that was due.
+    longest_stall: AtomicI64,
     /// The periods in which some node gave no answer.
     pub faults: Mutex<Vec<(Micros, Micros)>>,
     /// Taken by the first share.
@@ -232,17 +242,19 @@ impl Load {
             }
             to_schedule = took * 3 / 2;
         };
-        let watched = if settings.no_readers { &[][..] } else { &views };
+        let watched = vec![&views[..]; settings.dashboards_per_view as usize].concat();
         Ok(Arc::new(Self {
             start,
             end: start + Micros::from(settings.seconds) * SECOND,
-            dashboards: Dashboard::all_of(team.share, watched, start),
+            dashboards: Dashboard::all_of(team.share, &watched, start),
             bench,
             history,
             ledger,
             epochs: Mutex::new(Epochs::after(epoch.saturating_sub(1))),
             views,
             asked: Mutex::default(),
+            points: Mutex::default(),
+            longest_stall: 0.into(),
             faults: Mutex::default(),
             censuses: Mutex::default(),
             rows_saved: 0.into(),
@@ -261,6 +273,11 @@ impl Load {
         for number in (0..self.bench.settings.analysts).filter(|n| share.owns(*n as usize)) {
             clients.spawn(analysts::run(self.clone(), number));
         }
+        let point_readers = points::readers(self.bench.settings.point_reads_per_s);
+        for number in (0..point_readers).filter(|n| share.owns(*n as usize)) {
+            clients.spawn(points::run(self.clone(), number));
+        }
+        clients.spawn(self.clone().time_stalls());
         for node in 0..self.bench.nodes.count() {
             clients.spawn(self.clone().probe(node));
         }
@@ -273,6 +290,16 @@ impl Load {
     /// The preloaded writes and the timed ones.
     pub fn entries(&self) -> impl Iterator<Item = &Entry> {
         self.history.entries().chain(self.ledger.entries())
+    }
+
+    /// Notices when the load machine itself is stopped or starved, even while all writes wait.
+    async fn time_stalls(self: Arc<Self>) {
+        let mut due = self.start;
+        while due < self.end {
+            clock::sleep_until(due).await;
+            self.longest_stall.fetch_max(clock::now() - due, Ordering::Relaxed);
+            due = clock::now() + PULSE;
+        }
     }
 
     /// Notices faults, which nobody need announce to the benchmark.

@@ -6,10 +6,12 @@
 use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
+use super::points::Points;
 use super::{Asked, Load, SAVE_WITHIN, Watched};
 use crate::clock::{Micros, SECOND};
 use crate::measure::Spread;
@@ -19,6 +21,7 @@ pub struct Record {
     pub watched: Vec<Watched>,
     /// In the order of their ends.
     pub asked: Vec<Asked>,
+    pub points: Points,
     pub faults: Vec<(Micros, Micros)>,
     /// For each second of the load.
     pub writes: Vec<Writes>,
@@ -31,10 +34,22 @@ pub struct Record {
     pub last_saved: Micros,
     /// When the last client ended.
     pub drained: Micros,
-    /// The CPU time of each share's process.
-    pub cpu_s: Vec<f64>,
+    /// Of each share.
+    pub efforts: Vec<Effort>,
     /// The most by which a share's clock differed from the first's, at the end.
     pub clock_error: Micros,
+}
+
+/// What one share's process did.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Effort {
+    pub cpu_s: f64,
+    /// Of readings: from when a write was due until its lane was free, and from then until it was sent.
+    pub queued: Spread,
+    pub send_delays: Spread,
+    pub longest_stall: Micros,
+    /// As [`Record::oldest`], of this share's writes.
+    pub oldest: BTreeMap<u64, Micros>,
 }
 
 /// The writes that were due in one second.
@@ -48,6 +63,8 @@ pub struct Writes {
     /// With a try that failed.
     pub retried: u64,
     pub unsaved: u64,
+    /// The longest of [`Effort::send_delays`].
+    pub send_delay: Micros,
 }
 
 impl Record {
@@ -71,7 +88,7 @@ impl Record {
             writes: vec![Writes::default(); second_of(load.end)],
             oldest: load.epochs.lock().oldest(load.ledger.entries()),
             drained,
-            cpu_s: vec![cpu_s],
+            points: take(&mut load.points.lock()),
             ..Self::default()
         };
         for entry in load.ledger.entries() {
@@ -90,12 +107,30 @@ impl Record {
                 second.rows_saved += rows;
             }
         }
+        let longest_stall = load.longest_stall.load(Ordering::Relaxed);
+        let mut effort =
+            Effort { cpu_s, longest_stall, oldest: own.oldest.clone(), ..Effort::default() };
+        for lane in &load.ledger.lanes {
+            let mut free = load.start;
+            for entry in lane.entries.iter().filter(|entry| entry.rows() > 0) {
+                let ready = free.max(entry.due);
+                effort.queued.add_coarse(ready - entry.due);
+                if let Some(sent) = entry.sent.get() {
+                    effort.send_delays.add_coarse(sent - ready);
+                    let longest = &mut own.writes[second_of(entry.due)].send_delay;
+                    *longest = (sent - ready).max(*longest);
+                }
+                free = entry.saved.get().map_or(drained, |saved| saved.at);
+            }
+        }
+        own.efforts.push(effort);
         own
     }
 
     fn merge(mut self, other: Self) -> Self {
         self.watched.extend(other.watched);
         self.asked.extend(other.asked);
+        self.points.merge(other.points);
         self.faults.extend(other.faults);
         for (own, theirs) in self.writes.iter_mut().zip(other.writes) {
             own.rows_due += theirs.rows_due;
@@ -103,6 +138,7 @@ impl Record {
             own.acks.merge(&theirs.acks);
             own.retried += theirs.retried;
             own.unsaved += theirs.unsaved;
+            own.send_delay = own.send_delay.max(theirs.send_delay);
         }
         self.statement_acks.merge(&other.statement_acks);
         for (epoch, due) in other.oldest {
@@ -112,7 +148,7 @@ impl Record {
         self.rows_saved_in_time += other.rows_saved_in_time;
         self.last_saved = self.last_saved.max(other.last_saved);
         self.drained = self.drained.max(other.drained);
-        self.cpu_s.extend(other.cpu_s);
+        self.efforts.extend(other.efforts);
         self
     }
 }

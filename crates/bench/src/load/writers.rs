@@ -1,6 +1,6 @@
 //! Producers: each sends its lane's writes when they are due, named, until they are saved.
 //!
-//! A producer has one write under way at a time, which keeps its order. For a COPY it borrows a
+//! A lane has one write under way at a time, which keeps its order. For a COPY it borrows a
 //! connection to its node, so a stalled write holds up no other producer, and there are only as
 //! many connections as writes under way.
 
@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Context;
+use futures::{StreamExt, stream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
@@ -18,7 +19,7 @@ use crate::args::Writer;
 use crate::client::{Client, Failure, Link, NamedCopy, Pipe, Place, RETRY_PAUSE, Request, Write};
 use crate::clock::{self, MINUTE, Micros, SECOND};
 use crate::flight::Ingest;
-use crate::workload::{COPY_READINGS, encode_columns, encode_copy};
+use crate::workload::{Filling, Workload};
 
 /// A row counts as saved in time up to this long after it was due.
 pub const SAVE_WITHIN: Micros = 10 * SECOND;
@@ -31,6 +32,9 @@ const STATEMENT_LIMIT: Duration = Duration::from_secs(10);
 /// How many producers load their history at once: so many for each node, and in all at least.
 const PRELOADERS_PER_NODE: usize = 4;
 const MIN_PRELOADERS: usize = 48;
+/// How many writes of a share fill the keyed tables at once, and how long each may take.
+const FILLERS: usize = 4;
+const FILLING_LIMIT: Duration = Duration::from_secs(120);
 
 struct Producer<'a> {
     bench: &'a Bench,
@@ -55,6 +59,13 @@ pub(super) async fn run(load: Arc<Load>, number: usize) {
     let too_late = load.end + SAVE_WITHIN;
     for (index, entry) in lane.entries.iter().enumerate() {
         clock::sleep_until(entry.due).await;
+        if let Content::Statement(statement) = &entry.content
+            && let Some(write) = statement.awaits().and_then(|write| load.ledger.find(write))
+        {
+            while write.saved.get().is_none() && clock::now() <= too_late {
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+        }
         if clock::now() > too_late {
             return;
         }
@@ -63,6 +74,27 @@ pub(super) async fn run(load: Arc<Load>, number: usize) {
             Err(failure) => bench.note_problem(format!("a write was not saved: {failure}")),
         }
     }
+}
+
+/// Sends this share of the keyed tables' first rows. `now` makes the writes' names new.
+pub async fn fill(bench: &Arc<Bench>, now: Micros) -> anyhow::Result<()> {
+    let fillings = bench.workload.fillings().into_iter().enumerate();
+    let send = |(number, filling): (usize, Filling)| {
+        let bench = bench.clone();
+        tokio::spawn(async move {
+            let name = &format!("filler-{number}:{now}");
+            let sql = &format!("COPY {} FROM STDIN (FORMAT csv)", filling.table);
+            let write = NamedCopy { name, sql, data: bench.workload.csv(&filling).into() };
+            let mut client = bench.nodes.client_over(number, FILLING_LIMIT);
+            client.insist(&write, FILLING_LIMIT).await.context(sql.clone())
+        })
+    };
+    let own = fillings.filter(|(number, _)| bench.team.share.owns(*number));
+    let mut sent = stream::iter(own).map(send).buffer_unordered(FILLERS);
+    while let Some(result) = sent.next().await {
+        result??;
+    }
+    Ok(())
 }
 
 /// Sends this share of the history that ends at `end`, as fast as the cluster takes it.
@@ -97,21 +129,26 @@ impl<'a> Producer<'a> {
     async fn save(&mut self, index: usize, give_up: Micros) -> Result<(), Failure> {
         let Self { bench, lane, number, copies, own } = self;
         let entry = &lane.entries[index];
-        let name = &format!("{}:{}", lane.producer, lane.first_name + index as i64);
-        let rows = |batch| bench.workload.generator.rows(batch);
+        let name =
+            &format!("{}:{}", lane.producer, lane.first_name + index as i64 * lane.name_step);
+        let (workload, table) = (&bench.workload, bench.workload.stream());
         match &entry.content {
-            Content::Readings(batch) if let Some(topic) = bench.topic.get() => {
+            Content::Readings(batch)
+                if let (Some(topic), Workload::Halvard(halvard)) =
+                    (bench.topic.get(), workload) =>
+            {
                 entry.sent.get_or_init(clock::now);
-                let place = Box::pin(topic.send(*number, rows(batch))).await;
+                let place = Box::pin(topic.send(*number, halvard.generator.rows(batch))).await;
                 let place = place.map_err(|error| Failure::Silent(format!("Kafka: {error}")));
                 place.inspect_err(|it| entry.fail(it)).map(|place| entry.save(clock::now(), place))
             }
             Content::Readings(batch) if bench.settings.writer == Writer::Flight => {
-                let write = Ingest { name, table: "readings", rows: encode_columns(rows(batch)) };
+                let write = Ingest { name, table, rows: workload.columns(batch) };
                 Box::pin(insist(bench, own, entry, &write, give_up)).await
             }
             Content::Readings(batch) => {
-                let write = NamedCopy { name, sql: COPY_READINGS, data: encode_copy(rows(batch)) };
+                let sql = &format!("COPY {table} FROM STDIN (FORMAT binary)");
+                let write = NamedCopy { name, sql, data: workload.copy(batch) };
                 insist(bench, copies, entry, &write, give_up).await
             }
             Content::Statement(change) => {

@@ -55,10 +55,16 @@ impl Missing {
     }
 }
 
-/// The dashboards' ages up to `until`, given the oldest write that first shows in each epoch.
-pub fn ages(oldest: BTreeMap<u64, Micros>, watched: &[Watched], until: Micros) -> Vec<Age> {
-    let (missing, mut ages) = (Missing::new(oldest), Vec::new());
-    watched.iter().for_each(|one| missing.ages(&one.glances, one.first_tick, until, &mut ages));
+/// Each view's dashboards' ages up to `until`, given the oldest write that first shows in each epoch.
+pub fn ages(
+    oldest: BTreeMap<u64, Micros>,
+    watched: &[Watched],
+    until: Micros,
+) -> BTreeMap<&str, Vec<Age>> {
+    let (missing, mut ages) = (Missing::new(oldest), BTreeMap::new());
+    for Watched { view, glances, first_tick } in watched {
+        missing.ages(glances, *first_tick, until, ages.entry(view.as_str()).or_default());
+    }
     ages
 }
 
@@ -67,7 +73,8 @@ mod tests {
     use super::*;
     use crate::client::Place;
     use crate::load::{Content, Entry, Epochs};
-    use crate::workload::Change;
+    use crate::workload::Statement;
+    use crate::workload::halvard::Change;
 
     const MS: Micros = 1000;
 
@@ -79,7 +86,10 @@ mod tests {
         until: Micros,
     ) -> Vec<Micros> {
         let entry = |&(due, region, position): &(Micros, u32, u64)| {
-            let entry = Entry::new(due * MS, Content::Statement(Box::new(Change::District(1, 1))));
+            let entry = Entry::new(
+                due * MS,
+                Content::Statement(Box::new(Statement::Halvard(Change::District(1, 1)))),
+            );
             if position > 0 {
                 entry.save(due * MS, Place { region, position });
             }

@@ -7,6 +7,7 @@ mod recovery;
 mod report;
 mod resources;
 mod review;
+mod shares;
 mod spread;
 mod timeline;
 mod window;

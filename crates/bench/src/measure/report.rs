@@ -5,8 +5,10 @@ use std::fmt;
 
 use serde::Serialize;
 
+use super::freshness::Age;
 use super::recovery::Recovery;
 use super::resources::{Across, Figures, Usage};
+use super::shares::Shares;
 use super::timeline::{self, Second};
 use super::window::Window;
 use super::{Review, Spread, backlog, freshness};
@@ -49,6 +51,8 @@ pub struct Report {
     freshness_p50_s: Option<f64>,
     freshness_p99_s: Option<f64>,
     freshness_max_s: Option<f64>,
+    /// The one with the highest p99.
+    worst_view: Option<ViewFreshness>,
     commit_lag_p99_s: Option<f64>,
     ack_p50_s: Option<f64>,
     ack_p99_s: Option<f64>,
@@ -57,6 +61,10 @@ pub struct Report {
     dashboard_read_p99_s: Option<f64>,
     small_read_p50_s: Option<f64>,
     small_read_p99_s: Option<f64>,
+    point_reads: u64,
+    point_reads_unanswered: u64,
+    point_read_p50_s: Option<f64>,
+    point_read_p99_s: Option<f64>,
     epochs: usize,
     epoch_retries: u64,
     epoch_p50_s: Option<f64>,
@@ -74,8 +82,31 @@ pub struct Report {
     fault: Option<Recovery>,
     failures: BTreeMap<String, Failures>,
     per_node: Figures,
+    per_share: Shares,
+    /// The worst first.
+    per_view: Vec<ViewFreshness>,
     windows: Vec<Window>,
     series: Vec<Second>,
+}
+
+#[derive(Clone, Serialize)]
+struct ViewFreshness {
+    name: String,
+    p50_s: Option<f64>,
+    p99_s: Option<f64>,
+    max_s: Option<f64>,
+}
+
+/// The worst first.
+fn per_view(ages: &BTreeMap<&str, Vec<Age>>) -> Vec<ViewFreshness> {
+    let figures = |(name, ages): (&&str, &Vec<Age>)| {
+        let ages: Spread = ages.iter().map(|age| age.age).collect();
+        let [p50_s, p99_s, max_s] = [50, 99, 100].map(|percent| ages.percentile(percent));
+        ViewFreshness { name: name.to_string(), p50_s, p99_s, max_s }
+    };
+    let mut views: Vec<_> = ages.iter().map(figures).collect();
+    views.sort_by(|a, b| b.p99_s.unwrap_or(0.0).total_cmp(&a.p99_s.unwrap_or(0.0)));
+    views
 }
 
 /// What the first share knows once the load has ended.
@@ -101,6 +132,8 @@ impl Report {
         let rows_offered: u64 = record.writes.iter().map(|second| second.rows_due).sum();
         let acks: Spread = record.writes.iter().map(|second| &second.acks).sum();
         let ages = freshness::ages(record.oldest.clone(), &record.watched, load.end);
+        let (per_view, ages) = (per_view(&ages), ages.into_values().flatten().collect::<Vec<_>>());
+        let cpu_s = record.efforts.iter().map(|effort| effort.cpu_s);
         let freshness: Spread = ages.iter().map(|age| age.age).collect();
         let glances = record.watched.iter().flat_map(|watched| &watched.glances);
         let small_reads: Spread = glances.clone().filter_map(|glance| glance.small_read).collect();
@@ -134,6 +167,7 @@ impl Report {
             freshness_p50_s: freshness.percentile(50),
             freshness_p99_s: freshness.percentile(99),
             freshness_max_s: freshness.percentile(100),
+            worst_view: per_view.first().cloned(),
             commit_lag_p99_s: Spread::from_iter(lags.clone()).percentile(99),
             ack_p50_s: acks.percentile(50),
             ack_p99_s: acks.percentile(99),
@@ -142,17 +176,21 @@ impl Report {
             dashboard_read_p99_s: reads.percentile(99),
             small_read_p50_s: small_reads.percentile(50),
             small_read_p99_s: small_reads.percentile(99),
+            point_reads: record.points.times.count() + record.points.unanswered,
+            point_reads_unanswered: record.points.unanswered,
+            point_read_p50_s: record.points.times.percentile(50),
+            point_read_p99_s: record.points.times.percentile(99),
             epochs: epochs.len(),
             epoch_retries: epochs.iter().map(|epoch| epoch.attempts.saturating_sub(1)).sum(),
             epoch_p50_s: epoch_times.percentile(50),
             epoch_p99_s: epoch_times.percentile(99),
             cpu_s_per_million_rows: usage.cpu_s().and_then(per_million_rows),
-            client_cpu_s_per_million_rows: per_million_rows(record.cpu_s.iter().sum()),
-            busiest_share_cores: record.cpu_s.iter().copied().fold(0.0, f64::max) / seconds,
+            client_cpu_s_per_million_rows: per_million_rows(cpu_s.clone().sum()),
+            busiest_share_cores: cpu_s.fold(0.0, f64::max) / seconds,
             peak_node_bytes: usage.peak_node_bytes(),
             stored_bytes_per_row,
             analyst_queries: asked.len(),
-            analyst_p95_s: analyst_p95_s(asked),
+            analyst_p95_s: analyst_p95_s(load.bench.workload.queries(), asked),
             analyst_max_s: asked
                 .iter()
                 .map(|a| a.finished - a.began)
@@ -165,6 +203,8 @@ impl Report {
                 .map(|(dealt, fault)| Recovery::new(load, fault, &dealt, &ages)),
             failures: findings.failures,
             per_node: usage.figures(load.start..load.end),
+            per_share: Shares::new(&record.efforts, &record.oldest, seconds),
+            per_view,
             windows: Vec::new(),
             series: timeline::series(load, &record, &ages, &usage),
         };
@@ -187,7 +227,7 @@ impl Report {
         let seconds = self.series.len();
         let write_backlog: Vec<_> =
             self.series.iter().filter_map(|s| s.samples.acks.percentile(100)).collect();
-        let view_backlog: Vec<_> = if self.settings.no_readers {
+        let view_backlog: Vec<_> = if self.settings.dashboards_per_view == 0 {
             commit_lags.iter().copied().map(clock::seconds).collect()
         } else {
             self.series.iter().filter_map(|s| s.freshness_p50_s).collect()
@@ -223,13 +263,13 @@ impl Report {
     }
 }
 
-fn analyst_p95_s(asked: &[Asked]) -> BTreeMap<&'static str, Option<f64>> {
-    let p95 = |(class, ..): (&'static str, u32, i64)| {
+fn analyst_p95_s(queries: &[Query], asked: &[Asked]) -> BTreeMap<&'static str, Option<f64>> {
+    let p95 = |&Query { class, .. }: &Query| {
         let answered =
-            asked.iter().filter(|a| a.answer.is_ok() && a.question.query.class().0 == class);
+            asked.iter().filter(|a| a.answer.is_ok() && queries[a.question.query].class == class);
         (class, answered.map(|a| a.finished - a.began).collect::<Spread>().percentile(95))
     };
-    Query::ALL.map(Query::class).into_iter().map(p95).collect()
+    queries.iter().filter(|query| query.weight > 0).map(p95).collect()
 }
 
 fn error_rate<'a>(asked: impl Iterator<Item = &'a Asked>) -> Option<f64> {
@@ -325,12 +365,21 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let pair = |p50, p99| format!("p50 {}, p99 {}", duration(p50), duration(p99));
         f.write_str(&self.headline())?;
+        if let Some(ViewFreshness { name, p50_s, p99_s, max_s }) = &self.worst_view {
+            writeln!(f, "worst view  {}, max {}: {name}", pair(*p50_s, *p99_s), duration(*max_s))?;
+        }
+        self.per_share.fmt(f)?;
         let (acks, statements) =
             (pair(self.ack_p50_s, self.ack_p99_s), duration(self.statement_ack_p99_s));
         writeln!(f, "writes      {acks}; keyed p99 {statements}")?;
         let reads = pair(self.dashboard_read_p50_s, self.dashboard_read_p99_s);
         let small_reads = pair(self.small_read_p50_s, self.small_read_p99_s);
         writeln!(f, "dashboards  {reads}; up to 1,000 rows {small_reads}")?;
+        if self.point_reads > 0 {
+            let Self { point_reads, point_reads_unanswered: unanswered, .. } = self;
+            let times = pair(self.point_read_p50_s, self.point_read_p99_s);
+            writeln!(f, "point reads {point_reads} with {unanswered} unanswered; {times}")?;
+        }
         let times = pair(self.epoch_p50_s, self.epoch_p99_s);
         writeln!(f, "epochs      {} with {} retries; {times}", self.epochs, self.epoch_retries)?;
         let classes = classes(&self.analyst_p95_s);

@@ -25,6 +25,9 @@ pub struct Second {
     /// Of the writes that were due in this second.
     pub retried_writes: u64,
     pub unsaved_writes: u64,
+    /// The longest that one of them was held up by its own share.
+    #[serde(default)]
+    pub send_delay_max_s: f64,
     pub failed_reads: u64,
     pub analyst_errors: u64,
     /// Of the epochs that committed in this second.
@@ -66,6 +69,7 @@ pub fn series(load: &Load, record: &Record, ages: &[Age], usage: &Usage) -> Vec<
             backlog_rows,
             retried_writes: writes.retried,
             unsaved_writes: writes.unsaved,
+            send_delay_max_s: clock::seconds(writes.send_delay),
             per_node: usage.figures(began..began + SECOND),
             samples: Samples { acks: writes.acks.clone(), ..Samples::default() },
             ..Second::default()
@@ -73,7 +77,7 @@ pub fn series(load: &Load, record: &Record, ages: &[Age], usage: &Usage) -> Vec<
     };
     let seconds = record.writes.iter().enumerate().map(second).collect();
     let mut timeline = Timeline { start: load.start, seconds };
-    timeline.add_reads(record, ages);
+    timeline.add_reads(load, record, ages);
     timeline.add_cluster(load);
     for second in &mut timeline.seconds {
         second.freshness_p50_s = second.samples.freshness.percentile(50);
@@ -94,7 +98,7 @@ impl Timeline {
         self.from(time).first_mut().map(change);
     }
 
-    fn add_reads(&mut self, record: &Record, ages: &[Age]) {
+    fn add_reads(&mut self, load: &Load, record: &Record, ages: &[Age]) {
         for Age { at, age } in ages {
             let age = (*age as u64).next_multiple_of(MILLISECOND) as Micros;
             self.at(*at, |second| second.samples.freshness.add(age));
@@ -104,7 +108,8 @@ impl Timeline {
             self.at(failed.finished, |second| second.failed_reads += 1);
         }
         for asked in &record.asked {
-            let (class, took) = (asked.question.query.class().0, asked.finished - asked.began);
+            let class = load.bench.workload.queries()[asked.question.query].class;
+            let took = asked.finished - asked.began;
             self.at(asked.began, |second| match asked.answer {
                 Ok(_) => second.samples.analysts.entry(class.into()).or_default().add(took),
                 Err(_) => second.analyst_errors += 1,

@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::ops::Range;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use serde::{Deserialize, Serialize};
 
-use super::{Purpose, random};
 use crate::clock::{self, DAY, Micros};
+use crate::workload::{Purpose, random};
 
 /// Substations and districts are numbered from 1.
-pub const SUBSTATIONS: i32 = 48_000;
 pub const DISTRICTS: i32 = 240;
 const AREAS: i32 = 12;
 pub const WORK_ORDERS: i64 = 20_000;
@@ -65,14 +65,23 @@ pub struct WorkOrder {
 }
 
 impl WorkOrder {
-    pub(super) fn new(rng: &mut impl Rng, opened_at: Micros, state: State) -> Self {
+    pub(super) fn new(
+        rng: &mut impl Rng,
+        ids: Range<i32>,
+        opened_at: Micros,
+        state: State,
+    ) -> Self {
         Self {
-            substation: rng.random_range(1..=SUBSTATIONS),
+            substation: rng.random_range(ids),
             opened_at,
             state,
             cost_cents: rng.random_bool(0.9).then(|| rng.random_range(5_000..5_000_000)),
         }
     }
+}
+
+pub fn any_district(rng: &mut impl Rng) -> i32 {
+    rng.random_range(1..=DISTRICTS)
 }
 
 pub fn district_name(district: i32) -> String {
@@ -99,9 +108,9 @@ pub struct Grid {
 }
 
 impl Grid {
-    pub(super) fn new(seed: u64, now: Micros) -> Self {
+    pub(super) fn new(seed: u64, count: i32, now: Micros) -> Self {
         let rng = &mut random(seed, Purpose::Grid, &[]);
-        let mut substations: Vec<_> = (0..SUBSTATIONS)
+        let mut substations: Vec<_> = (0..count)
             .map(|n| Substation {
                 district: n % DISTRICTS + 1,
                 kind: Kind::ALL[(n / DISTRICTS) as usize % Kind::ALL.len()],
@@ -112,9 +121,18 @@ impl Grid {
         let work_orders = (1..=WORK_ORDERS).map(|id| {
             let opened_at = now - rng.random_range(0..30 * DAY);
             let state = *State::ALL.choose(rng).expect("not empty");
-            (id, WorkOrder::new(rng, opened_at, state))
+            (id, WorkOrder::new(rng, 1..count + 1, opened_at, state))
         });
         Self { substations, work_orders: work_orders.collect() }
+    }
+
+    /// Of the substations.
+    pub fn ids(&self) -> Range<i32> {
+        1..self.substations.len() as i32 + 1
+    }
+
+    pub fn any_id(&self, rng: &mut impl Rng) -> i32 {
+        rng.random_range(self.ids())
     }
 
     pub fn substation(&self, id: i32) -> &Substation {
@@ -134,26 +152,35 @@ impl Grid {
         self.work_orders.values().filter(|order| order.state != State::Done)
     }
 
-    /// Each table's COPY statement, with its rows as CSV.
-    pub fn copies(&self) -> [(String, String); 3] {
-        self.csv().map(|(table, csv)| (format!("COPY {table} FROM STDIN (FORMAT csv)"), csv))
+    /// Each table, with its first ids.
+    pub fn tables(&self) -> [(&'static str, Range<i32>); 3] {
+        [
+            ("districts", 1..DISTRICTS + 1),
+            ("substations", self.ids()),
+            ("work_orders", 1..WORK_ORDERS as i32 + 1),
+        ]
     }
 
-    /// Each table's name, with its rows as CSV.
-    pub fn csv(&self) -> [(&'static str, String); 3] {
-        let [mut districts, mut substations, mut orders] = [const { String::new() }; 3];
-        for id in 1..=DISTRICTS {
-            _ = writeln!(districts, "{id},{},{}", district_name(id), area_name(area_of(id)));
+    pub fn csv(&self, table: &str, ids: Range<i32>) -> String {
+        let mut csv = String::new();
+        for id in ids {
+            _ = match table {
+                "districts" => {
+                    writeln!(csv, "{id},{},{}", district_name(id), area_name(area_of(id)))
+                }
+                "substations" => {
+                    let Substation { district, kind, capacity_kw } = self.substation(id);
+                    writeln!(csv, "{id},{district},{},{capacity_kw}", kind.name())
+                }
+                _ => {
+                    let order = &self.work_orders[&id.into()];
+                    let opened_at = clock::date_time(order.opened_at).to_rfc3339();
+                    let cost = order.cost_cents.map(money).unwrap_or_default();
+                    let state = order.state.name();
+                    writeln!(csv, "{id},{},{opened_at},{state},{cost}", order.substation)
+                }
+            };
         }
-        for (id, s) in self.substations() {
-            _ = writeln!(substations, "{id},{},{},{}", s.district, s.kind.name(), s.capacity_kw);
-        }
-        for (id, order) in &self.work_orders {
-            let opened_at = clock::date_time(order.opened_at).to_rfc3339();
-            let cost = order.cost_cents.map(money).unwrap_or_default();
-            let state = order.state.name();
-            _ = writeln!(orders, "{id},{},{opened_at},{state},{cost}", order.substation);
-        }
-        [("districts", districts), ("substations", substations), ("work_orders", orders)]
+        csv
     }
 }

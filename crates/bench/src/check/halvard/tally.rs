@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::expected::{Cell, NULL, count, exact, near};
-use crate::workload::Reading;
+use crate::check::expected::{Cell, NULL, count, exact, near};
+use crate::workload::halvard::Reading;
 
 /// A quantity of those readings that pass a test.
 #[derive(Clone, Copy)]

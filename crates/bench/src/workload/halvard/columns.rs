@@ -1,4 +1,4 @@
-//! Readings as Arrow columns, with the types of the table.
+//! Readings as binary COPY and as Arrow columns, with the types of the table.
 
 use std::sync::{Arc, LazyLock};
 
@@ -6,9 +6,13 @@ use arrow::array::{
     ArrayRef, Float64Array, Int16Array, Int32Array, RecordBatch, TimestampMicrosecondArray,
 };
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use bytes::Bytes;
 
 use super::Reading;
+use crate::clock::YEAR_2000;
+use crate::workload::binary;
 
+const ROW_BYTES: usize = 88;
 const ZONE: &str = "+00:00";
 
 pub static READINGS: LazyLock<SchemaRef> = LazyLock::new(|| {
@@ -26,6 +30,23 @@ pub static READINGS: LazyLock<SchemaRef> = LazyLock::new(|| {
     let field = |(name, data_type)| Field::new(name, data_type, name == "frequency_hz");
     Arc::new(Schema::new(fields.map(field).to_vec()))
 });
+
+pub fn encode_copy(rows: impl ExactSizeIterator<Item = Reading>) -> Bytes {
+    binary::encode(rows, 9, ROW_BYTES, |row, fields| {
+        fields.put((row.ts - YEAR_2000).to_be_bytes());
+        fields.put(row.substation.to_be_bytes());
+        fields.put(i16::from(row.feeder).to_be_bytes());
+        fields.put(i16::from(row.phase).to_be_bytes());
+        fields.put(row.voltage().to_be_bytes());
+        fields.put(row.current_a().to_be_bytes());
+        fields.put(row.power_kw().to_be_bytes());
+        match row.frequency_hz() {
+            Some(frequency) => fields.put(frequency.to_be_bytes()),
+            None => fields.put_null(),
+        }
+        fields.put(i16::from(row.quality).to_be_bytes());
+    })
+}
 
 pub fn encode_columns(rows: impl Iterator<Item = Reading>) -> RecordBatch {
     let rows: Vec<_> = rows.collect();

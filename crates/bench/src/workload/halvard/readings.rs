@@ -1,21 +1,16 @@
-//! The stream of readings: who writes what and when, and its binary COPY form.
+//! The stream of readings: who writes what and when.
 
-use std::ops::Range;
-
-use bytes::{BufMut, Bytes};
 use hashbrown::HashMap;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand_distr::weighted::WeightedAliasIndex;
 use rand_distr::{Gamma, StandardNormal};
-use serde::{Deserialize, Serialize};
 
-use super::{Change, Grid, Kind, Purpose, SUBSTATIONS, Scheduled, random};
+use super::{Change, Grid, Kind, Scheduled};
 use crate::args::Settings;
-use crate::clock::{HOUR, Micros, SECOND, YEAR_2000};
-
-pub const COPY_READINGS: &str = "COPY readings FROM STDIN (FORMAT binary)";
+use crate::clock::{HOUR, Micros};
+use crate::workload::{Batch, Pace, Purpose, random};
 
 const SILENT_SUBSTATIONS: usize = 20;
 const ZIPF_EXPONENT: f64 = 0.8;
@@ -54,29 +49,6 @@ impl Reading {
     }
 }
 
-/// One write of readings.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Batch {
-    pub producer: u32,
-    /// Counts from 0 at the start of the load. Preloaded history is negative.
-    pub number: i64,
-    /// When it is to be sent. Its rows were measured in the period before, unless it is a backlog.
-    pub due: Micros,
-    pub rows: u32,
-    /// How many of its last rows an epoch lacks.
-    pub left_out: u32,
-}
-
-/// Evenly spaced writes of one producer, in a few bytes.
-#[derive(Serialize, Deserialize)]
-pub struct Run {
-    producer: u32,
-    /// Of the load or the history that they are in.
-    start: Micros,
-    numbers: Range<i64>,
-    step: i64,
-}
-
 /// Substations, and how to draw one by its traffic.
 struct Share {
     ids: Vec<i32>,
@@ -95,10 +67,7 @@ impl Share {
 
 pub struct Generator {
     seed: u64,
-    producers: u32,
-    rows_per_s: u64,
-    /// Between two writes of one producer.
-    period: Micros,
+    pub pace: Pace,
     /// One for each producer, `None` if all its substations are silent. When mixed, one for all.
     shares: Vec<Option<Share>>,
     first_kinds: Vec<Kind>,
@@ -109,7 +78,7 @@ pub struct Generator {
 
 impl Generator {
     pub(super) fn new(settings: &Settings, grid: &Grid, changes: &[Scheduled]) -> Self {
-        let mut by_rank: Vec<_> = (1..=SUBSTATIONS).collect();
+        let mut by_rank: Vec<_> = grid.ids().collect();
         by_rank.shuffle(&mut random(settings.seed, Purpose::Traffic, &[]));
         by_rank.truncate(by_rank.len() - SILENT_SUBSTATIONS);
         let zipf = |rank: usize| (rank as f64).powf(-ZIPF_EXPONENT);
@@ -125,101 +94,17 @@ impl Generator {
                 later_kinds.entry(*id).or_default().push((*offset, *kind));
             }
         }
+        let shares: Vec<_> = shares.into_iter().map(Share::new).collect();
+        let sharers = f64::from(settings.producers) / share_count as f64;
+        let parts = shares.iter().map(|share| share.as_ref().map_or(0.0, |it| it.weight / sharers));
         Self {
             seed: settings.seed,
-            producers: settings.producers,
-            rows_per_s: settings.offered_rows_per_s,
-            period: (SECOND as f64 / settings.writes_per_producer_per_s) as Micros,
-            shares: shares.into_iter().map(Share::new).collect(),
+            pace: Pace::new(settings, parts.cycle().take(settings.producers as usize)),
+            shares,
             first_kinds: grid.substations().map(|(_, substation)| substation.kind).collect(),
             later_kinds,
             current: Gamma::new(4.0, 15.0).expect("positive parameters"),
         }
-    }
-
-    pub fn producers(&self) -> Range<u32> {
-        0..self.producers
-    }
-
-    /// A producer's writes in some `seconds` of the load, counted from `start`.
-    pub fn batches(
-        &self,
-        producer: u32,
-        start: Micros,
-        seconds: Range<i64>,
-    ) -> impl Iterator<Item = Batch> {
-        self.thinned(producer, start, seconds, 1)
-    }
-
-    /// One in every so many of those. Producers take turns.
-    pub fn thinned(
-        &self,
-        producer: u32,
-        start: Micros,
-        seconds: Range<i64>,
-        one_in: u32,
-    ) -> impl Iterator<Item = Batch> {
-        let number = |second: i64| (second * SECOND).div_euclid(self.period);
-        let turn = i64::from(producer) * i64::from(one_in.div_ceil(self.producers));
-        let first = number(seconds.start);
-        let first = first + (-first - turn).rem_euclid(one_in.into());
-        self.numbered(producer, start, (first..number(seconds.end)).step_by(one_in as usize))
-    }
-
-    /// The same writes in less room, if each producer's come together and in order.
-    pub fn runs(&self, batches: &[Batch]) -> Vec<Run> {
-        let mut runs = Vec::<Run>::new();
-        for &Batch { producer, number, due, .. } in batches {
-            let start = due - self.offset(producer, number);
-            if let Some(run) =
-                runs.last_mut().filter(|r| (r.producer, r.start) == (producer, start))
-            {
-                let step = number - (run.numbers.end - 1);
-                if step == run.step || step > 0 && run.numbers.start + 1 == run.numbers.end {
-                    (run.step, run.numbers.end) = (step, number + 1);
-                    continue;
-                }
-            }
-            runs.push(Run { producer, start, numbers: number..number + 1, step: 1 });
-        }
-        runs
-    }
-
-    pub fn of_run(&self, run: &Run) -> impl Iterator<Item = Batch> {
-        self.numbered(
-            run.producer,
-            run.start,
-            run.numbers.clone().step_by(run.step.max(1) as usize),
-        )
-    }
-
-    fn numbered(
-        &self,
-        producer: u32,
-        start: Micros,
-        numbers: impl Iterator<Item = i64>,
-    ) -> impl Iterator<Item = Batch> {
-        let weight = self.share(producer).map_or(0.0, |share| share.weight);
-        let sharers = f64::from(self.producers) / self.shares.len() as f64;
-        let writes_per_s = SECOND as f64 / self.period as f64;
-        let rows_per_write = weight / sharers * self.rows_per_s as f64 / writes_per_s;
-        // The golden ratio spreads the producers' roundings, so the total rate is even.
-        let rounding = (f64::from(producer) * 0.618_033_988_749_895).fract();
-        let rows_before = move |number: i64| (number as f64 * rows_per_write + rounding).floor();
-        numbers
-            .map(move |number| Batch {
-                producer,
-                number,
-                due: start + self.offset(producer, number),
-                rows: (rows_before(number + 1) - rows_before(number)) as u32,
-                left_out: 0,
-            })
-            .filter(|batch| batch.rows > 0)
-    }
-
-    /// Producers take turns evenly within each period.
-    fn offset(&self, producer: u32, number: i64) -> Micros {
-        number * self.period + self.period * Micros::from(producer) / Micros::from(self.producers)
     }
 
     fn share(&self, producer: u32) -> Option<&Share> {
@@ -228,7 +113,7 @@ impl Generator {
 
     /// The one producer that writes for the substation, unless any may.
     pub fn producer_of(&self, substation: i32) -> Option<u32> {
-        (self.shares.len() > 1).then(|| (substation as u32 - 1) % self.producers)
+        (self.shares.len() > 1).then(|| (substation as u32 - 1) % self.pace.producers().end)
     }
 
     /// The batch's random numbers, and whether it is a backlog.
@@ -243,11 +128,12 @@ impl Generator {
         self.begin(batch).1
     }
 
+    /// They were measured in the period before the write is due, unless it is a backlog.
     pub fn rows(&self, batch: &Batch) -> impl ExactSizeIterator<Item = Reading> {
         let (mut rng, is_backlog) = self.begin(batch);
         let share = self.share(batch.producer).expect("a producer with rows has a share");
-        let offset = self.offset(batch.producer, batch.number);
-        let span = if is_backlog { BACKLOG_AGE } else { self.period };
+        let offset = self.pace.offset(batch.producer, batch.number);
+        let span = if is_backlog { BACKLOG_AGE } else { self.pace.period(batch.producer) };
         let (first, step) = (batch.due - span, span as f64 / f64::from(batch.rows));
         (0..batch.rows - batch.left_out).map(move |row| {
             let ts = first + ((f64::from(row) + rng.random::<f64>()) * step) as Micros;
@@ -291,50 +177,23 @@ impl Generator {
     }
 }
 
-/// The rows in PostgreSQL's binary COPY format.
-pub fn encode_copy(rows: impl ExactSizeIterator<Item = Reading>) -> Bytes {
-    const HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
-    const ROW_BYTES: usize = 88;
-    fn field<const N: usize>(out: &mut Vec<u8>, value: [u8; N]) {
-        out.extend_from_slice(&(N as i32).to_be_bytes());
-        out.extend_from_slice(&value);
-    }
-    let mut out = Vec::with_capacity(HEADER.len() + rows.len() * ROW_BYTES + 2);
-    out.extend_from_slice(HEADER);
-    for row in rows {
-        out.extend_from_slice(&9_i16.to_be_bytes());
-        field(&mut out, (row.ts - YEAR_2000).to_be_bytes());
-        field(&mut out, row.substation.to_be_bytes());
-        field(&mut out, i16::from(row.feeder).to_be_bytes());
-        field(&mut out, i16::from(row.phase).to_be_bytes());
-        field(&mut out, row.voltage().to_be_bytes());
-        field(&mut out, row.current_a().to_be_bytes());
-        field(&mut out, row.power_kw().to_be_bytes());
-        match row.frequency_hz() {
-            Some(frequency) => field(&mut out, frequency.to_be_bytes()),
-            None => out.put_i32(-1),
-        }
-        field(&mut out, i16::from(row.quality).to_be_bytes());
-    }
-    out.put_i16(-1);
-    out.into()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::args::Profile;
     use crate::clock::DAY;
-    use crate::workload::Workload;
+    use crate::workload::halvard::Halvard;
 
     const START: Micros = 20_000 * DAY;
 
-    fn writes(settings: &Settings) -> (Workload, Vec<(Batch, Vec<Reading>)>) {
-        let workload = Workload::new(settings, START);
+    fn writes(settings: &Settings) -> (Halvard, Vec<(Batch, Vec<Reading>)>) {
+        let workload = Halvard::new(settings, START);
         let generator = &workload.generator;
         let seconds = 0..i64::from(settings.seconds);
-        let batches =
-            generator.producers().flat_map(|p| generator.batches(p, START, seconds.clone()));
+        let batches = generator
+            .pace
+            .producers()
+            .flat_map(|p| generator.pace.batches(p, START, seconds.clone()));
         let writes = batches.map(|batch| (batch, generator.rows(&batch).collect())).collect();
         (workload, writes)
     }
@@ -366,7 +225,7 @@ mod tests {
         assert_near(share(&|row| solar(row) && row.watts < 0) / share(&solar), 0.5, 0.02);
         assert_near(share(&|row| !solar(row) && row.watts < 0), 0.01 * (1.0 - share(&solar)), 0.05);
 
-        let mut traffic = vec![0; SUBSTATIONS as usize + 1];
+        let mut traffic = vec![0; 48_001];
         rows.iter().for_each(|row| traffic[row.substation as usize] += 1);
         traffic.sort_unstable_by(|a, b| b.cmp(a));
         assert_near(f64::from(traffic[0]) / f64::from(traffic[9]), 10_f64.powf(0.8), 0.05);
@@ -393,18 +252,6 @@ mod tests {
         let settings = Settings { offered_rows_per_s: 10_000, ..Settings::of(Profile::Fleet, 2) };
         let rows: usize = writes(&settings).1.iter().map(|(_, rows)| rows.len()).sum();
         assert_near(rows as f64, 20_000.0, 0.02);
-    }
-
-    #[test]
-    fn runs_give_back_their_writes() {
-        let generator = Workload::new(&Settings::of(Profile::Small, 1), START).generator;
-        let thinned = generator.batches(7, START - HOUR, -60..0).step_by(9);
-        let with_a_gap = generator.batches(7, START, 0..60).filter(|batch| batch.number != 100);
-        let all: Vec<_> =
-            thinned.chain(with_a_gap).chain(generator.batches(8, START, 60..61)).collect();
-        let runs = generator.runs(&all);
-        assert_eq!(runs.len(), 4);
-        assert_eq!(runs.iter().flat_map(|run| generator.of_run(run)).collect::<Vec<_>>(), all);
     }
 
     #[test]

@@ -9,10 +9,11 @@ use std::collections::{BTreeMap, HashMap};
 use hashbrown::{DefaultHashBuilder, HashSet};
 use serde::{Deserialize, Serialize};
 
-use super::expected::{Expected, NULL, count, exact, near, text, time};
 use super::tally::{PER_AMP, PER_KW, PER_VOLT, Stat};
+use crate::check::expected::{Expected, NULL, count, exact, near, text, time};
 use crate::clock::{self, MINUTE, SECOND};
-use crate::workload::{Grid, Kind, Query, Question, Reading, area_name, area_of};
+use crate::workload::Question;
+use crate::workload::halvard::{Grid, Kind, Reading, Topic, area_name, area_of};
 
 /// Two stats for each pair of keys. What they are depends on the query: see [`Gathered::add`].
 #[derive(Default, Serialize, Deserialize)]
@@ -28,22 +29,22 @@ impl Gathered {
             self.0.entry((first, second)).or_default()[slot].add(value);
         };
         let (substation, feeder) = (i64::from(row.substation), i64::from(row.feeder));
-        match question.query {
-            Query::LoadCurve if row.substation == question.substation => {
+        match Topic::of(question) {
+            Topic::LoadCurve if row.substation == question.key => {
                 add(clock::bucket(row.ts, MINUTE), feeder, 0, row.watts);
                 add(clock::bucket(row.ts, MINUTE), feeder, 1, row.centiamps);
             }
-            Query::VoltageSteps if row.substation == question.substation => {
+            Topic::VoltageSteps if row.substation == question.key => {
                 add(feeder * 4 + i64::from(row.phase), row.ts, 0, row.decivolts);
             }
-            Query::Percentiles if station().district == question.district => {
+            Topic::Percentiles if station().district == question.group => {
                 add(station().kind as i64, row.decivolts.into(), 0, 0);
             }
-            Query::BadReadings if row.quality >= 2 && station().district == question.district => {
+            Topic::BadReadings if row.quality >= 2 && station().district == question.group => {
                 add(substation, 0, 0, 0);
             }
-            Query::Swings => add(substation, feeder, 0, row.decivolts),
-            Query::Coincidences => {
+            Topic::Swings => add(substation, feeder, 0, row.decivolts),
+            Topic::Coincidences => {
                 if row.decivolts < 2160 {
                     add(substation, clock::bucket(row.ts, SECOND), 0, 0);
                 }
@@ -64,22 +65,22 @@ impl Gathered {
     }
 
     /// The rows in their order, or `None` if ties leave the answer open.
-    pub fn answer(self, query: Query, grid: &Grid) -> Option<Vec<Expected>> {
+    pub fn answer(self, topic: Topic, grid: &Grid) -> Option<Vec<Expected>> {
         let mut groups: Vec<_> = self.0.into_iter().collect();
         groups.sort_unstable_by_key(|(keys, _)| *keys);
-        Some(match query {
-            Query::LoadCurve => {
+        Some(match topic {
+            Topic::LoadCurve => {
                 let row = |((minute, feeder), [power, current]): &Group| {
                     [time(*minute), count(*feeder), power.mean(PER_KW), current.high(PER_AMP)]
                         .into()
                 };
                 groups.iter().map(row).collect()
             }
-            Query::VoltageSteps => voltage_steps(&groups)?,
-            Query::Percentiles => percentiles(&groups),
-            Query::BadReadings => bad_readings(groups, grid),
-            Query::Swings => swings(groups),
-            Query::Coincidences => coincidences(&groups, grid),
+            Topic::VoltageSteps => voltage_steps(&groups)?,
+            Topic::Percentiles => percentiles(&groups),
+            Topic::BadReadings => bad_readings(groups, grid),
+            Topic::Swings => swings(groups),
+            Topic::Coincidences => coincidences(&groups, grid),
         })
     }
 }

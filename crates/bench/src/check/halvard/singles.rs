@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 
 use hashbrown::{HashMap, HashSet};
 
-use super::expected::{Cell, Expected, NULL, count, exact, text, time};
-use super::model::{EVER, Grain, Group, Grouping, Key, Latest, Newest, QUARTER, Traits};
+use super::model::{EVER, Grain, Group, Grouping, Key, Latest, Newest, Traits};
 use super::pooled::Pooled;
 use super::tally::Measure::{self, *};
 use super::tally::{PER_HERTZ, PER_KW, PER_VOLT, Stat, Tally};
-use crate::clock::{self, DAY, HOUR, MINUTE, Micros, SECOND};
-use crate::workload::{
+use crate::check::expected::{Cell, Expected, NULL, count, exact, text, time};
+use crate::clock::{self, DAY, HOUR, MINUTE, Micros, QUARTER, SECOND};
+use crate::workload::halvard::{
     DISTRICTS, Kind, Reading, State, Substation, area_name, area_of, district_name,
 };
 

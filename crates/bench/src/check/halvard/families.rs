@@ -1,13 +1,13 @@
 //! The 100 views named `SCOPE_FAMILY_by_BUCKET`: the scope says what they group by, and the family
 //! what they compute.
 
-use super::expected::{Cell, Expected, NULL, exact, near};
-use super::model::{Grain, Grouping, Key, QUARTER, Traits};
+use super::model::{Grain, Grouping, Key, Traits};
 use super::pooled::Pooled;
 use super::tally::Measure::{self, *};
 use super::tally::{PER_AMP, PER_HERTZ, PER_KW, PER_VOLT, Stat};
-use crate::clock::{DAY, HOUR, MINUTE};
-use crate::workload::Kind;
+use crate::check::expected::{Cell, Expected, NULL, exact, near};
+use crate::clock::{DAY, HOUR, MINUTE, QUARTER};
+use crate::workload::halvard::Kind;
 
 struct Rows<'a> {
     model: &'a Pooled<'a>,

@@ -6,8 +6,9 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use serde::{Deserialize, Serialize};
 
 use super::grid::{CAPACITIES_KW, WORK_ORDERS, WorkOrder, money};
-use super::{DISTRICTS, Generator, Grid, Kind, Purpose, Reading, SUBSTATIONS, State, random};
+use super::{DISTRICTS, Grid, Halvard, Kind, Reading, Scheduled, State};
 use crate::clock::{self, MINUTE, Micros, SECOND, literal};
+use crate::workload::{Purpose, offsets, random};
 
 const ORDERS_PER_STATEMENT: usize = 40;
 const ORDER_STATEMENTS_PER_S: i64 = 5;
@@ -18,13 +19,6 @@ const ORDER_LANES: i64 = 50;
 const SUBSTATION_LANES: i32 = 4;
 /// No write of a corrected minute is due this near to the correction. See [`of_readings`].
 const CORRECTION_MARGIN_S: i64 = 15;
-
-#[derive(Clone, Debug)]
-pub struct Scheduled {
-    /// From the start of the load.
-    pub offset: Micros,
-    pub change: Change,
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
@@ -114,11 +108,6 @@ impl Change {
     }
 }
 
-/// The middles of the periods of `every` seconds that lie within the load.
-fn offsets(every: i64, seconds: u32) -> impl Iterator<Item = Micros> {
-    (every * SECOND / 2..i64::from(seconds) * SECOND).step_by((every * SECOND) as usize)
-}
-
 pub(super) fn of_substations(seed: u64, grid: &Grid, seconds: u32) -> Vec<Vec<Scheduled>> {
     fn other<T: PartialEq>(rng: &mut impl Rng, all: impl IntoIterator<Item = T>, old: T) -> T {
         all.into_iter().filter(|value| *value != old).choose(rng).expect("there are others")
@@ -127,7 +116,8 @@ pub(super) fn of_substations(seed: u64, grid: &Grid, seconds: u32) -> Vec<Vec<Sc
     let mut lanes = vec![Vec::new(); SUBSTATION_LANES as usize];
     for (number, offset) in (0..).zip(offsets(5, seconds)) {
         let lane = number % SUBSTATION_LANES;
-        let id = rng.random_range(0..SUBSTATIONS / SUBSTATION_LANES) * SUBSTATION_LANES + lane + 1;
+        let in_lane = grid.ids().len() as i32 / SUBSTATION_LANES;
+        let id = rng.random_range(0..in_lane) * SUBSTATION_LANES + lane + 1;
         let old = *grid.substation(id);
         let change = match number % 3 {
             0 => Change::District(id, other(rng, 1..=DISTRICTS, old.district)),
@@ -161,7 +151,8 @@ pub(super) fn of_work_orders(
                 0 => {
                     let ids: Vec<_> = fresh.by_ref().take(ORDERS_PER_STATEMENT).collect();
                     live.extend(&ids);
-                    let order = |id| (id, WorkOrder::new(rng, start + offset, State::Open));
+                    let order =
+                        |id| (id, WorkOrder::new(rng, grid.ids(), start + offset, State::Open));
                     Change::InsertOrders(ids.into_iter().map(order).collect())
                 }
                 1 => Change::UpdateOrders {
@@ -184,24 +175,20 @@ pub(super) fn of_work_orders(
 /// A correction acts on the writes saved before it, and a client cannot tell the order of two that
 /// race. So it picks a minute and a substation that no write due near it touches: it then acts on
 /// exactly the writes that were due before it.
-pub(super) fn of_readings(
-    seed: u64,
-    generator: &Generator,
-    start: Micros,
-    seconds: u32,
-) -> Vec<Scheduled> {
-    let rng = &mut random(seed, Purpose::Corrections, &[]);
-    let schedule = offsets(10, seconds).enumerate().map(|(number, offset)| {
+pub(super) fn of_readings(halvard: &Halvard, start: Micros) -> Vec<Scheduled> {
+    let Halvard { grid, generator, seed, seconds, .. } = halvard;
+    let (pace, rng) = (&generator.pace, &mut random(*seed, Purpose::Corrections, &[]));
+    let schedule = offsets(10, *seconds).enumerate().map(|(number, offset)| {
         let near = offset / SECOND - CORRECTION_MARGIN_S..offset / SECOND + CORRECTION_MARGIN_S;
         let settled = start + (near.start - 1) * SECOND;
         let minute = clock::bucket(settled, MINUTE) - MINUTE;
         let mut racing = HashSet::new();
-        let batches = generator.producers().flat_map(|p| generator.batches(p, start, near.clone()));
+        let batches = pace.producers().flat_map(|p| pace.batches(p, start, near.clone()));
         for batch in batches.filter(|batch| generator.is_backlog(batch)) {
             let rows = generator.rows(&batch).filter(|row| clock::bucket(row.ts, MINUTE) == minute);
             racing.extend(rows.map(|row| row.substation));
         }
-        let calm = (1..=SUBSTATIONS).filter(|id| !racing.contains(id));
+        let calm = grid.ids().filter(|id| !racing.contains(id));
         let substation = calm.choose(rng).expect("some substations never report");
         let change =
             Change::Correction(Correction { substation, minute, deletes: number % 2 == 1 });

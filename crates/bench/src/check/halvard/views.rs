@@ -1,6 +1,6 @@
 //! Views against the model: all of them after the load, and the dashboards' answers at one epoch.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
@@ -10,14 +10,17 @@ use serde::{Deserialize, Serialize};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio_postgres::types::Type;
 
-use super::expected::{ROUNDED_ONCE, compare};
 use super::input::Input;
 use super::model::Model;
 use super::pooled::{self, Lent, is_by_substation};
-use super::{PATIENCE, READ_LIMIT};
+use crate::check::dashboards::judge;
+use crate::check::expected::{ROUNDED_ONCE, compare};
+use crate::check::written::Written;
+use crate::check::{PATIENCE, READ_LIMIT};
 use crate::client::{AtEpoch, Client, Failure, Read, Select};
 use crate::clock::Micros;
 use crate::load::{Load, Sample};
+use crate::workload::halvard::Halvard;
 
 /// How many views are read and compared at once. The largest take a gigabyte each.
 const READERS: usize = 6;
@@ -73,14 +76,14 @@ async fn parts(
 }
 
 /// Returns how many views, and how many rows, were compared.
-pub async fn whole(load: &Arc<Load>) -> anyhow::Result<(usize, usize)> {
+pub async fn whole(
+    load: &Arc<Load>,
+    halvard: &Halvard,
+    written: Written,
+) -> anyhow::Result<(usize, usize)> {
     let (bench, team) = (&load.bench, &load.bench.team);
-    let Some(input) = Input::saved(load).await? else {
-        bench.note_problem("the views cannot be checked: a write is still in doubt".into());
-        return Ok((0, 0));
-    };
     // The model comes first, because an epoch can be read only for a while.
-    let model = model_of(load, input).await?;
+    let model = model_of(load, Input::new(halvard, written)).await?;
     let latest = async { Ok(latest_moment(&mut bench.nodes.client(0, READ_LIMIT)).await?) };
     let moment = team.announce(latest).await.context("finding the epoch to check")?;
     let mut names = load.views.clone();
@@ -143,49 +146,28 @@ async fn one(
     Ok(size)
 }
 
-/// Checks the kept answers of the epoch that most of them read, and counts them.
-pub async fn sampled(load: &Arc<Load>) -> anyhow::Result<usize> {
-    let team = &load.bench.team;
-    let own = load.dashboards.iter().flat_map(|board| std::mem::take(&mut *board.samples.lock()));
-    let mut by_epoch = BTreeMap::<_, Vec<Sample>>::new();
-    for sample in team.gather(own.collect::<Vec<_>>()).await?.into_iter().flatten() {
-        by_epoch.entry(sample.epoch).or_default().push(sample);
-    }
-    let mut candidates: Vec<_> = by_epoch.into_values().collect();
-    candidates.sort_by_key(Vec::len);
-    while let Some(samples) = team.announce(async { Ok(candidates.pop()) }).await? {
-        let epoch = samples[0].epoch;
-        let seen_at = samples.iter().map(|sample| sample.seen_at).fold(Micros::MAX, Micros::min);
-        let pinned_at = async { Ok(load.epochs.lock().records.get(&epoch).map(|r| r.pinned_at)) };
-        let Some(now) = team.announce(pinned_at).await? else { continue };
-        let Some(input) = Input::at(load, epoch, seen_at).await? else { continue };
-        let model = model_of(load, input).await?;
-        let names = samples.iter().map(|sample| sample.view.clone()).collect();
-        let (parts, count) = (parts(load, &model, names, now).await?, samples.len());
-        let load = load.clone();
-        spawn_blocking(move || {
-            let work = samples.into_par_iter().zip(parts).with_min_len(count / READERS);
-            work.for_each(|(sample, lent)| {
-                lent.into_iter().for_each(|lent| answer(&load, &model, now, &sample, lent));
-            });
-        })
-        .await?;
-        return Ok(count);
-    }
-    Ok(0)
-}
-
-fn answer(load: &Load, model: &Model, now: Micros, sample: &Sample, lent: Vec<Lent>) {
-    let Sample { view, epoch, table, narrowed, .. } = sample;
-    let (mut expected, mut rows) = (pooled::view(model, view, now, lent), table.rows.clone());
-    if let Some((column, value)) = narrowed {
-        expected.retain(|row| row.cells.get(*column).is_some_and(|cell| cell.value == *value));
-    }
-    let column = table.columns.iter().position(|name| name == "substation_id");
-    if let Some(column) = column.filter(|_| is_by_substation(view)) {
-        rows.retain(|row| load.bench.owns_substation(row[column].integer()));
-    }
-    if let Err(difference) = compare(expected, rows, ROUNDED_ONCE) {
-        load.bench.note_wrong(format!("a dashboard of {view} at epoch {epoch} {difference}"));
-    }
+/// Checks the dashboards' answers of one epoch, whose `now()` is `now`.
+pub async fn dashboards(
+    load: &Arc<Load>,
+    halvard: &Halvard,
+    written: Written,
+    samples: Vec<Sample>,
+    now: Micros,
+) -> anyhow::Result<()> {
+    let model = model_of(load, Input::new(halvard, written)).await?;
+    let names = samples.iter().map(|sample| sample.view.clone()).collect();
+    let (parts, count) = (parts(load, &model, names, now).await?, samples.len());
+    let load = load.clone();
+    let answer = move |(mut sample, lent): (Sample, Option<Vec<Lent>>)| {
+        let Some(lent) = lent else { return };
+        let Sample { view, table, .. } = &mut sample;
+        let column = table.columns.iter().position(|name| name == "substation_id");
+        if let Some(column) = column.filter(|_| is_by_substation(view)) {
+            table.rows.retain(|row| load.bench.owns_substation(row[column].integer()));
+        }
+        let expected = pooled::view(&model, view, now, lent);
+        judge(&load, sample, expected);
+    };
+    let work = samples.into_par_iter().zip(parts).with_min_len(count / READERS);
+    Ok(spawn_blocking(move || work.for_each(answer)).await?)
 }

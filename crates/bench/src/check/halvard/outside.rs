@@ -2,14 +2,15 @@
 
 use anyhow::anyhow;
 
-use super::expected::{ROUNDED_OFTEN, compare};
-use super::input::{Input, contents};
+use super::input::Input;
 use super::model::Model;
 use super::pooled::view;
+use crate::check::expected::{ROUNDED_OFTEN, compare};
+use crate::check::written::Written;
 use crate::clock::Micros;
 use crate::load::Entry;
 use crate::value::Row;
-use crate::workload::Workload;
+use crate::workload::halvard::Halvard;
 
 pub struct Outside {
     model: Model,
@@ -17,8 +18,8 @@ pub struct Outside {
 }
 
 impl Outside {
-    pub fn new(workload: &Workload, entries: &[Entry], now: Micros) -> Self {
-        Self { model: Input::new(workload, contents(entries.iter())).model(), now }
+    pub fn new(workload: &Halvard, entries: &[Entry], now: Micros) -> Self {
+        Self { model: Input::new(workload, Written::of(entries.iter())).model(), now }
     }
 
     /// Returns the number of rows, if they are right. Sums may be rounded at each step.

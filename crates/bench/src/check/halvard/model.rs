@@ -8,12 +8,13 @@ use hashbrown::HashMap;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::expected::{Cell, exact, text, time};
 use super::tally::Tally;
-use crate::clock::{self, HOUR, MINUTE, Micros};
-use crate::workload::{Grid, Kind, Reading, Substation, area_name, area_of, district_name};
+use crate::check::expected::{Cell, exact, text, time};
+use crate::clock::{self, HOUR, MINUTE, Micros, QUARTER};
+use crate::workload::halvard::{
+    Grid, Kind, Reading, Substation, area_name, area_of, district_name,
+};
 
-pub const QUARTER: Micros = 15 * MINUTE;
 /// A bucket that holds all time.
 pub const EVER: Micros = Micros::MAX;
 

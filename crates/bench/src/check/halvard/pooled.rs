@@ -11,10 +11,10 @@ use std::ops::Deref;
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 
-use super::expected::Expected;
 use super::model::{Grain, Group, Grouping, Model, Traits};
 use super::tally::{Measure, Stat};
 use super::{families, singles};
+use crate::check::expected::Expected;
 use crate::clock::Micros;
 
 /// Groups, and as many stats for each.

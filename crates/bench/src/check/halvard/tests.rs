@@ -1,40 +1,33 @@
 //! Tests of the checker itself: that it can fail, and that its model agrees with PostgreSQL.
 
-use std::time::Duration;
-
 use rayon::prelude::*;
 
-use super::expected::{
-    Expected, ROUNDED_OFTEN, ROUNDED_ONCE, compare, compare_in_order, count, near,
-};
-use super::input::{Input, contents};
+use super::input::Input;
 use super::model::Model;
 use super::pooled::{self, is_by_substation};
 use crate::args::{Profile, Settings};
-use crate::client::{Copy, Execute, Nodes, Select};
-use crate::clock::{self, DAY, MINUTE, Micros, SECOND};
-use crate::load::{Bench, Content, Ledger, question};
-use crate::team::Team;
-use crate::value::{Row, Value};
-use crate::workload::{
-    self, COPY_READINGS, Purpose, Query, Question, Reading, encode_copy, random,
+use crate::check::expected::{
+    Expected, ROUNDED_OFTEN, ROUNDED_ONCE, compare, compare_in_order, count, near,
 };
+use crate::check::testing::{self, Postgres, result};
+use crate::check::written::Written;
+use crate::clock::{self, DAY, MINUTE, Micros, SECOND};
+use crate::load::{Bench, Ledger};
+use crate::value::{Row, Value};
+use crate::workload::halvard::{Halvard, Reading, Topic};
+use crate::workload::{self, Purpose, random};
 
 /// The load crosses midnight, where every kind of bucket changes.
 const START: Micros = 21_000 * DAY - 40 * SECOND;
 
-fn bench(offered_rows_per_s: u64, seconds: u32, url: &str) -> Bench {
+fn bench(offered_rows_per_s: u64, seconds: u32, url: &str) -> (Bench, Halvard) {
     let settings =
         Settings { offered_rows_per_s, corrections: true, ..Settings::of(Profile::Small, seconds) };
-    Bench::new(settings, Nodes::parse(&[url.into()]).unwrap(), Team::alone(), START)
+    (testing::bench(settings.clone(), url, START), Halvard::new(&settings, START))
 }
 
 fn view(model: &Model, name: &str, now: Micros) -> Vec<Expected> {
     pooled::view(model, name, now, Vec::new())
-}
-
-fn result(expected: &[Expected]) -> Vec<Row> {
-    expected.iter().map(|row| row.values().cloned().collect()).collect()
 }
 
 #[test]
@@ -69,17 +62,19 @@ fn a_missing_doubled_or_altered_row_of_a_result_is_caught() {
 
 #[test]
 fn a_missing_doubled_or_altered_reading_is_caught() {
-    let bench = bench(5_000, 2, "postgresql://127.0.0.1");
-    let generator = &bench.workload.generator;
-    let batches =
-        generator.producers().flat_map(|producer| generator.batches(producer, START, 0..2));
+    let (_, halvard) = bench(5_000, 2, "postgresql://127.0.0.1");
+    let generator = &halvard.generator;
+    let batches = generator
+        .pace
+        .producers()
+        .flat_map(|producer| generator.pace.batches(producer, START, 0..2));
     let readings: Vec<Reading> =
         batches.flat_map(|batch| generator.rows(&batch).collect::<Vec<_>>()).collect();
     let views = |change: fn(&mut Vec<Reading>)| -> Vec<_> {
-        let (mut readings, mut model) = (readings.clone(), Model::new(bench.workload.grid.clone()));
+        let (mut readings, mut model) = (readings.clone(), Model::new(halvard.grid.clone()));
         change(&mut readings);
         model.add(readings.par_chunks(1000).map(<[Reading]>::to_vec));
-        workload::views()
+        workload::views(Profile::Small)
             .into_par_iter()
             .map(|(name, _)| (view(&model, &name, START), name))
             .collect()
@@ -106,16 +101,16 @@ fn a_missing_doubled_or_altered_reading_is_caught() {
 
 #[test]
 fn the_shares_of_a_model_give_the_same_views_as_the_whole() {
-    let bench = bench(50_000, 2, "postgresql://127.0.0.1");
+    let (bench, halvard) = bench(50_000, 2, "postgresql://127.0.0.1");
     let ledger = Ledger::live(&bench, START);
     let model = |is_own: &dyn Fn(u32) -> bool| {
-        let (mut batches, changes) = contents(ledger.entries());
-        batches.retain(|batch| is_own(batch.producer));
-        Input::new(&bench.workload, (batches, changes)).model()
+        let mut written = Written::of(ledger.entries());
+        written.batches.retain(|batch| is_own(batch.producer));
+        Input::new(&halvard, written).model()
     };
     let (whole, mut first, second) = (model(&|_| true), model(&|p| p < 20), model(&|p| p >= 20));
     first.adopt(second.latest().map(|(id, latest)| (id, latest.clone())));
-    workload::views().into_par_iter().for_each(|(name, _)| {
+    workload::views(Profile::Small).into_par_iter().for_each(|(name, _)| {
         let rows = match is_by_substation(&name) {
             true => [view(&first, &name, START), view(&second, &name, START)].concat(),
             false => pooled::view(&first, &name, START, vec![pooled::lend(&second, &name, START)]),
@@ -130,66 +125,21 @@ fn the_shares_of_a_model_give_the_same_views_as_the_whole() {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs a PostgreSQL server"]
 async fn the_model_agrees_with_postgresql() {
-    let bench = bench(15_000, 100, &std::env::var("TIDEMARK_POSTGRES").unwrap());
-    let client = &mut bench.nodes.client(0, Duration::from_secs(600));
-    let ledger = Ledger::live(&bench, START);
-    let mut entries: Vec<_> = ledger.entries().collect();
-    entries.sort_by_key(|entry| entry.due);
-    let now = START + 110 * SECOND;
-
-    client.attempt(&Execute("SET TIME ZONE 'UTC'; SET work_mem = '256MB'")).await.unwrap();
-    for table in workload::tables() {
-        let table = table.split(" WITH (").next().unwrap().replace("CREATE", "CREATE TEMPORARY");
-        client.attempt(&Execute(&table)).await.unwrap();
-    }
-    for (sql, csv) in bench.workload.grid.copies() {
-        client.attempt(&Copy(&sql, csv.into())).await.unwrap();
-    }
-    for entry in &entries {
-        match &entry.content {
-            Content::Readings(batch) => {
-                client
-                    .attempt(&Copy(
-                        COPY_READINGS,
-                        encode_copy(bench.workload.generator.rows(batch)),
-                    ))
-                    .await
-            }
-            Content::Statement(change) => client.attempt(&Execute(&change.sql())).await,
-        }
-        .unwrap();
-    }
-    client
-        .attempt(&Execute("ANALYZE readings, substations, districts, work_orders"))
-        .await
-        .unwrap();
-
-    let input = || Input::new(&bench.workload, contents(entries.iter().copied()));
+    let (bench, halvard) = bench(15_000, 100, &Postgres::url());
+    let (ledger, now) = (Ledger::live(&bench, START), START + 110 * SECOND);
+    let mut postgres = Postgres::after(&bench, &ledger).await;
+    let input = || Input::new(&halvard, Written::of(ledger.entries()));
     let (model, input) = (input().model(), input());
-    for (name, sql) in workload::views() {
-        let sql = sql.replace("MATERIALIZED", "TEMPORARY").replace("now()", &clock::literal(now));
-        client.attempt(&Execute(&sql)).await.unwrap();
-        let rows =
-            client.attempt(&Select(&format!("SELECT * FROM {name}"), &[])).await.unwrap().rows;
-        assert!(!rows.is_empty(), "{name} is empty, which proves nothing");
+    for (name, sql) in workload::views(Profile::Small) {
+        let rows = postgres.view(&name, &sql.replace("now()", &clock::literal(now))).await;
         compare(view(&model, &name, now), rows, ROUNDED_OFTEN)
             .unwrap_or_else(|d| panic!("{name} {d}"));
     }
     let rng = &mut random(1, Purpose::Analyst, &[]);
-    for query in [Query::ALL; 3].concat() {
-        let question @ Question { from, to, .. } = question(rng, query, START + MINUTE);
-        let sql = query
-            .sql()
-            .replace("$1", &question.substation.to_string())
-            .replace("$2", &question.district.to_string());
-        let sql = sql.replace("$3", &clock::literal(from)).replace("$4", &clock::literal(to));
-        let rows = client.attempt(&Select(&sql, &[])).await.unwrap().rows;
-        assert!(!rows.is_empty(), "{question:?} has no rows, which proves nothing");
-        compare_in_order(
-            &input.gather(&question).answer(query, &input.grid).unwrap(),
-            &rows,
-            ROUNDED_OFTEN,
-        )
-        .unwrap_or_else(|d| panic!("{question:?} {d}"));
+    for query in (0..3).flat_map(|_| 0..bench.workload.queries().len()) {
+        let question = bench.workload.question(rng, query, START, MINUTE);
+        let expected = input.gather(&question).answer(Topic::of(&question), &input.grid).unwrap();
+        compare_in_order(&expected, &postgres.answer(&bench, &question).await, ROUNDED_OFTEN)
+            .unwrap_or_else(|d| panic!("{question:?} {d}"));
     }
 }
