@@ -250,7 +250,10 @@ impl Catalog {
         // These look for what others have done.
         changes.sort_by_key(|change| !matches!(change, Change::CheckTruncation { .. }));
         for change in changes {
-            next = next.altered_keeping_id(change.clone(), expired)?;
+            next = match change {
+                Change::Create(relation) => next.with_created(relation.clone())?,
+                _ => next.altered_given(change.clone(), expired)?,
+            };
             if !expired.is_before_format_3 {
                 created.extend(next.unfilled.extract_if(.., |id, _| is_own(id)));
             }
@@ -288,9 +291,20 @@ impl Catalog {
 
     /// As [`Self::altered_given`], but a relation that is created keeps the id that was set aside for it.
     pub fn altered_keeping_id(&self, change: Change, expired: &Expired) -> Result<Self> {
-        let Change::Create(relation) = &change else { return self.altered_given(change, expired) };
-        let before = Self { last_relation: RelationId(relation.id.0 - 1), ..self.clone() };
-        Ok(Self { last_relation: self.last_relation, ..before.altered(change)? })
+        let Change::Create(relation) = change else { return self.altered_given(change, expired) };
+        self.clone().with_created(relation)
+    }
+
+    /// The same for a creation. It copies nothing, as a transaction may have thousands.
+    pub fn with_created(mut self, relation: Relation) -> Result<Self> {
+        self.check_open()?;
+        let last = std::mem::replace(&mut self.last_relation, RelationId(relation.id.0 - 1));
+        self.version = self.version.next();
+        self.create(relation)?;
+        if tidemark_base::release::replays_before(6) {
+            self.forget_unused();
+        }
+        Ok(Self { last_relation: last, ..self })
     }
 
     /// Closes a transaction for its commit, and truncates its streams that no view reads. `ends`

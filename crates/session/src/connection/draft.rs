@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidemark_base::{Code, Error, RelationId, Result, env};
+use tidemark_base::{Code, Error, RelationId, Result, Set, env};
 use tidemark_catalog::access::{self, Privilege, RoleId};
 use tidemark_catalog::{Catalog, Change, Definitions, Expired, Premises, Relation, overtaken};
 use tidemark_sql::Writer;
@@ -221,7 +221,7 @@ impl Draft {
 
     /// The relations of this catalog whose names the draft gives to new ones.
     pub fn rivals<'a>(&'a self, catalog: &'a Catalog) -> impl Iterator<Item = &'a Arc<Relation>> {
-        let names: BTreeSet<_> = self.created().map(|it| &it.name).collect();
+        let names: Set<_> = self.created().map(|it| &it.name).collect();
         catalog.live().filter(move |it| names.contains(&it.name) && !self.touches(it.id))
     }
 
@@ -306,7 +306,16 @@ impl Draft {
             self.relations.insert(relation.id, Arc::new(relation.clone()));
         }
         self.changes.push(Some(Arc::new(change.clone())));
-        let altered = catalog.altered_keeping_id(change, &Expired::default())?;
+        let altered = match change {
+            // No other relation changes, so the catalog and its grants need not be kept as they were.
+            Change::Create(relation) if targets.is_empty() => {
+                self.access = None;
+                let altered = Arc::unwrap_or_clone(catalog).with_created(relation)?;
+                step.premises.check_schemas(&altered)?;
+                return Ok(self.after(step, [found, altered.access]));
+            }
+            change => catalog.altered_keeping_id(change, &Expired::default())?,
+        };
         step.premises.check_schemas(&altered)?;
         let is_alter = matches!(step.definition, Alter(_));
         if is_alter || matches!(step.definition, AddColumn { .. }) {
@@ -341,8 +350,12 @@ impl Draft {
             let is_readable = step.is_tentative || keeps_rows || old.is_plain_view();
             self.sealed.extend((!is_readable).then_some(old.id));
         }
+        Ok(self.after(step, [found, altered.access]))
+    }
+
+    fn after(mut self, step: Arc<Step>, access: [Arc<access::Access>; 2]) -> Self {
         self.steps.push(step);
-        Ok(Self { access: Some([found, altered.access]), version: env::random().max(1), ..self })
+        Self { access: Some(access), version: env::random().max(1), ..self }
     }
 
     /// The draft with a step that its own new table makes needless. Another connection's table may
