@@ -44,6 +44,21 @@ pub(super) struct Kinds {
 }
 
 impl Kinds {
+    /// Those of rows that will get no others.
+    fn of(blend: &Blend, dimension: &Batch) -> Self {
+        let (mut kinds, columns) = (Self::default(), dimension.select(&blend.of_dimension));
+        let types = columns.iter().map(|column| column.data_type().clone()).collect_vec();
+        if types.iter().all(codec::key_is_lossless) {
+            let mut grouper = Grouper::new(&types);
+            kinds.numbers = grouper.assign(&columns, dimension.len());
+            let weights = vec![1; grouper.len()];
+            kinds.values = Batch::new(grouper.into_keys(), weights);
+        } else {
+            kinds.extend(blend, dimension);
+        }
+        kinds
+    }
+
     pub fn extend(&mut self, blend: &Blend, dimension: &Batch) {
         let (rows, mut new) = (
             Batch::new(dimension.select(&blend.of_dimension), dimension.weights.clone()),
@@ -124,11 +139,12 @@ impl Blend {
         (number, joined): (usize, &Joined),
         layout: &Arc<Layout>,
     ) -> (Vec<ArrayRef>, States) {
-        let (Joined { keys, pairs, .. }, mut own) = (joined, Kinds::default());
+        let Joined { keys, pairs, .. } = joined;
+        let own;
         let (kinds, weights) = match &joined.dimension {
             Dimension::Known(partners) => (&partners.kinds[number], &partners.weights),
             Dimension::Rows(rows) => {
-                own.extend(self, rows);
+                own = Kinds::of(self, rows);
                 (&own, &rows.weights)
             }
         };

@@ -1,7 +1,7 @@
 //! The rows of a rollup's dimension that facts have met, ready to be met again.
 //!
-//! The same keys come in every epoch, and looking them up costs more than all the rest of a probe.
-//! An owner keeps this for as long as its part of the dimension stays the same.
+//! Where the same keys come in every epoch, looking them up costs more than all the rest of a probe.
+//! An owner keeps this for as long as its part of the dimension is small, and stays the same.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,7 +15,7 @@ use super::Rollups;
 use super::blend::Kinds;
 use crate::row::grouper::Grouper;
 use crate::row::mail::TaskId;
-use crate::{Arrangement, codec, take_rows};
+use crate::{Arrangement, Batch, codec, take_rows};
 
 /// About what a key and a row take.
 const KEY_BYTES: usize = 64;
@@ -72,13 +72,10 @@ impl Partners {
         keys: &[ArrayRef],
         count: usize,
     ) -> Result<()> {
-        let (sorted, places) = codec::encode_keys(keys, count).distinct();
-        let (rows, owners) = rollups.dimension.1.lookup(dimension, &sorted)?;
-        let (joinable, mut order) = (rollups.joinable(&rows).0, Vec::new());
-        for place in places {
-            let first = joinable.partition_point(|&row| owners[row as usize] < place);
-            order
-                .extend(joinable[first..].iter().take_while(|&&row| owners[row as usize] == place));
+        let (Found { rows, starts, places }, mut order) =
+            (Found::look_up((rollups, dimension), keys, count)?, Vec::new());
+        for place in places.into_iter().map(|place| place as usize) {
+            order.extend(starts[place]..starts[place + 1]);
             self.starts.push((self.weights.len() + order.len()) as u32);
         }
         let rows = rows.take(&order);
@@ -89,5 +86,40 @@ impl Partners {
             .for_each(|(blend, kinds)| kinds.extend(blend, &rows));
         self.weights.extend(rows.weights);
         Ok(())
+    }
+}
+
+/// The rows of a dimension that some join keys have.
+pub(super) struct Found {
+    pub rows: Batch,
+    /// Where each distinct key's rows start, and then the end.
+    starts: Vec<u32>,
+    /// For each key, its place among those.
+    places: Vec<u32>,
+}
+
+impl Found {
+    pub fn look_up(
+        (rollups, dimension): (&Rollups, &Arrangement),
+        keys: &[ArrayRef],
+        count: usize,
+    ) -> Result<Self> {
+        let (sorted, places) = codec::encode_keys(keys, count).distinct();
+        let (mut rows, mut owners) = rollups.dimension.1.lookup(dimension, &sorted)?;
+        if keys.iter().any(|key| key.logical_null_count() > 0) {
+            let joinable = rollups.joinable(&rows).0;
+            owners = joinable.iter().map(|&row| owners[row as usize]).collect();
+            rows = rows.take(&joinable);
+        }
+        let mut starts = vec![0; sorted.len() + 1];
+        owners.into_iter().for_each(|owner| starts[owner as usize + 1] += 1);
+        (0..sorted.len()).for_each(|key| starts[key + 1] += starts[key]);
+        Ok(Self { rows, starts, places })
+    }
+
+    /// The rows of the key at this position.
+    pub fn rows_of(&self, key: u32) -> Range<u32> {
+        let place = self.places[key as usize] as usize;
+        self.starts[place]..self.starts[place + 1]
     }
 }

@@ -29,7 +29,7 @@ use super::groups::{self, Added, Groups, Schema};
 use super::layout::{Kind, Layout, Mapping, Part, Slot};
 use super::lost::Locator;
 use super::merge::Gathered;
-use super::partners::Partners;
+use super::partners::{Found, Partners};
 use super::reprobe::as_met;
 use super::states::States;
 use crate::operators::aggregate::met::{DueFacts, Untaken, WaitingFacts, facts_as_met};
@@ -45,6 +45,8 @@ const JOINED_PAIRS: usize = 4096;
 const PROBED_PAIRS: usize = 32 << 10;
 /// An owner remembers no more than this of one dimension.
 const MAX_PARTNERS_BYTES: usize = 16 << 20;
+/// The rows of one that stores more than this in a partition would not fit, and are looked up each time.
+const MAX_KNOWN_DIMENSION_BYTES: u64 = 4 << 20;
 
 /// Places among a member's [ports](probe_ports).
 const ADDED: usize = 0;
@@ -222,7 +224,15 @@ impl Rollups {
             (context.overlay.arrangement(self.dimension.0), self.facts.1.partition_keys);
         let facts = keys.first().map_or(1, |column| column.len());
         if untaken.is_none() {
-            let known = context.partners.lock().remove(&task).filter(|_| !arrangement.is_edited());
+            let known = context.partners.lock().remove(&task);
+            if arrangement.is_edited()
+                || context.overlay.stored_bytes(self.dimension.0) > MAX_KNOWN_DIMENSION_BYTES
+            {
+                let found = Found::look_up((self, &arrangement), &keys[..width], facts)?;
+                let rows = || Dimension::Rows(found.rows.clone());
+                pair_up(targets, |fact| found.rows_of(fact), |pairs| emit(rows(), pairs));
+                return Ok(());
+            }
             let new = || Partners::new(&self.facts.1.key_types[..width], self.blends.len());
             let mut partners = known.map_or_else(new, |known| known.1);
             let numbers = partners.meet((self, &arrangement), &keys[..width], facts)?;
