@@ -42,7 +42,7 @@ pub use row::batch::{Batch, take_rows};
 pub use row::codec;
 pub use row::codec::ByteRows;
 pub use row::expiry::Expiry;
-pub use row::limits::{DeferralPolicy, Limits, Witness};
+pub use row::limits::{DeferralPolicy, HeadPolicy, Limits, Witness};
 pub use row::scalar::{Evaluated, Scalar, col, columns_of, position_of, schema_of};
 pub use runtime::correct;
 pub use runtime::costs::{Cost, Costs, OperatorCost, OperatorStep};

@@ -258,6 +258,21 @@ fn a_view_can_be_dropped_while_it_fails_every_attempt() {
 }
 
 #[test]
+fn an_epoch_that_omits_sizes_leaves_the_last_ones() {
+    let mut script = Script::new(10);
+    let id = script.create("v");
+    script.settle();
+    let cohort = script.state.catalog().home(id).unwrap();
+    for (state_bytes, omits_sizes, expected) in [(7, false, 7), (0, true, 7), (0, false, 0)] {
+        let mut commit = script.begin();
+        commit.owners[0].omits_sizes = omits_sizes;
+        commit.owners[0].views = vec![ViewReport { id, cohort, state_bytes, ..Default::default() }];
+        script.commit(commit).unwrap();
+        assert_eq!(script.state.stats[&id].state_bytes, expected);
+    }
+}
+
+#[test]
 fn only_a_view_that_stays_too_slow_is_suspended() {
     let mut script = Script::new(10);
     let id = script.create("slow");

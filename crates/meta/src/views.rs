@@ -404,14 +404,18 @@ impl MetaState {
             self.amend(|catalog, _| catalog.record(report));
         }
         let reports = || commit.owners.iter().flat_map(|owner| &owner.views);
+        let has_sizes = !commit.owners.iter().any(|owner| owner.omits_sizes);
         for stats in self.stats.values_mut() {
-            (stats.last_cpu, stats.state_bytes, stats.may_count_late) = (Duration::ZERO, 0, false);
+            (stats.last_cpu, stats.may_count_late) = (Duration::ZERO, false);
+            if has_sizes {
+                stats.state_bytes = 0;
+            }
         }
         for report in reports() {
             let stats = self.stats.entry(report.id).or_default();
             let cpu = report.cpu + report.readers_cpu;
             (stats.cpu, stats.last_cpu) = (stats.cpu + cpu, stats.last_cpu + cpu);
-            stats.state_bytes += report.state_bytes;
+            stats.state_bytes += if has_sizes { report.state_bytes } else { 0 };
             stats.may_count_late |= report.may_count_late;
             if let Some(fill) = self.views.fills.get_mut(&report.cohort) {
                 *fill.view_rows.entry(report.id).or_default() += report.row_delta;

@@ -96,6 +96,7 @@ impl Dataflow {
             longest_step: job.view_time_limit * MAX_SLOW_EPOCHS,
             slice_share: job.backlog_share,
             spare_memory: self.budgets.corrections.clone(),
+            heads: self.budgets.heads.clone(),
             ..Limits::within(self.budgets.changes.clone(), self.owned(&job))
         };
         let isolates_bugs = attempt.0 - job.previous.attempt.0 > BUGS_ISOLATED_AFTER;
@@ -136,6 +137,7 @@ impl Dataflow {
                 lacks_room: job.lacks_room,
                 leaps: [last_now.since(before), job.open.now().since(now)],
                 split: job.split,
+                may_omit_sizes: tidemark_base::release::in_force() >= 6,
                 costs,
             };
             let step =
@@ -197,6 +199,7 @@ impl Dataflow {
                 partition,
                 Threads { most, bytes_each: STAGE_THREAD_BYTES, rows_each: STAGE_THREAD_ROWS },
             );
+            let omits_sizes = step.omits_sizes();
             let stages = step.stages();
             let start = Some(Start { step, state, is_empty });
             let (replicas, attempt) = (self.replicas.clone(), job.attempt());
@@ -208,6 +211,7 @@ impl Dataflow {
                 staging: Staging::new(attempt, base.version),
                 base: phase.is_none().then_some(base.version),
                 stages,
+                omits_sizes,
                 owner,
                 start,
                 replicas,
@@ -268,6 +272,7 @@ struct Partition {
     /// The version that it builds on, unless the partition is being split.
     base: Option<Attempt>,
     stages: usize,
+    omits_sizes: bool,
     owner: Owner,
     /// Present until the first stage, so that an attempt which fails before that forgets nothing.
     start: Option<Start>,
@@ -328,6 +333,7 @@ impl Fragment for Partition {
             errors,
             queues,
             split,
+            omits_sizes: self.omits_sizes,
             plans: plans?.map(Box::new),
             ..Default::default()
         };

@@ -8,6 +8,7 @@ use arrow::array::RecordBatch;
 use tidemark_base::{Budget, Code, Result};
 use tidemark_catalog::access::AccessChange;
 use tidemark_catalog::{Catalog, Change, Kind, Relation, TransactionStep};
+use tidemark_dataflow::HeadPolicy;
 use tidemark_sql::batch::size_bytes;
 use tidemark_state::Sketches;
 use tidemark_storage::MAX_ROW_BYTES;
@@ -44,6 +45,8 @@ pub struct Budgets {
     pub tails: Budget,
     /// Recent versions of view state.
     pub state: Budget,
+    /// The part of that which owners may take for their keys' newest entries.
+    pub heads: HeadPolicy,
     pub queries: Budget,
     /// What lets reads of view state skip entries by any column.
     pub sketches: Arc<Sketches>,
@@ -81,9 +84,11 @@ impl Budgets {
         let shared_bytes = memory_bytes - set_aside_bytes;
         let share = |name, percent| Budget::new(name, shared_bytes / 100 * percent);
         tidemark_sql::limit_expressions(Budget::new("expressions", memory_bytes / 16));
+        let state = share("view state", 28);
         Self {
             tails: share("unflushed writes", 15),
-            state: share("view state", 28),
+            heads: HeadPolicy::within(&state),
+            state,
             queries: share("queries", 20),
             sketches: Arc::new(Sketches::new(share("sketches", 4))),
             writes: share("clients' writes", 6),

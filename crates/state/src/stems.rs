@@ -34,7 +34,7 @@ pub enum Field {
 impl Stem {
     /// Absent if the key ends too early.
     #[inline]
-    fn of<'k>(&self, key: &'k [u8]) -> Option<&'k [u8]> {
+    pub fn of<'k>(&self, key: &'k [u8]) -> Option<&'k [u8]> {
         let end = self.0.iter().try_fold(0, |at, field| match field {
             Field::Bytes(bytes) => Some(at + bytes),
             Field::Terminated => Some(at + 1 + key.get(at..)?.iter().position(|it| *it == 0)?),

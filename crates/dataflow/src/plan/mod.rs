@@ -52,6 +52,7 @@ pub struct Plan {
     pub(crate) graphs: Vec<Arc<Graph>>,
     /// Worked out for the first correction.
     sites: OnceLock<Result<BTreeMap<ArrangementId, Arc<Site>>>>,
+    read_arrangements: OnceLock<BTreeSet<ArrangementId>>,
     pub(crate) tasks: Vec<Task>,
     /// The keyed tables, and the views that can be read.
     pub(crate) relations: BTreeMap<RelationId, (TaskId, Arc<Stored>)>,
@@ -279,6 +280,21 @@ impl Plan {
     pub(crate) fn sites(&self) -> Result<&BTreeMap<ArrangementId, Arc<Site>>> {
         let find = || Site::all(self, &self.graphs);
         self.sites.get_or_init(find).as_ref().map_err(Clone::clone)
+    }
+
+    /// Those that a table or view is read from.
+    pub(crate) fn read_arrangements(&self) -> &BTreeSet<ArrangementId> {
+        self.read_arrangements.get_or_init(|| {
+            let read = self.tasks.iter().flat_map(|task| match &task.work {
+                Work::Table(_) => vec![task.state],
+                Work::View(View { stored, .. }) => stored.arrangements(),
+                _ => Vec::new(),
+            });
+            let deferred = self.deferrals.by_target.values();
+            let derived = deferred.filter(|it| it.target().derived().is_some());
+            let read = read.chain(derived.map(|it| it.0.source_of(it.target()).state));
+            read.chain(self.deferrals.all.iter().map(|it| it.queue)).collect()
+        })
     }
 
     pub(crate) fn upstream(&self, task: TaskId) -> Vec<TaskId> {

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 
+use arrow::datatypes::DataType;
 use itertools::Itertools;
 use tidemark_base::ArrangementId;
 
@@ -149,6 +150,16 @@ fn whereabouts(plan: &Plan, task: TaskId) -> Option<Need> {
             let all = inputs.iter().map(|&it| whereabouts(plan, it).filter(|_| is_received(it)));
             all.dedup().exactly_one().ok()?
         }
+        _ => None,
+    }
+}
+
+/// The types of the columns that an arrangement's keys begin with, if those choose its partition.
+pub(crate) fn prefix_of(plan: &Plan, id: ArrangementId) -> Option<Vec<DataType>> {
+    let number = id.0 % VERTEX_ARRANGEMENTS;
+    let mut own = plan.tasks.iter().filter(|task| task.state.0 + number == id.0);
+    match own.find_map(|task| placements_of(task).into_iter().nth(number as usize))? {
+        Placement::ByPrefix(types) => Some(types),
         _ => None,
     }
 }

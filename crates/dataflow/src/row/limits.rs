@@ -63,6 +63,7 @@ pub struct Limits {
     /// A task whose one backlog has made this much in one partition suspends its views.
     pub runaway_bytes: u64,
     pub deferral: DeferralPolicy,
+    pub heads: HeadPolicy,
 }
 
 impl Limits {
@@ -85,6 +86,7 @@ impl Limits {
             spool_bytes: MAX_SPOOL_BYTES.min(memory.limit_bytes() / 16 * 3),
             write_bytes: MAX_WRITE_BYTES.min(memory.limit_bytes() / 32),
             deferral: DeferralPolicy::within(memory.limit_bytes() / partitions.max(1)),
+            heads: HeadPolicy::within(&memory),
             spare_memory: Budget::new("long values", memory.limit_bytes()),
             memory,
             runaway_bytes: 16 << 30,
@@ -104,7 +106,8 @@ pub(crate) fn unlimited() -> Budget {
 impl Default for Limits {
     /// Those of an engine that runs outside a node. They never depend on time.
     fn default() -> Self {
-        Self { cpu: Duration::from_secs(86_400), ..Self::within(unlimited(), 1) }
+        let heads = HeadPolicy { min_stored_bytes: 0, ..HeadPolicy::within(&unlimited()) };
+        Self { cpu: Duration::from_secs(86_400), heads, ..Self::within(unlimited(), 1) }
     }
 }
 
@@ -184,6 +187,23 @@ pub(crate) const STRIPES: usize = 64;
 
 /// What a row takes as it is drained, if it is a group of its own. One epoch may have to drain them all.
 const DRAINED_ROW_BYTES: usize = 128;
+
+/// What owners may spend on [heads](crate::runtime::heads). All of a node's share one.
+#[derive(Clone, Debug)]
+pub struct HeadPolicy {
+    /// The most that they take, and the larger budget in which that counts too.
+    pub share: Budget,
+    pub memory: Budget,
+    /// A smaller arrangement is searched quickly enough. At zero every one has heads, whether or not that pays.
+    pub min_stored_bytes: u64,
+}
+
+impl HeadPolicy {
+    pub fn within(memory: &Budget) -> Self {
+        let share = Budget::new("keys' heads", memory.limit_bytes() / 2);
+        Self { share, memory: memory.clone(), min_stored_bytes: 1 << 20 }
+    }
+}
 
 /// When rows are deferred, and for how long. `journal/deferral.md` has the figures.
 #[derive(Clone, Debug)]

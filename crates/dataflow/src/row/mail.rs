@@ -291,6 +291,10 @@ impl Inbox {
         sections.chain(bundles).sum()
     }
 
+    pub fn has(&self, from: Address) -> bool {
+        self.0.contains_key(&from)
+    }
+
     pub fn peek(&self, from: Address) -> Letters {
         self.0.get(&from).cloned().unwrap_or_default()
     }

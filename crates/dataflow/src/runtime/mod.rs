@@ -8,6 +8,7 @@ pub(crate) mod costs;
 pub(crate) mod deferral;
 pub(crate) mod diff;
 pub(crate) mod forward;
+pub(crate) mod heads;
 pub(crate) mod heritage;
 pub(crate) mod intake;
 pub(crate) mod lane;

@@ -94,6 +94,7 @@ impl Owner {
             _ if step.keeps_plan() => resident,
             _ => resident.for_another_plan(),
         };
+        let state = resident.heads.over(&step, state);
         let (tasks, workspace) =
             (step.plan.tasks.len(), Workspace::new(Overlay::new(state), resident));
         self.run = Some(Run {
@@ -221,8 +222,10 @@ impl Owner {
         let rejected = run.rejected.into_iter().filter(|_| self.partition.0 == 0).collect();
         let obsolete = run.ledger.obsolete.iter().map(|&id| id..id.next());
         changes.dropped.extend(run.step.dropped().into_iter().chain(obsolete));
+        let changes = Changes { internal, runs, ..changes };
+        resident.heads.stage(&changes);
         Ok(Outcome {
-            changes: Changes { internal, runs, ..changes },
+            changes,
             rejected,
             effects,
             views,
@@ -338,7 +341,9 @@ impl Run {
         for (_, task) in letters.open()? {
             self.is_behind[stored::from_slice::<usize>(task)?] = true;
         }
-        for (id, task) in self.step.plan.tasks.iter().enumerate().filter(|_| !letters.is_empty()) {
+        for (id, task) in
+            self.step.plan.tasks.iter().enumerate().take_while(|_| !letters.is_empty())
+        {
             self.is_behind[id] |= task.passes_on(&self.is_behind);
         }
         Ok(())

@@ -105,23 +105,39 @@ impl Tally {
             }
         }
         // Several tasks may work on one vertex. A keyed table's state is its own.
-        let mut counted = Set::with_capacity_and_hasher(plan.tasks.len(), Default::default());
-        let size = |task: &Task| match task.cohort.is_some() && counted.insert(task.state) {
-            true => workspace.stored_bytes(task.state),
-            false => 0,
-        };
+        let (mut counted, has_sizes) = (Set::default(), !step.omits_sizes());
+        let size =
+            |task: &Task| match has_sizes && task.cohort.is_some() && counted.insert(task.state) {
+                true => workspace.stored_bytes(task.state),
+                false => 0,
+            };
         let mut sizes: Vec<_> = plan.tasks.iter().map(size).collect();
         for by_task in self.spent_by_readers.iter_mut().chain([&mut self.spent, &mut sizes]) {
-            let shared = by_task.iter_mut().zip(&plan.sharers).filter(|(_, views)| **views > 1);
+            let shared = by_task
+                .iter_mut()
+                .zip(&plan.sharers)
+                .filter(|(amount, views)| **amount > 0 && **views > 1);
             shared.for_each(|(amount, views)| *amount /= u64::from(*views));
         }
-        let (mut reports, mut view_errors) = (Vec::with_capacity(plan.views.len()), Vec::new());
+        let (mut reports, mut view_errors) = (Vec::new(), Vec::new());
         let has_errors = !(sites.is_empty() && self.faults.is_empty());
         let late = plan.retentions.shown_since.iter().filter_map(|(task, cutoff)| {
             self.oldest.get(task).is_some_and(|(_, time)| time < cutoff).then_some(task)
         });
         let late: Vec<_> = late.chain(&ledger.doubted).collect();
+        let is_calm = !has_errors
+            && ledger.headers.is_empty()
+            && importing.is_empty()
+            && late.is_empty()
+            && self.oldest.is_empty();
+        let mut figures = Vec::from_iter(self.row_deltas.iter().map(|it| it.unsigned_abs()));
+        for by_task in self.spent_by_readers.iter().chain([&self.spent, &sizes]) {
+            figures.iter_mut().zip(by_task).for_each(|(any, own)| *any |= own);
+        }
         for (&last, tasks) in &plan.views {
+            if is_calm && tasks.iter().all(|&task| figures[task] == 0) {
+                continue;
+            }
             let (&Work::View(View { id, ref name, .. }), Some(cohort)) =
                 (&plan.tasks[last].work, plan.tasks[last].cohort)
             else {
@@ -197,7 +213,8 @@ fn verify_deferred(
     workspace: &Workspace,
     sites: &mut BTreeMap<(Option<CohortId>, Option<u64>), Error>,
 ) -> Result<()> {
-    for task in step.plan.views.keys().map(|&id| &step.plan.tasks[id]) {
+    let views = step.plan.views.keys().take_while(|_| !workspace.owed.targets.is_empty());
+    for task in views.map(|&id| &step.plan.tasks[id]) {
         if let Work::View(View { stored, .. }) = &task.work
             && workspace.owed.targets.contains(&stored.state)
             && (sites.remove(&(task.cohort, task.site)).is_some()

@@ -14,13 +14,16 @@ use tidemark_catalog::{SUSPENDED, Slice};
 use crate::operators::ids::{TABLE_BIT, VERTEX_ARRANGEMENTS, cohort_of, errors_of};
 use crate::operators::stored::Stored;
 use crate::plan::gates::{Gate, GateId, Mode};
-use crate::plan::task::{Task, View, Work};
+use crate::plan::task::Task;
 use crate::row::limits::Allowance;
 use crate::row::mail::{Outbox, TaskId};
 use crate::{Costs, Limits, Plan, Witness};
 
 /// Bundles are larger than letters, so a thread's take at most this part of what a task may make.
 const BUNDLES_DIVISOR: usize = 4;
+/// A view's size takes a report from every partition. With so many, only one epoch in several has those.
+const MANY_VIEWS: usize = 500;
+const EPOCHS_PER_SIZING: u64 = 32;
 
 /// What an attempt does beyond keeping the views.
 #[derive(Clone, Debug, Default)]
@@ -47,6 +50,8 @@ pub struct Duties {
     pub leaps: [Duration; 2],
     /// Then every child has an owner. If it is ready, they begin on their promoted state.
     pub split: Option<PartitionSplit>,
+    /// Whether an epoch without sizes leaves the last ones standing.
+    pub may_omit_sizes: bool,
     /// Where the work is accounted for.
     pub costs: Arc<Costs>,
 }
@@ -173,6 +178,14 @@ impl Step {
         Outbox::at(partition, self.partitions, bundle_bytes)
     }
 
+    /// Whether its owners leave the views' sizes out of their reports.
+    pub fn omits_sizes(&self) -> bool {
+        self.duties.may_omit_sizes
+            && self.plan.views.len() > MANY_VIEWS
+            && self.keeps_plan()
+            && !self.epoch.0.is_multiple_of(EPOCHS_PER_SIZING)
+    }
+
     pub(crate) fn keeps_plan(&self) -> bool {
         Arc::ptr_eq(&self.plan, &self.previous)
     }
@@ -187,16 +200,7 @@ impl Step {
         &self,
         changed: impl Iterator<Item = &'a ArrangementId>,
     ) -> Vec<ArrangementId> {
-        let read = self.plan.tasks.iter().flat_map(|task| match &task.work {
-            Work::Table(_) => vec![task.state],
-            Work::View(View { stored, .. }) => stored.arrangements(),
-            _ => Vec::new(),
-        });
-        let deferred =
-            self.plan.deferrals.by_target.values().filter(|it| it.target().derived().is_some());
-        let read = read.chain(deferred.map(|it| it.0.source_of(it.target()).state));
-        let read: BTreeSet<_> =
-            read.chain(self.plan.deferrals.all.iter().map(|it| it.queue)).collect();
+        let read = self.plan.read_arrangements();
         changed.filter(|id| !read.contains(id)).copied().collect()
     }
 

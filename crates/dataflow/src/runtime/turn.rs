@@ -12,6 +12,7 @@ use crate::operators::arrangement::{Overlay, lookups};
 use crate::operators::errors;
 use crate::operators::flow::{Flow, Flows};
 use crate::operators::operator::Mender;
+use crate::plan::gates::Mode;
 use crate::plan::task::{Task, Work};
 use crate::row::mail::{Inbox, Outbox, Port, TaskId};
 use crate::row::meter::Meter;
@@ -20,7 +21,7 @@ use crate::runtime::backlog::{Ledger, Passage, Terms, Verdict};
 use crate::runtime::clocks::Clocks;
 use crate::runtime::correct::Mending;
 use crate::runtime::report::Tally;
-use crate::runtime::tasks::Turn;
+use crate::runtime::tasks::{Mail, Turn};
 use crate::runtime::workspace::Workspace;
 use crate::{Context, Cost, Errors, Plan, Step};
 
@@ -84,6 +85,10 @@ impl Tasks<'_> {
     pub fn run(&self, id: TaskId, outbox: &mut Outbox) -> Result<()> {
         let Self { step, .. } = self;
         let (task, mut shared) = (&step.plan.tasks[id], self.shared.lock());
+        if self.rests(id, &shared) {
+            task.inputs.iter().for_each(|&input| shared.consumers[input] -= 1);
+            return Ok(());
+        }
         let is_bypassed = self.workspace.deferrals.bypassed.contains(&id);
         let flows: Flows =
             task.inputs.iter().map(|&it| shared.take_flow(it).filter(|_| !is_bypassed)).collect();
@@ -134,6 +139,21 @@ impl Tasks<'_> {
         shared.tally.charge(&step.plan, terms.meter.charges(id, cpu));
         shared.tally.costs.push((id, Cost { cpu, rows_in, rows_out, lookups, ..Cost::default() }));
         Ok(())
+    }
+
+    /// Whether a task's turn would change nothing. Most of a large plan's would in most epochs.
+    fn rests(&self, id: TaskId, shared: &Shared) -> bool {
+        let (step, task) = (self.step, &self.step.plan.tasks[id]);
+        let is_open = |gate| {
+            step.mode(&step.plan.gates[gate]) != Mode::Paused
+                && !shared.ledger.headers.contains_key(&gate)
+        };
+        step.keeps_plan()
+            && task.inputs.iter().all(|&it| shared.flows[it].is_none() && !shared.is_behind[it])
+            && task.work.executor().rests(&Mail { task, inbox: shared.inbox })
+            && step.plan.gates.of(id).all(is_open)
+            && !shared.mendings.contains_key(&task.state)
+            && !step.plan.imports.heritages.contains_key(&id)
     }
 
     /// The inner error is one for which the task's views are suspended, and the attempt spared.

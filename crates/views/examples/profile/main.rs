@@ -30,7 +30,7 @@ use itertools::Itertools;
 use meters::Meters;
 use tidemark_base::{Budget, Timestamp};
 use tidemark_catalog::{Op, UTC};
-use tidemark_dataflow::OperatorCost;
+use tidemark_dataflow::{HeadPolicy, OperatorCost};
 use tidemark_state::Store;
 
 const DISTRICTS: i32 = 240;
@@ -62,6 +62,8 @@ fn main() {
     engine.limits.deferral.cycle = Duration::from_secs(number("cycle", 12) as u64);
     let (dir, budget) =
         (tempfile::tempdir().unwrap(), Budget::new("state", number("state_mib", 8192) << 20));
+    engine.limits.heads = HeadPolicy::within(&budget);
+    engine.limits.heads.min_stored_bytes = (number("heads_from_kib", 1024) as u64) << 10;
     let open =
         |name: usize| Store::open(dir.path().join(name.to_string()), budget.clone()).unwrap();
     engine.stores = (0..number("partitions", 12)).map(open).collect();
@@ -135,6 +137,7 @@ fn main() {
     }
     report(&engine, rows);
     let [operators, store] = spent.map(|it| it.as_nanos() as usize / rows);
+    println!("heads take {} MiB", engine.limits.heads.share.used_bytes() >> 20);
     println!("ns a row: {operators} in readers and owners, and {store} in one replica's store");
 }
 

@@ -1,13 +1,14 @@
 //! What operators are said to cost, and plans that must not cost more than their rows.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tidemark_base::release;
+use tidemark_base::{ArrangementId, release};
 use tidemark_catalog::{Change, Relation};
 use tidemark_dataflow::Cost;
 use tidemark_sql::Zone;
 
-use crate::cases::{append, world_with};
+use crate::cases::{append, put, world_with};
 use crate::schema;
 use crate::world::World;
 
@@ -46,6 +47,44 @@ fn each_operator_has_its_rows_and_entries_through_changes_of_the_plan() {
         world.engine.shares_cohort = false;
         world.create_view(&format!("other{round}"), "SELECT count(*) AS n FROM t");
     }
+}
+
+#[test]
+fn views_whose_rows_do_not_come_are_neither_run_nor_reported() {
+    let mut world = calm(world_with(&[("busy", "SELECT count(*) AS n FROM t")]));
+    for k in 0..510 {
+        world.create_view(
+            &format!("v{k}"),
+            &format!("SELECT n, count(*) AS c FROM s WHERE k = {k} GROUP BY 1"),
+        );
+    }
+    append(&mut world, (0..510).map(|k| (k, 1)));
+    world.engine.commit(SECOND);
+    let (before, mut reports) = (cost_of(&world, "v7", "count"), Vec::new());
+    for id in 0..40 {
+        put(&mut world, id, None, 0.0);
+        world.engine.commit(SECOND);
+        reports.push(world.engine.costs.reports);
+    }
+    assert_eq!(cost_of(&world, "v7", "count"), before);
+    // Their sizes are still told now and then.
+    assert_eq!(reports.iter().filter(|it| **it > 10).count(), 1, "{reports:?}");
+    assert_eq!([world.show("busy"), world.show("v7")], ["40", "1 1"]);
+}
+
+#[test]
+fn a_key_that_has_come_before_is_found_without_the_stored_state() {
+    let mut world = calm(world_with(&[
+        ("sums", "SELECT k, date_trunc('day', ts) AS day, sum(n) AS n FROM s GROUP BY 1, 2"),
+        ("latest", "SELECT DISTINCT ON (k) k, n FROM s ORDER BY k, n DESC"),
+    ]));
+    world.engine.read_whole = (1..9).map(|it| ArrangementId(1 << 32 | it << 3)).collect();
+    let sought = Vec::from_iter((0..5).map(|n| {
+        append(&mut world, (0..3000).map(|k| (k, n)));
+        world.commit_and_check(SECOND);
+        world.engine.costs.sought.load(Relaxed)
+    }));
+    assert!(sought[1] >= 6000 && sought[4] < 100, "{sought:?}");
 }
 
 fn with_bill(format: u8, readings: i32) -> World {

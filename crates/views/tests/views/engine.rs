@@ -11,12 +11,13 @@ use arrow::array::RecordBatch;
 use datafusion::logical_expr::Expr;
 use tidemark_base::machine::StateMachine;
 use tidemark_base::{
-    ArrangementId, Attempt, CohortId, Epoch, Error, Parcel, PartitionId, PartitionSplit, Position,
-    RegionId, RelationId, Result, SplitPhase, Timestamp, WriteAt,
+    ArrangementId, Attempt, Budget, CohortId, Epoch, Error, Parcel, PartitionId, PartitionSplit,
+    Position, RegionId, RelationId, Result, SplitPhase, Timestamp, WriteAt,
 };
 use tidemark_catalog::{Backlog, Catalog, Change, Op, Relation, RetentionClock, SUSPENDED, Slice};
 use tidemark_dataflow::{
-    DeferralPolicy, Duties, Limits, Outcome, Owner, Plan, Reader, Resident, Step, Threads, Witness,
+    DeferralPolicy, Duties, HeadPolicy, Limits, Outcome, Owner, Plan, Reader, Resident, Step,
+    Threads, Witness,
 };
 use tidemark_sql::Zone;
 use tidemark_state::{Changes, KeyRange, MemoryState, Next, Search, StateRead, Store, Visit};
@@ -116,10 +117,13 @@ pub struct Costs {
     pub views: BTreeMap<RelationId, Duration>,
     /// The seeks of all scans, and the entries that they visited, unless the engine has stores.
     pub scanned: Arc<AtomicUsize>,
+    /// The keys that were looked up in stored state, under the same condition.
+    pub sought: Arc<AtomicUsize>,
+    pub reports: usize,
 }
 
 /// Counts what scans cost, and follows a guide's leaps as a store does.
-struct Counted(Arc<MemoryState>, Arc<AtomicUsize>);
+struct Counted(Arc<MemoryState>, Arc<AtomicUsize>, Arc<AtomicUsize>);
 
 impl StateRead for Counted {
     fn get_many(
@@ -128,6 +132,7 @@ impl StateRead for Counted {
         keys: &[&[u8]],
         found: &mut dyn FnMut(usize, &[u8]),
     ) -> Result<()> {
+        self.2.fetch_add(keys.len(), Relaxed);
         self.0.get_many(id, keys, found)
     }
 
@@ -180,6 +185,9 @@ impl Engine {
             bytes: 1 << random.u32(12..24),
             is_selective: seed % 5 == 4,
         };
+        // Every arrangement has heads, but under some seeds only a few find room.
+        let room = Budget::new("heads", [1 << 30, 128 << 10][seed as usize % 2]);
+        let heads = HeadPolicy { min_stored_bytes: 0, ..HeadPolicy::within(&room) };
         Self {
             catalog: Catalog::default(),
             planner: Planner::default(),
@@ -189,7 +197,7 @@ impl Engine {
             last_leap: Duration::ZERO,
             shares_cohort: true,
             zone: Zone::UTC,
-            limits: Limits { deferral, ..Limits::default() },
+            limits: Limits { deferral, heads, ..Limits::default() },
             witness: None,
             fatal: BTreeSet::new(),
             read_whole: BTreeSet::new(),
@@ -377,6 +385,7 @@ impl Engine {
             read_whole,
             leaps,
             lacks_room: self.lacks_room,
+            may_omit_sizes: true,
             costs: Arc::clone(&self.operator_costs),
             ..Duties::default()
         };
@@ -510,7 +519,11 @@ impl Engine {
                 self.residents.remove(&partition).filter(|_| !is_new).unwrap_or_default();
             owner.begin(
                 Arc::clone(step),
-                stored.unwrap_or(Arc::new(Counted(state, self.costs.scanned.clone()))),
+                stored.unwrap_or(Arc::new(Counted(
+                    state,
+                    self.costs.scanned.clone(),
+                    self.costs.sought.clone(),
+                ))),
                 resident,
             );
             if self.puts_off_drains {
@@ -625,6 +638,7 @@ impl Engine {
             }
         }
         self.queues.extend(outcome.queues);
+        self.costs.reports += outcome.views.len();
         for report in outcome.views {
             let count = self.counts.entry((report.cohort, report.id)).or_default();
             *count += report.row_delta;

@@ -53,6 +53,7 @@ use tidemark_base::{ArrangementId, Budget, PartitionId, Reservation, Timestamp};
 use crate::operators::aggregate::KnownPartners;
 use crate::operators::arrangement::{Mirror, Update};
 use crate::row::limits::STRIPES;
+use crate::runtime::heads::Heads;
 use crate::{Batch, codec};
 
 pub(crate) use drain::{Drain, Drained};
@@ -74,6 +75,7 @@ pub struct Resident {
     /// By queue.
     queues: BTreeMap<ArrangementId, Remembered>,
     pub(crate) partners: KnownPartners,
+    pub(crate) heads: Heads,
     pub(crate) mirrors: BTreeMap<ArrangementId, Arc<Mirror>>,
     /// What the epoch has done to them, which they get as the next begins.
     pub(crate) updates: BTreeMap<ArrangementId, Update>,
@@ -111,12 +113,14 @@ impl Resident {
             return Self::default();
         }
         self.prefilters().for_each(prefilter::Prefilter::roll_back);
+        self.heads.roll_back();
         Self { updates: BTreeMap::new(), partners: Mutex::default(), ..self }
     }
 
     /// Takes in what the last epoch has done.
     pub(crate) fn commit(&mut self) {
         self.prefilters().for_each(prefilter::Prefilter::commit);
+        self.heads.commit();
         for (id, update) in std::mem::take(&mut self.updates) {
             if let Some(mirror) = self.mirrors.get_mut(&id) {
                 update.apply(Arc::get_mut(mirror).expect("it is not shared"));

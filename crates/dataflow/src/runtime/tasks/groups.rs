@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidemark_base::{Error, Result};
 
-use super::{Execute, Turn};
+use super::{Execute, Mail, Turn};
 use crate::Context;
 use crate::operators::aggregate::{Audience, Combine, Gathering, Groups, Merge, rollup};
 use crate::operators::flow::Flow;
@@ -36,6 +36,10 @@ impl Execute for Arc<Combine> {
         }
         Ok(None)
     }
+
+    fn rests(&self, _: &Mail) -> bool {
+        true
+    }
 }
 
 impl Execute for Gather {
@@ -52,6 +56,12 @@ impl Execute for Gather {
         Ok(Gathering::new(&self.layout, letters, turn.is_new())?
             .map(|it| Flow::Gathered(Box::new(it))))
     }
+
+    fn rests(&self, mail: &Mail) -> bool {
+        [Audience::All, Audience::Owed, Audience::Others]
+            .iter()
+            .all(|it| mail.has_none(0, it.port(self.family)))
+    }
 }
 
 impl Execute for Merge {
@@ -63,12 +73,20 @@ impl Execute for Merge {
         drop(shared);
         give(self.update(&mut turn.context, family, is_queued)?)
     }
+
+    fn rests(&self, _: &Mail) -> bool {
+        true
+    }
 }
 
 impl Execute for Reprobe {
     fn run(&self, turn: &mut Turn) -> Result<Option<Flow>> {
         let Some(input) = turn.flow(0) else { return Ok(None) };
         self.0.reprobe(&mut turn.context, input.rows(), turn.id, turn.outbox).map(|()| None)
+    }
+
+    fn rests(&self, _: &Mail) -> bool {
+        true
     }
 }
 
@@ -107,6 +125,11 @@ impl Execute for RollupMerge {
         let (member, requests) = (&self.rollups.members[self.member], Address::new(turn.id, 0));
         give(member.merge(&mut turn.context, &letters, requests, turn.outbox)?)
     }
+
+    fn rests(&self, mail: &Mail) -> bool {
+        let ports = rollup::probe_ports(self.member);
+        (0..mail.task.inputs.len()).all(|it| ports.iter().all(|&port| mail.has_none(it, port)))
+    }
 }
 
 impl Execute for Rescan {
@@ -118,6 +141,10 @@ impl Execute for Rescan {
             || self.rollups.rescan(&mut turn.context, lost, untaken.as_ref(), turn.id, turn.outbox);
         // It pauses by itself, and fewer groups at a time would only make more passes.
         meter.unavoidably(rescan).map(|()| None)
+    }
+
+    fn rests(&self, _: &Mail) -> bool {
+        true
     }
 }
 
@@ -133,5 +160,9 @@ impl Execute for RollupRepair {
             }
         };
         give(self.rollups.members[self.member].repair(&mut turn.context, merged, &found)?)
+    }
+
+    fn rests(&self, mail: &Mail) -> bool {
+        mail.has_none(1, 0)
     }
 }

@@ -11,14 +11,19 @@ use tidemark_base::Result;
 use crate::operators::aggregate::met::Untaken;
 use crate::operators::flow::{Flow, Flows};
 use crate::plan::task::{Sender, Task, Work};
-use crate::row::mail::{Address, Letters, Outbox, TaskId};
+use crate::row::mail::{Address, Inbox, Letters, Outbox, TaskId};
 use crate::runtime::turn::Tasks;
 use crate::{ByteRows, Context};
 
 /// A task's work. Its [turn](super::turn) meters it, and decides how much of its input it gets.
 pub(crate) trait Execute {
-    /// It runs once an epoch in every partition, even without input. No flow means no change.
+    /// It runs once an epoch in every partition, unless it [rests](Self::rests). No flow means no change.
     fn run(&self, turn: &mut Turn) -> Result<Option<Flow>>;
+
+    /// Whether it has nothing to do without flows, in an epoch that has the last one's plan.
+    fn rests(&self, _mail: &Mail) -> bool {
+        false
+    }
 
     /// Whether it has both a gate and state of its own, so that a run which is stopped leaves edits.
     fn can_be_undone(&self) -> bool {
@@ -56,6 +61,18 @@ impl Work {
             Self::Rescan(it) => it,
             Self::RollupRepair(it) => it,
         }
+    }
+}
+
+/// The letters that a task's inputs have sent.
+pub(crate) struct Mail<'a> {
+    pub task: &'a Task,
+    pub inbox: &'a Inbox,
+}
+
+impl Mail<'_> {
+    fn has_none(&self, input: usize, port: usize) -> bool {
+        !self.inbox.has(Address::new(self.task.inputs[input], port))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use tidemark_base::Result;
 
-use super::{Execute, Turn};
+use super::{Execute, Mail, Turn};
 use crate::operators::flow::{Flow, post_rows, receive_rows};
 use crate::operators::map::Mapper;
 use crate::operators::stored::Stored;
@@ -70,11 +70,19 @@ impl Execute for Stored {
         };
         give(rows.narrowed(turn.task.types.len()))
     }
+
+    fn rests(&self, _: &Mail) -> bool {
+        true
+    }
 }
 
 impl Execute for Batch {
     fn run(&self, turn: &mut Turn) -> Result<Option<Flow>> {
         Ok((turn.is_new() && turn.context.owns(&[])).then(|| Flow::Rows(self.clone())))
+    }
+
+    fn rests(&self, _: &Mail) -> bool {
+        true
     }
 }
 
@@ -82,11 +90,19 @@ impl Execute for Mapper {
     fn run(&self, turn: &mut Turn) -> Result<Option<Flow>> {
         map(turn)
     }
+
+    fn rests(&self, _: &Mail) -> bool {
+        true
+    }
 }
 
 impl Execute for View {
     fn run(&self, turn: &mut Turn) -> Result<Option<Flow>> {
         map(turn)
+    }
+
+    fn rests(&self, _: &Mail) -> bool {
+        true
     }
 }
 
@@ -104,6 +120,10 @@ impl Execute for Union {
         }
         give(rows.clone())
     }
+
+    fn rests(&self, _: &Mail) -> bool {
+        true
+    }
 }
 
 impl Execute for Need {
@@ -114,12 +134,20 @@ impl Execute for Need {
         }
         Ok(None)
     }
+
+    fn rests(&self, _: &Mail) -> bool {
+        true
+    }
 }
 
 impl Execute for Receive {
     fn run(&self, turn: &mut Turn) -> Result<Option<Flow>> {
         let letters = turn.letters(0, 0);
         if letters.is_empty() { Ok(None) } else { give(receive_rows(&turn.task.types, &letters)?) }
+    }
+
+    fn rests(&self, mail: &Mail) -> bool {
+        mail.has_none(0, 0)
     }
 }
 
@@ -152,6 +180,10 @@ impl Execute for Multiset {
     }
 
     fn can_be_undone(&self) -> bool {
+        true
+    }
+
+    fn rests(&self, _: &Mail) -> bool {
         true
     }
 }

@@ -1,0 +1,194 @@
+//! Each partition key's *head*: its newest entry in each large arrangement that is spread by it.
+//!
+//! Where millions of keys each come now and then, finding one among the layers of sorted state costs more
+//! than all the rest of its row. Nearly all of those look-ups are for the key's open bucket, its latest row, its
+//! window's tail or its row of a dimension. So an owner remembers these, and finds them by a hash. A
+//! [directory](directory) numbers the keys, and each arrangement has a [column](column) by those numbers.
+//!
+//! Invariant: an entry in a column is in the committed state, once the column has taken in its pending run.
+//! A column is told of a run only when its epoch has committed, so there is nothing to undo.
+//!
+//! Heads only save work. What they lack is looked up in the stored state, so a new owner starts with
+//! none, and keys that find no memory go without. `journal/heads.md` has the figures.
+
+mod cells;
+mod column;
+mod directory;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+
+use parking_lot::{Mutex, RwLock};
+use tidemark_base::{ArrangementId, Result};
+use tidemark_state::{Changes, KeyRange, Run, Search, StateRead, Stem, Visit};
+
+use self::cells::MAX_CELL_BYTES;
+use self::column::{Column, Entries};
+use self::directory::Directory;
+use crate::Step;
+use crate::operators::arrangement::stem_of;
+use crate::plan::placement::prefix_of;
+
+/// A column is started by a look-up of so many keys, of which half are found.
+const MIN_KEYS: usize = 16;
+
+/// One partition's.
+#[derive(Default)]
+pub(crate) struct Heads {
+    columns: Arc<Mutex<Columns>>,
+    /// What the last epoch has staged for them.
+    staged: Vec<(ArrangementId, Run)>,
+}
+
+#[derive(Default)]
+struct Columns {
+    all: BTreeMap<ArrangementId, Arc<Mutex<Column>>>,
+    /// The arrangements that can have none, or whose column was of no use.
+    barred: BTreeSet<ArrangementId>,
+    /// Columns whose keys have one form share one, as those are most often the same keys.
+    directories: Vec<(Stem, Weak<RwLock<Directory>>)>,
+}
+
+impl Heads {
+    /// The committed state, which is read through these heads and adds to them.
+    pub fn over(&self, step: &Arc<Step>, stored: Arc<dyn StateRead>) -> Arc<dyn StateRead> {
+        Arc::new(Headed { stored, step: Arc::clone(step), columns: Arc::clone(&self.columns) })
+    }
+
+    /// Notes an epoch's changes, which count once it [has committed](Self::commit).
+    pub fn stage(&mut self, changes: &Changes) {
+        let Columns { all, barred, .. } = &mut *self.columns.lock();
+        let is_kept = |id: &ArrangementId| !changes.dropped.iter().any(|it| it.contains(id));
+        all.retain(|id, _| is_kept(id));
+        barred.retain(is_kept);
+        let run = |id: &ArrangementId| Some((*id, changes.runs.get(id)?.clone()));
+        self.staged = all.keys().filter_map(run).collect();
+    }
+
+    pub fn roll_back(&mut self) {
+        self.staged.clear();
+    }
+
+    pub fn commit(&mut self) {
+        let all = &mut self.columns.lock().all;
+        for (id, run) in std::mem::take(&mut self.staged) {
+            let Some(column) = all.get(&id) else { continue };
+            // A column takes a run in when it is next read, unless another comes first.
+            let mut column = column.lock();
+            let is_sound = column.catch_up().is_ok();
+            column.pending = Some(run);
+            drop(column);
+            all.extract_if(id..=id, |_, _| !is_sound).for_each(drop);
+        }
+    }
+}
+
+struct Headed {
+    stored: Arc<dyn StateRead>,
+    step: Arc<Step>,
+    columns: Arc<Mutex<Columns>>,
+}
+
+impl Headed {
+    /// Looks keys up in the stored state, and starts a column if one would have had most of them.
+    fn get_and_judge(
+        &self,
+        id: ArrangementId,
+        keys: &[&[u8]],
+        found: &mut dyn FnMut(usize, &[u8]),
+    ) -> Result<()> {
+        let (policy, mut short) = (&self.step.duties.limits.heads, 0);
+        self.stored.get_many(id, keys, &mut |index, value| {
+            short += usize::from(2 * value.len() <= MAX_CELL_BYTES);
+            found(index, value);
+        })?;
+        let is_wanted = match policy.min_stored_bytes {
+            0 => short > 0,
+            least => {
+                keys.len() >= MIN_KEYS
+                    && 2 * short >= keys.len()
+                    && self.stored.stored_bytes(id..id.next()) >= least
+            }
+        };
+        if is_wanted {
+            self.start(id);
+        }
+        Ok(())
+    }
+
+    fn start(&self, id: ArrangementId) {
+        let Columns { all, barred, directories } = &mut *self.columns.lock();
+        if barred.contains(&id) || all.contains_key(&id) {
+            return;
+        }
+        let Some(types) = prefix_of(&self.step.plan, id).filter(|types| !types.is_empty()) else {
+            barred.insert(id);
+            return;
+        };
+        let (stem, policy) =
+            (stem_of(&types, &Vec::from_iter(0..types.len())), &self.step.duties.limits.heads);
+        directories.retain(|(_, it)| it.strong_count() > 0);
+        let known = directories.iter().find(|it| it.0 == stem).and_then(|it| it.1.upgrade());
+        let directory = known.unwrap_or_else(|| {
+            let new = Arc::new(RwLock::new(Directory::new(policy)));
+            directories.push((stem.clone(), Arc::downgrade(&new)));
+            new
+        });
+        all.insert(id, Arc::new(Mutex::new(Column::new(stem, directory, policy))));
+    }
+}
+
+impl StateRead for Headed {
+    fn get_many(
+        &self,
+        id: ArrangementId,
+        keys: &[&[u8]],
+        found: &mut dyn FnMut(usize, &[u8]),
+    ) -> Result<()> {
+        let column = self.columns.lock().all.get(&id).cloned();
+        let Some(column) = column else { return self.get_and_judge(id, keys, found) };
+        let mut own = column.lock();
+        own.catch_up()?;
+        let (missing, mut learnt) = (own.get_many(keys, found), Entries::default());
+        let wanted = Vec::from_iter(missing.iter().map(|&index| keys[index]));
+        self.stored.get_many(id, &wanted, &mut |index, value| {
+            own.note(&mut learnt, wanted[index], Some(value));
+            found(missing[index], value);
+        })?;
+        own.take(&mut learnt);
+        if own.is_useless() {
+            drop(own);
+            let Columns { all, barred, .. } = &mut *self.columns.lock();
+            all.remove(&id);
+            barred.insert(id);
+        }
+        Ok(())
+    }
+
+    fn scan(&self, id: ArrangementId, ranges: &[KeyRange], visit: &mut Visit) -> Result<()> {
+        self.stored.scan(id, ranges, visit)
+    }
+
+    fn search(
+        &self,
+        id: ArrangementId,
+        ranges: &[KeyRange],
+        search: Search,
+        visit: &mut Visit,
+    ) -> Result<()> {
+        self.stored.search(id, ranges, search, visit)
+    }
+
+    fn is_in_memory(&self, id: ArrangementId) -> bool {
+        self.stored.is_in_memory(id)
+    }
+
+    fn stored_bytes(&self, arrangements: Range<ArrangementId>) -> u64 {
+        self.stored.stored_bytes(arrangements)
+    }
+
+    fn arrangements(&self) -> Result<Vec<ArrangementId>> {
+        self.stored.arrangements()
+    }
+}
