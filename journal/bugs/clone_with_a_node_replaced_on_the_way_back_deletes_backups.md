@@ -6,6 +6,6 @@
 
 **Cause, from reading.** The new folder has no `unforked`. A node asks only the meta leader whether its cluster is a copy, and that ran 0.3.0. Once it leads, `Lineage::follow` clears the pending fork on the others.
 
-**Open, and no fix was built.** `follow` does so on purpose: a leader that is no copy shows that a moved node has joined its original. An exact rule must tell that leader from one that joined a clone unawares. It could ask every member before the upgrade is finished.
+**No fix was built.** `follow` does so on purpose: a leader that is no copy shows that a moved node has joined its original. An exact rule must tell that leader from one that joined a clone unawares. It could ask every member before the upgrade is finished.
 
-**Test.** [An expected failure](../../scripts/bugs/open/clone_with_a_node_replaced_on_the_way_back_deletes_backups.py).
+**Gone with format 6.** No cluster that this release has run can go back to 0.3.0, and 0.4.0 keeps the lineage. The script is deleted.

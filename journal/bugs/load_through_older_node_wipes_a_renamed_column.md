@@ -8,7 +8,7 @@
 
 **Fix.** If the listing has no such column, the names come from the records of loads, as before. A second try found that the former names within those records were passed over, and they now count too.
 
-**Still open.** Such a node hides every rename that no record shows, as it does from its own release's `load`. The field is then skipped, or fills the column that a record gave that name. [An expected failure](../../scripts/bugs/open/load_through_older_node_misses_a_former_name.py) shows the first.
+**What was left.** Such a node hides every rename that no record shows, as it does from its own release's `load`. The field is then skipped, or fills the column that a record gave that name. That ended with format 6, whose `load` cannot meet a node of 0.3.0 in its own cluster.
 
 **Not chosen.** Refusing every file that has an extra field and lacks a column. That would stop sound loads for the length of an upgrade.
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use crate::Backups;
 use itertools::Itertools;
 use tidemark_base::release::Since;
-use tidemark_base::{BackupId, Code, Epoch, Error, RelationId, Result, Timestamp, release};
+use tidemark_base::{BackupId, Code, Epoch, Error, RelationId, Result, Timestamp};
 use tidemark_catalog::access::{AccessChange, Commented, RoleId};
 use tidemark_catalog::names::{PUBLIC, undefined_schema};
 use tidemark_catalog::{Catalog, Change, Relation};
@@ -35,7 +35,6 @@ impl Backups {
     ) -> Result<(RelationId, Vec<String>)> {
         let BeginTable { outline, table, name, keeps_history } = asked;
         let now = self.node.snapshot(&[]).await?;
-        release::require(5, "restoring one table")?;
         if keeps_history {
             let successors = self.successors(&outline, table)?;
             successors.check_history(&views_over(&outline.catalog, table), &now)?;

@@ -17,7 +17,6 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
     Code, Error, GroupId, NodeId, PartitionId, RegionId, RelationId, Result, Timestamp, codec, env,
-    release,
 };
 use tidemark_catalog::{Catalog, Cohort, Op, Origin, Relation};
 use tidemark_cluster::{Need, NodeState};
@@ -423,10 +422,9 @@ pub(crate) fn check_count(
 }
 
 /// An epoch keeps each row of a keyed table, and 0.3.0 and earlier put a million narrow ones in a group.
-/// Their nodes would save such a group whole, so none may be left.
 fn pieces_of(table: &Relation, rows: RecordBatch) -> Vec<RecordBatch> {
     let count = rows.num_rows();
-    if table.is_stream() || count <= 2 * PIECE_ROWS || release::in_force() < 5 {
+    if table.is_stream() || count <= 2 * PIECE_ROWS {
         return vec![rows];
     }
     let piece = |first| rows.slice(first, PIECE_ROWS.min(count - first));

@@ -8,9 +8,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, RelationId, Result};
 
-use crate::access::AccessChange;
 use crate::names::{PUBLIC, undefined_schema};
-use crate::{Alteration, Catalog, Change, Definitions, Transaction, TransactionStep};
+use crate::{Alteration, Catalog, Change, Definitions};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Premises {
@@ -53,27 +52,6 @@ impl Premises {
             None => Ok(()),
         }
     }
-
-    /// For a change that has yet to be logged. It is false while that must wait for a transaction.
-    pub fn hold_ahead(&self, change: &Change, catalog: &Catalog) -> Result<bool> {
-        self.check_names(catalog)?;
-        self.check_schemas_of(catalog, |_| true)?;
-        Ok(!catalog.transactions.open.values().any(|it| self.cross(change, it)))
-    }
-
-    /// Whether a transaction may change what a change's names mean, or the other way round.
-    pub fn cross(&self, change: &Change, transaction: &Transaction) -> bool {
-        let is_within = |name: &str, of: &Change| {
-            name.split_once('.').is_some_and(|(schema, _)| of.schema() == Some(schema))
-        };
-        transaction.definitions.changes.iter().any(|other| {
-            other.renamed().any(|(id, _)| self.names.contains_key(&id))
-                || self.schemas.keys().any(|name| is_within(name, other))
-                || other
-                    .given_names()
-                    .any(|name| change.parts().iter().any(|it| is_within(name, it)))
-        })
-    }
 }
 
 impl Definitions {
@@ -81,29 +59,9 @@ impl Definitions {
     pub fn given_names(&self) -> impl Iterator<Item = &str> {
         self.changes.iter().flat_map(Change::given_names)
     }
-
-    /// Its premises about schemas that it leaves as they are, and which so must hold before it too.
-    pub fn lasting_premises(&self) -> Premises {
-        let is_changed = |schema: &str| self.changes.iter().any(|it| it.schema() == Some(schema));
-        let mut schemas = self.premises.schemas.clone();
-        schemas.retain(|name, _| name.split_once('.').is_some_and(|it| !is_changed(it.0)));
-        Premises { schemas, ..Premises::default() }
-    }
 }
 
 impl Change {
-    /// Whether it may break another's [`Premises`], or prepares what may.
-    pub fn changes_names(&self) -> bool {
-        self.parts().iter().any(|it| it.renamed().next().is_some() || it.schema().is_some())
-    }
-
-    fn parts(&self) -> &[Self] {
-        match self {
-            Self::Transaction(TransactionStep::Prepare(_, it)) => &it.changes,
-            _ => std::slice::from_ref(self),
-        }
-    }
-
     fn renamed(&self) -> impl Iterator<Item = (RelationId, &str)> {
         let steps = if let Self::Alter(it) = self { &it.steps[..] } else { &[] };
         steps.iter().filter_map(|step| match step {
@@ -115,14 +73,5 @@ impl Change {
     fn given_names(&self) -> impl Iterator<Item = &str> {
         let created = if let Self::Create(it) = self { Some(&*it.name) } else { None };
         created.into_iter().chain(self.renamed().map(|(_, name)| name))
-    }
-
-    /// The schema that it creates or drops.
-    fn schema(&self) -> Option<&str> {
-        use AccessChange::{CreateSchema, DropSchema};
-        match self {
-            Self::Access(_, CreateSchema { name, .. } | DropSchema { name, .. }) => Some(name),
-            _ => None,
-        }
     }
 }

@@ -44,10 +44,9 @@ pub struct LastRecord {
 }
 
 impl LastRecord {
-    /// `caught_up_at`, for which the first mark's time stands in. Format 4 cannot keep it.
+    /// `caught_up_at`, for which the first mark's time stands in.
     pub fn read_until(&self) -> Option<Timestamp> {
-        let known = self.caught_up_at.or(self.mark.map(|it| it.made_at));
-        known.filter(|_| tidemark_base::release::in_force() >= 5)
+        self.caught_up_at.or(self.mark.map(|it| it.made_at))
     }
 }
 

@@ -50,7 +50,6 @@ struct Folder {
     lineage: Lineage,
 }
 
-/// For the time of an upgrade, in which no other answer has it. Release 0.3.0 answers with an error.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FetchLineage;
 

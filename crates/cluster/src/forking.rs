@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use tidemark_base::release::{self, Since};
-use tidemark_base::{Code, GroupId, Lineage, NodeId, Position, Result, Timestamp, env};
+use tidemark_base::release::Since;
+use tidemark_base::{GroupId, Lineage, NodeId, Position, Result, Timestamp, env};
 use tidemark_meta::{AcceptCopy, Command};
 use tokio::time::sleep;
 
@@ -13,7 +13,6 @@ use crate::heartbeat::{News, REPORT_EVERY};
 
 impl Cluster {
     /// If this node's folder is an accepted copy, waits until the meta leader has forked or is no copy.
-    /// That needs the end of an upgrade.
     pub async fn fork_if_copied(&self) {
         while let lineage = self.net.lineage()
             && lineage.must_fork
@@ -44,7 +43,7 @@ impl Cluster {
     /// of the cluster knows its group to have committed. A group without one waits for a recovery.
     pub(crate) async fn check_copy(self: Arc<Self>) {
         // A recovery may go on from a later epoch than the meta group's. No fork comes until it has.
-        let awaits_fork = || self.net.lineage().must_fork && release::in_force() >= 5;
+        let awaits_fork = || self.net.lineage().must_fork;
         let record = loop {
             if let Some(known) = self.newest_known().filter(|_| !awaits_fork()) {
                 break known.record.clone();
@@ -82,29 +81,8 @@ impl Cluster {
         });
     }
 
-    /// During an upgrade, a node has to ask whether the meta leader is a copy, and what it is called in
-    /// backups. One that has just been accepted says nothing, and one of the earlier release cannot.
-    pub async fn ask_if_cluster_is_copied(&self) {
-        let leader = self.hints.lock().get(&GroupId::Meta).copied();
-        if let Some(leader) = leader.filter(|_| release::in_force() < 5)
-            && let Ok(heard) = self.net.call(leader, FetchLineage).await
-            && release::in_force() < 5
-        {
-            self.net.change_lineage(|own| {
-                // A leader that is no copy may have joined since the cluster was accepted.
-                if heard.forks_late || !heard.must_fork && !own.forks_late {
-                    own.take_name_from(&heard);
-                }
-            });
-        }
-    }
-
-    /// Is empty for a node of 0.3.0, which keeps none.
     pub async fn lineage_of(&self, node: NodeId) -> Result<Lineage> {
-        match self.net.call(node, FetchLineage).await {
-            Err(error) if error.code == Code::NOT_READY => Ok(Lineage::default()),
-            answer => answer,
-        }
+        self.net.call(node, FetchLineage).await
     }
 
     /// Names the nodes that this one has turned away for their history, if there are any.

@@ -20,7 +20,6 @@ mod keeping;
 mod leader;
 mod lookup;
 mod offset;
-mod premises;
 mod proposals;
 mod relay;
 mod replicas;
@@ -194,7 +193,6 @@ impl Cluster {
             folder::name_cluster(&*log, identity.cluster).await?;
         }
         cluster.serve_proposals();
-        cluster.serve_premises();
         cluster.serve_routing();
         cluster.serve_lookups();
         cluster.serve_fills();

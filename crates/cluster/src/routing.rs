@@ -155,10 +155,6 @@ impl Cluster {
         Err(Unanswered { cause: overload.unwrap_or_else(|| self.leaderless(group)), in_doubt })
     }
 
-    pub(crate) async fn leads(&self, node: NodeId, group: GroupId) -> Result<bool> {
-        self.net.call(node, Leads(group)).await
-    }
-
     /// Resolves once a node has fallen silent and another leads the group, or with `None` once it is
     /// hopeless to wait. The call to that node would take longer to fail.
     async fn successor_of(

@@ -331,11 +331,6 @@ impl MetaState {
         topology
     }
 
-    /// Whether a change of the catalog would only get its earlier outcome.
-    pub fn has_taken(&self, request: u64) -> bool {
-        self.changes.iter().any(|(seen, _)| *seen == request)
-    }
-
     fn alter_once(&mut self, request: u64, change: Change, premises: &Premises) -> Result<Reply> {
         if let Some((_, outcome)) = self.changes.iter().find(|(seen, _)| *seen == request) {
             return outcome.clone();

@@ -406,7 +406,6 @@ impl Node {
         self.check_room_for_version(&change).await?;
         let is_in_the_way = |id, other: &Transaction| {
             other.goes_before(&change)
-                || release::in_force() < 5 && premises.cross(&change, other)
                 || other.excludes(id, &change)
                 || other.truncates().next().is_some() && self.known_catalog().must_wait(&change)
         };
@@ -415,7 +414,13 @@ impl Node {
 
     async fn alter_in_turn(&self, change: &Change, premises: &Premises) -> Result<CatalogVersion> {
         loop {
-            match self.cluster()?.alter_if(change.clone(), premises.clone()).await? {
+            let (request, change, premises) =
+                (tidemark_base::env::random(), change.clone(), premises.clone());
+            match self
+                .cluster()?
+                .command(&tidemark_meta::Command::Alter { request, change, premises })
+                .await?
+            {
                 Reply::Altered(version) => return Ok(version),
                 Reply::Busy => tokio::time::sleep(BUSY_PAUSE).await,
                 // Whoever dropped the table of this name did not finish.

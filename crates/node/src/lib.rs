@@ -311,11 +311,9 @@ impl Node {
         if starts_as_copy {
             let cluster = cluster.clone();
             let forking = tokio::spawn(async move { cluster.fork_if_copied().await });
-            // No epoch may commit under a number of the original's. But an upgrade needs epochs.
-            if tidemark_base::release::in_force() >= 5 {
-                self.phase.send_replace(Phase::Open);
-                _ = forking.await;
-            }
+            // No epoch may commit under a number of the original's.
+            self.phase.send_replace(Phase::Open);
+            _ = forking.await;
         }
         let (replicas, budgets) = (self.replicas.clone(), self.budgets.clone());
         let dataflow = Dataflow::new(

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tidemark_base::{RelationId, Result, release};
-use tidemark_catalog::{Alteration, Change, Relation};
+use tidemark_base::Result;
+use tidemark_catalog::Change;
 use tidemark_meta::expired_or_held;
 
 use crate::Node;
@@ -11,27 +11,9 @@ use crate::Node;
 /// Rows that expire this soon count as history already. The commit checks again, but not before format 5.
 const COMMIT_WITHIN: Duration = Duration::from_secs(600);
 
-fn alterations(changes: &[Change]) -> impl Iterator<Item = &(RelationId, Alteration)> {
-    changes.iter().flat_map(|change| match change {
-        Change::Alter(alterations) => &alterations.steps[..],
-        _ => &[],
-    })
-}
-
-fn created(changes: &[Change]) -> impl Iterator<Item = &Relation> {
-    changes.iter().filter_map(|it| if let Change::Create(new) = it { Some(new) } else { None })
-}
-
 impl Node {
     /// Fails with `55000` if a transaction's changes would lose history that none of them asks to.
     pub(crate) async fn check_migration(&self, changes: &[Change]) -> Result<()> {
-        for (stream, step) in alterations(changes) {
-            if matches!(step, Alteration::SetRetention(_))
-                && created(changes).any(|view| view.sources().contains(stream))
-            {
-                release::require(5, "creating a view together with a change of retention")?;
-            }
-        }
         if !changes.iter().any(|it| matches!(it, Change::Drop { cascade: true, .. })) {
             return Ok(());
         }

@@ -15,7 +15,7 @@ use crate::{IDENTITY, LOG, META, Node, REPLICAS};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 
-/// Is answered before a node has joined. Release 0.3.0 answers that it is not ready.
+/// Is answered before a node has joined.
 #[derive(Serialize, Deserialize)]
 struct FindSetAside;
 

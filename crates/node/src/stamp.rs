@@ -29,7 +29,7 @@ const FILE: &str = "stamp";
 const LINK: &str = "stamp.link";
 /// There from when a copy is accepted, or found out by its claims, until its cluster has been told.
 const ACCEPTED: &str = "accepted";
-/// There while an accepted copy has yet to fork, since 0.3.0 writes the stamp without a lineage.
+/// Release 0.4.0 left it beside a stamp of 0.3.0, which has no lineage, if a fork was due.
 const UNFORKED: &str = "unforked";
 const RENEW_EVERY: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(100);
@@ -46,20 +46,6 @@ pub(crate) fn lineage(dir: &Path) -> Lineage {
     let read = |file| std::fs::read(dir.join(file)).unwrap_or_default();
     let stamped = codec::decode::<(Duration, Lineage)>(&read(FILE)).map(|it| it.1);
     stamped.or_else(|_| codec::decode(&read(UNFORKED))).unwrap_or_default()
-}
-
-/// Saves only the fork that is due. The rest of a lineage would be outdated by a run of 0.3.0.
-fn note_fork(dir: &Path, lineage: &Lineage) -> io::Result<()> {
-    let (path, mut due) = (dir.join(UNFORKED), Lineage::default());
-    due.take_name_from(lineage);
-    let due = lineage.must_fork.then(|| codec::encode(&due));
-    match (fs::read_if_present(&path)?, due) {
-        (saved, Some(due)) if saved.as_deref() != Some(&due[..]) => {
-            fs::write_atomically(&path, &due)
-        }
-        (Some(_), None) => std::fs::remove_file(path),
-        _ => Ok(()),
-    }
 }
 
 /// Whether a folder's files were copied since a node last served from it.
@@ -92,7 +78,6 @@ pub(crate) fn is_missing(dir: &Path) -> bool {
 
 /// Makes a folder an original.
 fn renew(dir: &Path, lineage: &Lineage) -> io::Result<()> {
-    note_fork(dir, lineage)?;
     let path = dir.join(FILE);
     let draft = path.with_added_extension("draft");
     let mut file = File::create(&draft)?;
@@ -102,6 +87,7 @@ fn renew(dir: &Path, lineage: &Lineage) -> io::Result<()> {
     }
     file.sync_all()?;
     std::fs::rename(&draft, &path)?;
+    _ = std::fs::remove_file(dir.join(UNFORKED));
     fs::sync_parent(&path)
 }
 
@@ -171,7 +157,7 @@ impl Node {
         Ok(ClusterId(self.cluster()?.cluster_id().0 ^ (name + u64::from(must_fork))))
     }
 
-    /// Does a part of a fork's work, for a copy that cannot fork until its upgrade is finished.
+    /// Does a part of a fork's work, for a node that has joined a copy before that has forked.
     pub(crate) async fn suspend_copied_sinks(&self) {
         let suspend = || async {
             for old in self.flush().await?.catalog.sinks.values().filter(|it| !it.is_suspended) {
@@ -183,9 +169,6 @@ impl Node {
         };
         let is_due =
             || matches!(self.net.lineage(), Lineage { must_fork: true, forks_late: false, .. });
-        if let Ok(cluster) = self.cluster() {
-            cluster.ask_if_cluster_is_copied().await;
-        }
         while is_due() {
             match suspend().await {
                 Ok(()) => self.net.change_lineage(|own| own.forks_late = true),
@@ -198,8 +181,8 @@ impl Node {
     pub fn check_own_epochs(&self) -> Result<()> {
         match self.net.lineage().must_fork {
             true => Err(Code::EPOCH_TOO_OLD.error(
-                "this cluster is a copy, and cannot tell its epochs from its original's until its \
-                 upgrade is finished; subscribe without AFTER EPOCH",
+                "this cluster is a copy, and cannot tell its epochs from its original's until it \
+                 has begun a history of its own; subscribe without AFTER EPOCH",
             )),
             false => Ok(()),
         }

@@ -5,13 +5,12 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Epoch, Result, env, release};
+use tidemark_base::{Epoch, Result, env};
 use tidemark_cluster::requests;
 
 use super::survey::Survey;
 use crate::Recoverer;
 
-/// Release 0.3.0 answers that it is not ready, and hears of it from its peers once it is upgraded.
 #[derive(Serialize, Deserialize)]
 struct EndEra {
     last: Epoch,
@@ -42,12 +41,7 @@ impl Recoverer {
         recovery: u64,
     ) -> Result<()> {
         let last = newest.max(survey.lineage.reached);
-        let tell = |node| async move {
-            match self.node.net().call(node, EndEra { last, recovery }).await {
-                Err(error) if error.code == Code::NOT_READY && release::in_force() < 5 => Ok(()),
-                told => told,
-            }
-        };
+        let tell = |node| self.node.net().call(node, EndEra { last, recovery });
         try_join_all(Vec::from_iter(survey.nodes.keys().copied().map(tell))).await.map(drop)
     }
 }

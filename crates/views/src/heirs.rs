@@ -135,8 +135,7 @@ pub fn rules_for(catalog: &Catalog, [new, old]: [&Relation; 2], rules: Rules) ->
 
 /// The graph of an heir by itself, if its fill started now.
 pub fn plan(catalog: &Catalog, heir: [&Relation; 2]) -> Result<Draft> {
-    let draft = plan_alone(catalog, heir[0], rules_for(catalog, heir, Rules::in_force()))?;
-    inheritance::check_release(catalog, &draft, heir.map(|it| it.id)).map(|()| draft)
+    plan_alone(catalog, heir[0], rules_for(catalog, heir, Rules::in_force()))
 }
 
 fn plan_alone(catalog: &Catalog, view: &Relation, rules: Rules) -> Result<Draft> {

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, lit};
 use itertools::Itertools;
-use tidemark_base::{Code, CohortId, Error, RelationId, Result, release};
+use tidemark_base::{Code, CohortId, Error, RelationId, Result};
 use tidemark_catalog::names::parts_of;
 use tidemark_catalog::{Catalog, Erasure, Relation};
 use tidemark_dataflow::{Aggregate, Bequest, Call, Function, Output, VertexId};
@@ -281,16 +281,6 @@ pub fn parts(aggregate: &Aggregate, column: usize) -> Vec<&Expr> {
 
 fn served(catalog: &Catalog, view: RelationId) -> Result<(CohortId, Draft)> {
     served_by(catalog, view).ok_or_else(|| unfit("it has no state, or that of release 0.1.0"))
-}
-
-/// Fails if release 0.3.0 may be asked to plan this heir, and could not.
-pub fn check_release(catalog: &Catalog, draft: &Draft, [new, old]: [RelationId; 2]) -> Result<()> {
-    let (_, served) = served(catalog, old)?;
-    let joins = |it: &Base| it.path.iter().any(|vertex| stream_side(it.draft, *vertex).is_some());
-    match joins(&Base::of(draft, new)?) || joins(&Base::of(&served, old)?) {
-        true => release::require(5, "carrying over the history of a view with such a join"),
-        false => Ok(()),
-    }
 }
 
 /// Marks the calls of the heir `new`, before its graph is stored. Returns the mark of those that are new.

@@ -105,9 +105,7 @@ impl Planner {
             report = PlanReport { graphs: report.graphs, ..review::review(catalog, &graphs) };
             recall::recall(catalog, &graphs, &mut report);
         }
-        let is_untraced =
-            |it: &Cohort| it.lineage.is_none() && tidemark_base::release::in_force() >= 5;
-        for (id, cohort) in catalog.cohorts.iter().filter(|(_, cohort)| is_untraced(cohort)) {
+        for (id, cohort) in catalog.cohorts.iter().filter(|(_, cohort)| cohort.lineage.is_none()) {
             let Some(graph) = cohort.graph.as_ref().or(report.graphs.get(id)) else { continue };
             report.lineages.insert(*id, lineage::trace(catalog, cohort, graph));
         }

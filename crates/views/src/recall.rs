@@ -20,9 +20,6 @@ const RECALLS: &[Recall] = &[crate::lineage::recall_rewired, crate::misplanned::
 
 /// Adds to a review's report, which has the views that were not judged yet.
 pub fn recall(catalog: &Catalog, graphs: &Graphs, report: &mut PlanReport) {
-    if report.reviewed_in < 5 {
-        return;
-    }
     let mut faulty = Vec::new();
     for view in catalog.unreviewed() {
         let standing = report.standings.entry(view.id).or_insert_with(|| view.standing.clone());

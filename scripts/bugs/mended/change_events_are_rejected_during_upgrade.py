@@ -2,10 +2,10 @@
 
 Promise: each event is applied, or the source stops just before it. An update with Debezium's
 placeholder keeps the row's long value (docs/kafka.md).
-Trigger: every node runs this release, but the upgrade from 0.3.0 is not finished.
+Trigger: every node runs this release, but the upgrade from 0.4.0 is not finished.
 Right: once it is finished, the row has the update.
 Control: the upgrade is finished before the update is sent.
-Needs BINARY_0_3.
+Needs BINARY_0_4.
 """
 
 import os
@@ -19,7 +19,7 @@ from _upgrade import finish_upgrade
 from lab import Cluster
 
 MARK = "__debezium_unavailable_value"
-with Kafka() as kafka, Cluster(os.environ["BINARY_0_3"], nodes=1) as cluster:
+with Kafka() as kafka, Cluster(os.environ["BINARY_0_4"], nodes=1) as cluster:
     kafka.topic("in")
     kafka.send("in", [{"op": "c", "after": {"id": 1, "kw": 1, "note": "long"}}])
     run(

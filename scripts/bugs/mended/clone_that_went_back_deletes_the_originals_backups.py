@@ -2,7 +2,7 @@
 
 Promise: accepted copies begin a history of their own, their backups need a new destination, and
 during an upgrade the leap comes when that is finished (docs/operations.md).
-Trigger: the copy is accepted by this build, restarts once with 0.3.0, and then finishes the upgrade.
+Trigger: the copy is accepted by this build, restarts once with 0.4.0, and then finishes the upgrade.
 Control: it does not go back.
 """
 
@@ -14,7 +14,7 @@ from _change import CONTROL, ask, old_binary, restart_all, until, verdict
 
 from lab import Cluster, sh
 
-with Cluster(old := old_binary("BINARY_0_3")) as cluster:
+with Cluster(old := old_binary("BINARY_0_4")) as cluster:
     place, db = cluster.folder / "backups", cluster.connect()
     db.execute("ALTER SYSTEM SET finish_upgrade_after = '3 days'")
     db.execute("CREATE TABLE t AS SELECT 'real' AS kind")

@@ -4,7 +4,7 @@ Promise: during an upgrade, a copy's epochs leap when that is finished (docs/ope
 Trigger: folders are put back with --accept-copy during an upgrade. The disks are then replaced one
 by one, so whichever node leads at the end of the upgrade has begun on an empty folder.
 Control: the nodes are restarted once more before the upgrade is finished.
-Needs BINARY_0_3.
+Needs BINARY_0_4.
 """
 
 import sys
@@ -14,7 +14,7 @@ from _change import CONTROL, ask, copy_stopped, go_back, old_binary, restart_all
 
 from lab import Cluster
 
-with Cluster(old_binary("BINARY_0_3")) as cluster:
+with Cluster(old_binary("BINARY_0_4")) as cluster:
     cluster.connect().execute("ALTER SYSTEM SET finish_upgrade_after = '3 days'")
     copies = copy_stopped(cluster)
     restart_all(cluster, sys.argv[1])

@@ -1,12 +1,12 @@
 """Until an upgrade is finished, DROP TABLE can take a table that another client has just renamed.
 
 Promise: DROP acts on the table that has the name when it takes effect.
-Trigger: all nodes run this release, but the upgrade from 0.3.0 is not finished. One connection drops
+Trigger: all nodes run this release, but the upgrade from 0.4.0 is not finished. One connection drops
 `staging`, alone or in a block, while another renames it to `live`. Others create a table in a schema
 that is being dropped.
 Right: only one of them succeeds.
 Control: the upgrade is finished first.
-Needs BINARY_0_3.
+Needs BINARY_0_4.
 """
 
 import os
@@ -29,7 +29,7 @@ RACES = [
     (*SCHEMA, "CREATE TABLE a#.t (v int)"),
     (*SCHEMA, "CREATE TABLE a#.t AS SELECT 1 AS v"),
 ]
-with Cluster(os.environ["BINARY_0_3"]) as cluster, ThreadPoolExecutor(2) as pool:
+with Cluster(os.environ["BINARY_0_4"]) as cluster, ThreadPoolExecutor(2) as pool:
     run(cluster.connect(), "ALTER SYSTEM SET finish_upgrade_after = '3 days'")
     finish_upgrade(cluster) if CONTROL else restart_all(cluster, sys.argv[1])
     dbs, faults = [cluster.connect(1), cluster.connect(2)], {}

@@ -1,11 +1,11 @@
 """A role still reads a table that OWNER TO took from it while an upgrade was unfinished.
 
 Promise: OWNER TO works as in PostgreSQL.
-Trigger: all nodes run this release, but the upgrade from 0.3.0 is not finished. The owner was also
+Trigger: all nodes run this release, but the upgrade from 0.4.0 is not finished. The owner was also
 named in a GRANT ALL ON ALL TABLES.
 Right: its grants pass to the new owner, so it gets 42501.
 Control: the upgrade is finished first.
-Needs BINARY_0_3.
+Needs BINARY_0_4.
 """
 
 import os
@@ -17,7 +17,7 @@ from _upgrade import finish_upgrade
 
 from lab import Cluster
 
-with Cluster(os.environ["BINARY_0_3"], nodes=1) as cluster:
+with Cluster(os.environ["BINARY_0_4"], nodes=1) as cluster:
     run(cluster.connect(), "ALTER SYSTEM SET finish_upgrade_after = '3 days'")
     finish_upgrade(cluster) if CONTROL else restart_all(cluster, sys.argv[1])
     users(db := cluster.connect(), "ann", "heir")

@@ -1,10 +1,10 @@
-"""Through a node of 0.3.0, `load --skip-extra-columns` sets a renamed column of a keyed table to NULL.
+"""Through a node of 0.4.0, `load --skip-extra-columns` sets a renamed column of a keyed table to NULL.
 
 Promise: docs/files.md, "A renamed column also goes by its former names".
 Trigger: in a rolling upgrade, this release's `load` connects to a node that is not yet upgraded.
 Right: the column keeps its values, or the file is refused.
 Control: it connects to the upgraded node.
-Needs BINARY_0_3.
+Needs BINARY_0_4.
 """
 
 import os
@@ -17,7 +17,7 @@ from _change import CONTROL, count, verdict
 
 from lab import Cluster
 
-with Cluster(os.environ["BINARY_0_3"]) as cluster:
+with Cluster(os.environ["BINARY_0_4"]) as cluster:
     cluster.kill(1, how=signal.SIGTERM)
     cluster.binary = str(Path(sys.argv[1]).resolve())
     cluster.start(1)

@@ -18,7 +18,7 @@ from _kafka import Kafka, replay
 from lab import Cluster, sh
 
 faults, STATE = [], "SELECT state, error FROM system.sinks"
-with Kafka() as kafka, Cluster(old_binary("BINARY_0_3"), nodes=1) as cluster:
+with Kafka() as kafka, Cluster(old_binary("BINARY_0_4"), nodes=1) as cluster:
     kafka.topic("out")
     db, node, place = cluster.connect(), cluster.nodes[1], cluster.folder / "backups"
     db.execute("ALTER SYSTEM SET finish_upgrade_after = '3 days'")

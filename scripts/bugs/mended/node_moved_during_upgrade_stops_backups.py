@@ -30,7 +30,7 @@ def is_refused(node: int) -> bool:
     )
 
 
-with Cluster(old_binary("BINARY_0_3")) as cluster:
+with Cluster(old_binary("BINARY_0_4")) as cluster:
     with cluster.connect() as db:
         run(db, "ALTER SYSTEM SET finish_upgrade_after = '3 days'", "CREATE TABLE t (n int)")
     restart_all(cluster, sys.argv[1])

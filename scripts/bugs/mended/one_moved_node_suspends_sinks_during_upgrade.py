@@ -14,7 +14,7 @@ from _kafka import Kafka
 
 from lab import Cluster, sh
 
-with Kafka() as kafka, Cluster(old_binary("BINARY_0_3")) as cluster:
+with Kafka() as kafka, Cluster(old_binary("BINARY_0_4")) as cluster:
     kafka.topic("out")
     db, moved = cluster.connect(), [1, 2, 3] if CONTROL else [3]
     db.execute("ALTER SYSTEM SET finish_upgrade_after = '3 days'")

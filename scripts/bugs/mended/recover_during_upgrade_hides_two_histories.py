@@ -30,7 +30,7 @@ def run(n: int, sql: str, seconds: float = 20) -> list | None:
     return None
 
 
-with Cluster(old_binary("BINARY_0_3")) as cluster:
+with Cluster(old_binary("BINARY_0_4")) as cluster:
     wait = "1 second" if CONTROL else "3 days"
     assert run(1, f"ALTER SYSTEM SET finish_upgrade_after = '{wait}'") == []
     restart_all(cluster, sys.argv[1])

@@ -6,7 +6,7 @@ Promise: after the loss of two nodes, `recover` goes on from the fullest survivi
 Trigger: five nodes run this build, but can still go back. One replica of the meta group is down
 for a while, and the other two are then lost. The remaining two nodes are restarted.
 Control: the upgrade has finished.
-Needs BINARY_0_3.
+Needs BINARY_0_4.
 """
 
 import signal
@@ -19,7 +19,7 @@ from _upgrade import finish_upgrade
 from lab import Cluster
 
 INIT = ("--regions", "5", "--partitions", "3")
-with Cluster(old_binary("BINARY_0_3"), nodes=5, init=INIT) as cluster:
+with Cluster(old_binary("BINARY_0_4"), nodes=5, init=INIT) as cluster:
     db = cluster.connect()
     db.execute("ALTER SYSTEM SET finish_upgrade_after = '3 days'")
     db.execute("CREATE TABLE t AS SELECT 1 AS id")

@@ -6,7 +6,7 @@ Trigger: all nodes and the command are of this release, which is being tried for
 node is cut off, and `recover` is given all three addresses.
 Right: the command refuses, and no confirmed row is lost.
 Control: the upgrade is finished.
-Needs BINARY_0_3.
+Needs BINARY_0_4.
 """
 
 import os
@@ -26,7 +26,7 @@ def insert(key: int) -> bool:
         return not ask(db, f"INSERT INTO meters VALUES ({key})")
 
 
-with Cluster(os.environ["BINARY_0_3"], init=("--regions", "3", "--partitions", "3")) as cluster:
+with Cluster(os.environ["BINARY_0_4"], init=("--regions", "3", "--partitions", "3")) as cluster:
     run(
         cluster.connect(),
         "ALTER SYSTEM SET finish_upgrade_after = '3 days'",

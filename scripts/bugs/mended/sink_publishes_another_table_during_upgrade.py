@@ -1,11 +1,11 @@
 """Until an upgrade is finished, a sink publishes another role's table that takes its view's old name.
 
 Promise: a table is read only by those who were granted that.
-Trigger: all nodes run this release, but the upgrade from 0.3.0 is not finished. A view with a sink is
+Trigger: all nodes run this release, but the upgrade from 0.4.0 is not finished. A view with a sink is
 renamed, and an ordinary role creates a private keyed table under the free name.
 Right: the topic gets none of that role's rows. The role can still swap views of its own.
 Control: the upgrade is finished first.
-Needs BINARY_0_3.
+Needs BINARY_0_4.
 """
 
 import os
@@ -19,7 +19,7 @@ from _upgrade import finish_upgrade
 from lab import Cluster
 
 OWN = "CREATE TABLE alarms (note text PRIMARY KEY); INSERT INTO alarms VALUES ('private')"
-with Kafka() as kafka, Cluster(os.environ["BINARY_0_3"], nodes=1) as cluster:
+with Kafka() as kafka, Cluster(os.environ["BINARY_0_4"], nodes=1) as cluster:
     kafka.topic("out")
     run(cluster.connect(), "ALTER SYSTEM SET finish_upgrade_after = '3 days'")
     finish_upgrade(cluster) if CONTROL else restart_all(cluster, sys.argv[1])

@@ -7,7 +7,7 @@ they are put back with `--accept-copy`. The subscriber tries again until its epo
 Expected: epochs leap only once the upgrade is finished, so `AFTER EPOCH` gets 72000 until then.
 A subscriber could resume before the copies were put back, and can again after the upgrade.
 Control: the upgrade is finished before the copies are made.
-Needs BINARY_0_3.
+Needs BINARY_0_4.
 """
 
 import sys
@@ -43,7 +43,7 @@ def flush(db):
     return db.execute("SELECT current_epoch()").fetchone()[0]
 
 
-with Cluster(old_binary("BINARY_0_3")) as cluster:
+with Cluster(old_binary("BINARY_0_4")) as cluster:
     run(
         cluster.connect(),
         "ALTER SYSTEM SET finish_upgrade_after = '3 days'",

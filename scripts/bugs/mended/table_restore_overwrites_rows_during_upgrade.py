@@ -1,14 +1,14 @@
 """During an upgrade, `restore --table` overwrites a confirmed write, and reports success.
 
 Promise: reads and writes get 55000 until the table has all its rows (docs/backup.md). The journal
-says that nodes of 0.3.0 still let writes in, and that the count of rows then fails the command.
+says that nodes of 0.4.0 still let writes in, and that the count of rows then fails the command.
 Trigger: two nodes of three and the command are of this release. A client of the third goes on
 writing to a keyed table while that is restored.
 Right: the write or the command fails, or the row keeps its new value.
 Control: the client writes through a node of this release.
 Cause: `FinishTable::rows` needs format 5 (crates/backup/src/mod.rs:228), so no count is
 made in just the case that needs it (one_table.rs:125).
-Needs BINARY_0_3.
+Needs BINARY_0_4.
 """
 
 import os
@@ -20,7 +20,7 @@ from _keep import CONTROL, ask, begin, run, tool, verdict
 
 from lab import Cluster
 
-with Cluster(os.environ["BINARY_0_3"]) as cluster:
+with Cluster(os.environ["BINARY_0_4"]) as cluster:
     cluster.binary = str(Path(sys.argv[1]).resolve())
     for n in (1, 2):
         cluster.kill(n, how=signal.SIGTERM)

@@ -161,33 +161,6 @@ impl Catalog {
         rights.check_administrator("give a view to a role that is built in, or may not create one")
     }
 
-    /// What takes away the grants that a handover of format 4 would leave with the old owners.
-    pub fn grants_left_by(&self, author: RoleId, change: &AccessChange) -> Vec<AccessChange> {
-        use AccessChange::{ReassignOwned, Revoke, SetOwner, SetSchemaOwner};
-        let is_handover =
-            matches!(change, SetOwner { .. } | ReassignOwned { .. } | SetSchemaOwner(..));
-        let Some(Ok(after)) = is_handover.then(|| self.access_after(author, change.clone())) else {
-            return Vec::new();
-        };
-        let mut left = BTreeMap::<RoleId, [Vec<String>; 2]>::new();
-        for ((name, old), new) in self.access.grants.iter().zip(after.grants.values()) {
-            if new.owner != old.owner && new.privileges.contains_key(&old.owner) {
-                left.entry(old.owner).or_default()[0].push(name.clone());
-            }
-        }
-        for ((name, old), new) in self.access.schemas.iter().zip(after.schemas.values()) {
-            if new.owner != old.owner && new.creators.contains(&old.owner) {
-                left.entry(old.owner).or_default()[1].push(name.clone());
-            }
-        }
-        let revokes = left.into_iter().flat_map(|(role, [relations, schemas])| {
-            let role = RoleName::Named(self.access.roles[&role].name.clone());
-            let all = Grantable::Privileges(Privilege::ALL.into(), Some(relations));
-            [all, Grantable::CreateIn(schemas)].map(|what| Revoke(what, vec![role.clone()]))
-        });
-        revokes.collect()
-    }
-
     pub(crate) fn access_after(&self, author: RoleId, change: AccessChange) -> Result<Arc<Access>> {
         let (rights, access) = (self.rights(author)?, Access::clone(&self.access));
         let mut edit = Edit { catalog: self, author, rights, access };

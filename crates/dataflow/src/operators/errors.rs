@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_base::{CohortId, Error, PartitionId, Result, codec as stored, release};
+use tidemark_base::{CohortId, Error, PartitionId, Result, codec as stored};
 use tidemark_state::{KeyRange, Next};
 
 use crate::operators::arrangement::Overlay;
@@ -48,19 +48,16 @@ pub(crate) fn store(overlay: &Overlay, cohort: CohortId, site: u64, errors: &Err
     };
     let (arrangement, keys) = (&mut overlay.arrangement(errors_of(cohort)), keys_at(site));
     let mut weights = Vec::from_iter(errors.values().copied());
-    if release::in_force() >= 5 {
-        let mut counts = vec![Ok(0); weights.len()];
-        let mut sorted = Vec::from_iter(keys.iter().zip(0..));
-        sorted.sort_unstable();
-        let (wanted, places): (Vec<_>, Vec<usize>) = sorted.into_iter().unzip();
-        arrangement
-            .get_many(&wanted, |at, mut it| counts[places[at]] = codec::take_varint(&mut it))?;
-        let mut credits = Vec::new();
-        for (weight, count) in weights.iter_mut().zip(counts) {
-            *weight += *credits.push_mut((-*weight - count?).max(0));
-        }
-        add_weights(arrangement, &keys_at(site | CREDIT), &credits)?;
+    let mut counts = vec![Ok(0); weights.len()];
+    let mut sorted = Vec::from_iter(keys.iter().zip(0..));
+    sorted.sort_unstable();
+    let (wanted, places): (Vec<_>, Vec<usize>) = sorted.into_iter().unzip();
+    arrangement.get_many(&wanted, |at, mut it| counts[places[at]] = codec::take_varint(&mut it))?;
+    let mut credits = Vec::new();
+    for (weight, count) in weights.iter_mut().zip(counts) {
+        *weight += *credits.push_mut((-*weight - count?).max(0));
     }
+    add_weights(arrangement, &keys_at(site | CREDIT), &credits)?;
     add_weights(arrangement, &keys, &weights)
 }
 

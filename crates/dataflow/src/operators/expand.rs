@@ -9,7 +9,7 @@ use arrow::array::{Array, ArrayRef, AsArray, Int64Array, UInt32Array, new_null_a
 use arrow::compute::take;
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::Expr;
-use tidemark_base::{Error, Result, codec, release};
+use tidemark_base::{Error, Result, codec};
 use tidemark_sql::batch::columns_bytes;
 
 use super::Describe;
@@ -77,8 +77,7 @@ impl Operator for Expander {
         for start in (0..input.len() as u32).step_by(STRIDE_ROWS) {
             let rows = Vec::from_iter((start..input.len() as u32).take(STRIDE_ROWS));
             let lists = self.evaluate(context, &input.take(&rows));
-            // The release before would not know where it has paused.
-            if input.len() == 1 && !context.meter.can_stop() && release::in_force() >= 5 {
+            if input.len() == 1 && !context.meter.can_stop() {
                 parts = lists.some_pieces(context)?;
             } else {
                 parts.extend(lists.repeat(context.meter, 0..u32::MAX)?);

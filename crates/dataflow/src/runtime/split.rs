@@ -18,7 +18,6 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
     ArrangementId, Epoch, Parcel, PartitionId, PartitionSplit, Result, SplitPhase, codec as stored,
-    release,
 };
 use tidemark_state::{Changes, INCOMING, KeyRange, Next, Run, RunBuilder, StateRead, incoming};
 
@@ -146,7 +145,7 @@ impl Copier {
         let before = Progress::load(&*self.state)?;
         let Progress { mut cursor, copies_stopped } = match &before {
             Some(before) if self.split.phase != SplitPhase::Starting => before.clone(),
-            _ => Progress { cursor: Cursor::default(), copies_stopped: release::in_force() >= 5 },
+            _ => Progress { cursor: Cursor::default(), copies_stopped: true },
         };
         let placements = Placements::new(&plan, copies_stopped);
         let mut outbox = Outbox::new(self.split.children);

@@ -2,10 +2,10 @@
 //! accepts its write, so the commit is one step. Only new views of older tables come later, once they
 //! are filled.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidemark_base::{Code, Error, RelationId, Result, release};
+use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::access::Privilege;
 use tidemark_catalog::{
     Catalog, Change, Definitions, Relation, TransactionId, TransactionStep, overtaken,
@@ -255,13 +255,6 @@ impl Connection {
         }
         let (draft, take_turns) = (repeated(Some(open.first_id)).await?, draft.tentative() > 0);
         let mut definitions = Definitions { emptied, take_turns, ..draft.definitions() };
-        if release::in_force() < 5 {
-            // Until then its premises are not logged, but a new name makes a new version too.
-            let named = definitions.premises.names.keys().filter_map(|id| before.get(*id).ok());
-            let versions = named.filter(|it| draft.touches(it.id));
-            let versions = BTreeMap::from_iter(versions.map(|it| (it.id, it.schema_version)));
-            definitions.versions = versions.into_iter().chain(definitions.versions).collect();
-        }
         self.transaction.oids.assign(&mut definitions.changes, open.first_id);
         definitions.changes.extend(check);
         let after = draft.over(before.clone());

@@ -34,7 +34,6 @@ impl Connection {
         }
         self.transaction.check_serializable(definition)?;
         self.note_definition();
-        self.revoke_with_handover(definition).await?;
         let (is_alone, is_drafting) =
             (is_last && !self.has_changes(), self.transaction.is_drafting);
         let outcome = match definition {
@@ -204,7 +203,6 @@ impl Connection {
 
     /// The relations that a definition changes or drops, and where it creates one, if the user may.
     pub(super) async fn find_targets(&mut self, definition: &Definition) -> Result<Premises> {
-        self.check_names_of_sinks(definition).await?;
         let (mut names, mut owned) = (BTreeMap::new(), Vec::new());
         match definition {
             Drop { names, sort, if_exists, .. } => {

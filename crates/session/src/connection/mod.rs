@@ -50,7 +50,6 @@ mod table_as;
 mod tentative;
 mod transaction;
 mod unsaved;
-mod upgrading;
 mod views;
 mod write;
 

@@ -286,9 +286,6 @@ impl Binder<'_> {
                 if self.before_5 || of.element().unwrap_or(of) == ColumnType::Json {
                     return Ok(None);
                 }
-                if !self.for_view {
-                    tidemark_base::release::Since::<5>::require("mode of documents or arrays")?;
-                }
                 clauses.pick(name, value, descending, vec![lit(true)])
             }
             ("mode", [value]) => clauses.pick(name, value, descending, Vec::new()),

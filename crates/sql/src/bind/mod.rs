@@ -60,7 +60,7 @@ use datafusion::common::Column as PlanColumn;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, Filter, LogicalPlan, Projection, TableSource};
 use datafusion::sql::sqlparser::ast;
-use tidemark_base::release::{self, Since};
+use tidemark_base::release::Since;
 use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::{Column, ColumnType, Kind, Relation};
 
@@ -394,7 +394,7 @@ impl<'a> Binder<'a> {
 
     /// Present if the plan may have a kernel of format 5 for this function.
     fn since_5(&self, function: &str) -> Result<Option<Since<5>>> {
-        let is_known = if self.for_view { !self.before_5 } else { release::in_force() >= 5 };
+        let is_known = !(self.for_view && self.before_5);
         is_known.then(|| Since::require(function)).transpose()
     }
 

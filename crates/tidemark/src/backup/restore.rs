@@ -151,7 +151,6 @@ async fn restore_table(
         name: name.clone(),
         keeps_history,
     };
-    // A node of 0.3.0 would let writes into the unfinished table.
     let (since, mut found) = (Since::require("restoring one table")?, None);
     if args.with_views {
         let find = || FindRestored { outline: outline.clone(), table: old.id, since };

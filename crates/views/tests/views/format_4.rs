@@ -75,7 +75,7 @@ fn a_view_that_format_4_has_judged_and_its_owner_has_accepted_is_not_judged_agai
     *query = "SELECT count(n) FROM t".into();
     view.standing = Standing::Changed(vec![view.columns[0].data_type]);
     (view.adds_up, view.was_swept_by_key) = (true, true);
-    let expected = Relation { reviewed_in: 5, ..view.clone() };
+    let expected = Relation { reviewed_in: release::in_force(), ..view.clone() };
     catalog.record(&Planner::default().report(&catalog).unwrap().unwrap());
     assert_eq!(*catalog.relations[&id], expected);
     assert_eq!(Planner::default().report(&catalog), Ok(None));
