@@ -48,6 +48,23 @@ Producers then sent 70 rows, one for each of the last 70 s, to relations that ke
 
 So the delay also saves what producers have kept through the outage. Believing it would trade expired rows that are shown for fresh ones that are lost, and was not built.
 
+## Readers that now() could reach
+
+A view's clock can stand while `now()` moves. A change that `now()` then makes to a hidden row reaches the view's readers, which should have kept that row as history.
+Three fixes taught filters to spare such rows, and each left [more shapes](bugs/hold_takes_history_through_a_condition_on_now.md).
+
+| option | result |
+|---|---|
+| Teach more operators | Three designs for a view beneath were worked through, and each lost other rows. |
+| Fence every such reader at the upgrade | It stops right views for a loss that needs a hold, and a fence does not stop the loss. |
+| **Refuse new ones, and fence an old one when it happens** | Chosen. No new view can lose history this way, and no old one does so in silence. |
+
+The refusal plans the hiding view alone, and asks whether every use of the clock under it is one of its own filters that can lag (`views/src/hidden_rows.rs`).
+The fence asks the same of the running plan, which also sees a filter that an earlier release shared. It reuses the report of late changes, so it adds no state and no entry of a log, and the reader is unreadable from the epoch of the change on.
+It can fence a reader that is right: a late row for a hidden time looks the same. That needs one of the refused shapes and a hold.
+
+After an outage the same doubt holds for a new reader's first rows, so that reader is refused until `ACCEPT CLOCK` (`node/src/leaps.rs`).
+
 ## What failed
 
 We first hid the rows of every relation by the epoch's `now()`, and left the delayed time to all that cannot be undone. All four scripts held. An independent test then lost data in minutes, each time because two parts of one job went by different times:

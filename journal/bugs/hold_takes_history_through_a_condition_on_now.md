@@ -12,13 +12,15 @@
 
 **A third fix.** A subquery such as `(SELECT now() - interval '8 days')`, and a comparison with `current_date` in the select list, were joins to the clock, which has one time for all rows. A view with a retention now gets filters for those (`views/src/normal.rs`). Where no filter can keep the use, the join stays, so no view is refused that was accepted.
 
-**Still open.** [The loss remains](../../scripts/bugs/open/hold_takes_history_through_a_condition_on_now.py) where the condition is in a view beneath, or its rows do not tell the view's time, and where a value is computed from `now()`. [A shared filter](upgraded_view_with_a_shared_filter_loses_history.md) has it too. For a view beneath we worked through three designs, and built none:
+**Left by that.** [The loss remains](../hidden-rows.md#readers-that-now-could-reach) where the condition is in a view beneath, or its rows do not tell the view's time, and where a value is computed from `now()`. [A shared filter](upgraded_view_with_a_shared_filter_loses_history.md) has it too. For a view beneath we worked through three designs, and built none:
 
 | design | why not |
 |---|---|
 | Plan the lower view's query into the held one | The backfill would lack the lower view's history, and read tables that the view does not name. |
 | Park all changes to held rows, and drop them when the clock moves | It drops late rows that count today, such as those that arrive after an outage. |
 | Park only the changes beyond the lower view's bound | A row that has left that view cannot be corrected. So they must be passed on when a reader fails, and the loss remains for that hold. |
+
+**The rule.** Such a reader is now refused, and one of an earlier release is fenced by the epoch that gives it a change to a hidden row. `hidden_rows.slt` and a script in `mended/` test the two.
 
 **Cost.** During a hold the filter keeps its rows, and works out a bound for each. When a long hold ends it lets them go at once, so the view may be behind for a while.
 

@@ -10,7 +10,9 @@
 
 **Other ways.** A fence would stop a view whose rows are right, and its readers, for a loss that needs a long hold. Giving the running filter two outputs does not help, since the two views also share the state after it.
 
-**Still open.** [The filter stays shared](../../scripts/bugs/open/upgraded_view_with_a_shared_filter_loses_history.py) if the view has history. So it does in a view that gets its first retention from `CREATE OR REPLACE`, which keeps its graph.
+**Left by that.** [The filter stays shared](../hidden-rows.md#readers-that-now-could-reach) if the view has history. So it does in a view that gets its first retention from `CREATE OR REPLACE`, which keeps its graph.
+
+**The rule.** The reader is now fenced by the epoch that gives it a change to a hidden row. The script is in `mended/`.
 
 **Cost.** One backfill, which ends the view's subscriptions.
 

@@ -244,14 +244,19 @@ impl MetaState {
         }
     }
 
-    /// Fences the views that an earlier release's backlog has given a late change.
+    /// Fences the views that have taken a change to a row which their source hides, and perhaps should not have.
     pub(crate) fn fence_late_readers(&mut self) {
-        const WHY: &str = "an earlier release's backlog may have given it changes to rows that \
-            had expired from the view that it reads";
+        let cause = match self.replays_before(6) {
+            true => "an earlier release's backlog",
+            false => "now(), or an earlier release's backlog,",
+        };
+        let why = format!(
+            "{cause} may have given it changes to rows that had expired from the view that it reads"
+        );
         let late: Vec<_> =
             self.stats.iter().filter(|it| it.1.may_count_late).map(|it| *it.0).collect();
         if !late.is_empty() && !self.replays_before(4) {
-            self.amend(|catalog, _| late.iter().for_each(|id| catalog.fence(*id, WHY.into())));
+            self.amend(|catalog, _| late.iter().for_each(|id| catalog.fence(*id, why.clone())));
         }
     }
 

@@ -40,7 +40,10 @@ pub fn describe_view(
     let searched = catalog.searched_by(&options.search_path);
     let mut view = Planner::default().define(&searched, name, query, zone)?;
     keep_text_types(catalog, &mut view);
-    apply(options, &mut view).map(|()| allowing_for_zones_of_view(view, catalog, zone))
+    let replaces = options.replaces;
+    apply(options, &mut view)?;
+    tidemark_views::check_hidden_rows(catalog, &view, replaces)?;
+    Ok(allowing_for_zones_of_view(view, catalog, zone))
 }
 
 /// Whether replacing the view of that name would leave it as it is.
@@ -403,6 +406,7 @@ impl Node {
 
     async fn alter_if(&self, change: Change, premises: &Premises) -> Result<CatalogVersion> {
         self.check_room_for(&change)?;
+        self.check_no_leap_for(&change).await?;
         self.check_room_for_version(&change).await?;
         let is_in_the_way = |id, other: &Transaction| {
             other.goes_before(&change)

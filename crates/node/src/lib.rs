@@ -19,6 +19,7 @@ mod inheriting;
 mod kafka;
 mod keyed;
 mod late_writes;
+mod leaps;
 mod memory;
 mod migrations;
 mod old_folder;

@@ -49,6 +49,10 @@ impl Snapshot {
         })
     }
 
+    pub(crate) fn skew(&self) -> Option<tidemark_meta::Skew> {
+        self.committed.record.skew
+    }
+
     /// What `now()` gives. Nothing may expire by it, as it can go back.
     pub fn now(&self) -> Timestamp {
         self.committed.record.now()

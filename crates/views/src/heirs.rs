@@ -138,7 +138,7 @@ pub fn plan(catalog: &Catalog, heir: [&Relation; 2]) -> Result<Draft> {
     plan_alone(catalog, heir[0], rules_for(catalog, heir, Rules::in_force()))
 }
 
-fn plan_alone(catalog: &Catalog, view: &Relation, rules: Rules) -> Result<Draft> {
+pub fn plan_alone(catalog: &Catalog, view: &Relation, rules: Rules) -> Result<Draft> {
     cohort::plan(&[(view, &normal_form(catalog, view, rules)?)], Copies::Spared)
 }
 

@@ -48,6 +48,23 @@ pub(crate) fn filters_under(
     filters
 }
 
+impl Graph {
+    pub fn follows_clock(&self) -> bool {
+        self.vertices().any(|(id, _)| follows_clock(self, id))
+    }
+
+    /// Whether `now()` can change a view's rows after they have expired, in a graph of that view alone.
+    pub fn changes_expired_rows(&self, view: &Relation) -> bool {
+        let filters = filters_under(self, view);
+        let lags = |id| filters.get(&id).is_some_and(Option::is_some);
+        self.vertices().any(|(id, _)| follows_clock(self, id) && !lags(id))
+    }
+}
+
+fn follows_clock(graph: &Graph, id: VertexId) -> bool {
+    matches!(graph.vertex(id), Vertex::Operator { operator, .. } if operator.follows_clock())
+}
+
 fn compared_time(graph: &Graph, id: VertexId) -> Option<usize> {
     let Vertex::Operator { operator, .. } = graph.vertex(id) else { return None };
     operator.compared_time()

@@ -209,6 +209,9 @@ impl Plan {
                     self.retentions
                         .stopped_clocks
                         .extend(view.clock.stopped_at().map(|it| (task.state, it)));
+                    if self.clock_reaches_hidden_rows(id, view) {
+                        self.retentions.changed_when_hidden.insert(id, Arc::clone(view));
+                    }
                     if !view.keeps_what_it_owes() {
                         timed.extend(self.upstream(id));
                     }
@@ -221,6 +224,18 @@ impl Plan {
             }
         }
         self.gates.index(&self.tasks, &self.routes, &wanted, &timed);
+    }
+
+    /// Whether a task rests on some use of `now()` that does not [lag](lagging) for this view.
+    fn clock_reaches_hidden_rows(&self, task: TaskId, view: &Relation) -> bool {
+        let lags = |task: &Task| {
+            self.retentions.of_filters.get(&task.state).is_some_and(|it| {
+                it.is_read && !it.has_lasting_view && it.retentions.iter().any(|it| it.0 == view.id)
+            })
+        };
+        self.upstream(task).into_iter().map(|id| &self.tasks[id]).any(|task| {
+            matches!(&task.work, Work::Operator(it) if it.operator.follows_clock()) && !lags(task)
+        })
     }
 
     fn index_windows(&mut self, catalog: &Catalog) {

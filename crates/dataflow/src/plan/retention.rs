@@ -44,6 +44,8 @@ pub(crate) struct Retentions {
     pub stopped_at_upgrade: BTreeMap<TaskId, Vec<TaskId>>,
     /// For each of those, the least time that its view still shows.
     pub shown_since: BTreeMap<TaskId, Timestamp>,
+    /// The operators that end the retention of a view whose hidden rows `now()` can change, each with that view.
+    pub changed_when_hidden: BTreeMap<TaskId, Arc<Relation>>,
     pub fenced: BTreeSet<RelationId>,
 }
 

@@ -121,8 +121,11 @@ impl Tally {
         }
         let (mut reports, mut view_errors) = (Vec::new(), Vec::new());
         let has_errors = !(sites.is_empty() && self.faults.is_empty());
-        let late = plan.retentions.shown_since.iter().filter_map(|(task, cutoff)| {
-            self.oldest.get(task).is_some_and(|(_, time)| time < cutoff).then_some(task)
+        let hiding = plan.retentions.changed_when_hidden.iter();
+        let hiding = hiding.filter_map(|(task, view)| Some((task, view.cutoff(step.sql_now())?)));
+        let cutoffs = plan.retentions.shown_since.iter().map(|(task, cutoff)| (task, *cutoff));
+        let late = cutoffs.chain(hiding).filter_map(|(task, cutoff)| {
+            self.oldest.get(task).is_some_and(|(_, time)| *time < cutoff).then_some(task)
         });
         let late: Vec<_> = late.chain(&ledger.doubted).collect();
         let is_calm = !has_errors

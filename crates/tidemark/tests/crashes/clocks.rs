@@ -126,3 +126,26 @@ async fn a_leap_takes_no_history_through_a_condition_on_now_and_refuses_no_fresh
     let is_empty = async || rows(&client, held).await.unwrap().is_empty().then_some(());
     eventually("the view's clock runs again", is_empty).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_view_that_hides_rows_gets_no_new_reader_until_an_outage_is_accepted() {
+    let Some(library) = libfaketime() else { return };
+    let mut cluster = cluster_with_a_row().await;
+    let client = restart(&mut cluster, &library, 30).await;
+    let create = "CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM hourly";
+    for sql in [create, &format!("BEGIN; CREATE TABLE other (n int); {create}; COMMIT")] {
+        let refusal = client.batch_execute(sql).await.unwrap_err();
+        let refusal = refusal.as_db_error().unwrap();
+        assert_eq!(refusal.code().code(), "55000");
+        assert!(refusal.message().contains("ALTER SYSTEM ACCEPT CLOCK"), "{refusal}");
+        client.batch_execute("ROLLBACK").await.unwrap();
+    }
+    client
+        .batch_execute("CREATE MATERIALIZED VIEW of_table AS SELECT count(*) FROM r")
+        .await
+        .unwrap();
+    client.batch_execute("ALTER SYSTEM ACCEPT CLOCK").await.unwrap();
+    client.batch_execute(create).await.unwrap();
+    let both = "TABLE total; SELECT count(*) FROM hourly";
+    assert_eq!(rows(&client, both).await.unwrap(), ["0", "0"]);
+}

@@ -1,17 +1,9 @@
-"""After a finished upgrade, a hold takes a reader's history if 0.3.0 shared its source's filter.
+"""After an upgrade, a hold silently takes a reader's history if 0.3.0 shared its source's filter.
 
-Harm: the reader loses every row that passes the filter's bound during the hold. No fence and no
-`outdated` warns of it, before or afterwards, and a view with history is never backfilled again.
-Promise: "If a view has readers, a condition such as `ts > now() - interval '8 days'` on its time
-drops no held row that a retention of 7 days hides" (docs/retention.md).
-Cause: a filter lags only if all its views have such a retention (dataflow/src/plan/lagging.rs).
-Format 5 gives each its own filter. 0.3.0 shared it, and only a backfill ends that. Here the view
-has history, as a row of its stream has expired. A view that gets its first retention from
-CREATE OR REPLACE also keeps a shared filter.
-Control: the same views are created after the upgrade.
-
-Known issue (Lost data): So it does if [another view shares that condition], and the held view is
-one of 0.3.0 that has history, or got its first retention from `CREATE OR REPLACE`.
+Trigger: a filter lags only if all its views have a retention, and only a backfill ends the sharing.
+Here the view has history, as a row of its stream has expired, so it gets none.
+Right: the reader keeps its rows, or is fenced.
+Control: the same views are created after the upgrade. The reader must then keep its rows.
 """
 
 import time
@@ -46,7 +38,8 @@ with Cluster(old_binary("BINARY_0_3")) as cluster:
         run(db, "ALTER MATERIALIZED VIEW total SUSPEND")
         time.sleep(15)
         run(db, "ALTER MATERIALIZED VIEW total RESUME", "FLUSH")
+        is_fenced = ("total",) in ask(db, "SELECT name FROM system.fences") and not CONTROL
         found = ask(db, "SELECT * FROM total")
         signs = ask(db, "SELECT name, state, outdated FROM system.views ORDER BY 1")
 fault = f"the reader had 100 rows, and gives {found} after its hold; the views are {signs}"
-verdict([] if found == [(100,)] else [fault], "the reader has kept its 100 rows")
+verdict([] if found == [(100,)] or is_fenced else [fault], f"the reader gives {found}")
