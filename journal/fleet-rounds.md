@@ -151,7 +151,7 @@ A second run on the same machines asks for 10,000,000 rows/s.
 
 ## The release's run
 
-[The manual](../docs/fleet.md#what-has-been-measured) has its figures. **The bar was every case under 10 s and a healthy p99 under 0.8 s. It met the first, and missed the second by a factor of two.** We did not run it again in the hope of better machines.
+[The page of 0.3.0](figures-of-0.3.md#the-fleet) has its figures. **The bar was every case under 10 s and a healthy p99 under 0.8 s. It met the first, and missed the second by a factor of two.** We did not run it again in the hope of better machines.
 
 | single runs, each on other machines | third | fourth, its last minute | the release |
 |---|---|---|---|

@@ -59,4 +59,4 @@ So reads of old epochs pay for it. The gain should grow with the rate of epochs,
 Three nodes at 250,000 rows/s, with one killed and restarted, peaked at 3,072 MiB before and 2,452 after. Those ran in turn, once each, and were valid. They took 11.3 and 12.4 CPU-seconds
 for a million rows, in 364 and 384 epochs. An earlier such run of the new build was not valid: the shared disk filled up, and writers got `53100`. Its answers were right.
 
-At the full rate the peak is now [about that of 0.2.0](../docs/performance.md#streaming-into-views).
+At the full rate the peak is now [about that of 0.2.0](figures-of-0.3.md#streaming-into-views).
