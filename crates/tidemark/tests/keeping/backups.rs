@@ -169,7 +169,7 @@ async fn a_partial_or_damaged_backup_is_refused_and_a_restore_can_be_taken_up_ag
         (&manifest, None, "an unfinished one"),
         (&manifest, Some(listed[..listed.len() / 2].into()), "is damaged"),
         (&manifest, Some(listed.replace("events", "evens").into()), "its checksum"),
-        (&manifest, Some(listed.replace("\"format\": 5", "\"format\": 6").into()), "version 6"),
+        (&manifest, Some(listed.replace("\"format\": 6", "\"format\": 7").into()), "version 7"),
         (&file, None, "is missing"),
         (&file, Some(rows[1..].into()), "is damaged"),
         (&file, Some(flipped), "its checksum"),

@@ -9,6 +9,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
+use tidemark_base::codec::FORMAT_VERSION;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -21,6 +22,7 @@ use crate::harness::load::files;
 use crate::harness::{Cluster, Process, eventually, rows, tidemark};
 use crate::sampler::{self, Contents, run};
 
+const LATER: u8 = FORMAT_VERSION + 1;
 const ARCHIVE: &str = "format-1.tar.zst";
 const NAMED_WRITE: [&str; 2] =
     ["SET write_id = 'loader:1'", "INSERT INTO events (id, site) VALUES (-100, 1)"];
@@ -90,7 +92,7 @@ fn tree(path: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {
 fn a_folder_of_a_later_format_is_refused_and_left_as_it_is() {
     let (dir, _) = unpack::<Contents>(ARCHIVE);
     let folder = dir.path().join(HOSTS[0]);
-    let mut later = b"whatever a later release keeps\x06".to_vec();
+    let mut later = [&b"whatever a later release keeps"[..], &[LATER]].concat();
     later.extend(crc32fast::hash(&later).to_le_bytes());
     fs::write(folder.join("identity"), &later).unwrap();
     fs::write(dir.path().join("layout"), &later).unwrap();
@@ -101,21 +103,28 @@ fn a_folder_of_a_later_format_is_refused_and_left_as_it_is() {
     up.args(["up", "--port", "0", "--dir"]).arg(dir.path());
     for mut command in [node(&folder, "127.0.0.1", &format!("{}:{PEER_PORT}", HOSTS[0])), up] {
         let refused = command.output().unwrap();
-        fails_with(refused, "has format version 6, and this release reads versions 1 to 5");
+        fails_with(
+            refused,
+            &format!(
+                "has format version {LATER}, and this release reads versions 1 to {FORMAT_VERSION}"
+            ),
+        );
         assert!(tree(dir.path()) == before);
     }
 }
 
-/// An empty frame of a handshake in protocol version 6.
+/// An empty frame of a handshake in the next version of the protocol.
 fn later_frame() -> Vec<u8> {
-    let mut header = [&[6], &[0; 19][..]].concat();
+    let mut header = [&[LATER], &[0; 19][..]].concat();
     header.extend(crc32fast::hash(&header).to_le_bytes());
     header
 }
 
 #[tokio::test]
 async fn a_peer_of_a_later_protocol_is_refused_and_told_why() {
-    let refusal = "the peer speaks protocol version 6, and this release speaks version 5";
+    let refusal = &format!(
+        "the peer speaks protocol version {LATER}, and this release speaks version {FORMAT_VERSION}"
+    );
     let logs = async |log: &Path| {
         let has_refusal = async || fs::read_to_string(log).ok()?.contains(refusal).then_some(());
         eventually("the node says why", has_refusal).await
@@ -125,7 +134,7 @@ async fn a_peer_of_a_later_protocol_is_refused_and_told_why() {
         (TcpStream::connect(&cluster.nodes[0].address).await.unwrap(), Vec::new());
     later.write_all(&later_frame()).await.unwrap();
     later.read_to_end(&mut reply).await.unwrap();
-    assert_eq!(reply.first(), Some(&5), "the reply names the node's own version");
+    assert_eq!(reply.first(), Some(&FORMAT_VERSION), "the reply names the node's own version");
     logs(&cluster.nodes[0].log).await;
     let nodes = rows(&cluster.connect(0).await, "SELECT count(*) FROM system.nodes").await;
     assert_eq!(nodes.unwrap(), ["1"]);
