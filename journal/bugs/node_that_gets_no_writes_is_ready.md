@@ -8,10 +8,12 @@ Its link dropped large packets. It passed `/readyz`, and stopping the next node 
 
 **Partial fix.** A replica that lacks committed entries, and has got none for 5 s, is not caught up. One whose own memory is full does not count.
 
-**Still open.** The script had passed every run of CI but one, and was taken to hold. In 114 runs side by side it showed the bug 31 times.
-In the three that were read, every write got `40003` after 15 s even before the next node was stopped, and `/readyz` passed and failed by turns.
-The likely cause is that the node leads the writes' region: nothing then reaches it or commits, so it lacks no committed entry. No fix was tried.
+**The rest.** With only that, the script still showed the bug in 31 of 114 runs. A node that leads the writes' region gets none of them, so it lacks no committed entry.
+Its pulses are small, so its links were alive and it kept its leads.
 
-**Test.** [An expected failure](../../scripts/bugs/open/node_that_gets_no_writes_is_ready.py). Until the rest is fixed, no script demands the part that is.
+**Fix.** Every five seconds, and always while a link is dead, a frame follows 9,000 bytes of ballast on the same connection. A link that drops large packets stops there.
+The node then counts as cut off: it loses its leads, and is not ready.
 
-**Cost.** None known.
+**Test.** [The script](../../scripts/bugs/mended/node_that_gets_no_writes_is_ready.py), and a test in `crates/replication/src/links.rs`.
+
+**Cost.** 1.8 kB a second on a link that carries no frame as large.

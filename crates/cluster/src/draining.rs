@@ -1,15 +1,13 @@
-//! Keeping leaderships away from a node: until it restarts, or for a rest.
+//! Keeping leaderships away from a node: until it restarts, or for a while.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, GroupId, NodeId, Result};
-use tidemark_meta::{MetaState, NodeRecord};
 use tidemark_replication::Status;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::roster::Roster;
 use crate::routing::PATIENCE;
 use crate::{Cluster, requests};
 
@@ -17,15 +15,11 @@ const DRAIN_POLL: Duration = Duration::from_millis(20);
 /// A coordinator that drains waits this long for its attempt, and then begins none for this long.
 const ATTEMPT_ENDS_WITHIN: Duration = Duration::from_secs(1);
 const LEAD_MOVES_WITHIN: Duration = Duration::from_millis(500);
-const LIMPING_POLL: Duration = Duration::from_millis(100);
-/// Afterwards it gets its leaderships back only once it limps no more.
-pub const LIMPING_RESTS_FOR: Duration = Duration::from_secs(60);
-/// No more nodes are told to rest while one in this many is unwell. The cause is then wider.
-const NODES_PER_RESTING: usize = 10;
 
 #[derive(Serialize, Deserialize)]
 struct Drain;
 
+/// Only a coordinator of format 5 sends this. Later nodes judge themselves.
 #[derive(Serialize, Deserialize)]
 struct Rest(Duration);
 
@@ -46,48 +40,6 @@ impl Cluster {
         let mut draining = self.draining.lock();
         change(&mut draining);
         self.host.drain(draining.is_for_good || draining.rests > 0);
-    }
-
-    /// As the meta leader, has a node drain for a while, if the others can take its work. What slows
-    /// a node mostly slows its whole host, so all on it rest if they can. Returns those that will.
-    pub fn rest(self: &Arc<Self>, node: NodeId, period: Duration) -> Vec<NodeId> {
-        let choose = |MetaState { topology, .. }: &MetaState, roster: &mut Roster| {
-            let host = topology.nodes.get(&node).map(NodeRecord::host);
-            let mates = topology.nodes.iter().filter(|(_, record)| Some(record.host()) == host);
-            let mates: Vec<_> = mates.map(|(id, _)| *id).collect();
-            let most = topology.nodes.len().div_ceil(NODES_PER_RESTING);
-            let most = most.min(topology.nodes.len() - 1);
-            let fits = |nodes: &Vec<NodeId>| roster.unwell(topology, nodes) + nodes.len() <= most;
-            let chosen = [mates, vec![node]].into_iter().find(fits).unwrap_or_default();
-            chosen.iter().for_each(|node| roster.note_rest(*node, period));
-            chosen
-        };
-        let resting = self.as_leader(choose).unwrap_or_default();
-        for node in resting.iter().copied() {
-            let (cluster, until) = (self.clone(), Instant::now() + period);
-            // Its link may be what is wrong with it.
-            tokio::spawn(timeout_at(until, async move {
-                while cluster.net.call(node, Rest(until - Instant::now())).await.is_err() {
-                    sleep(LIMPING_POLL).await;
-                }
-            }));
-        }
-        resting
-    }
-
-    /// As the meta leader, waits from `late_at` on until it can have some node rest because it limps.
-    /// Limping alone is no reason: it takes an epoch that is late, too.
-    pub async fn rest_the_limping(self: &Arc<Self>, late_at: Instant) -> Vec<NodeId> {
-        sleep_until(late_at).await;
-        loop {
-            for node in self.as_leader(|_, roster| roster.limping()).unwrap_or_default() {
-                let resting = self.rest(node, LIMPING_RESTS_FOR);
-                if !resting.is_empty() {
-                    return resting;
-                }
-            }
-            sleep(LIMPING_POLL).await;
-        }
     }
 
     /// Moves a node's leaderships away, and keeps them away until it restarts.

@@ -7,11 +7,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Attempt, Epoch, GroupId, Lineage, NodeId, PartitionId, Result, Timestamp, codec, release,
+    Attempt, Code, Epoch, GroupId, Lineage, NodeId, PartitionId, Result, Timestamp, codec, release,
 };
+use tidemark_meta::placement::MANY_NODES;
 use tidemark_meta::{NodeRecord, Setting, Settings, Topology};
 use tidemark_net::Liveness;
-use tidemark_replication::Member;
+use tidemark_replication::{Company, Fitness, Member, Strain, Verdict};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -65,6 +66,14 @@ fn placed_on(node: NodeId, topology: &Topology) -> Arc<[GroupId]> {
         .filter(|(group, nodes)| is_due(nodes) && !topology.is_unused(**group))
         .map(|it| *it.0)
         .collect()
+}
+
+/// Seniority goes by zone, so that a slow link between two zones takes the work from just one.
+fn company_of(node: NodeId, topology: &Topology) -> Company {
+    let rank = |node: &NodeId| (topology.nodes.get(node).map(|record| &record.zone), *node);
+    let own = rank(&node);
+    let seniors = topology.nodes.keys().copied().filter(|other| rank(other) < own).collect();
+    Company { seniors, is_large: topology.nodes.len() >= MANY_NODES }
 }
 
 impl Known {
@@ -127,7 +136,9 @@ pub(crate) struct Report {
     pub taken_bytes: BTreeMap<GroupId, u64>,
     pub caught_up: bool,
     pub draining: bool,
+    /// It is sick, or lately was.
     pub resting: bool,
+    /// It is sick, for its links or cores, or for its disk.
     pub limping: bool,
     pub is_disk_slow: bool,
     pub is_short_of_space: bool,
@@ -143,6 +154,8 @@ pub(crate) struct Report {
     pub lost: Vec<NodeId>,
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
     pub refuses_writes: bool,
+    #[serde(default, with = "tidemark_base::release::Added::<6>")]
+    pub strain: Strain,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -168,7 +181,7 @@ pub struct News {
     /// Only for the meta group's replicas, one of which is the next coordinator.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub tuning: Option<Tuning>,
-    /// They were found slow, and lead nothing for a while. Others are asked first.
+    /// They are sick or lately were, or are far more strained than most. Others are asked first.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub resting: BTreeSet<NodeId>,
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
@@ -176,7 +189,7 @@ pub struct News {
     /// The nodes that a recovery gave up before this one joined, and whose replicas it may get.
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
     pub predecessors: Vec<NodeId>,
-    /// They are drained, or rest for a slow link. Other nodes' queries go without them if they can.
+    /// They are drained, or sick for their links or cores. Other nodes' queries go without them if they can.
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
     pub shunned: BTreeSet<NodeId>,
 }
@@ -186,7 +199,7 @@ pub struct News {
 pub struct Tuning {
     /// How much an epoch may read, as a share of the most that memory allows.
     pub width: f64,
-    /// The replicas that were slow as owners, with their time in hundredths of the median one's.
+    /// Empty. Only format 5 has a use for it.
     pub slow_owners: Vec<(PartitionId, NodeId, u32)>,
 }
 
@@ -270,6 +283,16 @@ impl Cluster {
             || self.host.is_short_of_space() && self.host.lacks_entries()
     }
 
+    /// Turns a client away while this node is so much slower than its peers that it is of no use.
+    pub fn check_fitness(&self) -> Result<()> {
+        match self.host.verdict().is_overwhelmed {
+            true => {
+                Err(Code::NOT_READY.error("this node's machine or link is too slow; use another"))
+            }
+            false => Ok(()),
+        }
+    }
+
     pub fn is_removed(&self) -> bool {
         !self.known.borrow().topology.nodes.contains_key(&self.id())
     }
@@ -304,6 +327,7 @@ impl Cluster {
                     memory_bytes: 0,
                     is_short_of_space: false,
                     refuses_writes: false,
+                    strain: Strain::default(),
                 }
             }
         };
@@ -405,15 +429,17 @@ impl Cluster {
         // A node that has been away must have the topology before it acts on any news.
         let is_relayed = self.squads().is_some() && self.known.borrow().is_in_touch();
         let draining = *self.draining.lock();
+        let Verdict { strain, fitness, symptom, .. } = self.host.verdict();
+        let symptom = symptom.filter(|_| fitness == Fitness::Sick);
         let report = Report {
             topology_version: (!is_relayed).then(|| self.topology().version),
             led: led.map(|(group, s)| Led { group, term: s.term, members: s.members }).collect(),
             taken_bytes: std::mem::take(&mut self.taken_bytes.lock()),
             caught_up: self.is_caught_up(),
             draining: draining.is_for_good,
-            resting: draining.rests > 0,
-            limping: self.host.is_limping(),
-            is_disk_slow: self.host.is_disk_slow(),
+            resting: draining.rests > 0 || fitness != Fitness::Well,
+            limping: symptom.is_some_and(|it| !it.is_of_disk()),
+            is_disk_slow: symptom.is_some_and(|it| it.is_of_disk()),
             is_short_of_space: self.host.is_short_of_space(),
             memory_bytes: self.replicas.tenant.memory_bytes(),
             wall_clock: Timestamp::now(),
@@ -421,6 +447,7 @@ impl Cluster {
             newest_format: codec::FORMAT_VERSION,
             lost: self.lost_peers(),
             refuses_writes: self.refuses_writes(),
+            strain,
         };
         let search = Search { patience, is_stubborn: true, trace: None };
         let asked = Instant::now();
@@ -531,6 +558,7 @@ impl Cluster {
 
     fn retarget(&self, old: Option<&Topology>, new: &Topology) {
         self.host.set_used_regions(new.regions);
+        self.host.set_company(company_of(self.id(), new));
         for (&group, nodes) in &new.placement {
             let was_mine = old.is_some_and(|old| old.replicas(group).contains(&self.id()));
             if was_mine || nodes.contains(&self.id()) {

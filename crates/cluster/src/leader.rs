@@ -231,6 +231,11 @@ impl Cluster {
         self.as_leader(|_, roster| nodes.iter().copied().find(|node| roster.is_down(*node)))
     }
 
+    /// As the meta leader, the nodes that have last said that they are sick.
+    pub fn sick_nodes(&self) -> BTreeSet<NodeId> {
+        self.as_leader(|_, roster| roster.sick.clone()).unwrap_or_default()
+    }
+
     pub(crate) fn take_report(
         &self,
         from: NodeId,
@@ -246,11 +251,12 @@ impl Cluster {
             if state.topology.nodes.contains_key(&from) {
                 roster.hear(from, report);
             }
-            // These two look at every node, so they are not worked out for every report.
+            // These look at every node, so they are not worked out for every report.
             let valid_for = DIGEST_TIME_PER_NODE * state.topology.nodes.len() as u32;
             let digest = roster.digest.take().filter(|(at, ..)| at.elapsed() < valid_for);
             let digest = digest.unwrap_or_else(|| {
                 roster.adapt_patience(&state.topology);
+                roster.find_strained();
                 (Instant::now(), roster.down(&state.topology), horizon(state, roster))
             });
             let (_, down, horizon) = roster.digest.insert(digest).clone();
@@ -265,7 +271,7 @@ impl Cluster {
                 settings: state.settings,
                 down,
                 slow_disks: roster.slow_disks.clone(),
-                resting: roster.resting.clone(),
+                resting: roster.resting.union(&roster.strained).copied().collect(),
                 shunned: roster.shunned.clone(),
                 horizon,
                 lineage,

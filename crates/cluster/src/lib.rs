@@ -42,7 +42,6 @@ use tokio::sync::watch;
 
 pub use admission::{Admission, LateQuotas, LateRows, Ticket};
 pub use clocks::median_time;
-pub use draining::LIMPING_RESTS_FOR;
 pub use folder::{COPIED, UNTRACEABLE};
 pub use founding::Found;
 pub use heartbeat::{Horizon, Known, News, Tuning};
@@ -53,6 +52,7 @@ pub use replicas::Tenant;
 pub use roster::{GroupOverview, NodeOverview, NodeState, Outlook, Overview};
 pub use routing::Unanswered;
 pub use slow::{Slow, Step, Subject, Trace};
+pub use tidemark_replication::Strain;
 pub use upgrade::Upgrade;
 
 use crate::joining::Identity;

@@ -106,8 +106,9 @@ requests! {
 #[derive(Default)]
 pub(crate) struct Lookups {
     confirmations: Rounds<Result<Confirmed>>,
-    /// Locked while a record is fetched, so that a new epoch's readers fetch it once.
-    fetching: tokio::sync::Mutex<()>,
+    /// Locked while an epoch's record is fetched, so that its readers fetch it once. Other epochs do
+    /// not wait for that, or a node whose round trips are longer than an epoch would fall ever further behind.
+    fetching: Mutex<BTreeMap<Epoch, Weak<tokio::sync::Mutex<()>>>>,
     epochs: Mutex<BTreeMap<Epoch, Weak<Committed>>>,
     /// Queries still arrive for the last few epochs, after this node has let go of them.
     recent: Mutex<BTreeMap<Epoch, (Arc<EpochRecord>, RowCounts)>>,
@@ -129,6 +130,16 @@ impl Lookups {
         if recent.len() > CACHED_RECORDS {
             recent.pop_first();
         }
+    }
+
+    fn fetching(&self, epoch: Epoch) -> Arc<tokio::sync::Mutex<()>> {
+        let mut fetching = self.fetching.lock();
+        fetching.retain(|_, lock| lock.strong_count() > 0);
+        fetching.get(&epoch).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let lock = Arc::default();
+            fetching.insert(epoch, Arc::downgrade(&lock));
+            lock
+        })
     }
 
     fn cached(&self, epoch: Epoch) -> Option<Arc<Committed>> {
@@ -173,6 +184,7 @@ impl Cluster {
 
     /// An epoch no older than any that was committed before this call.
     pub async fn current(&self) -> Result<Arc<Committed>> {
+        self.check_fitness()?;
         self.held(self.confirm().await?.current).await
     }
 
@@ -198,7 +210,7 @@ impl Cluster {
         if let Some(committed) = self.lookups.cached(epoch) {
             return Ok(committed);
         }
-        let _fetching = self.lookups.fetching.lock().await;
+        let _fetching = self.lookups.fetching(epoch).lock_owned().await;
         if let Some(committed) = self.lookups.cached(epoch) {
             return Ok(committed);
         }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{Epoch, GroupId, Map, NodeId, Timestamp};
 use tidemark_meta::placement::Health;
 use tidemark_meta::{NodeRecord, Tenure, Topology};
-use tidemark_replication::Member;
+use tidemark_replication::{Member, STRAIN_MARGIN, Strain};
 use tokio::time::Instant;
 
 use crate::clocks::Clocks;
@@ -68,6 +68,8 @@ pub struct NodeOverview {
     pub is_short_of_space: bool,
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
     pub refuses_writes: bool,
+    #[serde(default, with = "tidemark_base::release::Added::<6>")]
+    pub strain: Strain,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,6 +95,22 @@ pub struct Outlook {
     /// Those that a new meta leader has yet to hear from, and may well be up.
     pub unheard: BTreeSet<NodeId>,
     pub leaders: Map<GroupId, NodeId>,
+    pub sick: BTreeSet<NodeId>,
+    /// How much more of its time each node loses than the median one, in percent, if it does.
+    pub strain: BTreeMap<NodeId, u8>,
+}
+
+impl Outlook {
+    /// Whether a node's work is worth moving.
+    pub fn is_strained(&self, node: NodeId) -> bool {
+        self.sick.contains(&node) || self.strain.get(&node) >= Some(&STRAIN_MARGIN)
+    }
+
+    /// The lower, the better a node is for new work. One of grade zero is far from being strained.
+    pub fn grade(&self, node: NodeId) -> u8 {
+        let strain = self.strain.get(&node).map_or(0, |it| it / (STRAIN_MARGIN / 3));
+        if self.sick.contains(&node) { u8::MAX } else { strain }
+    }
 }
 
 /// What the time of day depends on, besides the nodes' reports.
@@ -119,12 +137,14 @@ pub(crate) struct Roster {
     vacated: Map<GroupId, (Instant, NodeId, Led)>,
     /// Each region's bytes a second, as of a time.
     heat: Map<GroupId, (Instant, f64)>,
-    /// The nodes that are to rest and have yet to report that they do, and until when.
-    sent_to_rest: BTreeMap<NodeId, Instant>,
     /// The nodes whose last reports said so.
+    pub sick: BTreeSet<NodeId>,
     pub slow_disks: BTreeSet<NodeId>,
     pub resting: BTreeSet<NodeId>,
     pub shunned: BTreeSet<NodeId>,
+    /// Those that were far more strained than most, and the median strain, as of the last digest.
+    pub strained: BTreeSet<NodeId>,
+    usual_strain: u8,
     /// The time of day as last agreed, and when that was.
     agreed: Option<(Timestamp, Instant)>,
     /// The nodes that are down and the horizon, as last worked out.
@@ -141,7 +161,6 @@ impl Roster {
     pub fn new(term: u64, absent: BTreeSet<NodeId>) -> Self {
         let (reports, vacated, heat, agreed, digest) = Default::default();
         let (since, down_after) = (Instant::now(), DOWN_AFTER);
-        let sent_to_rest = BTreeMap::new();
         Self {
             term,
             since,
@@ -150,10 +169,12 @@ impl Roster {
             absent,
             vacated,
             heat,
-            sent_to_rest,
+            sick: BTreeSet::new(),
             slow_disks: BTreeSet::new(),
             resting: BTreeSet::new(),
             shunned: BTreeSet::new(),
+            strained: BTreeSet::new(),
+            usual_strain: 0,
             agreed,
             digest,
             upgraded_since: None,
@@ -166,11 +187,7 @@ impl Roster {
         Tenure { term: self.term, elapsed: self.since.elapsed() }
     }
 
-    pub fn hear(&mut self, node: NodeId, mut report: Report) {
-        if report.resting {
-            self.sent_to_rest.remove(&node);
-        }
-        report.resting |= self.sent_to_rest.get(&node).is_some_and(|until| Instant::now() < *until);
+    pub fn hear(&mut self, node: NodeId, report: Report) {
         for (&group, &bytes) in &report.taken_bytes {
             let heat = self.heat_of(group) + bytes as f64 / HEAT_FADES_OVER.as_secs_f64();
             self.heat.insert(group, (Instant::now(), heat));
@@ -181,6 +198,8 @@ impl Roster {
         self.resting.extend(report.resting.then_some(node));
         self.shunned.remove(&node);
         self.shunned.extend((report.draining || report.resting && report.limping).then_some(node));
+        self.sick.remove(&node);
+        self.sick.extend((report.limping || report.is_disk_slow).then_some(node));
         self.slow_disks.remove(&node);
         self.slow_disks.extend(report.is_disk_slow.then_some(node));
         if let Some((_, last)) = self.reports.remove(&node) {
@@ -302,25 +321,17 @@ impl Roster {
         }
     }
 
-    /// The nodes that limp, and still lead something.
-    pub fn limping(&self) -> Vec<NodeId> {
-        let is_burdened = |it: &Report| !it.resting && !it.draining && !it.led.is_empty();
-        let recent = self.recent(LONGEST_PATIENCE);
-        recent.filter(|(_, it)| it.limping && is_burdened(it)).map(|(node, _)| node).collect()
+    fn excess_strains(&self) -> impl Iterator<Item = (NodeId, u8)> {
+        let excess = |report: &Report| report.strain.greatest().saturating_sub(self.usual_strain);
+        self.recent(self.down_after).map(move |(node, it)| (node, excess(it))).filter(|it| it.1 > 0)
     }
 
-    /// How many nodes rest, or are not up, apart from these.
-    pub fn unwell(&self, topology: &Topology, apart: &[NodeId]) -> usize {
-        let is_unwell = |(id, record): &(&NodeId, &NodeRecord)| {
-            self.state(**id, record) != NodeState::Up || self.reports[id].1.resting
-        };
-        topology.nodes.iter().filter(|(id, _)| !apart.contains(id)).filter(is_unwell).count()
-    }
-
-    /// Counts a node as resting, however long the order takes to reach it. Each order costs an attempt.
-    pub fn note_rest(&mut self, node: NodeId, period: Duration) {
-        self.sent_to_rest.insert(node, Instant::now() + period);
-        self.reports.entry(node).and_modify(|(_, report)| report.resting = true);
+    pub fn find_strained(&mut self) {
+        let mut all = Vec::from_iter(self.recent(self.down_after).map(|it| it.1.strain.greatest()));
+        all.sort_unstable();
+        self.usual_strain = all.get(all.len() / 2).copied().unwrap_or_default();
+        let strained = self.excess_strains().filter(|(_, excess)| *excess >= STRAIN_MARGIN);
+        self.strained = strained.map(|(node, _)| node).collect();
     }
 
     /// Each group's leader of the highest term, with its members.
@@ -355,6 +366,8 @@ impl Roster {
                 .into_iter()
                 .map(|(group, (_, node, _))| (group, node))
                 .collect(),
+            sick: self.sick.clone(),
+            strain: self.excess_strains().collect(),
         }
     }
 
@@ -366,6 +379,7 @@ impl Roster {
             memory_bytes: self.reports.get(&id).map_or(0, |(_, report)| report.memory_bytes),
             is_short_of_space: self.reports.get(&id).is_some_and(|it| it.1.is_short_of_space),
             refuses_writes: self.reports.get(&id).is_some_and(|it| it.1.refuses_writes),
+            strain: self.reports.get(&id).map(|it| it.1.strain).unwrap_or_default(),
         };
         topology.nodes.iter().map(overview).collect()
     }
@@ -429,9 +443,7 @@ impl Roster {
         };
         let placed =
             unsettled.clone().flat_map(|(group, nodes)| nodes.iter().map(|it| (*group, *it)));
-        let slow_owners = self.tuning.iter().flat_map(|tuning| &tuning.slow_owners);
         Health {
-            slowness: slow_owners.map(|&(id, node, by)| ((GroupId::State(id), node), by)).collect(),
             starved: placed.filter(is_starved).collect(),
             full,
             drained: topology.nodes.iter().filter(is_drained).map(|(id, _)| *id).collect(),
@@ -515,21 +527,16 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_limping_node_is_sent_to_rest_once_though_the_order_is_slow_to_reach_it() {
-        let (mut roster, node) = (Roster::new(1, BTreeSet::new()), NodeId(1));
-        let is_listed = |roster: &mut Roster, resting| {
-            let led = vec![Led { group: GroupId::Meta, term: 1, members: Vec::new() }];
-            roster.hear(node, Report { led, limping: true, resting, ..Report::default() });
-            roster.limping() == [node]
-        };
-        assert!(is_listed(&mut roster, false));
-        roster.note_rest(node, Duration::from_secs(60));
-        assert!(!is_listed(&mut roster, false));
-        tokio::time::advance(Duration::from_secs(60)).await;
-        assert!(is_listed(&mut roster, false));
-        roster.note_rest(node, Duration::from_secs(60));
-        assert!(!is_listed(&mut roster, true));
-        assert!(is_listed(&mut roster, false), "it has restarted");
+    async fn a_node_is_strained_only_beside_most_others() {
+        let mut roster = Roster::new(1, BTreeSet::new());
+        for (node, core) in (1..).zip([5, 30, 30, 40, 50]) {
+            let strain = Strain { core, ..Strain::default() };
+            roster.hear(NodeId(node), Report { strain, limping: node == 1, ..Report::default() });
+        }
+        roster.find_strained();
+        assert_eq!(roster.strained, [NodeId(5)].into());
+        let outlook = roster.outlook(&listed(5));
+        assert_eq!([1, 2, 4, 5].map(|node| outlook.grade(NodeId(node))), [u8::MAX, 0, 2, 4]);
     }
 
     const HOUR: i64 = 3_600_000_000;

@@ -95,8 +95,11 @@ impl Cluster {
         F: Future<Output = Result<Result<T, Refusal>>>,
     {
         // The meta group turns such a node away, but a plain insert does not ask it.
-        if matches!(group, GroupId::Region(_)) && self.is_removed() {
-            return Err(Unanswered { cause: Code::NOT_READY.error(REMOVED), in_doubt: false });
+        if matches!(group, GroupId::Region(_)) {
+            if self.is_removed() {
+                return Err(Unanswered { cause: Code::NOT_READY.error(REMOVED), in_doubt: false });
+            }
+            self.check_fitness().map_err(|cause| Unanswered { cause, in_doubt: false })?;
         }
         let (deadline, is_stubborn) = (Instant::now() + search.patience, search.is_stubborn);
         let is_hopeless = || !is_stubborn && self.is_cut_off_from(group);

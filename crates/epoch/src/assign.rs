@@ -1,8 +1,8 @@
 //! Choosing the nodes that read the regions and own the partitions.
 //!
 //! Any replica would give the right result. The leader is best: it has the newest writes, and it
-//! stages without forwarding. But no election is waited for, and a node that has just failed an
-//! attempt is passed over, so that epochs go on between nodes that can still reach each other.
+//! stages without forwarding. But no election is waited for, and a node that is sick or has just failed
+//! an attempt is passed over, so that epochs go on between nodes that can still reach each other.
 //!
 //! In a small or busy cluster each source is the reader of its own regions. Otherwise the sources
 //! form squads with one reader each, so that no node hears from more than about the square root of
@@ -16,9 +16,8 @@ use tidemark_cluster::{NodeState, Outlook};
 use tidemark_meta::Topology;
 use tokio::time::Instant;
 
-use crate::laggards::Laggards;
+use crate::judge::Judge;
 use crate::protocol::Source;
-use crate::stragglers::Role;
 
 #[derive(Default)]
 pub struct Suspects(BTreeMap<NodeId, Instant>);
@@ -36,17 +35,6 @@ impl Suspects {
 
     /// A group's replicas that are not known to be down, the best first.
     pub fn rank(&self, topology: &Topology, outlook: &Outlook, group: GroupId) -> Vec<NodeId> {
-        self.rank_by(topology, outlook, group, |_| 0)
-    }
-
-    /// Among replicas that are well, being less slow counts for more than leading.
-    pub fn rank_by(
-        &self,
-        topology: &Topology,
-        outlook: &Outlook,
-        group: GroupId,
-        slowness: impl Fn(NodeId) -> u32,
-    ) -> Vec<NodeId> {
         let leader = outlook.leaders.get(&group);
         let others = topology.replicas(group).iter().filter(|node| Some(*node) != leader);
         let mut nodes: Vec<_> = leader.into_iter().chain(others).copied().collect();
@@ -54,7 +42,7 @@ impl Suspects {
         nodes.sort_by_key(|node| {
             let state = outlook.nodes.get(node);
             let (follows, is_unwell) = (Some(node) != leader, state != Some(&NodeState::Up));
-            let rank = (follows && is_unwell, slowness(*node), follows);
+            let rank = (outlook.sick.contains(node), follows && is_unwell, follows);
             (state.is_none(), self.suspicion(*node), rank)
         });
         nodes
@@ -62,7 +50,7 @@ impl Suspects {
 }
 
 /// The squad that a node may read for. It depends on its id alone, so that connections and plans stay warm.
-pub fn squad_of(node: NodeId, squads: u32) -> u32 {
+fn squad_of(node: NodeId, squads: u32) -> u32 {
     node.0 % squads
 }
 
@@ -75,7 +63,7 @@ pub struct Squads<'a> {
     pub topology: &'a Topology,
     pub outlook: &'a Outlook,
     pub suspects: &'a Suspects,
-    pub laggards: &'a Laggards,
+    pub judge: &'a Judge,
     /// The owners and the coordinator. A reader that fails is replaced cheaply only if it is none.
     pub busy: &'a [NodeId],
     /// The readers that have failed in this attempt.
@@ -85,12 +73,9 @@ pub struct Squads<'a> {
 impl Squads<'_> {
     /// Gives each region to the reader of its best source's squad.
     pub fn share_out(&self, sources: Vec<Source>) -> BTreeMap<NodeId, Vec<Source>> {
-        let (mut taken, mut slow_hosts) = (BTreeMap::<_, u32>::new(), BTreeMap::<_, u32>::new());
+        let mut taken = BTreeMap::<_, u32>::new();
         let host = |node| self.topology.nodes.get(&node).map(|record| record.host());
         self.busy.iter().for_each(|node| _ = taken.insert(host(*node), 1));
-        for (node, percent) in self.laggards.slow_readers() {
-            slow_hosts.entry(host(node)).and_modify(|it| *it = percent.max(*it)).or_insert(percent);
-        }
         let mut squads = Vec::from_iter(self.form(sources));
         // A new reader starts cold, so those that stay have their hosts first.
         squads.sort_by_cached_key(|(squad, _)| self.staying_reader(*squad).is_none());
@@ -104,12 +89,11 @@ impl Squads<'_> {
                 members.extend(BTreeSet::from_iter(sources.iter().map(|source| source.nodes[0])));
             }
             let reader = members.into_iter().min_by_key(|&node| {
-                let own = self.laggards.slowness(Role::Reader(squad), node);
-                let slowness = (slow_hosts.get(&host(node)), own);
                 let load = (self.busy.contains(&node), taken.get(&host(node)));
-                (self.suspects.suspicion(node), !self.is_up(node), slowness, load)
+                (self.suspects.suspicion(node), !self.is_up(node), self.outlook.grade(node), load)
             });
             let reader = reader.expect("a squad has a source");
+            self.judge.note_reader(squad, reader);
             *taken.entry(host(reader)).or_default() += 2;
             by_reader.entry(reader).or_default().extend(sources);
         }
@@ -151,10 +135,10 @@ impl Squads<'_> {
 
     /// The squad's last reader, unless there is a reason to choose again.
     fn staying_reader(&self, squad: u32) -> Option<NodeId> {
-        self.laggards.last_reader(squad).filter(|node| {
+        self.judge.last_reader(squad).filter(|node| {
             self.is_spare(*node, squad)
                 && !self.busy.contains(node)
-                && self.laggards.slowness(Role::Reader(squad), *node) == 0
+                && !self.outlook.is_strained(*node)
         })
     }
 }
@@ -165,10 +149,15 @@ mod tests {
     use tidemark_meta::NodeRecord;
 
     use super::*;
-    use crate::stragglers::Stint;
 
     /// The sources of each reader among 120 nodes, of which every sixth leads a region.
-    fn squads(laggards: &Laggards, down: &[u32], failed: &[NodeId]) -> BTreeMap<u32, Vec<u32>> {
+    fn squads(
+        judge: &Judge,
+        strained: &[u32],
+        down: &[u32],
+        failed: &[NodeId],
+    ) -> BTreeMap<u32, Vec<u32>> {
+        let strain = strained.iter().map(|node| (NodeId(*node), 30)).collect();
         let records = (0..120).map(|it| NodeRecord::new(format!("host{}:{it}", it / 4), "zone"));
         let topology = &Topology::found(records.collect(), 20, 1);
         let up = topology.nodes.keys().filter(|node| !down.contains(&node.0));
@@ -177,9 +166,9 @@ mod tests {
             count: Some(10),
             is_large: true,
             topology,
-            outlook: &Outlook { nodes, ..Outlook::default() },
+            outlook: &Outlook { nodes, strain, ..Outlook::default() },
             suspects: &Suspects::default(),
-            laggards,
+            judge,
             busy: &[NodeId(1)],
             failed,
         };
@@ -195,33 +184,25 @@ mod tests {
 
     #[test]
     fn a_large_clusters_squads_are_even_and_read_by_nodes_on_idle_hosts() {
-        let fresh = &Laggards::default();
-        let usual = squads(fresh, &[], &[]);
+        let fresh = |down: &[u32], failed: &[NodeId]| squads(&Judge::default(), &[], down, failed);
+        let usual = fresh(&[], &[]);
         assert!(usual.len() == 10 && usual.values().all(|sources| sources.len() == 2));
         let hosts = BTreeSet::from_iter(usual.keys().map(|reader| (reader - 1) / 4));
         assert!(hosts.len() == 10 && !hosts.contains(&0));
         assert_eq!(usual[&10], [1, 7]);
-        assert_eq!(squads(fresh, &[10], &[NodeId(20)])[&30], [1, 7]);
+        assert_eq!(fresh(&[10], &[NodeId(20)])[&30], [1, 7]);
         let all_of_the_first = Vec::from_iter((10..=120).step_by(10));
-        assert_eq!(squads(fresh, &all_of_the_first, &[])[&7], [1, 7]);
+        assert_eq!(fresh(&all_of_the_first, &[])[&7], [1, 7]);
     }
 
     #[test]
-    fn only_a_slow_reader_is_replaced_and_by_none_on_its_host() {
-        let mut laggards = Laggards::default();
-        let usual = squads(&laggards, &[], &[]);
-        // Two further squads make enough readers to compare.
-        let roles = usual.keys().map(|node| (node % 10, *node)).chain([(10, 119), (11, 120)]);
-        let stint = |(squad, node)| Stint {
-            role: Role::Reader(squad),
-            node: NodeId(node),
-            took: Duration::from_millis(if node == 10 { 50 } else { 5 }),
-        };
-        let stints = Vec::from_iter(roles.map(stint));
-        (0..16).for_each(|_| laggards.note(&stints));
-        let later = squads(&laggards, &[], &[]);
+    fn only_a_strained_reader_is_replaced_and_it_does_not_return() {
+        let (judge, strained_host) = (&Judge::default(), [9, 10, 11, 12]);
+        let usual = squads(judge, &[], &[], &[]);
+        let later = squads(judge, &strained_host, &[], &[]);
         assert!(usual.keys().all(|node| later.contains_key(node) == (*node != 10)));
-        let without_21 = squads(&laggards, &[21], &[]);
+        let without_21 = squads(judge, &strained_host, &[21], &[]);
         assert!(usual.contains_key(&21) && !without_21.contains_key(&11));
+        assert_eq!(squads(judge, &[], &[], &[]), without_21);
     }
 }

@@ -20,10 +20,9 @@ use tidemark_meta::{
 use tidemark_net::Request;
 use tokio::time::{Instant, sleep};
 
-use crate::assign::{Squads, Suspects, squad_of};
-use crate::laggards::Laggards;
+use crate::assign::{Squads, Suspects};
+use crate::judge::Judge;
 use crate::protocol::{Collect, Failure, Own, OwnReply, Read, ReadReply, Source, TaskId};
-use crate::stragglers::{Role, Stint};
 use crate::throttle::{Cost, Throttle, Work};
 use crate::{Job, Reading};
 
@@ -84,7 +83,7 @@ impl Saving {
 
 pub struct Attempt<'a> {
     cluster: &'a Cluster,
-    laggards: &'a Laggards,
+    judge: &'a Judge,
     topology: Arc<Topology>,
     outlook: Outlook,
     began: Instant,
@@ -117,23 +116,14 @@ struct Readings {
     failed: Vec<NodeId>,
     /// Why a replica could not read, which says more than that none is left.
     cause: Option<Error>,
-    late_sources: Vec<NodeId>,
-}
-
-/// What a committed attempt has shown of its nodes.
-pub struct Showing {
-    pub stints: Vec<Stint>,
-    pub late_sources: Vec<NodeId>,
 }
 
 /// What the nodes say of one phase of an attempt.
 #[derive(Default)]
 struct Timing {
-    longest: Duration,
     /// The most that a node has computed, and staged.
     computing: Duration,
     staged: f64,
-    stints: Vec<Stint>,
     /// Each step, with the node that took longest over it.
     steps: Vec<(&'static str, NodeId, Duration)>,
 }
@@ -176,7 +166,7 @@ impl<'a> Attempt<'a> {
     pub async fn begin(
         cluster: &'a Cluster,
         suspects: &Suspects,
-        laggards: &'a Laggards,
+        judge: &'a Judge,
         throttle: &Throttle,
         saving: Saving,
     ) -> Result<Self, Error> {
@@ -189,8 +179,7 @@ impl<'a> Attempt<'a> {
         let owner = |partition| {
             let group = GroupId::State(partition);
             let down = || Code::RETRY.error(format!("every replica of {group} is down"));
-            let slowness = |node| laggards.slowness(Role::Owner(partition), node);
-            let best = suspects.rank_by(&topology, &outlook, group, slowness).first().copied();
+            let best = suspects.rank(&topology, &outlook, group).first().copied();
             best.filter(|node| outlook.nodes.contains_key(node)).ok_or_else(down)
         };
         let owners: Vec<_> = partitions.map(owner).collect::<Result<_, _>>()?;
@@ -227,9 +216,7 @@ impl<'a> Attempt<'a> {
         };
         let (nodes, is_large) = (topology.nodes.len(), cluster.squads().is_some());
         let forwards = is_large || BTreeSet::from_iter(&owners).len() > FEW_NODES;
-        // The owner of the first partition has more to do than the others.
-        let forwarder = laggards.quick_owner().filter(|node| owners.contains(node));
-        let forwarder = forwarder.or(owners.last().copied()).filter(|_| forwards);
+        let forwarder = judge.forwarder(&owners, &outlook).filter(|_| forwards);
         let is_sparse = nodes > FEW_NODES && last.input_rows < FEW_ROWS * nodes as u64;
         let squads = cluster.squads().or(is_sparse.then(|| nodes.isqrt() as u32));
         open.slice.iter_mut().for_each(|it| it.rows = throttle.fill_rows(it.cohort, it.rows));
@@ -251,7 +238,7 @@ impl<'a> Attempt<'a> {
         };
         Ok(Self {
             cluster,
-            laggards,
+            judge,
             topology,
             outlook,
             began,
@@ -270,6 +257,16 @@ impl<'a> Attempt<'a> {
         self.job.owner_nodes()
     }
 
+    /// What was known of the nodes when it began.
+    pub fn outlook(&self) -> &Outlook {
+        &self.outlook
+    }
+
+    /// How many attempts have failed since the last commit.
+    pub fn failures(&self) -> u64 {
+        self.job.attempt().0 - self.last.attempt.0 - 1
+    }
+
     /// Whether a node can hold it up. A source cannot, since its reader turns to another.
     pub fn waits_for(&self, node: NodeId) -> bool {
         node == self.cluster.id()
@@ -283,7 +280,7 @@ impl<'a> Attempt<'a> {
         suspects: &mut Suspects,
         last_commit: Instant,
         trace: &mut Trace<'_>,
-    ) -> Result<(Summary, Cost, Showing), Setback> {
+    ) -> Result<(Summary, Cost), Setback> {
         let (started, me) = (Instant::now(), self.cluster.id());
         // What the nodes do not account for is spent between them.
         trace.begin("calls", None);
@@ -309,7 +306,7 @@ impl<'a> Attempt<'a> {
             }
         };
         let ((readings, read), owned) = try_join(reading, owning).await?;
-        let Readings { all, lagging, timing: reading, failed, late_sources, .. } = readings;
+        let Readings { all, lagging, timing: reading, .. } = readings;
         let (owners, owning) = owned?;
         owning.add_to(trace);
         trace.begin("commit", Some(me));
@@ -338,12 +335,6 @@ impl<'a> Attempt<'a> {
         self.log_split();
         let (begun, total) = (started - self.began, started.elapsed());
         tracing::debug!(%epoch, rows, ?begun, ?read, ?staged, ?total, "committed");
-        let took =
-            self.began.elapsed().saturating_sub(reading.longest).saturating_sub(owning.longest);
-        let own = Stint { role: Role::Coordinator, node: me, took };
-        // A reader that failed has delayed the attempt by no fault of the coordinator's.
-        let own = Vec::from_iter(failed.is_empty().then_some(own));
-        let stints = [own, reading.stints, owning.stints].concat();
         let late = self.cluster.admission().note_commit();
         taken.extend(late.iter().map(|(stream, rows)| (Work::Late(*stream), *rows as f64)));
         let cost = Cost {
@@ -356,11 +347,7 @@ impl<'a> Attempt<'a> {
             staged: owning.staged,
         };
         let is_restful = self.cluster.squads().is_some();
-        Ok((
-            Summary { has_rows: rows > 0, has_backlog, is_lagging: lagging > 0, is_restful },
-            cost,
-            Showing { stints, late_sources },
-        ))
+        Ok((Summary { has_rows: rows > 0, has_backlog, is_lagging: lagging > 0, is_restful }, cost))
     }
 
     fn log_split(&self) {
@@ -441,7 +428,7 @@ impl<'a> Attempt<'a> {
         readings: &mut Readings,
         suspects: &Suspects,
     ) -> Result<BTreeMap<NodeId, Vec<Source>>, Error> {
-        let Self { topology, outlook, laggards, .. } = self;
+        let Self { topology, outlook, judge, .. } = self;
         let (mut alike, mut sources) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for region in regions {
             let group = GroupId::Region(region);
@@ -462,8 +449,7 @@ impl<'a> Attempt<'a> {
         let busy = &[self.owner_nodes(), vec![self.cluster.id()]].concat();
         let (count, is_large) = (self.squads, self.cluster.squads().is_some());
         let failed = &readings.failed;
-        let squads =
-            Squads { count, is_large, topology, outlook, suspects, laggards, busy, failed };
+        let squads = Squads { count, is_large, topology, outlook, suspects, judge, busy, failed };
         Ok(squads.share_out(sources))
     }
 
@@ -478,9 +464,6 @@ impl<'a> Attempt<'a> {
     ) -> Result<(), Error> {
         let (ReadReply { gathering, combining, sending, .. }, timing) =
             (&reply, &mut readings.timing);
-        let role = self.squads.map(|count| Role::Reader(squad_of(node, count)));
-        timing.stints.extend(role.map(|role| Stint { role, node, took: *combining }));
-        timing.longest = timing.longest.max(*gathering + *combining + *sending);
         timing.computing = timing.computing.max(*gathering + *combining);
         timing.note("read", reply.last_source, *gathering);
         timing.note("combine", node, *combining);
@@ -492,7 +475,6 @@ impl<'a> Attempt<'a> {
         readings.tasks.push(task);
         readings.all.merge(reply.reading);
         readings.lagging += reply.lagging;
-        readings.late_sources.extend(reply.late);
         Ok(())
     }
 
@@ -547,15 +529,9 @@ impl<'a> Attempt<'a> {
         let (mut all, mut timing) = (BTreeMap::new(), Timing::default());
         // The owner that waited least was the last, and so waited only for the exchange itself.
         let least_wait = replies.iter().map(|(node, _, reply)| (reply.waiting, *node)).min();
-        for (node, mine, OwnReply { reports, computing, waiting, staging, staged }) in replies {
+        for (node, mine, OwnReply { reports, computing, staging, staged, .. }) in replies {
             timing.computing = timing.computing.max(computing);
             timing.staged = timing.staged.max(staged);
-            timing.longest = timing.longest.max(computing + waiting + staging);
-            timing.stints.push(Stint {
-                role: Role::Owner(mine[0]),
-                node,
-                took: computing + staging,
-            });
             timing.note("compute", node, computing);
             timing.note("stage", node, staging);
             all.extend(mine.into_iter().zip(reports));

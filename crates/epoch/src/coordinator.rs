@@ -12,19 +12,15 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, select};
-use tidemark_base::{Code, Error, GroupId, NodeId};
-use tidemark_cluster::{Cluster, LIMPING_RESTS_FOR, NodeState, Subject, Tuning};
-use tidemark_meta::NodeRecord;
+use futures::future::select;
+use tidemark_base::{Error, GroupId, NodeId};
+use tidemark_cluster::{Cluster, Subject, Tuning};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::assign::Suspects;
-use crate::attempt::{Attempt, SUSPECT_FOR, Saving, Setback, Showing, Summary};
-use crate::laggards::Laggards;
-use crate::late_sources::{self, LateSources};
+use crate::attempt::{Attempt, Saving, Setback, Summary};
+use crate::judge::{Judge, find_culprits, until_held_up};
 use crate::pacing::Pacer;
-use crate::protocol::Ping;
-use crate::stragglers::{RESTS_FOR, Stint, Stragglers};
 use crate::throttle::Throttle;
 
 const POLL: Duration = Duration::from_millis(20);
@@ -34,10 +30,6 @@ const FIRST_REPORTS_WITHIN: Duration = Duration::from_millis(500);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(320);
 /// The pause after an epoch that has left views behind for want of room. Each takes a little more.
 const FULL_DISKS_PAUSE: Duration = Duration::from_secs(1);
-/// An attempt goes on for this long after limping nodes were sent to rest. Giving it up costs about as much.
-const LIMPING_GRACE: Duration = Duration::from_millis(700);
-/// Nodes that answer the coordinator, but cannot reach a peer that they need, are passed over for this long.
-const ESTRANGED_FOR: Duration = Duration::from_secs(15);
 
 pub async fn run(cluster: Arc<Cluster>) {
     loop {
@@ -50,9 +42,7 @@ struct Coordinator<'a> {
     cluster: &'a Arc<Cluster>,
     term: u64,
     suspects: Suspects,
-    stragglers: Stragglers,
-    laggards: Laggards,
-    late_sources: LateSources,
+    judge: Judge,
     pacer: Pacer,
     throttle: Throttle,
     last_commit: Instant,
@@ -64,15 +54,13 @@ struct Coordinator<'a> {
 
 impl<'a> Coordinator<'a> {
     fn new(cluster: &'a Arc<Cluster>, term: u64) -> Self {
-        let (suspects, stragglers, laggards, pacer, throttle, full_disks) = Default::default();
+        let (suspects, judge, pacer, throttle, full_disks) = Default::default();
         let last_commit = Instant::now();
         Self {
             cluster,
             term,
             suspects,
-            stragglers,
-            laggards,
-            late_sources: LateSources::default(),
+            judge,
             pacer,
             throttle,
             last_commit,
@@ -87,9 +75,8 @@ impl<'a> Coordinator<'a> {
 
     async fn lead(mut self) {
         tracing::info!(term = self.term, "coordinating epochs");
-        if let Some(Tuning { width, slow_owners }) = self.cluster.tuning() {
+        if let Some(Tuning { width, .. }) = self.cluster.tuning() {
             self.throttle.inherit(width);
-            self.laggards.inherit(slow_owners);
         }
         if timeout(FIRST_REPORTS_WITHIN, self.hear_from_owners()).await.is_err() {
             self.cluster.hear_from_all().await;
@@ -143,16 +130,14 @@ impl<'a> Coordinator<'a> {
             return Err(());
         }
         let mut trace = cluster.trace(Subject::Epoch(None), "begin", self.pacer.slow_from());
-        let begun = Attempt::begin(cluster, &self.suspects, &self.laggards, &self.throttle, saving);
+        let begun = Attempt::begin(cluster, &self.suspects, &self.judge, &self.throttle, saving);
         let (outcome, owners) = match begun.await {
             Ok(attempt) => {
-                let mut limping = Vec::new();
                 let outcome = tokio::select! {
                     biased;
                     outcome = attempt.run(&mut self.suspects, self.last_commit, &mut trace) => outcome,
-                    setback = until_held_up(cluster, &attempt, late_at, &mut limping) => Err(setback),
+                    setback = until_held_up(cluster, &attempt, late_at) => Err(setback),
                 };
-                limping.iter().for_each(|node| self.suspects.add(*node, LIMPING_RESTS_FOR));
                 (outcome, attempt.owner_nodes())
             }
             Err(error) => (Err(error.into()), Vec::new()),
@@ -169,84 +154,24 @@ impl<'a> Coordinator<'a> {
         self.cluster.leader().conclude(failure.or(full_disks), needs_room || outcome.is_ok());
         let is_cold = std::mem::take(&mut self.warm_owners) != owners;
         match outcome {
-            Ok((summary, cost, Showing { stints, late_sources })) => {
+            Ok((summary, cost)) => {
                 tracing::debug!(?cost, "an epoch has ended");
                 if is_cold {
                     self.throttle.note_cold_start();
                 }
                 self.throttle.note(&cost);
-                self.laggards.note(&stints);
-                self.relieve_stragglers(&stints, is_cold);
-                self.relieve_late_sources(&late_sources);
                 self.warm_owners = owners;
-                let (width, slow_owners) = (self.throttle.width(0), self.laggards.slow_owners());
-                cluster.set_tuning(Tuning { width, slow_owners });
+                cluster.set_tuning(Tuning { width: self.throttle.width(0), ..Tuning::default() });
                 Ok(summary)
             }
             Err(setback) => {
                 tracing::warn!(node = ?setback.node, error = %setback.failure.error, "an attempt failed");
                 self.throttle.note_failure();
                 cluster.admission().note_failure();
-                self.find_culprits(setback, owners).await;
+                find_culprits(cluster, setback, owners, &mut self.suspects).await;
                 Err(())
             }
         }
-    }
-
-    fn relieve_stragglers(&mut self, stints: &[Stint], is_cold: bool) {
-        for node in self.stragglers.judge(stints, is_cold) {
-            for node in self.cluster.rest(node, RESTS_FOR) {
-                tracing::warn!(%node, "this node keeps epochs waiting; moving its work away");
-                self.suspects.add(node, RESTS_FOR);
-            }
-        }
-    }
-
-    /// This node's own machine is spared, since a new coordinator would cost more than it saves.
-    fn relieve_late_sources(&mut self, late: &[NodeId]) {
-        let (cluster, topology) = (self.cluster, self.cluster.topology());
-        let host = |node| topology.nodes.get(&node).map(NodeRecord::host);
-        for node in self.late_sources.judge(late) {
-            let states = cluster.outlook().unwrap_or_default().nodes;
-            let is_up = |node: &&NodeId| states.get(node) == Some(&NodeState::Up);
-            let unwell = topology.nodes.len() - topology.nodes.keys().filter(is_up).count();
-            if unwell >= topology.nodes.len() / late_sources::NODES_PER_UNWELL {
-                return;
-            }
-            if is_up(&&node) && host(node) != host(cluster.id()) {
-                let resting = cluster.rest(node, late_sources::RESTS_FOR);
-                tracing::info!(%node, ?resting, "a node keeps answering late; others lead for its machine");
-            }
-        }
-    }
-
-    /// The node that reports a failure is often only the first to suffer from another's.
-    async fn find_culprits(&mut self, setback: Setback, owners: Vec<NodeId>) {
-        // Full disks are no owner's fault, and the next replica may have had no room to keep up.
-        let Some(reporter) = setback.node.filter(|_| !setback.failure.needs_room) else { return };
-        if setback.failure.is_cut_off {
-            return self.suspects.add(reporter, ESTRANGED_FOR);
-        }
-        let unreachable = setback.failure.unreachable;
-        let mut culprits = vec![reporter];
-        if unreachable != Some(reporter) {
-            let cluster = self.cluster;
-            let ping = |&node| async move {
-                let is_down = cluster.first_down(&[node]).is_ok_and(|it| it.is_some());
-                (is_down || cluster.net().call(node, Ping).await.is_err()).then_some(node)
-            };
-            let silent: Vec<_> =
-                join_all(owners.iter().map(ping)).await.into_iter().flatten().collect();
-            if !silent.is_empty() {
-                culprits = silent;
-            } else if let Some(peer) = unreachable {
-                for node in [reporter, peer].into_iter().filter(|node| *node != self.cluster.id()) {
-                    self.suspects.add(node, ESTRANGED_FOR);
-                }
-                return;
-            }
-        }
-        culprits.into_iter().for_each(|node| self.suspects.add(node, SUSPECT_FOR));
     }
 
     async fn wait_until_due(&self, last_started: Instant) {
@@ -262,27 +187,6 @@ impl<'a> Coordinator<'a> {
             // The interval may be changed meanwhile.
             let demands = (pin!(leader.demanded()), pin!(admission.demanded()));
             let _ = timeout(left.min(LONGEST_BACKOFF), select(demands.0, demands.1)).await;
-        }
-    }
-}
-
-/// Sends the nodes that limp to rest once an epoch is late, and adds them to `limping`. Resolves if
-/// the attempt then goes on waiting for one of them.
-async fn until_held_up(
-    cluster: &Arc<Cluster>,
-    attempt: &Attempt<'_>,
-    late_at: Instant,
-    limping: &mut Vec<NodeId>,
-) -> Setback {
-    loop {
-        let resting = cluster.rest_the_limping(late_at).await;
-        let nodes = resting.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
-        let why = format!("a machine or link is slow; moving work away from node {nodes}");
-        tracing::warn!("{why}");
-        limping.extend(resting);
-        sleep(LIMPING_GRACE).await;
-        if limping.iter().any(|node| attempt.waits_for(*node)) {
-            return Code::RETRY.error(why).into();
         }
     }
 }

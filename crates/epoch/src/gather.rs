@@ -19,7 +19,6 @@ use tidemark_exchange::MAX_TRAILER_BYTES;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Job;
-use crate::late_sources::{Answer, late_among};
 use crate::participant::Participant;
 use crate::protocol::{Fetch, PING_EVERY, ReadReply, Source, TaskId};
 use crate::transfer::{self, Edge, Received};
@@ -111,21 +110,13 @@ impl Participant {
         let (started, me) = (Instant::now(), self.cluster.id());
         let (mut gathering, mut running) = (Gathering::new(me, sources), FuturesUnordered::new());
         let (mut round, mut answers, mut late_at, mut are_late) = (0, 0, None, false);
-        // The other nodes that were asked first, with how long each took and how much it read.
-        let mut first = BTreeMap::<_, Option<(Duration, f64)>>::new();
         loop {
             for (node, starts) in gathering.next_requests(are_late) {
-                first.extend((round == 0 && node != me).then_some((node, None)));
                 let fetch = Fetch { job: job.clone(), task, round, starts: starts.clone() };
                 running.push(async move { (node, starts, self.fetch(node, fetch).await) });
             }
             if gathering.wanted.is_empty() {
-                let answer = |(node, seen): (_, Option<_>)| {
-                    let (took, width) = seen.unwrap_or((started.elapsed(), 0.0));
-                    Answer { node, took, width }
-                };
-                let late = late_among(first.into_iter().map(answer).collect());
-                return Ok((ReadReply { late, ..gathering.reply }, gathering.parcels));
+                return Ok((gathering.reply, gathering.parcels));
             }
             if are_late || late_at.is_none() && answers >= running.len() {
                 late_at = Some(started + LEAST_PATIENCE.max(started.elapsed() * LATE_FACTOR));
@@ -135,12 +126,6 @@ impl Participant {
                 None => running.next().await,
             };
             (round, are_late) = (round + 1, next.is_none());
-            if let Some((node, _, answer)) = &next
-                && let Some(seen) = first.get_mut(node)
-            {
-                let width = answer.as_ref().map_or(0.0, |(reply, _)| reply.reading.width);
-                seen.get_or_insert((started.elapsed(), width));
-            }
             match next {
                 Some((node, _, Err(error))) if node == me => return Err(error),
                 Some((node, asked, answer)) => gathering.answered(node, &asked, answer),

@@ -20,15 +20,13 @@ mod attempt;
 mod compute;
 mod coordinator;
 mod gather;
-mod laggards;
-mod late_sources;
+mod judge;
 mod owner;
 mod pacing;
 mod participant;
 mod protocol;
 mod reader;
 mod shuffle;
-mod stragglers;
 mod throttle;
 mod transfer;
 

@@ -66,7 +66,7 @@ pub struct ReadReply {
     pub gathering: Duration,
     pub combining: Duration,
     pub sending: Duration,
-    /// The sources that took [far longer](crate::late_sources) than the others.
+    /// Empty. Only format 5 has a use for it.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub late: Vec<NodeId>,
 }

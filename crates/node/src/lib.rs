@@ -198,6 +198,7 @@ impl Node {
     /// Replication and its connections run on the runtime `raft`.
     pub async fn start(config: Config, raft: Handle) -> Result<Arc<Self>> {
         let Config { dir, listen, advertise, join, zone, memory_bytes, secret, .. } = config;
+        tidemark_base::waits::watch();
         let scratch_dir = dir.join("scratch");
         fs::create_dir(&scratch_dir)?;
         empty_but_for(&scratch_dir, &scratch_dir.join(ARRIVING).join(STOCK_FOLDER))?;
@@ -370,6 +371,7 @@ impl Node {
             && self.cluster().is_ok_and(|cluster| {
                 cluster.is_caught_up()
                     && !cluster.is_behind()
+                    && cluster.check_fitness().is_ok()
                     && !repair::is_due(cluster, &self.replicas)
             })
     }

@@ -115,6 +115,10 @@ impl Node {
         let news = cluster.news();
         let slow = news.slow_disks.iter().filter(|node| topology.nodes.contains_key(node));
         problems.extend(slow.map(|node| format!("node {node} has a slow disk")));
+        let is_slow =
+            |it: &&NodeOverview| it.state == NodeState::Up && news.shunned.contains(&it.id);
+        let slow = overview.nodes.iter().filter(is_slow);
+        problems.extend(slow.map(|it| format!("node {} has a slow link or processor", it.id)));
         let overdue = cluster.news().settings.longest_interval() + LATE_AFTER;
         if overview.coordinator.is_none() {
             problems.insert(0, cluster.leaderless(GroupId::Meta).message);

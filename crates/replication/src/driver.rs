@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tidemark_base::room::Room;
-use tidemark_base::{GroupId, NodeId, env};
+use tidemark_base::{GroupId, NodeId, Timestamp, env, waits};
 use tidemark_net::{Gather, Lane, Net, Pace};
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinError, JoinSet};
@@ -26,7 +26,7 @@ use crate::core::Core;
 use crate::lifecycle::Lifecycle;
 use crate::links::{DISK_STUCK_TICKS, PROBE_TICKS};
 use crate::log::Log;
-use crate::syncs::DiskSpeed;
+use crate::strain::{Fitness, Readings, Verdict};
 use crate::transfer::Transfers;
 use crate::writer::Writer;
 use crate::{Machines, Status, wire};
@@ -77,8 +77,7 @@ pub(crate) struct Board {
     pub is_caught_up: AtomicBool,
     pub lacks_entries: AtomicBool,
     pub is_disk_stuck: AtomicBool,
-    pub is_disk_slow: AtomicBool,
-    pub is_limping: AtomicBool,
+    pub verdict: RwLock<Verdict>,
     pub room: RwLock<Option<Room>>,
     queued_frame_bytes: AtomicUsize,
 }
@@ -212,7 +211,7 @@ impl Driver {
 
     fn tick(&mut self) {
         self.net.take_refusals().for_each(|node| self.core.context.links.note_exit(node));
-        self.core.context.links.judge_disk(self.lifecycle.writer.timer.read());
+        self.judge();
         self.core.tick();
         self.core.context.links.fallen_silent().for_each(|node| self.net.suspect(node));
         let unsynced_ticks = self.core.context.links.own.unsynced_ticks;
@@ -220,17 +219,25 @@ impl Driver {
             self.lifecycle.writer.submit(std::iter::empty(), Pace::Prompt);
         }
         self.board.is_disk_stuck.store(unsynced_ticks >= DISK_STUCK_TICKS, Relaxed);
-        let own = self.core.context.links.own;
-        let is_disk_slow = own.disk == DiskSpeed::Slow;
-        if !self.board.is_disk_slow.swap(is_disk_slow, Relaxed) && is_disk_slow {
-            tracing::warn!(
-                sync_ms = own.sync_ms,
-                "this node has a slow disk; moving its work away"
-            );
-        }
-        self.board.is_limping.store(own.is_limping, Relaxed);
         self.board.is_caught_up.store(self.core.is_caught_up(), Relaxed);
         self.board.lacks_entries.store(self.core.lacks_entries(), Relaxed);
+    }
+
+    fn judge(&mut self) {
+        let (links, sync) = (&mut self.core.context.links, self.lifecycle.writer.timer.read());
+        links.judge(Readings { sync, waits: waits::totals(), now: Timestamp::now() });
+        let verdict @ Verdict { fitness, symptom, .. } = links.judge.verdict;
+        let before = std::mem::replace(&mut *self.board.verdict.write(), verdict).fitness;
+        match (before, fitness, symptom) {
+            (Fitness::Well, Fitness::Sick, Some(symptom)) => {
+                tracing::warn!(
+                    ?symptom,
+                    "this node is far slower than its peers; moving its work away"
+                );
+            }
+            (Fitness::Recovering, Fitness::Well, _) => tracing::info!("this node is well again"),
+            _ => {}
+        }
     }
 
     fn on_frame(&mut self, from: NodeId, frame: &Bytes) {
@@ -247,7 +254,7 @@ impl Driver {
         if !context.writes.is_empty() {
             self.lifecycle.writer.submit(context.writes.drain(..), context.write_pace);
         }
-        context.links.flush(|to, lane, frame| _ = self.net.send(to, lane, wire::FRAMES, frame));
+        context.links.flush(|to, lane, service, frame| _ = self.net.send(to, lane, service, frame));
         context.applied.drain(..).for_each(|(answer, applied)| _ = answer.send(Ok(applied)));
         context.confirmed.drain(..).for_each(|(answer, position)| _ = answer.send(Ok(position)));
         self.core.done.drain(..).for_each(|(done, result)| _ = done.send(result));

@@ -23,8 +23,8 @@ use crate::stock::Stocks;
 use crate::store::Record;
 use crate::transfer::{Offer, Transfers};
 use crate::{
-    Applied, Extent, MAX_ENTRY_BYTES, MAX_PROPOSAL_BYTES, Machines, Refusal, Revival, StandIn,
-    Status,
+    Applied, Company, Extent, MAX_ENTRY_BYTES, MAX_PROPOSAL_BYTES, Machines, Refusal, Revival,
+    StandIn, Status, Verdict,
 };
 
 /// This node's replicas. They stop when the last clone is dropped.
@@ -324,14 +324,13 @@ impl Host {
         !self.0.board.is_disk_stuck.load(Relaxed)
     }
 
-    /// Whether its syncs take far longer than its peers', so that it hands its leaderships over.
-    pub fn is_disk_slow(&self) -> bool {
-        self.0.board.is_disk_slow.load(Relaxed)
+    /// How this node compared with its peers at the last tick.
+    pub fn verdict(&self) -> Verdict {
+        *self.0.board.verdict.read()
     }
 
-    /// Whether this node's round trips with all its peers take far longer than theirs with others.
-    pub fn is_limping(&self) -> bool {
-        self.0.board.is_limping.load(Relaxed)
+    pub fn set_company(&self, company: Company) {
+        self.0.inbox.post(move |driver| driver.core.context.links.company = company);
     }
 
     pub fn is_short_of_space(&self) -> bool {

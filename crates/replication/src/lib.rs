@@ -1,7 +1,7 @@
 //! Many Raft groups on one log.
 //!
 //! A [`Host`] runs all of a node's replicas. The `raft` library keeps each replica's log, term and
-//! vote, and never sees a clock. Around it, this crate adds four things:
+//! vote, and never sees a clock. Around it, this crate adds five things:
 //!
 //! - **Liveness between nodes** (`links`). Nodes, not groups, exchange pulses, so an idle group
 //!   sends next to nothing. A replica campaigns when its leader's node is dead, deaf, restarted,
@@ -10,6 +10,7 @@
 //!   just been opened counts toward no election, commit or read unless every voter agrees.
 //! - **Steering** (`replica::steering`). The leader moves the membership toward a target, and
 //!   takes the vote from replicas that stay dead.
+//! - **Strain** (`strain`). Each node measures the time that it loses, and leads go to those that lose least.
 //! - **One write stream** (`writer`, `log`). All groups share each sync.
 //!
 //! `core` and everything below it do no I/O. `driver` feeds them events and runs their jobs.
@@ -17,7 +18,6 @@
 mod context;
 mod core;
 mod courier;
-mod delays;
 mod driver;
 mod host;
 mod lifecycle;
@@ -28,7 +28,7 @@ mod pedigree;
 mod replica;
 mod stock;
 mod store;
-mod syncs;
+mod strain;
 mod transfer;
 mod types;
 mod wire;
@@ -40,5 +40,6 @@ pub use lifecycle::founding_term;
 pub use log::{DiskLog, Limits, Log, MemoryLog, Placed, Reserve, Space, Stored, Write};
 pub use pedigree::Pedigree;
 pub use stock::STOCK_FOLDER;
+pub use strain::{Fitness, STRAIN_MARGIN, Strain, Symptom, Verdict};
 pub use tidemark_net::Pace;
 pub use types::*;

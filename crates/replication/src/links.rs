@@ -8,6 +8,9 @@
 //! a stuck disk counts only against a peer whose own disk is well: when a shared disk stalls,
 //! moving leaders would not help.
 //!
+//! A link with a wrong MTU passes pulses, and nothing of use. So frames follow some *ballast* now and
+//! then, and always while the link is dead. Such a link stops at the ballast, and stays dead.
+//!
 //! Each run of a node has a random *boot*. Boots have no order, since a disk cannot be trusted to
 //! count them, so a new one is adopted only when it echoes a challenge drawn since the last was.
 //! Messages pass only between the two current boots. Invariant: once a node has heard from a peer's
@@ -17,10 +20,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidemark_base::{GroupId, NodeId, env};
-use tidemark_net::{Lane, Pace};
+use tidemark_net::{Lane, Pace, Service};
 
-use crate::delays::{self, RoundTrip};
-use crate::syncs::{DiskJudge, PeerDisk, SyncTime};
+use crate::Company;
+use crate::strain::{CHOKED_US, Judge, Peer, Readings, RoundTrip};
 use crate::wire::{self, Body, Condition, Envelope, Header};
 
 const PULSE_TICKS: u32 = 2;
@@ -36,6 +39,12 @@ pub(crate) const DISK_STUCK_TICKS: u32 = DISK_WELL_TICKS + PROBE_TICKS;
 /// A frame is closed once it has this much payload, or this many envelopes.
 const FRAME_PAYLOAD_BYTES: usize = 2 << 20;
 const FRAME_ENVELOPES: usize = 4096;
+/// It fills a packet of any common size. It is sent this often, unless a frame was as large.
+static BALLAST: [u8; 9000] = [0; 9000];
+const BALLAST_TICKS: u32 = 50;
+/// A choked link takes this many times as long as the node's quickest, for this long.
+const CHOKED_FACTOR: u32 = 4;
+const CHOKED_TICKS: u32 = 5;
 
 pub(crate) struct Links {
     boot: u64,
@@ -46,7 +55,8 @@ pub(crate) struct Links {
     peers: BTreeMap<NodeId, Link>,
     /// The peers that have something to be sent.
     due: Vec<NodeId>,
-    disk: DiskJudge,
+    pub judge: Judge,
+    pub company: Company,
 }
 
 struct Link {
@@ -64,7 +74,10 @@ struct Link {
     /// Its host has refused a connection since it was last heard.
     has_exited: bool,
     round_trip: RoundTrip,
+    choked_ticks: u32,
     unsent_ticks: u32,
+    /// Since ballast or a frame as large was sent.
+    light_ticks: u32,
     is_wanted_here: bool,
     is_wanted_there: bool,
     is_due: bool,
@@ -92,7 +105,9 @@ impl Link {
             alive_ticks: 0,
             has_exited: false,
             round_trip: RoundTrip::default(),
+            choked_ticks: 0,
             unsent_ticks: 0,
+            light_ticks: 0,
             is_wanted_here: false,
             is_wanted_there: false,
             is_due: false,
@@ -115,8 +130,8 @@ impl Links {
     pub fn new() -> Self {
         // The top bits stay clear because lives count up from the boot.
         let boot = env::random() >> 2 | 1;
-        let (own, peers, due, disk) = Default::default();
-        Self { boot, own, now_us: 0, peers, due, disk }
+        let (own, peers, due, judge, company) = Default::default();
+        Self { boot, own, now_us: 0, peers, due, judge, company }
     }
 
     pub fn boot(&self) -> u64 {
@@ -152,6 +167,11 @@ impl Links {
     /// What a peer last said of itself.
     pub fn condition(&self, node: NodeId) -> Condition {
         self.peers.get(&node).map(|link| link.condition).unwrap_or_default()
+    }
+
+    /// Whether a peer is heard, but so late that it may be unable to hand its leads over.
+    pub fn is_choked(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|link| link.choked_ticks >= CHOKED_TICKS)
     }
 
     /// Starts to exchange pulses with a node.
@@ -192,7 +212,11 @@ impl Links {
                 link.silent_ticks = link.silent_ticks.max(DEAD_TICKS);
             }
             link.unsent_ticks = link.unsent_ticks.saturating_add(1);
+            link.light_ticks = link.light_ticks.saturating_add(1);
             link.round_trip.tick();
+            let least_us = self.own.round_trip_us.saturating_mul(CHOKED_FACTOR).max(CHOKED_US);
+            let is_choked = link.round_trip.usual_us >= least_us && !link.round_trip.is_busy();
+            link.choked_ticks = if is_choked { link.choked_ticks.saturating_add(1) } else { 0 };
             link.alive_ticks = if link.is_alive() { link.alive_ticks.saturating_add(1) } else { 0 };
             link.is_wanted_there &= link.unheard_ticks < DEAD_TICKS;
             has_died |= link.silent_ticks == DEAD_TICKS;
@@ -201,27 +225,28 @@ impl Links {
                 link.make_due(node, &mut self.due);
             }
         }
-        let live = || self.peers.values().filter(|link| link.is_alive());
-        self.own.round_trip_us = live().map(|link| link.round_trip.usual_us).min().unwrap_or(0);
-        // Zero is what a node says until it has timed a peer.
-        let peers_us = live().map(|it| it.condition.round_trip_us).filter(|it| *it > 0).min();
-        self.own.is_limping = peers_us.is_some_and(|it| delays::limps(self.own.round_trip_us, it));
         has_died
     }
 
-    /// Compares this node's disk with its peers', once in each tick.
-    pub fn judge_disk(&mut self, own: SyncTime) {
-        let heard = self.peers.values().filter(|link| link.unheard_ticks < DEAD_TICKS);
-        let peers = heard.map(|Link { condition, unheard_ticks, .. }| PeerDisk {
-            sync_ms: condition.sync_ms,
-            unsynced_ticks: condition.unsynced_ticks.saturating_add(unheard_ticks + PULSE_TICKS),
+    /// Compares this node with its peers, once in each tick.
+    pub fn judge(&mut self, readings: Readings) {
+        let heard = self.peers.iter().filter(|(_, link)| link.unheard_ticks < DEAD_TICKS);
+        let peers = heard.map(|(node, link)| Peer {
+            condition: &link.condition,
+            unsynced_ticks: (link.unheard_ticks + PULSE_TICKS)
+                .saturating_add(link.condition.unsynced_ticks),
+            round_trip: &link.round_trip,
+            is_alive: link.is_alive(),
+            is_senior: self.company.seniors.contains(node),
         });
-        (self.own.sync_ms, self.own.disk) = (own.ms, self.disk.tick(own, peers));
+        self.judge.tick(readings, &Vec::from_iter(peers), &mut self.own);
     }
 
     /// Takes the time of a frame that is current. One with view state has had a slower way.
     pub fn time(&mut self, node: NodeId, header: &Header, envelopes: &[Envelope]) {
-        if let Some(link) = self.peers.get_mut(&node).filter(|_| !envelopes.iter().any(is_bulky)) {
+        let Some(link) = self.peers.get_mut(&node) else { return };
+        link.round_trip.carried_bytes += payload_bytes(envelopes);
+        if !envelopes.iter().any(is_bulky) {
             link.round_trip.hear(header.stamps, self.now_us);
         }
     }
@@ -279,7 +304,7 @@ impl Links {
     }
 
     /// Hands out everything that is queued, in as few frames as their limits allow.
-    pub fn flush(&mut self, mut send: impl FnMut(NodeId, Lane, Vec<Bytes>)) {
+    pub fn flush(&mut self, mut send: impl FnMut(NodeId, Lane, Service, Vec<Bytes>)) {
         for node in self.due.drain(..) {
             let link = self.peers.get_mut(&node).expect("links are never dropped");
             (link.is_due, link.unsent_ticks) = (false, 0);
@@ -293,13 +318,23 @@ impl Links {
                 stamps: link.round_trip.stamp(self.now_us),
                 condition: self.own,
             };
+            link.round_trip.carried_bytes += payload_bytes(&link.outbox);
             let bulky: Vec<_> = link.outbox.extract_if(.., |it| is_bulky(it)).collect();
+            if payload_bytes(&link.outbox) >= BALLAST.len() {
+                link.light_ticks = 0;
+            } else if link.light_ticks >= BALLAST_TICKS || !link.is_alive() {
+                link.light_ticks = 0;
+                send(node, Lane::Raft, wire::BALLAST, vec![Bytes::from_static(&BALLAST)]);
+            }
+            let mut send = |lane, frame: &[Envelope]| {
+                send(node, lane, wire::FRAMES, wire::encode(&header, frame));
+            };
             // The pulse never waits behind the bulk.
             if link.outbox.is_empty() {
-                send(node, Lane::Raft, wire::encode(&header, &[]));
+                send(Lane::Raft, &[]);
             }
             for (lane, envelopes) in [(Lane::Raft, &link.outbox), (Lane::Bulk, &bulky)] {
-                frames(envelopes).for_each(|frame| send(node, lane, wire::encode(&header, frame)));
+                frames(envelopes).for_each(|frame| send(lane, frame));
             }
             link.outbox.clear();
         }
@@ -310,6 +345,10 @@ impl Links {
 /// lane goes by group rather than by size, to keep each group's appends in order.
 fn is_bulky(envelope: &Envelope) -> bool {
     matches!((envelope.group, &envelope.body), (GroupId::State(_), Body::Append { .. }))
+}
+
+fn payload_bytes(envelopes: &[Envelope]) -> usize {
+    envelopes.iter().map(Envelope::payload_bytes).sum()
 }
 
 fn frames(mut rest: &[Envelope]) -> impl Iterator<Item = &[Envelope]> {
@@ -332,9 +371,13 @@ mod tests {
     const A: NodeId = NodeId(1);
     const B: NodeId = NodeId(2);
 
+    fn header_of(service: Service, frame: &[Bytes]) -> Option<Header> {
+        (service == wire::FRAMES).then(|| wire::decode(A, &frame[0]).unwrap().0)
+    }
+
     fn headers(links: &mut Links) -> Vec<Header> {
         let mut sent = Vec::new();
-        links.flush(|_, _, frame| sent.push(wire::decode(A, &frame[0]).unwrap().0));
+        links.flush(|_, _, service, frame| sent.extend(header_of(service, &frame)));
         sent
     }
 
@@ -378,12 +421,13 @@ mod tests {
         assert!(!a.is_alive(B) && !b.is_alive(A));
     }
 
-    /// Which of three nodes limp, once frames to and from each have long taken these times.
-    fn limping(delays_ms: [u32; 3]) -> [bool; 3] {
+    /// Which of three nodes are sick, once frames between the two other than each have long taken these times.
+    fn sick(delays_ms: [u32; 3]) -> [bool; 3] {
         let ids = [1, 2, 3].map(NodeId);
         let (mut nodes, mut flying) = (ids.map(|_| Links::new()), Vec::new());
-        for now_ms in 0..3000 {
+        for now_ms in 0..5000 {
             for (here, links) in nodes.iter_mut().enumerate() {
+                links.company.seniors = ids[..here].iter().copied().collect();
                 // Their clocks differ, and one wraps.
                 links.now_us = (now_ms * 1000u32).wrapping_sub(here as u32 * 2_000_000);
                 ids.iter().filter(|id| **id != ids[here]).for_each(|id| links.want(*id));
@@ -395,22 +439,52 @@ mod tests {
                     }
                 }
                 if now_ms % 100 == 0 {
+                    links.own.unsynced_ticks = 0;
+                    links.judge(Readings::default());
                     links.tick();
                 }
-                links.flush(|to, _, frame| {
-                    let arrives_ms = now_ms + delays_ms[here] + delays_ms[to.0 as usize - 1];
-                    flying.push((arrives_ms, ids[here], to, wire::decode(A, &frame[0]).unwrap().0));
+                links.flush(|to, _, service, frame| {
+                    let arrives_ms = now_ms + delays_ms[3 - here - (to.0 as usize - 1)];
+                    let header = header_of(service, &frame);
+                    flying.extend(header.map(|header| (arrives_ms, ids[here], to, header)));
                 });
             }
         }
-        nodes.map(|links| links.own.is_limping)
+        nodes.map(|links| links.own.fitness != crate::Fitness::Well)
     }
 
     #[test]
-    fn a_node_limps_only_if_it_is_far_slower_than_its_peers() {
-        assert_eq!(limping([1, 1, 3]), [false; 3]);
-        assert_eq!(limping([40, 40, 40]), [false; 3]);
-        assert_eq!(limping([1, 40, 1]), [false, true, false]);
+    fn a_node_is_sick_only_if_its_links_are_far_slower_than_its_peers() {
+        assert_eq!(sick([4, 4, 2]), [false; 3]);
+        assert_eq!(sick([80, 80, 80]), [false; 3]);
+        assert_eq!(sick([41, 2, 41]), [false, true, false]);
+        assert_eq!(sick([2, 300, 200]), [true, false, false]);
+    }
+
+    #[test]
+    fn of_two_nodes_with_a_slow_link_between_them_only_the_junior_is_sick() {
+        assert_eq!(sick([2, 2, 100]), [false, true, false]);
+    }
+
+    #[test]
+    fn a_link_that_drops_large_packets_dies_and_stays_dead() {
+        let (mut a, mut b) = met();
+        let mut is_stalled = false;
+        for tick in 0..300 {
+            // A connection that has stalled is replaced after a while.
+            is_stalled &= tick % 30 != 0;
+            a.flush(|_, _, service, frame| {
+                is_stalled |= service == wire::BALLAST;
+                header_of(service, &frame).filter(|_| !is_stalled).map(|it| b.hear(A, &it));
+            });
+            headers(&mut b).iter().for_each(|header| _ = a.hear(B, header));
+            for links in [&mut a, &mut b] {
+                links.tick();
+                links.own.unsynced_ticks = 0;
+            }
+            let is_found = tick > BALLAST_TICKS + 2 * DEAD_TICKS;
+            assert!(!is_found || !a.is_alive(B) && !b.is_alive(A), "at tick {tick}");
+        }
     }
 
     #[test]

@@ -167,3 +167,12 @@ impl From<Position> for Revival {
         Self { entries: Vec::new(), floor }
     }
 }
+
+/// What a node needs to know of the others, to act on its strain.
+#[derive(Clone, Debug, Default)]
+pub struct Company {
+    /// Those that keep their work if only their link with this node is slow.
+    pub seniors: std::collections::BTreeSet<NodeId>,
+    /// Many nodes have time to spare, so leads go to the least strained. Otherwise only the sick give them up.
+    pub is_large: bool,
+}

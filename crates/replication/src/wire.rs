@@ -10,15 +10,16 @@ use tidemark_base::{Code, GroupId, NodeId, Result, codec};
 use tidemark_net::{Pace, Service};
 
 use crate::Health;
-use crate::delays::Stamps;
 use crate::log::Space;
 use crate::membership::{Membership, ReplicaId};
 use crate::store::Base;
-use crate::syncs::DiskSpeed;
+use crate::strain::{Fitness, Losses, Stamps};
 
 pub(crate) const FRAMES: Service = Service(100);
 pub(crate) const OFFERS: Service = Service(101);
 pub(crate) const CHUNKS: Service = Service(102);
+/// Nobody takes these messages. They only have to arrive before the next frame can.
+pub(crate) const BALLAST: Service = Service(109);
 
 /// No position or term comes near this, so sums of them cannot overflow.
 const MAX_NUMBER: u64 = 1 << 62;
@@ -42,9 +43,9 @@ pub(crate) struct Header {
 pub(crate) struct Condition {
     /// How long ago its disk last completed a write.
     pub unsynced_ticks: u32,
-    /// How long its syncs take, and how that compares with its peers'.
+    /// How long its syncs take.
     pub sync_ms: u32,
-    pub disk: DiskSpeed,
+    pub fitness: Fitness,
     pub space: Space,
     pub is_draining: bool,
     /// One of its replicas has lately been fetching or replaying entries that it missed.
@@ -55,6 +56,8 @@ pub(crate) struct Condition {
     /// How much it can write before its space is exhausted, if it has said.
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
     pub spare_bytes: Option<u64>,
+    #[serde(default, with = "tidemark_base::release::Added::<6>")]
+    pub losses: Losses,
 }
 
 impl Condition {
@@ -64,7 +67,11 @@ impl Condition {
 
     /// Whether the node leads only if no other will.
     pub fn shuns_leads(&self) -> bool {
-        self.is_draining || self.disk == DiskSpeed::Slow
+        self.is_draining || self.fitness == Fitness::Sick
+    }
+
+    pub fn is_well(&self) -> bool {
+        self.fitness == Fitness::Well && !self.is_limping
     }
 }
 

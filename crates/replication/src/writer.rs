@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use crate::log::{Log, Placed, Write};
-use crate::syncs::SyncTimer;
+use crate::strain::SyncTimer;
 
 /// A write of at most this size is small.
 const SMALL_BYTES: usize = 256 << 10;

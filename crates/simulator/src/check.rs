@@ -37,6 +37,8 @@ pub enum Check {
     MajorityServes,
     /// A node that is cut off turns its clients away, and does not keep them waiting.
     MinorityRefuses,
+    /// A slow machine soon leads nothing, and no lead moves after that.
+    SicknessIsShunned,
     /// Once faults stop, everything works again.
     Recovers,
 }

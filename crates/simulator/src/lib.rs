@@ -14,6 +14,7 @@ mod disk;
 mod groups;
 mod refusals;
 mod roaming;
+mod sickness;
 mod storm;
 mod toy;
 mod world;
@@ -98,6 +99,13 @@ pub fn run_with_refusals(seed: u64) -> Report {
     run_scenario(refusals::run)
 }
 
+/// Runs twelve whole nodes, of which one is slow, and demands that the others take its work.
+pub fn run_with_sick_node(seed: u64) -> Report {
+    env::simulate(<_>::default());
+    env::seed_random(seed);
+    run_in(|| World::quick(sickness::NODES), sickness::run)
+}
+
 fn run_under(
     seed: u64,
     for_groups: fn(&mut World<groups::Groups>),
@@ -112,8 +120,12 @@ fn run_under(
 }
 
 fn run_scenario<S: Scenario>(faults: fn(&mut World<S>)) -> Report {
+    run_in(World::new, faults)
+}
+
+fn run_in<S: Scenario>(world: fn() -> World<S>, faults: fn(&mut World<S>)) -> Report {
     check::begin();
-    let mut world = World::<S>::new();
+    let mut world = world();
     // A panic has been noted as a violation by the time that it gets here.
     _ = catch_unwind(AssertUnwindSafe(|| faults(&mut world)));
     let (simulated, slowest_recovery) = (world.now, world.slowest_recovery);

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use parking_lot::Mutex;
 use tidemark_simulator::{
-    Counts, Kind, Report, Violation, run, run_roaming, run_with_two_faults, run_witnessed,
-    where_and_when,
+    Counts, Kind, Report, Violation, run, run_roaming, run_with_sick_node, run_with_two_faults,
+    run_witnessed, where_and_when,
 };
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
@@ -38,6 +38,9 @@ struct Args {
     /// A node is lost and then a zone, through which every group must serve.
     #[arg(long, conflicts_with_all = ["roaming", "witnesses"])]
     two_faults: bool,
+    /// One of twelve nodes is slow, and the others must take its work.
+    #[arg(long, conflicts_with_all = ["roaming", "witnesses", "two_faults"])]
+    sick: bool,
     /// Defaults to the number of cores.
     #[arg(long)]
     threads: Option<std::num::NonZeroUsize>,
@@ -96,6 +99,7 @@ fn main() -> ExitCode {
                 Args { roaming: true, .. } => run_roaming(seed),
                 Args { witnesses: true, .. } => run_witnessed(seed),
                 Args { two_faults: true, .. } => run_with_two_faults(seed),
+                Args { sick: true, .. } => run_with_sick_node(seed),
                 _ => run(seed),
             };
             totals.lock().add(seed, report);

@@ -7,6 +7,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use tidemark_base::waits::{self, Waits};
 use tidemark_base::{GroupId, NodeId, Timestamp, env};
 use tidemark_net::Net;
 use tidemark_net::sim::Network;
@@ -15,6 +16,7 @@ use tokio::runtime::{Builder, RngSeed, Runtime};
 
 use crate::disk::Disk;
 use crate::roaming::Service;
+use crate::sickness::Losses;
 use crate::{check, pick};
 
 const FOUNDED_AT: Timestamp = Timestamp(1_800_000_000_000_000);
@@ -83,11 +85,23 @@ pub struct Node {
     pub paused_at: Option<Duration>,
     /// How far its wall clock is ahead.
     pub skew_micros: i64,
+    /// What it is told that it loses. It runs no slower for that.
+    pub losses: Losses,
+    waits: Waits,
 }
 
 impl Node {
     pub fn is_running(&self) -> bool {
         self.process.is_some()
+    }
+
+    fn count_waits(&mut self, step: Duration) {
+        let (Losses { stalled, stolen, reading }, waits) = (self.losses, &mut self.waits);
+        waits.watched += step;
+        waits.stalled += step * stalled / 100;
+        waits.reading += step * reading / 100;
+        waits.stolen += step * stolen / 100;
+        (waits.of_cores, waits.wanted) = (waits.watched, waits.watched);
     }
 }
 
@@ -107,14 +121,25 @@ pub fn address(node: usize) -> String {
 
 impl<S: Scenario> World<S> {
     pub fn new() -> Self {
+        Self::of(pick(&[3, 3, 4, 5]), Duration::from_millis(pick(&[4, 20, 80])))
+    }
+
+    /// Its disks and its network are quick, so that a slow one stands out.
+    pub fn quick(count: usize) -> Self {
+        let mut world = Self::of(count, Duration::from_millis(4));
+        world.max_step_ms = 8;
+        world
+    }
+
+    fn of(count: usize, disk_latency: Duration) -> Self {
         HERE.set((0, Duration::ZERO));
-        let (count, disk_latency) =
-            (pick(&[3, 3, 4, 5]), Duration::from_millis(pick(&[4, 20, 80])));
         let node = |_| Node {
             disk: Disk::empty(disk_latency),
             process: None,
             paused_at: None,
             skew_micros: 0,
+            losses: Losses::default(),
+            waits: Waits::default(),
         };
         Self {
             nodes: (0..count).map(node).collect(),
@@ -134,6 +159,7 @@ impl<S: Scenario> World<S> {
     fn enter(&self, node: usize) {
         HERE.set((node as u32 + 1, self.now));
         env::simulate(Timestamp(self.true_time().0 + self.nodes[node].skew_micros));
+        waits::simulate(self.nodes[node].waits);
     }
 
     pub fn start(&mut self, node: usize) {
@@ -236,6 +262,7 @@ impl<S: Scenario> World<S> {
                     self.start(node);
                 }
             }
+            self.nodes.iter_mut().for_each(|node| node.count_waits(step));
             self.now += step;
         }
         HERE.set((0, self.now));

@@ -148,7 +148,8 @@ impl Extent {
 
     pub fn read(&self, offset: u64, bytes: usize) -> Result<Bytes> {
         let mut buffer = vec![0; bytes];
-        let read = self.file.paced.file.read_exact_at(&mut buffer, self.offset + offset);
+        let read = || self.file.paced.file.read_exact_at(&mut buffer, self.offset + offset);
+        let read = tidemark_base::waits::read(tidemark_base::waits::patience_for(bytes), read);
         read.map(|()| buffer.into()).map_err(|error| read_error(&self.file.path, error))
     }
 }

@@ -22,7 +22,7 @@ use crate::Topology;
 
 pub const REPLICAS: usize = 3;
 /// From this many nodes on, light regions are gathered. Fewer nodes each have writes enough to batch.
-const MANY_NODES: usize = 12;
+pub const MANY_NODES: usize = 12;
 
 /// Where a node stands. Zones and hosts are numbered.
 #[derive(Clone, Copy)]

@@ -46,8 +46,6 @@ pub struct Health {
     pub unsettled: BTreeSet<GroupId>,
     /// The bytes a second that each region has lately been taking in.
     pub heat: BTreeMap<GroupId, u64>,
-    /// The replicas that have computed their partitions slowly, with how slowly.
-    pub slowness: BTreeMap<(GroupId, NodeId), u32>,
 }
 
 /// The next few changes: first those that restore replicas, then those that even out the load.
@@ -331,17 +329,13 @@ impl<'a> Planner<'a> {
         Some(led_by(replicas, busiest))
     }
 
-    /// A partition is first of all led by the replica that computes it, which is the least slow.
-    /// Its changes would otherwise wait for the very node that the work was taken from.
     fn spread_leaders(&self, group: GroupId, replicas: &[NodeId]) -> Option<Vec<NodeId>> {
         if self.may_gather(group) && self.held_heat[&replicas[0]] < HEAVY_BYTES_PER_S as i64 {
             return None;
         }
         let load = |rank: usize| self.leaders[&(discriminant(&group), replicas[rank])];
-        let slowness = |rank: usize| self.health.slowness.get(&(group, replicas[rank]));
-        let best = (0..replicas.len()).min_by_key(|rank| (slowness(*rank), load(*rank)))?;
-        let is_better = slowness(best) < slowness(0) || self.evens_out(group, load(0), load(best));
-        is_better.then(|| led_by(replicas, best))
+        let best = (0..replicas.len()).min_by_key(|rank| load(*rank))?;
+        self.evens_out(group, load(0), load(best)).then(|| led_by(replicas, best))
     }
 }
 

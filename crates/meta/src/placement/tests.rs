@@ -122,22 +122,6 @@ fn hot_regions_of_one_leader_are_given_to_several() {
 }
 
 #[test]
-fn a_partition_is_led_by_its_least_slow_replica_and_stays_there() {
-    let mut topology = Topology::found((0..24).map(node).collect(), 480, 24);
-    let group = GroupId::State(tidemark_base::PartitionId(0));
-    let replicas = topology.replicas(group).to_vec();
-    let mut leader_with = |percents: &[u32]| {
-        let slowness = replicas.iter().map(|node| (group, *node)).zip(percents.iter().copied());
-        let usable = topology.nodes.keys().copied().collect();
-        let health = Health { usable, slowness: slowness.collect(), ..Health::default() };
-        (0..9).for_each(|_| topology.placement.extend(improve(&topology, &health)));
-        assert_eq!(improve(&topology, &health), []);
-        replicas.iter().position(|node| *node == topology.replicas(group)[0]).unwrap()
-    };
-    assert_eq!([&[][..], &[200, 150], &[200, 150, 170]].map(&mut leader_with), [0, 2, 1]);
-}
-
-#[test]
 fn without_a_spare_node_the_placement_stays() {
     let mut topology = Topology::found([0, 2, 4].map(node).into(), 6, 3);
     let before = topology.clone();

@@ -50,6 +50,7 @@ struct State {
     hosts: BTreeMap<String, Host>,
     nodes: BTreeSet<NodeId>,
     cuts: BTreeSet<(String, String)>,
+    delays: BTreeMap<String, Duration>,
 }
 
 struct Host {
@@ -59,9 +60,9 @@ struct Host {
 
 impl Network {
     pub fn new(seed: u64) -> Self {
-        let (faults, hosts, nodes, cuts) = Default::default();
+        let (faults, hosts, nodes, cuts, delays) = Default::default();
         let random = fastrand::Rng::with_seed(seed);
-        let state = Mutex::new(State { random, faults, hosts, nodes, cuts });
+        let state = Mutex::new(State { random, faults, hosts, nodes, cuts, delays });
         Self(Arc::new(Shared { state, healed: Notify::new() }))
     }
 
@@ -98,6 +99,11 @@ impl Network {
 
     pub fn set_faults(&self, faults: Faults) {
         self.0.state.lock().faults = faults;
+    }
+
+    /// Adds to the time of all that goes to or from `address`.
+    pub fn set_delay(&self, address: &str, delay: Duration) {
+        self.0.state.lock().delays.insert(address.to_owned(), delay);
     }
 
     /// Lets nothing through from `from` to `to`.

@@ -82,6 +82,8 @@ impl Writer {
             _ if state.happens(RESET_SHARE) => return Err(io::ErrorKind::ConnectionReset.into()),
             _ => (1, RETRANSMISSION),
         };
+        let ends = [&self.from, &self.to].into_iter().filter_map(|end| state.delays.get(end));
+        let extra_delay = extra_delay + ends.sum::<Duration>();
         for _ in 0..copies {
             let delay = state.delay() + extra_delay;
             self.packets.send(Packet { bytes: bytes.clone(), kind, delay }).ok();

@@ -1,6 +1,7 @@
 //! When to campaign, and which votes count.
 //!
-//! A follower keeps its leader for as long as the leader's node is alive. Without one, it hails the
+//! A follower keeps its leader for as long as the leader's node is alive, unless the link with it is
+//! choked: a handover would then wait behind all that is queued there. Without a leader, it hails the
 //! others, and campaigns after a delay that goes by its rank, so that votes rarely split. Every
 //! campaign begins with a trial, which a replica with a live leader ignores.
 //!
@@ -54,6 +55,8 @@ pub(super) struct Election {
     failures: u32,
     /// Since the leader last spoke to this replica.
     pub quiet_ticks: u32,
+    /// For how long the link with its leader has been choked.
+    choked_ticks: u32,
     /// The term that `grants` are for, and whether it is a trial.
     ballot: (u64, bool),
     grants: Vec<Grant>,
@@ -142,7 +145,7 @@ impl Replica {
                 if self.is_wanted(self.id.node) { AUDIT_TICKS * 3 / 2 } else { UNWANTED_TICKS };
             let is_forgotten = self.election.quiet_ticks > patience;
             if context.links.is_alive(leader.node) && !is_forgotten {
-                return false;
+                return self.challenge_if_choked(leader, context);
             }
             self.forget_leader(context);
         }
@@ -159,6 +162,18 @@ impl Replica {
             Some(ticks) => *ticks -= 1,
         }
         true
+    }
+
+    /// Holds a trial now and then. It succeeds only if most voters find the leader choked.
+    fn challenge_if_choked(&mut self, leader: ReplicaId, context: &mut Context) -> bool {
+        let is_choked = context.links.is_choked(leader.node) && !self.shuns_lead(context);
+        self.election.choked_ticks = if is_choked { self.election.choked_ticks + 1 } else { 0 };
+        let rank = self.membership.all_voters().filter(|id| *id != leader && *id < self.id).count();
+        let is_due = self.election.choked_ticks % BALLOT_TICKS == 1 + rank as u32 * RANK_TICKS;
+        if is_due && !self.life.on_probation {
+            self.campaign(context);
+        }
+        is_due
     }
 
     fn campaign(&mut self, context: &mut Context) {
@@ -191,8 +206,8 @@ impl Replica {
             return self.send(from, self.vote(is_trial, false, Mark::default()), context);
         }
         let keeps_leader = self.known_leader().is_some_and(|leader| {
-            leader == self.id
-                || (leader != from && context.links.silent_ticks(leader.node) < DOUBTFUL_TICKS)
+            let is_heard = context.links.silent_ticks(leader.node) < DOUBTFUL_TICKS;
+            leader == self.id || leader != from && is_heard && !context.links.is_choked(leader.node)
         });
         if is_trial && keeps_leader {
             return;

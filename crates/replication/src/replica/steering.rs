@@ -7,9 +7,9 @@
 //! would be left to face the next partition. A leader never removes itself: it hands over first.
 //! A [witness](super::witness) has a vote only while no full replica can have it.
 //!
-//! The lead goes to the target's first node, but away from any that is draining, damaged, on a slow
-//! disk, or shorter of space than another. It does not go back to one that limps. The meta group's lead
-//! moves only away: a new coordinator loses the running epoch and all that the old one had heard.
+//! The lead goes to the target's first node or, in a large cluster, to one that is clearly less
+//! [strained](crate::strain). It leaves any that is draining, damaged, sick, or shorter of space than
+//! another. The meta group's lead moves only away: a new coordinator loses the running epoch and all that the old one had heard.
 
 use tidemark_base::{GroupId, NodeId, codec};
 use tidemark_net::Pace;
@@ -19,7 +19,7 @@ use super::leader::Leader;
 use crate::context::Context;
 use crate::log::Space;
 use crate::membership::{MAX_MEMBERS, Membership, ReplicaId};
-use crate::syncs::DiskSpeed;
+use crate::strain::STRAIN_MARGIN;
 use crate::wire::{Mark, new_entry};
 
 /// No voter loses its vote before it has been dead for this long.
@@ -107,13 +107,47 @@ impl Replica {
         self.target.is_empty() || self.target.contains(&node)
     }
 
+    /// Zero where strain moves no lead.
+    fn strain_of(&self, node: NodeId, context: &Context) -> u8 {
+        let links = &context.links;
+        match links.company.is_large {
+            true if node == self.id.node => links.own.losses.declared,
+            true => links.condition(node).losses.declared,
+            false => 0,
+        }
+    }
+
+    /// The node that should lead while this one does. It takes a smaller gain to stay than to move.
+    fn home(&self, context: &Context) -> NodeId {
+        let (me, links) = (self.id.node, &context.links);
+        let Some(&first) = self.target.first() else { return me };
+        if !links.company.is_large {
+            return first;
+        }
+        let strain = |node| self.strain_of(node, context);
+        let is_fit = |node: &NodeId| {
+            let condition = links.condition(*node);
+            *node == me || links.is_alive(*node) && condition.is_well() && !condition.is_draining
+        };
+        let best = self.target.iter().copied().filter(is_fit).min_by_key(|node| strain(*node));
+        let Some(best) = best else { return first };
+        let excess = |node| strain(node).saturating_sub(strain(best));
+        if is_fit(&first) && excess(first) <= STRAIN_MARGIN / 3 {
+            first
+        } else if excess(me) < STRAIN_MARGIN {
+            me
+        } else {
+            best
+        }
+    }
+
     fn successor(&self, leader: &Leader, context: &Context) -> Option<ReplicaId> {
         let (shuns_lead, space) = (self.shuns_lead(context), context.links.own.space);
         let is_urgent = shuns_lead || space != Space::Plenty;
         let is_unwanted = !self.is_wanted(self.id.node);
         let must_leave = is_urgent || is_unwanted;
-        let is_home = self.target.first().is_none_or(|&first| first == self.id.node);
-        if !must_leave && (is_home || self.group == GroupId::Meta) {
+        let home = self.home(context);
+        if !must_leave && (home == self.id.node || self.group == GroupId::Meta) {
             return None;
         }
         let since_last = leader.age_ticks.wrapping_sub(leader.handover_began);
@@ -126,15 +160,14 @@ impl Replica {
         let rank = |id: &ReplicaId| self.target.iter().position(|&node| node == id.node);
         let may_lead = |id: &ReplicaId| {
             let condition = context.links.condition(id.node);
-            let is_placed_better = rank(id).is_some_and(|rank| is_unwanted || rank == 0);
+            let is_placed_better = rank(id).is_some() && (is_unwanted || id.node == home);
             let is_better = shuns_lead
                 || condition.space < space
                 || (condition.space == space && is_placed_better);
             let is_returning =
                 condition.is_catching_up && context.links.alive_ticks(id.node) < RETURNING_TICKS;
-            let is_well = !condition.is_limping && condition.disk == DiskSpeed::Normal;
             is_better
-                && (must_leave || !is_returning && is_well)
+                && (must_leave || !is_returning && condition.is_well())
                 && leader.follower(*id).is_some_and(|follower| !follower.health.is_damaged())
                 && self.is_member_caught_up(*id, context)
                 && context.links.alive_ticks(id.node) >= settling_ticks
@@ -143,7 +176,8 @@ impl Replica {
         let voters = self.membership.voters.iter().copied();
         voters.filter(may_lead).min_by_key(|id| {
             let condition = context.links.condition(id.node);
-            (condition.space, condition.disk, rank(id).unwrap_or(usize::MAX))
+            let strain = self.strain_of(id.node, context) / STRAIN_MARGIN;
+            (condition.space, condition.fitness, strain, rank(id).unwrap_or(usize::MAX))
         })
     }
 

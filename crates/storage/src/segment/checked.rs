@@ -53,7 +53,9 @@ impl Opened {
         let read = match &self.contents {
             Contents::File(file) => {
                 let mut contents = vec![0; bytes as usize];
-                file.read_exact_at(&mut contents, offset).map(|()| contents.into())
+                let read = || file.read_exact_at(&mut contents, offset);
+                tidemark_base::waits::read(tidemark_base::waits::HUNG, read)
+                    .map(|()| contents.into())
             }
             Contents::Disk(file) => direct::read_at(file, start, bytes as usize),
             Contents::Memory(all) if end <= all.len() => Ok(all.slice(start..end)),

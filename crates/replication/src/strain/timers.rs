@@ -1,17 +1,44 @@
-//! How long frames take between two nodes and back, which tells a node that it *limps*.
-//!
-//! A slow machine or link answers every pulse, and so is never dead. But all of its round trips are
-//! long, whereas each of its peers has a short one with some other. So every node says how long its
-//! shortest takes, and one limps if that is far above its peers'. The time includes waiting for the
-//! driver at either end, and so shows a starved processor as well as a bad link.
+//! How long the log's syncs take, and how long frames take to a peer and back.
 
+use std::time::Duration;
+
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
-/// A node limps if its shortest round trip takes this many times as long as a peer's, and this much more.
-const FACTOR: u32 = 3;
-const MARGIN_US: u32 = 8_000;
 /// The usual round trip is the median of this many ticks' means, so that one stall counts for nothing.
 const WINDOW_TICKS: usize = 9;
+/// A link that carries this much in a tick has a queue because it is busy, and not because it is slow.
+const BUSY_BYTES_PER_TICK: usize = 1 << 20;
+
+/// Times the writer's syncs, for the driver to read.
+#[derive(Default)]
+pub(crate) struct SyncTimer(Mutex<(Duration, Option<Instant>)>);
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SyncTime {
+    /// That of the last sync, or of the running one if that is longer already.
+    pub ms: u32,
+    pub is_running: bool,
+}
+
+impl SyncTimer {
+    pub fn start(&self) {
+        self.0.lock().1 = Some(Instant::now());
+    }
+
+    pub fn stop(&self) -> Duration {
+        let (last, started) = &mut *self.0.lock();
+        *last = started.take().map_or(Duration::ZERO, |at| at.elapsed());
+        *last
+    }
+
+    pub fn read(&self) -> SyncTime {
+        let (last, started) = *self.0.lock();
+        let longer = started.map_or(last, |at| at.elapsed().max(last));
+        SyncTime { ms: longer.as_millis() as u32, is_running: started.is_some() }
+    }
+}
 
 /// In a frame's header. Both are microseconds on clocks that wrap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -22,6 +49,7 @@ pub(crate) struct Stamps {
     echo_us: Option<u32>,
 }
 
+/// It includes waiting for the driver at either end.
 #[derive(Default)]
 pub(crate) struct RoundTrip {
     /// The peer's clock less this node's, as of its last frame.
@@ -30,7 +58,10 @@ pub(crate) struct RoundTrip {
     samples: (u64, u32),
     /// The means of the last ticks that had samples, the newest last.
     recent_us: [u32; WINDOW_TICKS],
+    /// Zero until it has been timed.
     pub usual_us: u32,
+    /// What has passed either way. A window's share of it fades with each tick.
+    pub carried_bytes: usize,
 }
 
 impl RoundTrip {
@@ -48,6 +79,7 @@ impl RoundTrip {
     }
 
     pub fn tick(&mut self) {
+        self.carried_bytes -= self.carried_bytes / WINDOW_TICKS;
         let (sum_us, count) = std::mem::take(&mut self.samples);
         if let Some(latest_us) = sum_us.checked_div(count.into()) {
             self.recent_us.rotate_left(1);
@@ -56,9 +88,13 @@ impl RoundTrip {
             self.usual_us = *sorted.select_nth_unstable(WINDOW_TICKS / 2).1;
         }
     }
-}
 
-/// Judges a node by its shortest round trip, and the shortest that any of its peers has.
-pub(crate) fn limps(own_us: u32, peers_us: u32) -> bool {
-    own_us > peers_us.saturating_mul(FACTOR).saturating_add(MARGIN_US)
+    /// A mean, so that a packet which was lost and sent again shows.
+    pub fn latest_us(&self) -> u32 {
+        self.recent_us[WINDOW_TICKS - 1]
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.carried_bytes >= BUSY_BYTES_PER_TICK * WINDOW_TICKS
+    }
 }

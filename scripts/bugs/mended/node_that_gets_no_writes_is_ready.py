@@ -5,9 +5,6 @@ Trigger: one node's link drops large packets, as with a wrong MTU. Its pulses ar
 the next node once all pass /readyz.
 Right: that node fails /readyz, or writes go on without the next one.
 Control: the link is sound.
-
-Known issue (Network): If a node's link drops only large packets, as with a wrong MTU, writes can
-get `40003`, and that node [can pass `/readyz` at times]. Mend the link, or stop that node.
 """
 
 import os
