@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::assign::{Squads, Suspects};
 use crate::judge::Judge;
+use crate::phases::{EpochPhases, Times};
 use crate::protocol::{Collect, Failure, Own, OwnReply, Read, ReadReply, Source, TaskId};
 use crate::throttle::{Cost, Throttle, Work};
 use crate::{Job, Reading};
@@ -126,6 +127,7 @@ struct Timing {
     staged: f64,
     /// Each step, with the node that took longest over it.
     steps: Vec<(&'static str, NodeId, Duration)>,
+    times: Times,
 }
 
 impl Timing {
@@ -280,7 +282,7 @@ impl<'a> Attempt<'a> {
         suspects: &mut Suspects,
         last_commit: Instant,
         trace: &mut Trace<'_>,
-    ) -> Result<(Summary, Cost), Setback> {
+    ) -> Result<(Summary, Cost, EpochPhases), Setback> {
         let (started, me) = (Instant::now(), self.cluster.id());
         // What the nodes do not account for is spent between them.
         trace.begin("calls", None);
@@ -346,8 +348,22 @@ impl<'a> Attempt<'a> {
             computing: reading.computing + owning.computing,
             staged: owning.staged,
         };
+        let mut times = Times::default();
+        times.note("begin", me, begun);
+        [reading.times, owning.times].into_iter().for_each(|later| times.extend(later));
+        times.note("commit", me, total - staged);
+        let phases = EpochPhases {
+            epoch,
+            coordinator: me,
+            started_at: self.job.open.now(),
+            took: begun + total,
+            rows,
+            phases: times.into_phases(),
+        };
         let is_restful = self.cluster.squads().is_some();
-        Ok((Summary { has_rows: rows > 0, has_backlog, is_lagging: lagging > 0, is_restful }, cost))
+        let summary =
+            Summary { has_rows: rows > 0, has_backlog, is_lagging: lagging > 0, is_restful };
+        Ok((summary, cost, phases))
     }
 
     fn log_split(&self) {
@@ -468,6 +484,10 @@ impl<'a> Attempt<'a> {
         timing.note("read", reply.last_source, *gathering);
         timing.note("combine", node, *combining);
         timing.note("send", node, *sending);
+        reply.sources.iter().for_each(|&(source, took)| timing.times.note("source", source, took));
+        for (phase, took) in [("gather", gathering), ("combine", combining), ("send", sending)] {
+            timing.times.note(phase, node, *took);
+        }
         let pinned: BTreeSet<_> = reply.reading.pins.iter().map(|pin| pin.region).collect();
         for region in regions.into_iter().filter(|region| !pinned.contains(region)) {
             self.leave_out(region, readings, reply.cause.clone())?;
@@ -529,7 +549,9 @@ impl<'a> Attempt<'a> {
         let (mut all, mut timing) = (BTreeMap::new(), Timing::default());
         // The owner that waited least was the last, and so waited only for the exchange itself.
         let least_wait = replies.iter().map(|(node, _, reply)| (reply.waiting, *node)).min();
-        for (node, mine, OwnReply { reports, computing, staging, staged, .. }) in replies {
+        for (node, mine, reply) in replies {
+            reply.note_times(node, &mut timing.times);
+            let OwnReply { reports, computing, staging, staged, .. } = reply;
             timing.computing = timing.computing.max(computing);
             timing.staged = timing.staged.max(staged);
             timing.note("compute", node, computing);

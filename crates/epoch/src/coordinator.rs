@@ -21,6 +21,7 @@ use crate::assign::Suspects;
 use crate::attempt::{Attempt, Saving, Setback, Summary};
 use crate::judge::{Judge, find_culprits, until_held_up};
 use crate::pacing::Pacer;
+use crate::phases::PhaseLog;
 use crate::throttle::Throttle;
 
 const POLL: Duration = Duration::from_millis(20);
@@ -31,15 +32,16 @@ const LONGEST_BACKOFF: Duration = Duration::from_millis(320);
 /// The pause after an epoch that has left views behind for want of room. Each takes a little more.
 const FULL_DISKS_PAUSE: Duration = Duration::from_secs(1);
 
-pub async fn run(cluster: Arc<Cluster>) {
+pub async fn run(cluster: Arc<Cluster>, phases: Arc<PhaseLog>) {
     loop {
-        Coordinator::new(&cluster, cluster.until_meta_leader().await).lead().await;
+        Coordinator::new(&cluster, &phases, cluster.until_meta_leader().await).lead().await;
         sleep(POLL).await;
     }
 }
 
 struct Coordinator<'a> {
     cluster: &'a Arc<Cluster>,
+    phases: &'a PhaseLog,
     term: u64,
     suspects: Suspects,
     judge: Judge,
@@ -53,11 +55,12 @@ struct Coordinator<'a> {
 }
 
 impl<'a> Coordinator<'a> {
-    fn new(cluster: &'a Arc<Cluster>, term: u64) -> Self {
+    fn new(cluster: &'a Arc<Cluster>, phases: &'a PhaseLog, term: u64) -> Self {
         let (suspects, judge, pacer, throttle, full_disks) = Default::default();
         let last_commit = Instant::now();
         Self {
             cluster,
+            phases,
             term,
             suspects,
             judge,
@@ -154,7 +157,9 @@ impl<'a> Coordinator<'a> {
         self.cluster.leader().conclude(failure.or(full_disks), needs_room || outcome.is_ok());
         let is_cold = std::mem::take(&mut self.warm_owners) != owners;
         match outcome {
-            Ok((summary, cost)) => {
+            Ok((summary, cost, phases)) => {
+                tracing::trace!(?phases, "an epoch's phases");
+                self.phases.push(phases);
                 tracing::debug!(?cost, "an epoch has ended");
                 if is_cold {
                     self.throttle.note_cold_start();

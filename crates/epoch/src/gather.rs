@@ -126,6 +126,8 @@ impl Participant {
                 None => running.next().await,
             };
             (round, are_late) = (round + 1, next.is_none());
+            let answered = next.as_ref().map(|(node, ..)| (*node, started.elapsed()));
+            gathering.reply.sources.extend(answered.filter(|(node, _)| *node != me));
             match next {
                 Some((node, _, Err(error))) if node == me => return Err(error),
                 Some((node, asked, answer)) => gathering.answered(node, &asked, answer),

@@ -24,6 +24,7 @@ mod judge;
 mod owner;
 mod pacing;
 mod participant;
+mod phases;
 mod protocol;
 mod reader;
 mod shuffle;
@@ -34,6 +35,7 @@ use std::sync::Arc;
 
 pub use compute::{Compute, Finished, Fragment, Job, Reading, compute_off_thread};
 pub use participant::Participant;
+pub use phases::{EpochPhases, Phase, list_phases};
 use tidemark_cluster::Cluster;
 use tidemark_exchange::Exchange;
 
@@ -44,6 +46,7 @@ pub fn start(
     compute: Arc<dyn Compute>,
 ) -> Arc<Participant> {
     let participant = Participant::start(cluster.clone(), exchange, compute);
-    tokio::spawn(coordinator::run(cluster));
+    let phases = phases::PhaseLog::serve(&cluster);
+    tokio::spawn(coordinator::run(cluster, phases));
     participant
 }

@@ -68,6 +68,7 @@ struct Turn {
 impl Participant {
     pub(crate) async fn own(&self, own: Own) -> Result<OwnReply, Failure> {
         let Own { job, tasks, uncollected, bases } = own;
+        let called = Instant::now();
         self.collect(job.attempt(), uncollected);
         let begin = |(partition, base)| self.begin(&job, partition, base, tasks.is_empty());
         let begin = try_join_all(bases.into_iter().map(begin).collect::<Vec<_>>());
@@ -86,14 +87,14 @@ impl Participant {
             })
             .unzip();
         let work = async {
-            let (fragments, mut received, waiting) =
+            let (fragments, mut received, stages) =
                 self.run_stages(&job, fragments, received, background).await?;
             let inputs = inputs_of(&fragments, &mut received)?;
             let finish = |(it, inputs): (Owned, _)| compute_off_thread(move || it.finish(inputs));
             let finished = fragments.into_iter().zip(inputs).map(finish).collect::<Vec<_>>();
-            Ok((try_join_all(finished).await?, waiting))
+            Ok((try_join_all(finished).await?, stages))
         };
-        let ((finished, waiting), (), logged) = try_join3(work, sends, try_join_all(logs)).await?;
+        let ((finished, stages), (), logged) = try_join3(work, sends, try_join_all(logs)).await?;
         let (mut reports, finished): (Vec<_>, Vec<_>) = finished.into_iter().unzip();
         let consumed = digest(pins);
         let bytes: usize = logged.iter().map(|(_, bytes)| bytes).sum();
@@ -103,11 +104,19 @@ impl Participant {
         }
         OwnerReport::fold_views(&mut reports, job.open.slice);
         let computed = finished.into_iter().max().unwrap_or(started) - started;
-        let total = started.elapsed();
+        let (total, waiting) = (started.elapsed(), stages.iter().map(|(_, waited)| waited).sum());
         tracing::debug!(attempt = %job.attempt(), waited = ?waiting, ?computed, ?total, "staged");
         let (computing, staging) = (computed - waiting, total - computed);
         let staged = bytes as f64 / self.compute.staging_bytes() as f64;
-        Ok(OwnReply { reports, computing, waiting, staging, staged })
+        Ok(OwnReply {
+            reports,
+            computing,
+            waiting,
+            staging,
+            staged,
+            input: started - called,
+            stages,
+        })
     }
 
     async fn begin(
@@ -121,30 +130,28 @@ impl Participant {
         Ok((partition, self.compute.begin(job, partition, base, is_empty).await?))
     }
 
-    /// Runs all stages but the last, and returns its input and how long it waited for other owners.
+    /// Runs all stages but the last, and returns its input and [`OwnReply::stages`].
     async fn run_stages<'a>(
         &'a self,
         job: &'a Job,
         mut fragments: Fragments,
         mut received: Received,
         background: Background<'a>,
-    ) -> Result<(Fragments, Received, Duration)> {
+    ) -> Result<(Fragments, Received, Vec<(Duration, Duration)>)> {
         let stages = fragments.first().map_or(1, |it| it.fragment.stages());
         let open = |stage| {
             let (ours, place) = ((job, self.cluster.id()), (stage, stage + 2 == stages));
             Shuffle::open((&self.exchange, &self.direct_senders), ours, place, background.clone())
         };
-        let (shuffles, mut waited) = (Vec::from_iter((0..stages - 1).map(open)), Duration::ZERO);
+        let (shuffles, mut times) = (Vec::from_iter((0..stages - 1).map(open)), Vec::new());
         for (stage, shuffle) in shuffles.into_iter().enumerate() {
             let (started, running) = (Instant::now(), self.run_stage(stage, fragments, received));
             let running = running.map_ok(|(ran, parcels)| ((ran, Instant::now()), parcels));
             let ran_at;
             ((fragments, ran_at), received) = shuffle.run(running).await?;
-            waited += ran_at.elapsed();
-            let (ran, waited) = (ran_at - started, ran_at.elapsed());
-            tracing::trace!(attempt = %job.attempt(), stage, ?ran, ?waited, "a stage has ended");
+            times.push((ran_at - started, ran_at.elapsed()));
         }
-        Ok((fragments, received, waited))
+        Ok((fragments, received, times))
     }
 
     /// Runs one stage of every fragment: side by side, unless it was brief in the last attempt.

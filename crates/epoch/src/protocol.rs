@@ -69,6 +69,9 @@ pub struct ReadReply {
     /// Empty. Only format 5 has a use for it.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub late: Vec<NodeId>,
+    /// When each other node answered, from when the reader began.
+    #[serde(default, with = "tidemark_base::release::Added::<6>")]
+    pub sources: Vec<(NodeId, Duration)>,
 }
 
 /// Tells an owner to compute and stage its partitions from exactly these tasks' parcels.
@@ -92,6 +95,12 @@ pub struct OwnReply {
     /// What it has staged, as a share of [its limit](crate::Compute::staging_bytes).
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub staged: f64,
+    /// From the call until it had the readers' parcels.
+    #[serde(default, with = "tidemark_base::release::Added::<6>")]
+    pub input: Duration,
+    /// How long it ran each stage but the last, and then waited for the others.
+    #[serde(default, with = "tidemark_base::release::Added::<6>")]
+    pub stages: Vec<(Duration, Duration)>,
 }
 
 #[derive(Serialize, Deserialize)]
