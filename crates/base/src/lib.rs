@@ -20,6 +20,7 @@ pub mod room;
 pub mod rows;
 pub mod shelf;
 pub mod stop;
+pub mod sync_gate;
 pub mod waits;
 
 pub use budget::{Budget, Reservation};

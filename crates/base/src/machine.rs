@@ -10,6 +10,7 @@ use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
 
+use crate::sync_gate::SyncGate;
 use crate::{Position, Result};
 
 /// One replica's state. Every replica that applies the same entries gives the same replies.
@@ -29,6 +30,12 @@ pub trait StateMachine: Send + Sync + 'static {
     /// As [`Self::try_apply`], for an entry that the log has synced at a known place.
     fn apply_logged(&self, position: Position, entry: Bytes, _at: Logged) -> Result<Bytes> {
         self.try_apply(position, entry)
+    }
+
+    /// A machine whose checkpoints all pass such a gate may be given committed entries that this
+    /// node's log has yet to sync.
+    fn sync_gate(&self) -> Option<&Arc<SyncGate>> {
+        None
     }
 
     /// Whether it holds so much that a follower should take no more entries for now. It must make

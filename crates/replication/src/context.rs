@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use tidemark_base::machine::StateMachine;
 use tidemark_base::room::Room;
+use tidemark_base::sync_gate::SyncHold;
 use tidemark_base::{GroupId, NodeId, Position};
 use tidemark_net::Pace;
 use tokio::sync::oneshot;
@@ -42,6 +43,8 @@ pub(crate) struct Context {
     pub writes: Vec<(Write, Ticket)>,
     /// That of the most pressing of `writes`.
     pub write_pace: Pace,
+    /// The checkpoints that wait for each write. A replica may close before that is synced.
+    pub holds: Vec<(Ticket, SyncHold)>,
     pub jobs: Vec<Job>,
     /// Sent after the statuses are published, so that a caller never sees an older status.
     pub applied: Vec<(Answer<Applied>, Applied)>,
@@ -83,6 +86,7 @@ impl Context {
             last_number: 0,
             writes: Vec::new(),
             write_pace: Pace::Prompt,
+            holds: Vec::new(),
             jobs: Vec::new(),
             applied: Vec::new(),
             confirmed: Vec::new(),

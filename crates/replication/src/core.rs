@@ -285,6 +285,7 @@ impl Core {
         self.context.links.own.unsynced_ticks = 0;
         self.context.unsynced_bytes -= synced.bytes;
         for (group, ticket, places) in synced.tickets {
+            self.context.holds.extract_if(.., |it| it.0 == ticket).for_each(|it| it.1.release());
             if let Some((replica, context)) = self.touch(group) {
                 replica.on_synced(ticket, places, context);
             }

@@ -25,6 +25,8 @@ pub enum Check {
     ReadIsFresh,
     /// A replica that is off probation has every write that was acknowledged before its restart.
     ProbationEndsWhole,
+    /// No checkpoint has an entry that its replica's log has yet to sync.
+    CheckpointMeetsLog,
     /// Promises 1 and 4: an epoch's views hold each write up to its pins exactly once.
     ExactlyOnce,
     /// A correction takes effect in all its regions with the epoch that accepts it, or never.

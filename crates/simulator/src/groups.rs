@@ -51,7 +51,7 @@ struct Toys(Disk, Histories);
 
 impl Machines for Toys {
     fn open(&self, group: GroupId) -> Result<Arc<dyn StateMachine>> {
-        Ok(Toy::<()>::open(group, self.0.shelf(group), self.1.clone())?)
+        Ok(Toy::<()>::open(group, &self.0, self.1.clone())?)
     }
 
     fn destroy(&self, group: GroupId) {

@@ -8,9 +8,12 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidemark_base::machine::{Checkpoint, StateMachine};
+use tidemark_base::sync_gate::SyncGate;
 use tidemark_base::{GroupId, Position, Result, Shelf, codec, stable_hash};
+use tidemark_replication::{Log, MemoryLog, Stored};
 
 use crate::check::{self, ensure};
+use crate::disk::Disk;
 use crate::one_in;
 
 /// A machine saves a checkpoint after about this many entries.
@@ -85,15 +88,18 @@ pub struct Toy<C> {
     group: GroupId,
     histories: Histories,
     shelf: Shelf,
+    log: MemoryLog,
+    sync_gate: Arc<SyncGate>,
     state: Mutex<State<C>>,
     durable: Mutex<Position>,
 }
 
 impl<C: Contents> Toy<C> {
-    pub fn open(group: GroupId, shelf: Shelf, histories: Histories) -> Result<Arc<Self>> {
+    pub fn open(group: GroupId, disk: &Disk, histories: Histories) -> Result<Arc<Self>> {
+        let (shelf, log, sync_gate) = (disk.shelf(group), disk.log.clone(), Arc::default());
         let state: State<C> = shelf.get()?.map_or(Ok(State::default()), |it| codec::decode(&it))?;
         let durable = state.applied.into();
-        Ok(Arc::new(Self { group, histories, shelf, state: state.into(), durable }))
+        Ok(Arc::new(Self { group, histories, shelf, log, sync_gate, state: state.into(), durable }))
     }
 
     pub fn read<T>(&self, look: impl FnOnce(Position, &C) -> T) -> T {
@@ -111,10 +117,16 @@ impl<C: Contents> StateMachine for Toy<C> {
         self.histories.witness(group, position, &entry, state.hash);
         let reply = if entry.is_empty() { entry } else { state.contents.apply(position, &entry) };
         drop(state);
-        if one_in(CHECKPOINT_EVERY) {
-            self.checkpoint().expect("it is in memory");
+        if one_in(CHECKPOINT_EVERY) && self.checkpoint().is_ok() {
+            let is_own = |it: &Stored| it.group == group && it.positions.contains(&position.0);
+            let is_logged = self.log.stored().iter().any(is_own);
+            ensure!(CheckpointMeetsLog, is_logged, "{group} has saved {position}, unlike its log");
         }
         reply
+    }
+
+    fn sync_gate(&self) -> Option<&Arc<SyncGate>> {
+        matches!(self.group, GroupId::Region(_)).then_some(&self.sync_gate)
     }
 
     fn durable_position(&self) -> Position {
@@ -123,6 +135,7 @@ impl<C: Contents> StateMachine for Toy<C> {
 
     fn checkpoint(&self) -> Result<Checkpoint> {
         let state = self.state.lock();
+        self.sync_gate.pass(state.applied)?;
         let manifest = codec::encode(&*state);
         self.shelf.put(manifest.clone())?;
         *self.durable.lock() = state.applied;

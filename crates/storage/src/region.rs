@@ -12,6 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_base::machine::{Checkpoint, KnownFile, StateMachine};
+use tidemark_base::sync_gate::SyncGate;
 use tidemark_base::{
     BackupId, Budget, Code, Cut, Position, RegionId, RelationId, Reservation, Result, Timestamp,
     codec, env, fs,
@@ -42,6 +43,7 @@ pub struct Region {
     pub(crate) disk: Mutex<Disk>,
     pub(crate) contents: Mutex<Contents>,
     durable: AtomicU64,
+    sync_gate: Arc<SyncGate>,
     scanned_at: Mutex<Option<Instant>>,
     /// The streams whose rows stay even if they have been dropped.
     pub(crate) readable: Mutex<Streams>,
@@ -114,6 +116,7 @@ impl Region {
             disk,
             contents,
             durable,
+            sync_gate: Arc::default(),
             scanned_at: Mutex::default(),
             readable: Mutex::default(),
             is_stalled: false.into(),
@@ -292,6 +295,7 @@ impl Region {
         let contents = self.contents.lock();
         let (tail, segments) = (contents.tail.clone(), contents.segments.clone());
         drop(contents);
+        self.sync_gate.pass(tail.applied)?;
         self.commit(disk, Saved::write(&self.dir, self.id, &tail, segments)?)
     }
 
@@ -321,6 +325,10 @@ impl StateMachine for Region {
         let reply = contents.tail.apply(position, payload);
         contents.account();
         reply
+    }
+
+    fn sync_gate(&self) -> Option<&Arc<SyncGate>> {
+        Some(&self.sync_gate)
     }
 
     /// Rows that go cold make room.

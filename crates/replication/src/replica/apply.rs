@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use raft::eraftpb::Entry;
+use tidemark_base::machine::Logged;
 use tidemark_base::{Code, Error, GroupId, Position, env};
 use tidemark_net::Pace;
 
@@ -189,7 +190,7 @@ impl Replica {
     pub(super) fn apply(&mut self, context: &mut Context) {
         while self.applied() < self.committed().min(self.raft().raft_log.persisted) {
             let next = self.applied() + 1;
-            let is_for_machine = next > self.machine_opened_at && self.health().applies();
+            let is_for_machine = next > self.machine_position() && self.health().applies();
             if !is_for_machine && !self.node.store().shape.changes.contains(&next) {
                 self.node.advance_apply_to(next);
                 self.places.remove(&next);
@@ -203,29 +204,56 @@ impl Replica {
             if is_membership(&entry) {
                 self.apply_membership(at.position, &std::mem::take(&mut payload), context);
             }
-            if !is_for_machine {
-                continue;
+            if is_for_machine {
+                self.give_to_machine(at, payload, place.map(|place| place.at), context);
             }
-            let position = Position(at.position);
-            let applied = match place {
-                Some(place) => self.machine.apply_logged(position, payload, place.at),
-                None => self.machine.try_apply(position, payload),
-            };
-            let reply = match applied {
-                Ok(reply) => reply,
-                Err(error) => {
-                    self.stall(at.position - 1, &error, context);
-                    continue;
-                }
-            };
-            while let Some(&Proposal { last, queued, .. }) = self.proposals.front()
-                && (last.position <= at.position || last.term < at.term)
-            {
-                let timing = Timing { queued, total: queued, waited_for: self.last_synced };
-                let applied =
-                    (last == at).then(|| Applied { position, reply: reply.clone(), timing });
-                self.resolve_first_proposal(applied, context);
-            }
+        }
+    }
+
+    /// Applies what a majority has synced without this leader, whose own disk then delays no write.
+    /// `Limits::unsynced_bytes` bounds how far that goes. A change of membership waits for the sync.
+    pub(super) fn apply_ahead(&mut self, context: &mut Context) {
+        let (first, persisted) = (self.machine_position() + 1, self.raft().raft_log.persisted);
+        if self.leader.is_none() || first <= persisted || first > self.committed() {
+            return;
+        }
+        // Followers have only entries that are on their way to the log, so that write is the last of them.
+        let (Some(gate), Some(last)) = (self.machine.sync_gate(), self.unsynced.back()) else {
+            return;
+        };
+        let (mut hold, ticket) = (Some(gate.clone()), last.ticket);
+        for position in first..=self.committed() {
+            let entry = self.node.store().get(position).filter(|it| !is_membership(it));
+            let Some(entry) = entry.filter(|_| self.health().applies()) else { return };
+            let (at, payload) = (Mark { position, term: entry.term }, entry.data.clone());
+            context.holds.extend(hold.take().map(|gate| (ticket, gate.hold(Position(first)))));
+            self.give_to_machine(at, payload, None, context);
+            self.applied_ahead = position;
+        }
+    }
+
+    fn give_to_machine(
+        &mut self,
+        at: Mark,
+        payload: Bytes,
+        place: Option<Logged>,
+        context: &mut Context,
+    ) {
+        let position = Position(at.position);
+        let applied = match place {
+            Some(place) => self.machine.apply_logged(position, payload, place),
+            None => self.machine.try_apply(position, payload),
+        };
+        let reply = match applied {
+            Ok(reply) => reply,
+            Err(error) => return self.stall(at.position - 1, &error, context),
+        };
+        while let Some(&Proposal { last, queued, .. }) = self.proposals.front()
+            && (last.position <= at.position || last.term < at.term)
+        {
+            let timing = Timing { queued, total: queued, waited_for: self.last_synced };
+            let applied = (last == at).then(|| Applied { position, reply: reply.clone(), timing });
+            self.resolve_first_proposal(applied, context);
         }
     }
 

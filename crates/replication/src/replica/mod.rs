@@ -8,8 +8,8 @@
 //!   unanimous election, or when its leader releases it (see `leader`).
 //! - A vote or an acknowledgement leaves only after all that came before it is synced. A leader's
 //!   messages wait only for its term, so its own sync overlaps its followers'.
-//! - An entry is applied only when it is committed and synced here, so a machine's checkpoint is
-//!   never ahead of an intact log.
+//! - An entry is applied only when it is committed. If it is not yet synced here, the machine's
+//!   checkpoints wait for that, so none is ever ahead of an intact log.
 //!
 //! After patient proposals, a message that tells only of a commit waits for the next frame, and so
 //! does its answer. A write then costs each follower one frame each way.
@@ -71,6 +71,8 @@ pub(crate) struct Replica {
     pub machine: Arc<dyn StateMachine>,
     /// The machine opened with the entries up to here.
     machine_opened_at: u64,
+    /// It was given those up to here before they were synced. The library cannot count them as applied.
+    applied_ahead: u64,
     leader: Option<Leader>,
     /// The last term in which it has led since it opened.
     led_term: u64,
@@ -155,6 +157,7 @@ impl Replica {
             node,
             machine,
             machine_opened_at,
+            applied_ahead: 0,
             leader: None,
             led_term: 0,
             opened_term: record.term,
@@ -201,10 +204,15 @@ impl Replica {
         self.raft().raft_log.applied
     }
 
+    /// How far callers may count on the entries' effects.
+    fn served(&self) -> u64 {
+        self.applied().max(self.applied_ahead)
+    }
+
     /// How far the machine has come.
     fn machine_position(&self) -> u64 {
         match self.health().applies() {
-            true => self.applied().max(self.machine_opened_at),
+            true => self.served().max(self.machine_opened_at),
             false => self.damage.stopped_at,
         }
     }
@@ -279,7 +287,7 @@ impl Replica {
                 && self.health().applies()
                 && self.raft().apply_to_current_term(),
             term: self.term(),
-            applied: Position(self.applied().min(self.machine_position())),
+            applied: Position(self.served().min(self.machine_position())),
             on_probation: self.life.on_probation,
             health: self.health(),
             members: self.membership.members().map(member).collect(),
@@ -389,6 +397,7 @@ impl Replica {
         loop {
             self.lead(context);
             self.apply(context);
+            self.apply_ahead(context);
             self.answer_reads(context);
             let truncates_through = self.truncate(context);
             if !self.node.has_ready() && !self.has_new_membership && truncates_through.is_none() {

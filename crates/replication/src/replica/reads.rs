@@ -40,7 +40,7 @@ impl Replica {
         {
             return;
         }
-        let (round, committed, applied) = (self.agreed_round(), self.committed(), self.applied());
+        let (round, committed, applied) = (self.agreed_round(), self.committed(), self.served());
         let Some(Leader { reads, .. }) = &mut self.leader else { return };
         for read in reads.iter_mut().take_while(|read| read.round <= round) {
             read.position.get_or_insert(committed);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_base::machine::{Checkpoint, StateMachine};
+use tidemark_base::sync_gate::SyncGate;
 use tidemark_base::{Code, GroupId, NodeId, Position, RegionId, Result, codec, env};
 use tidemark_net::sim::Network;
 use tidemark_replication::{Host, Limits, Machines, MemoryLog, Refusal, Status};
@@ -20,6 +21,7 @@ type List = (Position, Vec<Bytes>);
 pub struct Lister {
     live: Mutex<List>,
     saved: Mutex<List>,
+    sync_gate: Arc<SyncGate>,
     is_rotten: Mutex<bool>,
     /// It cannot apply entries until it is restored.
     pub is_jammed: Mutex<bool>,
@@ -60,6 +62,10 @@ impl StateMachine for Lister {
         }
     }
 
+    fn sync_gate(&self) -> Option<&Arc<SyncGate>> {
+        Some(&self.sync_gate)
+    }
+
     fn durable_position(&self) -> Position {
         self.saved.lock().0
     }
@@ -69,6 +75,7 @@ impl StateMachine for Lister {
             return Err(Code::RETRY.error("busy"));
         }
         let (position, entries) = self.live.lock().clone();
+        self.sync_gate.pass(position)?;
         let manifest = codec::encode(&entries).slice(usize::from(*self.is_rotten.lock())..);
         *self.saved.lock() = (position, entries);
         Ok(Checkpoint { position, manifest, files: Vec::new(), hold: None })

@@ -2,6 +2,10 @@
 
 use std::time::Duration;
 
+use tidemark_base::machine::StateMachine;
+use tidemark_replication::Health;
+use tokio::time::Instant;
+
 use crate::rig::{GROUP, Rig, pass};
 
 /// Sets each node's time to sync, and proposes on every node for some seconds.
@@ -56,4 +60,32 @@ async fn a_disk_that_has_just_recovered_takes_the_lead_from_one_that_is_slow() {
         load(&rig, delays_ms, 2.0).await;
         assert_eq!(rig.leaders(), [leader]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_answers_ahead_of_its_own_disk_and_saves_no_checkpoint_that_its_log_lacks() {
+    let mut rig = Rig::found(3).await;
+    rig.disks[&1].log.set_hung(true);
+    let began = Instant::now();
+    rig.write(3).await;
+    rig.hosts[&1].read_index(GROUP).await.unwrap();
+    assert!(began.elapsed() < Duration::from_millis(100));
+    assert_eq!((rig.leaders(), rig.lister(1).unwrap().entries()), (vec![1], rig.saved.clone()));
+    rig.save_machines();
+    rig.kill(1).await;
+    rig.start(1).await;
+    assert_eq!(rig.status(1).health, Health::Sound);
+    rig.settle().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_checkpoint_is_saved_once_the_leaders_disk_has_caught_up() {
+    let mut rig = Rig::found(3).await;
+    rig.disks[&1].log.set_hung(true);
+    rig.write(3).await;
+    assert!(rig.lister(1).unwrap().checkpoint().is_err());
+    rig.disks[&1].log.set_hung(false);
+    pass(0.2).await;
+    assert_eq!(rig.lister(1).unwrap().checkpoint().unwrap().position, rig.status(1).applied);
+    rig.settle().await;
 }

@@ -190,7 +190,7 @@ impl Database {
         machines: &Mutex<BTreeMap<GroupId, Arc<Toy<C>>>>,
         group: GroupId,
     ) -> Result<Arc<dyn StateMachine>> {
-        let machine = Toy::open(group, self.disk.shelf(group), self.histories.clone())?;
+        let machine = Toy::open(group, &self.disk, self.histories.clone())?;
         machines.lock().insert(group, machine.clone());
         Ok(machine)
     }
