@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use tidemark_base::{
-    Code, Error, GroupId, NodeId, PartitionId, PartitionSplit, Pin, RegionId, SplitPhase,
+    Code, Error, GroupId, NodeId, PartitionId, PartitionSplit, Pin, RegionId, SplitPhase, release,
 };
 use tidemark_cluster::{Cluster, LateQuotas, NodeState, Outlook, Subject, Trace};
 use tidemark_meta::{
@@ -25,7 +25,7 @@ use crate::judge::Judge;
 use crate::phases::{EpochPhases, Times};
 use crate::protocol::{Collect, Failure, Own, OwnReply, Read, ReadReply, Source, TaskId};
 use crate::throttle::{Cost, Throttle, Work};
-use crate::{Job, Reading};
+use crate::{Job, Reading, hubs};
 
 /// How often a running attempt checks that its nodes still report.
 const WATCH_EVERY: Duration = Duration::from_millis(250);
@@ -217,8 +217,15 @@ impl<'a> Attempt<'a> {
             paused_since: None,
         };
         let (nodes, is_large) = (topology.nodes.len(), cluster.squads().is_some());
-        let forwards = is_large || BTreeSet::from_iter(&owners).len() > FEW_NODES;
-        let forwarder = judge.forwarder(&owners, &outlook).filter(|_| forwards);
+        let (owner_nodes, is_format_6) =
+            (BTreeSet::from_iter(&owners).len(), release::in_force() >= 6);
+        let forwards = is_large || owner_nodes > FEW_NODES;
+        let zone = |node| topology.nodes.get(&node).map(|record| &record.zone);
+        // The owner of the first partition has more to do than the others.
+        let load = |node| (outlook.grade(node), node == owners[0], node == cluster.id());
+        let forwarder = owners.iter().rev().copied().min_by_key(|node| load(*node));
+        let forwarder = forwarder.filter(|_| forwards && !is_format_6);
+        let hubs = (forwards && is_format_6).then(|| hubs::choose(&owners, zone, load));
         let is_sparse = nodes > FEW_NODES && last.input_rows < FEW_ROWS * nodes as u64;
         let squads = cluster.squads().or(is_sparse.then(|| nodes.isqrt() as u32));
         open.slice.iter_mut().for_each(|it| it.rows = throttle.fill_rows(it.cohort, it.rows));
@@ -237,6 +244,13 @@ impl<'a> Attempt<'a> {
             homes: last.homes(),
             lacks_room: saving == Saving::RowsAndViews,
             split: last.splitting.map(|it| closed_if_safe(it.split, &topology, &outlook)),
+            // Only the attempt after a failed one can replace a reader.
+            forwards_readings: hubs.is_some()
+                && is_large
+                && failures == 0
+                && hubs::serve_readers(owner_nodes),
+            hubs: hubs.unwrap_or_default(),
+            sums_digests: is_format_6,
         };
         Ok(Self {
             cluster,

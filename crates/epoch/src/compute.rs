@@ -12,6 +12,9 @@ use tidemark_base::{
 };
 use tidemark_meta::{Fed, Intake, OpenAttempt, OwnerReport, Staged, TransactionId};
 
+use crate::hubs::Groups;
+use crate::transfer::JobId;
+
 /// One attempt at an epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Job {
@@ -22,7 +25,7 @@ pub struct Job {
     pub queues: BTreeSet<ArrangementId>,
     /// By partition.
     pub owners: Vec<NodeId>,
-    /// The owner that small parcels between the owners go through, if any.
+    /// Before format 6, the one hub of all owners, if they have any.
     pub forwarder: Option<NodeId>,
     pub view_time_limit: Duration,
     /// The views that the last epoch left failing on a row.
@@ -43,6 +46,15 @@ pub struct Job {
     /// Then `owners` are by child.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub split: Option<PartitionSplit>,
+    /// By partition, the [hub](crate::hubs) of its owner. Empty if the owners have none.
+    #[serde(default, with = "tidemark_base::release::Added::<6>")]
+    pub hubs: Vec<NodeId>,
+    /// Readers send through the hubs too, so none of them can be replaced.
+    #[serde(default, with = "tidemark_base::release::Added::<6>")]
+    pub forwards_readings: bool,
+    /// A reader's End has the [digest](tidemark_meta::digest) of its pins, and not the pins.
+    #[serde(default, with = "tidemark_base::release::Added::<6>")]
+    pub sums_digests: bool,
 }
 
 impl Job {
@@ -53,6 +65,19 @@ impl Job {
     /// How many partitions compute the views.
     pub fn partitions(&self) -> u32 {
         self.split.map_or(self.owners.len() as u32, PartitionSplit::computing)
+    }
+
+    pub(crate) fn id(&self) -> JobId {
+        JobId(self.attempt().0)
+    }
+
+    pub(crate) fn groups(&self) -> Groups {
+        let hubs = self.hubs.iter().chain(self.forwarder.iter().cycle());
+        let mut groups = Groups::new();
+        for (owner, hub) in BTreeMap::from_iter(self.owners.iter().zip(hubs)) {
+            groups.entry(*hub).or_default().push(*owner);
+        }
+        groups
     }
 
     pub(crate) fn owner_nodes(&self) -> Vec<NodeId> {

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::Job;
 use crate::participant::Participant;
 use crate::protocol::{Fetch, PING_EVERY, ReadReply, Source, TaskId};
-use crate::transfer::{self, Edge, Received};
+use crate::transfer::{Edge, Haste};
 
 /// A replica that does not reach its start this soon leaves the region to another.
 const CATCH_UP_WITHIN: Duration = Duration::from_millis(100);
@@ -142,10 +142,10 @@ impl Participant {
             return self.read_here(&fetch.job, fetch.starts).await;
         }
         let edge = Edge::Source(fetch.task, fetch.round);
-        let input = edge.input(&self.exchange, fetch.job.attempt(), &[node]);
+        let input = self.channels.open(fetch.job.id(), edge, &[node], Haste::PROMPT);
         let call = async { self.cluster.net().call(node, fetch).await?.map_err(|why| why.error) };
         let answer = async {
-            let (reply, received) = match select(pin!(Received::from(input)), pin!(call)).await {
+            let (reply, received) = match select(pin!(input.receive()), pin!(call)).await {
                 Either::Left((received, call)) => {
                     let received = received?;
                     match received.trailers.get(&node).filter(|it| !it.is_empty()) {
@@ -178,10 +178,9 @@ impl Participant {
     pub(crate) async fn supply(&self, reader: NodeId, fetch: Fetch) -> Result<ReadReply> {
         let Fetch { job, task, round, starts } = fetch;
         let (reply, parcels) = self.read_here(&job, starts).await?;
-        let edge = (job.attempt(), Edge::Source(task, round));
         let trailer = Some(codec::message(&reply)).filter(|it| it.len() <= MAX_TRAILER_BYTES);
         let trailer = trailer.unwrap_or_default().into();
-        transfer::send_to(&self.exchange, edge, reader, parcels, trailer).await?;
+        self.channels.send(job.id(), Edge::Source(task, round), reader, parcels, trailer).await?;
         Ok(reply)
     }
 

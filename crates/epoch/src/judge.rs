@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tidemark_base::{Code, NodeId};
-use tidemark_cluster::{Cluster, Outlook};
+use tidemark_cluster::Cluster;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::assign::Suspects;
@@ -30,7 +30,6 @@ const ESTRANGED_FOR: Duration = Duration::from_secs(15);
 pub struct Judge {
     /// By squad.
     readers: Mutex<BTreeMap<u32, NodeId>>,
-    forwarder: Mutex<Option<NodeId>>,
 }
 
 impl Judge {
@@ -40,15 +39,6 @@ impl Judge {
 
     pub fn note_reader(&self, squad: u32, node: NodeId) {
         self.readers.lock().insert(squad, node);
-    }
-
-    /// An owner that has time to spare. That of the first partition has more to do than the others.
-    pub fn forwarder(&self, owners: &[NodeId], outlook: &Outlook) -> Option<NodeId> {
-        let mut forwarder = self.forwarder.lock();
-        let kept = forwarder.filter(|it| owners.contains(it) && !outlook.is_strained(*it));
-        let rank = |node: &NodeId| (Some(node) == owners.first(), outlook.grade(*node));
-        *forwarder = kept.or_else(|| owners.iter().rev().copied().min_by_key(rank));
-        *forwarder
     }
 }
 

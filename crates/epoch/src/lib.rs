@@ -17,9 +17,11 @@
 
 mod assign;
 mod attempt;
+mod collectors;
 mod compute;
 mod coordinator;
 mod gather;
+mod hubs;
 mod judge;
 mod owner;
 mod pacing;

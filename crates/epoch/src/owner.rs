@@ -2,20 +2,21 @@
 //!
 //! Most of the changes are known after the first two stages, and are logged while the others run.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::mpsc;
-use futures::future::{join, try_join_all, try_join3};
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use futures::future::{join, try_join, try_join_all, try_join3};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use tidemark_base::{Code, Error, GroupId, Parcel, PartitionId, Position, Result};
-use tidemark_meta::{OwnerReport, Staged, digest};
+use tidemark_meta::{OwnerReport, Staged};
 use tokio::time::Instant;
 
 use crate::participant::Participant;
 use crate::protocol::{Failure, Own, OwnReply, PING_EVERY, Ping, while_reachable};
-use crate::shuffle::{Background, Shuffle};
-use crate::transfer::Received;
+use crate::shuffle::{Inbound, Sending, Shuffle};
+use crate::transfer::{self, Haste, Received, Round};
 use crate::{Finished, Fragment, Job, compute_off_thread};
 
 /// A replica that does not reach its base this soon leaves the partition to another.
@@ -52,6 +53,8 @@ impl Owned {
     }
 }
 
+/// Work that an owner must see through, and that its next stage does not wait for.
+type Background<'a> = mpsc::UnboundedSender<Sending<'a>>;
 /// Ascending.
 type Fragments = Vec<Owned>;
 /// Fragments with their inputs.
@@ -66,29 +69,32 @@ struct Turn {
 }
 
 impl Participant {
-    pub(crate) async fn own(&self, own: Own) -> Result<OwnReply, Failure> {
+    pub(crate) async fn own(self: &Arc<Self>, own: Own) -> Result<OwnReply, Failure> {
         let Own { job, tasks, uncollected, bases } = own;
-        let called = Instant::now();
-        self.collect(job.attempt(), uncollected);
+        let (called, owners) = (Instant::now(), job.owner_nodes());
+        self.collect(&job, uncollected);
+        let shuffle = Shuffle::new(&self.channels, &job, self.cluster.id());
+        let (background, sends) = mpsc::unbounded();
         let begin = |(partition, base)| self.begin(&job, partition, base, tasks.is_empty());
         let begin = try_join_all(bases.into_iter().map(begin).collect::<Vec<_>>());
-        let collect = self.collected(job.attempt(), &tasks).map(|it| (it, Instant::now()));
-        let ((collected, started), fragments) = join(collect, begin).await;
-        let ((received, pins), fragments, owners) = (collected?, fragments?, job.owner_nodes());
-        let (background, sends) = mpsc::unbounded();
+        let begin = async {
+            let (mut fragments, mut logs) = (Fragments::new(), Vec::new());
+            for (partition, fragment) in begin.await? {
+                let (log, entries) = mpsc::unbounded();
+                fragments.push(Owned { partition, fragment, log });
+                logs.push(self.log(partition, entries));
+            }
+            Ok::<_, Error>((expect(&shuffle, 0, &fragments, &background), fragments, logs))
+        };
+        let collect = self.collectors.finish(&job, &tasks).map(|it| (it, Instant::now()));
+        let ((collected, started), begun) = join(collect, begin).await;
+        let ((received, consumed), (first, fragments, logs)) = (collected?, begun?);
         // It ends only after the last exchange has, so it also watches over those.
         let sends = sends.map(Ok).try_for_each_concurrent(None, |send| send);
         let sends = while_reachable(self.cluster.net(), &owners, None, sends);
-        let (fragments, logs): (Fragments, Vec<_>) = fragments
-            .into_iter()
-            .map(|(partition, fragment)| {
-                let (log, entries) = mpsc::unbounded();
-                (Owned { partition, fragment, log }, self.log(partition, entries))
-            })
-            .unzip();
         let work = async {
             let (fragments, mut received, stages) =
-                self.run_stages(&job, fragments, received, background).await?;
+                self.run_stages((&shuffle, first), fragments, received, background).await?;
             let inputs = inputs_of(&fragments, &mut received)?;
             let finish = |(it, inputs): (Owned, _)| compute_off_thread(move || it.finish(inputs));
             let finished = fragments.into_iter().zip(inputs).map(finish).collect::<Vec<_>>();
@@ -96,7 +102,6 @@ impl Participant {
         };
         let ((finished, stages), (), logged) = try_join3(work, sends, try_join_all(logs)).await?;
         let (mut reports, finished): (Vec<_>, Vec<_>) = finished.into_iter().unzip();
-        let consumed = digest(pins);
         let bytes: usize = logged.iter().map(|(_, bytes)| bytes).sum();
         for (report, (last, _)) in reports.iter_mut().zip(logged) {
             last.iter().try_for_each(|(_, reply)| self.compute.check_staged(reply))?;
@@ -132,23 +137,27 @@ impl Participant {
 
     /// Runs all stages but the last, and returns its input and [`OwnReply::stages`].
     async fn run_stages<'a>(
-        &'a self,
-        job: &'a Job,
+        &self,
+        (shuffle, mut next): (&'a Shuffle<'_>, Option<Inbound>),
         mut fragments: Fragments,
         mut received: Received,
         background: Background<'a>,
     ) -> Result<(Fragments, Received, Vec<(Duration, Duration)>)> {
-        let stages = fragments.first().map_or(1, |it| it.fragment.stages());
-        let open = |stage| {
-            let (ours, place) = ((job, self.cluster.id()), (stage, stage + 2 == stages));
-            Shuffle::open((&self.exchange, &self.direct_senders), ours, place, background.clone())
-        };
-        let (shuffles, mut times) = (Vec::from_iter((0..stages - 1).map(open)), Vec::new());
-        for (stage, shuffle) in shuffles.into_iter().enumerate() {
-            let (started, running) = (Instant::now(), self.run_stage(stage, fragments, received));
-            let running = running.map_ok(|(ran, parcels)| ((ran, Instant::now()), parcels));
+        let mut times = Vec::new();
+        while let Some(inbound) = next {
+            let (stage, started) = (times.len(), Instant::now());
+            let running = async {
+                let (ran, parcels) = self.run_stage(stage, fragments, received).await?;
+                let (ran_at, next) =
+                    (Instant::now(), expect(shuffle, stage + 1, &ran, &background));
+                for sending in shuffle.send_stage(stage, parcels)? {
+                    _ = background.unbounded_send(sending);
+                }
+                Ok((ran, ran_at, next))
+            };
             let ran_at;
-            ((fragments, ran_at), received) = shuffle.run(running).await?;
+            ((fragments, ran_at, next), received) =
+                try_join(running, shuffle.receive(inbound)).await?;
             times.push((ran_at - started, ran_at.elapsed()));
         }
         Ok((fragments, received, times))
@@ -223,6 +232,22 @@ impl Participant {
     }
 }
 
+/// Opens the exchange after a stage, unless that is the last. Any but the first is opened just before
+/// the Ends of the one before it are sent, and its Pulls go along with those.
+fn expect<'a>(
+    shuffle: &'a Shuffle,
+    stage: usize,
+    fragments: &Fragments,
+    background: &Background<'a>,
+) -> Option<Inbound> {
+    let stages = fragments.first().map_or(1, |it| it.fragment.stages());
+    let haste = Haste { delays_pulls: stage > 0, delays_closes: stage + 2 < stages };
+    (stage + 1 < stages).then(|| {
+        shuffle.forward_stage(stage, haste).map(|work| background.unbounded_send(work));
+        shuffle.expect(Round::Stage(stage), haste)
+    })
+}
+
 /// Runs one stage of some fragments in turn, until its time is up.
 fn run_in_turn(stage: usize, mut waiting: Waiting) -> Result<Turn> {
     let (started, mut ran, mut parcels) = (Instant::now(), Fragments::new(), Vec::new());
@@ -242,6 +267,6 @@ fn inputs_of(fragments: &Fragments, received: &mut Received) -> Result<Vec<Vec<B
     let inputs = fragments.iter().map(take).collect();
     match received.parcels.is_empty() {
         true => Ok(inputs),
-        false => Err(Error::internal("a parcel came to a node that does not own its partition")),
+        false => Err(transfer::stray()),
     }
 }

@@ -3,10 +3,12 @@
 //! can make it, is cut into several.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_base::{Attempt, Code, Error, NodeId, Parcel, PartitionId, Result};
-use tidemark_exchange::{Event, Exchange, ExchangeId, Flow, Input, Pool};
+use parking_lot::Mutex;
+use tidemark_base::{Code, Error, NodeId, Parcel, PartitionId, Result};
+use tidemark_exchange::{Event, Exchange, ExchangeId, FirstPull, Flow, Input, Pool};
 
 use crate::Job;
 use crate::protocol::TaskId;
@@ -17,34 +19,145 @@ const SHARED_BLOCK_BYTES: usize = 64 << 10;
 /// Stands for the partition of a piece whose parcel goes on in the next.
 const CONTINUED: PartitionId = PartitionId(u32::MAX);
 
-/// What an edge of an attempt carries.
-#[derive(Clone, Copy)]
+/// Sets one job's channels apart from those of every other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct JobId(pub u64);
+
+/// One movement of parcels to all owners.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Round {
+    /// Of all readers together, if they send through hubs.
+    Readers,
+    /// The output of this stage.
+    Stage(usize),
+}
+
+/// What an edge of a job carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Edge {
     /// A source's answer to this round of a task's requests.
     Source(TaskId, u16),
     Task(TaskId),
-    /// The output of this stage.
-    Stage(usize),
-    /// The small part of that, on its way through a forwarder.
-    ToForwarder(usize),
-    FromForwarder(usize),
+    Direct(Round),
+    /// The small parcels of a round, on their way through hubs.
+    ToHub(Round),
+    BetweenHubs(usize),
+    FromHub(Round),
 }
 
 impl Edge {
-    fn id(self, attempt: Attempt) -> ExchangeId {
+    fn id(self, job: JobId) -> ExchangeId {
+        let of_round = |round, leg| match round {
+            Round::Stage(stage) => (stage as u32 * 3 + leg, 2),
+            Round::Readers => (leg, 3),
+        };
         let (number, kind) = match self {
             Self::Source(task, round) => (task.0 << 16 | u32::from(round), 0),
             Self::Task(task) => (task.0, 1),
-            Self::Stage(stage) => (stage as u32 * 3, 2),
-            Self::ToForwarder(stage) => (stage as u32 * 3 + 1, 2),
-            Self::FromForwarder(stage) => (stage as u32 * 3 + 2, 2),
+            Self::Direct(round) => of_round(round, 0),
+            Self::ToHub(round) => of_round(round, 1),
+            Self::FromHub(round) => of_round(round, 2),
+            Self::BetweenHubs(stage) => (3 + stage as u32, 3),
         };
-        ExchangeId { job: attempt.0, edge: number * 4 + kind }
+        ExchangeId { job: job.0, edge: number * 4 + kind }
     }
 
-    pub fn input(self, exchange: &Exchange, attempt: Attempt, from: &[NodeId]) -> Input {
-        exchange.input(Pool::Epoch, self.id(attempt), from)
+    /// The edges that one node's answers have in every epoch share this.
+    fn kind(self) -> Self {
+        match self {
+            Self::Source(..) => Self::Source(TaskId(0), 0),
+            Self::Task(_) => Self::Task(TaskId(0)),
+            edge => edge,
+        }
     }
+}
+
+/// Which of an input's own words may wait for the next packet to their node.
+#[derive(Clone, Copy)]
+pub struct Haste {
+    pub delays_pulls: bool,
+    pub delays_closes: bool,
+}
+
+impl Haste {
+    pub const PROMPT: Self = Self { delays_pulls: false, delays_closes: false };
+}
+
+/// By an input's kind and its first sender, the most that one sender sent last time.
+type Sizes = Mutex<BTreeMap<(Edge, Option<NodeId>), usize>>;
+
+/// The exchange, and what the last epoch has shown of its traffic. That only saves round trips.
+pub struct Channels {
+    exchange: Exchange,
+    sizes: Arc<Sizes>,
+    /// Those who sent to this node directly, and not through its hub.
+    pub direct_senders: Mutex<BTreeMap<Round, Vec<NodeId>>>,
+}
+
+/// An open input.
+pub struct Inlet {
+    input: Input,
+    sizes: Arc<Sizes>,
+    kind: (Edge, Option<NodeId>),
+}
+
+impl Channels {
+    pub fn new(exchange: Exchange) -> Self {
+        Self { exchange, sizes: Arc::default(), direct_senders: Mutex::default() }
+    }
+
+    pub fn open(&self, job: JobId, edge: Edge, from: &[NodeId], haste: Haste) -> Inlet {
+        let kind = (edge.kind(), from.first().copied());
+        let expected_bytes = 2 * self.sizes.lock().get(&kind).copied().unwrap_or(0);
+        let first = FirstPull { expected_bytes, is_delayed: haste.delays_pulls };
+        let input = self.exchange.input_with(Pool::Epoch, edge.id(job), from, first);
+        let input = if haste.delays_closes { input.with_delayed_closes() } else { input };
+        Inlet { input, sizes: self.sizes.clone(), kind }
+    }
+
+    /// Sends the parcels, then an End with `trailer`. Resolves once the node has taken them all.
+    pub async fn send(
+        &self,
+        job: JobId,
+        edge: Edge,
+        node: NodeId,
+        parcels: Vec<Parcel>,
+        trailer: Bytes,
+    ) -> Result<()> {
+        let mut output = self.exchange.output(Pool::Epoch, edge.id(job), node);
+        for block in blocks(parcels) {
+            if output.send(block, 0).await? == Flow::Closed {
+                return Err(Code::RETRY.error(format!("node {node} has left the attempt")));
+            }
+        }
+        output.finish(trailer).await
+    }
+}
+
+impl Inlet {
+    pub async fn receive(mut self) -> Result<Received> {
+        let mut received = Received::default();
+        let mut senders = BTreeMap::<_, (Vec<u8>, usize)>::new();
+        while let Some(event) = self.input.next().await? {
+            match event {
+                Event::Block { from, payload } => {
+                    let (unfinished, bytes) = senders.entry(from).or_default();
+                    *bytes += payload.len();
+                    for parcel in assemble(unfinished, &payload)? {
+                        received.parcels.entry(parcel.partition).or_default().push(parcel.bytes);
+                    }
+                }
+                Event::End { from, trailer } => drop(received.trailers.insert(from, trailer)),
+            }
+        }
+        let most = senders.values().map(|(_, bytes)| *bytes).max();
+        self.sizes.lock().insert(self.kind, most.unwrap_or(0));
+        Ok(received)
+    }
+}
+
+pub fn stray() -> Error {
+    Error::internal("a parcel came to a node that does not own its partition")
 }
 
 /// Has an entry for every owner.
@@ -56,23 +169,6 @@ pub fn by_owner(job: &Job, parcels: Vec<Parcel>) -> Result<BTreeMap<NodeId, Vec<
         by_node.entry(*owner.ok_or_else(stray)?).or_default().push(parcel);
     }
     Ok(by_node)
-}
-
-/// Sends the parcels, then an End with `trailer`. Resolves once the node has taken them all.
-pub async fn send_to(
-    exchange: &Exchange,
-    (attempt, edge): (Attempt, Edge),
-    node: NodeId,
-    parcels: Vec<Parcel>,
-    trailer: Bytes,
-) -> Result<()> {
-    let mut output = exchange.output(Pool::Epoch, edge.id(attempt), node);
-    for block in blocks(parcels) {
-        if output.send(block, 0).await? == Flow::Closed {
-            return Err(Code::RETRY.error(format!("node {node} has left the attempt")));
-        }
-    }
-    output.finish(trailer).await
 }
 
 fn blocks(parcels: Vec<Parcel>) -> impl Iterator<Item = Bytes> {
@@ -140,21 +236,6 @@ pub struct Received {
 }
 
 impl Received {
-    pub async fn from(mut input: Input) -> Result<Self> {
-        let (mut received, mut unfinished) = (Self::default(), BTreeMap::new());
-        while let Some(event) = input.next().await? {
-            match event {
-                Event::Block { from, payload } => {
-                    for parcel in assemble(unfinished.entry(from).or_default(), &payload)? {
-                        received.parcels.entry(parcel.partition).or_default().push(parcel.bytes);
-                    }
-                }
-                Event::End { from, trailer } => drop(received.trailers.insert(from, trailer)),
-            }
-        }
-        Ok(received)
-    }
-
     pub fn into_parcels(self) -> Vec<Parcel> {
         let each = |(partition, parcels): (_, Vec<_>)| {
             parcels.into_iter().map(move |bytes| Parcel { partition, bytes })
@@ -176,15 +257,18 @@ mod tests {
     use std::time::Duration;
 
     use tidemark_exchange::Limits;
-    use tidemark_net::sim::Network;
+    use tidemark_net::sim::{Faults, Network};
 
     use super::*;
 
     const SENDER: NodeId = NodeId(1);
     const OWNER: NodeId = NodeId(2);
 
-    fn exchanges(network: &Network) -> [Exchange; 2] {
-        [SENDER, OWNER].map(|node| Exchange::start(network.node(node), Limits::for_memory(1 << 30)))
+    const EDGE: Edge = Edge::Direct(Round::Stage(0));
+
+    fn channels(network: &Network) -> [Channels; 2] {
+        let start = |node| Exchange::start(network.node(node), Limits::for_memory(1 << 30));
+        [SENDER, OWNER].map(start).map(Channels::new)
     }
 
     fn parcel(text: &'static str) -> Vec<Parcel> {
@@ -194,10 +278,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_channel_that_fails_is_not_taken_for_a_finished_one() {
         for restarts in [false, true] {
-            let (network, edge) = (Network::new(0), Edge::Stage(0));
-            let [sender, owner] = exchanges(&network);
-            let received = tokio::spawn(Received::from(edge.input(&owner, Attempt(1), &[SENDER])));
-            let mut output = sender.output(Pool::Epoch, edge.id(Attempt(1)), OWNER);
+            let network = Network::new(0);
+            let [sender, owner] = channels(&network);
+            let input = owner.open(JobId(1), EDGE, &[SENDER], Haste::PROMPT);
+            let received = tokio::spawn(input.receive());
+            let mut output = sender.exchange.output(Pool::Epoch, EDGE.id(JobId(1)), OWNER);
             output.send(blocks(parcel("half")).next().unwrap(), 0).await.unwrap();
             tokio::time::sleep(Duration::from_secs(1)).await;
             let _again = restarts
@@ -209,13 +294,15 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn an_attempt_gets_nothing_that_an_earlier_one_sent() {
-        let [sender, owner] = exchanges(&Network::new(0));
-        let (edge, trailer) = (Edge::Stage(0), Bytes::new);
-        let earlier = send_to(&sender, (Attempt(1), edge), OWNER, parcel("earlier"), trailer());
+        let [sender, owner] = channels(&Network::new(0));
+        let earlier = sender.send(JobId(1), EDGE, OWNER, parcel("earlier"), Bytes::new());
         let later = async {
             tokio::time::sleep(Duration::from_secs(1)).await;
-            let sending = send_to(&sender, (Attempt(2), edge), OWNER, parcel("later"), trailer());
-            tokio::try_join!(sending, Received::from(edge.input(&owner, Attempt(2), &[SENDER])))
+            let sending = sender.send(JobId(2), EDGE, OWNER, parcel("later"), Bytes::new());
+            tokio::try_join!(
+                sending,
+                owner.open(JobId(2), EDGE, &[SENDER], Haste::PROMPT).receive()
+            )
         };
         tokio::select! {
             outcome = earlier => panic!("nobody reads it, and yet it ended with {outcome:?}"),
@@ -223,15 +310,37 @@ mod tests {
         }
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_large_parcel_takes_one_trip_once_it_is_expected() {
+        let (network, hop) = (Network::new(0), Duration::from_millis(10));
+        let [sender, owner] = channels(&network);
+        network.set_faults(Faults { min_delay: hop, max_delay: hop, ..Faults::default() });
+        let mut hops = Vec::new();
+        for job in (1..4).map(JobId) {
+            let input = owner.open(job, EDGE, &[SENDER], Haste::PROMPT);
+            tokio::time::sleep(20 * hop).await;
+            let parcels =
+                vec![Parcel { partition: PartitionId(0), bytes: vec![0; 600_000].into() }];
+            let began = tokio::time::Instant::now();
+            let received = async { input.receive().await.map(|_| began.elapsed()) };
+            let sent = sender.send(job, EDGE, OWNER, parcels, Bytes::new());
+            hops.push(tokio::try_join!(sent, received).unwrap().1.div_duration_f32(hop) as u32);
+        }
+        assert!(hops[0] >= 3 && hops[2] + 2 <= hops[0], "{hops:?}");
+    }
+
     #[test]
     fn no_two_edges_share_an_id() {
         let mut ids = BTreeSet::new();
         for (attempt, number) in (1..4).flat_map(|attempt| (0..20).map(move |it| (attempt, it))) {
             let (task, stage) = (TaskId(number), number as usize);
-            let stages = [Edge::Stage, Edge::ToForwarder, Edge::FromForwarder].map(|it| it(stage));
+            let rounds =
+                [Round::Stage(stage)].into_iter().chain((stage == 0).then_some(Round::Readers));
+            let stages =
+                rounds.flat_map(|it| [Edge::Direct(it), Edge::ToHub(it), Edge::FromHub(it)]);
             let sources = (0..20).map(|round| Edge::Source(task, round));
-            for edge in sources.chain(stages).chain([Edge::Task(task)]) {
-                let ExchangeId { job, edge } = edge.id(Attempt(attempt));
+            for edge in sources.chain(stages).chain([Edge::Task(task), Edge::BetweenHubs(stage)]) {
+                let ExchangeId { job, edge } = edge.id(JobId(attempt));
                 assert!(ids.insert((job, edge)), "attempt {attempt}, number {number}");
             }
         }

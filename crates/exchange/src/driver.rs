@@ -22,7 +22,9 @@ use tokio::time::{Instant, timeout};
 use crate::hub::{Channel, Hub, InputId};
 use crate::message::{self, Body, Incarnation, Message, ToReceiver, ToSender};
 use crate::sender::{Offer, Sender};
-use crate::{Event, ExchangeId, Flow, Limits, MAX_BLOCK_BYTES, MAX_TRAILER_BYTES, Pool, Stats};
+use crate::{
+    Event, ExchangeId, FirstPull, Flow, Limits, MAX_BLOCK_BYTES, MAX_TRAILER_BYTES, Pool, Stats,
+};
 
 const SERVICE: Service = Service(200);
 const TICK: Duration = Duration::from_millis(50);
@@ -82,7 +84,19 @@ impl Exchange {
     /// An exchange may have several inputs on a node, with different senders. An ordered merge
     /// opens one for each sender, so that each has its own floor of memory.
     pub fn input(&self, pool: Pool, id: ExchangeId, from: &[NodeId]) -> Input {
-        Input { driver: self.0.clone(), id: self.0.with_hub(|hub| hub.open_input(pool, id, from)) }
+        self.input_with(pool, id, from, FirstPull::default())
+    }
+
+    /// As [`Self::input`], for a caller that knows what is to come.
+    pub fn input_with(
+        &self,
+        pool: Pool,
+        id: ExchangeId,
+        from: &[NodeId],
+        first: FirstPull,
+    ) -> Input {
+        let id = self.0.with_hub(|hub| hub.open_input(pool, id, from, first));
+        Input { driver: self.0.clone(), id }
     }
 
     /// The block size to aim for when `fan` channels share an input, or a producer.

@@ -14,7 +14,7 @@ use crate::intake::Intake;
 use crate::message::{Body, Incarnation, Message, ToReceiver, ToSender};
 use crate::recent::Recent;
 use crate::sender::Sender;
-use crate::{ExchangeId, Limits, Pool, Stats};
+use crate::{ExchangeId, FirstPull, Limits, Pool, Stats};
 
 /// Names a channel at one of its ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,7 +57,7 @@ pub struct Hub {
     failed_outputs: Recent<Channel, Error>,
     ended_inputs: Recent<Channel, ToSender>,
     outbox: VecDeque<(NodeId, Message)>,
-    /// Closes that wait for another message to their node, or else for the next tick.
+    /// Closes and first Pulls that wait for another message to their node, or else for the next tick.
     delayed: BTreeMap<NodeId, Vec<Message>>,
     stopped: Option<Error>,
 }
@@ -153,7 +153,13 @@ impl Hub {
         }
     }
 
-    pub fn open_input(&mut self, pool: Pool, id: ExchangeId, from: &[NodeId]) -> Result<InputId> {
+    pub fn open_input(
+        &mut self,
+        pool: Pool,
+        id: ExchangeId,
+        from: &[NodeId],
+        first: FirstPull,
+    ) -> Result<InputId> {
         let from: BTreeSet<_> = from.iter().copied().collect();
         let channels = || from.iter().map(|&peer| Channel { pool, id, peer });
         let is_used = |channel| {
@@ -163,7 +169,15 @@ impl Hub {
         self.inputs_opened += 1;
         let input = InputId(self.inputs_opened);
         self.input_of.extend(channels().map(|channel| (channel, input)));
-        let intake = Intake::new(&from, &self.buffered[pool as usize], self.limits.input_bytes);
+        let (budget, limit_bytes) = (&self.buffered[pool as usize], self.limits.input_bytes);
+        let mut intake = Intake::new(&from, budget, limit_bytes, first.expected_bytes);
+        intake.drain(|peer, has_met, body| {
+            let (to, message) = Channel { pool, id, peer }.message(has_met, Body::ToSender(body));
+            match first.is_delayed && peer != self.node {
+                true => self.delayed.entry(to).or_default().push(message),
+                false => self.outbox.push_back((to, message)),
+            }
+        });
         self.inputs
             .insert(input, OpenInput { pool, id, intake, waker: None, delays_closes: false });
         self.with_input(input, None, |_, _| ());

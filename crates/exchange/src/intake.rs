@@ -12,7 +12,7 @@ use crate::message::{ToReceiver, ToSender};
 use crate::receiver::Receiver;
 use crate::{Event, Stats};
 
-/// The most that a channel pulls before anything is announced.
+/// The most that a channel pulls before anything is announced, unless more is expected.
 const FIRST_PULL_BYTES: usize = 256 << 10;
 /// First Pulls take at most one part in this many of an input's memory.
 const FIRST_PULL_DIVISOR: usize = 16;
@@ -34,12 +34,19 @@ pub struct Intake {
 }
 
 impl Intake {
-    pub fn new(from: &BTreeSet<NodeId>, pool: &Budget, limit_bytes: usize) -> Self {
+    pub fn new(
+        from: &BTreeSet<NodeId>,
+        pool: &Budget,
+        limit_bytes: usize,
+        expected_bytes: usize,
+    ) -> Self {
         let share_bytes =
             FIRST_PULL_BYTES.min(limit_bytes / FIRST_PULL_DIVISOR / from.len().max(1));
         // Inputs that are opened long before their blocks come leave half of the pool for real ones.
-        let is_pool_quiet = pool.used_bytes() + share_bytes * from.len() <= pool.limit_bytes() / 2;
-        let first_bytes = if is_pool_quiet { share_bytes } else { 0 };
+        let is_spare =
+            |bytes: &usize| pool.used_bytes() + bytes * from.len() <= pool.limit_bytes() / 2;
+        let wanted_bytes = expected_bytes.min(limit_bytes / 2 / from.len().max(1)).max(share_bytes);
+        let first_bytes = [wanted_bytes, share_bytes].into_iter().find(is_spare).unwrap_or(0);
         Self {
             channels: from.iter().map(|node| (*node, Receiver::new(first_bytes as u64))).collect(),
             wanting: Turns::default(),

@@ -80,6 +80,16 @@ impl Limits {
     }
 }
 
+/// How an input pulls before anything is announced.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FirstPull {
+    /// What each sender is expected to send. It is pulled at once if there is memory to spare.
+    pub expected_bytes: usize,
+    /// The Pull waits for the next message to its sender, for up to a tick. That saves a packet where
+    /// the sender cannot begin before that message.
+    pub is_delayed: bool,
+}
+
 /// Whether the receiver wants more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flow {

@@ -112,8 +112,9 @@ impl World {
 
     fn consume(&mut self) {
         let hub = &mut self.nodes[0].hub;
-        let input =
-            *self.input.get_or_insert_with(|| hub.open_input(Pool::Query, ID, &NODES).unwrap());
+        let input = *self.input.get_or_insert_with(|| {
+            hub.open_input(Pool::Query, ID, &NODES, <_>::default()).unwrap()
+        });
         if self.outcome.is_some() {
             return;
         }

@@ -273,8 +273,18 @@ impl RelationStats {
     }
 }
 
-/// A fingerprint of a list of ranges, whatever their order. A range listed twice changes it.
+/// A fingerprint of the positions that some ranges cover. One that is covered twice changes it. The
+/// digests of several lists add up, with wrapping, to that of all, however the ranges are cut.
 pub fn digest(pins: impl IntoIterator<Item = Pin>) -> u64 {
+    let mark = |region: RegionId, at: Position| {
+        stable_hash([u64::from(region.0), at.0].map(u64::to_le_bytes).as_flattened())
+    };
+    let of = |pin: Pin| mark(pin.region, pin.end).wrapping_sub(mark(pin.region, pin.start));
+    pins.into_iter().filter(|pin| pin.end != pin.start).map(of).fold(0, u64::wrapping_add)
+}
+
+/// The fingerprint of the formats before 6, which needs all the ranges in one place.
+pub fn digest_before_6(pins: impl IntoIterator<Item = Pin>) -> u64 {
     let mut pins: Vec<_> = pins.into_iter().filter(|pin| pin.end != pin.start).collect();
     pins.sort();
     stable_hash(&codec::to_vec(&pins))
@@ -447,7 +457,10 @@ impl Epochs {
         {
             return Err("its ranges do not begin at the last ends");
         }
-        let pinned = digest(commit.pins.iter().copied());
+        let pinned = match tidemark_base::release::replays_before(6) {
+            true => digest_before_6(commit.pins.iter().copied()),
+            false => digest(commit.pins.iter().copied()),
+        };
         if commit.owners.len() != last.staged.len()
             || commit.owners.iter().any(|owner| owner.consumed != pinned)
         {
@@ -625,6 +638,22 @@ mod tests {
             epochs.add_empty_pins(&mut commit);
             assert_eq!(epochs.commit(&commit).is_ok(), is_right, "{kept:?} to {end}");
             assert_eq!(epochs.current().ends[0] == Position(end), is_right);
+        }
+    }
+
+    #[test]
+    fn a_digest_is_of_the_positions_that_are_covered() {
+        let of = |ranges: &[(u32, u64, u64)]| {
+            digest(ranges.iter().map(|&(region, start, end)| Pin {
+                region: RegionId(region),
+                start: Position(start),
+                end: Position(end),
+            }))
+        };
+        let whole = of(&[(0, 2, 9), (1, 0, 4)]);
+        assert_eq!(of(&[(1, 0, 4), (0, 5, 9)]).wrapping_add(of(&[(0, 2, 5), (2, 7, 7)])), whole);
+        for first in [[(0, 2, 5), (0, 6, 9)], [(0, 2, 6), (0, 5, 9)], [(0, 2, 5), (2, 5, 9)]] {
+            assert_ne!(of(&first).wrapping_add(of(&[(1, 0, 4)])), whole);
         }
     }
 

@@ -32,7 +32,7 @@ mod views;
 pub use arising::waiting_history;
 pub use epochs::{
     Commit, EpochRecord, Epochs, Intake, OpenAttempt, OwnerReport, Rebase, RelationStats, Staged,
-    digest,
+    digest, digest_before_6,
 };
 pub use expiring::{expired, expired_or_held};
 pub use fill_pauses::{FILL_PAUSE_LEASE, PausedFills};

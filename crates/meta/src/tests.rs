@@ -94,7 +94,11 @@ impl Script {
         }
     }
 
-    fn commit(&mut self, commit: Commit) -> Result<Reply> {
+    fn commit(&mut self, mut commit: Commit) -> Result<Reply> {
+        if self.state.replays_before(6) {
+            let consumed = digest_before_6(commit.pins.clone());
+            commit.owners.iter_mut().for_each(|owner| owner.consumed = consumed);
+        }
         self.state.apply(Command::Commit(commit))
     }
 

@@ -131,7 +131,7 @@ impl Scenario for Nodes {
     const HAS_EPOCHS: bool = true;
 
     fn new(nodes: usize) -> Self {
-        let (regions, partitions) = (fastrand::u32(1..=3), fastrand::u32(1..=3));
+        let (regions, partitions) = (fastrand::u32(1..=3), pick(&[1, 2, 3, 6]));
         let nothing = |region| WriteAt { region: RegionId(region), position: Position(0) };
         let acknowledged = (0..regions).map(nothing).collect();
         let shared = Shared { clusters: vec![None; nodes], acknowledged, ..Shared::default() };
