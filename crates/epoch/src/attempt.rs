@@ -170,7 +170,7 @@ impl<'a> Attempt<'a> {
         suspects: &Suspects,
         judge: &'a Judge,
         throttle: &Throttle,
-        saving: Saving,
+        (saving, has_met_bug): (Saving, bool),
     ) -> Result<Self, Error> {
         let (now, tenure) = cluster.wall_clock().await.map_err(deposed)?;
         let (began, outlook) = (Instant::now(), cluster.outlook().map_err(deposed)?);
@@ -251,6 +251,7 @@ impl<'a> Attempt<'a> {
                 && hubs::serve_readers(owner_nodes),
             hubs: hubs.unwrap_or_default(),
             sums_digests: is_format_6,
+            may_shorten: is_format_6 && failures == 0 && !has_met_bug,
         };
         Ok(Self {
             cluster,

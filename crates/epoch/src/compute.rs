@@ -55,6 +55,9 @@ pub struct Job {
     /// A reader's End has the [digest](tidemark_meta::digest) of its pins, and not the pins.
     #[serde(default, with = "tidemark_base::release::Added::<6>")]
     pub sums_digests: bool,
+    /// The owners may agree on fewer stages than the plan has.
+    #[serde(default, with = "tidemark_base::release::Added::<6>")]
+    pub may_shorten: bool,
 }
 
 impl Job {
@@ -159,7 +162,8 @@ pub trait Compute: Send + Sync + 'static {
 
 /// One partition's work in one attempt. Its methods may block.
 pub trait Fragment: Send + 'static {
-    /// At least one, and the same for every partition of a job.
+    /// At least one, and the same for every partition of a job. If it is three or more, stage 1
+    /// may raise it, in all partitions alike.
     fn stages(&self) -> usize;
 
     /// Stage 0 gets the readers' parcels, and each later one those that the stage before returned.

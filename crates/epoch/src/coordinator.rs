@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::select;
-use tidemark_base::{Error, GroupId, NodeId};
+use tidemark_base::{Code, Error, GroupId, NodeId};
 use tidemark_cluster::{Cluster, Subject, Tuning};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -31,6 +31,8 @@ const FIRST_REPORTS_WITHIN: Duration = Duration::from_millis(500);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(320);
 /// The pause after an epoch that has left views behind for want of room. Each takes a little more.
 const FULL_DISKS_PAUSE: Duration = Duration::from_secs(1);
+/// After a bug, which may have been the short schedule's, owners run every stage for this long.
+const LONG_SCHEDULE_FOR: Duration = Duration::from_secs(60);
 
 pub async fn run(cluster: Arc<Cluster>, phases: Arc<PhaseLog>) {
     loop {
@@ -52,6 +54,8 @@ struct Coordinator<'a> {
     warm_owners: Vec<NodeId>,
     /// Why the last attempt failed, if that was for want of room, and what the next goes without.
     full_disks: Option<(Error, Saving)>,
+    /// When an attempt last failed for a bug.
+    bug_met_at: Option<Instant>,
 }
 
 impl<'a> Coordinator<'a> {
@@ -69,6 +73,7 @@ impl<'a> Coordinator<'a> {
             last_commit,
             warm_owners: Vec::new(),
             full_disks,
+            bug_met_at: None,
         }
     }
 
@@ -133,7 +138,8 @@ impl<'a> Coordinator<'a> {
             return Err(());
         }
         let mut trace = cluster.trace(Subject::Epoch(None), "begin", self.pacer.slow_from());
-        let begun = Attempt::begin(cluster, &self.suspects, &self.judge, &self.throttle, saving);
+        let caution = (saving, self.bug_met_at.is_some_and(|at| at.elapsed() < LONG_SCHEDULE_FOR));
+        let begun = Attempt::begin(cluster, &self.suspects, &self.judge, &self.throttle, caution);
         let (outcome, owners) = match begun.await {
             Ok(attempt) => {
                 let outcome = tokio::select! {
@@ -171,6 +177,9 @@ impl<'a> Coordinator<'a> {
             }
             Err(setback) => {
                 tracing::warn!(node = ?setback.node, error = %setback.failure.error, "an attempt failed");
+                if setback.failure.error.code == Code::INTERNAL {
+                    self.bug_met_at = Some(Instant::now());
+                }
                 self.throttle.note_failure();
                 cluster.admission().note_failure();
                 find_culprits(cluster, setback, owners, &mut self.suspects).await;

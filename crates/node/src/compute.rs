@@ -139,6 +139,7 @@ impl Dataflow {
                 split: job.split,
                 may_omit_sizes: tidemark_base::release::in_force() >= 6,
                 costs,
+                may_shorten: job.may_shorten,
             };
             let step =
                 Step::new(plan, previous, job.open.epoch, now, before, job.partitions(), duties);
@@ -200,7 +201,7 @@ impl Dataflow {
                 Threads { most, bytes_each: STAGE_THREAD_BYTES, rows_each: STAGE_THREAD_ROWS },
             );
             let omits_sizes = step.omits_sizes();
-            let stages = step.stages();
+            let stages = step.fewest_stages();
             let start = Some(Start { step, state, is_empty });
             let (replicas, attempt) = (self.replicas.clone(), job.attempt());
             let planned = (partition == PartitionId(0)).then(|| (self.plans.clone(), catalog));
@@ -271,6 +272,7 @@ struct Partition {
     staging: Staging,
     /// The version that it builds on, unless the partition is being split.
     base: Option<Attempt>,
+    /// As far as is known before the first.
     stages: usize,
     omits_sizes: bool,
     owner: Owner,
@@ -290,7 +292,7 @@ struct Start {
 
 impl Fragment for Partition {
     fn stages(&self) -> usize {
-        self.stages
+        self.stages.max(self.owner.stages())
     }
 
     fn run_stage(&mut self, stage: usize, inputs: Vec<Bytes>) -> Result<Vec<Parcel>> {

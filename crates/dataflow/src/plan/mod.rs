@@ -15,6 +15,7 @@ pub(crate) mod lower;
 pub(crate) mod placement;
 pub(crate) mod retention;
 pub(crate) mod schedule;
+pub(crate) mod shortcut;
 pub(crate) mod task;
 pub(crate) mod threads;
 mod time_bounds;
@@ -40,6 +41,7 @@ use crate::plan::import::Imports;
 use crate::plan::lower::Lowering;
 use crate::plan::retention::Retentions;
 use crate::plan::schedule::Schedule;
+use crate::plan::shortcut::Shortcut;
 use crate::plan::task::{Apply, READERS, Sender, Task, View, Work, narrow_joins, narrow_merges};
 use crate::plan::unplanned::Unplanned;
 use crate::row::frame::ExprId;
@@ -62,6 +64,7 @@ pub struct Plan {
     /// For each stage, its tasks in order.
     pub(crate) stages: Vec<Vec<TaskId>>,
     pub(crate) schedules: Vec<Schedule>,
+    pub(crate) shortcut: Option<Shortcut>,
     /// For each stream, the readers' tasks that its rows reach, in order.
     pub(crate) routes: BTreeMap<RelationId, Vec<TaskId>>,
     /// For each task that ends a view, the tasks that it rests on, ascending.
@@ -190,6 +193,7 @@ impl Plan {
         self.views.values().flatten().for_each(|&task| self.sharers[task] += 1);
         let schedule = |stage: &Vec<_>| Schedule::new(stage, &self.tasks, &self.sharers);
         self.schedules = self.stages.iter().map(schedule).collect();
+        self.shortcut = Shortcut::of(self);
     }
 
     fn index_gates(&mut self, catalog: &Catalog) {

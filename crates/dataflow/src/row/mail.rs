@@ -70,6 +70,8 @@ pub(crate) enum Port {
     CopiedDrops,
     /// Retractions of errors that a split has left to another partition. Only from format 5 on.
     Credits,
+    /// The epoch cannot take the [short schedule](crate::plan::shortcut).
+    LongSchedule,
 }
 
 impl From<Port> for Address {
@@ -255,18 +257,33 @@ pub(crate) struct Letters {
     bundles: Vec<Bundle>,
 }
 
-impl Inbox {
-    pub fn receive(&mut self, parcel: &Bytes) -> Result<()> {
-        let mut rest = &parcel[..];
-        while !rest.is_empty() {
+/// Each section's sender, guard and letters.
+pub(crate) fn sections(
+    mut rest: &[u8],
+) -> impl Iterator<Item = Result<(Address, Option<WriteAt>, &[u8])>> {
+    std::iter::from_fn(move || {
+        (!rest.is_empty()).then(|| {
             let mut number = || take_varint(&mut rest);
             let address = Address::new(number()? as usize, number()? as usize);
             let (region, position) = (u32::try_from(number()?).ok(), Position(number()? as u64));
             let guard = region.map(|region| WriteAt { region: RegionId(region), position });
-            let letters = parcel.slice_ref(take_with_length(&mut rest)?);
-            self.0.entry(address).or_default().sections.push((guard, letters));
+            Ok((address, guard, take_with_length(&mut rest)?))
+        })
+    })
+}
+
+impl Inbox {
+    pub fn receive(&mut self, parcel: &Bytes) -> Result<()> {
+        for section in sections(parcel) {
+            let (address, guard, letters) = section?;
+            self.0.entry(address).or_default().sections.push((guard, parcel.slice_ref(letters)));
         }
         Ok(())
+    }
+
+    /// Who has written, each with whether some of its letters are of a guarded write.
+    pub fn senders(&self) -> impl Iterator<Item = (Address, bool)> {
+        self.0.iter().map(|(from, it)| (*from, it.sections.iter().any(|it| it.0.is_some())))
     }
 
     /// Takes in what a partition has posted to itself.

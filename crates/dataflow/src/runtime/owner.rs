@@ -61,6 +61,7 @@ pub struct Outcome {
 pub struct Owner {
     partition: PartitionId,
     threads: Threads,
+    stages: usize,
     /// Absent in a partition that a split has yet to bring into use.
     run: Option<Run>,
     copier: Option<Copier>,
@@ -78,13 +79,14 @@ pub struct Threads {
 
 impl Owner {
     pub fn new(partition: PartitionId, threads: Threads) -> Self {
-        Self { partition, threads, run: None, copier: None }
+        Self { partition, threads, stages: 0, run: None, copier: None }
     }
 
     /// Starts an epoch over the partition's last committed state. `resident` is empty, or what the
     /// very attempt that committed it left, or a later one's that is [rolled back](Resident::rolled_back).
     pub fn begin(&mut self, step: Arc<Step>, state: Arc<dyn StateRead>, mut resident: Resident) {
         (self.run, self.copier) = (None, Copier::new(&step, self.partition, &state));
+        self.stages = step.fewest_stages();
         if self.partition.0 >= step.partitions {
             return;
         }
@@ -110,9 +112,15 @@ impl Owner {
             is_behind: vec![false; tasks],
             rejected: BTreeSet::new(),
             puts_off_drains: false,
+            is_short: step.shortcut().is_some(),
             next_stage: 0,
             step,
         });
+    }
+
+    /// How many stages the epoch that was begun has. Stage 1 may add some, in all partitions alike.
+    pub fn stages(&self) -> usize {
+        self.stages
     }
 
     /// Has the epoch that was begun drain only the deferred rows that may not wait, so that it needs
@@ -141,13 +149,13 @@ impl Owner {
     }
 
     fn run_task_stage(&mut self, stage: usize, inputs: Vec<Bytes>) -> Result<Vec<Parcel>> {
-        let run =
-            self.run.as_mut().filter(|run| run.next_stage == stage && stage < run.step.stages());
+        let run = self.run.as_mut().filter(|run| run.next_stage == stage && stage < self.stages);
         let run = run.ok_or_else(|| Error::internal(format!("stage {stage} is out of turn")))?;
         inputs.iter().try_for_each(|parcel| run.inbox.receive(parcel))?;
         let mut parcels = Vec::new();
         if stage == READERS {
             run.ledger = Ledger::load(&run.step.plan, &run.workspace)?;
+            run.object_to_shortcut();
             let mut deferring =
                 Deferring::open(&run.step, &mut run.workspace, &mut run.inbox, &run.ledger)?;
             deferring.puts_off_drains = run.puts_off_drains;
@@ -169,6 +177,9 @@ impl Owner {
             run.inbox.receive_own(&mut run.outbox, run.partition)?;
         } else {
             if stage == READERS + 1 {
+                if !run.inbox.take(Port::LongSchedule.into()).is_empty() {
+                    (run.is_short, self.stages) = (false, run.step.stages());
+                }
                 run.admit()?;
             }
             parcels = run.run_tasks(stage, self.threads)?;
@@ -188,7 +199,8 @@ impl Owner {
         if let Some(copier) = self.copier.take() {
             return Ok(copier.outcome);
         }
-        let run = self.run.take().filter(|run| run.next_stage == run.step.task_stages());
+        let run =
+            self.run.take().filter(|run| run.next_stage == self.stages.min(run.step.task_stages()));
         let mut run =
             run.ok_or_else(|| Error::internal("an epoch is finished before its last stage"))?;
         if !run.step.duties.lacks_room {
@@ -256,10 +268,22 @@ struct Run {
     is_behind: Vec<bool>,
     rejected: BTreeSet<WriteAt>,
     puts_off_drains: bool,
+    /// It takes the short schedule, as far as it knows.
+    is_short: bool,
     next_stage: usize,
 }
 
 impl Run {
+    /// Tells all partitions if this one may need the stages that the short schedule leaves out.
+    fn object_to_shortcut(&mut self) {
+        let Self { step, inbox, ledger, .. } = self;
+        let is_steady =
+            step.keeps_plan() && step.duties.slice.is_none() && ledger.headers.is_empty();
+        if step.shortcut().is_some_and(|it| !is_steady || !it.allows(&step.plan, inbox)) {
+            self.outbox.broadcast(Port::LongSchedule.into(), &[], &[]);
+        }
+    }
+
     /// The corrections that are `early` must wait for deferred rows.
     fn judge(&mut self, early: &BTreeSet<WriteAt>) -> Result<()> {
         for (id, task) in self.step.plan.tasks.iter().enumerate() {
@@ -361,8 +385,16 @@ impl Run {
         let shared =
             Mutex::new(Shared { inbox, flows, consumers, tally, mendings, ledger, is_behind });
         let tasks = Tasks { step, partition: *partition, workspace, rejected, clocks, shared };
-        step.plan.schedules[stage].run(&mut outboxes, |outbox, id| tasks.run(id, outbox))?;
+        let shortcut = step.shortcut().filter(|_| self.is_short);
+        let schedules = shortcut.map_or(&step.plan.schedules, |it| &it.schedules);
+        schedules[stage].run(&mut outboxes, |outbox, id| tasks.run(id, outbox))?;
         workspace.corrections.sites = tasks.shared.into_inner().mendings;
-        Ok(outboxes.iter_mut().flat_map(Outbox::take_all).collect())
+        let mut parcels = Vec::from_iter(outboxes.iter_mut().flat_map(Outbox::take_all));
+        if let Some(shortcut) = shortcut {
+            shortcut.check(&parcels)?;
+            // Word of a backlog is for later stages, and there are none.
+            parcels.retain(|_| stage + 1 < schedules.len());
+        }
+        Ok(parcels)
     }
 }

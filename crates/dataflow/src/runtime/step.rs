@@ -14,6 +14,7 @@ use tidemark_catalog::{SUSPENDED, Slice};
 use crate::operators::ids::{TABLE_BIT, VERTEX_ARRANGEMENTS, cohort_of, errors_of};
 use crate::operators::stored::Stored;
 use crate::plan::gates::{Gate, GateId, Mode};
+use crate::plan::shortcut::Shortcut;
 use crate::plan::task::Task;
 use crate::row::limits::Allowance;
 use crate::row::mail::{Outbox, TaskId};
@@ -54,6 +55,8 @@ pub struct Duties {
     pub may_omit_sizes: bool,
     /// Where the work is accounted for.
     pub costs: Arc<Costs>,
+    /// The owners may leave out the stages that only a change of a dimension or a correction needs.
+    pub may_shorten: bool,
 }
 
 impl Duties {
@@ -137,7 +140,19 @@ impl Step {
         self.plan.gates.iter().enumerate().any(is_stale)
     }
 
-    /// How many stages each owner runs. It is at least one.
+    /// How many stages each owner runs, unless [they find](crate::Owner::stages) that they need all.
+    pub fn fewest_stages(&self) -> usize {
+        self.shortcut().map_or(self.stages(), |it| it.schedules.len())
+    }
+
+    pub(crate) fn shortcut(&self) -> Option<&Shortcut> {
+        self.plan
+            .shortcut
+            .as_ref()
+            .filter(|_| self.duties.may_shorten && self.duties.split.is_none())
+    }
+
+    /// How many stages each owner runs at most. It is at least one.
     pub fn stages(&self) -> usize {
         self.task_stages() + usize::from(self.copying().is_some())
     }

@@ -387,6 +387,7 @@ impl Engine {
             lacks_room: self.lacks_room,
             may_omit_sizes: true,
             costs: Arc::clone(&self.operator_costs),
+            may_shorten: true,
             ..Duties::default()
         };
         let (then, partitions) =
@@ -413,9 +414,7 @@ impl Engine {
             self.lose_attempt(&step, parcels.clone());
         }
         self.begin(&step);
-        for stage in 0..step.stages() {
-            parcels = self.run_stage(stage, parcels);
-        }
+        let parcels = self.run_stages(parcels);
         assert!(parcels.is_empty(), "the last stage sends nothing");
         self.errors.clear();
         self.backlogs.clear();
@@ -447,12 +446,10 @@ impl Engine {
     }
 
     /// Runs an attempt to its end, which is then not committed.
-    fn lose_attempt(&mut self, step: &Arc<Step>, mut parcels: Vec<Parcel>) {
+    fn lose_attempt(&mut self, step: &Arc<Step>, parcels: Vec<Parcel>) {
         let (costs, seed) = (std::mem::take(&mut self.costs), self.random.get_seed());
         self.begin(step);
-        for stage in 0..step.stages() {
-            parcels = self.run_stage(stage, parcels);
-        }
+        self.run_stages(parcels);
         for (partition, (owner, _)) in self.partitions.iter_mut().enumerate() {
             self.residents.insert(partition, owner.finish().unwrap().resident.rolled_back());
         }
@@ -601,6 +598,16 @@ impl Engine {
         self.run_stage(0, parcels);
         self.writes = writes;
         (self.costs.readers + self.costs.stages[0], self.costs.parcel_bytes[0])
+    }
+
+    /// Returns what the last stage sends.
+    fn run_stages(&mut self, mut parcels: Vec<Parcel>) -> Vec<Parcel> {
+        let mut stage = 0;
+        while stage < self.partitions[0].0.stages() {
+            (parcels, stage) = (self.run_stage(stage, parcels), stage + 1);
+        }
+        assert!(self.partitions.iter().all(|(owner, _)| owner.stages() == stage));
+        parcels
     }
 
     fn run_stage(&mut self, stage: usize, mut parcels: Vec<Parcel>) -> Vec<Parcel> {
