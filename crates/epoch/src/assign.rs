@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use crate::judge::Judge;
 use crate::protocol::Source;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Suspects(BTreeMap<NodeId, Instant>);
 
 impl Suspects {

@@ -58,6 +58,9 @@ pub struct Job {
     /// The owners may agree on fewer stages than the plan has.
     #[serde(default, with = "tidemark_base::release::Added::<6>")]
     pub may_shorten: bool,
+    /// Its id, if it was read before its attempt was issued. Another job may get that attempt.
+    #[serde(default, with = "tidemark_base::release::Added::<6>")]
+    pub early: Option<u64>,
 }
 
 impl Job {
@@ -70,8 +73,13 @@ impl Job {
         self.split.map_or(self.owners.len() as u32, PartitionSplit::computing)
     }
 
-    pub(crate) fn id(&self) -> JobId {
-        JobId(self.attempt().0)
+    pub fn id(&self) -> JobId {
+        JobId::new(self.attempt(), self.early)
+    }
+
+    /// The newest attempt that is known to have been issued while it is read.
+    pub(crate) fn last_issued(&self) -> Attempt {
+        if self.early.is_some() { self.previous.attempt } else { self.attempt() }
     }
 
     pub(crate) fn groups(&self) -> Groups {
@@ -132,6 +140,7 @@ pub trait Compute: Send + Sync + 'static {
     /// Pins each region from its start to a position that the local replica has applied, and
     /// turns those ranges into parcels. The replicas have applied the starts. Ranges that are too
     /// small to be worth combining here go into parcels for [`Parcel::UNCOMBINED`].
+    /// For an [early](Job::early) job, the fragments of the one before may still be running.
     async fn read(
         &self,
         job: &Job,

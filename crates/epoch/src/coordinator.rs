@@ -1,7 +1,7 @@
 //! When epochs start, and what follows a failed attempt.
 //!
 //! Epochs never queue. The next starts a period after the last one started (`pacing`), or at once
-//! if that time has passed.
+//! if that time has passed. Its reading may [start earlier](Attempt::read_ahead).
 //!
 //! Room is made by epochs: those that drop or truncate, and those that let rows expire. So an attempt
 //! that finds the disks full is followed by one that takes in no rows, and if need be by one that
@@ -12,17 +12,18 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::select;
-use tidemark_base::{Code, Error, GroupId, NodeId};
-use tidemark_cluster::{Cluster, Subject, Tuning};
-use tokio::time::{Instant, sleep, timeout};
+use futures::channel::oneshot;
+use futures::future::{pending, select};
+use tidemark_base::{Code, Error, GroupId, NodeId, Position};
+use tidemark_cluster::{Cluster, Subject, Trace, Tuning, Urgency};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::assign::Suspects;
-use crate::attempt::{Attempt, Saving, Setback, Summary};
+use crate::attempt::{Attempt, Saving, Setback, Summary, Terms};
 use crate::judge::{Judge, find_culprits, until_held_up};
 use crate::pacing::Pacer;
-use crate::phases::PhaseLog;
-use crate::throttle::Throttle;
+use crate::phases::{EpochPhases, PhaseLog};
+use crate::throttle::{Cost, Throttle};
 
 const POLL: Duration = Duration::from_millis(20);
 /// A new coordinator waits this long to hear who leads the state groups, and so should own them.
@@ -34,9 +35,10 @@ const FULL_DISKS_PAUSE: Duration = Duration::from_secs(1);
 /// After a bug, which may have been the short schedule's, owners run every stage for this long.
 const LONG_SCHEDULE_FOR: Duration = Duration::from_secs(60);
 
-pub async fn run(cluster: Arc<Cluster>, phases: Arc<PhaseLog>) {
+pub async fn run(cluster: Arc<Cluster>, phases: Arc<PhaseLog>, reads_early: bool) {
     loop {
-        Coordinator::new(&cluster, &phases, cluster.until_meta_leader().await).lead().await;
+        let (term, judge) = (cluster.until_meta_leader().await, Judge::default());
+        Coordinator::new((&cluster, &phases, &judge), term, reads_early).lead().await;
         sleep(POLL).await;
     }
 }
@@ -46,7 +48,7 @@ struct Coordinator<'a> {
     phases: &'a PhaseLog,
     term: u64,
     suspects: Suspects,
-    judge: Judge,
+    judge: &'a Judge,
     pacer: Pacer,
     throttle: Throttle,
     last_commit: Instant,
@@ -56,11 +58,18 @@ struct Coordinator<'a> {
     full_disks: Option<(Error, Saving)>,
     /// When an attempt last failed for a bug.
     bug_met_at: Option<Instant>,
+    reads_early: bool,
+    /// The next attempt, if its readers have been called.
+    early: Option<Attempt<'a>>,
 }
 
 impl<'a> Coordinator<'a> {
-    fn new(cluster: &'a Arc<Cluster>, phases: &'a PhaseLog, term: u64) -> Self {
-        let (suspects, judge, pacer, throttle, full_disks) = Default::default();
+    fn new(
+        (cluster, phases, judge): (&'a Arc<Cluster>, &'a PhaseLog, &'a Judge),
+        term: u64,
+        reads_early: bool,
+    ) -> Self {
+        let (suspects, pacer, throttle, full_disks) = Default::default();
         let last_commit = Instant::now();
         Self {
             cluster,
@@ -74,6 +83,8 @@ impl<'a> Coordinator<'a> {
             warm_owners: Vec::new(),
             full_disks,
             bug_met_at: None,
+            reads_early,
+            early: None,
         }
     }
 
@@ -101,7 +112,9 @@ impl<'a> Coordinator<'a> {
                     if saving == Saving::RowsAndViews {
                         sleep(FULL_DISKS_PAUSE).await;
                     }
-                    self.wait_until_due(started).await;
+                    if self.early.is_none() {
+                        self.wait_until_due(started).await;
+                    }
                 }
                 Err(()) => {
                     sleep(backoff).await;
@@ -138,16 +151,16 @@ impl<'a> Coordinator<'a> {
             return Err(());
         }
         let mut trace = cluster.trace(Subject::Epoch(None), "begin", self.pacer.slow_from());
-        let caution = (saving, self.bug_met_at.is_some_and(|at| at.elapsed() < LONG_SCHEDULE_FOR));
-        let begun = Attempt::begin(cluster, &self.suspects, &self.judge, &self.throttle, caution);
-        let (outcome, owners) = match begun.await {
+        let early =
+            self.early.take().filter(|it| it.cast_at().elapsed() < self.pacer.stale_after());
+        let terms = self.terms(&self.suspects, saving);
+        let begun = match early {
+            Some(early) => early.issue(terms).await,
+            None => Attempt::begin(terms).await,
+        };
+        let (outcome, owners) = match begun {
             Ok(attempt) => {
-                let outcome = tokio::select! {
-                    biased;
-                    outcome = attempt.run(&mut self.suspects, self.last_commit, &mut trace) => outcome,
-                    setback = until_held_up(cluster, &attempt, late_at) => Err(setback),
-                };
-                (outcome, attempt.owner_nodes())
+                (self.see_through(&attempt, late_at, &mut trace).await, attempt.owner_nodes())
             }
             Err(error) => (Err(error.into()), Vec::new()),
         };
@@ -186,6 +199,53 @@ impl<'a> Coordinator<'a> {
                 Err(())
             }
         }
+    }
+
+    fn terms<'b>(&'b self, suspects: &'b Suspects, saving: Saving) -> Terms<'a, 'b> {
+        let Self { cluster, judge, throttle, .. } = self;
+        let has_met_bug = self.bug_met_at.is_some_and(|at| at.elapsed() < LONG_SCHEDULE_FOR);
+        Terms { cluster, judge, suspects, throttle, saving, has_met_bug }
+    }
+
+    /// Runs an attempt, and meanwhile may have the next one read.
+    async fn see_through(
+        &mut self,
+        attempt: &Attempt<'a>,
+        late_at: Instant,
+        trace: &mut Trace<'_>,
+    ) -> Result<(Summary, Cost, EpochPhases), Setback> {
+        let (mut suspects, mut early) = (self.suspects.clone(), None);
+        let (pinned, ends) = oneshot::channel();
+        let reading_ahead = async {
+            early = self.read_ahead(attempt, ends).await;
+            pending().await
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = attempt.run(&mut suspects, self.last_commit, pinned, trace) => outcome,
+            setback = until_held_up(self.cluster, attempt, late_at) => Err(setback),
+            never = reading_ahead => never,
+        };
+        (self.suspects, self.early) = (suspects, early.filter(|_| outcome.is_ok()));
+        outcome
+    }
+
+    /// The readers of a small cluster are its owners, and have no time to spare.
+    async fn read_ahead(
+        &self,
+        attempt: &Attempt<'a>,
+        ends: oneshot::Receiver<Vec<Position>>,
+    ) -> Option<Attempt<'a>> {
+        self.cluster.squads().filter(|_| self.reads_early)?;
+        let ends = ends.await.ok()?;
+        sleep(self.pacer.read_ahead_after()).await;
+        let period = self.cluster.read_as_leader(|state| {
+            let urgency = self.cluster.leader().urgency(state);
+            let keeps_catalog = matches!(urgency, Urgency::None | Urgency::Client);
+            keeps_catalog.then(|| self.pacer.period(&state.settings, urgency, true))
+        });
+        sleep_until(attempt.cast_at() + period.ok()??).await;
+        attempt.read_ahead(self.terms(&self.suspects, Saving::Nothing), ends).await.ok()
     }
 
     async fn wait_until_due(&self, last_started: Instant) {

@@ -13,6 +13,8 @@
 //! failure is followed by a new attempt, whose `Begin` aborts the old one. Timeouts only decide
 //! when to try again: what commits is decided by the meta group alone.
 //!
+//! In a large cluster the next attempt's readers may be called before this one has committed.
+//!
 //! What the parcels mean is left to a [`Compute`].
 
 mod assign;
@@ -40,15 +42,19 @@ pub use participant::Participant;
 pub use phases::{EpochPhases, Phase, list_phases};
 use tidemark_cluster::Cluster;
 use tidemark_exchange::Exchange;
+pub use transfer::JobId;
 
 /// Serves this node's part of every epoch, and coordinates them while it leads the meta group.
+///
+/// With `reads_early`, a large cluster reads for each epoch while its owners compute the last.
 pub fn start(
     cluster: Arc<Cluster>,
     exchange: Exchange,
     compute: Arc<dyn Compute>,
+    reads_early: bool,
 ) -> Arc<Participant> {
     let participant = Participant::start(cluster.clone(), exchange, compute);
     let phases = phases::PhaseLog::serve(&cluster);
-    tokio::spawn(coordinator::run(cluster, phases));
+    tokio::spawn(coordinator::run(cluster, phases, reads_early));
     participant
 }

@@ -30,9 +30,8 @@ const FIRST_EPOCH: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Pacer {
-    /// How long the last few epochs took, the newest last.
-    recent: VecDeque<Duration>,
-    last: Summary,
+    /// The last few epochs and how long they took, the newest last.
+    recent: VecDeque<(Duration, Summary)>,
 }
 
 impl Pacer {
@@ -40,26 +39,25 @@ impl Pacer {
         if self.recent.len() == RECENT_EPOCHS {
             self.recent.pop_front();
         }
-        self.recent.push_back(took);
-        self.last = summary;
+        self.recent.push_back((took, summary));
     }
 
     /// How long after the last epoch's start the next one is due. `has_writes` says that some have
     /// been reported since that start.
     pub fn period(&self, settings: &Settings, urgency: Urgency, has_writes: bool) -> Duration {
-        let (took, mut longest) =
-            (self.recent.back().copied().unwrap_or_default(), settings.longest_interval());
-        if settings.follows_load() && (has_writes || self.last.has_rows) {
-            let usual = if self.last.is_restful { Duration::ZERO } else { self.usual() };
+        let (took, last) = self.recent.back().copied().unwrap_or_default();
+        let mut longest = settings.longest_interval();
+        if settings.follows_load() && (has_writes || last.has_rows) {
+            let usual = if last.is_restful { Duration::ZERO } else { self.usual() };
             longest = (usual * 100 / BUSY_PERCENT).clamp(SHORTEST_PERIOD, longest);
         }
         let early = match urgency {
-            _ if self.last.has_backlog => Duration::ZERO,
+            _ if last.has_backlog => Duration::ZERO,
             Urgency::None => longest,
             Urgency::Tidying => took + took.max(NEXT_DEFINITION_WITHIN),
             Urgency::Catalog => Duration::ZERO,
             // The client may be waiting for the very region that lags.
-            Urgency::Client if self.last.is_lagging => took.max(CHEAP) * EARLY_PERIODS,
+            Urgency::Client if last.is_lagging => took.max(CHEAP) * EARLY_PERIODS,
             Urgency::Client if took <= CHEAP => Duration::ZERO,
             Urgency::Client => took * EARLY_PERIODS,
         };
@@ -78,8 +76,23 @@ impl Pacer {
         usual * 5 / 4 + 2 * SHORTEST_PERIOD
     }
 
+    /// How long after the owners have their parcels the next reading should start, so as to end
+    /// when they come free. Its rows would only grow stale if it ended sooner.
+    pub fn read_ahead_after(&self) -> Duration {
+        self.median(|it| it.1.rest).saturating_sub(self.median(|it| it.1.reading))
+    }
+
+    /// A reading this old is worth repeating, as the owners have been held up since.
+    pub fn stale_after(&self) -> Duration {
+        self.median(|it| it.1.reading + it.1.rest).max(SHORTEST_PERIOD)
+    }
+
     fn usual(&self) -> Duration {
-        let mut sorted = Vec::from(self.recent.clone());
+        self.median(|it| it.0)
+    }
+
+    fn median(&self, of: fn(&(Duration, Summary)) -> Duration) -> Duration {
+        let mut sorted = Vec::from_iter(self.recent.iter().map(of));
         sorted.sort();
         sorted.get(sorted.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
@@ -95,6 +108,16 @@ mod tests {
             pacer.note(took, Summary { has_rows, ..Summary::default() });
         }
         pacer.period(&Settings::default(), Urgency::None, has_writes).as_millis()
+    }
+
+    #[test]
+    fn an_early_reading_is_timed_to_end_with_a_usual_epoch() {
+        let (mut pacer, ms) = (Pacer::default(), Duration::from_millis);
+        for (reading, rest) in [(60, 150), (70, 900), (300, 140)] {
+            let summary = Summary { reading: ms(reading), rest: ms(rest), ..Summary::default() };
+            pacer.note(ms(rest), summary);
+        }
+        assert_eq!((pacer.read_ahead_after(), pacer.stale_after()), (ms(80), ms(440)));
     }
 
     #[test]

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 
 use crate::Compute;
 use crate::collectors::Collectors;
-use crate::protocol::{Collect, Failure, Fetch, IsCollecting, Own, Ping, Read};
+use crate::protocol::{Collect, CollectEarly, Failure, Fetch, IsCollecting, Own, Ping, Read};
 use crate::transfer::{Channels, JobId};
 
 const IDLE_POLL: Duration = Duration::from_millis(5);
@@ -49,20 +49,27 @@ impl Participant {
         net.serve(|_, _: Ping| ready(Ok(())));
         net.serve_with(&participant, |this, _, Collect { attempt, tasks }| {
             this.hear_of(attempt);
-            this.collect_each((attempt, JobId(attempt.0)), tasks);
+            this.collect_each((attempt, JobId::new(attempt, None)), tasks);
             ready(Ok(()))
         });
-        net.serve_with(&participant, |this, _, IsCollecting(attempt, task)| {
-            ready(Ok(this.collectors.has(JobId(attempt.0), task)))
+        net.serve_with(&participant, |this, _, CollectEarly { job, tasks, .. }| {
+            this.collect(&job, tasks);
+            ready(Ok(()))
+        });
+        net.serve_with(&participant, |this, _, IsCollecting { attempt, task, early }| {
+            ready(Ok(this.collectors.has(JobId::new(attempt, early), task)))
         });
         net.serve_with(&participant, |this, _, read: Read| async move {
+            this.hear_of(read.job.last_issued());
             Ok(this.unless_superseded(read.job.attempt(), this.read(read)).await)
         });
         net.serve_with(&participant, |this, reader, fetch: Fetch| async move {
+            this.hear_of(fetch.job.last_issued());
             let attempt = fetch.job.attempt();
             Ok(this.unless_superseded(attempt, this.supply(reader, fetch).err_into()).await)
         });
         net.serve_with(&participant, |this, _, own: Own| async move {
+            this.hear_of(own.job.attempt());
             Ok(this.unless_superseded(own.job.attempt(), this.own(own)).await)
         });
         // A node that has no part in later attempts hears of them only this way.
@@ -97,7 +104,6 @@ impl Participant {
         attempt: Attempt,
         work: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, Failure> {
-        self.hear_of(attempt);
         let mut newest = self.newest.subscribe();
         let superseded = async { drop(newest.wait_for(|newest| *newest > attempt).await) };
         tokio::select! {

@@ -39,6 +39,7 @@ pub struct EpochPhases {
 /// | name | nodes | time |
 /// |---|---|---|
 /// | `begin` | the coordinator | It has the attempt issued. |
+/// | `ahead` | the coordinator | If it was read early, how long before the last epoch ended. |
 /// | `source` | sources | From a reader's start until it has the answer. |
 /// | `gather` | readers | Until it has all its regions' rows. |
 /// | `combine` | readers | It combines them. |

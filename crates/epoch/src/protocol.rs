@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
+use tidemark_base::release::Since;
 use tidemark_base::{Attempt, Code, Error, NodeId, PartitionId, Position, RegionId};
 use tidemark_cluster::requests;
 use tidemark_meta::{OwnerReport, Staged};
@@ -25,6 +26,14 @@ pub struct TaskId(pub u32);
 pub struct Collect {
     pub attempt: Attempt,
     pub tasks: Vec<(TaskId, NodeId)>,
+}
+
+/// The same for a job whose attempt has yet to be issued.
+#[derive(Serialize, Deserialize)]
+pub struct CollectEarly {
+    pub job: Job,
+    pub tasks: Vec<(TaskId, NodeId)>,
+    pub since: Since<6>,
 }
 
 /// Answered once every owner has the reader's parcels.
@@ -108,7 +117,13 @@ pub struct Ping;
 
 /// Asks an owner whether it is taking in a reader's parcels.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct IsCollecting(pub Attempt, pub TaskId);
+pub struct IsCollecting {
+    pub attempt: Attempt,
+    pub task: TaskId,
+    /// As [`Job::early`].
+    #[serde(default, with = "tidemark_base::release::Added::<6>")]
+    pub early: Option<u64>,
+}
 
 requests! {
     Collect => (), 400, Control;
@@ -117,6 +132,7 @@ requests! {
     Ping => (), 403, Control;
     IsCollecting => bool, 404, Control;
     Fetch => Result<ReadReply, Failure>, 405, Control;
+    CollectEarly => (), 407, Control;
 }
 
 /// Why a node could not do its part.

@@ -30,7 +30,7 @@ impl Participant {
         let (combined, bytes) =
             (started.elapsed(), parcels.iter().map(|parcel| parcel.bytes.len()).sum::<usize>());
         let sends = self.send_reading(&job, task, &reply.reading.pins, parcels)?;
-        let task = Some(IsCollecting(job.attempt(), task));
+        let task = Some(IsCollecting { attempt: job.attempt(), task, early: job.early });
         while_reachable(self.cluster.net(), &job.owner_nodes(), task, try_join_all(sends)).await?;
         let total = started.elapsed();
         tracing::debug!(attempt = %job.attempt(), bytes, ?gathered, ?combined, ?total, "read");

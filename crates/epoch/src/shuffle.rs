@@ -32,8 +32,8 @@ use crate::transfer::{self, Channels, Edge, Haste, Inlet, Received, Round};
 /// Parcels for one owner are forwarded if they come to at most this. A channel costs about as much
 /// as copying it twice more.
 const FORWARDED_BYTES: usize = 16 << 10;
-/// The simulator's parcels are a few bytes each.
-const SIMULATED_FORWARDED_BYTES: usize = 4;
+/// The simulator's parcels are about a dozen bytes each.
+const SIMULATED_FORWARDED_BYTES: usize = 24;
 
 /// Resolves once its receiver has taken all.
 pub type Sending<'a> = BoxFuture<'a, Result<()>>;

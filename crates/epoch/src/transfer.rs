@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_base::{Code, Error, NodeId, Parcel, PartitionId, Result};
+use tidemark_base::{Attempt, Code, Error, NodeId, Parcel, PartitionId, Result};
 use tidemark_exchange::{Event, Exchange, ExchangeId, FirstPull, Flow, Input, Pool};
 
 use crate::Job;
@@ -21,7 +21,13 @@ const CONTINUED: PartitionId = PartitionId(u32::MAX);
 
 /// Sets one job's channels apart from those of every other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct JobId(pub u64);
+pub struct JobId(u64);
+
+impl JobId {
+    pub(crate) fn new(attempt: Attempt, early: Option<u64>) -> Self {
+        Self(early.unwrap_or(attempt.0))
+    }
+}
 
 /// One movement of parcels to all owners.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

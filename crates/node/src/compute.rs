@@ -12,7 +12,7 @@ use tidemark_catalog::{Catalog, MAX_SLOW_EPOCHS, ViewReport};
 use tidemark_cluster::Cluster;
 use tidemark_dataflow::correct::Effects;
 use tidemark_dataflow::{Duties, Limits, Outcome, Owner, Step, Threads};
-use tidemark_epoch::{Compute, Finished, Fragment, Job, Reading, compute_off_thread};
+use tidemark_epoch::{Compute, Finished, Fragment, Job, JobId, Reading, compute_off_thread};
 use tidemark_meta::{OwnerReport, Staged};
 use tidemark_state::{Staging, StateRead};
 use tokio::time::Instant;
@@ -35,6 +35,13 @@ const MAX_STAGE_THREADS: usize = 4;
 /// Changes are logged ahead of the last stage once there are enough to be worth a sync of their own.
 const AHEAD_BYTES: usize = 128 << 10;
 
+/// Whether a large cluster reads for each epoch while its owners compute the last one. That takes the
+/// readers' time out of the period between epochs, and costs the CPU of the further epochs. It is off
+/// until it has been tested by others and at full size: see `journal/early-reading.md`.
+pub(crate) fn reads_early() -> bool {
+    std::env::var_os("TIDEMARK_EARLY_READING").is_some_and(|it| it == "on")
+}
+
 pub(crate) struct Dataflow {
     pub cluster: Arc<Cluster>,
     pub replicas: Arc<Replicas>,
@@ -42,7 +49,8 @@ pub(crate) struct Dataflow {
     pub budgets: Budgets,
     crashes: Arc<Crashes>,
     whole_reads: Arc<WholeReads>,
-    last_step: tokio::sync::Mutex<Option<(Attempt, Planned)>>,
+    /// The last job's, and the one before if they may overlap.
+    last_steps: tokio::sync::Mutex<Vec<(JobId, Attempt, Planned)>>,
     residents: Arc<Residents>,
 }
 
@@ -64,8 +72,8 @@ impl Dataflow {
         (crashes, whole_reads, residents): (Arc<Crashes>, Arc<WholeReads>, Arc<Residents>),
     ) -> Self {
         tokio::spawn(plans.clone().keep_ahead(cluster.clone()));
-        let last_step = Default::default();
-        Self { cluster, replicas, plans, budgets, crashes, whole_reads, last_step, residents }
+        let last_steps = Default::default();
+        Self { cluster, replicas, plans, budgets, crashes, whole_reads, last_steps, residents }
     }
 
     /// How many partitions this node owns, and at least one.
@@ -81,16 +89,17 @@ impl Dataflow {
     }
 
     pub async fn plan(&self, job: &Job) -> Result<Planned> {
-        let mut last = self.last_step.lock().await;
-        if let Some((_, planned)) = last.as_ref().filter(|(attempt, _)| *attempt == job.attempt()) {
+        let mut last = self.last_steps.lock().await;
+        if let Some((.., planned)) = last.iter().find(|(id, ..)| *id == job.id()) {
             return Ok(planned.clone());
         }
         let previous = self.cluster.catalog_at(job.previous.catalog).await?;
         let catalog = self.cluster.catalog_at(job.open.catalog).await?;
-        let (plans, job, attempt) = (self.plans.clone(), job.clone(), job.attempt());
+        let running = job.early.map(|_| job.previous.attempt);
+        let (plans, job, id, attempt) = (self.plans.clone(), job.clone(), job.id(), job.attempt());
         let (crashes, read_whole) =
             (self.crashes.clone(), self.whole_reads.frequent(Instant::now()));
-        self.residents.keep_only(job.previous.attempt);
+        self.residents.keep_only(job.previous.attempt, running.is_some());
         let costs = self.residents.costs.clone();
         let limits = Limits {
             longest_step: job.view_time_limit * MAX_SLOW_EPOCHS,
@@ -150,7 +159,10 @@ impl Dataflow {
                 paused_since: job.open.paused_since,
             })
         });
-        Ok(last.insert((attempt, planned.await?)).1.clone())
+        let planned = planned.await?;
+        last.retain(|(_, other, _)| Some(*other) == running || *other == attempt.next());
+        last.push((id, attempt, planned.clone()));
+        Ok(planned)
     }
 
     fn read_all<'a>(

@@ -327,7 +327,12 @@ impl Node {
         );
         let dataflow = Arc::new(dataflow);
         self.participant.get_or_init(|| {
-            tidemark_epoch::start(cluster.clone(), self.exchange.clone(), dataflow.clone())
+            tidemark_epoch::start(
+                cluster.clone(),
+                self.exchange.clone(),
+                dataflow.clone(),
+                compute::reads_early(),
+            )
         });
         repair::start(cluster.clone(), replicas.clone());
         let expirer = Arc::new(corrections::Expirer::new(self.plans.clone(), &self.budgets));

@@ -29,9 +29,11 @@ impl Residents {
         self.left.lock().insert(partition, Left { by, base, resident, deferred_rows });
     }
 
-    /// Forgets what is of no use after this last committed attempt.
-    pub fn keep_only(&self, committed: Attempt) {
-        self.left.lock().retain(|_, left| [left.by, left.base].contains(&committed));
+    /// Forgets what is of no use after this attempt. One that `may_run` still has a use for what the
+    /// attempt before it left.
+    pub fn keep_only(&self, last: Attempt, may_run: bool) {
+        let is_of_use = |left: &Left| [left.by, left.base].contains(&last);
+        self.left.lock().retain(|_, left| is_of_use(left) || may_run && left.by.next() == last);
     }
 
     /// A node that has no part in the epochs any more still has what earlier attempts left.

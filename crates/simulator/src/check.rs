@@ -29,6 +29,8 @@ pub enum Check {
     CheckpointMeetsLog,
     /// Promises 1 and 4: an epoch's views hold each write up to its pins exactly once.
     ExactlyOnce,
+    /// An owner's job is what the records before and after it say, and so is that of its readers.
+    PremisesHold,
     /// A correction takes effect in all its regions with the epoch that accepts it, or never.
     AllOrNothing,
     /// Promise 2: an epoch is the same everywhere, and is never followed by an older one.

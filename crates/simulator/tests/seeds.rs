@@ -29,7 +29,14 @@ fn whole_nodes_keep_the_promises() {
     run_all(
         run,
         (0..100).step_by(2),
-        &["writes", "flushes", "queries", "partitions compared", "truncations"],
+        &[
+            "writes",
+            "flushes",
+            "queries",
+            "partitions compared",
+            "truncations",
+            "epochs read early",
+        ],
     );
 }
 

@@ -131,6 +131,7 @@ impl Client {
 
     /// Compares an epoch's record with what anybody else has seen of it, and with its neighbours.
     fn witness(&self, record: &Arc<EpochRecord>) {
+        self.nodes.jobs.check(record);
         let epochs = &mut self.nodes.shared.lock().epochs;
         let known = epochs.entry(record.epoch).or_insert_with(|| {
             check::note("epochs seen", record);

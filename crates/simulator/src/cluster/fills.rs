@@ -9,6 +9,7 @@ use tidemark_cluster::{Cluster, Need};
 use tidemark_epoch::Job;
 use tidemark_meta::{Command, Fed, Reply};
 
+use super::jobs::stamp;
 use super::views::{Database, Letter};
 use crate::check::{self, ensure};
 use crate::{one_in, pick};
@@ -41,8 +42,8 @@ impl Database {
             }
             let start = Position(end.0.saturating_sub(pick(&[allowed, allowed, 1])));
             for write in self.scan(region, start.max(start_in(&catalog, region)), end)? {
-                parcels
-                    .push(Letter { write, only: Some(slice.cohort) }.parcel(0, job.owners.len()));
+                let letter = Letter { write, only: Some(slice.cohort), stamp: stamp(job) };
+                parcels.push(letter.parcel(0, job.owners.len()));
                 fed.rows += ROWS_PER_WRITE;
             }
             fed.ranges.push(Pin { region, start, end });

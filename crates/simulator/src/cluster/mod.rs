@@ -3,6 +3,7 @@
 mod clients;
 mod fills;
 mod intents;
+mod jobs;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +22,7 @@ use tokio::time::sleep;
 
 use self::clients::Client;
 use self::intents::Corrections;
+use self::jobs::Jobs;
 use self::views::Database;
 use crate::check::ensure;
 use crate::disk::Disk;
@@ -36,6 +38,7 @@ pub struct Nodes {
     partitions: u32,
     histories: Histories,
     corrections: Corrections,
+    jobs: Jobs,
     shared: Arc<Mutex<Shared>>,
 }
 
@@ -86,8 +89,12 @@ impl Nodes {
 
     async fn run_node(self, node: usize, net: Net, disk: Disk, is_founder: bool) {
         let count = self.shared.lock().clusters.len();
-        let mut database =
-            Database::new(disk.clone(), self.histories.clone(), self.corrections.clone());
+        let mut database = Database::new(
+            disk.clone(),
+            self.histories.clone(),
+            self.corrections.clone(),
+            self.jobs.clone(),
+        );
         database.refuses_some_changes = self.shared.lock().refuses_some_changes;
         let database = Arc::new(database);
         let zone = self.shared.lock().has_zones.then(|| zone_of(node).to_string());
@@ -109,7 +116,12 @@ impl Nodes {
         let limits = Limits { output_bytes: bytes, input_bytes: bytes, pool_bytes: 4 * bytes };
         let exchange = Exchange::start(net, limits);
         database.attach(&cluster);
-        tidemark_epoch::start(cluster.clone(), exchange.clone(), database.clone());
+        tidemark_epoch::start(
+            cluster.clone(),
+            exchange.clone(),
+            database.clone(),
+            !crate::one_in(4),
+        );
         self.shared.lock().clusters[node] = Some(cluster.clone());
         if is_founder && !self.shared.lock().keeps_default_settings {
             let replace_after = Duration::from_secs(pick(&[1, 3, 60]));
@@ -140,6 +152,7 @@ impl Scenario for Nodes {
             partitions,
             histories: Histories::with_regions(regions),
             corrections: Corrections::default(),
+            jobs: Jobs::default(),
             shared: Arc::new(shared.into()),
         }
     }

@@ -22,7 +22,8 @@ use tidemark_replication::Machines;
 
 use super::fills::{ROWS_PER_WRITE, TABLE};
 use super::intents::{Corrections, is_read};
-use crate::check;
+use super::jobs::{Jobs, queues_after, stamp};
+use crate::check::{self, ensure};
 use crate::disk::Disk;
 use crate::toy::{Contents, Histories, Toy};
 
@@ -79,6 +80,8 @@ fn home(write: u64, stage: usize, partitions: u32) -> PartitionId {
 pub struct Letter {
     pub write: u64,
     pub only: Option<CohortId>,
+    /// Of the job that it was read for.
+    pub stamp: u64,
 }
 
 impl Letter {
@@ -127,6 +130,7 @@ pub struct Database {
     disk: Disk,
     histories: Histories,
     corrections: Corrections,
+    jobs: Jobs,
     cluster: OnceLock<Weak<Cluster>>,
     regions: Mutex<BTreeMap<GroupId, Arc<Toy<Region>>>>,
     partitions: Mutex<BTreeMap<GroupId, Arc<Toy<Partition>>>>,
@@ -148,13 +152,14 @@ fn read<C: Contents, T>(
 }
 
 impl Database {
-    pub fn new(disk: Disk, histories: Histories, corrections: Corrections) -> Self {
+    pub fn new(disk: Disk, histories: Histories, corrections: Corrections, jobs: Jobs) -> Self {
         let (cluster, regions, partitions) = Default::default();
         Self {
             refuses_some_changes: false,
             disk,
             histories,
             corrections,
+            jobs,
             cluster,
             regions,
             partitions,
@@ -232,7 +237,9 @@ impl Compute for Database {
                 let rows = writes.len() as u64 * ROWS_PER_WRITE;
                 reading.intake.entry(TABLE).or_default().add(Intake { rows, ..Intake::default() });
                 parcels.extend(writes.map(|write| {
-                    match (Letter { write, only: None }).parcel(0, job.owners.len()) {
+                    match (Letter { write, only: None, stamp: stamp(job) })
+                        .parcel(0, job.owners.len())
+                    {
                         parcel if write % 3 == 0 => parcel,
                         parcel => Parcel { partition: Parcel::UNCOMBINED, ..parcel },
                     }
@@ -255,17 +262,21 @@ impl Compute for Database {
         base: Staged,
         _is_empty: bool,
     ) -> Result<Box<dyn Fragment>> {
+        self.jobs.note(job);
         let lost = || Error::internal(format!("partition {partition} lacks {base:?}"));
         let before = self.tallies(partition, base)?.ok_or_else(lost)?;
         let catalog = self.cluster()?.catalog_at(job.open.catalog).await?;
         let tally = |id: &CohortId| (*id, before.cohorts.get(id).copied().unwrap_or_default());
         let after = Tallies { cohorts: catalog.cohorts.keys().map(tally).collect(), ..before };
         let (attempt, partitions) = (job.attempt(), job.owners.len());
-        let (judge, report) =
-            ((self.corrections.clone(), job.open.pinned_at), OwnerReport::default());
+        let (judge, report) = (
+            (self.corrections.clone(), job.open.pinned_at),
+            OwnerReport { queues: queues_after(job), ..OwnerReport::default() },
+        );
         let is_refused = self.refuses_some_changes && attempt.0.is_multiple_of(5);
         Ok(Box::new(Counting {
             attempt,
+            stamp: stamp(job),
             base: if is_refused { Attempt(u64::MAX) } else { base.version },
             partitions,
             before,
@@ -286,6 +297,7 @@ impl Compute for Database {
 
 struct Counting {
     attempt: Attempt,
+    stamp: u64,
     base: Attempt,
     partitions: usize,
     before: Tallies,
@@ -302,7 +314,8 @@ impl Fragment for Counting {
     fn run_stage(&mut self, stage: usize, inputs: Vec<Bytes>) -> Result<Vec<Parcel>> {
         let mut parcels = Vec::new();
         for input in inputs {
-            let letter @ Letter { write, only } = codec::from_slice(&input)?;
+            let letter @ Letter { write, only, stamp } = codec::from_slice(&input)?;
+            ensure!(PremisesHold, stamp == self.stamp, "write {write} was read for another job");
             let cohorts =
                 self.after.cohorts.iter_mut().filter(|it| only.is_none_or(|id| id == *it.0));
             let all = only.is_none().then_some(&mut self.after.all);
