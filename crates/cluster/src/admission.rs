@@ -125,6 +125,8 @@ pub struct LateQuotas {
     pub by_stream: BTreeMap<RelationId, u64>,
     /// Of any other. With a quota of zero no write is admitted, and else at least one.
     pub otherwise: u64,
+    /// So many rows of a stream are admitted whatever its quota, unless one write has more.
+    pub trickles: BTreeMap<RelationId, u64>,
 }
 
 impl Admission {
@@ -254,7 +256,8 @@ impl Queue {
         order.sort_by_key(|it| it.0);
         for &(_, ticket, rows) in &order {
             let (earlier, quota) = (asked.entry(rows.stream).or_default(), self.quota(rows.stream));
-            if *earlier + rows.rows <= quota || *earlier == 0 && quota > 0 {
+            let trickle = self.quotas.trickles.get(&rows.stream).copied().unwrap_or(0);
+            if *earlier + rows.rows <= quota.max(trickle) || *earlier == 0 && quota > 0 {
                 self.waiting.remove(&ticket);
                 self.admitted.insert(ticket, Admitted { rows, since: Instant::now(), at: None });
             }
@@ -306,6 +309,18 @@ mod tests {
         assert_eq!((pin(queue, 2, 100), queue.pinned[&STREAM]), (vec![3], 100));
         queue.land(3, None);
         assert_eq!((pin(queue, 2, 100), queue.pinned[&STREAM]), (vec![4], 100));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_trickle_is_admitted_without_a_quota_but_no_write_that_is_larger() {
+        let queue = &mut Queue::default();
+        queue.quotas.trickles.insert(STREAM, 100);
+        [(1, 40), (2, 60), (3, 1)].into_iter().for_each(|it| ask(queue, it.0, it.1, 60));
+        queue.admit();
+        assert!(queue.admitted.keys().eq(&[1, 2]));
+        (1..=3).for_each(|ticket| queue.land(ticket, None));
+        ask(queue, 4, 101, 60);
+        assert!(!queue.admit());
     }
 
     #[tokio::test(start_paused = true)]

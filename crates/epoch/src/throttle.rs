@@ -153,7 +153,11 @@ impl Throttle {
             Work::Late(stream) => Some((*stream, *rows as u64)),
             _ => None,
         });
-        LateQuotas { by_stream: late.collect(), otherwise: FIRST_LATE_ROWS as u64 }
+        LateQuotas {
+            by_stream: late.collect(),
+            otherwise: FIRST_LATE_ROWS as u64,
+            ..<_>::default()
+        }
     }
 
     fn is_probe_next(&self) -> bool {

@@ -5,15 +5,16 @@ mod early;
 mod owning;
 mod reading;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::future::try_join;
 use parking_lot::Mutex;
-use tidemark_base::{Code, Error, NodeId, Position};
+use tidemark_base::{Code, Error, NodeId, Position, RelationId};
 use tidemark_cluster::{Cluster, LateQuotas, Outlook, Subject, Trace};
-use tidemark_meta::{Command, Commit, EpochRecord, Fed, OpenAttempt, Splitting};
+use tidemark_meta::{Command, Commit, EpochRecord, Fed, Intake, OpenAttempt, Splitting};
 use tidemark_net::Request;
 use tokio::time::{Instant, sleep};
 
@@ -32,6 +33,8 @@ use crate::{Job, Reading};
 const WATCH_EVERY: Duration = Duration::from_millis(250);
 /// A node that fails its part is passed over for this long.
 pub const SUSPECT_FOR: Duration = Duration::from_secs(2);
+/// For so many rows that a stream had in one epoch, one late row is always admitted to the next.
+const ROWS_PER_LATE_ROW: u64 = 16;
 /// A slice that only imports state counts as at most this many entries, which is all that it may take.
 const MAX_IMPORTED_ENTRIES: u64 = 64 << 10;
 
@@ -185,7 +188,7 @@ impl<'a> Attempt<'a> {
             if self.is_routine() && !intake.is_empty() && !*has_backlog && readings.lagging == 0 {
                 _ = pinned.send(ends.clone());
             }
-            self.cluster.admission().note_pins(ends, *has_backlog, self.late_quotas.clone());
+            self.cluster.admission().note_pins(ends, *has_backlog, self.quotas_after(intake));
             Ok((readings, started.elapsed()))
         };
         let owning = async {
@@ -262,6 +265,14 @@ impl<'a> Attempt<'a> {
             rest: total - read,
         };
         Ok((summary, cost, phases))
+    }
+
+    /// A few late rows among many add next to nothing to an epoch. Their write would be the oldest that
+    /// every view lacks, for as long as it had to wait for a quota.
+    fn quotas_after(&self, intake: &BTreeMap<RelationId, Intake>) -> LateQuotas {
+        let is_calm = self.failures() == 0 && !self.premises.has_backlogs;
+        let trickles = intake.iter().map(|(stream, it)| (*stream, it.rows / ROWS_PER_LATE_ROW));
+        LateQuotas { trickles: trickles.filter(|_| is_calm).collect(), ..self.late_quotas.clone() }
     }
 
     fn log_split(&self) {
