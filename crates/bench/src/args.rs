@@ -178,6 +178,9 @@ pub struct Args {
     /// How soon clients leave a node that fails them.
     #[arg(long, value_enum, default_value = "slow")]
     pub failover: Failover,
+    /// Sends each producer's COPY to the leader of its region, and not to any node.
+    #[arg(long)]
+    pub route: bool,
     /// Nodes, in place of the profile's.
     #[arg(long)]
     pub nodes: Option<u32>,
@@ -278,6 +281,7 @@ pub(crate) struct Settings {
     #[serde(skip)]
     pub kafka: Option<crate::kafka::Args>,
     pub failover: Failover,
+    pub route: bool,
     pub no_readers: bool,
     pub no_changes: bool,
     /// Empty for all.
@@ -329,6 +333,7 @@ impl Settings {
             writer: Writer::Copy,
             kafka: None,
             failover: Failover::Slow,
+            route: false,
             no_readers: false,
             no_changes: false,
             views: Vec::new(),
@@ -397,6 +402,7 @@ impl Args {
             writer: self.writer,
             kafka: (self.writer == Writer::Kafka).then(|| self.kafka.clone()),
             failover: self.failover,
+            route: self.route,
             no_readers: self.no_readers,
             no_changes: self.no_changes,
             views: self.views.clone(),

@@ -32,7 +32,7 @@ use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{SimpleQueryMessage, Statement};
 
 pub use self::pipe::{NamedCopy, Pipe};
-pub use self::requests::{AtEpoch, Execute, Read, Request, Select, Write};
+pub use self::requests::{AtEpoch, Execute, Read, Request, Select, Show, Write};
 use crate::args::Failover;
 use crate::flight::Flight;
 use crate::value::{Row, Value};
@@ -284,6 +284,15 @@ impl<L: Link> Client<L> {
     /// The next request has a new connection, without this one's settings.
     pub fn disconnect(&mut self) {
         self.connection = None;
+    }
+
+    /// Goes on from the node with this index, unless it began there and may have had cause to leave.
+    pub fn prefer(&mut self, index: usize) {
+        let count = self.nodes.count();
+        if self.number % count != index {
+            (self.number, self.moves) = (self.number / count * count + index, 0);
+            self.disconnect();
+        }
     }
 
     fn leave_node(&mut self) {

@@ -37,6 +37,10 @@ const LONG_PERIOD: Duration = BATCH_PERIOD.saturating_mul(4);
 /// From this many nodes on it is used, by those that have this many patient writes in it.
 const MANY_NODES: usize = 12;
 const MIN_LONG_PERIOD_WRITES: f64 = 2.0;
+/// With more, short periods share enough. A leader whose clients come straight to it has about 15.
+const MAX_LONG_PERIOD_WRITES: f64 = 24.0;
+/// A write of this size costs more than a wake-up and a sync of its own.
+const LARGE_WRITE_BYTES: usize = 64 << 10;
 /// Patient writes are counted over this long.
 const COUNTED_FOR: Duration = Duration::from_millis(250);
 
@@ -99,9 +103,10 @@ impl Paces {
             let writes_in =
                 |period: Duration| f64::from(*writes) * period.div_duration_f64(now - *since);
             let Surroundings { nodes, clock_offset_us } = look();
-            let is_busy = writes_in(BATCH_PERIOD) >= MIN_BATCH_WRITES;
-            let is_long =
-                !is_busy && nodes >= MANY_NODES && writes_in(LONG_PERIOD) >= MIN_LONG_PERIOD_WRITES;
+            let is_long = nodes >= MANY_NODES
+                && (MIN_LONG_PERIOD_WRITES..MAX_LONG_PERIOD_WRITES)
+                    .contains(&writes_in(LONG_PERIOD));
+            let is_busy = !is_long && writes_in(BATCH_PERIOD) >= MIN_BATCH_WRITES;
             *in_periods = is_busy.then_some(Pace::Batched).or(is_long.then_some(Pace::Scattered));
             *counted = Some((now, 0));
             self.periods.is_long.store(is_long, Relaxed);
@@ -123,6 +128,12 @@ impl Paces {
             *last = Instant::now();
         }
     }
+}
+
+/// A large write takes longest anyway, and every dashboard waits for the slowest. So it does not
+/// also wait for a long period.
+pub(crate) fn for_size(pace: Pace, bytes: usize) -> Pace {
+    if pace == Pace::Scattered && bytes >= LARGE_WRITE_BYTES { Pace::Prompt } else { pace }
 }
 
 #[cfg(test)]
@@ -182,6 +193,7 @@ mod tests {
         assert_eq!(last_of_1000(2, 3).await, (Pace::Batched, BATCH_PERIOD));
         assert_eq!(last_of_1000(10, 3).await, (Pace::Patient, BATCH_PERIOD));
         assert_eq!(last_of_1000(10, 600).await, (Pace::Scattered, LONG_PERIOD));
+        assert_eq!(last_of_1000(4, 600).await, (Pace::Scattered, LONG_PERIOD));
         assert_eq!(last_of_1000(2, 600).await, (Pace::Batched, BATCH_PERIOD));
         assert_eq!(last_of_1000(100, 600).await, (Pace::Patient, BATCH_PERIOD));
     }

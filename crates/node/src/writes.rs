@@ -22,7 +22,7 @@ use tidemark_storage::{
 use tokio::time::{Instant, sleep};
 
 use crate::Node;
-use crate::paces::{Periods, Surroundings};
+use crate::paces::{self, Periods, Surroundings};
 use crate::reads::EPOCH_PATIENCE;
 use crate::splitting::{Route, being_split};
 
@@ -270,7 +270,9 @@ impl Node {
             nodes: cluster.topology().nodes.len(),
             clock_offset_us: cluster.clock_offset_us(),
         };
+        let bytes = entries.iter().map(Bytes::len).sum();
         let pace = if awaits_epoch { Pace::Prompt } else { self.paces.begin(&producer, look) };
+        let pace = if has_waited { pace } else { paces::for_size(pace, bytes) };
         if pace.awaits_period() && !has_waited {
             trace.begin("batching", Some(cluster.id()));
             sleep(self.paces.periods.until_next()).await;

@@ -24,6 +24,17 @@ impl Request for Execute<'_> {
     }
 }
 
+/// A setting's value.
+pub struct Show<'a>(pub &'a str);
+
+impl Request for Show<'_> {
+    type Reply = Option<String>;
+
+    async fn send(&self, connection: &mut Connection) -> Result<Self::Reply, Failure> {
+        connection.show(self.0).await
+    }
+}
+
 /// A query whose epoch does not matter.
 pub struct Select<'a>(pub &'a str, pub &'a [Parameter<'a>]);
 

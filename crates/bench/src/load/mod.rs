@@ -10,6 +10,7 @@ mod ledger;
 mod points;
 mod record;
 mod regions;
+mod routes;
 mod writers;
 
 use std::collections::BTreeMap;
@@ -208,6 +209,7 @@ pub struct Load {
     pub faults: Mutex<Vec<(Micros, Micros)>>,
     /// Taken by the first share.
     pub censuses: Mutex<Vec<Census>>,
+    routes: routes::Routes,
     pub rows_saved: AtomicU64,
 }
 
@@ -257,6 +259,7 @@ impl Load {
             longest_stall: 0.into(),
             faults: Mutex::default(),
             censuses: Mutex::default(),
+            routes: routes::Routes::default(),
             rows_saved: 0.into(),
         }))
     }
@@ -276,6 +279,9 @@ impl Load {
         let point_readers = points::readers(self.bench.settings.point_reads_per_s);
         for number in (0..point_readers).filter(|n| share.owns(*n as usize)) {
             clients.spawn(points::run(self.clone(), number));
+        }
+        if self.bench.settings.route {
+            clients.spawn(routes::run(self.clone()));
         }
         clients.spawn(self.clone().time_stalls());
         for node in 0..self.bench.nodes.count() {

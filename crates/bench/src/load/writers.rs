@@ -73,6 +73,9 @@ pub(super) async fn run(load: Arc<Load>, number: usize) {
             Ok(()) => _ = load.rows_saved.fetch_add(entry.rows(), Ordering::Relaxed),
             Err(failure) => bench.note_problem(format!("a write was not saved: {failure}")),
         }
+        if let Some(leader) = entry.saved.get().and_then(|it| load.routes.leader(it.place.region)) {
+            producer.copies.prefer(leader);
+        }
     }
 }
 

@@ -126,6 +126,7 @@ impl Connection {
             "last_read_epoch" => {
                 self.last_read_epoch.map(|epoch| epoch.to_string()).unwrap_or_default()
             }
+            "node_id" => self.shared.node.id().to_string(),
             "regions" => self.shared.node.snapshot(&[]).await?.homes().regions.to_string(),
             "partitions" => self.shared.node.snapshot(&[]).await?.partitions().to_string(),
             "transaction_isolation" => self.transaction.isolation.into(),
