@@ -16,14 +16,17 @@ use futures::channel::oneshot;
 use futures::future::{pending, select};
 use tidemark_base::{Code, Error, GroupId, NodeId, Position};
 use tidemark_cluster::{Cluster, Subject, Trace, Tuning, Urgency};
+use tidemark_meta::{Command, Grow};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::Switches;
 use crate::assign::Suspects;
 use crate::attempt::{Attempt, Saving, Setback, Summary, Terms};
 use crate::judge::{Judge, find_culprits, until_held_up};
 use crate::pacing::Pacer;
 use crate::phases::{EpochPhases, PhaseLog};
-use crate::throttle::{Cost, Throttle};
+use crate::spreading::{Load, Spreading};
+use crate::throttle::{Cost, Throttle, Work};
 
 const POLL: Duration = Duration::from_millis(20);
 /// A new coordinator waits this long to hear who leads the state groups, and so should own them.
@@ -35,10 +38,10 @@ const FULL_DISKS_PAUSE: Duration = Duration::from_secs(1);
 /// After a bug, which may have been the short schedule's, owners run every stage for this long.
 const LONG_SCHEDULE_FOR: Duration = Duration::from_secs(60);
 
-pub async fn run(cluster: Arc<Cluster>, phases: Arc<PhaseLog>, reads_early: bool) {
+pub async fn run(cluster: Arc<Cluster>, phases: Arc<PhaseLog>, switches: Switches) {
     loop {
         let (term, judge) = (cluster.until_meta_leader().await, Judge::default());
-        Coordinator::new((&cluster, &phases, &judge), term, reads_early).lead().await;
+        Coordinator::new((&cluster, &phases, &judge), term, switches).lead().await;
         sleep(POLL).await;
     }
 }
@@ -51,6 +54,7 @@ struct Coordinator<'a> {
     judge: &'a Judge,
     pacer: Pacer,
     throttle: Throttle,
+    spreading: Spreading,
     last_commit: Instant,
     /// The owners of the last attempt, if it has committed. Any other starts cold.
     warm_owners: Vec<NodeId>,
@@ -58,7 +62,7 @@ struct Coordinator<'a> {
     full_disks: Option<(Error, Saving)>,
     /// When an attempt last failed for a bug.
     bug_met_at: Option<Instant>,
-    reads_early: bool,
+    switches: Switches,
     /// The next attempt, if its readers have been called.
     early: Option<Attempt<'a>>,
 }
@@ -67,7 +71,7 @@ impl<'a> Coordinator<'a> {
     fn new(
         (cluster, phases, judge): (&'a Arc<Cluster>, &'a PhaseLog, &'a Judge),
         term: u64,
-        reads_early: bool,
+        switches: Switches,
     ) -> Self {
         let (suspects, pacer, throttle, full_disks) = Default::default();
         let last_commit = Instant::now();
@@ -79,11 +83,12 @@ impl<'a> Coordinator<'a> {
             judge,
             pacer,
             throttle,
+            spreading: Spreading::default(),
             last_commit,
             warm_owners: Vec::new(),
             full_disks,
             bug_met_at: None,
-            reads_early,
+            switches,
             early: None,
         }
     }
@@ -178,6 +183,7 @@ impl<'a> Coordinator<'a> {
         match outcome {
             Ok((summary, cost, phases)) => {
                 tracing::trace!(?phases, "an epoch's phases");
+                self.spread(&phases, &cost);
                 self.phases.push(phases);
                 tracing::debug!(?cost, "an epoch has ended");
                 if is_cold {
@@ -201,10 +207,41 @@ impl<'a> Coordinator<'a> {
         }
     }
 
+    fn spread(&mut self, epoch: &EpochPhases, cost: &Cost) {
+        if !self.switches.spreads || self.cluster.squads().is_none() {
+            return;
+        }
+        let seen = self.cluster.read_as_leader(|state| {
+            let topology = &state.topology;
+            let is_steady = cost.taken.iter().all(|(work, _)| matches!(work, Work::Late(_)))
+                && state.settings.follows_load()
+                && !topology.wants_partitions();
+            let of_owners =
+                epoch.phases.iter().find(|it| it.name == "compute" && it.stage.is_none());
+            let computing = of_owners.filter(|_| is_steady).map(|it| it.half);
+            let (nodes, partitions) = (topology.nodes.len() as u32, topology.partitions);
+            Load { rows: epoch.rows, computing, nodes, partitions }
+        });
+        if let Some(partitions) = seen.ok().and_then(|load| self.spreading.note(load)) {
+            tracing::info!(partitions, "the owners are busy; raising the number of partitions");
+            let (cluster, want) = (self.cluster.clone(), Grow::WantPartitions(partitions));
+            // If it is refused, it is asked for again a minute later.
+            tokio::spawn(async move { cluster.command_as_leader(&Command::Grow(want)).await });
+        }
+    }
+
     fn terms<'b>(&'b self, suspects: &'b Suspects, saving: Saving) -> Terms<'a, 'b> {
         let Self { cluster, judge, throttle, .. } = self;
         let has_met_bug = self.bug_met_at.is_some_and(|at| at.elapsed() < LONG_SCHEDULE_FOR);
-        Terms { cluster, judge, suspects, throttle, saving, has_met_bug }
+        Terms {
+            cluster,
+            judge,
+            suspects,
+            throttle,
+            saving,
+            has_met_bug,
+            reader_factor: self.spreading.reader_factor(),
+        }
     }
 
     /// Runs an attempt, and meanwhile may have the next one read.
@@ -236,7 +273,7 @@ impl<'a> Coordinator<'a> {
         attempt: &Attempt<'a>,
         ends: oneshot::Receiver<Vec<Position>>,
     ) -> Option<Attempt<'a>> {
-        self.cluster.squads().filter(|_| self.reads_early)?;
+        self.cluster.squads().filter(|_| self.switches.reads_early)?;
         let ends = ends.await.ok()?;
         sleep(self.pacer.read_ahead_after()).await;
         let period = self.cluster.read_as_leader(|state| {

@@ -32,6 +32,7 @@ mod phases;
 mod protocol;
 mod reader;
 mod shuffle;
+mod spreading;
 mod throttle;
 mod transfer;
 
@@ -44,17 +45,24 @@ use tidemark_cluster::Cluster;
 use tidemark_exchange::Exchange;
 pub use transfer::JobId;
 
+/// What a coordinator does only if it is told to. Both concern only large clusters.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Switches {
+    /// It reads for each epoch while the owners compute the last.
+    pub reads_early: bool,
+    /// It adds readers as the rate of rows rises, and splits the partitions once their owners are busy.
+    pub spreads: bool,
+}
+
 /// Serves this node's part of every epoch, and coordinates them while it leads the meta group.
-///
-/// With `reads_early`, a large cluster reads for each epoch while its owners compute the last.
 pub fn start(
     cluster: Arc<Cluster>,
     exchange: Exchange,
     compute: Arc<dyn Compute>,
-    reads_early: bool,
+    switches: Switches,
 ) -> Arc<Participant> {
     let participant = Participant::start(cluster.clone(), exchange, compute);
     let phases = phases::PhaseLog::serve(&cluster);
-    tokio::spawn(coordinator::run(cluster, phases, reads_early));
+    tokio::spawn(coordinator::run(cluster, phases, switches));
     participant
 }

@@ -12,7 +12,9 @@ use tidemark_catalog::{Catalog, MAX_SLOW_EPOCHS, ViewReport};
 use tidemark_cluster::Cluster;
 use tidemark_dataflow::correct::Effects;
 use tidemark_dataflow::{Duties, Limits, Outcome, Owner, Step, Threads};
-use tidemark_epoch::{Compute, Finished, Fragment, Job, JobId, Reading, compute_off_thread};
+use tidemark_epoch::{
+    Compute, Finished, Fragment, Job, JobId, Reading, Switches, compute_off_thread,
+};
 use tidemark_meta::{OwnerReport, Staged};
 use tidemark_state::{Staging, StateRead};
 use tokio::time::Instant;
@@ -35,11 +37,14 @@ const MAX_STAGE_THREADS: usize = 4;
 /// Changes are logged ahead of the last stage once there are enough to be worth a sync of their own.
 const AHEAD_BYTES: usize = 128 << 10;
 
-/// Whether a large cluster reads for each epoch while its owners compute the last one. That takes the
-/// readers' time out of the period between epochs, and costs the CPU of the further epochs. It is off
-/// until it has been tested by others and at full size: see `journal/early-reading.md`.
-pub(crate) fn reads_early() -> bool {
-    std::env::var_os("TIDEMARK_EARLY_READING").is_some_and(|it| it == "on")
+/// Both are off until they have been tested by others, and at full size.
+///
+/// - Early reading takes the readers' time out of the period between epochs, and costs the CPU of the
+///   further epochs: see `journal/early-reading.md`.
+/// - Spreading lets a large cluster's idle nodes share many rows or keys: see `journal/spreading.md`.
+pub(crate) fn switches() -> Switches {
+    let is_on = |name| std::env::var_os(name).is_some_and(|it| it == "on");
+    Switches { reads_early: is_on("TIDEMARK_EARLY_READING"), spreads: is_on("TIDEMARK_SPREADING") }
 }
 
 pub(crate) struct Dataflow {

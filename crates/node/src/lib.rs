@@ -331,7 +331,7 @@ impl Node {
                 cluster.clone(),
                 self.exchange.clone(),
                 dataflow.clone(),
-                compute::reads_early(),
+                compute::switches(),
             )
         });
         repair::start(cluster.clone(), replicas.clone());

@@ -36,6 +36,8 @@ pub struct Terms<'a, 'b> {
     pub throttle: &'b Throttle,
     pub saving: Saving,
     pub has_met_bug: bool,
+    /// A large cluster has this many times its usual readers.
+    pub reader_factor: u32,
 }
 
 /// An attempt's time and its owners.
@@ -156,7 +158,7 @@ impl<'a> Attempt<'a> {
     }
 
     pub(super) fn new(
-        Terms { cluster, judge, throttle, saving, has_met_bug, .. }: Terms<'a, '_>,
+        Terms { cluster, judge, throttle, saving, has_met_bug, reader_factor, .. }: Terms<'a, '_>,
         cast: Cast,
         premises: Premises,
         last: Arc<EpochRecord>,
@@ -201,7 +203,10 @@ impl<'a> Attempt<'a> {
             cluster,
             judge,
             began: cast.at,
-            squads: cluster.squads().or(is_sparse.then(|| nodes.isqrt() as u32)),
+            squads: cluster
+                .squads()
+                .map(|usual| usual * reader_factor)
+                .or(is_sparse.then(|| nodes.isqrt() as u32)),
             cast,
             premises,
             last,
