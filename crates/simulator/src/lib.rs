@@ -103,7 +103,7 @@ pub fn run_with_refusals(seed: u64) -> Report {
 pub fn run_with_sick_node(seed: u64) -> Report {
     env::simulate(<_>::default());
     env::seed_random(seed);
-    run_in(|| World::quick(sickness::NODES), sickness::run)
+    run_in(|| World::quick(sickness::NODES), |world| sickness::run(world, seed))
 }
 
 fn run_under(
@@ -123,7 +123,7 @@ fn run_scenario<S: Scenario>(faults: fn(&mut World<S>)) -> Report {
     run_in(World::new, faults)
 }
 
-fn run_in<S: Scenario>(world: fn() -> World<S>, faults: fn(&mut World<S>)) -> Report {
+fn run_in<S: Scenario>(world: fn() -> World<S>, faults: impl FnOnce(&mut World<S>)) -> Report {
     check::begin();
     let mut world = world();
     // A panic has been noted as a violation by the time that it gets here.

@@ -47,12 +47,14 @@ const AILMENTS: [(Ailment, &str); 6] = [
     (Ailment::ChokedLink, "fault: choked link"),
 ];
 
-pub fn run(world: &mut World<Nodes>) {
+/// Seeds take the ailments in turn.
+pub fn run(world: &mut World<Nodes>, seed: u64) {
     world.scenario.keep_default_settings();
     (0..NODES).for_each(|node| world.start(node));
     recover(world);
     world.run_until(world.now + SETTLED_AFTER);
-    let ((ailment, name), (_, victim, _)) = (pick(&AILMENTS), pick(&leads(world)));
+    let (ailment, name) = AILMENTS[seed as usize % AILMENTS.len()];
+    let (_, victim, _) = pick(&leads(world));
     check::note(name, ());
     afflict(world, victim, Some(ailment));
     let is_mild = ailment == Ailment::StolenTime;
