@@ -16,7 +16,7 @@
 //! This crate's `README.md` describes the bytes.
 
 mod appended;
-mod bits;
+pub mod bits;
 mod checkpoint;
 mod cold;
 mod dedup;

@@ -1,0 +1,141 @@
+//! The periods of one arrangement, and the passes that are replacing some of them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{ArrangementId, Result, codec};
+use tidemark_state::{Run, RunBuilder, StateRead, compare};
+
+use crate::form::overlap;
+use crate::{Form, Forms, Times, ids};
+
+/// No two periods of an arrangement ever have the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct PeriodId(pub u32);
+
+impl PeriodId {
+    pub const BYTES: usize = size_of::<u32>();
+
+    /// The key of this period's tile that ends with `last_key`.
+    pub fn tile_key(self, last_key: &[u8]) -> Vec<u8> {
+        [&self.0.to_be_bytes()[..], last_key].concat()
+    }
+
+    /// What comes after the keys of all its tiles.
+    pub fn end_key(self) -> Vec<u8> {
+        Self(self.0 + 1).tile_key(&[])
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Period {
+    pub id: PeriodId,
+    pub times: Range<i64>,
+    /// The least time in its tiles, or else its end.
+    pub least_time: i64,
+    pub rows: u64,
+    /// Whether hot entries or tombstones may hide some of its tiles' entries, or add to them.
+    pub is_changed: bool,
+}
+
+impl Period {
+    pub fn overlaps(&self, times: &Times) -> bool {
+        overlap(&(self.times.start..=self.times.end - 1), times)
+    }
+}
+
+/// The writing of the periods that have some times. It has come as far as `cursor`. The keys from
+/// there on are still hot, or in the tiles of `sources`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Pass {
+    pub times: Range<i64>,
+    pub cursor: Vec<u8>,
+    /// There are none if these times had not been sealed before.
+    pub sources: Vec<Period>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Directory {
+    pub form: Vec<u8>,
+    /// Ascending. They cover all times before the horizon, without a gap.
+    pub periods: Vec<Period>,
+    pub passes: Vec<Pass>,
+    pub next_period: PeriodId,
+}
+
+impl Directory {
+    /// No entry with this time or a later one is sealed.
+    pub fn horizon(&self) -> i64 {
+        self.periods.last().map_or(i64::MIN, |it| it.times.end)
+    }
+
+    pub fn place_of(&self, time: i64) -> usize {
+        self.periods.partition_point(|it| it.times.end <= time)
+    }
+
+    /// The pass that has yet to come to a key with this time.
+    pub fn pass_before(&self, time: i64, key: &[u8]) -> Option<&Pass> {
+        self.passes.iter().find(|it| it.times.contains(&time) && compare(key, &it.cursor).is_ge())
+    }
+
+    /// The one period whose tiles can have a key with this time.
+    pub fn period_of(&self, time: i64, key: &[u8]) -> Option<&Period> {
+        match self.pass_before(time, key) {
+            Some(pass) => pass.sources.iter().find(|it| it.times.contains(&time)),
+            None => self.periods.get(self.place_of(time)),
+        }
+    }
+
+    /// The periods that have tiles with some of these times, each with the least key for which they count.
+    pub fn tiled<'a>(&'a self, times: &'a Times) -> impl Iterator<Item = (&'a Period, &'a [u8])> {
+        let later = self.periods[self.place_of(*times.start())..].iter();
+        let current = later.take_while(|it| it.times.start <= *times.end()).map(|it| (it, &[][..]));
+        let sources = self.passes.iter().flat_map(|pass| {
+            pass.sources.iter().filter(|it| it.overlaps(times)).map(|it| (it, &pass.cursor[..]))
+        });
+        current.chain(sources).filter(|(it, _)| it.rows > 0 && it.least_time <= *times.end())
+    }
+
+    pub fn is_in_pass(&self, period: &Period) -> bool {
+        self.passes.iter().any(|it| it.times.contains(&period.times.start))
+    }
+
+    /// Whether a period's tiles have all entries with its times, as they are now.
+    pub fn is_clean(&self, period: &Period) -> bool {
+        !period.is_changed && !self.is_in_pass(period)
+    }
+
+    pub fn to_run(&self) -> Run {
+        let mut run = RunBuilder::new();
+        run.push(&[], Some(&codec::encode(self)));
+        run.finish()
+    }
+}
+
+/// An arrangement that has sealed entries.
+#[derive(Clone)]
+pub(crate) struct Sealed {
+    pub id: ArrangementId,
+    pub directory: Directory,
+    pub form: Arc<dyn Form>,
+}
+
+impl Sealed {
+    pub fn exists(state: &dyn StateRead, id: ArrangementId) -> bool {
+        state.stored_bytes(ids::directory(id)..ids::directory(id).next()) > 0
+    }
+
+    pub fn read(state: &dyn StateRead, id: ArrangementId, forms: Forms) -> Result<Option<Self>> {
+        let mut found = None;
+        state.get_many(ids::directory(id), &[&[]], &mut |_, it| found = Some(codec::decode(it)))?;
+        let open = |directory: Directory| Ok(Self { id, form: forms(&directory.form)?, directory });
+        found.transpose()?.map(open).transpose()
+    }
+
+    /// A key's time, if that is before the horizon.
+    #[inline]
+    pub fn sealed_time(&self, key: &[u8]) -> Option<i64> {
+        self.form.time(key).filter(|time| *time < self.directory.horizon())
+    }
+}

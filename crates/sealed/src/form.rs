@@ -1,0 +1,47 @@
+//! What this crate must be told about an arrangement's entries.
+
+use std::fmt::Debug;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use tidemark_base::Result;
+use tidemark_state::KeyRange;
+
+use crate::{Lane, Strings};
+
+/// In microseconds.
+pub type Times = RangeInclusive<i64>;
+
+pub const ALL_TIME: Times = i64::MIN..=i64::MAX;
+
+/// Reads what [`Form::to_bytes`] wrote.
+pub type Forms = fn(&[u8]) -> Result<Arc<dyn Form>>;
+
+/// How entries are taken apart into lanes, and put together again. It is stored with the tiles, so
+/// they can be read without a plan.
+///
+/// Entries that do not come back from their lanes byte for byte are stored as they are.
+pub trait Form: Debug + Send + Sync {
+    fn to_bytes(&self) -> Vec<u8>;
+
+    /// A key that has no time is never sealed.
+    fn time(&self, key: &[u8]) -> Option<i64>;
+
+    /// Bounds on the times of a range's keys.
+    fn times(&self, range: &KeyRange) -> Times;
+
+    /// The lanes of some keys, or `None` if one of them is of another form.
+    fn split_keys(&self, keys: &[&[u8]]) -> Option<Vec<Lane>>;
+
+    fn split_values(&self, values: &[&[u8]]) -> Vec<Lane>;
+
+    /// Appends one key.
+    fn join_key(&self, lanes: &[Lane], row: usize, out: &mut Vec<u8>);
+
+    /// Appends some values.
+    fn join_values(&self, lanes: &[Lane], rows: Range<usize>, out: &mut Strings);
+}
+
+pub(crate) fn overlap(a: &Times, b: &Times) -> bool {
+    a.start().max(b.start()) <= a.end().min(b.end())
+}

@@ -1,0 +1,128 @@
+//! One version of a partition, with its sealed entries in their places.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidemark_base::{ArrangementId, Result};
+use tidemark_state::{KeyRange, Next, Search, StateRead, Visit, same};
+
+use crate::cursor::Cursor;
+use crate::directory::Sealed;
+use crate::weave::{self, Found};
+use crate::{ALL_TIME, Forms, ids};
+
+pub struct Layered {
+    stored: Arc<dyn StateRead>,
+    forms: Forms,
+    opened: Mutex<BTreeMap<ArrangementId, Option<Arc<Sealed>>>>,
+}
+
+impl Layered {
+    /// What a version of the store stands for.
+    pub fn over(stored: Arc<dyn StateRead>, forms: Forms) -> Arc<dyn StateRead> {
+        match ids::DIRECTORIES.into_iter().all(|all| stored.stored_bytes(all) == 0) {
+            true => stored,
+            false => Arc::new(Self { stored, forms, opened: Mutex::default() }),
+        }
+    }
+
+    fn sealed(&self, id: ArrangementId) -> Result<Option<Arc<Sealed>>> {
+        if ids::stored_as(id).is_some() || !Sealed::exists(&*self.stored, id) {
+            return Ok(None);
+        }
+        if let Some(known) = self.opened.lock().get(&id) {
+            return Ok(known.clone());
+        }
+        let sealed = Sealed::read(&*self.stored, id, self.forms)?.map(Arc::new);
+        Ok(self.opened.lock().entry(id).or_insert(sealed).clone())
+    }
+
+    fn get_sealed(
+        &self,
+        sealed: &Sealed,
+        keys: &[&[u8]],
+        found: &mut dyn FnMut(usize, &[u8]),
+    ) -> Result<()> {
+        let period = |key| Some(sealed.directory.period_of(sealed.sealed_time(key)?, key)?.id);
+        let late = keys.iter().enumerate().filter_map(|(index, key)| Some((period(key)?, index)));
+        let mut late = Vec::from_iter(late);
+        if late.is_empty() {
+            return self.stored.get_many(sealed.id, keys, found);
+        }
+        let mut is_settled = vec![false; keys.len()];
+        self.stored.get_many(sealed.id, keys, &mut |index, value| {
+            is_settled[index] = true;
+            found(index, value);
+        })?;
+        late.retain(|it| !is_settled[it.1]);
+        let late_keys = Vec::from_iter(late.iter().map(|it| keys[it.1]));
+        let mut note = |at: usize, _: &[u8]| is_settled[late[at].1] = true;
+        self.stored.get_many(ids::tombstones(sealed.id), &late_keys, &mut note)?;
+        late.retain(|it| !is_settled[it.1]);
+        late.sort_unstable();
+        for some in late.chunk_by(|a, b| a.0 == b.0) {
+            let mut cursor = Cursor::new(&*self.stored, sealed, some[0].0);
+            for &(_, index) in some {
+                cursor.seek(keys[index])?;
+                if cursor.key().is_some_and(|key| same(key, keys[index])) {
+                    found(index, cursor.entry()?.1);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl StateRead for Layered {
+    fn get_many(
+        &self,
+        id: ArrangementId,
+        keys: &[&[u8]],
+        found: &mut dyn FnMut(usize, &[u8]),
+    ) -> Result<()> {
+        match self.sealed(id)? {
+            Some(sealed) => self.get_sealed(&sealed, keys, found),
+            None => self.stored.get_many(ids::stored_as(id).unwrap_or(id), keys, found),
+        }
+    }
+
+    fn scan(&self, id: ArrangementId, ranges: &[KeyRange], visit: &mut Visit) -> Result<()> {
+        self.search(id, ranges, Search::default(), visit)
+    }
+
+    fn search(
+        &self,
+        id: ArrangementId,
+        ranges: &[KeyRange],
+        search: Search,
+        visit: &mut Visit,
+    ) -> Result<()> {
+        let Some(sealed) = self.sealed(id)? else {
+            return self.stored.search(ids::stored_as(id).unwrap_or(id), ranges, search, visit);
+        };
+        let visit = &mut |range, key: &[u8], found: Found| match found {
+            Found::Hot(value) | Found::Sealed(value) => visit(range, key, value),
+            Found::Deleted => Next::Continue,
+        };
+        weave::scan((&*self.stored, &sealed), (ranges, ALL_TIME), search, visit)
+    }
+
+    /// Tiles take too long to decode for those who ask this.
+    fn is_in_memory(&self, id: ArrangementId) -> bool {
+        self.stored.is_in_memory(id) && !Sealed::exists(&*self.stored, id)
+    }
+
+    fn stored_bytes(&self, arrangements: Range<ArrangementId>) -> u64 {
+        let companions = ids::companions(&arrangements).into_iter().flatten();
+        companions.chain([arrangements]).map(|it| self.stored.stored_bytes(it)).sum()
+    }
+
+    fn arrangements(&self) -> Result<Vec<ArrangementId>> {
+        let mut all = Vec::from_iter(self.stored.arrangements()?.into_iter().map(ids::owner));
+        all.sort_unstable();
+        all.dedup();
+        Ok(all)
+    }
+}

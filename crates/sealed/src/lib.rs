@@ -1,0 +1,56 @@
+//! View state whose time has passed, kept in columns.
+//!
+//! An arrangement whose keys have a time is divided into *periods*. Once writes have moved on from
+//! a period, its entries leave the arrangement, where they were *hot*, for *tiles* of about two
+//! thousand entries in columns. Operators never know: [`Layered`] gives the same keys and values,
+//! wherever they lie.
+//!
+//! ```text
+//!   operators, reads, splits, backups
+//!        │ StateRead        │ Changes
+//!     Layered            Sealer::amend
+//!        │                  │
+//!   hot entries │ tombstones │ tiles │ directory      four arrangements of the store
+//! ```
+//!
+//! All four are ordinary arrangements. So sealing is replicated, committed and aborted with the
+//! epoch that does it, and each version of a partition has its own tiles.
+//!
+//! Invariants:
+//! - A key's hot entry comes first, then its tombstone, then its tile.
+//! - One period answers for each key, and only that period's tiles can have it.
+//! - A period that is [clean](directory::Directory::is_clean) has no hot entry and no tombstone.
+//! - A period's tiles never change. A *pass* replaces whole periods by new ones, in key order.
+
+mod columns;
+mod cursor;
+mod directory;
+mod form;
+mod ids;
+mod lane;
+mod layered;
+mod numbers;
+mod pass;
+mod policy;
+mod sealer;
+#[cfg(test)]
+mod tests;
+mod tile;
+mod watch;
+mod weave;
+
+use tidemark_base::{Code, Error};
+
+pub use columns::Columns;
+pub use form::{ALL_TIME, Form, Forms, Times};
+pub use ids::{hot, tombstones};
+pub use lane::{Lane, Strings};
+pub use layered::Layered;
+pub use policy::Policy;
+pub use sealer::{Sealer, Work};
+pub use tile::Tile;
+
+#[cold]
+fn malformed() -> Error {
+    Code::CORRUPTED.error("sealed view state is malformed")
+}

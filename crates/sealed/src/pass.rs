@@ -1,0 +1,184 @@
+//! Writing periods, a slice of keys in each epoch.
+//!
+//! A pass takes every entry with some times, hot or sealed, and writes it into the tiles of new
+//! periods. That one mechanism seals what is new, folds changes into a period, and merges periods.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use tidemark_base::Result;
+use tidemark_state::{KeyRange, Next, Search, StateRead};
+
+use crate::directory::{Pass, Period, PeriodId, Sealed};
+use crate::weave::{self, Found};
+use crate::{Policy, Strings, Tile, ids};
+
+/// Passing over this many hot entries costs as much as taking one.
+const SKIPS_PER_ROW: usize = 4;
+/// An entry counts as one more for each so many bytes, so that slices and tiles of wide ones are short.
+const BYTES_PER_ROW: usize = 128;
+
+/// What the slices of one epoch do to an arrangement and its companions.
+#[derive(Default)]
+pub(crate) struct Moves {
+    /// The hot entries and the tombstones that go. Each list ascends.
+    pub hot: Vec<Strings>,
+    pub tombstones: Vec<Strings>,
+    pub tiles: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+}
+
+/// The entries with some times in a range of keys.
+pub(crate) struct Slice {
+    range: KeyRange,
+    keys: Strings,
+    values: Strings,
+    times: Vec<i64>,
+    hot: Strings,
+    tombstones: Strings,
+    /// How many hot entries of other times it has passed.
+    pub skipped: usize,
+}
+
+impl Slice {
+    /// Reads about `quota` entries from `start` on.
+    pub fn read(
+        (state, sealed): (&dyn StateRead, &Sealed),
+        (start, times): (&[u8], &Range<i64>),
+        quota: usize,
+    ) -> Result<Self> {
+        let (keys, values, own_times, hot, tombstones, skipped) = Default::default();
+        let range = KeyRange { start: start.to_vec(), end: None };
+        let mut slice = Self { range, keys, values, times: own_times, hot, tombstones, skipped };
+        let time_of = |key: &[u8]| sealed.form.time(key).filter(|it| times.contains(it));
+        // Ends the range before a key once the quota is used up.
+        let go_on = |(range, work): (&mut KeyRange, &mut usize), key: &[u8], more: usize| {
+            let is_full = *work >= quota * SKIPS_PER_ROW;
+            if is_full {
+                range.end = Some(key.to_vec());
+            }
+            *work += more;
+            !is_full
+        };
+        let (mut tombstones, mut work) = (Strings::default(), 0);
+        state.scan(ids::tombstones(sealed.id), &[slice.range.clone()], &mut |_, key, _| {
+            if !go_on((&mut slice.range, &mut work), key, weight(key, &[])) {
+                return Next::Stop;
+            }
+            time_of(key).inspect(|_| tombstones.push(key));
+            Next::Continue
+        })?;
+        work = 0;
+        let ranges = (&[slice.range.clone()][..], times.start..=times.end - 1);
+        weave::scan((state, sealed), ranges, Search::default(), &mut |_, key, found| {
+            let taken = match found {
+                Found::Hot(value) | Found::Sealed(value) => time_of(key).map(|it| (it, value)),
+                Found::Deleted => None,
+            };
+            let more = taken.map_or(1, |it| SKIPS_PER_ROW * weight(key, it.1));
+            if !go_on((&mut slice.range, &mut work), key, more) {
+                return Next::Stop;
+            }
+            slice.take(key, taken, matches!(found, Found::Hot(_)));
+            Next::Continue
+        })?;
+        slice.tombstones = tombstones.iter().take_while(|it| slice.range.reaches(it)).collect();
+        Ok(slice)
+    }
+
+    fn take(&mut self, key: &[u8], taken: Option<(i64, &[u8])>, is_hot: bool) {
+        let Some((time, value)) = taken else {
+            self.skipped += usize::from(is_hot);
+            return;
+        };
+        self.keys.push(key);
+        self.values.push(value);
+        self.times.push(time);
+        if is_hot {
+            self.hot.push(key);
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.times.len()
+    }
+
+    /// Whether no keys follow it.
+    pub fn is_last(&self) -> bool {
+        self.range.end.is_none()
+    }
+
+    /// Times that cut it into at most so many parts, each of which about fills a tile.
+    fn cuts(&self, policy: &Policy, parts: usize) -> Vec<i64> {
+        let mut units = Vec::from_iter(self.times.iter().map(|&it| policy.floor(it)));
+        units.sort_unstable();
+        let least_rows = (policy.tile_rows / 2).max(self.len() / parts);
+        let (mut cuts, mut start) = (Vec::new(), 0);
+        for at in 1..units.len().saturating_sub(least_rows - 1) {
+            if at - start >= least_rows && units[at] != units[at - 1] {
+                cuts.push(units[at]);
+                start = at;
+            }
+        }
+        cuts
+    }
+
+    /// Starts the pass of which it is the first slice. That makes at most `parts` periods.
+    pub fn start(&self, sealed: &mut Sealed, times: Range<i64>, policy: &Policy, parts: usize) {
+        let directory = &mut sealed.directory;
+        let ends = [&[times.start][..], &self.cuts(policy, parts), &[times.end]].concat();
+        let period = |ends: &[i64]| {
+            let id = directory.next_period;
+            directory.next_period = PeriodId(id.0 + 1);
+            Period { id, times: ends[0]..ends[1], least_time: ends[1], rows: 0, is_changed: false }
+        };
+        let targets = Vec::from_iter(ends.windows(2).map(period));
+        let replaced = directory.place_of(times.start)..directory.place_of(times.end);
+        let sources = directory.periods.splice(replaced, targets).collect();
+        directory.passes.push(Pass { times, cursor: Vec::new(), sources });
+    }
+
+    /// Puts its entries in tiles, and moves the pass at this place on.
+    pub fn write(
+        self,
+        (state, sealed): (&dyn StateRead, &mut Sealed),
+        (pass, policy): (usize, &Policy),
+        moves: &mut Moves,
+    ) -> Result<()> {
+        let mut rows_of = BTreeMap::<usize, Vec<usize>>::new();
+        for (row, &time) in self.times.iter().enumerate() {
+            rows_of.entry(sealed.directory.place_of(time)).or_default().push(row);
+        }
+        let mean_weight = 1 + (self.keys.size_bytes() + self.values.size_bytes()) / self.len().max(1) / BYTES_PER_ROW;
+        for (place, rows) in rows_of {
+            let period = &mut sealed.directory.periods[place];
+            period.rows += rows.len() as u64;
+            period.least_time = rows.iter().map(|&it| self.times[it]).fold(period.least_time, i64::min);
+            let tiles = (rows.len() * mean_weight).div_ceil(policy.tile_rows);
+            for rows in rows.chunks(rows.len().div_ceil(tiles)) {
+                let [keys, values] =
+                    [&self.keys, &self.values].map(|all| Vec::from_iter(rows.iter().map(|&it| all.get(it))));
+                let tile = Tile::encode(&*sealed.form, &keys, &values);
+                moves.tiles.insert(period.id.tile_key(keys[keys.len() - 1]), Some(tile));
+            }
+        }
+        let passed = sealed.directory.passes[pass].sources.iter().map(|source| KeyRange {
+            start: source.id.tile_key(&self.range.start),
+            end: Some(self.range.end.as_ref().map_or(source.id.end_key(), |it| source.id.tile_key(it))),
+        });
+        state.scan(ids::tiles(sealed.id), &Vec::from_iter(passed), &mut |_, key, _| {
+            moves.tiles.insert(key.to_vec(), None);
+            Next::Continue
+        })?;
+        match self.range.end {
+            Some(end) => sealed.directory.passes[pass].cursor = end,
+            None => drop(sealed.directory.passes.remove(pass)),
+        }
+        moves.hot.push(self.hot);
+        moves.tombstones.push(self.tombstones);
+        Ok(())
+    }
+}
+
+fn weight(key: &[u8], value: &[u8]) -> usize {
+    1 + (key.len() + value.len()) / BYTES_PER_ROW
+}

@@ -1,0 +1,251 @@
+//! Random writes go to a plain map and, through a sealer, to another. All reads of the two must agree.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use tidemark_base::{ArrangementId, Result};
+use tidemark_state::{Changes, KeyRange, MemoryState, Next, RunBuilder, Search, StateRead};
+
+use crate::directory::{Directory, Sealed};
+use crate::*;
+
+const ID: ArrangementId = ArrangementId(8);
+const UNIT: i64 = 4;
+type Entries = Vec<(Vec<u8>, Vec<u8>)>;
+
+/// Keys are a meter and a time of two bytes. It gives back only values of one byte.
+#[derive(Debug)]
+struct Readings;
+
+impl Form for Readings {
+    fn to_bytes(&self) -> Vec<u8> {
+        Vec::new()
+    }
+
+    fn time(&self, key: &[u8]) -> Option<i64> {
+        Some(u16::from_be_bytes(*key.get(1..)?.first_chunk()?).into())
+    }
+
+    fn times(&self, range: &KeyRange) -> Times {
+        match range.end.as_ref().filter(|end| end.first() == range.start.first()) {
+            Some(end) => self.time(&range.start).unwrap_or(0)..=self.time(end).unwrap_or(i64::MAX),
+            None => ALL_TIME,
+        }
+    }
+
+    fn split_keys(&self, keys: &[&[u8]]) -> Option<Vec<Lane>> {
+        let times = keys.iter().map(|it| self.time(it)).collect::<Option<Vec<_>>>()?;
+        Some(vec![Vec::from_iter(keys.iter().map(|it| it[0].into())).into(), times.into()])
+    }
+
+    fn split_values(&self, values: &[&[u8]]) -> Vec<Lane> {
+        vec![Vec::from_iter(values.iter().map(|it| it[0].into())).into()]
+    }
+
+    fn join_key(&self, lanes: &[Lane], row: usize, out: &mut Vec<u8>) {
+        out.extend(key(lanes[0].number(row) as u8, lanes[1].number(row)));
+    }
+
+    fn join_values(&self, lanes: &[Lane], rows: Range<usize>, out: &mut Strings) {
+        rows.for_each(|row| out.push(&[lanes[0].number(row) as u8]));
+    }
+}
+
+fn forms(_: &[u8]) -> Result<Arc<dyn Form>> {
+    Ok(Arc::new(Readings))
+}
+
+fn key(meter: u8, time: i64) -> Vec<u8> {
+    [&[meter][..], &(time as u16).to_be_bytes()].concat()
+}
+
+struct World {
+    random: Rng,
+    model: MemoryState,
+    stored: MemoryState,
+    sealer: Sealer,
+    meters: u8,
+    now: i64,
+}
+
+impl World {
+    fn new(seed: u64) -> Self {
+        let (mut random, (model, stored, sealer)) = (Rng::with_seed(seed), Default::default());
+        Self { meters: random.u8(2..24), random, model, stored, sealer, now: 100 }
+    }
+
+    fn any_key(&mut self) -> Vec<u8> {
+        key(self.random.u8(..self.meters), self.random.i64(90..=self.now + 2))
+    }
+
+    fn wave(&mut self, late_rows: usize) -> Changes {
+        let mut edits = BTreeMap::new();
+        edits.extend((0..self.meters).map(|it| (key(it, self.now), Some(vec![self.random.u8(..)]))));
+        for _ in 0..late_rows {
+            let value = vec![self.random.u8(..); 1 + usize::from(self.random.u8(..30) == 0)];
+            let key = if self.random.u8(..40) == 0 { vec![self.random.u8(..30)] } else { self.any_key() };
+            edits.insert(key, self.random.bool().then_some(value));
+        }
+        let mut run = RunBuilder::new();
+        edits.iter().for_each(|(key, value)| run.push(key, value.as_deref()));
+        Changes { runs: [(ID, run.finish())].into(), ..Changes::default() }
+    }
+
+    fn attempt(&mut self, changes: &Changes, seals: bool, commits: bool) {
+        let sealable = [(ID, forms(&[]).unwrap())].into();
+        let policy = Policy { slice_rows: 24, tile_rows: 4, ..Policy::of(Duration::from_micros(UNIT as u64)) };
+        let (work, mut amended) = (Work { policy, sealable: &sealable, now: self.now }, changes.clone());
+        self.sealer.amend((&self.stored, forms), &mut amended, seals.then_some(work)).unwrap();
+        if commits {
+            self.model.apply(changes);
+            self.stored.apply(&amended);
+        }
+        self.now += 1;
+    }
+
+    fn layered(&self) -> Arc<dyn StateRead> {
+        Layered::over(Arc::new(self.stored.clone()), forms)
+    }
+
+    fn directory(&self) -> Directory {
+        Sealed::read(&self.stored, ID, forms).unwrap().map(|it| it.directory).unwrap_or_default()
+    }
+
+    fn count(&self, id: ArrangementId) -> usize {
+        self.stored.arrangements.get(&id).map_or(0, BTreeMap::len)
+    }
+
+    fn any_range(&mut self) -> KeyRange {
+        let (start, other) = (self.any_key(), self.any_key());
+        match self.random.u8(..5) {
+            0 => KeyRange::all(),
+            1 => KeyRange::prefix(&start[..1]),
+            2 => KeyRange { start, end: None },
+            3 => KeyRange { end: Some([&start[..1], &other[1..]].concat()), start },
+            _ => KeyRange { start, end: Some(other) },
+        }
+    }
+
+    fn check_reads(&mut self) {
+        let mut keys = Vec::from_iter((0..40).map(|_| self.any_key()));
+        keys.sort();
+        let keys = Vec::from_iter(keys.iter().map(Vec::as_slice));
+        let mut ranges = Vec::from_iter((0..self.random.u8(1..5)).map(|_| self.any_range()));
+        ranges.retain(|it| it.reaches(&it.start));
+        if self.random.bool() {
+            ranges.sort();
+        }
+        let (limits, is_guided) = ([300, 900].map(|it| self.random.usize(1..it)), self.random.bool());
+        let guide = |key: &[u8], target: &mut Vec<u8>| {
+            *target = vec![key[0] + 1];
+            key[0].is_multiple_of(3)
+        };
+        let read = |state: &dyn StateRead| {
+            let (mut found, mut seen) = (vec![None; keys.len()], Vec::new());
+            state.get_many(ID, &keys, &mut |at, it| assert!(found[at].replace(it.to_vec()).is_none())).unwrap();
+            let search = Search { guide: is_guided.then_some(&guide), ..Search::default() };
+            let visit = &mut |range, key: &[u8], value: &[u8]| {
+                seen.push((range, key.to_vec(), value.to_vec()));
+                match limits.map(|it| seen.len().is_multiple_of(it)) {
+                    [_, true] => Next::Stop,
+                    [true, _] => Next::NextRange,
+                    _ => Next::Continue,
+                }
+            };
+            state.search(ID, &ranges, search, visit).unwrap();
+            (found, seen)
+        };
+        assert_eq!(read(&*self.layered()), read(&self.model));
+    }
+
+    fn check_columns(&mut self) {
+        let (state, range) = (self.layered(), self.any_range());
+        let Some(columns) = Columns::of(&*state, ID, forms).unwrap() else { return };
+        let start = self.random.i64(80..self.now);
+        let times = start..=start + self.random.i64(0..200);
+        let replaced = [self.any_key(), self.any_key()];
+        let entries_of = |state: &dyn StateRead, id| {
+            let mut all = Entries::new();
+            let visit = &mut |_, key: &[u8], value: &[u8]| {
+                all.extend((!replaced.iter().any(|it| it == key)).then(|| (key.to_vec(), value.to_vec())));
+                Next::Continue
+            };
+            state.scan(id, std::slice::from_ref(&range), visit).unwrap();
+            all
+        };
+        let mut found = if columns.has_hot(&times) { entries_of(&*state, hot(ID)) } else { vec![] };
+        let take = &mut |tile: &mut Tile, kept: Option<&[u32]>| {
+            let mut values = Strings::default();
+            tile.decode_keys()?;
+            tile.values(&Readings, 0..tile.rows(), &mut values)?;
+            let rows = (0..tile.rows()).filter(|row| kept.is_none_or(|it| it.contains(&(*row as u32))));
+            found.extend(rows.map(|row| (tile.key(&Readings, row, &mut vec![]).to_vec(), values.get(row).to_vec())));
+            Ok(true)
+        };
+        columns.scan((&range, &times), replaced.iter().map(Vec::as_slice), take).unwrap();
+        let mut expected = entries_of(&self.model, ID);
+        for entries in [&mut found, &mut expected] {
+            entries.retain(|it| Readings.time(&it.0).is_some_and(|time| times.contains(&time)));
+            entries.sort();
+        }
+        assert_eq!(found, expected);
+    }
+}
+
+#[test]
+fn reads_agree_with_a_map_through_late_rows_aborts_drops_and_new_owners() {
+    let (mut merges, mut tombstones) = (0, 0);
+    for seed in 0..24 {
+        let mut world = World::new(seed);
+        let most_late = world.random.usize(1..12);
+        for _ in 0..300 {
+            let late_rows = world.random.usize(..most_late);
+            let mut changes = if world.random.u8(..8) == 0 { Changes::default() } else { world.wave(late_rows) };
+            if world.random.u16(..600) == 0 {
+                changes.dropped.push(ID..ID.next());
+            }
+            if world.random.u8(..50) == 0 {
+                world.sealer = Sealer::default();
+            }
+            let [seals, commits] = [0; 2].map(|_| world.random.u8(..10) > 0);
+            world.attempt(&changes, seals, commits);
+            world.check_reads();
+            world.check_columns();
+            merges += world.directory().passes.iter().filter(|it| it.sources.len() > 1).count();
+            tombstones += world.count(ids::tombstones(ID));
+        }
+    }
+    assert!(merges > 100 && tombstones > 100, "{merges} {tombstones}");
+}
+
+#[test]
+fn hot_entries_and_periods_stay_few_as_history_grows() {
+    let mut world = World { meters: 20, ..World::new(1) };
+    for _ in 0..3000 {
+        let changes = world.wave(0);
+        world.attempt(&changes, true, true);
+        assert!(world.count(ID) <= 20 * 3 * UNIT as usize);
+    }
+    assert!((64..160).contains(&world.directory().periods.len()));
+    world.check_reads();
+}
+
+#[test]
+fn once_writes_end_no_change_stays_hot_and_a_drop_leaves_nothing() {
+    let mut world = World::new(2);
+    for epoch in 0..1500 {
+        let changes = if epoch < 100 { world.wave(3) } else { Changes::default() };
+        world.attempt(&changes, true, true);
+    }
+    let directory = world.directory();
+    assert!(directory.periods.iter().all(|it| directory.is_clean(it)));
+    assert_eq!(world.count(ids::tombstones(ID)), 0);
+    let timed = world.model.arrangements[&ID].keys().filter_map(|it| Readings.time(it)).count();
+    assert_eq!(directory.periods.iter().map(|it| it.rows).sum::<u64>(), timed as u64);
+    assert_eq!(world.layered().arrangements().unwrap(), [ID]);
+    world.attempt(&Changes { dropped: vec![ID..ID.next()], ..Changes::default() }, false, true);
+    assert_eq!(world.stored, MemoryState::default());
+}

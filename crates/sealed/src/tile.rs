@@ -1,0 +1,141 @@
+//! Some neighbouring entries of one period, as lanes.
+//!
+//! ```text
+//! tile = head | the keys' lanes | the values' lanes
+//! ```
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tidemark_base::{Result, codec};
+use tidemark_state::{append, compare, same};
+
+use crate::{Form, Lane, Strings, malformed};
+
+/// More than any tile is given.
+const MAX_ROWS: usize = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+struct Head {
+    rows: usize,
+    /// It has one lane of whole keys and one of whole values, since its form did not give them back.
+    is_plain: bool,
+    key_lanes: usize,
+    lane_bytes: Vec<usize>,
+}
+
+/// A tile, whose lanes are decoded when they are asked for.
+pub struct Tile {
+    head: Head,
+    lanes: Vec<u8>,
+    /// Each is empty until it is needed.
+    keys: Vec<Lane>,
+    values: Vec<Lane>,
+}
+
+impl Tile {
+    /// Entries are often the only record of rows that have expired, so it reads them all back.
+    pub(crate) fn encode(form: &dyn Form, keys: &[&[u8]], values: &[&[u8]]) -> Vec<u8> {
+        let formed = form.split_keys(keys);
+        let formed = formed.map(|it| Self::store(keys.len(), false, it, form.split_values(values)));
+        let is_faithful = |stored: &Vec<u8>| {
+            Self::open(stored).and_then(|mut tile| tile.has(form, keys, values)) == Ok(true)
+        };
+        formed.filter(is_faithful).unwrap_or_else(|| {
+            let lane = |all: &[&[u8]]| vec![Strings::from_iter(all.iter().copied()).into()];
+            Self::store(keys.len(), true, lane(keys), lane(values))
+        })
+    }
+
+    fn store(rows: usize, is_plain: bool, keys: Vec<Lane>, values: Vec<Lane>) -> Vec<u8> {
+        let (mut lanes, mut lane_bytes) = (Vec::new(), Vec::new());
+        for lane in keys.iter().chain(&values) {
+            let start = lanes.len();
+            lane.encode(&mut lanes);
+            lane_bytes.push(lanes.len() - start);
+        }
+        [codec::to_vec(&Head { rows, is_plain, key_lanes: keys.len(), lane_bytes }), lanes].concat()
+    }
+
+    fn has(&mut self, form: &dyn Form, keys: &[&[u8]], values: &[&[u8]]) -> Result<bool> {
+        let (mut own_key, mut own_values) = (Vec::new(), Strings::default());
+        self.decode_keys()?;
+        self.values(form, 0..values.len(), &mut own_values)?;
+        Ok(own_values.iter().eq(values.iter().copied())
+            && keys.iter().enumerate().all(|(row, key)| same(self.key(form, row, &mut own_key), key)))
+    }
+
+    pub(crate) fn open(stored: &[u8]) -> Result<Self> {
+        let (head, lanes) = codec::split::<Head>(stored)?;
+        let bytes = head.lane_bytes.iter().try_fold(0usize, |sum, it| sum.checked_add(*it));
+        if bytes != Some(lanes.len()) || !(1..=MAX_ROWS).contains(&head.rows) {
+            return Err(malformed());
+        }
+        Ok(Self { head, lanes: lanes.to_vec(), keys: Vec::new(), values: Vec::new() })
+    }
+
+    pub fn rows(&self) -> usize {
+        self.head.rows
+    }
+
+    /// Whether its lanes are those of its form.
+    pub fn is_formed(&self) -> bool {
+        !self.head.is_plain
+    }
+
+    pub fn key_lane(&self, number: usize) -> Result<Lane> {
+        let bytes = self.head.lane_bytes.get(number).ok_or_else(malformed)?;
+        let start: usize = self.head.lane_bytes[..number].iter().sum();
+        Lane::decode(&self.lanes[start..start + bytes], self.rows())
+    }
+
+    pub fn value_lane(&self, number: usize) -> Result<Lane> {
+        self.key_lane(self.head.key_lanes + number)
+    }
+
+    /// Lets its keys be read.
+    pub fn decode_keys(&mut self) -> Result<()> {
+        if self.keys.is_empty() {
+            self.keys = (0..self.head.key_lanes).map(|it| self.key_lane(it)).collect::<Result<_>>()?;
+        }
+        Ok(())
+    }
+
+    /// Puts a row's key in `buffer`, once the keys are decoded.
+    #[inline]
+    pub fn key<'a>(&self, form: &dyn Form, row: usize, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+        buffer.clear();
+        match self.head.is_plain {
+            true => append(buffer, self.keys[0].string(row)),
+            false => form.join_key(&self.keys, row, buffer),
+        }
+        buffer
+    }
+
+    /// Appends the values of some rows.
+    pub fn values(&mut self, form: &dyn Form, rows: Range<usize>, out: &mut Strings) -> Result<()> {
+        if self.values.is_empty() {
+            let lanes = 0..self.head.lane_bytes.len().saturating_sub(self.head.key_lanes);
+            self.values = lanes.map(|it| self.value_lane(it)).collect::<Result<_>>()?;
+        }
+        match self.head.is_plain {
+            true => rows.for_each(|row| out.push(self.values[0].string(row))),
+            false => form.join_values(&self.values, rows, out),
+        }
+        Ok(())
+    }
+
+    /// The first row from `low` on whose key is not before `key`. The keys are decoded.
+    pub(crate) fn find(&self, form: &dyn Form, mut low: usize, key: &[u8], buffer: &mut Vec<u8>) -> usize {
+        // A search that goes on from another mostly ends near it.
+        let (mut high, mut stride) = (self.rows(), if low == 0 { self.rows() } else { 1 });
+        while low < high {
+            let probe = (low + stride - 1).min(low.midpoint(high));
+            match compare(self.key(form, probe, buffer), key).is_lt() {
+                true => (low, stride) = (probe + 1, (4 * stride).min(high)),
+                false => high = probe,
+            }
+        }
+        low
+    }
+}
