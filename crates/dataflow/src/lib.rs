@@ -32,6 +32,7 @@ pub use operators::multiset::{Entries, Multiset, RowLayout, add_weights};
 pub use operators::operator::{Context, Need, Operator, Shape};
 pub use operators::pairs::Sides;
 pub use operators::placement::Placement;
+pub use operators::sealing::forms;
 pub use operators::table::{
     encode_rows as encode_keyed_rows, join as join_keyed_row, keys_changed_at,
     respell as respell_keyed_row, split as split_keyed_row,

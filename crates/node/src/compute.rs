@@ -24,6 +24,7 @@ use crate::memory::Budgets;
 use crate::plans::Plans;
 use crate::replicas::Replicas;
 use crate::residents::Residents;
+use crate::sealing::{Sealers, Sealing};
 use crate::whole_reads::WholeReads;
 
 /// Views are suspended for a bug only once this many attempts in a row have failed.
@@ -57,6 +58,7 @@ pub(crate) struct Dataflow {
     /// The last job's, and the one before if they may overlap.
     last_steps: tokio::sync::Mutex<Vec<(JobId, Attempt, Planned)>>,
     residents: Arc<Residents>,
+    sealers: Sealers,
 }
 
 #[derive(Clone)]
@@ -77,8 +79,18 @@ impl Dataflow {
         (crashes, whole_reads, residents): (Arc<Crashes>, Arc<WholeReads>, Arc<Residents>),
     ) -> Self {
         tokio::spawn(plans.clone().keep_ahead(cluster.clone()));
-        let last_steps = Default::default();
-        Self { cluster, replicas, plans, budgets, crashes, whole_reads, last_steps, residents }
+        let (last_steps, sealers) = Default::default();
+        Self {
+            cluster,
+            replicas,
+            plans,
+            budgets,
+            crashes,
+            whole_reads,
+            last_steps,
+            residents,
+            sealers,
+        }
     }
 
     /// How many partitions this node owns, and at least one.
@@ -219,7 +231,8 @@ impl Dataflow {
             );
             let omits_sizes = step.omits_sizes();
             let stages = step.fewest_stages();
-            let start = Some(Start { step, state, is_empty });
+            let sealing = self.sealers.begin(partition, state, step.clone());
+            let start = Some(Start { step, state: sealing.state(), is_empty });
             let (replicas, attempt) = (self.replicas.clone(), job.attempt());
             let planned = (partition == PartitionId(0)).then(|| (self.plans.clone(), catalog));
             Ok(Box::new(Partition {
@@ -230,6 +243,7 @@ impl Dataflow {
                 base: phase.is_none().then_some(base.version),
                 stages,
                 omits_sizes,
+                sealing,
                 owner,
                 start,
                 replicas,
@@ -292,6 +306,7 @@ struct Partition {
     /// As far as is known before the first.
     stages: usize,
     omits_sizes: bool,
+    sealing: Sealing,
     owner: Owner,
     /// Present until the first stage, so that an attempt which fails before that forgets nothing.
     start: Option<Start>,
@@ -324,11 +339,13 @@ impl Fragment for Partition {
     }
 
     fn entries_ahead(&mut self) -> Vec<Bytes> {
-        self.staging.ahead(self.owner.runs_ahead(AHEAD_BYTES))
+        self.staging.ahead(self.sealing.final_runs(self.owner.runs_ahead(AHEAD_BYTES)))
     }
 
     fn finish(mut self: Box<Self>) -> Result<Finished> {
-        let outcome = self.replicas.watch_for_damage(GroupId::State(self.id), self.owner.finish());
+        let amend = |mut it: Outcome| self.sealing.amend(&mut it.changes).map(|()| it);
+        let outcome = self.owner.finish().and_then(amend);
+        let outcome = self.replicas.watch_for_damage(GroupId::State(self.id), outcome);
         let Outcome { changes, rejected, effects, views, errors, queues, resident, split, .. } =
             outcome?;
         self.residents.put(self.id, [self.committed, self.attempt], resident);

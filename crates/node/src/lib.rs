@@ -33,6 +33,7 @@ mod repair;
 pub mod replicas;
 mod residents;
 pub mod restored;
+pub mod sealing;
 mod shipping;
 mod sight;
 mod sizes;

@@ -12,6 +12,7 @@ use tidemark_dataflow::{
     split_keyed_row,
 };
 use tidemark_meta::Staged;
+use tidemark_node::sealing;
 use tidemark_state::{Changes, MemoryState, Overrides, StateRead, Store, difference};
 
 use super::sifting::Spelling;
@@ -62,16 +63,19 @@ impl TakeBack {
     }
 
     fn changes(mut self, store: &Store) -> Result<Changes> {
-        let (mut base, mut changes) = (store.at(self.base)?, Changes::default());
+        let (mut stored, mut changes) = (store.at(self.base)?, Changes::default());
         if self.promotes {
-            base = store.promoted(self.base)?;
+            stored = store.promoted(self.base)?;
             changes.promote();
         }
+        let base = sealing::layered(stored.clone());
         let empty: Arc<dyn StateRead> = Arc::new(MemoryState::default());
         for table in &self.returning | &self.rows.keys().copied().collect() {
             let [from, to] = match self.returning.contains(&table) {
                 true if self.emptied.contains(&table) => [base.clone(), empty.clone()],
-                true if self.earlier != self.base => [base.clone(), store.at(self.earlier)?],
+                true if self.earlier != self.base => {
+                    [base.clone(), sealing::layered(store.at(self.earlier)?)]
+                }
                 _ => [empty.clone(), empty.clone()],
             };
             let (id, mut rows) =
@@ -88,7 +92,7 @@ impl TakeBack {
             let rows = Overrides::from_iter(rows.into_iter().map(|(key, (_, value))| (key, value)));
             changes.runs.insert(id, difference([&*from, &*to], id, rows)?);
         }
-        Ok(changes)
+        sealing::amend(&*stored, &mut changes).map(|()| changes)
     }
 }
 

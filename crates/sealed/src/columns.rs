@@ -65,13 +65,16 @@ impl<'a> Columns<'a> {
             for (period, least_key) in self.sealed.directory.tiled(times) {
                 let mut hidden = hidden.remove(&period.id).unwrap_or_default();
                 hidden.sort_unstable();
-                let own = KeyRange { start: least_key.max(&stretch.start).to_vec(), ..stretch.clone() };
+                let own =
+                    KeyRange { start: least_key.max(&stretch.start).to_vec(), ..stretch.clone() };
                 if !self.scan_period(period.id, own, &hidden, take)? {
                     return Ok(());
                 }
             }
             match stretch.end {
-                Some(end) if range.reaches(&end) => stretch = KeyRange { start: end, ..range.clone() },
+                Some(end) if range.reaches(&end) => {
+                    stretch = KeyRange { start: end, ..range.clone() }
+                }
                 _ => return Ok(()),
             }
         }
@@ -92,8 +95,8 @@ impl<'a> Columns<'a> {
         (stretch, times): (&mut KeyRange, &Times),
         hidden: &mut Hidden,
     ) -> Result<()> {
-        let mut bytes = 0;
-        self.state.scan(id, &[stretch.clone()], &mut |_, key, _| {
+        let (range, mut bytes) = (stretch.clone(), 0);
+        self.state.scan(id, std::slice::from_ref(&range), &mut |_, key, _| {
             if bytes > MAX_HIDDEN_BYTES {
                 stretch.end = Some(key.to_vec());
                 return Next::Stop;
@@ -119,18 +122,21 @@ impl<'a> Columns<'a> {
             && let Some((mut tile, last)) = tile_at((self.state, self.sealed.id), period, &start)?
         {
             stop::check()?;
-            let own = hidden.split_off(..hidden.partition_point(|it| *it <= last)).unwrap_or_default();
+            let own =
+                hidden.split_off(..hidden.partition_point(|it| *it <= last)).unwrap_or_default();
             let is_whole = own.is_empty() && reaches(&last) && (start.is_empty() || !is_first);
             let mut kept = None;
             if !is_whole {
                 tile.decode_keys()?;
                 let mut row = tile.find(form, 0, &start, &mut buffer);
-                let last_row = end.as_ref().map_or(tile.rows(), |it| tile.find(form, row, it, &mut buffer));
+                let last_row =
+                    end.as_ref().map_or(tile.rows(), |it| tile.find(form, row, it, &mut buffer));
                 let kept = kept.insert(Vec::new());
                 for key in own {
                     let at = tile.find(form, row, key, &mut buffer).min(last_row);
                     kept.extend(row as u32..at as u32);
-                    row = at + usize::from(at < last_row && same(tile.key(form, at, &mut buffer), key));
+                    row = at
+                        + usize::from(at < last_row && same(tile.key(form, at, &mut buffer), key));
                 }
                 kept.extend(row as u32..last_row as u32);
             }

@@ -30,10 +30,10 @@ pub trait Form: Debug + Send + Sync {
     /// Bounds on the times of a range's keys.
     fn times(&self, range: &KeyRange) -> Times;
 
-    /// The lanes of some keys, or `None` if one of them is of another form.
+    /// The lanes of some keys, or `None` if one of them is of another form. So for values.
     fn split_keys(&self, keys: &[&[u8]]) -> Option<Vec<Lane>>;
 
-    fn split_values(&self, values: &[&[u8]]) -> Vec<Lane>;
+    fn split_values(&self, values: &[&[u8]]) -> Option<Vec<Lane>>;
 
     /// Appends one key.
     fn join_key(&self, lanes: &[Lane], row: usize, out: &mut Vec<u8>);

@@ -47,7 +47,7 @@ pub use ids::{hot, tombstones};
 pub use lane::{Lane, Strings};
 pub use layered::Layered;
 pub use policy::Policy;
-pub use sealer::{Sealer, Work};
+pub use sealer::{Sealable, Sealer, Work};
 pub use tile::Tile;
 
 #[cold]

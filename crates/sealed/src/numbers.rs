@@ -88,7 +88,9 @@ fn decode_within(stored: &mut &[u8], count: usize, steps: u8) -> Result<Vec<i64>
             unpack(packed.ok_or_else(malformed)?, count, width, &mut numbers, add);
         }
         Step::Scaled { base, factor } => {
-            numbers.iter_mut().for_each(|it| *it = it.wrapping_mul(factor as i64).wrapping_add(base));
+            numbers
+                .iter_mut()
+                .for_each(|it| *it = it.wrapping_mul(factor as i64).wrapping_add(base));
         }
         Step::Summed { start: mut total } => numbers.iter_mut().for_each(|it| {
             total = total.wrapping_add(*it);

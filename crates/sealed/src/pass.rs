@@ -148,22 +148,28 @@ impl Slice {
         for (row, &time) in self.times.iter().enumerate() {
             rows_of.entry(sealed.directory.place_of(time)).or_default().push(row);
         }
-        let mean_weight = 1 + (self.keys.size_bytes() + self.values.size_bytes()) / self.len().max(1) / BYTES_PER_ROW;
+        let mean_weight = 1
+            + (self.keys.size_bytes() + self.values.size_bytes())
+                / self.len().max(1)
+                / BYTES_PER_ROW;
         for (place, rows) in rows_of {
             let period = &mut sealed.directory.periods[place];
             period.rows += rows.len() as u64;
-            period.least_time = rows.iter().map(|&it| self.times[it]).fold(period.least_time, i64::min);
+            period.least_time =
+                rows.iter().map(|&it| self.times[it]).fold(period.least_time, i64::min);
             let tiles = (rows.len() * mean_weight).div_ceil(policy.tile_rows);
             for rows in rows.chunks(rows.len().div_ceil(tiles)) {
-                let [keys, values] =
-                    [&self.keys, &self.values].map(|all| Vec::from_iter(rows.iter().map(|&it| all.get(it))));
+                let [keys, values] = [&self.keys, &self.values]
+                    .map(|all| Vec::from_iter(rows.iter().map(|&it| all.get(it))));
                 let tile = Tile::encode(&*sealed.form, &keys, &values);
                 moves.tiles.insert(period.id.tile_key(keys[keys.len() - 1]), Some(tile));
             }
         }
         let passed = sealed.directory.passes[pass].sources.iter().map(|source| KeyRange {
             start: source.id.tile_key(&self.range.start),
-            end: Some(self.range.end.as_ref().map_or(source.id.end_key(), |it| source.id.tile_key(it))),
+            end: Some(
+                self.range.end.as_ref().map_or(source.id.end_key(), |it| source.id.tile_key(it)),
+            ),
         });
         state.scan(ids::tiles(sealed.id), &Vec::from_iter(passed), &mut |_, key, _| {
             moves.tiles.insert(key.to_vec(), None);

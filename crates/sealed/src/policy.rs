@@ -52,7 +52,7 @@ impl Policy {
     }
 
     /// The places of the periods that should be merged first.
-    pub(crate) fn to_merge(&self, directory: &Directory) -> Option<Range<usize>> {
+    pub(crate) fn next_merge(&self, directory: &Directory) -> Option<Range<usize>> {
         let is_due = |some: &[Period]| {
             let rows: u64 = some.iter().map(|it| it.rows).sum();
             let start = some.iter().find(|it| it.rows > 0).unwrap_or(&some[0]).least_time;

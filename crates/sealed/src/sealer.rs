@@ -22,12 +22,14 @@ const SAMPLES_PER_RUN: usize = 64;
 /// Arrangements that have no pass and no writes are looked at so many times in a unit.
 const ROUNDS_PER_UNIT: i64 = 3600;
 
+/// The arrangements whose keys have a time.
+pub type Sealable = BTreeMap<ArrangementId, Arc<dyn Form>>;
+
 /// What an epoch may seal.
 #[derive(Clone, Copy)]
 pub struct Work<'a> {
     pub policy: Policy,
-    /// The arrangements whose keys have a time.
-    pub sealable: &'a BTreeMap<ArrangementId, Arc<dyn Form>>,
+    pub sealable: &'a Sealable,
     /// In microseconds. No later time is sealed.
     pub now: i64,
 }
@@ -66,15 +68,21 @@ impl Sealer {
         due.extend(work.iter().flat_map(|work| self.due(work)));
         due.retain(|id| !changes.dropped.iter().any(|range| range.contains(id)));
         let companions = changes.dropped.iter().filter_map(ids::companions);
-        let companions = companions.filter(|[.., directories]| stored.stored_bytes(directories.clone()) > 0);
+        let companions =
+            companions.filter(|[.., directories]| stored.stored_bytes(directories.clone()) > 0);
         changes.dropped.extend(Vec::from_iter(companions.flatten()));
         for id in due {
             let work = work.filter(|it| it.sealable.contains_key(&id));
             let known = Sealed::exists(stored, id).then(|| Sealed::read(stored, id, forms));
             let sealed = known.transpose()?.flatten().or_else(|| {
-                let work = work.filter(|it| stored.stored_bytes(id..id.next()) > it.policy.least_bytes)?;
+                let work =
+                    work.filter(|it| stored.stored_bytes(id..id.next()) > it.policy.least_bytes)?;
                 let form = work.sealable[&id].clone();
-                Some(Sealed { id, directory: Directory { form: form.to_bytes(), ..Directory::default() }, form })
+                Some(Sealed {
+                    id,
+                    directory: Directory { form: form.to_bytes(), ..Directory::default() },
+                    form,
+                })
             });
             if let Some(sealed) = sealed {
                 self.amend_one((stored, sealed), changes, work)?;
@@ -87,7 +95,8 @@ impl Sealer {
     fn due(&mut self, work: &Work) -> Vec<ArrangementId> {
         let next = self.busy.range(self.last_turn.next()..).chain(&self.busy).next();
         self.last_turn = next.copied().unwrap_or_default();
-        if work.now.abs_diff(self.last_round) < (work.policy.unit_micros() / ROUNDS_PER_UNIT) as u64 {
+        if work.now.abs_diff(self.last_round) < (work.policy.unit_micros() / ROUNDS_PER_UNIT) as u64
+        {
             return vec![self.last_turn];
         }
         self.last_round = work.now;
@@ -104,12 +113,14 @@ impl Sealer {
     ) -> Result<()> {
         let (id, before, mut moves) = (sealed.id, sealed.directory.clone(), Moves::default());
         let own = changes.runs.get(&id).filter(|run| !run.is_empty()).cloned();
-        let mut watch = work.map(|it| (self.watches.entry(id).or_insert_with(|| Watch::new(it.now)), it));
+        let mut watch =
+            work.map(|it| (self.watches.entry(id).or_insert_with(|| Watch::new(it.now)), it));
         if let Some((watch, work)) = &mut watch {
             let turn = if self.last_turn == id { work.policy.slice_rows } else { 0 };
             let credit = turn + CREDIT_PER_WRITE * own.as_ref().map_or(0, Run::len);
             let mut passes = Passes { stored, sealed: &mut sealed, watch, work, moves: &mut moves };
-            let [sealing, rewriting] = [Kind::Sealing, Kind::Rewriting].map(|it| passes.go_on(it, credit));
+            let [sealing, rewriting] =
+                [Kind::Sealing, Kind::Rewriting].map(|it| passes.go_on(it, credit));
             match sealing? | rewriting? {
                 true => self.busy.insert(id),
                 false => self.busy.remove(&id),
@@ -148,11 +159,14 @@ impl Passes<'_> {
     /// Takes a slice if it has the credit for one. Returns whether there is more to do.
     fn go_on(&mut self, kind: Kind, credit: usize) -> Result<bool> {
         let (Work { policy, now, .. }, directory) = (self.work, &self.sealed.directory);
-        let place = directory.passes.iter().position(|it| it.sources.is_empty() == (kind == Kind::Sealing));
+        let place =
+            directory.passes.iter().position(|it| it.sources.is_empty() == (kind == Kind::Sealing));
         let due = match (place, kind) {
             (Some(place), _) => Some((directory.passes[place].times.clone(), 0)),
-            (None, Kind::Sealing) => self.watch.to_seal(directory, policy, *now).map(|it| (it, MAX_PARTS)),
-            (None, Kind::Rewriting) => self.watch.to_rewrite(directory, policy, *now),
+            (None, Kind::Sealing) => {
+                self.watch.next_sealing(directory, policy, *now).map(|it| (it, MAX_PARTS))
+            }
+            (None, Kind::Rewriting) => self.watch.next_rewrite(directory, policy, *now),
         };
         let Some((times, parts)) = due else { return Ok(false) };
         let credits = &mut self.watch.credits[kind as usize];
@@ -182,7 +196,11 @@ impl Passes<'_> {
 }
 
 /// Marks the periods that a run changes, and returns the tombstones of its deletes.
-fn note_changes(sealed: &mut Sealed, run: &Run, mut watch: Option<(&mut Watch, Work)>) -> Result<Run> {
+fn note_changes(
+    sealed: &mut Sealed,
+    run: &Run,
+    mut watch: Option<(&mut Watch, Work)>,
+) -> Result<Run> {
     let (mut tombstones, mut times) = (RunBuilder::new(), Vec::new());
     let (horizon, stride) = (sealed.directory.horizon(), run.len().div_ceil(SAMPLES_PER_RUN));
     let mut until_sample = 0;

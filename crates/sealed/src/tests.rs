@@ -41,8 +41,8 @@ impl Form for Readings {
         Some(vec![Vec::from_iter(keys.iter().map(|it| it[0].into())).into(), times.into()])
     }
 
-    fn split_values(&self, values: &[&[u8]]) -> Vec<Lane> {
-        vec![Vec::from_iter(values.iter().map(|it| it[0].into())).into()]
+    fn split_values(&self, values: &[&[u8]]) -> Option<Vec<Lane>> {
+        Some(vec![Vec::from_iter(values.iter().map(|it| it[0].into())).into()])
     }
 
     fn join_key(&self, lanes: &[Lane], row: usize, out: &mut Vec<u8>) {
@@ -83,10 +83,12 @@ impl World {
 
     fn wave(&mut self, late_rows: usize) -> Changes {
         let mut edits = BTreeMap::new();
-        edits.extend((0..self.meters).map(|it| (key(it, self.now), Some(vec![self.random.u8(..)]))));
+        edits
+            .extend((0..self.meters).map(|it| (key(it, self.now), Some(vec![self.random.u8(..)]))));
         for _ in 0..late_rows {
             let value = vec![self.random.u8(..); 1 + usize::from(self.random.u8(..30) == 0)];
-            let key = if self.random.u8(..40) == 0 { vec![self.random.u8(..30)] } else { self.any_key() };
+            let key =
+                if self.random.u8(..40) == 0 { vec![self.random.u8(..30)] } else { self.any_key() };
             edits.insert(key, self.random.bool().then_some(value));
         }
         let mut run = RunBuilder::new();
@@ -96,8 +98,13 @@ impl World {
 
     fn attempt(&mut self, changes: &Changes, seals: bool, commits: bool) {
         let sealable = [(ID, forms(&[]).unwrap())].into();
-        let policy = Policy { slice_rows: 24, tile_rows: 4, ..Policy::of(Duration::from_micros(UNIT as u64)) };
-        let (work, mut amended) = (Work { policy, sealable: &sealable, now: self.now }, changes.clone());
+        let policy = Policy {
+            slice_rows: 24,
+            tile_rows: 4,
+            ..Policy::of(Duration::from_micros(UNIT as u64))
+        };
+        let (work, mut amended) =
+            (Work { policy, sealable: &sealable, now: self.now }, changes.clone());
         self.sealer.amend((&self.stored, forms), &mut amended, seals.then_some(work)).unwrap();
         if commits {
             self.model.apply(changes);
@@ -138,14 +145,19 @@ impl World {
         if self.random.bool() {
             ranges.sort();
         }
-        let (limits, is_guided) = ([300, 900].map(|it| self.random.usize(1..it)), self.random.bool());
+        let (limits, is_guided) =
+            ([300, 900].map(|it| self.random.usize(1..it)), self.random.bool());
         let guide = |key: &[u8], target: &mut Vec<u8>| {
             *target = vec![key[0] + 1];
             key[0].is_multiple_of(3)
         };
         let read = |state: &dyn StateRead| {
             let (mut found, mut seen) = (vec![None; keys.len()], Vec::new());
-            state.get_many(ID, &keys, &mut |at, it| assert!(found[at].replace(it.to_vec()).is_none())).unwrap();
+            state
+                .get_many(ID, &keys, &mut |at, it| {
+                    assert!(found[at].replace(it.to_vec()).is_none())
+                })
+                .unwrap();
             let search = Search { guide: is_guided.then_some(&guide), ..Search::default() };
             let visit = &mut |range, key: &[u8], value: &[u8]| {
                 seen.push((range, key.to_vec(), value.to_vec()));
@@ -170,7 +182,9 @@ impl World {
         let entries_of = |state: &dyn StateRead, id| {
             let mut all = Entries::new();
             let visit = &mut |_, key: &[u8], value: &[u8]| {
-                all.extend((!replaced.iter().any(|it| it == key)).then(|| (key.to_vec(), value.to_vec())));
+                all.extend(
+                    (!replaced.iter().any(|it| it == key)).then(|| (key.to_vec(), value.to_vec())),
+                );
                 Next::Continue
             };
             state.scan(id, std::slice::from_ref(&range), visit).unwrap();
@@ -181,8 +195,11 @@ impl World {
             let mut values = Strings::default();
             tile.decode_keys()?;
             tile.values(&Readings, 0..tile.rows(), &mut values)?;
-            let rows = (0..tile.rows()).filter(|row| kept.is_none_or(|it| it.contains(&(*row as u32))));
-            found.extend(rows.map(|row| (tile.key(&Readings, row, &mut vec![]).to_vec(), values.get(row).to_vec())));
+            let rows =
+                (0..tile.rows()).filter(|row| kept.is_none_or(|it| it.contains(&(*row as u32))));
+            found.extend(rows.map(|row| {
+                (tile.key(&Readings, row, &mut vec![]).to_vec(), values.get(row).to_vec())
+            }));
             Ok(true)
         };
         columns.scan((&range, &times), replaced.iter().map(Vec::as_slice), take).unwrap();
@@ -203,7 +220,8 @@ fn reads_agree_with_a_map_through_late_rows_aborts_drops_and_new_owners() {
         let most_late = world.random.usize(1..12);
         for _ in 0..300 {
             let late_rows = world.random.usize(..most_late);
-            let mut changes = if world.random.u8(..8) == 0 { Changes::default() } else { world.wave(late_rows) };
+            let mut changes =
+                if world.random.u8(..8) == 0 { Changes::default() } else { world.wave(late_rows) };
             if world.random.u16(..600) == 0 {
                 changes.dropped.push(ID..ID.next());
             }

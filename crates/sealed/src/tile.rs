@@ -36,8 +36,8 @@ pub struct Tile {
 impl Tile {
     /// Entries are often the only record of rows that have expired, so it reads them all back.
     pub(crate) fn encode(form: &dyn Form, keys: &[&[u8]], values: &[&[u8]]) -> Vec<u8> {
-        let formed = form.split_keys(keys);
-        let formed = formed.map(|it| Self::store(keys.len(), false, it, form.split_values(values)));
+        let formed = form.split_keys(keys).zip(form.split_values(values));
+        let formed = formed.map(|it| Self::store(keys.len(), false, it.0, it.1));
         let is_faithful = |stored: &Vec<u8>| {
             Self::open(stored).and_then(|mut tile| tile.has(form, keys, values)) == Ok(true)
         };
@@ -62,7 +62,10 @@ impl Tile {
         self.decode_keys()?;
         self.values(form, 0..values.len(), &mut own_values)?;
         Ok(own_values.iter().eq(values.iter().copied())
-            && keys.iter().enumerate().all(|(row, key)| same(self.key(form, row, &mut own_key), key)))
+            && keys
+                .iter()
+                .enumerate()
+                .all(|(row, key)| same(self.key(form, row, &mut own_key), key)))
     }
 
     pub(crate) fn open(stored: &[u8]) -> Result<Self> {
@@ -96,7 +99,8 @@ impl Tile {
     /// Lets its keys be read.
     pub fn decode_keys(&mut self) -> Result<()> {
         if self.keys.is_empty() {
-            self.keys = (0..self.head.key_lanes).map(|it| self.key_lane(it)).collect::<Result<_>>()?;
+            self.keys =
+                (0..self.head.key_lanes).map(|it| self.key_lane(it)).collect::<Result<_>>()?;
         }
         Ok(())
     }
@@ -126,7 +130,13 @@ impl Tile {
     }
 
     /// The first row from `low` on whose key is not before `key`. The keys are decoded.
-    pub(crate) fn find(&self, form: &dyn Form, mut low: usize, key: &[u8], buffer: &mut Vec<u8>) -> usize {
+    pub(crate) fn find(
+        &self,
+        form: &dyn Form,
+        mut low: usize,
+        key: &[u8],
+        buffer: &mut Vec<u8>,
+    ) -> usize {
         // A search that goes on from another mostly ends near it.
         let (mut high, mut stride) = (self.rows(), if low == 0 { self.rows() } else { 1 });
         while low < high {

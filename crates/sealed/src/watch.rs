@@ -44,7 +44,17 @@ impl Watch {
     pub fn new(now: i64) -> Self {
         let (samples, written_since_sealing, left_rows, changes, credits) = Default::default();
         let (window_start, last_write, quiet_until, tried_until) = (now, now, i64::MIN, i64::MIN);
-        Self { samples, window_start, last_write, quiet_until, written_since_sealing, left_rows, tried_until, changes, credits }
+        Self {
+            samples,
+            window_start,
+            last_write,
+            quiet_until,
+            written_since_sealing,
+            left_rows,
+            tried_until,
+            changes,
+            credits,
+        }
     }
 
     /// Takes the times of some of an epoch's `written` entries.
@@ -52,11 +62,13 @@ impl Watch {
         self.samples.extend(times.iter().map(|&time| (time, written / times.len())));
         (self.last_write, self.written_since_sealing) = (now, self.written_since_sealing + written);
         let total: usize = self.samples.iter().map(|it| it.1).sum();
-        let has_lasted = now.abs_diff(self.window_start) >= (policy.unit_micros() / WINDOWS_PER_UNIT) as u64;
+        let has_lasted =
+            now.abs_diff(self.window_start) >= (policy.unit_micros() / WINDOWS_PER_UNIT) as u64;
         if total >= 2 * policy.tile_rows && has_lasted {
             self.samples.sort_unstable();
             let mut seen = 0;
-            let is_past_late = |it: &&(i64, usize)| (seen += it.1, seen > total / WRITES_PER_LATE).1;
+            let is_past_late =
+                |it: &&(i64, usize)| (seen += it.1, seen > total / WRITES_PER_LATE).1;
             self.quiet_until = self.samples.iter().find(is_past_late).map_or(i64::MIN, |it| it.0);
             self.samples.clear();
             self.window_start = now;
@@ -72,7 +84,12 @@ impl Watch {
     }
 
     /// The times that should be sealed now.
-    pub fn to_seal(&self, directory: &Directory, policy: &Policy, now: i64) -> Option<Range<i64>> {
+    pub fn next_sealing(
+        &self,
+        directory: &Directory,
+        policy: &Policy,
+        now: i64,
+    ) -> Option<Range<i64>> {
         let idle_until = policy.floor(now.saturating_sub(policy.unit_micros()));
         let (end, is_worth_it) = if self.last_write < idle_until {
             (idle_until, self.tried_until <= self.last_write)
@@ -86,7 +103,7 @@ impl Watch {
     }
 
     /// The times whose periods should be written again now, and into how many at most.
-    pub fn to_rewrite(
+    pub fn next_rewrite(
         &mut self,
         directory: &Directory,
         policy: &Policy,
@@ -94,14 +111,15 @@ impl Watch {
     ) -> Option<(Range<i64>, usize)> {
         let mut known = std::mem::take(&mut self.changes);
         let changed = || directory.periods.iter().filter(|it| it.is_changed);
-        self.changes = changed().map(|it| (it.id, known.remove(&it.id).unwrap_or((0, now)))).collect();
+        self.changes =
+            changed().map(|it| (it.id, known.remove(&it.id).unwrap_or((0, now)))).collect();
         let fold = changed().filter(|it| !directory.is_in_pass(it)).find_map(|period| {
             let (changes, since) = self.changes[&period.id];
             let parts = (changes / period.rows.max(1)).clamp(1, MAX_PARTS as u64) as usize;
             let is_due = policy.should_fold(period, changes, now.saturating_sub(since));
             is_due.then(|| (period.times.clone(), parts))
         });
-        let merge = policy.to_merge(directory).map(|places| {
+        let merge = policy.next_merge(directory).map(|places| {
             let periods = &directory.periods[places];
             (periods[0].times.start..periods[periods.len() - 1].times.end, 1)
         });

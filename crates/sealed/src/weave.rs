@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use tidemark_base::Result;
 use tidemark_state::{Guide, KeyRange, Next, Search, StateRead, compare};
 
+use crate::Times;
 use crate::cursor::{Cursor, Tombstones};
 use crate::directory::{PeriodId, Sealed};
-use crate::Times;
 
 /// What a key has.
 #[derive(Clone, Copy)]
@@ -74,7 +74,11 @@ struct Weave<'a> {
 }
 
 impl Weave<'_> {
-    fn hot_entry(&mut self, (range, key, value): (usize, &[u8], &[u8]), visit: &mut Visit) -> Result<Next> {
+    fn hot_entry(
+        &mut self,
+        (range, key, value): (usize, &[u8], &[u8]),
+        visit: &mut Visit,
+    ) -> Result<Next> {
         if self.finish_before(range, visit)? == Next::Stop {
             return Ok(Next::Stop);
         }
@@ -160,7 +164,8 @@ impl Weave<'_> {
                 self.cursors.len() - 1
             });
             self.cursors[place].seek(least_key.max(&range.start))?;
-            self.heap.extend(self.cursors[place].key().filter(|it| range.reaches(it)).map(|_| place));
+            self.heap
+                .extend(self.cursors[place].key().filter(|it| range.reaches(it)).map(|_| place));
         }
         self.heap.sort_unstable_by_key(|&place| self.cursors[place].key());
         Ok(())

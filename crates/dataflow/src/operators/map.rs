@@ -91,6 +91,12 @@ impl Mapper {
         self.program.reads(&self.filter)
     }
 
+    /// The input's columns that the filter and these columns are made from.
+    pub fn reads_for(&self, wanted: &[usize]) -> Vec<usize> {
+        let wanted = wanted.iter().map(|&column| self.columns[column]);
+        self.program.reads(&Vec::from_iter(wanted.chain(self.filter.iter().copied())))
+    }
+
     /// The input's columns that one column is made from.
     pub fn reads_of(&self, column: usize) -> Vec<usize> {
         self.program.reads(&self.columns[column..=column])

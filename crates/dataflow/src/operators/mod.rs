@@ -21,6 +21,7 @@ pub(crate) mod pairs;
 pub mod periods;
 pub(crate) mod placement;
 pub(crate) mod queue;
+pub(crate) mod sealing;
 pub(crate) mod shortlist;
 mod sorted;
 pub(crate) mod stored;

@@ -100,6 +100,10 @@ impl Multiset {
         &self.layout
     }
 
+    pub(crate) fn is_unique(&self) -> bool {
+        self.is_unique
+    }
+
     /// Applies changes.
     pub fn update(&self, arrangement: &mut Arrangement, changes: &Batch) -> Result<()> {
         let (keys, rests) = (self.layout.encode_keys(changes), self.layout.encode_rest(changes));

@@ -15,6 +15,7 @@ pub(crate) mod lower;
 pub(crate) mod placement;
 pub(crate) mod retention;
 pub(crate) mod schedule;
+mod sealing;
 pub(crate) mod shortcut;
 pub(crate) mod task;
 pub(crate) mod threads;
@@ -55,6 +56,7 @@ pub struct Plan {
     /// Worked out for the first correction.
     sites: OnceLock<Result<BTreeMap<ArrangementId, Arc<Site>>>>,
     read_arrangements: OnceLock<BTreeSet<ArrangementId>>,
+    sealable: OnceLock<tidemark_sealed::Sealable>,
     pub(crate) tasks: Vec<Task>,
     /// The keyed tables, and the views that can be read.
     pub(crate) relations: BTreeMap<RelationId, (TaskId, Arc<Stored>)>,

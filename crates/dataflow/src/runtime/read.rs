@@ -1,5 +1,7 @@
 //! Reading a view or a keyed table from one version of state.
 
+mod sealed;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -14,6 +16,7 @@ use tidemark_base::{
 use tidemark_sql::batch::{batch_of, size_bytes};
 use tidemark_state::{Guide, KeyRange, Measure, Next, Search, Sketches, StateRead, Test, Visit};
 
+use self::sealed::Tiles;
 use crate::operators::arrangement::{CHUNK_BYTES, Chunk, get_chunks, scan_chunks};
 use crate::operators::pairs::GetMany;
 use crate::operators::stored::Stored;
@@ -66,6 +69,7 @@ pub struct Read {
     skip: Option<SkipScan>,
     tests: Vec<ColumnTest>,
     sketches: Option<Arc<Sketches>>,
+    tiles: Option<Tiles>,
     partitions: Vec<PartitionId>,
     /// With the number of all partitions.
     deferred: Option<(Deferred, u32)>,
@@ -123,6 +127,11 @@ impl Read {
             skip: SkipScan::new(&stored.key_types, wanted.collect()),
             tests: if is_whole { stored.tests(relation, &conditions) } else { Vec::new() },
             sketches: None,
+            tiles: if known == 0 || stored.key_types.first().is_some_and(|it| it.is_temporal()) {
+                Tiles::new(stored, &conditions)
+            } else {
+                None
+            },
             partitions: owners,
             memory: unlimited(),
             deferred: deferred.map(|it| (it.clone(), partitions)),
@@ -210,11 +219,24 @@ impl Read {
         state: &dyn StateRead,
         emit: &mut dyn FnMut(RecordBatch) -> bool,
     ) -> Result<()> {
+        match self.sealed_rows(state, emit)? {
+            true => Ok(()),
+            false => self.rows_of(state, |visit| self.scan(state, visit), emit),
+        }
+    }
+
+    /// The same for the entries of a scan.
+    fn rows_of(
+        &self,
+        state: &dyn StateRead,
+        entries: impl FnOnce(&mut Visit) -> Result<()>,
+        emit: &mut dyn FnMut(RecordBatch) -> bool,
+    ) -> Result<()> {
         let mut take = |chunk| self.emit(chunk, emit);
         let is_foreign = self.stored.is_foreign();
         let scan = |visit: &mut Visit| {
             let mut skipped = 0usize;
-            self.scan(state, &mut |range, key, value| {
+            entries(&mut |range, key, value| {
                 if !is_foreign(value) {
                     return visit(range, key, value);
                 }
@@ -260,7 +282,16 @@ impl Read {
         let entries = chunk.keys.iter().zip(chunk.values.iter());
         let widest_bytes = entries.map(|(key, value)| key.len() + value.len()).max();
         let mut errors = Errors::new();
-        let mut rows = self.stored.decode(chunk, &self.projection, &mut errors)?;
+        let rows = self.stored.decode(chunk, &self.projection, &mut errors)?;
+        self.emit_rows((rows, errors), widest_bytes.unwrap_or(0), emit)
+    }
+
+    fn emit_rows(
+        &self,
+        (mut rows, mut errors): (Batch, Errors),
+        widest_bytes: usize,
+        emit: &mut dyn FnMut(RecordBatch) -> bool,
+    ) -> Result<bool> {
         if let Some((error, _)) = errors.pop_first() {
             return Err(error);
         }
@@ -273,7 +304,7 @@ impl Read {
         }
         let copies =
             rows.weights.iter().zip(0..).flat_map(|(&weight, row)| (0..weight).map(move |_| row));
-        let batch_rows = CHUNK_BYTES / widest_bytes.unwrap_or(0).max(1);
+        let batch_rows = CHUNK_BYTES / widest_bytes.max(1);
         for copies in &copies.chunks(batch_rows.clamp(1, BATCH_ROWS)) {
             if !emit(self.record_batch(rows.take(&copies.collect::<Vec<u32>>()))?) {
                 return Ok(false);
@@ -283,16 +314,17 @@ impl Read {
     }
 
     fn scan(&self, state: &dyn StateRead, visit: &mut Visit) -> Result<()> {
+        let id = self.stored.index.unwrap_or(self.stored.state);
         let deferred = self.deferred.as_ref().filter(|_| self.stored.index.is_none());
-        let Some((deferred, partitions)) = deferred else { return self.search(state, visit) };
+        let Some((deferred, partitions)) = deferred else { return self.search(state, id, visit) };
         let source = Source { state, partitions: *partitions, memory: &self.memory };
         let (edits, _reserved) = deferred.edits(source, &self.ranges)?;
         if self.tests.is_empty() || edits.is_empty() {
-            return edits.scan_over(|visit| self.search(state, visit), &self.ranges, visit);
+            return edits.scan_over(|visit| self.search(state, id, visit), &self.ranges, visit);
         }
         // A sketch knows only what is stored, so every edited entry is a candidate.
         let mut next = Next::Continue;
-        self.search(state, &mut |range, key, value| {
+        self.search(state, id, &mut |range, key, value| {
             if edits.get(key).is_none() {
                 next = visit(range, key, value);
             }
@@ -305,8 +337,8 @@ impl Read {
     }
 
     /// Visits the stored entries that may be wanted.
-    fn search(&self, state: &dyn StateRead, visit: &mut Visit) -> Result<()> {
-        let (stored, id) = (&*self.stored, self.stored.index.unwrap_or(self.stored.state));
+    fn search(&self, state: &dyn StateRead, id: ArrangementId, visit: &mut Visit) -> Result<()> {
+        let stored = &*self.stored;
         let mut sketches = self.sketches.as_deref().filter(|_| !self.tests.is_empty());
         if let (Some(skip), Some(_)) = (&self.skip, sketches)
             && (state.stored_bytes(id..id.next()) < MIN_SKETCHED_BYTES || skip.pays(state, id)?)
@@ -320,16 +352,18 @@ impl Read {
         let tests = self.tests.iter().zip(&measures);
         let tests = tests.map(|(it, measure)| Test { name: it.name, measure, wanted: &it.wanted });
         let tests = tests.collect_vec();
-        let guide = self
-            .skip
-            .as_ref()
-            .map(|skip| -> Box<Guide> { Box::new(move |key, target| skip.guide(key, target)) });
+        let guide = self.guide();
         let search = Search {
             guide: guide.as_deref(),
             tests: sketches.map(|it| (it, &tests[..])),
             stem: None,
         };
         state.search(id, &self.ranges, search, visit)
+    }
+
+    fn guide(&self) -> Option<Box<Guide<'_>>> {
+        let skip = self.skip.as_ref()?;
+        Some(Box::new(move |key, target| skip.guide(key, target)))
     }
 
     fn record_batch(&self, rows: Batch) -> Result<RecordBatch> {

@@ -10,6 +10,7 @@ use tidemark_base::{
     SplitPhase, Timestamp,
 };
 use tidemark_catalog::{SUSPENDED, Slice};
+use tidemark_sealed::Sealable;
 
 use crate::operators::ids::{TABLE_BIT, VERTEX_ARRANGEMENTS, cohort_of, errors_of};
 use crate::operators::stored::Stored;
@@ -199,6 +200,12 @@ impl Step {
             && self.plan.views.len() > MANY_VIEWS
             && self.keeps_plan()
             && !self.epoch.0.is_multiple_of(EPOCHS_PER_SIZING)
+    }
+
+    /// What may be sealed, and the time. Nothing is while partitions are split, or disks are full.
+    pub fn sealable(&self) -> Option<(&Sealable, Timestamp)> {
+        let is_calm = self.duties.split.is_none() && !self.duties.lacks_room;
+        is_calm.then(|| (self.plan.sealable(), self.now))
     }
 
     pub(crate) fn keeps_plan(&self) -> bool {

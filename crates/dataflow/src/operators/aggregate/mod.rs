@@ -27,6 +27,7 @@ mod partners;
 mod reprobe;
 mod rescan;
 pub(crate) mod rollup;
+mod sealed;
 mod states;
 mod tally;
 
@@ -43,4 +44,5 @@ pub(crate) use layout::{Kind, Layout, Mapping, Part, Slot, Term};
 pub(crate) use merge::{Audience, Gathering, Merge};
 pub(crate) use partners::KnownPartners;
 pub(crate) use rollup::Rollups;
+pub(crate) use sealed::GroupLanes;
 pub(crate) use states::States;

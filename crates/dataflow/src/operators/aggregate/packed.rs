@@ -178,11 +178,16 @@ fn window<const N: usize>(bytes: &[u8], at: usize) -> [u8; N] {
 }
 
 impl Layout {
+    /// Whether an encoded group has no rare parts.
+    #[inline]
+    pub fn has_only_numbers(&self, group: &[u8]) -> bool {
+        group.get(self.is_count.len() / 4).is_some_and(|it| it & HAS_RARE == 0)
+    }
+
     /// Whether an encoded group has no errors, and zero in the count that is this one of its words.
     #[inline]
     pub fn counts_nothing(&self, group: &[u8], word: usize) -> bool {
-        let has_no_rare = group.get(self.is_count.len() / 4).is_some_and(|it| it & HAS_RARE == 0);
-        has_no_rare && group[word / 4] >> (word % 4 * 2) & 3 == 0
+        self.has_only_numbers(group) && group[word / 4] >> (word % 4 * 2) & 3 == 0
     }
 }
 

@@ -100,6 +100,10 @@ impl Rollups {
         Ok(Self { facts, dimension, waiting_facts, program, members, blends })
     }
 
+    pub fn dimension_state(&self) -> ArrangementId {
+        self.dimension.0
+    }
+
     /// `untaken` is the backlog of the dimension's changes, if there is one.
     pub fn probe(
         &self,
