@@ -19,11 +19,9 @@ use crate::region::Region;
 use crate::segment::{ColumnInfo, Segment};
 
 const SHELF_SEGMENTS: usize = 64;
-/// About what a segment's path takes, and a column's name and bounds.
-const SEGMENT_HEAP_BYTES: usize = 128;
-const COLUMN_HEAP_BYTES: usize = 64;
-/// A checkpoint copies the list.
-const COPIES: usize = 2;
+/// About what a segment's path takes, and the bounds of a column of text.
+const SEGMENT_HEAP_BYTES: usize = 160;
+const TEXT_HEAP_BYTES: usize = 64;
 
 /// A list is copied in order to be changed, so a copy of this is empty.
 #[derive(Debug, Default)]
@@ -84,15 +82,16 @@ impl Shelf {
     }
 }
 
-/// What a segment of so many columns takes in a list.
-fn entry_bytes(width: usize) -> usize {
-    let column_bytes = size_of::<ColumnInfo>() + COLUMN_HEAP_BYTES;
-    (size_of::<Segment>() + SEGMENT_HEAP_BYTES + width * column_bytes) * COPIES
+/// What a segment takes in a list, given for each column whether it has text.
+fn entry_bytes(has_text: impl Iterator<Item = bool>) -> usize {
+    let columns = has_text.map(|it| size_of::<ColumnInfo>() + usize::from(it) * TEXT_HEAP_BYTES);
+    size_of::<Segment>() + SEGMENT_HEAP_BYTES + columns.sum::<usize>()
 }
 
 /// About what a stream's rows of so many decoded bytes add to the lists, if all their segments are full.
 pub fn list_bytes_for(stream: &Relation, rows_bytes: usize, tails: &Budget) -> usize {
-    rows_bytes / Capacity::new(tails).working_bytes * entry_bytes(stream.columns.len())
+    let has_text = stream.columns.iter().map(|it| it.data_type.arrow().primitive_width().is_none());
+    rows_bytes / Capacity::new(tails).working_bytes * entry_bytes(has_text)
 }
 
 impl Segments {
@@ -100,7 +99,9 @@ impl Segments {
         self.survey.0.get_or_init(|| {
             let shelves =
                 |own: &[Arc<Segment>]| own.chunks(SHELF_SEGMENTS).map(Shelf::of).collect();
-            let bytes = |segment: &Arc<Segment>| entry_bytes(segment.info.columns.len());
+            let has_text =
+                |it: &ColumnInfo| matches!(it.bounds, Bounds::Between(Value::Text(_), _));
+            let bytes = |it: &Arc<Segment>| entry_bytes(it.info.columns.iter().map(has_text));
             let mut list_bytes = BTreeMap::new();
             for (&id, own) in &self.tables {
                 *list_bytes.entry(host_of(id).unwrap_or(id)).or_default() +=
@@ -128,7 +129,7 @@ impl Segments {
 }
 
 impl Region {
-    /// About how much memory its list of segments takes.
+    /// About how much memory its list of segments takes. A checkpoint takes as much again while it is saved.
     pub fn list_bytes(&self) -> usize {
         self.segments().survey().list_bytes.values().sum()
     }

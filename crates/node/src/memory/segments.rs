@@ -11,6 +11,8 @@ use tidemark_storage::Region;
 
 /// Beside the longest list, the others may always take one part in this many of the limit.
 const OTHERS_ONE_IN: usize = 4;
+/// A checkpoint copies its region's list. So many of the longest count twice for that.
+const COPIED_LISTS: usize = 8;
 
 pub(crate) struct SegmentLists {
     limit_bytes: usize,
@@ -32,8 +34,11 @@ impl SegmentLists {
     /// Takes all the regions that this node has a replica of.
     pub fn measure(&self, regions: &[&Region]) {
         let mut streams = BTreeMap::new();
-        if regions.iter().map(|region| region.list_bytes()).sum::<usize>() > self.limit_bytes {
-            for (id, bytes) in regions.iter().flat_map(|region| region.list_bytes_by_stream()) {
+        if 2 * regions.iter().map(|region| region.list_bytes()).sum::<usize>() > self.limit_bytes {
+            let mut longest = regions.to_vec();
+            longest.sort_by_cached_key(|region| std::cmp::Reverse(region.list_bytes()));
+            let counted = regions.iter().chain(longest.iter().take(COPIED_LISTS));
+            for (id, bytes) in counted.flat_map(|region| region.list_bytes_by_stream()) {
                 *streams.entry(id).or_default() += bytes;
             }
         }
@@ -51,9 +56,9 @@ impl SegmentLists {
         }
     }
 
-    /// Fails if one transaction would fill the lists by itself.
+    /// Fails if one transaction would fill the lists by itself, with a checkpoint's copy.
     pub fn check_growth(&self, bytes: usize) -> Result<()> {
-        (bytes <= self.limit_bytes).then_some(()).ok_or_else(|| {
+        (2 * bytes <= self.limit_bytes).then_some(()).ok_or_else(|| {
             Code::OUT_OF_MEMORY.error(format!(
                 "out of memory for the list of this node's segments, to which this transaction \
                  would add over {} bytes; add nodes, or give them more --memory",

@@ -18,6 +18,8 @@ use crate::rows::fixed::Fixed;
 
 /// A lookup reads a column's whole dictionary, so it is kept small.
 pub const MAX_DICTIONARY_BYTES: usize = 128 << 10;
+/// Doubles that outgrow their dictionary take three times the room, which matters more in an object.
+const MAX_SQUEEZED_DICTIONARY_BYTES: usize = 1 << 20;
 
 fn stored_type(data_type: ColumnType, fixed: Option<Fixed>) -> DataType {
     match (data_type, fixed) {
@@ -64,7 +66,7 @@ pub fn schema(table: &Relation, fixed: impl Fn(usize) -> Option<Fixed>) -> Schem
 }
 
 /// For the columns that the library encodes: a dictionary and LZ4, or deltas for short numerics.
-pub fn properties(schema: &Schema) -> WriterProperties {
+pub fn properties(schema: &Schema, squeezes_doubles: bool) -> WriterProperties {
     let mut properties = WriterProperties::builder()
         .set_data_page_row_count_limit(ZONE_ROWS)
         .set_write_batch_size(ZONE_ROWS)
@@ -72,12 +74,16 @@ pub fn properties(schema: &Schema) -> WriterProperties {
         .set_statistics_enabled(EnabledStatistics::None)
         .set_compression(Compression::LZ4_RAW);
     for field in schema.fields() {
-        if let DataType::Decimal128(..=18, _) = field.data_type() {
-            let path = ColumnPath::from(field.name().as_str());
-            properties = properties
+        let path = ColumnPath::from(field.name().as_str());
+        properties = match field.data_type() {
+            DataType::Decimal128(..=18, _) => properties
                 .set_column_dictionary_enabled(path.clone(), false)
-                .set_column_encoding(path, Encoding::DELTA_BINARY_PACKED);
-        }
+                .set_column_encoding(path, Encoding::DELTA_BINARY_PACKED),
+            DataType::Float64 if squeezes_doubles => properties
+                .set_column_dictionary_page_size_limit(path.clone(), MAX_SQUEEZED_DICTIONARY_BYTES)
+                .set_column_compression(path, Compression::ZSTD(Default::default())),
+            _ => properties,
+        };
     }
     properties.build()
 }

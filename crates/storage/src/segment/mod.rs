@@ -14,6 +14,7 @@
 //! span's rows are in some other order, the column holds the numbers themselves.
 
 mod checked;
+mod definitions;
 mod encodings;
 mod keys;
 mod layout;
@@ -64,7 +65,7 @@ pub struct Segment {
 
 impl Segment {
     pub fn new(info: Info, file: OwnedFile) -> Self {
-        Self { info, file, object: None, is_damaged: false.into() }
+        Self { info: info.with_shared_definitions(), file, object: None, is_damaged: false.into() }
     }
 }
 
@@ -89,7 +90,7 @@ pub struct Info {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ColumnInfo {
     /// A reader's catalog may be older than the column.
-    definition: Column,
+    definition: Arc<Column>,
     pub bounds: Bounds,
     pub has_nulls: bool,
     /// The shape of the decimals that a column of doubles is stored as, if it is.

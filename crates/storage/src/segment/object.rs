@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Error, Result, codec};
+use tidemark_base::{Code, Error, Result, codec, release};
 use tidemark_catalog::Relation;
 
 use super::write::{Doubles, Draft};
@@ -32,7 +32,8 @@ impl Trailer {
 }
 
 pub fn encode_object(table: &Relation, source: &dyn Source) -> Result<(Info, Trailer, Bytes)> {
-    let mut draft = Draft::new(table, source, Doubles::Plain)?;
+    let doubles = if release::in_force() < 6 { Doubles::Plain } else { Doubles::Squeezed };
+    let mut draft = Draft::new(table, source, doubles)?;
     let description = draft.append(&codec::encode(&draft.info))?;
     let (info, contents) = draft.finish()?;
     let trailer = Trailer { offset: info.checksums.offset, description, footer: info.footer };

@@ -177,7 +177,7 @@ impl Reader {
             let own = table.columns.get(index).map_or(DataType::Int32, |it| it.data_type.arrow());
             (own, place(index).is_some(), segment.column(index, width).and_then(|it| it.fixed))
         });
-        let written = stored.iter().map(|it| it.definition.clone()).collect();
+        let written = stored.iter().map(|it| (*it.definition).clone()).collect();
         let written = Relation::new("", written, Kind::Stream { shard_by: None });
         let options = ArrowReaderOptions::new()
             .with_schema(layout::schema(&written, |index| stored[index].fixed))

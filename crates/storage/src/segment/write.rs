@@ -57,6 +57,8 @@ impl Segment {
 pub(super) enum Doubles {
     AsDecimals,
     Plain,
+    /// As doubles, in as few bytes as that allows.
+    Squeezed,
 }
 
 /// A segment's contents, up to its footer.
@@ -83,7 +85,8 @@ impl Draft {
         {
             let bounds = zones.iter().fold(Bounds::Empty, Bounds::join);
             columns.push(ColumnInfo {
-                definition: Column { name: table.name_in_files(columns.len()), ..column.clone() },
+                definition: Column { name: table.name_in_files(columns.len()), ..column.clone() }
+                    .into(),
                 bounds,
                 has_nulls,
                 fixed,
@@ -203,7 +206,7 @@ impl<'a> Sorted<'a> {
             .collect();
         let schema = layout::schema(self.table, |index| fixed[index]);
         let options = ArrowWriterOptions::new()
-            .with_properties(layout::properties(&schema))
+            .with_properties(layout::properties(&schema, doubles == Doubles::Squeezed))
             .with_skip_arrow_metadata(true);
         let contents = Aligned::with_capacity(self.source.plain_bytes() / 4);
         let (mut file, factory) =

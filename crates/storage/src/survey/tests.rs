@@ -108,15 +108,33 @@ fn shelves_hide_no_segment_from_a_scan_or_from_its_expiry() {
 }
 
 #[test]
-#[ignore = "it only prints times"]
+fn a_list_is_charged_little_for_a_segment_and_shares_its_definitions() {
+    let Aged { region, .. } = &aged(100, |it| Bounds::integers(it, it));
+    assert!((100 * 1000..100 * 1500).contains(&region.list_bytes()), "{}", region.list_bytes());
+    let other = flushed(1);
+    let [one, other] =
+        [region, &other.region].map(|it| it.segments().iter().next().unwrap().clone());
+    assert!(one.info.shares_definitions_with(&other.info));
+}
+
+#[test]
+#[ignore = "it only prints figures"]
 fn costs_by_the_number_of_segments() {
     fn micros(mut work: impl FnMut()) -> u128 {
         let began = Instant::now();
         (0..20).for_each(|_| work());
         began.elapsed().as_micros() / 20
     }
+    fn resident_bytes() -> usize {
+        let pages = std::fs::read_to_string("/proc/self/statm").unwrap();
+        pages.split(' ').nth(1).unwrap().parse::<usize>().unwrap() << 12
+    }
     for count in [1250, 12_500, 150_000] {
+        let before = resident_bytes();
         let Aged { region, catalog, table, cut, .. } = &aged(count, |it| Bounds::integers(it, it));
+        let [taken, charged] =
+            [resident_bytes() - before, region.list_bytes()].map(|it| it / count as usize);
+        println!("{count} segments: each takes {taken} bytes, and is charged {charged}");
         let upkeep = || {
             assert!(!region.has_expired_rows(table, Timestamp(0)) && region.list_bytes() > 0);
             region.maintain(cut.end, catalog, <_>::default()).unwrap();
