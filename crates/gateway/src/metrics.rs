@@ -96,6 +96,11 @@ impl Page {
             "Rows moved to their home regions",
             node.moved_rows() as f64,
         );
+        self.put(
+            "tidemark_sealed_entries_total",
+            "Entries of view state that were sealed into columns",
+            tidemark_node::sealing::sealed_entries() as f64,
+        );
         for (name, help, value) in node.cold_metrics() {
             self.put(name, help, value as f64);
         }

@@ -337,14 +337,19 @@ impl Comparison {
     /// The changes under some keys from `start` on, the least time after the window, and the key to
     /// go on from if there are more.
     fn from(&self, start: Vec<u8>) -> Result<(Bytes, Option<i64>, Option<Vec<u8>>)> {
-        let ([mut stored, mut others], arrangement) =
-            (<[Keys; 2]>::default(), self.diff.arrangement());
+        let ([mut stored, mut others, mut deleted], arrangement) =
+            (<[Keys; 3]>::default(), self.diff.arrangement());
         match (self.versions, self.sides.iter().flatten().next_back()) {
             ([Some(base), Some(version)], Some(after)) => {
                 let changed = |id, start: &[u8], visit: &mut dyn FnMut(&[u8]) -> bool| {
                     self.store.changed_keys([base, version], id, start, visit)
                 };
                 changed(arrangement, &start, &mut |key| stored.take(key))?;
+                // The delete of a sealed key hides nothing in the store, so a merge may drop it.
+                let tombstones = tidemark_sealed::tombstones(arrangement);
+                if after.state().stored_bytes(tombstones..tombstones.next()) > 0 {
+                    changed(tombstones, &start, &mut |key| deleted.take(key))?;
+                }
                 self.diff.keys_changed_elsewhere(changed, (after, &start), &mut |key| {
                     others.take(key)
                 })?;
@@ -358,10 +363,10 @@ impl Comparison {
             }
             _ => {}
         }
-        let end = stored.end().into_iter().chain(others.end()).min();
+        let end = [&stored, &others, &deleted].into_iter().filter_map(Keys::end).min();
         let [before, after] =
             self.sides.each_ref().map(|side| side.iter().flat_map(|it| it.deferred_keys(&start)));
-        let stored = stored.keys.iter().merge(others.keys.iter());
+        let stored = stored.keys.iter().merge(others.keys.iter()).merge(deleted.keys.iter());
         let mut all = stored.merge(before.merge(after)).dedup().peekable();
         let keys: ByteRows =
             all.peeking_take_while(|key| Some(*key) != end).take(KEYS_AT_ONCE).collect();

@@ -2,6 +2,7 @@
 //! [`layered`], and all changes are amended before they are staged.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 
 use parking_lot::Mutex;
@@ -20,6 +21,8 @@ static POLICY: LazyLock<Option<Policy>> = LazyLock::new(|| {
     unit.inspect_err(|error| tracing::error!(%error, "{SWITCH} is ignored")).ok().map(Policy::of)
 });
 
+static SEALED_ENTRIES: AtomicU64 = AtomicU64::new(0);
+
 /// What a version of the store stands for.
 pub fn layered(stored: Arc<dyn StateRead>) -> Arc<dyn StateRead> {
     Layered::over(stored, forms)
@@ -28,6 +31,11 @@ pub fn layered(stored: Arc<dyn StateRead>) -> Arc<dyn StateRead> {
 /// Prepares changes that no epoch has made for staging on a version of the store.
 pub fn amend(stored: &dyn StateRead, changes: &mut Changes) -> Result<()> {
     Sealer::default().amend((stored, forms), changes, None)
+}
+
+/// How many entries of view state this process has put in tiles.
+pub fn sealed_entries() -> u64 {
+    SEALED_ENTRIES.load(Relaxed)
 }
 
 /// Those of the partitions that this node has owned.
@@ -72,6 +80,9 @@ impl Sealing {
             let (sealable, now) = self.step.sealable()?;
             Some(Work { policy, sealable, now: now.0 })
         });
-        self.sealer.lock().amend((&*self.stored, forms), changes, work)
+        let mut sealer = self.sealer.lock();
+        sealer.amend((&*self.stored, forms), changes, work)?;
+        SEALED_ENTRIES.fetch_add(std::mem::take(&mut sealer.sealed_entries), Relaxed);
+        Ok(())
     }
 }

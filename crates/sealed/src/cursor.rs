@@ -1,5 +1,8 @@
 //! Positions among sealed entries, which move when they are told to.
 
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
 use tidemark_base::{ArrangementId, Result};
 use tidemark_state::{KeyRange, Next, StateRead, compare, same};
 
@@ -8,7 +11,8 @@ use crate::{Strings, Tile, ids};
 
 /// The values of a tile's rows are made so many at a time: few at first, and more while all are read.
 const VALUES_AT_ONCE: [usize; 2] = [4, 256];
-const TOMBSTONES_AT_ONCE: usize = 256;
+const TOMBSTONES_AT_ONCE: usize = 32;
+const MAX_RECENT_TILES: usize = 256;
 
 /// The first of a period's tiles that reaches `key`, and its last key.
 pub(crate) fn tile_at(
@@ -30,13 +34,24 @@ pub(crate) fn successor(key: &[u8]) -> Vec<u8> {
     [key, &[0]].concat()
 }
 
+/// A tile whose keys are decoded. No other of its period has a key from `low` to `last`.
+struct Open {
+    tile: Tile,
+    low: Vec<u8>,
+    last: Vec<u8>,
+}
+
+/// The tile that was read last in each period. Operators often scan neighbouring keys one by one.
+#[derive(Default)]
+pub(crate) struct Recent(Mutex<BTreeMap<PeriodId, Box<Open>>>);
+
 /// A position in one period. It has one tile in memory.
 pub(crate) struct Cursor<'a> {
     state: &'a dyn StateRead,
     sealed: &'a Sealed,
     period: PeriodId,
-    /// The current tile and its last key. It is absent at the end, and before the first seek.
-    tile: Option<(Tile, Vec<u8>)>,
+    /// It is absent at the end, and before the first seek.
+    open: Option<Box<Open>>,
     is_placed: bool,
     row: usize,
     key: Vec<u8>,
@@ -45,41 +60,59 @@ pub(crate) struct Cursor<'a> {
     first_value: usize,
 }
 
+impl Drop for Cursor<'_> {
+    fn drop(&mut self) {
+        let mut recent = self.sealed.recent.0.lock();
+        if recent.len() < MAX_RECENT_TILES {
+            recent.extend(self.open.take().map(|it| (self.period, it)));
+        }
+    }
+}
+
 impl<'a> Cursor<'a> {
     pub fn new(state: &'a dyn StateRead, sealed: &'a Sealed, period: PeriodId) -> Self {
-        let (tile, is_placed, row, key, values, first_value) = Default::default();
-        Self { state, sealed, period, tile, is_placed, row, key, values, first_value }
+        let (open, is_placed, row, key, values, first_value) = Default::default();
+        Self { state, sealed, period, open, is_placed, row, key, values, first_value }
     }
 
     /// The current key, or `None` at the end.
     #[inline]
     pub fn key(&self) -> Option<&[u8]> {
-        self.tile.as_ref().map(|_| &self.key[..])
+        self.open.as_ref().map(|_| &self.key[..])
     }
 
     /// Moves forwards, if need be, to the first entry at or after `key`.
     pub fn seek(&mut self, key: &[u8]) -> Result<()> {
-        if self.is_placed && self.key().is_none_or(|own| compare(own, key).is_ge()) {
+        if !std::mem::replace(&mut self.is_placed, true) {
+            let recent = self.sealed.recent.0.lock().remove(&self.period);
+            self.open = recent.filter(|it| compare(&it.low, key).is_le());
+        } else if self.key().is_none_or(|own| compare(own, key).is_ge()) {
             return Ok(());
         }
-        if self.tile.as_ref().is_none_or(|(_, last)| compare(last, key).is_lt()) {
-            self.tile = tile_at((self.state, self.sealed.id), self.period, key)?;
-            (self.is_placed, self.row) = (true, 0);
+        if self.open.as_ref().is_none_or(|it| compare(&it.last, key).is_lt()) {
+            (self.open, self.row) = (self.open_at(key)?, 0);
             self.values.clear();
         }
-        if let Some((tile, _)) = &mut self.tile {
-            tile.decode_keys()?;
+        if let Some(Open { tile, .. }) = self.open.as_deref() {
             self.row = tile.find(&*self.sealed.form, self.row, key, &mut self.key);
             tile.key(&*self.sealed.form, self.row.min(tile.rows() - 1), &mut self.key);
         }
         Ok(())
     }
 
+    fn open_at(&mut self, key: &[u8]) -> Result<Option<Box<Open>>> {
+        let found = tile_at((self.state, self.sealed.id), self.period, key)?;
+        let Some((mut tile, last)) = found else { return Ok(None) };
+        tile.decode_keys()?;
+        let low = tile.key(&*self.sealed.form, 0, &mut self.key).min(key).to_vec();
+        Ok(Some(Box::new(Open { tile, low, last })))
+    }
+
     /// Moves to the next entry. It is not at the end.
     #[inline]
     pub fn advance(&mut self) -> Result<()> {
-        match &self.tile {
-            Some((tile, _)) if self.row + 1 < tile.rows() => {
+        match self.open.as_deref() {
+            Some(Open { tile, .. }) if self.row + 1 < tile.rows() => {
                 self.row += 1;
                 tile.key(&*self.sealed.form, self.row, &mut self.key);
                 Ok(())
@@ -93,8 +126,8 @@ impl<'a> Cursor<'a> {
     pub fn entry(&mut self) -> Result<(&[u8], &[u8])> {
         let end = self.first_value + self.values.len();
         if !(self.first_value..end).contains(&self.row) {
-            let (tile, _) = self.tile.as_mut().expect("there is an entry");
-            let count = if self.row == end { 2 * self.values.len() } else { 0 };
+            let tile = &mut self.open.as_mut().expect("there is an entry").tile;
+            let count = if self.row == end { 4 * self.values.len() } else { 0 };
             let count = count.clamp(VALUES_AT_ONCE[0], VALUES_AT_ONCE[1]);
             self.values.clear();
             self.first_value = self.row;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_base::{ArrangementId, Result, codec};
 use tidemark_state::{Run, RunBuilder, StateRead, compare};
 
+use crate::cursor::Recent;
 use crate::form::overlap;
 use crate::{Form, Forms, Times, ids};
 
@@ -35,6 +36,7 @@ pub(crate) struct Period {
     /// The least time in its tiles, or else its end.
     pub least_time: i64,
     pub rows: u64,
+    pub bytes: u64,
     /// Whether hot entries or tombstones may hide some of its tiles' entries, or add to them.
     pub is_changed: bool,
 }
@@ -114,14 +116,18 @@ impl Directory {
 }
 
 /// An arrangement that has sealed entries.
-#[derive(Clone)]
 pub(crate) struct Sealed {
     pub id: ArrangementId,
     pub directory: Directory,
     pub form: Arc<dyn Form>,
+    pub recent: Recent,
 }
 
 impl Sealed {
+    pub fn new(id: ArrangementId, form: Arc<dyn Form>, directory: Directory) -> Self {
+        Self { id, directory, form, recent: Recent::default() }
+    }
+
     pub fn exists(state: &dyn StateRead, id: ArrangementId) -> bool {
         state.stored_bytes(ids::directory(id)..ids::directory(id).next()) > 0
     }
@@ -129,7 +135,7 @@ impl Sealed {
     pub fn read(state: &dyn StateRead, id: ArrangementId, forms: Forms) -> Result<Option<Self>> {
         let mut found = None;
         state.get_many(ids::directory(id), &[&[]], &mut |_, it| found = Some(codec::decode(it)))?;
-        let open = |directory: Directory| Ok(Self { id, form: forms(&directory.form)?, directory });
+        let open = |directory: Directory| Ok(Self::new(id, forms(&directory.form)?, directory));
         found.transpose()?.map(open).transpose()
     }
 

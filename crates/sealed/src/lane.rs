@@ -5,6 +5,8 @@
 //! ```
 //! The numbers of a lane that has text are its strings' lengths.
 
+use std::ops::Range;
+
 use tidemark_base::{Result, codec};
 use tidemark_state::append;
 
@@ -71,15 +73,16 @@ impl Lane {
         out.extend(lz4_flex::block::compress(&self.text));
     }
 
-    pub(crate) fn decode(stored: &[u8], rows: usize) -> Result<Self> {
+    /// The wanted ones of its rows, which are at least one.
+    pub(crate) fn decode(stored: &[u8], rows: usize, wanted: Range<usize>) -> Result<Self> {
         let (text_bytes, mut rest) = codec::split::<usize>(stored)?;
         if text_bytes == 0 {
             return Ok(match numbers::constant(rest) {
                 Some(number) => vec![number].into(),
-                None => numbers::decode(&mut rest, rows)?.into(),
+                None => numbers::decode(&mut rest, rows, wanted)?.into(),
             });
         }
-        let (mut ends, mut total) = (numbers::decode(&mut rest, rows)?, 0i64);
+        let (mut ends, mut total) = (numbers::decode(&mut rest, rows, 0..rows)?, 0i64);
         for end in &mut ends {
             total = total.checked_add(*end).filter(|_| *end >= 0).ok_or_else(malformed)?;
             *end = total;
@@ -87,7 +90,12 @@ impl Lane {
         let is_sound = total as usize == text_bytes && text_bytes <= rest.len() * MAX_EXPANSION;
         let text = is_sound.then(|| lz4_flex::block::decompress(rest, text_bytes).ok()).flatten();
         let text = text.filter(|it| it.len() == text_bytes).ok_or_else(malformed)?;
-        Ok(Self { numbers: ends, text })
+        let all = Self { numbers: ends, text };
+        Ok(if wanted.len() == rows {
+            all
+        } else {
+            Strings::from_iter(wanted.map(|it| all.string(it))).into()
+        })
     }
 }
 

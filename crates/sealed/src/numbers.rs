@@ -5,9 +5,11 @@
 //!
 //! A double is the number that sorts as it does: its bits, all but the sign inverted if it is negative.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Result, codec};
-use tidemark_storage::bits::{bounds, pack_all, packed_bytes, unpack, width_of};
+use tidemark_storage::bits::{GROUP, bounds, pack_all, packed_bytes, unpack, width_of};
 
 use crate::malformed;
 
@@ -69,23 +71,34 @@ pub fn constant(stored: &[u8]) -> Option<i64> {
     }
 }
 
-/// Reads a list of `count` numbers from the front of `stored`.
-pub fn decode(stored: &mut &[u8], count: usize) -> Result<Vec<i64>> {
-    decode_within(stored, count, MAX_STEPS)
+/// Passes a list of `count` numbers at the front of `stored`, and gives those that are wanted.
+pub fn decode(stored: &mut &[u8], count: usize, wanted: Range<usize>) -> Result<Vec<i64>> {
+    decode_within(stored, (count, wanted), MAX_STEPS)
 }
 
-fn decode_within(stored: &mut &[u8], count: usize, steps: u8) -> Result<Vec<i64>> {
+fn decode_within(
+    stored: &mut &[u8],
+    (count, wanted): (usize, Range<usize>),
+    steps: u8,
+) -> Result<Vec<i64>> {
     let (step, steps) = (codec::split(stored)?, steps.checked_sub(1).ok_or_else(malformed)?);
     *stored = step.1;
+    let first = match step.0 {
+        Step::Packed { .. } => wanted.start - wanted.start % GROUP,
+        Step::Summed { .. } => 0,
+        _ => wanted.start,
+    };
     let mut numbers = match step.0 {
-        Step::Packed { .. } => Vec::with_capacity(count),
-        _ => decode_within(stored, count, steps)?,
+        Step::Packed { .. } => Vec::with_capacity(wanted.end - first),
+        _ => decode_within(stored, (count, first..wanted.end), steps)?,
     };
     match step.0 {
         Step::Packed { base, width } => {
             let packed = stored.split_off(..packed_bytes(count, width)).filter(|_| width <= 64);
-            let add = |bits: u64| base.wrapping_add(bits as i64);
-            unpack(packed.ok_or_else(malformed)?, count, width, &mut numbers, add);
+            let packed = &packed.ok_or_else(malformed)?[packed_bytes(first, width)..];
+            unpack(packed, wanted.end - first, width, &mut numbers, |it| {
+                base.wrapping_add(it as i64)
+            });
         }
         Step::Scaled { base, factor } => {
             numbers
@@ -102,12 +115,17 @@ fn decode_within(stored: &mut &[u8], count: usize, steps: u8) -> Result<Vec<i64>
         }
         Step::Patched { count: patches } => {
             let patches = Some(patches as usize).filter(|it| *it <= count).ok_or_else(malformed)?;
-            let places = decode_within(stored, patches, steps)?;
-            for (place, number) in places.into_iter().zip(decode_within(stored, patches, steps)?) {
-                *numbers.get_mut(place as usize).ok_or_else(malformed)? = number;
+            let places = decode_within(stored, (patches, 0..patches), steps)?;
+            let [start, end] =
+                [first, wanted.end].map(|at| places.partition_point(|it| *it < at as i64));
+            let own = decode_within(stored, (patches, start..end.max(start)), steps)?;
+            for (place, number) in places[start..].iter().zip(own) {
+                let place = (*place as usize).wrapping_sub(first);
+                *numbers.get_mut(place).ok_or_else(malformed)? = number;
             }
         }
     }
+    numbers.drain(..wanted.start - first);
     Ok(numbers)
 }
 
@@ -278,8 +296,10 @@ mod tests {
         let mut stored = Vec::new();
         encode(numbers, &mut stored);
         let mut rest = &stored[..];
-        assert_eq!(decode(&mut rest, numbers.len()).unwrap(), numbers);
+        assert_eq!(decode(&mut rest, numbers.len(), 0..numbers.len()).unwrap(), numbers);
         assert!(rest.is_empty());
+        let some = numbers.len() / 3..numbers.len() / 2;
+        assert_eq!(decode(&mut &stored[..], numbers.len(), some.clone()).unwrap(), numbers[some]);
         stored.len()
     }
 
@@ -328,7 +348,7 @@ mod tests {
             let mut numbers = Vec::from_iter(usual.iter().cycle().zip(0..).map(sloped).take(count));
             odd.iter().for_each(|&(at, number)| numbers[usize::from(at) % count] = number);
             round_trip(&numbers);
-            _ = decode(&mut &noise[..], count);
+            _ = decode(&mut &noise[..], count, count / 2..count);
         }
     }
 }

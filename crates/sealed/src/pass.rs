@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use tidemark_base::Result;
-use tidemark_state::{KeyRange, Next, Search, StateRead};
+use tidemark_state::{KeyRange, Next, Run, RunBuilder, Search, StateRead};
 
 use crate::directory::{Pass, Period, PeriodId, Sealed};
 use crate::weave::{self, Found};
@@ -18,13 +18,13 @@ const SKIPS_PER_ROW: usize = 4;
 /// An entry counts as one more for each so many bytes, so that slices and tiles of wide ones are short.
 const BYTES_PER_ROW: usize = 128;
 
-/// What the slices of one epoch do to an arrangement and its companions.
+/// What a slice does to an arrangement and its companions.
 #[derive(Default)]
 pub(crate) struct Moves {
-    /// The hot entries and the tombstones that go. Each list ascends.
-    pub hot: Vec<Strings>,
-    pub tombstones: Vec<Strings>,
-    pub tiles: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    /// The hot entries and the tombstones that go, ascending.
+    pub hot: Strings,
+    pub tombstones: Strings,
+    pub tiles: Option<Run>,
 }
 
 /// The entries with some times in a range of keys.
@@ -129,7 +129,14 @@ impl Slice {
         let period = |ends: &[i64]| {
             let id = directory.next_period;
             directory.next_period = PeriodId(id.0 + 1);
-            Period { id, times: ends[0]..ends[1], least_time: ends[1], rows: 0, is_changed: false }
+            Period {
+                id,
+                times: ends[0]..ends[1],
+                least_time: ends[1],
+                rows: 0,
+                bytes: 0,
+                is_changed: false,
+            }
         };
         let targets = Vec::from_iter(ends.windows(2).map(period));
         let replaced = directory.place_of(times.start)..directory.place_of(times.end);
@@ -142,8 +149,8 @@ impl Slice {
         self,
         (state, sealed): (&dyn StateRead, &mut Sealed),
         (pass, policy): (usize, &Policy),
-        moves: &mut Moves,
-    ) -> Result<()> {
+    ) -> Result<Moves> {
+        let mut tiles = BTreeMap::new();
         let mut rows_of = BTreeMap::<usize, Vec<usize>>::new();
         for (row, &time) in self.times.iter().enumerate() {
             rows_of.entry(sealed.directory.place_of(time)).or_default().push(row);
@@ -157,12 +164,13 @@ impl Slice {
             period.rows += rows.len() as u64;
             period.least_time =
                 rows.iter().map(|&it| self.times[it]).fold(period.least_time, i64::min);
-            let tiles = (rows.len() * mean_weight).div_ceil(policy.tile_rows);
-            for rows in rows.chunks(rows.len().div_ceil(tiles)) {
+            let count = (rows.len() * mean_weight).div_ceil(policy.tile_rows);
+            for rows in rows.chunks(rows.len().div_ceil(count)) {
                 let [keys, values] = [&self.keys, &self.values]
                     .map(|all| Vec::from_iter(rows.iter().map(|&it| all.get(it))));
                 let tile = Tile::encode(&*sealed.form, &keys, &values);
-                moves.tiles.insert(period.id.tile_key(keys[keys.len() - 1]), Some(tile));
+                period.bytes += tile.len() as u64;
+                tiles.insert(period.id.tile_key(keys[keys.len() - 1]), Some(tile));
             }
         }
         let passed = sealed.directory.passes[pass].sources.iter().map(|source| KeyRange {
@@ -172,16 +180,22 @@ impl Slice {
             ),
         });
         state.scan(ids::tiles(sealed.id), &Vec::from_iter(passed), &mut |_, key, _| {
-            moves.tiles.insert(key.to_vec(), None);
+            tiles.insert(key.to_vec(), None);
             Next::Continue
         })?;
         match self.range.end {
             Some(end) => sealed.directory.passes[pass].cursor = end,
-            None => drop(sealed.directory.passes.remove(pass)),
+            None => {
+                let (id, periods) = (sealed.id, &sealed.directory.periods);
+                let (rows, bytes) =
+                    periods.iter().fold((0, 0), |all, it| (all.0 + it.rows, all.1 + it.bytes));
+                tracing::debug!(%id, periods = periods.len(), rows, bytes, "a pass has ended");
+                sealed.directory.passes.remove(pass);
+            }
         }
-        moves.hot.push(self.hot);
-        moves.tombstones.push(self.tombstones);
-        Ok(())
+        let mut run = RunBuilder::new();
+        tiles.iter().for_each(|(key, tile)| run.push(key, tile.as_deref()));
+        Ok(Moves { hot: self.hot, tombstones: self.tombstones, tiles: Some(run.finish()) })
     }
 }
 

@@ -44,6 +44,8 @@ pub struct Sealer {
     /// The one of those that last had a slice whatever was written.
     last_turn: ArrangementId,
     last_round: i64,
+    /// How many hot entries it has put in tiles.
+    pub sealed_entries: u64,
 }
 
 impl Sealer {
@@ -78,11 +80,8 @@ impl Sealer {
                 let work =
                     work.filter(|it| stored.stored_bytes(id..id.next()) > it.policy.least_bytes)?;
                 let form = work.sealable[&id].clone();
-                Some(Sealed {
-                    id,
-                    directory: Directory { form: form.to_bytes(), ..Directory::default() },
-                    form,
-                })
+                let directory = Directory { form: form.to_bytes(), ..Directory::default() };
+                Some(Sealed::new(id, form, directory))
             });
             if let Some(sealed) = sealed {
                 self.amend_one((stored, sealed), changes, work)?;
@@ -111,7 +110,7 @@ impl Sealer {
         changes: &mut Changes,
         work: Option<Work>,
     ) -> Result<()> {
-        let (id, before, mut moves) = (sealed.id, sealed.directory.clone(), Moves::default());
+        let (id, before, mut moves) = (sealed.id, sealed.directory.clone(), None);
         let own = changes.runs.get(&id).filter(|run| !run.is_empty()).cloned();
         let mut watch =
             work.map(|it| (self.watches.entry(id).or_insert_with(|| Watch::new(it.now)), it));
@@ -119,29 +118,22 @@ impl Sealer {
             let turn = if self.last_turn == id { work.policy.slice_rows } else { 0 };
             let credit = turn + CREDIT_PER_WRITE * own.as_ref().map_or(0, Run::len);
             let mut passes = Passes { stored, sealed: &mut sealed, watch, work, moves: &mut moves };
-            let [sealing, rewriting] =
-                [Kind::Sealing, Kind::Rewriting].map(|it| passes.go_on(it, credit));
-            match sealing? | rewriting? {
+            match passes.go_on(Kind::Sealing, credit)? | passes.go_on(Kind::Rewriting, credit)? {
                 true => self.busy.insert(id),
                 false => self.busy.remove(&id),
             };
         }
         let deleted = own.as_ref().map(|run| note_changes(&mut sealed, run, watch)).transpose()?;
-        let Moves { hot, tombstones, tiles } = moves;
-        if hot.iter().any(|it| !it.is_empty()) {
-            changes.runs.insert(id, with_deletes(own.as_ref(), &hot)?);
-        }
-        if deleted.iter().any(|it| !it.is_empty()) || tombstones.iter().any(|it| !it.is_empty()) {
-            changes.runs.insert(ids::tombstones(id), with_deletes(deleted.as_ref(), &tombstones)?);
-        }
-        if !tiles.is_empty() {
-            let mut run = RunBuilder::new();
-            tiles.iter().for_each(|(key, tile)| run.push(key, tile.as_deref()));
-            changes.runs.insert(ids::tiles(id), run.finish());
-        }
-        if sealed.directory != before {
-            changes.runs.insert(ids::directory(id), sealed.directory.to_run());
-        }
+        let Moves { hot, tombstones, tiles } = moves.unwrap_or_default();
+        self.sealed_entries += hot.len() as u64;
+        let runs = [
+            (id, with_deletes(own, &hot)?),
+            (ids::tombstones(id), with_deletes(deleted, &tombstones)?),
+            (ids::tiles(id), tiles),
+            (ids::directory(id), (sealed.directory != before).then(|| sealed.directory.to_run())),
+        ];
+        let runs = runs.into_iter().filter_map(|(id, run)| Some((id, run?)));
+        changes.runs.extend(runs.filter(|it| !it.1.is_empty()));
         Ok(())
     }
 }
@@ -152,7 +144,8 @@ struct Passes<'a> {
     sealed: &'a mut Sealed,
     watch: &'a mut Watch,
     work: &'a Work<'a>,
-    moves: &'a mut Moves,
+    /// Those of the epoch's one slice. A second would not find what the first has written.
+    moves: &'a mut Option<Moves>,
 }
 
 impl Passes<'_> {
@@ -171,7 +164,7 @@ impl Passes<'_> {
         let Some((times, parts)) = due else { return Ok(false) };
         let credits = &mut self.watch.credits[kind as usize];
         *credits += credit;
-        if *credits < policy.slice_rows {
+        if *credits < policy.slice_rows || self.moves.is_some() {
             return Ok(true);
         }
         let quota = std::mem::take(credits).min(MAX_SLICES * policy.slice_rows);
@@ -191,7 +184,8 @@ impl Passes<'_> {
             slice.start(self.sealed, times, policy, parts);
         }
         let place = place.unwrap_or(self.sealed.directory.passes.len().saturating_sub(1));
-        slice.write((self.stored, self.sealed), (place, policy), self.moves).map(|()| true)
+        *self.moves = Some(slice.write((self.stored, self.sealed), (place, policy))?);
+        Ok(true)
     }
 }
 
@@ -230,13 +224,12 @@ fn note_changes(
     Ok(tombstones.finish())
 }
 
-/// A run, and deletes of the keys in some ascending lists that it lacks.
-fn with_deletes(run: Option<&Run>, lists: &[Strings]) -> Result<Run> {
-    let mut keys = Vec::from_iter(lists.iter().flat_map(Strings::iter));
-    if lists.len() > 1 {
-        keys.sort();
+/// A run, and deletes of those of some ascending keys that it lacks.
+fn with_deletes(run: Option<Run>, keys: &Strings) -> Result<Option<Run>> {
+    if keys.is_empty() {
+        return Ok(run);
     }
-    let (mut keys, mut all) = (keys.into_iter().peekable(), RunBuilder::new());
+    let (mut keys, mut all) = (keys.iter().peekable(), RunBuilder::new());
     let mut push = |key: &[u8], value: Option<&[u8]>| {
         while let Some(gone) = keys.next_if(|it| compare(it, key).is_le()) {
             if gone != key {
@@ -247,5 +240,5 @@ fn with_deletes(run: Option<&Run>, lists: &[Strings]) -> Result<Run> {
     };
     run.map_or(Ok(()), |run| run.for_each(&mut push))?;
     keys.for_each(|key| all.push(key, None));
-    Ok(all.finish())
+    Ok(Some(all.finish()))
 }

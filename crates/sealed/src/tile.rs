@@ -14,6 +14,8 @@ use crate::{Form, Lane, Strings, malformed};
 
 /// More than any tile is given.
 const MAX_ROWS: usize = 1 << 20;
+/// So many times, only the values that are asked for are decoded. After that all are, and are kept.
+const PARTIAL_READS: usize = 3;
 
 #[derive(Serialize, Deserialize)]
 struct Head {
@@ -31,6 +33,7 @@ pub struct Tile {
     /// Each is empty until it is needed.
     keys: Vec<Lane>,
     values: Vec<Lane>,
+    value_reads: usize,
 }
 
 impl Tile {
@@ -74,7 +77,13 @@ impl Tile {
         if bytes != Some(lanes.len()) || !(1..=MAX_ROWS).contains(&head.rows) {
             return Err(malformed());
         }
-        Ok(Self { head, lanes: lanes.to_vec(), keys: Vec::new(), values: Vec::new() })
+        Ok(Self {
+            head,
+            lanes: lanes.to_vec(),
+            keys: Vec::new(),
+            values: Vec::new(),
+            value_reads: 0,
+        })
     }
 
     pub fn rows(&self) -> usize {
@@ -87,9 +96,13 @@ impl Tile {
     }
 
     pub fn key_lane(&self, number: usize) -> Result<Lane> {
+        self.lane(number, 0..self.rows())
+    }
+
+    fn lane(&self, number: usize, rows: Range<usize>) -> Result<Lane> {
         let bytes = self.head.lane_bytes.get(number).ok_or_else(malformed)?;
         let start: usize = self.head.lane_bytes[..number].iter().sum();
-        Lane::decode(&self.lanes[start..start + bytes], self.rows())
+        Lane::decode(&self.lanes[start..start + bytes], self.rows(), rows)
     }
 
     pub fn value_lane(&self, number: usize) -> Result<Lane> {
@@ -118,14 +131,25 @@ impl Tile {
 
     /// Appends the values of some rows.
     pub fn values(&mut self, form: &dyn Form, rows: Range<usize>, out: &mut Strings) -> Result<()> {
-        if self.values.is_empty() {
-            let lanes = 0..self.head.lane_bytes.len().saturating_sub(self.head.key_lanes);
-            self.values = lanes.map(|it| self.value_lane(it)).collect::<Result<_>>()?;
-        }
+        let decode = |rows: Range<usize>| {
+            let numbers = self.head.key_lanes..self.head.lane_bytes.len();
+            numbers.map(|it| self.lane(it, rows.clone())).collect::<Result<Vec<_>>>()
+        };
+        let some;
+        let (lanes, rows) = if self.value_reads < PARTIAL_READS {
+            some = decode(rows.clone())?;
+            (&some, 0..rows.len())
+        } else {
+            if self.values.is_empty() {
+                self.values = decode(0..self.rows())?;
+            }
+            (&self.values, rows)
+        };
         match self.head.is_plain {
-            true => rows.for_each(|row| out.push(self.values[0].string(row))),
-            false => form.join_values(&self.values, rows, out),
+            true => rows.for_each(|row| out.push(lanes[0].string(row))),
+            false => form.join_values(lanes, rows, out),
         }
+        self.value_reads += 1;
         Ok(())
     }
 

@@ -11,6 +11,8 @@ mod missed_definitions;
 mod names;
 #[path = "crashes/old_epochs.rs"]
 mod old_epochs;
+#[path = "crashes/sealing.rs"]
+mod sealing;
 #[cfg(target_os = "linux")]
 #[path = "crashes/slow_disk.rs"]
 mod slow_disk;

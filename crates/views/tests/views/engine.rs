@@ -1,5 +1,8 @@
 //! The view engine in one process: readers, owners and their state, taken through epochs.
 
+#[path = "engine/sealed.rs"]
+pub mod sealed;
+
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -20,7 +23,9 @@ use tidemark_dataflow::{
     Threads, Witness,
 };
 use tidemark_sql::Zone;
-use tidemark_state::{Changes, KeyRange, MemoryState, Next, Search, StateRead, Store, Visit};
+use tidemark_state::{
+    Changes, KeyRange, MemoryState, Next, Search, Sketches, StateRead, Store, Visit,
+};
 use tidemark_views::Planner;
 
 thread_local! {
@@ -83,6 +88,7 @@ pub struct Engine {
     slices: u64,
     plan: Arc<Plan>,
     partitions: Vec<(Owner, Arc<MemoryState>)>,
+    sealed: sealed::Sealed,
     split: Option<PartitionSplit>,
     residents: BTreeMap<usize, Resident>,
     /// If there are any, each partition's state is kept here instead, and views cannot be read.
@@ -227,6 +233,7 @@ impl Engine {
             partitions: (0..partitions as u32)
                 .map(|p| (Owner::new(PartitionId(p), threads(p)), Arc::default()))
                 .collect(),
+            sealed: Default::default(),
             split: None,
             residents: BTreeMap::new(),
             stores: Vec::new(),
@@ -475,6 +482,7 @@ impl Engine {
             }
             Some(_) if !is_first && self.random.u8(..20) == 0 => {
                 self.partitions.truncate(parents as usize);
+                self.sealed.truncate(parents as usize);
                 self.split = None;
             }
             Some(split)
@@ -506,7 +514,9 @@ impl Engine {
         for (partition, (owner, state)) in self.partitions.iter_mut().enumerate() {
             let stored = self.stores.get(partition).map(|it| it.at(it.tip().highest_seen).unwrap());
             let (mut state, mut promotion) = (state.clone(), Changes::default());
+            let mut stored = stored.or_else(|| self.sealed.state(partition));
             if self.split.is_some_and(|split| split.phase == SplitPhase::Ready) {
+                stored.take_if(|_| self.stores.is_empty());
                 promotion.promote();
                 Arc::make_mut(&mut state).apply(&promotion);
             }
@@ -531,7 +541,10 @@ impl Engine {
 
     fn keep(&mut self, partition: usize, changes: &Changes) {
         let Some(store) = self.stores.get(partition) else {
-            return Arc::make_mut(&mut self.partitions[partition].1).apply(changes);
+            let plain = Arc::make_mut(&mut self.partitions[partition].1);
+            plain.apply(changes);
+            let plan = self.split.is_none().then_some(&*self.plan);
+            return self.sealed.keep(partition, changes, plan, plain);
         };
         let (started, base) = (Instant::now(), store.tip().highest_seen);
         for entry in changes.entries(Attempt(base.0 + 1), base) {
@@ -676,10 +689,14 @@ impl Engine {
             return Err(error.clone());
         }
         let all: Vec<_> = (0..relation.columns.len()).collect();
-        let read = self.plan.read(relation.id, &all, filters, self.in_use(), self.now)?;
+        let mut read = self.plan.read(relation.id, &all, filters, self.in_use(), self.now)?;
+        if sealed::SEALED_READS.get().is_some() && !self.epoch.0.is_multiple_of(4) {
+            read = read.with_sketches(Sketches::new(self.limits.memory.clone()).into());
+        }
         let mut batches = Vec::new();
         for partition in read.partitions() {
-            read.rows(&*self.partitions[partition.index()].1, &mut |batch| {
+            let plain = self.partitions[partition.index()].1.clone();
+            read.rows(&*self.sealed.read(partition.index()).unwrap_or(plain), &mut |batch| {
                 batches.push(batch);
                 true
             })?;

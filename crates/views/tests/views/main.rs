@@ -38,6 +38,7 @@ mod random;
 mod rewiring;
 mod rewritten;
 mod schema;
+mod sealing;
 mod shapes;
 mod sliding;
 mod splits;

@@ -1,0 +1,73 @@
+//! A second copy of each partition's state, which is sealed. Owners and reads use it if there is one.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_dataflow::{Plan, forms};
+use tidemark_sealed::{Columns, Layered, Policy, Sealer, Work};
+use tidemark_state::{Changes, KeyRange, MemoryState, Next, StateRead};
+
+thread_local! {
+    /// If it is set, this thread's engines seal, and count here their reads of states that have tiles.
+    pub static SEALED_READS: Cell<Option<usize>> = const { Cell::new(None) };
+}
+
+#[derive(Default)]
+pub struct Sealed {
+    partitions: BTreeMap<usize, (Sealer, Arc<MemoryState>)>,
+    /// A time long after all that tests write, so that even their newest rows are sealed.
+    now: i64,
+}
+
+impl Sealed {
+    pub fn state(&self, partition: usize) -> Option<Arc<dyn StateRead>> {
+        Some(Layered::over(self.partitions.get(&partition)?.1.clone(), forms))
+    }
+
+    pub fn read(&self, partition: usize) -> Option<Arc<dyn StateRead>> {
+        let state = self.state(partition)?;
+        let has_tiles = |id| Columns::of(&*state, id, forms).unwrap().is_some();
+        let has_any = state.arrangements().unwrap().into_iter().any(has_tiles);
+        SEALED_READS.set(SEALED_READS.get().map(|it| it + usize::from(has_any)));
+        Some(state)
+    }
+
+    /// Forgets the partitions of a split that was given up.
+    pub fn truncate(&mut self, partitions: usize) {
+        self.partitions.split_off(&partitions);
+    }
+
+    /// Takes changes, and checks that it then stands for the `plain` state. Given a plan, it seals too.
+    pub fn keep(
+        &mut self,
+        partition: usize,
+        changes: &Changes,
+        plan: Option<&Plan>,
+        plain: &MemoryState,
+    ) {
+        if SEALED_READS.get().is_none() {
+            return;
+        }
+        let (sealer, state) = self.partitions.entry(partition).or_default();
+        let policy = Policy { tile_rows: 3, slice_rows: 40, ..Policy::of(Duration::from_secs(1)) };
+        // Some turns are quiet for long enough that whatever is hot is sealed.
+        for turn in 0..4 {
+            self.now = self.now.max(i64::MAX / 2) + 3_000_000;
+            let work = plan.map(|plan| Work { policy, sealable: plan.sealable(), now: self.now });
+            let mut changes = if turn == 0 { changes.clone() } else { Changes::default() };
+            sealer.amend((&**state, forms), &mut changes, work).unwrap();
+            Arc::make_mut(state).apply(&changes);
+        }
+        let (layered, mut found) = (Layered::over(state.clone(), forms), MemoryState::default());
+        for id in layered.arrangements().unwrap() {
+            let keep = &mut |_, key: &[u8], value: &[u8]| {
+                found.arrangements.entry(id).or_default().insert(key.to_vec(), value.to_vec());
+                Next::Continue
+            };
+            layered.scan(id, &[KeyRange::all()], keep).unwrap();
+        }
+        assert!(found == *plain, "the sealed state differs");
+    }
+}
