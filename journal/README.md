@@ -23,6 +23,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [backup](backup.md) | Rows as Parquet and views' state as stored; why restoring slept |
 | [increments](increments.md) | Knowing what a backup already has by counting rows; restoring one table |
 | [cold-tier](cold-tier.md) | Sharing objects among replicas that share no files; what may be deleted |
+| [years-of-segments](years-of-segments.md) | A node's lists at 200 TB, and smaller cold objects with the same schema |
 | [format](format.md) | Holding the stored format still |
 | [format-5](format-5.md) | Fixing entries and plans while serving beside 0.3.0, and recalling its wrong views |
 | [stored-graphs](stored-graphs.md) | Format 2, and storing each cohort's graph |
@@ -103,6 +104,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [copies](copies.md) | Operators that keep no copy of their input, and views that are not stored |
 | [freshness](freshness.md) | Shortening an epoch with idle cores, and what that costs |
 | [state-store](state-store.md) | Versions of view state as lists of layers |
+| [sealing](sealing.md) | Keeping closed buckets in columns, between the operators and the store |
 | [view-reads](view-reads.md) | Seeks and sketches in place of indexes, and where a point read's time goes |
 | [archives](archives.md) | History of view state on disk, built and taken out |
 | [view-sql](view-sql.md) | Finding the SQL that views lacked, and judging their answers |

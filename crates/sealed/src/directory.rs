@@ -55,6 +55,8 @@ pub(crate) struct Pass {
     pub cursor: Vec<u8>,
     /// There are none if these times had not been sealed before.
     pub sources: Vec<Period>,
+    /// If not, its sources were clean, and it spares itself the search for hot entries.
+    pub takes_hot: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -97,6 +99,13 @@ impl Directory {
             pass.sources.iter().filter(|it| it.overlaps(times)).map(|it| (it, &pass.cursor[..]))
         });
         current.chain(sources).filter(|(it, _)| it.rows > 0 && it.least_time <= *times.end())
+    }
+
+    /// What a pass over these times would be at its start.
+    pub fn plan_pass(&self, times: Range<i64>) -> Pass {
+        let sources = self.periods[self.place_of(times.start)..self.place_of(times.end)].to_vec();
+        let takes_hot = sources.is_empty() || sources.iter().any(|it| it.is_changed);
+        Pass { times, cursor: Vec::new(), sources, takes_hot }
     }
 
     pub fn is_in_pass(&self, period: &Period) -> bool {

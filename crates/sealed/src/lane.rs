@@ -51,10 +51,12 @@ impl Lane {
     }
 
     /// The number that all rows have, if that was known when it was stored.
+    #[inline]
     pub fn constant(&self) -> Option<i64> {
         (self.numbers.len() == 1).then(|| self.numbers[0])
     }
 
+    #[inline]
     pub fn has_text(&self) -> bool {
         !self.text.is_empty()
     }
@@ -129,10 +131,12 @@ impl Strings {
         self.0.string(index)
     }
 
+    #[inline]
     pub fn len(&self) -> usize {
         self.0.numbers.len()
     }
 
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.numbers.is_empty()
     }

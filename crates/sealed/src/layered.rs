@@ -106,7 +106,7 @@ impl StateRead for Layered {
             Found::Hot(value) | Found::Sealed(value) => visit(range, key, value),
             Found::Deleted => Next::Continue,
         };
-        weave::scan((&*self.stored, &sealed), (ranges, ALL_TIME), search, visit)
+        weave::scan((&*self.stored, &sealed), (ranges, ALL_TIME), Some(search), visit)
     }
 
     /// Tiles take too long to decode for those who ask this.

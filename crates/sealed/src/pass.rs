@@ -4,7 +4,6 @@
 //! periods. That one mechanism seals what is new, folds changes into a period, and merges periods.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use tidemark_base::Result;
 use tidemark_state::{KeyRange, Next, Run, RunBuilder, Search, StateRead};
@@ -28,27 +27,27 @@ pub(crate) struct Moves {
 }
 
 /// The entries with some times in a range of keys.
+#[derive(Default)]
 pub(crate) struct Slice {
     range: KeyRange,
     keys: Strings,
     values: Strings,
     times: Vec<i64>,
-    hot: Strings,
+    is_hot: Vec<bool>,
     tombstones: Strings,
     /// How many hot entries of other times it has passed.
     pub skipped: usize,
 }
 
 impl Slice {
-    /// Reads about `quota` entries from `start` on.
+    /// Reads about `quota` entries from a pass's cursor on.
     pub fn read(
         (state, sealed): (&dyn StateRead, &Sealed),
-        (start, times): (&[u8], &Range<i64>),
+        Pass { times, cursor, takes_hot, .. }: &Pass,
         quota: usize,
     ) -> Result<Self> {
-        let (keys, values, own_times, hot, tombstones, skipped) = Default::default();
-        let range = KeyRange { start: start.to_vec(), end: None };
-        let mut slice = Self { range, keys, values, times: own_times, hot, tombstones, skipped };
+        let mut slice =
+            Self { range: KeyRange { start: cursor.clone(), end: None }, ..Self::default() };
         let time_of = |key: &[u8]| sealed.form.time(key).filter(|it| times.contains(it));
         // Ends the range before a key once the quota is used up.
         let go_on = |(range, work): (&mut KeyRange, &mut usize), key: &[u8], more: usize| {
@@ -69,22 +68,28 @@ impl Slice {
         })?;
         work = 0;
         let ranges = (&[slice.range.clone()][..], times.start..=times.end - 1);
-        weave::scan((state, sealed), ranges, Search::default(), &mut |_, key, found| {
-            let taken = match found {
-                Found::Hot(value) | Found::Sealed(value) => time_of(key).map(|it| (it, value)),
-                Found::Deleted => None,
-            };
-            let more = taken.map_or(1, |it| SKIPS_PER_ROW * weight(key, it.1));
-            if !go_on((&mut slice.range, &mut work), key, more) {
-                return Next::Stop;
-            }
-            slice.take(key, taken, matches!(found, Found::Hot(_)));
-            Next::Continue
-        })?;
+        weave::scan(
+            (state, sealed),
+            ranges,
+            takes_hot.then(Search::default),
+            &mut |_, key, found| {
+                let taken = match found {
+                    Found::Hot(value) | Found::Sealed(value) => time_of(key).map(|it| (it, value)),
+                    Found::Deleted => None,
+                };
+                let more = taken.map_or(1, |it| SKIPS_PER_ROW * weight(key, it.1));
+                if !go_on((&mut slice.range, &mut work), key, more) {
+                    return Next::Stop;
+                }
+                slice.take(key, taken, matches!(found, Found::Hot(_)));
+                Next::Continue
+            },
+        )?;
         slice.tombstones = tombstones.iter().take_while(|it| slice.range.reaches(it)).collect();
         Ok(slice)
     }
 
+    #[inline]
     fn take(&mut self, key: &[u8], taken: Option<(i64, &[u8])>, is_hot: bool) {
         let Some((time, value)) = taken else {
             self.skipped += usize::from(is_hot);
@@ -93,9 +98,7 @@ impl Slice {
         self.keys.push(key);
         self.values.push(value);
         self.times.push(time);
-        if is_hot {
-            self.hot.push(key);
-        }
+        self.is_hot.push(is_hot);
     }
 
     pub fn len(&self) -> usize {
@@ -109,7 +112,8 @@ impl Slice {
 
     /// Times that cut it into at most so many parts, each of which about fills a tile.
     fn cuts(&self, policy: &Policy, parts: usize) -> Vec<i64> {
-        let mut units = Vec::from_iter(self.times.iter().map(|&it| policy.floor(it)));
+        let times = if parts > 1 { &self.times[..] } else { &[] };
+        let mut units = Vec::from_iter(times.iter().map(|&it| policy.floor(it)));
         units.sort_unstable();
         let least_rows = (policy.tile_rows / 2).max(self.len() / parts);
         let (mut cuts, mut start) = (Vec::new(), 0);
@@ -123,8 +127,8 @@ impl Slice {
     }
 
     /// Starts the pass of which it is the first slice. That makes at most `parts` periods.
-    pub fn start(&self, sealed: &mut Sealed, times: Range<i64>, policy: &Policy, parts: usize) {
-        let directory = &mut sealed.directory;
+    pub fn start(&self, sealed: &mut Sealed, pass: Pass, policy: &Policy, parts: usize) {
+        let (directory, times) = (&mut sealed.directory, &pass.times);
         let ends = [&[times.start][..], &self.cuts(policy, parts), &[times.end]].concat();
         let period = |ends: &[i64]| {
             let id = directory.next_period;
@@ -140,8 +144,8 @@ impl Slice {
         };
         let targets = Vec::from_iter(ends.windows(2).map(period));
         let replaced = directory.place_of(times.start)..directory.place_of(times.end);
-        let sources = directory.periods.splice(replaced, targets).collect();
-        directory.passes.push(Pass { times, cursor: Vec::new(), sources });
+        directory.periods.splice(replaced, targets);
+        directory.passes.push(pass);
     }
 
     /// Puts its entries in tiles, and moves the pass at this place on.
@@ -151,15 +155,18 @@ impl Slice {
         (pass, policy): (usize, &Policy),
     ) -> Result<Moves> {
         let mut tiles = BTreeMap::new();
-        let mut rows_of = BTreeMap::<usize, Vec<usize>>::new();
+        let (directory, times) = (&sealed.directory, &sealed.directory.passes[pass].times);
+        let targets = directory.place_of(times.start)..directory.place_of(times.end);
+        let (periods, mut rows_of) =
+            (&directory.periods[targets.clone()], vec![Vec::new(); targets.len()]);
         for (row, &time) in self.times.iter().enumerate() {
-            rows_of.entry(sealed.directory.place_of(time)).or_default().push(row);
+            rows_of[periods.partition_point(|it| it.times.end <= time)].push(row);
         }
         let mean_weight = 1
             + (self.keys.size_bytes() + self.values.size_bytes())
                 / self.len().max(1)
                 / BYTES_PER_ROW;
-        for (place, rows) in rows_of {
+        for (place, rows) in targets.zip(rows_of).filter(|it| !it.1.is_empty()) {
             let period = &mut sealed.directory.periods[place];
             period.rows += rows.len() as u64;
             period.least_time =
@@ -195,7 +202,11 @@ impl Slice {
         }
         let mut run = RunBuilder::new();
         tiles.iter().for_each(|(key, tile)| run.push(key, tile.as_deref()));
-        Ok(Moves { hot: self.hot, tombstones: self.tombstones, tiles: Some(run.finish()) })
+        let hot = match self.is_hot.contains(&false) {
+            true => self.keys.iter().zip(self.is_hot).filter(|it| it.1).map(|it| it.0).collect(),
+            false => self.keys,
+        };
+        Ok(Moves { hot, tombstones: self.tombstones, tiles: Some(run.finish()) })
     }
 }
 

@@ -168,11 +168,12 @@ impl Passes<'_> {
             return Ok(true);
         }
         let quota = std::mem::take(credits).min(MAX_SLICES * policy.slice_rows);
-        let start = place.map_or(&[][..], |it| &directory.passes[it].cursor);
-        let slice = Slice::read((self.stored, self.sealed), (start, &times), quota)?;
+        let pass =
+            place.map_or_else(|| directory.plan_pass(times), |it| directory.passes[it].clone());
+        let slice = Slice::read((self.stored, self.sealed), &pass, quota)?;
         if kind == Kind::Sealing {
             if place.is_none() {
-                self.watch.note_sealing(times.end);
+                self.watch.note_sealing(pass.times.end);
             }
             self.watch.left_rows += slice.skipped;
             if place.is_none() && slice.is_last() && slice.len() < policy.tile_rows {
@@ -181,7 +182,7 @@ impl Passes<'_> {
             }
         }
         if place.is_none() {
-            slice.start(self.sealed, times, policy, parts);
+            slice.start(self.sealed, pass, policy, parts);
         }
         let place = place.unwrap_or(self.sealed.directory.passes.len().saturating_sub(1));
         *self.moves = Some(slice.write((self.stored, self.sealed), (place, policy))?);
@@ -211,7 +212,7 @@ fn note_changes(
         if value.is_none() && sealed.directory.period_of(time, key).is_some() {
             tombstones.push(key, Some(&[]));
         }
-        if sealed.directory.pass_before(time, key).is_none() {
+        if sealed.directory.pass_before(time, key).is_none_or(|it| !it.takes_hot) {
             let place = sealed.directory.place_of(time);
             let period = &mut sealed.directory.periods[place];
             period.is_changed = true;

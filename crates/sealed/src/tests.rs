@@ -215,11 +215,13 @@ impl World {
 #[test]
 fn reads_agree_with_a_map_through_late_rows_aborts_drops_and_new_owners() {
     let (mut merges, mut tombstones) = (0, 0);
-    for seed in 0..24 {
+    for seed in 0..32 {
         let mut world = World::new(seed);
         let most_late = world.random.usize(1..12);
-        for _ in 0..300 {
-            let late_rows = world.random.usize(..most_late);
+        for epoch in 0..300 {
+            // Late rows must also meet merges that began among clean periods.
+            let is_calm = seed % 2 == 0 && epoch % 70 < 66;
+            let late_rows = if is_calm { 0 } else { world.random.usize(..most_late) };
             let mut changes =
                 if world.random.u8(..8) == 0 { Changes::default() } else { world.wave(late_rows) };
             if world.random.u16(..600) == 0 {

@@ -21,11 +21,11 @@ pub(crate) enum Found<'a> {
 /// Takes the index of a range, a key, and what that has.
 type Visit<'a> = dyn FnMut(usize, &[u8], Found) -> Next + 'a;
 
-/// Visits each range's hot entries, and its sealed ones in the periods that have some of `times`.
+/// Visits each range's sealed entries in the periods that have some of `times`, and given a `search`, its hot ones.
 pub(crate) fn scan(
     (state, sealed): (&dyn StateRead, &Sealed),
     (ranges, times): (&[KeyRange], Times),
-    search: Search,
+    search: Option<Search>,
     visit: &mut Visit,
 ) -> Result<()> {
     let mut weave = Weave {
@@ -33,7 +33,7 @@ pub(crate) fn scan(
         sealed,
         ranges,
         times,
-        guide: search.guide,
+        guide: search.and_then(|it| it.guide),
         range: 0,
         is_open: false,
         last: None,
@@ -44,11 +44,12 @@ pub(crate) fn scan(
     };
     let mut outcome = Ok(Next::Continue);
     // Tests would leave out hot entries that hide sealed ones.
-    let search = Search { tests: None, ..search };
-    state.search(sealed.id, ranges, search, &mut |range, key, value| {
-        outcome = weave.hot_entry((range, key, value), visit);
-        *outcome.as_ref().unwrap_or(&Next::Stop)
-    })?;
+    if let Some(search) = search.map(|it| Search { tests: None, ..it }) {
+        state.search(sealed.id, ranges, search, &mut |range, key, value| {
+            outcome = weave.hot_entry((range, key, value), visit);
+            *outcome.as_ref().unwrap_or(&Next::Stop)
+        })?;
+    }
     if outcome? != Next::Stop {
         weave.finish_before(ranges.len(), visit)?;
     }

@@ -1,0 +1,33 @@
+# Years of segments: a node's lists, and the bytes of cold objects
+
+## The lists
+
+At 200 TB a node lists about 160,000 segments. Each was charged about 5 kB for twelve columns, so a node of `3GiB`, whose
+lists may take 384 MiB, would have refused inserts before half of the brief's 88 days.
+
+| cause | change | twelve columns, bytes charged |
+|---|---|---|
+| As it was | | about 5,000 |
+| Every list counted twice, for a checkpoint's copy. A node has 60 regions and saves a few at a time. | Only the eight longest count twice. | about 2,500 |
+| Every segment had its own copy of each column's name and type, and every column was charged for bounds of text. | One shared copy of each definition, and text is charged where there is some. | about 1,450 |
+
+No stored byte changes. This is a constant factor: the lists still do not spill, and a checkpoint still writes a region's whole
+list. Merging closed days by key, with lists in pages, is not built.
+
+## Doubles in cold objects
+
+An object took 5.9 bytes a row where its segment took 3.2. The guess was that only decimals could close that. Measured with
+PyArrow on the three columns of doubles in the analysts' history, a million rows in pages of 4,096:
+
+| doubles as | bytes a row |
+|---|---|
+| A dictionary of up to 64 KiB, then plain, and LZ4 | 5.9 |
+| A dictionary of up to 1 MiB, and LZ4 | 4.1 |
+| A dictionary of up to 1 MiB, and Zstandard | **3.6** |
+| Decimals, as differences | 3.1 |
+
+So most of the gap was a dictionary that overflowed, and not the type. Decimals would save another 14%. But each object would
+have its own scale, and a reader that takes its schema from the first file would round the others. Naming such columns apart
+would turn that into an error, and break every program that reads objects as one table. Doubles stay doubles.
+
+The price is that a lookup in an object reads a larger dictionary, and that scans undo Zstandard. Neither was timed.
