@@ -26,6 +26,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [years-of-segments](years-of-segments.md) | A node's lists at 200 TB, and smaller cold objects with the same schema |
 | [format](format.md) | Holding the stored format still |
 | [format-5](format-5.md) | Fixing entries and plans while serving beside 0.3.0, and recalling its wrong views |
+| [format-6](format-6.md) | What went with 0.3.0, and how one node will plan a view |
 | [stored-graphs](stored-graphs.md) | Format 2, and storing each cohort's graph |
 | [fences](fences.md) | Refusing doubtful rows, and proving an earlier release's views sound |
 | [upgrade-review](upgrade-review.md) | Finding the stored views that an upgrade changes, or that an earlier fault may have spoiled |
@@ -140,6 +141,7 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [simulator](simulator.md) | The shipped protocols under seeded faults, and the bugs planted to test it |
 | [history-check](history-check.md) | Checking the promises from what clients saw |
 | [assumptions](assumptions.md) | The code against the libraries and protocols that it rests on |
+| [crates-above-the-node](crates-above-the-node.md) | Moving sessions, backups, recovery and files into crates of their own |
 | [build-time](build-time.md) | From an edit to a test in seconds, one DataFusion, and CI side by side |
 | [manual](manual.md) | What the manual holds, and why it is still long |
 | [measuring](measuring.md) | A benchmark that cannot flatter the engine |
