@@ -83,7 +83,10 @@ impl Nodes {
     }
 
     fn start_with(dir: &Path, flags: &[&str]) -> Self {
-        let addresses = File::create("/tmp/tidemark-format-test.lock").unwrap();
+        // Each network namespace has these addresses once.
+        let network = fs::read_link("/proc/self/ns/net").unwrap_or_default();
+        let addresses =
+            File::create(format!("/tmp/tidemark-archives-{}.lock", network.display())).unwrap();
         addresses.lock().unwrap();
         Self { processes: spawn(dir, flags), _addresses: addresses }
     }

@@ -154,7 +154,10 @@ pub async fn upgrade_through_a_kill(dir: &Path) -> Nodes {
     let version = || tidemark_base::codec::version_of(&fs::read(&identity).unwrap());
     assert_eq!(version(), Ok(2));
     let mut nodes = Nodes::start(dir);
-    eventually("the folder is marked", async || (version() == Ok(4)).then_some(())).await;
+    eventually("the folder is marked", async || {
+        (version().is_ok_and(|it| it >= tidemark_base::release::OLDEST_WRITTEN)).then_some(())
+    })
+    .await;
     nodes.restart(dir);
     nodes
 }

@@ -158,7 +158,10 @@ async fn a_large_cluster_of_format_1_is_upgraded_through_kills_and_goes_on() {
     let version = || tidemark_base::codec::version_of(&fs::read(first.join("identity")).unwrap());
     assert_eq!(version(), Ok(1));
     let mut nodes = Nodes::start(dir.path());
-    eventually("the folder is marked", async || (version() == Ok(4)).then_some(())).await;
+    eventually("the folder is marked", async || {
+        (version().is_ok_and(|it| it >= tidemark_base::release::OLDEST_WRITTEN)).then_some(())
+    })
+    .await;
     nodes.restart(dir.path());
     let client = nodes.connect(HOSTS[0]).await;
     let named = "SELECT name FROM system.views WHERE outdated IS NOT NULL";
